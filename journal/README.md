@@ -83,6 +83,7 @@ the next number.
 | 67 | [Background I/O has a fixed rate](decisions/067-a-fixed-background-rate.md) | No run showed a gain from the throttle's feedback loop, so it was removed. |
 | 68 | [One way to commit](decisions/068-one-way-to-commit.md) | Early commits are removed. A strict write commits only on a majority of ack marks. |
 | 69 | [Rescue what can be read](decisions/069-rescue-what-can-be-read.md) | `recover` reads damaged tables itself, keeps every readable row, and names the spans of keys that may be wrong. |
+| 70 | [No quorum rests on one rebooted disk](decisions/070-unconfirmed-voters.md) | A majority that needs a voter which has rebooted needs one voter more. |
 
 ## Run logs
 

@@ -13,7 +13,7 @@ An election waited while an absent voter might hold the write, and otherwise too
 what was removed.
 
 **Tests** `a_write_whose_every_copy_is_damaged_is_not_taken_for_a_torn_one`, `three_torn_writes_do_not_hold_up_four_nodes` and
-`torn_writes_do_not_hold_up_a_bare_majority` in the simulator, each of which was seen to fail without the fix.
+`torn_writes_do_not_hold_up_a_bare_majority_that_is_adopted` in the simulator, each of which was seen to fail without the fix.
 `no_write_is_lost_in_silence_even_if_every_copy_is_damaged` in the model, whose search an earlier test required to find that loss.
 The mutant is `AckBeforeMark`.
 

@@ -34,7 +34,7 @@ pub struct Args {
     /// Accept that rows cannot be read in this many spans of keys, where a sold slot may look free
     #[arg(long, value_name = "COUNT", requires = "accept_loss")]
     missing_spans: Option<usize>,
-    /// This directory was moved on purpose, and no later copy of it has run
+    /// This directory is the latest copy of its disk, whether it was moved or only rebooted
     #[arg(long)]
     adopt: bool,
     /// Set this node's data aside, after which it counts as empty

@@ -138,6 +138,18 @@ declare_mutants! {
     BackOffWhileWritesTimeOut,
     /// In strict mode, an entry is acknowledged after its own fsync, before the ack mark covers it.
     AckBeforeMark,
+    /// A disk counts in full after a reboot, although nothing vouches for it.
+    TrustRebootedDisk,
+    /// A second start confirms a disk, because its runtime directory now vouches for it.
+    RestartConfirms,
+    /// Any leader confirms a rebooted voter, even one that has been replaced.
+    ConfirmByAnyLeader,
+    /// The acknowledgement of an unconfirmed voter completes a majority.
+    CountUnconfirmedAck,
+    /// The answer of an unconfirmed voter completes a majority for a read.
+    CountUnconfirmedAnswer,
+    /// Three voters shrink to two, although only one of those holds the change.
+    CommitWithOldVotersAlone,
     /// A strict node sets its data aside when its committed entries are contradicted.
     WipeWhenContradicted,
     /// A node that hears no majority ignores the names on its command line.

@@ -10,6 +10,9 @@
 //! | Has a log that is possibly lost | the same | yes |
 //! | Was in doubt when it stopped | the same | still |
 //! | Has a clean or torn log | the same | no |
+//!
+//! Whatever the row, a disk that neither its runtime directory nor the operator vouches for is
+//! [unconfirmed](crate::quorum).
 
 use bytes::Bytes;
 use tidemark_log::{Copied, Found, Meta, Mode, Position, Term, Verdict};
@@ -124,11 +127,65 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
         tracing::warn!("this disk may be an old copy ({why}); rejoining under a new id");
     }
     note_verdict(config, found, &mut identity);
-    if copied.is_some() || rejoin == Some(Rejoin::NewId) {
-        identity.take_new_id(config.name.clone(), new_id, vote.take());
+    let is_adopted = identity.adopted_in_boot.take() == Some(found.boot_id);
+    if !host.is_empty() && !found.is_vouched_for && !is_adopted {
+        identity.doubt.note_reboot();
+    }
+    let is_outdated = is_known_to_be_old(rejoin, copied);
+    if copied.is_some() || is_outdated {
+        identity.take_new_id(config.name.clone(), new_id, vote.take(), is_outdated);
     }
     identity.opens += 1;
     Ok(Boot::Start(Box::new(Start { identity, term, vote, state })))
+}
+
+/// Why a disk cannot be adopted. Nothing has been changed.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum AdoptError {
+    #[error(
+        "this directory is not taken for a copy of a member, nor for one that has rebooted: there \
+         is nothing to adopt"
+    )]
+    NothingToAdopt,
+    #[error(
+        "another member, or this machine, remembers a later state of this directory, so it cannot be \
+         adopted. Start its node as usual, and it rejoins once the others have a leader"
+    )]
+    Outdated,
+}
+
+/// The operator vouches that this is the latest copy of its disk, whether it was moved or only
+/// rebooted. Returns the disk's id, and what to accept its log with.
+///
+/// The disk is confirmed, and takes back the id that it had before it was mistaken for a copy. The
+/// operator's word overrules neither a witness nor a doubt.
+pub fn adopt(found: &Found, mut identity: Identity) -> Result<(DiskId, Meta), AdoptError> {
+    let Meta { term, mut vote, .. } = found.meta;
+    let mode = identity.mode().ok_or(AdoptError::NothingToAdopt)?;
+    if is_known_to_be_old(identity.rejoin, found.copied.as_ref())
+        || identity.former.is_some_and(|it| it.is_outdated)
+    {
+        return Err(AdoptError::Outdated);
+    }
+    if let Some(former) = identity.former.take() {
+        identity.disk = former.disk;
+        identity.has_joined = true;
+        identity.doubt.restore_ack_mark(former.ack_mark);
+        vote = former.vote;
+    } else if found.copied.is_none() && found.is_vouched_for && identity.doubt.is_confirmed() {
+        return Err(AdoptError::NothingToAdopt);
+    }
+    identity.doubt.confirm();
+    identity.adopted_in_boot = Some(found.boot_id);
+    // Opening the log repairs its tail, so the next start would not see the damage.
+    identity.doubt.enter(Doubt::ack_mark_for(found, mode));
+    Ok((identity.disk, Meta { term, vote, host: identity.encode() }))
+}
+
+/// Files that were copied may be the latest all the same. A witness or the runtime directory knows better.
+fn is_known_to_be_old(rejoin: Option<Rejoin>, copied: Option<&Copied>) -> bool {
+    rejoin == Some(Rejoin::NewId) || copied == Some(&Copied::RuntimeIsAhead)
 }
 
 /// A disk that has lost its log still belongs to the cluster that its state came from.

@@ -87,6 +87,10 @@ impl Consensus {
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let mut raft = Raft::new(&config, LogView::new(terms), &logger)
             .expect("the configuration is fixed and valid");
+        // raft-rs would commit whatever a majority has acknowledged, confirmed or not. With commit
+        // groups enabled and none assigned, it commits only what every voter has. The leader counts
+        // the rest itself.
+        raft.enable_group_commit(true);
         raft.term = term.0;
         raft.vote = vote.unwrap_or(INVALID_ID);
         Self { raft }
@@ -258,7 +262,7 @@ impl Consensus {
         })
     }
 
-    /// Tells raft-rs how far this node's own log counts. A leader may commit as a result.
+    /// Tells raft-rs how far this node's own log counts.
     pub fn acknowledge_own_log(&mut self, held: Acknowledgeable) {
         if let Some(held) = self.log().position(held.index()) {
             self.raft.on_persist_entries(held.index.0, held.term.0);
@@ -282,6 +286,16 @@ impl Consensus {
             self.raft.raft_log.commit_to(position.index.0);
         }
         is_held
+    }
+
+    /// Commits an index that a quorum has acknowledged to this leader. As always in Raft, an entry
+    /// commits by being counted only if it is of the leader's own term.
+    pub fn commit_acknowledged(&mut self, index: Index) {
+        assert_eq!(self.role(), RaftRole::Leader, "only a leader counts acknowledgements");
+        let term = self.raft.term;
+        if self.raft.raft_log.maybe_commit(index.0, term) && self.raft.should_bcast_commit() {
+            self.raft.bcast_append();
+        }
     }
 
     pub fn commit_status(&self, position: Position) -> CommitStatus {

@@ -114,6 +114,14 @@ impl Context {
         positions.filter(|position| self.log().holds(*position))
     }
 
+    /// The membership in the log that would leave two voters of three, until it is committed.
+    pub fn pending_pair(&self) -> Option<&Membership> {
+        let pending = self.identity.pending.iter();
+        let mut pairs =
+            pending.filter(|it| it.voters().count() == 2 && self.log().holds(it.position));
+        pairs.next().filter(|_| self.membership().voters().count() == 3)
+    }
+
     pub fn leader(&self) -> Option<&Member> {
         self.membership().member(self.raft.leader()?)
     }

@@ -3,9 +3,10 @@
 use crate::bootstrap;
 use crate::catch_up::StateTracker;
 use crate::context::Context;
-use crate::election::Forecast;
+use crate::election::{Forecast, awaiting_more_voters};
 use crate::fetch::Fetch;
 use crate::fitness::Fitness;
+use crate::quorum;
 use crate::status_exchange::StatusExchange;
 use crate::waiting::Waiting;
 
@@ -46,6 +47,12 @@ pub(crate) fn waiting(
             waiting => waiting,
         });
     }
+    if let Some(waiting) = why_no_pair(cx) {
+        return Some(waiting);
+    }
+    if quorum::needs_one_more(cx) {
+        return Some(awaiting_more_voters(cx));
+    }
     if !state.is_complete(cx) {
         let at_least = state.needed(cx);
         return Some(Waiting::Fetching { at_least, donor: fetch.current_donor(cx, at_least) });
@@ -57,7 +64,22 @@ pub(crate) fn waiting(
     if voters_min > 0 {
         return Some(Waiting::Regrowing { voters_min });
     }
+    // A rolling reboot that waits for each node to be ready thus never costs the cluster its quorum.
+    if !cx.identity.doubt.is_confirmed() {
+        return Some(Waiting::Confirming);
+    }
     (!cx.membership().is_established()).then_some(Waiting::Election)
+}
+
+/// Nothing commits while three voters shrink to two, unless both of those answer.
+fn why_no_pair(cx: &Context) -> Option<Waiting> {
+    let missing = cx.pending_pair()?.voters().find(|voter| !cx.is_up(voter))?;
+    let names = vec![missing.name.clone()];
+    Some(if cx.peers.is_gone(missing, cx.now) {
+        Waiting::DisksGone { gone: names }
+    } else {
+        Waiting::NoMajority { silent: names }
+    })
 }
 
 fn why_no_cluster(cx: &Context, exchange: &StatusExchange, state: &StateTracker) -> Waiting {

@@ -4,6 +4,9 @@
 //! promise that, so it records how far it may have acknowledged, its *ack mark*, and is *in doubt*.
 //! It goes on following the leader, but its vote is limited until it has caught up again.
 //!
+//! A node that has rebooted cannot even be sure that it would know of a loss. It is
+//! [*unconfirmed*](crate::quorum) until it has caught up.
+//!
 //! This module holds the rules that concern one node. [`crate::election`] counts the votes.
 
 use serde::{Deserialize, Serialize};
@@ -20,12 +23,19 @@ pub(crate) fn end_of(term: Term) -> Position {
 pub struct Doubt {
     #[serde(rename = "doubt")]
     ack_mark: Option<Position>,
+    #[serde(default, rename = "unconfirmed")]
+    is_unconfirmed: bool,
 }
 
 impl Doubt {
     /// The highest position that the node may have acknowledged, while it is in doubt.
     pub fn ack_mark(&self) -> Option<Position> {
         self.ack_mark
+    }
+
+    /// Whether the disk is known not to have gone back in time unnoticed.
+    pub fn is_confirmed(&self) -> bool {
+        !self.is_unconfirmed
     }
 
     /// The ack mark that a log calls for, if it may have lost entries.
@@ -46,24 +56,19 @@ impl Doubt {
         Some(exact_mark.unwrap_or(fallback))
     }
 
-    /// Records what an examination of the log found. Save the result before the log is repaired,
-    /// because the repair removes the evidence.
-    pub fn note_found(&mut self, found: &Found, mode: Mode) {
-        self.enter(Self::ack_mark_for(found, mode));
-    }
-
     /// Replaces the ack mark. This is only for `recover --adopt`, which gives a disk back the ack
     /// mark of its former id.
     pub fn restore_ack_mark(&mut self, ack_mark: Option<Position>) {
         self.ack_mark = ack_mark;
     }
 
-    /// A doubt outlives a restart.
+    /// A doubt outlives a restart, and so does being unconfirmed.
     ///
     /// C loses entry 10, repairs its log, and crashes before it has caught up. Its log now looks
     /// clean. If C took that at face value, it would vote for a log that lacks entry 10.
     pub(crate) fn after_restart(self) -> Self {
-        mutant!(ForgetDoubt => return Self::default());
+        mutant!(ForgetDoubt => return Self { ack_mark: None, ..self });
+        mutant!(RestartConfirms => return Self { is_unconfirmed: false, ..self });
         self
     }
 
@@ -82,6 +87,20 @@ impl Doubt {
     /// and with the old leader's acknowledgement that can be a majority.
     pub(crate) fn enter_for_corruption(&mut self, last: Position) {
         self.ack_mark = self.ack_mark.max(Some(last));
+    }
+
+    /// A node whose log nothing vouches for is unconfirmed.
+    ///
+    /// A, B and C commit entry 10, and C then boots on an older snapshot of its volume. Its log is
+    /// clean, so C, D and E would otherwise be a majority that has never heard of entry 10.
+    pub(crate) fn note_reboot(&mut self) {
+        mutant!(TrustRebootedDisk => return);
+        self.is_unconfirmed = true;
+    }
+
+    /// The node has caught up with the present leader, or the operator vouches for its disk.
+    pub(crate) fn confirm(&mut self) {
+        self.is_unconfirmed = false;
     }
 
     /// In strict mode, never vote for a log that ends before our ack mark.
@@ -127,7 +146,7 @@ impl Doubt {
     ) -> bool {
         let ends = self.ack_mark.is_some() && has_reached(target, log, durable);
         if ends {
-            *self = Self::default();
+            self.ack_mark = None;
         }
         ends
     }
@@ -138,7 +157,8 @@ impl Doubt {
     }
 }
 
-fn has_reached(target: Position, log: &Terms, durable: Index) -> bool {
+/// Whether the log durably holds the target.
+pub(crate) fn has_reached(target: Position, log: &Terms, durable: Index) -> bool {
     mutant!(EndDoubtEarly => return true);
     let is_held = log.term(target.index) == Some(target.term) || log.base().index > target.index;
     mutant!(EndDoubtBeforeDurable => return is_held);

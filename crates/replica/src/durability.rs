@@ -15,6 +15,7 @@ use tidemark_log::{Entry, Index, Meta, Op, Position, Term, Ticket};
 use tidemark_mutant::mutant;
 
 use crate::action::Action;
+use crate::config::ELECTION_TICKS;
 
 /// What an entry costs in memory beyond its payload.
 const ENTRY_OVERHEAD_BYTES: usize = 64;
@@ -235,6 +236,11 @@ impl Durability {
     /// For how many ticks an fsync has been due without the log finishing one.
     pub fn stuck_ticks(&self) -> u64 {
         self.stuck_ticks
+    }
+
+    /// Whether that has lasted for an election timeout.
+    pub fn is_stuck(&self) -> bool {
+        self.stuck_ticks >= ELECTION_TICKS
     }
 
     pub fn submitted(&self) -> Index {

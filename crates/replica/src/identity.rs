@@ -70,6 +70,9 @@ pub struct FormerIdentity {
     /// Its ack mark, if it was in doubt.
     #[serde(rename = "doubt")]
     pub ack_mark: Option<Position>,
+    /// Whether the disk was shown to have been further along, or to have lost its seat.
+    #[serde(default)]
+    pub is_outdated: bool,
 }
 
 /// A disk's record of who it is, which cluster it belongs to, and what it may have lost.
@@ -101,6 +104,10 @@ pub struct Identity {
     /// What it may have lost.
     #[serde(flatten)]
     pub doubt: Doubt,
+    /// The boot of the machine in which the operator vouched for this disk, until the next start. A
+    /// snapshot that is taken meanwhile is therefore not believed after a reboot.
+    #[serde(default)]
+    pub(crate) adopted_in_boot: Option<u64>,
     /// How far along each other member has been seen.
     pub(crate) witnessed: BTreeMap<DiskId, DurableProgress>,
     /// An entry that it has held as committed. It is saved within a few seconds, and tells a recovery
@@ -155,6 +162,7 @@ impl Identity {
             pending: Vec::new(),
             known_names: BTreeSet::new(),
             doubt: Doubt::default(),
+            adopted_in_boot: None,
             witnessed: BTreeMap::new(),
             committed: Position::default(),
             losses: Losses::default(),
@@ -198,12 +206,18 @@ impl Identity {
     }
 
     /// Becomes a disk that has promised nothing, with the same data.
-    pub(crate) fn take_new_id(&mut self, name: Name, disk: DiskId, vote: Option<u64>) {
+    pub(crate) fn take_new_id(
+        &mut self,
+        name: Name,
+        disk: DiskId,
+        vote: Option<u64>,
+        is_outdated: bool,
+    ) {
         let ack_mark = self.doubt.give_up_ack_mark();
         if name != self.name {
             self.former = None;
         } else if self.has_joined {
-            self.former = Some(FormerIdentity { disk: self.disk, vote, ack_mark });
+            self.former = Some(FormerIdentity { disk: self.disk, vote, ack_mark, is_outdated });
         }
         self.name = name;
         self.disk = disk;
@@ -269,11 +283,13 @@ mod tests {
     #[test]
     fn the_stored_form_keeps_its_names() {
         let stored = concat!(
-            r#"{"name":"n0","disk":7,"former":{"disk":6,"vote":null,"doubt":{"term":1,"index":2}},"#,
+            r#"{"name":"n0","disk":7,"former":{"disk":6,"vote":null,"doubt":{"term":1,"index":2},"#,
+            r#""is_outdated":true},"#,
             r#""opens":3,"used":true,"seated":true,"membership":{"charter":{"cluster_id":1,"#,
             r#""tier":"strict","window":8},"position":{"term":0,"index":0},"seeded":null,"#,
             r#""losses":[],"voters_min":0,"members":[]},"pending":[],"#,
             r#""known_names":[],"doubt":{"term":4,"index":18446744073709551615},"#,
+            r#""unconfirmed":true,"adopted_in_boot":5,"#,
             r#""witnessed":{"8":{"boot":1,"tick":5,"opens":2,"ballot":[3,true],"settled":4}},"#,
             r#""committed":{"term":1,"index":1},"losses":[{"from":2,"through":3}],"#,
             r#""seed":{"cluster_id":2,"last":{"term":1,"index":2},"first_lost":2,"root":3,"#,

@@ -20,6 +20,7 @@
 //! |---|---|
 //! | `boot` | What a starting node makes of its disk |
 //! | `doubt` | What a node does when its log may have lost acknowledged entries |
+//! | `quorum` | Which voters are enough, when some have rebooted |
 //! | `election` | When to campaign, and whose votes count |
 //! | `consensus`, `log_view` | raft-rs, and the log as it sees it |
 //! | `log_writer` | In which order changes go to the log, and when it syncs |
@@ -67,6 +68,7 @@ mod message;
 mod outbox;
 mod peers;
 mod progress;
+mod quorum;
 mod read_index;
 mod replica;
 mod replication;
@@ -84,7 +86,7 @@ mod watch_limit;
 mod wire;
 
 pub use action::Action;
-pub use boot::{Boot, BootError, Start, StateFound, boot};
+pub use boot::{AdoptError, Boot, BootError, Start, StateFound, adopt, boot};
 pub use bootstrap::InitError;
 pub use config::{Config, ELECTION_TICKS, WINDOW_DEFAULT};
 pub use doubt::Doubt;

@@ -5,8 +5,8 @@ use std::fmt;
 use raft::eraftpb::MessageType;
 use tidemark_log::{Index, Position, Term};
 
-use crate::DiskId;
 use crate::status::PeerStatus;
+use crate::{DiskId, Doubt};
 
 pub(crate) type RaftMessage = raft::eraftpb::Message;
 
@@ -33,12 +33,12 @@ pub(crate) enum Body {
 
 #[derive(Clone, Debug)]
 pub(crate) enum Content {
-    /// A vote comes with the sender's ack mark, if it is in doubt.
-    Raft(RaftMessage, Option<Position>),
+    /// It comes with the sender's doubt, which says what a vote or an acknowledgement is worth.
+    Raft(RaftMessage, Doubt),
     /// The leader, or one of its followers, asks whether it still leads.
     Confirm { term: Term, round: u64 },
     /// A voter answers that it has seen no later term.
-    Confirmed { term: Term, round: u64 },
+    Confirmed { term: Term, round: u64, doubt: Doubt },
 }
 
 /// What a message commits its sender to, for a simulator that holds the sender to it.
@@ -158,12 +158,12 @@ impl Message {
 /// One line, for a trace. A position is written `term/index`.
 impl fmt::Display for Message {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (raft, ack_mark) = match &self.0 {
+        let (raft, doubt) = match &self.0 {
             Body::Status(status) => {
                 write!(f, "Status")?;
                 return status.directive.map_or(Ok(()), |it| write!(f, " with {it:?}"));
             }
-            Body::Addressed { content: Content::Raft(raft, ack_mark), .. } => (raft, ack_mark),
+            Body::Addressed { content: Content::Raft(raft, doubt), .. } => (raft, doubt),
             Body::Addressed { content, .. } => return write!(f, "{content:?}"),
         };
         write!(f, "{:?} in term {} at {}/{}", raft.msg_type, raft.term, raft.log_term, raft.index)?;
@@ -176,6 +176,10 @@ impl fmt::Display for Message {
         if raft.reject {
             write!(f, ", refused")?;
         }
-        ack_mark.map_or(Ok(()), |mark| write!(f, ", in doubt up to {}/{}", mark.term, mark.index))
+        if !doubt.is_confirmed() {
+            write!(f, ", unconfirmed")?;
+        }
+        let Some(mark) = doubt.ack_mark() else { return Ok(()) };
+        write!(f, ", in doubt up to {}/{}", mark.term, mark.index)
     }
 }

@@ -4,7 +4,6 @@
 //! - An acknowledgement also waits for its entries. No other message waits with it, so that a slow
 //!   disk does not look like a dead node.
 
-use raft::eraftpb::MessageType;
 use tidemark_log::{Index, Term};
 use tidemark_mutant::mutant;
 
@@ -40,16 +39,11 @@ impl Outbox {
 
     /// Takes what raft-rs wants to send, and sends all that may go now.
     pub fn poll(&mut self, cx: &mut Context) {
-        let (term, ack_mark) = (cx.raft.term(), cx.identity.doubt.ack_mark());
+        let (term, doubt) = (cx.raft.term(), cx.identity.doubt);
         cx.raft.drain_messages(|outgoing| match outgoing {
             Outgoing::AckDue { leader, index } => self.queue_ack(leader, term, index),
             Outgoing::Message(message) => {
-                let is_vote = matches!(
-                    message.msg_type,
-                    MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse
-                );
-                let to = DiskId(message.to);
-                self.hold(to, Content::Raft(message, ack_mark.filter(|_| is_vote)));
+                self.hold(DiskId(message.to), Content::Raft(message, doubt));
             }
         });
         // An acknowledgement of an earlier term may be about entries that have been replaced.
@@ -72,7 +66,7 @@ impl Outbox {
         let highest = self.pending_acks.extract_if(.., |index| *index <= limit.index()).max();
         let held = highest.and_then(|index| limit.narrow_to(index));
         if let Some(message) = held.and_then(|held| cx.raft.acknowledgement(leader, held)) {
-            self.hold(leader, Content::Raft(message, None));
+            self.hold(leader, Content::Raft(message, cx.identity.doubt));
         }
     }
 
@@ -94,6 +88,7 @@ fn may_send(cx: &Context) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use raft::eraftpb::MessageType;
     use tidemark_log::{Mode, Notice, Ticket};
 
     use super::*;

@@ -14,7 +14,7 @@ use tidemark_log::Index;
 
 use crate::context::Context;
 use crate::ids::DiskId;
-use crate::term_check::{Recipients, Round, Survey, is_worth_a_round};
+use crate::term_check::{Answer, Recipients, Round, Survey, is_worth_a_round};
 
 /// The rounds of one leader's term.
 #[derive(Default)]
@@ -52,8 +52,9 @@ impl ReadIndex {
         self.confirmed
     }
 
-    pub fn handle_answer(&mut self, from: DiskId, round: Round) {
-        self.survey.note_answer(from, round.min(self.survey.asked()));
+    pub fn handle_answer(&mut self, from: DiskId, answer: Answer) {
+        let round = answer.round.min(self.survey.asked());
+        self.survey.note_answer(from, Answer { round, ..answer });
         self.has_news = true;
     }
 
@@ -115,7 +116,7 @@ mod tests {
     use crate::testing::{at, context, disk};
 
     fn answer(rounds: &mut ReadIndex, cx: &mut Context, node: u64, round: Round) {
-        rounds.handle_answer(disk(node), round);
+        rounds.handle_answer(disk(node), Answer { round, is_confirmed: true });
         rounds.poll(cx, false);
     }
 

@@ -1,5 +1,5 @@
 //! What only a leader does: it proposes entries, sends them to each follower, reads old ones back
-//! for those that lag, and chooses a successor.
+//! for those that lag, counts commits, and chooses a successor.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -16,7 +16,8 @@ use crate::consensus::{FollowerProgress, RaftRole};
 use crate::context::Context;
 use crate::fitness::Fitness;
 use crate::ids::DiskId;
-use crate::membership::Member;
+use crate::membership::{Member, Membership};
+use crate::quorum;
 use crate::read_index::ReadIndex;
 use crate::status::LeaderDirective;
 
@@ -43,6 +44,8 @@ struct Follower {
     matched_before: Index,
     /// How often it has been asked to take over, and has not.
     offers: u32,
+    /// Whether it has said, in this term, that it is [confirmed](crate::quorum).
+    is_confirmed: bool,
 }
 
 /// The state of a leader. It is dropped with the term.
@@ -159,6 +162,32 @@ impl Leadership {
         self.followers.remove(&follower);
         mutant!(NoRewind => return);
         cx.raft.rewind(follower);
+    }
+
+    /// Notes what a follower says of itself in a message of this term.
+    pub fn note_confirmed(&mut self, follower: DiskId, is_confirmed: bool) {
+        self.followers.entry(follower).or_default().is_confirmed = is_confirmed;
+    }
+
+    /// Commits what a [quorum](crate::quorum) has acknowledged.
+    ///
+    /// A leads B, and both are cut off while C, D and E elect D. C then boots on a snapshot from A's
+    /// term. If its acknowledgement completed a majority, A would overwrite what D has committed.
+    pub fn commit(&self, cx: &mut Context) {
+        if cx.raft.role() != RaftRole::Leader || cx.raft.term() != self.term {
+            return;
+        }
+        let is_confirmed = |disk: DiskId| {
+            mutant!(CountUnconfirmedAck => return true);
+            // A quorum has elected this process, so its log has all that was ever committed.
+            disk == cx.disk() || self.followers.get(&disk).is_some_and(|it| it.is_confirmed)
+        };
+        let acknowledged = |it: &Member| Some((cx.raft.matched(it.disk)?, is_confirmed(it.disk)));
+        let Some(mut index) = quorum::reached(cx.membership(), acknowledged) else { return };
+        if let Some(next) = cx.pending_pair() {
+            index = index.min(limit_under(next, acknowledged));
+        }
+        cx.raft.commit_acknowledged(index);
     }
 
     /// Notes that a follower has acknowledged an entry which is not in this log.
@@ -342,6 +371,19 @@ impl Leadership {
     }
 }
 
+/// While three voters shrink to two, that change and whatever follows it commit only on both of those.
+/// Any larger majority keeps two copies without the voter that leaves.
+///
+/// A and B commit entry 10, and then B's removal. A boots on a snapshot from before both. A and C are
+/// now all the voters, and neither has entry 10.
+fn limit_under(
+    next: &Membership,
+    acknowledged: impl FnMut(&Member) -> Option<(Index, bool)>,
+) -> Index {
+    mutant!(CommitWithOldVotersAlone => return Index(u64::MAX));
+    quorum::reached(next, acknowledged).unwrap_or_default().max(next.position.index - 1)
+}
+
 /// Asks the fit successor with the longest log to campaign, without waiting for it to catch up.
 pub(crate) fn abdicate(cx: &mut Context, fitness: &Fitness, successors: &[DiskId]) {
     let rank = |voter: &Member| {
@@ -397,9 +439,14 @@ fn is_append_due(progress: FollowerProgress, last: Index) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use raft::eraftpb::MessageType;
+
     use super::*;
     use crate::log_writer::NewEntries;
-    use crate::testing::{ACK_WINDOW, at, disk, hear, leader_context, store_new_entries};
+    use crate::message::RaftMessage;
+    use crate::testing::{
+        ACK_WINDOW, at, disk, hear, leader_context, message_from, store_new_entries,
+    };
 
     #[test]
     fn entries_wait_only_until_they_are_a_small_share_of_those_in_flight() {
@@ -423,6 +470,23 @@ mod tests {
         assert_eq!((leadership.opening(), cx.raft.next_index()), (through, through + 1));
         let _ = NewEntries::take(&mut cx);
         assert_eq!(cx.identity.losses, crate::Loss { from: Index(11), through }.into());
+    }
+
+    /// This also shows that raft-rs commits nothing by its own count of a majority.
+    #[test]
+    fn an_unconfirmed_follower_completes_no_majority() {
+        let mut cx = leader_context(Mode::Strict, 5);
+        let mut leadership = Leadership::begin(&mut cx, false);
+        store_new_entries(&mut cx);
+        let mut acknowledge = |node, is_confirmed| {
+            let ack = message_from(node, MessageType::MsgAppendResponse, 2);
+            cx.raft.step(RaftMessage { index: 11, log_term: 2, ..ack });
+            leadership.note_confirmed(disk(node), is_confirmed);
+            leadership.commit(&mut cx);
+            cx.raft.commit_index().0
+        };
+        assert_eq!([acknowledge(1, true), acknowledge(2, true), acknowledge(3, false)], [0; 3]);
+        assert_eq!(acknowledge(4, false), 11);
     }
 
     #[test]

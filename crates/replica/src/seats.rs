@@ -13,6 +13,7 @@ use crate::catch_up::StateTracker;
 use crate::context::Context;
 use crate::ids::{DiskId, Name};
 use crate::membership::{Member, Membership, Role, Vacancy};
+use crate::quorum::{Voice, expected_voice, is_quorum};
 use crate::status::PeerStatus;
 
 /// The identity, which holds the membership more than once, must fit beside the vote.
@@ -138,8 +139,13 @@ impl<'a> ChangePlanner<'a> {
     }
 
     fn check_majority_answers(&self, next: &Membership) -> Result<(), ChangeError> {
-        let answering = next.voters().filter(|voter| self.cx.is_up(voter)).count();
-        if answering < next.majority() { Err(ChangeError::WouldLoseMajority) } else { Ok(()) }
+        let cx = self.cx;
+        let voice = |it: &Member| if cx.is_up(it) { expected_voice(cx, it) } else { Voice::Absent };
+        if is_quorum(next.voters().map(voice)) {
+            Ok(())
+        } else {
+            Err(ChangeError::WouldLoseMajority)
+        }
     }
 
     /// Some voter that remains must have the state, since only voters give it to others.
@@ -244,7 +250,10 @@ impl<'a> ChangePlanner<'a> {
         let needed = near_commit.max(cx.membership().position.index);
         let matched = cx.raft.matched(learner.disk).unwrap_or_default();
         cx.status_of(learner).is_some_and(|status| {
-            status.is_verified && status.is_intact() && matched.min(status.applied) >= needed
+            status.is_verified
+                && status.is_confirmed
+                && status.is_intact()
+                && matched.min(status.applied) >= needed
         })
     }
 }

@@ -84,6 +84,12 @@ pub(crate) struct PeerStatus {
     pub base: Position,
     pub last: Position,
     pub ack_mark: Option<Position>,
+    /// False from a reboot until it has [caught up](crate::quorum).
+    pub is_confirmed: bool,
+    /// Whether its log has stopped syncing, so that it can neither vote nor acknowledge.
+    pub is_log_stuck: bool,
+    /// The id that its disk had until it was taken for a copy.
+    pub former_disk: Option<DiskId>,
     /// Zero if its state is damaged.
     pub applied: Index,
     /// Whether its log takes up where its state ends.
@@ -125,6 +131,9 @@ impl PeerStatus {
             base: Position::default(),
             last: Position::default(),
             ack_mark: None,
+            is_confirmed: false,
+            is_log_stuck: false,
+            former_disk: None,
             applied: Index(0),
             has_complete_state: false,
             health: Health::default(),

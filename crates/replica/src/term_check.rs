@@ -1,7 +1,7 @@
 //! Asks the voters whether they have seen a later term, which is what a linearizable read needs to
 //! know.
 //!
-//! If a majority has seen no term after `T` at some moment after a read arrived, then no later
+//! If a [quorum](crate::quorum) has seen no term after `T` at some moment after a read arrived, then no later
 //! leader had been elected when the read arrived. Every write that was acknowledged by then is
 //! therefore committed on the leader of `T`. It does not matter who asks the voters. So a follower asks them
 //! itself, while it asks the leader for its commit index, and a read takes one round trip there too.
@@ -19,6 +19,7 @@ use tidemark_mutant::mutant;
 use crate::context::Context;
 use crate::ids::DiskId;
 use crate::message::Content;
+use crate::quorum;
 
 /// About how many rounds a busy node begins in one round trip.
 const ROUNDS_PER_ROUND_TRIP: usize = 4;
@@ -54,14 +55,33 @@ pub(crate) enum Recipients {
     All,
 }
 
+/// A voter's answer to a round.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Answer {
+    pub round: Round,
+    /// Whether the voter was [confirmed](crate::quorum) when it answered.
+    pub is_confirmed: bool,
+}
+
+impl Answer {
+    /// An unconfirmed voter may have forgotten the very term that it is asked about.
+    ///
+    /// C, D and E elect D, which sells a slot. C then boots on a snapshot from the term of the old
+    /// leader A. If its answer completed a majority, A would serve a read that finds the slot free.
+    fn counts_in_full(self) -> bool {
+        mutant!(CountUnconfirmedAnswer => return true);
+        self.is_confirmed
+    }
+}
+
 /// The questions and answers about one term. The leader and this node are never asked: the caller
 /// knows their terms by other means.
 #[derive(Default)]
 pub(crate) struct Survey {
     /// The last round that was sent.
     asked: Round,
-    /// The latest round that each voter has answered. That answer serves all earlier rounds too.
-    answered: BTreeMap<DiskId, Round>,
+    /// Each voter's answer to the latest round. It serves all earlier rounds too.
+    answered: BTreeMap<DiskId, Answer>,
 }
 
 impl Survey {
@@ -85,30 +105,33 @@ impl Survey {
         }
     }
 
-    pub fn note_answer(&mut self, from: DiskId, round: Round) {
-        assert!(round <= self.asked, "no answer counts for a round that is yet to be sent");
-        let answered = self.answered.entry(from).or_default();
-        *answered = round.max(*answered);
+    pub fn note_answer(&mut self, from: DiskId, answer: Answer) {
+        assert!(answer.round <= self.asked, "no answer counts for a round that is yet to be sent");
+        if self.last_answered(from) <= Some(answer.round) {
+            self.answered.insert(from, answer);
+        }
     }
 
     fn last_answered(&self, voter: DiskId) -> Option<Round> {
-        self.answered.get(&voter).copied()
+        self.answered.get(&voter).map(|answer| answer.round)
     }
 
-    /// The last round that a majority of the voters has confirmed. A learner is no part of that
-    /// majority, even for its own reads.
+    /// The last round that a quorum of the voters has confirmed. A learner is no part of that
+    /// quorum, even for its own reads.
     ///
     /// A leads B and C, and is cut off together with a learner. If the learner counted itself, it
     /// would serve reads from A's commit index while B and C went on selling.
     pub fn confirmed(&self, cx: &Context, leader: DiskId) -> Round {
-        let answer = |disk| {
-            let is_unasked = [leader, cx.disk()].contains(&disk);
-            if is_unasked { Some(self.asked) } else { self.last_answered(disk) }
+        let answer = |disk| match self.answered.get(&disk) {
+            // A quorum has elected the leader since it started.
+            _ if disk == leader => Some((self.asked, true)),
+            _ if disk == cx.disk() => Some((self.asked, cx.identity.doubt.is_confirmed())),
+            answer => answer.map(|it| (it.round, it.counts_in_full())),
         };
         mutant!(LearnerConfirms => if !cx.is_voter() && cx.membership().majority() <= 2 {
             return self.asked;
         });
-        cx.membership().majority_reached(|voter| answer(voter.disk)).unwrap_or_default()
+        quorum::reached(cx.membership(), |voter| answer(voter.disk)).unwrap_or_default()
     }
 }
 
@@ -201,12 +224,12 @@ impl FollowerChecks {
         Some(TermCheck { electorate, round })
     }
 
-    pub fn handle_answer(&mut self, from: DiskId, term: Term, round: Round) {
+    pub fn handle_answer(&mut self, from: DiskId, term: Term, answer: Answer) {
         if let Some(series) = &mut self.current
             && series.electorate.term == term
-            && (series.first..=self.last).contains(&round)
+            && (series.first..=self.last).contains(&answer.round)
         {
-            series.survey.note_answer(from, round);
+            series.survey.note_answer(from, answer);
         }
     }
 
@@ -266,6 +289,10 @@ mod tests {
         (cx, FollowerChecks::new(1000))
     }
 
+    fn answer(round: Round) -> Answer {
+        Answer { round, is_confirmed: true }
+    }
+
     fn asked(cx: &mut Context) -> Vec<Name> {
         let recipient = |it| if let Action::Send(name, _) = it { Some(name) } else { None };
         cx.actions.drain(..).filter_map(recipient).collect()
@@ -282,12 +309,24 @@ mod tests {
     fn of_five_voters_one_more_must_answer_this_very_round_or_a_later_one() {
         let (mut cx, mut checks) = follower(5);
         let [first, second, third] = [(); 3].map(|()| checks.begin(&mut cx).unwrap());
-        checks.handle_answer(disk(2), Term(1), Round(third.round.0 + 1));
-        checks.handle_answer(disk(2), Term(2), third.round);
+        checks.handle_answer(disk(2), Term(1), answer(Round(third.round.0 + 1)));
+        checks.handle_answer(disk(2), Term(2), answer(third.round));
         assert_eq!(checks.status(&cx, first), Pending);
-        checks.handle_answer(disk(2), Term(1), second.round);
+        checks.handle_answer(disk(2), Term(1), answer(second.round));
         let statuses = [first, second, third].map(|check| checks.status(&cx, check));
         assert_eq!(statuses, [Confirmed, Confirmed, Pending]);
+    }
+
+    #[test]
+    fn the_answer_of_an_unconfirmed_voter_needs_another() {
+        let (mut cx, mut checks) = follower(5);
+        let check = checks.begin(&mut cx).unwrap();
+        let statuses = [2, 3].map(|node| {
+            let answer = Answer { round: check.round, is_confirmed: false };
+            checks.handle_answer(disk(node), Term(1), answer);
+            checks.status(&cx, check)
+        });
+        assert_eq!(statuses, [Pending, Confirmed]);
     }
 
     #[test]
@@ -297,7 +336,7 @@ mod tests {
         assert_eq!(asked(&mut cx), [name(2), name(3)]);
         checks.tick(&mut cx);
         assert_eq!(asked(&mut cx), [name(2), name(3), name(4)]);
-        checks.handle_answer(disk(4), Term(1), check.round);
+        checks.handle_answer(disk(4), Term(1), answer(check.round));
         checks.begin(&mut cx);
         assert_eq!(asked(&mut cx), [name(4), name(2)]);
     }

@@ -8,6 +8,7 @@ use tidemark_log::{Entry, Index, Mode, Position, Term, Terms};
 
 use crate::context::Context;
 use crate::message::RaftMessage;
+use crate::quorum::Voice;
 use crate::status::PeerStatus;
 use crate::{ClusterConfig, Config, DiskId, Identity, Member, Membership, Name, adoption};
 
@@ -23,6 +24,16 @@ pub fn name(node: u64) -> Name {
 
 pub fn disk(node: u64) -> DiskId {
     DiskId(100 + node)
+}
+
+/// A voter is `C`onfirmed, `U`nconfirmed, e`x`cused, or `-` for absent.
+pub fn voice(letter: char) -> Voice {
+    match letter {
+        'C' => Voice::Confirmed,
+        'U' => Voice::Unconfirmed,
+        'x' => Voice::Excused,
+        _ => Voice::Absent,
+    }
 }
 
 /// A log whose entries are all of the last one's term.
@@ -107,6 +118,7 @@ pub fn status(cx: &Context, node: u64) -> PeerStatus {
     status.peer_address = format!("n{node}:1");
     status.membership = cx.membership().clone();
     status.is_verified = true;
+    status.is_confirmed = true;
     status.has_complete_state = true;
     status.last = cx.last();
     status.applied = cx.last().index;

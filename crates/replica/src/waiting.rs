@@ -53,6 +53,15 @@ pub enum Waiting {
         /// The voters that are silent.
         silent: Vec<Name>,
     },
+    /// Those who answer are a majority only with voters that have rebooted, so one more is needed.
+    Unconfirmed {
+        /// The voters that have rebooted, and have not caught up since.
+        rebooted: Vec<Name>,
+        /// The voters that are silent, or whose disks are hung or gone.
+        awaited: Vec<Name>,
+    },
+    /// It has rebooted, and has yet to catch up with the leader.
+    Confirming,
     /// Everybody answers and nobody can win: a committed entry may exist nowhere.
     PossibleLoss,
     /// An election is under way.
@@ -84,6 +93,7 @@ const IF_LOST: &str = "follow \"After a disaster\" in the runbook, which begins 
                        machines and ends with `tidemark recover --accept-loss` and `tidemark init`";
 
 impl fmt::Display for Waiting {
+    #[expect(clippy::too_many_lines, reason = "it is a table")]
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::NeedsInit { missing } => {
@@ -152,6 +162,19 @@ impl fmt::Display for Waiting {
                 "some voters may have lost acknowledged writes, so no leader can be elected \
                  without hearing more of them: start {}. If they are lost for good, {IF_LOST}",
                 silent.join(", ")
+            ),
+            Self::Unconfirmed { rebooted, awaited } => write!(
+                f,
+                "a rebooted disk may be an old snapshot, so one voter more than a majority is \
+                 needed: bring back one of {}, with its own disk. If none can return, and \
+                 you are sure that no disk of {} was rolled back, stop each of those and run \
+                 `tidemark recover --adopt` on it",
+                awaited.join(", "),
+                rebooted.join(", ")
+            ),
+            Self::Confirming => f.write_str(
+                "this node has rebooted, and is catching up with the leader before it counts in \
+                 full. If this lasts, check that it reaches the other voters",
             ),
             Self::PossibleLoss => write!(
                 f,

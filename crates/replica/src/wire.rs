@@ -11,7 +11,7 @@ use tidemark_log::{Index, Position, Term};
 use crate::log_view::{kind_of, raft_entry};
 use crate::message::{Body, Content, RaftMessage};
 use crate::status::PeerStatus;
-use crate::{DiskId, Message};
+use crate::{DiskId, Doubt, Message};
 
 /// No index or term comes near this, so arithmetic on what a peer sent cannot overflow.
 const NUMBER_MAX: u64 = 1 << 62;
@@ -59,7 +59,7 @@ enum Header {
 enum ContentHeader {
     Raft(RaftHeader),
     Confirm { term: Term, round: u64 },
-    Confirmed { term: Term, round: u64 },
+    Confirmed { term: Term, round: u64, doubt: Doubt },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,7 +72,7 @@ struct RaftHeader {
     commit_term: u64,
     reject_hint: Option<u64>,
     transfer: bool,
-    ack_mark: Option<Position>,
+    doubt: Doubt,
 }
 
 impl Message {
@@ -85,11 +85,11 @@ impl Message {
             }
         };
         let content = match *content {
-            Content::Raft(ref raft, ack_mark) => {
-                ContentHeader::Raft(RaftHeader::of(raft, ack_mark))
-            }
+            Content::Raft(ref raft, doubt) => ContentHeader::Raft(RaftHeader::of(raft, doubt)),
             Content::Confirm { term, round } => ContentHeader::Confirm { term, round },
-            Content::Confirmed { term, round } => ContentHeader::Confirmed { term, round },
+            Content::Confirmed { term, round, doubt } => {
+                ContentHeader::Confirmed { term, round, doubt }
+            }
         };
         MessageHeader(Header::Addressed { cluster_id, from, opens, to, content })
     }
@@ -116,17 +116,19 @@ impl Message {
         };
         let content = match content {
             ContentHeader::Raft(header) => {
-                Content::Raft(header.message(from, to, entries)?, header.ack_mark)
+                Content::Raft(header.message(from, to, entries)?, header.doubt)
             }
             ContentHeader::Confirm { term, round } => Content::Confirm { term, round },
-            ContentHeader::Confirmed { term, round } => Content::Confirmed { term, round },
+            ContentHeader::Confirmed { term, round, doubt } => {
+                Content::Confirmed { term, round, doubt }
+            }
         };
         Ok(Self(Body::Addressed { cluster_id, from, opens, to, content }))
     }
 }
 
 impl RaftHeader {
-    fn of(raft: &RaftMessage, ack_mark: Option<Position>) -> Self {
+    fn of(raft: &RaftMessage, doubt: Doubt) -> Self {
         let raft_type = RAFT_TYPES.iter().position(|known| *known == raft.msg_type);
         Self {
             raft_type: raft_type.expect("the replica gives raft-rs no cause to send any other"),
@@ -137,7 +139,7 @@ impl RaftHeader {
             commit_term: raft.commit_term,
             reject_hint: raft.reject.then_some(raft.reject_hint),
             transfer: !raft.context.is_empty(),
-            ack_mark,
+            doubt,
         }
     }
 

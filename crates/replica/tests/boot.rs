@@ -6,8 +6,8 @@ use tidemark_log::{
     Copied, FaultDisk, Found, Index, Log, Loss, Meta, Mode, Position, Term, Verdict,
 };
 use tidemark_replica::{
-    Boot, BootError, ClusterConfig, Config, DiskId, Identity, Lineage, Membership, Rejoin, Seed,
-    Start, StateFound, boot,
+    AdoptError, Boot, BootError, ClusterConfig, Config, DiskId, Identity, Lineage, Membership,
+    Rejoin, Seed, Start, StateFound, adopt, boot,
 };
 
 const ID: DiskId = DiskId(7);
@@ -188,4 +188,55 @@ fn a_seed_that_has_created_a_cluster_moves_its_state_on_and_is_a_seed_again_with
     assert!(start(Mode::Strict, &found, state(at(100, 100))).identity.mode().is_some());
     let without_state = start(Mode::Strict, &found, StateFound::default()).identity;
     assert!(without_state.mode().is_none() && without_state.seed.is_some());
+}
+
+fn is_confirmed_at_start(found: &Found) -> bool {
+    start(Mode::Strict, found, StateFound::default()).identity.doubt.is_confirmed()
+}
+
+/// The same disk after one start.
+fn started(mut found: Found) -> Found {
+    found.meta = start(Mode::Strict, &found, StateFound::default()).meta();
+    found
+}
+
+fn adopted(mut found: Found) -> Result<Found, AdoptError> {
+    (_, found.meta) = adopt(&found, Identity::decode(&found.meta.host).unwrap())?;
+    Ok(found)
+}
+
+#[test]
+fn a_disk_that_nothing_vouches_for_is_unconfirmed_and_a_restart_does_not_change_that() {
+    assert!(is_confirmed_at_start(&empty()));
+    let mut found = member(Mode::Strict, |_| {});
+    found.is_vouched_for = true;
+    assert!(is_confirmed_at_start(&found));
+    found.is_vouched_for = false;
+    let mut restarted = started(found);
+    restarted.is_vouched_for = true;
+    assert!(!is_confirmed_at_start(&restarted));
+}
+
+#[test]
+fn the_operator_vouches_for_one_start_in_the_same_boot() {
+    let rebooted = || adopted(started(member(Mode::Strict, |_| {}))).unwrap();
+    assert!(is_confirmed_at_start(&rebooted()));
+    assert!(!is_confirmed_at_start(&started(rebooted())));
+    let mut snapshot = rebooted();
+    snapshot.boot_id += 1;
+    assert!(!is_confirmed_at_start(&snapshot));
+}
+
+#[test]
+fn the_operator_overrules_neither_a_witness_nor_a_doubt() {
+    let witnessed = || member(Mode::Strict, |identity| identity.rejoin = Some(Rejoin::NewId));
+    let mut remembered = member(Mode::Strict, |_| {});
+    remembered.copied = Some(Copied::RuntimeIsAhead);
+    for found in [witnessed(), started(witnessed()), remembered] {
+        assert_eq!(adopted(found).err(), Some(AdoptError::Outdated));
+    }
+    let mut damaged = member(Mode::Strict, |_| {});
+    damaged.verdict = lost(Some(at(4, 30)), true);
+    let identity = Identity::decode(&adopted(damaged).unwrap().meta.host).unwrap();
+    assert_eq!(identity.doubt.ack_mark(), Some(at(4, 30)));
 }

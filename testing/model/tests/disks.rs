@@ -38,6 +38,23 @@ fn torn_writes_and_damaged_tails_are_safe() {
 }
 
 #[test]
+fn one_disk_that_is_rolled_back_unnoticed_loses_nothing() {
+    assert_safe(Scenario::UNSEEN_COPY, "an unconfirmed node leads after a rollback");
+    let budget = Budget { elections: 2, writes: 1, old_copies: 1, ..Budget::default() };
+    let scenario = Scenario { budget, ..Scenario::UNSEEN_COPY };
+    assert_safe(scenario, "a second leader commits");
+    for (scenario, mutant) in [
+        (scenario, Mutant::CountUnconfirmedVote),
+        (scenario, Mutant::CountUnconfirmedAck),
+        (scenario, Mutant::CountUnconfirmedAnswer),
+        (scenario, Mutant::ConfirmByAnyLeader),
+        (Scenario::UNSEEN_COPY_WHILE_MEMBERS_CHANGE, Mutant::CommitWithOldVotersAlone),
+    ] {
+        assert!(search(scenario, Some(mutant)).violation.is_some(), "{mutant:?} breaks nothing");
+    }
+}
+
+#[test]
 fn relaxed_mode_loses_only_what_it_may() {
     assert_safe(Scenario::RELAXED, "a relaxed cluster loses a write");
     assert_safe(Scenario::RELAXED_TAILS, "a node in doubt leads");

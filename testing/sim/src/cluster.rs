@@ -113,6 +113,8 @@ impl<'a> Cluster<'a> {
                 disk.is_damaged().then(|| "damaged".to_owned()),
                 disk.log_may_be_corrupt().then(|| "possibly corrupt".to_owned()),
                 identity.doubt.ack_mark().map(|mark| format!("in doubt up to {}", At(mark))),
+                (!identity.doubt.is_confirmed()).then(|| "unconfirmed".to_owned()),
+                disk.is_rolled_back().then(|| "rolled back".to_owned()),
                 replica.waiting().map(|waiting| format!("{waiting:?}")),
             ];
             for note in notes.into_iter().flatten() {

@@ -214,6 +214,36 @@ pub fn rejoin_contradicted_nodes(world: &mut World) -> Checked {
     Ok(())
 }
 
+/// Adopts each of these machines that says that it waits for more voters after its own reboot. The
+/// operator vouches for no old copy.
+pub fn adopt_waiting_nodes(world: &mut World, machines: &[usize]) -> Checked {
+    for &machine in machines {
+        let waiting = world.cluster().replica(machine).and_then(tidemark_replica::Replica::waiting);
+        let Some(Waiting::Unconfirmed { rebooted, .. }) = waiting else { continue };
+        if rebooted.contains(&name_of(machine)) && !world.disks[machine].is_rolled_back() {
+            adopt(world, machine)?;
+        }
+    }
+    Ok(())
+}
+
+/// Stops a node, runs `tidemark recover --adopt` on it, and starts it again.
+pub fn adopt(world: &mut World, machine: usize) -> Checked {
+    note!("n{machine} is adopted");
+    world.stop_and_restart(machine, Stop::Clean)?;
+    let disk = &mut world.disks[machine];
+    // A fault that is still armed may fail the command, which the operator then repeats.
+    let files = Arc::new(disk.files().clone());
+    let Ok(found) = Log::examine(files, log_config(&world.plan)) else { return Ok(()) };
+    let identity = Identity::decode(&found.meta.host).map_err(crash)?;
+    let Ok((_, meta)) = tidemark_replica::adopt(&found, identity) else { return Ok(()) };
+    if found.accept_stepped(meta.clone()).and_then(tidemark_log::SteppedLog::close).is_ok() {
+        disk.note_identity_saved(meta.host);
+        world.coverage.add(CoverageMark::Adopted);
+    }
+    Ok(())
+}
+
 /// `tidemark recover --rejoin`, on a stopped machine.
 pub fn rejoin(world: &mut World, machine: usize) -> Checked {
     assert!(world.machines[machine].process.is_none(), "the command needs the directory's lock");

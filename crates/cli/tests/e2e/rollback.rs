@@ -53,13 +53,15 @@ async fn await_record_of_sale(witness: &Node, nodes: &[Node], revision: u64) {
 }
 
 /// Rolls the first three nodes back, and sells the slot again while the witnesses are frozen. Copying
-/// onto the files that are there keeps their inodes, as the rollback of a volume does.
+/// onto the files that are there keeps their inodes, as the rollback of a volume does. Three rebooted
+/// nodes would wait, so the operator makes the mistake of vouching for them.
 async fn sell_again(cluster: &mut Cluster) {
     cluster.nodes[3..].iter().for_each(Node::freeze);
     cluster.nodes[..3].iter_mut().for_each(Node::kill);
     for node in &mut cluster.nodes[..3] {
         shell(r#"rm -r "$DIR/state" "$DIR.run"; cp -r "$DIR.snapshot/." "$DIR""#, &node.data_dir)
             .await;
+        node.recover("--adopt").await.unwrap();
     }
     cluster.nodes[..3].iter_mut().for_each(Node::start);
     sell(&cluster.nodes[0], "seat", "bob").await;

@@ -60,6 +60,11 @@ pub struct Found {
     pub terms: Terms,
     /// Whether it looks like an old copy. The verdict does not take this into account.
     pub copied: Option<Copied>,
+    /// Whether the runtime directory vouches for this log. After a reboot it does not, and a volume
+    /// that was restored from a snapshot, or a disk that lied about an fsync, then goes unnoticed.
+    pub is_vouched_for: bool,
+    /// Identifies the present boot of this machine.
+    pub boot_id: u64,
     /// The file and the offset of each block of the tail that the disk could not read. The verdict
     /// already counts them as corrupt, but the operator should hear that the disk is failing.
     pub bad_blocks: Vec<(PathBuf, u64)>,
@@ -176,6 +181,8 @@ impl Found {
             intent,
             terms,
             copied,
+            is_vouched_for: trusted.is_some(),
+            boot_id: plan.disk.boot_id(),
             bad_blocks,
             plan,
         })
@@ -212,6 +219,8 @@ impl Found {
             intent: None,
             terms,
             copied: None,
+            is_vouched_for: false,
+            boot_id: plan.disk.boot_id(),
             bad_blocks: Vec::new(),
             plan,
         }

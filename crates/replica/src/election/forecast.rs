@@ -5,6 +5,7 @@ use tidemark_log::Position;
 use super::tally::{Ballot, Outcome, judge};
 use crate::context::Context;
 use crate::ids::Name;
+use crate::quorum::{self, Voice};
 use crate::waiting::Waiting;
 
 /// How the voters that answer would vote for the one among them with the longest log.
@@ -50,8 +51,13 @@ impl Forecast {
         let Self { ballots, longest, silent, gone } = self;
         let majority = cx.membership().majority();
         let disks_left = ballots.len() - gone.len();
-        if judge(cx.mode(), longest, &ballots) != Outcome::NotWon {
-            Waiting::Election
+        let wins =
+            |voices: &[Voice]| judge(cx.mode(), longest, &ballots, voices) != Outcome::NotWon;
+        let voices: Vec<Voice> =
+            cx.membership().voters().map(|voter| quorum::expected_voice(cx, voter)).collect();
+        if wins(&vec![Voice::Confirmed; ballots.len()]) {
+            let is_for_reboots = !wins(&voices) && voices.contains(&Voice::Unconfirmed);
+            if is_for_reboots { awaiting_more_voters(cx) } else { Waiting::Election }
         } else if disks_left < majority {
             Waiting::DisksGone { gone }
         } else if disks_left - silent.len() < majority {
@@ -64,12 +70,38 @@ impl Forecast {
     }
 }
 
+/// Names the voters that have rebooted, and those that could make a quorum with them.
+pub(crate) fn awaiting_more_voters(cx: &Context) -> Waiting {
+    let with_voice = |voice| {
+        let voters = cx.membership().voters().filter(|it| quorum::expected_voice(cx, it) == voice);
+        voters.map(|voter| voter.name.clone()).collect()
+    };
+    Waiting::Unconfirmed {
+        rebooted: with_voice(Voice::Unconfirmed),
+        awaited: with_voice(Voice::Absent),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use tidemark_log::Mode;
 
     use super::*;
     use crate::testing::{at, context, hear, name};
+
+    #[test]
+    fn a_bare_majority_with_a_rebooted_voter_names_the_voters_that_it_awaits() {
+        let mut cx = context(Mode::Strict, 5);
+        hear(&mut cx, 1, |_| {});
+        hear(&mut cx, 2, |status| status.is_confirmed = false);
+        let (rebooted, awaited) = (vec![name(2)], vec![name(3), name(4)]);
+        assert_eq!(
+            Forecast::new(&cx).why_no_leader(&cx),
+            Waiting::Unconfirmed { rebooted, awaited }
+        );
+        hear(&mut cx, 3, |status| status.is_confirmed = false);
+        assert_eq!(Forecast::new(&cx).why_no_leader(&cx), Waiting::Election);
+    }
 
     #[test]
     fn the_reason_changes_as_voters_in_doubt_return() {

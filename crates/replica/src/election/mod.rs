@@ -24,14 +24,16 @@ use tidemark_log::{Mode, Position, Term};
 use tidemark_mutant::mutant;
 
 use self::first_round::{FirstRound, Response};
-pub(crate) use self::forecast::Forecast;
+pub(crate) use self::forecast::{Forecast, awaiting_more_voters};
 use self::tally::{Ballot, Outcome, judge};
 use crate::config::ELECTION_TICKS;
 use crate::consensus::RaftRole;
 use crate::context::Context;
+use crate::doubt::Doubt;
 use crate::ids::DiskId;
 use crate::membership::Member;
 use crate::message::{RaftMessage, position};
+use crate::quorum::Voice;
 
 /// On disks so slow that a vote outlasts the timeout, each failure doubles it, up to this often.
 const BACKOFFS_MAX: u32 = 4;
@@ -46,8 +48,8 @@ const EXTRA_DELAY_TICKS: u64 = 2 * ELECTION_TICKS;
 /// A vote for this node that raft-rs has not seen yet.
 struct Grant {
     message: RaftMessage,
-    /// The voter's ack mark, if it is in doubt.
-    ack_mark: Option<Position>,
+    /// What the voter may have lost.
+    doubt: Doubt,
 }
 
 pub(crate) struct Election {
@@ -200,12 +202,7 @@ impl Election {
     }
 
     /// Takes the answer to a request for a vote or a pre-vote.
-    pub fn handle_response(
-        &mut self,
-        cx: &mut Context,
-        message: RaftMessage,
-        ack_mark: Option<Position>,
-    ) {
+    pub fn handle_response(&mut self, cx: &mut Context, message: RaftMessage, doubt: Doubt) {
         if message.reject {
             return cx.raft.step(message);
         }
@@ -222,7 +219,7 @@ impl Election {
             self.campaign = (role, term);
             self.grants.clear();
         }
-        self.grants.insert(DiskId(message.from), Grant { message, ack_mark });
+        self.grants.insert(DiskId(message.from), Grant { message, doubt });
 
         let outcome = self.tally(cx);
         if outcome == Outcome::NotWon {
@@ -277,15 +274,27 @@ impl Election {
     fn tally(&self, cx: &Context) -> Outcome {
         let ballots: Vec<Ballot> =
             cx.membership().voters().map(|voter| self.ballot_of(cx, voter)).collect();
-        judge(cx.mode(), cx.last(), &ballots)
+        let voices: Vec<Voice> =
+            cx.membership().voters().map(|voter| self.voice_of(cx, voter)).collect();
+        judge(cx.mode(), cx.last(), &ballots, &voices)
+    }
+
+    fn voice_of(&self, cx: &Context, voter: &Member) -> Voice {
+        match self.grants.get(&voter.disk) {
+            Some(grant) => Voice::of(grant.doubt.is_confirmed()),
+            None if voter.disk == cx.disk() => Voice::of(cx.identity.doubt.is_confirmed()),
+            None => Voice::without_consent(cx, voter),
+        }
     }
 
     fn ballot_of(&self, cx: &Context, voter: &Member) -> Ballot {
-        match self.grants.get(&voter.disk).map(|grant| grant.ack_mark) {
-            Some(Some(_)) if !has_heard_since_restart(cx, voter) => Ballot::Missing,
+        match self.grants.get(&voter.disk).map(|grant| grant.doubt) {
+            Some(doubt) if doubt != Doubt::default() && !has_heard_since_restart(cx, voter) => {
+                Ballot::Missing
+            }
             // A strict voter has itself compared our log with its ack mark.
             Some(_) if cx.mode() == Mode::Strict => Ballot::Sure,
-            Some(ack_mark) => Ballot::granted(ack_mark),
+            Some(doubt) => Ballot::granted(doubt.ack_mark()),
             None if voter.disk == cx.disk() => {
                 Ballot::granted(cx.identity.doubt.ack_mark_of_own_vote())
             }
@@ -300,7 +309,7 @@ fn has_lease(cx: &Context) -> bool {
     cx.raft.leader().is_some() && cx.raft.silent_ticks() < ELECTION_TICKS
 }
 
-/// The vote of a node that has lost entries counts only once we have its status from this open.
+/// The vote of a node that may have lost entries counts only once we have its status from this open.
 ///
 /// That status would tell us of a membership that we have missed, and so of a new voter that may
 /// hold what this one has lost.
@@ -343,7 +352,9 @@ mod tests {
     ) -> bool {
         hear(cx, node, |_| {});
         let grant = message_from(node, MessageType::MsgRequestPreVoteResponse, 2);
-        election.handle_response(cx, grant, lost);
+        let mut doubt = Doubt::default();
+        doubt.enter(lost);
+        election.handle_response(cx, grant, doubt);
         cx.raft.role() == RaftRole::Candidate
     }
 

@@ -3,6 +3,8 @@
 use tidemark_log::{Mode, Position};
 use tidemark_mutant::mutant;
 
+use crate::quorum::{Voice, is_quorum};
+
 /// What a candidate knows of one voter, itself included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Ballot {
@@ -32,17 +34,25 @@ pub(crate) enum Outcome {
 }
 
 /// Judges an election for a candidate whose log ends at `last`, from one ballot for each voter.
-pub(crate) fn judge(mode: Mode, last: Position, ballots: &[Ballot]) -> Outcome {
-    let majority = ballots.len() / 2 + 1;
-    let sure = count(ballots, |ballot| ballot == Ballot::Sure);
-    let granted = sure + count(ballots, |ballot| matches!(ballot, Ballot::InDoubt(_)));
+/// `voices` says how each of them counts towards a [quorum](crate::quorum).
+pub(crate) fn judge(mode: Mode, last: Position, ballots: &[Ballot], voices: &[Voice]) -> Outcome {
+    assert_eq!(ballots.len(), voices.len());
+    // `in_doubt` says what becomes of a vote with that ack mark and that voice.
+    let has_quorum = |in_doubt: &dyn Fn(Position, Voice) -> Voice| {
+        is_quorum(ballots.iter().zip(voices).map(|(ballot, voice)| match (*ballot, *voice) {
+            (Ballot::InDoubt(ack_mark), voice) => in_doubt(ack_mark, voice),
+            (Ballot::Sure, voice) | (_, voice @ Voice::Excused) => voice,
+            (Ballot::Gone | Ballot::Missing, _) => Voice::Absent,
+        }))
+    };
+    // A strict ack mark covers everything that its node acknowledged, so a vote for a log that
+    // reaches the mark is as good as any.
+    let if_reached = |ack_mark, voice| if ack_mark <= last { voice } else { Voice::Excused };
     match mode {
-        // A strict ack mark covers everything that its node acknowledged, so a vote for a log that
-        // reaches the mark is as good as any.
-        Mode::Strict if granted - marks_above(last, ballots) >= majority => Outcome::Won,
-        Mode::Relaxed if sure >= majority => Outcome::Won,
+        Mode::Strict if has_quorum(&if_reached) => Outcome::Won,
+        Mode::Relaxed if has_quorum(&|_, _| Voice::Absent) => Outcome::Won,
         Mode::Relaxed
-            if granted >= majority
+            if has_quorum(&|_, voice| voice)
                 && every_disk_has_granted(ballots)
                 && loses_only_unsynced_entries(last, ballots) =>
         {
@@ -90,7 +100,7 @@ mod tests {
 
     /// One letter for each voter: `S`ure, `G`one, `-` for missing, and in doubt with a mark
     /// `b`elow, `a`t or `o`ver the candidate's log, or with `i`nfinity in its term.
-    fn outcome(mode: Mode, ballots: &str) -> Outcome {
+    fn outcome(mode: Mode, ballots: &str, voice: Voice) -> Outcome {
         let at = |index| Position { term: Term(3), index: Index(index) };
         let ballot = |letter| match letter {
             'S' => Ballot::Sure,
@@ -101,12 +111,17 @@ mod tests {
             'i' => Ballot::InDoubt(end_of(Term(3))),
             _ => Ballot::Missing,
         };
-        judge(mode, at(10), &ballots.chars().map(ballot).collect::<Vec<_>>())
+        judge(
+            mode,
+            at(10),
+            &ballots.chars().map(ballot).collect::<Vec<_>>(),
+            &vec![voice; ballots.len()],
+        )
     }
 
     fn assert_all(mode: Mode, expected: Outcome, elections: &[&str]) {
         for ballots in elections {
-            assert_eq!(outcome(mode, ballots), expected, "{mode}: {ballots}");
+            assert_eq!(outcome(mode, ballots, Voice::Confirmed), expected, "{mode}: {ballots}");
         }
     }
 
@@ -115,6 +130,18 @@ mod tests {
         for mode in [Mode::Strict, Mode::Relaxed] {
             assert_all(mode, Outcome::Won, &["S", "SS-", "SSG", "SSS--", "SSSii"]);
             assert_all(mode, Outcome::NotWon, &["S-", "S--", "SGG", "SS--", "SSGGG"]);
+        }
+    }
+
+    #[test]
+    fn unconfirmed_voters_need_one_more_unless_the_rest_are_known_to_have_lost_entries() {
+        let wins = |mode, ballots| outcome(mode, ballots, Voice::Unconfirmed) != Outcome::NotWon;
+        for ballots in ["S", "SSS", "SSi", "SSSa-", "SSSii"] {
+            assert!(wins(Mode::Strict, ballots), "{ballots}");
+        }
+        assert!(wins(Mode::Relaxed, "aaaaG"));
+        for ballots in ["SS-", "SSG", "SSS--", "SSSi-", "SSSGG", "aaaGG"] {
+            assert!(!wins(Mode::Strict, ballots) && !wins(Mode::Relaxed, ballots), "{ballots}");
         }
     }
 

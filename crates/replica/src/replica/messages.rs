@@ -9,10 +9,10 @@ use tidemark_mutant::mutant;
 use super::Replica;
 use crate::consensus::RaftRole;
 use crate::context::{Context, Urgency};
-use crate::doubt::CatchUpTarget;
+use crate::doubt::{CatchUpTarget, Doubt};
 use crate::message::{Body, Content, RaftMessage, position};
 use crate::status::{LeaderDirective, PeerStatus, Stamp};
-use crate::term_check::{Round, may_confirm};
+use crate::term_check::{Answer, Round, may_confirm};
 use crate::{
     Action, DiskId, Halt, InitRequest, Lineage, Membership, Message, Name, Rejoin, adoption,
     bootstrap, rollback, trust,
@@ -95,22 +95,28 @@ impl Replica {
 
     fn handle_addressed(&mut self, from: DiskId, content: Content) {
         match content {
-            Content::Raft(message, ack_mark) => self.handle_raft(message, ack_mark),
+            Content::Raft(message, doubt) => self.handle_raft(message, doubt),
             Content::Confirm { term, round } if may_confirm(&self.cx, term) => {
-                self.cx.send(from, Content::Confirmed { term, round });
+                let doubt = self.cx.identity.doubt;
+                self.cx.send(from, Content::Confirmed { term, round, doubt });
             }
-            Content::Confirmed { term, round } if term == self.term() => {
+            Content::Confirmed { term, round, doubt } if term == self.term() => {
+                let answer = Answer { round: Round(round), is_confirmed: doubt.is_confirmed() };
                 if let Some(leadership) = &mut self.leadership {
-                    leadership.read_index_mut().handle_answer(from, Round(round));
+                    leadership.read_index_mut().handle_answer(from, answer);
                 } else {
-                    self.term_checks.handle_answer(from, term, Round(round));
+                    self.term_checks.handle_answer(from, term, answer);
                 }
             }
             Content::Confirm { .. } | Content::Confirmed { .. } => {}
         }
     }
 
-    fn handle_raft(&mut self, message: RaftMessage, ack_mark: Option<Position>) {
+    fn handle_raft(&mut self, message: RaftMessage, doubt: Doubt) {
+        if let Some(leadership) = self.leadership.as_mut().filter(|it| it.term().0 == message.term)
+        {
+            leadership.note_confirmed(DiskId(message.from), doubt.is_confirmed());
+        }
         match message.msg_type {
             MessageType::MsgAppend if !message.entries.is_empty() && !self.takes_entries() => {}
             MessageType::MsgAppendResponse => self.handle_append_response(message),
@@ -118,11 +124,12 @@ impl Replica {
                 self.election.handle_request(&mut self.cx, message);
             }
             MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
-                self.election.handle_response(&mut self.cx, message, ack_mark);
+                self.election.handle_response(&mut self.cx, message, doubt);
             }
             MessageType::MsgTimeoutNow => self.election.handle_transfer(&mut self.cx, message),
             _ => self.cx.raft.step(message),
         }
+        self.commit_as_leader();
     }
 
     fn takes_entries(&self) -> bool {
@@ -208,6 +215,9 @@ impl Replica {
             base: cx.log().base(),
             last: cx.last(),
             ack_mark: cx.identity.doubt.ack_mark(),
+            is_confirmed: cx.identity.doubt.is_confirmed(),
+            is_log_stuck: cx.durability.is_stuck(),
+            former_disk: cx.identity.former.map(|former| former.disk),
             applied: state.offered(),
             has_complete_state: state.is_complete(cx),
             health: self.fitness.health(cx.now),
@@ -265,6 +275,7 @@ impl Replica {
             let _ = self.try_init(request, Some(echoed));
         }
         self.verify();
+        self.end_doubt_if_caught_up();
         is_first
     }
 
@@ -375,6 +386,7 @@ impl Replica {
         }
         let had_leader = self.leader().is_some();
         adoption::adopt(&mut self.cx, membership);
+        self.commit_as_leader();
         if had_leader && self.leader().is_none() {
             self.election.handle_leader_lost(&mut self.cx, &mut self.rng);
         }

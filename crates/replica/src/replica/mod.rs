@@ -162,6 +162,13 @@ impl Replica {
         }
     }
 
+    /// This follows whatever may complete a quorum: an acknowledgement, or a change of the voters.
+    fn commit_as_leader(&mut self) {
+        if let Some(leadership) = &self.leadership {
+            leadership.commit(&mut self.cx);
+        }
+    }
+
     fn campaign_if_due(&mut self) {
         self.election.campaign_if_due(&mut self.cx, &mut self.rng, |cx, voter| {
             self.state.is_far_behind(cx, voter) || self.fitness.is_healthier(cx, voter)

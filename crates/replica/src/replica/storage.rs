@@ -7,7 +7,7 @@ use tidemark_mutant::mutant;
 use super::Replica;
 use crate::consensus::RaftRole;
 use crate::context::Urgency;
-use crate::{Membership, Space, Stall};
+use crate::{Membership, Space, Stall, doubt, quorum};
 
 /// The log.
 impl Replica {
@@ -20,6 +20,7 @@ impl Replica {
         }
         cx.raft.acknowledge_own_log(cx.durability.acknowledgeable());
         cx.raft.evict(cx.durability.written(), cx.config.recent_bytes_max);
+        self.commit_as_leader();
         self.end_doubt_if_caught_up();
         self.reconcile();
     }
@@ -55,9 +56,18 @@ impl Replica {
             return;
         };
         let (log, durable) = (cx.raft.log().terms(), cx.durability.durable());
+        let is_confirmed_now = !cx.identity.doubt.is_confirmed()
+            && doubt::has_reached(target, log, durable)
+            && quorum::has_heard_quorum_in_term(cx);
         if cx.identity.doubt.end_if_caught_up(target, log, durable) {
             tracing::info!("no longer in doubt: the log has caught up with the leader's");
             cx.request_save(Urgency::Prompt);
+        }
+        if is_confirmed_now {
+            tracing::info!("confirmed after a reboot: the log has caught up with the leader's");
+            cx.identity.doubt.confirm();
+            cx.request_save(Urgency::Prompt);
+            self.exchange.request_broadcast();
         }
     }
 

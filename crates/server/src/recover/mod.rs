@@ -81,30 +81,18 @@ impl Recovery {
         })
     }
 
-    /// Declares that the directory was moved on purpose, and is the latest copy there is. The node
-    /// takes back the disk id that it had before it was mistaken for a copy.
+    /// Declares that the directory is the latest copy of its disk, whether it was moved on purpose or
+    /// its machine has only rebooted. Returns the id under which its node will start.
     pub fn adopt(self) -> Result<DiskId, NodeError> {
-        let Self { found: Some(found), mut identity, .. } = self else {
+        let Self { found: Some(found), identity, .. } = self else {
             return Err(refused(
                 "this directory has no identity: check that its volume is mounted",
             ));
         };
-        let Meta { term, mut vote, .. } = found.meta;
-        if let Some(former) = identity.former.take() {
-            identity.disk = former.disk;
-            identity.has_joined = true;
-            identity.doubt.restore_ack_mark(former.ack_mark);
-            vote = former.vote;
-        } else if found.copied.is_none() || identity.mode().is_none() {
-            return Err(refused(
-                "this directory is not taken for a copy of a member: there is nothing to adopt",
-            ));
-        }
-        // Opening the log repairs its tail, so the next start would not see the damage. The doubt
-        // is therefore saved now.
-        identity.doubt.note_found(&found, identity.mode().unwrap_or_default());
-        found.open(Meta { term, vote, host: identity.encode() })?.close()?;
-        Ok(identity.disk)
+        let (disk, meta) =
+            tidemark_replica::adopt(&found, identity).map_err(|why| refused(&why.to_string()))?;
+        found.open(meta)?.close()?;
+        Ok(disk)
     }
 
     /// Reads the whole state and the log that follows it, and changes nothing. `on_bytes` is called

@@ -61,7 +61,8 @@ struct Cluster {
 
 impl Cluster {
     fn new(scenario: Scenario, mutant: Option<Mutant>) -> Self {
-        Self { scenario, rules: Rules { mode: scenario.mode, mutant } }
+        let Scenario { mode, hides_rollbacks, .. } = scenario;
+        Self { scenario, rules: Rules { mode, hides_rollbacks, mutant } }
     }
 
     /// The latest membership of each history that some node belongs to.
@@ -81,14 +82,10 @@ impl Cluster {
     /// enough voters have seen no later term.
     fn has_stale_read(&self, state: &State) -> bool {
         let is_stale = |leader: &Node| {
-            let (Some(leadership), Some(membership)) = (leader.leadership, leader.membership)
-            else {
-                return false;
-            };
-            let willing = state.present_voters(&membership).map(|seat| &state.nodes[seat]);
+            let Some(leadership) = leader.leadership else { return false };
             usize::from(leadership.committed) < state.promises.acknowledged().len()
                 && leader.position(leadership.committed).term == leader.term
-                && willing.filter(|it| it.term <= leader.term).count() >= membership.majority()
+                && self.rules.is_current(state, leader, Mutant::CountUnconfirmedAnswer)
         };
         self.rules.mode == Mode::Strict && state.nodes.iter().any(is_stale)
     }
@@ -154,6 +151,15 @@ impl Model for Cluster {
             Property::sometimes("a node in doubt leads", |_, state: &State| {
                 state.nodes.iter().any(|it| it.leadership.is_some() && it.doubt.is_some())
             }),
+            Property::sometimes(
+                "an unconfirmed node leads after a rollback",
+                |model: &Self, state: &State| {
+                    let mut leaders = state.nodes.iter().filter(|it| it.leadership.is_some());
+                    model.scenario.budget.old_copies > 0
+                        && state.promises.disk_faults() > 0
+                        && leaders.any(|it| it.is_unconfirmed)
+                },
+            ),
             Property::sometimes("a replaced disk votes", |_, state: &State| {
                 Self::memberships(state).any(|it| it.voters.contains(&Some(1)))
             }),

@@ -1,6 +1,6 @@
 //! The rules under test. Each is a named function, and each can be replaced by a [`Mutant`].
 
-use super::state::{Membership, Node, Position, State};
+use super::state::{Entry, Kind, Leadership, Membership, Node, Position, State};
 
 /// In relaxed mode, how many entries a node may acknowledge beyond its last fsync.
 pub(super) const WINDOW: u8 = 1;
@@ -31,6 +31,16 @@ pub enum Mutant {
     EmptyDiskKeepsId,
     /// An old copy of a disk is taken at its word.
     OldCopyKeepsId,
+    /// The vote of an unconfirmed voter completes a majority.
+    CountUnconfirmedVote,
+    /// So does its acknowledgement.
+    CountUnconfirmedAck,
+    /// So does its answer to the question that confirms a read.
+    CountUnconfirmedAnswer,
+    /// Any leader confirms a rebooted voter, even one that has been replaced.
+    ConfirmByAnyLeader,
+    /// Three voters shrink to two, although only one of those holds the change.
+    CommitWithOldVotersAlone,
     /// In relaxed mode, a majority of votes in doubt is enough.
     RelaxedMajorityInDoubt,
     /// In relaxed mode, a candidate wins although a majority may have synced more than it has.
@@ -54,6 +64,7 @@ pub(super) enum Outcome {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Rules {
     pub mode: Mode,
+    pub hides_rollbacks: bool,
     pub mutant: Option<Mutant>,
 }
 
@@ -81,32 +92,78 @@ impl Rules {
         held
     }
 
-    /// The highest index that these acknowledgements commit.
-    pub fn commit_index(membership: &Membership, acks: &[u8]) -> u8 {
-        let mut indexes: Vec<u8> = membership.voter_seats().map(|seat| acks[seat]).collect();
-        indexes.sort_unstable();
-        indexes.into_iter().nth_back(membership.majority() - 1).unwrap_or(0)
+    /// Whether the voters that agree are a quorum. `unconfirmed` has one item for each of them. A
+    /// majority that needs an unconfirmed voter needs one more, unless all the others are `excused`.
+    fn is_quorum(
+        ours: &Membership,
+        unconfirmed: impl Iterator<Item = bool>,
+        excused: usize,
+    ) -> bool {
+        let (agreed, confirmed) =
+            unconfirmed.fold((0, 0), |(all, sure), it| (all + 1, sure + usize::from(!it)));
+        confirmed >= ours.majority()
+            || agreed > ours.majority()
+            || (agreed == ours.majority() && agreed + excused == ours.voter_count())
+    }
+
+    /// The highest index that the acknowledgements commit. From a change that leaves two voters on,
+    /// an entry needs both of those as well.
+    pub fn commit_index(self, ours: &Membership, log: &[Entry], leadership: &Leadership) -> u8 {
+        let has_quorum = |membership: Membership, index: u8| {
+            let holders = membership.voter_seats().filter(|seat| leadership.acks[*seat] >= index);
+            let unconfirmed =
+                |seat| leadership.unconfirmed[seat] && !self.has(Mutant::CountUnconfirmedAck);
+            Self::is_quorum(&membership, holders.map(unconfirmed), 0)
+        };
+        let commits = |&index: &u8| {
+            let mut since = log[..index.into()].iter().skip(ours.index.into());
+            has_quorum(*ours, index)
+                && since.all(|entry| match entry.kind {
+                    Kind::Membership(voters) if !self.has(Mutant::CommitWithOldVotersAlone) => {
+                        let next = Membership { voters, ..*ours };
+                        (ours.voter_count(), next.voter_count()) != (3, 2)
+                            || has_quorum(next, index)
+                    }
+                    _ => true,
+                })
+        };
+        leadership.acks.into_iter().filter(commits).max().unwrap_or(0)
+    }
+
+    /// Whether a quorum could tell `leader`, or a node that follows it, that it has seen no later term.
+    /// With the `mutant`, unconfirmed voters count in full.
+    pub fn is_current(self, state: &State, leader: &Node, mutant: Mutant) -> bool {
+        let ours = leader.membership.expect("a leader belongs to a cluster");
+        let present = state.present_voters(&ours).map(|seat| &state.nodes[seat]);
+        let willing = present.filter(|voter| voter.term <= leader.term);
+        Self::is_quorum(&ours, willing.map(|it| it.is_unconfirmed && !self.has(mutant)), 0)
     }
 
     /// Judges an election for a log that ends at `last`. `heard` are the voters that take part,
     /// the candidate among them, and `gone` is the number of seats that answer with another disk.
     pub fn judge(self, ours: &Membership, last: Position, heard: &[&Node], gone: usize) -> Outcome {
-        let (voters, majority) = (ours.voter_count(), ours.majority());
+        let voters = ours.voter_count();
         let willing = || heard.iter().filter(|voter| voter.last() <= last);
         let is_above = |voter: &&&Node| voter.doubt > Some(last);
+        let unconfirmed = |it: &&Node| it.is_unconfirmed && !self.has(Mutant::CountUnconfirmedVote);
         if self.mode == Mode::Strict {
             // A node never votes for a log that ends before its ack mark.
             let grants = willing().filter(|it| !is_above(it) || self.has(Mutant::VoteBelowMark));
-            return if grants.count() >= majority { Outcome::Won } else { Outcome::Lost };
+            let excused = willing().count() - grants.clone().count();
+            let has_won = Self::is_quorum(ours, grants.map(unconfirmed), excused);
+            return if has_won { Outcome::Won } else { Outcome::Lost };
         }
 
         let granted = willing().count();
         let is_unanimous = granted + gone == voters || self.has(Mutant::RelaxedMajorityInDoubt);
         let may_have_synced_more = willing().filter(is_above).count() + gone >= voters.div_ceil(2)
             && !self.has(Mutant::RelaxedIgnoreMarks);
-        if willing().filter(|voter| voter.doubt.is_none()).count() >= majority {
+        if Self::is_quorum(ours, willing().filter(|it| it.doubt.is_none()).map(unconfirmed), 0) {
             Outcome::Won
-        } else if granted >= majority && is_unanimous && !may_have_synced_more {
+        } else if Self::is_quorum(ours, willing().map(unconfirmed), 0)
+            && is_unanimous
+            && !may_have_synced_more
+        {
             Outcome::WonInDoubt
         } else {
             Outcome::Lost

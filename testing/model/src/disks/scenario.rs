@@ -42,13 +42,16 @@ pub struct Scenario {
     pub seats: usize,
     /// How many of them the cluster is created on.
     pub founders: usize,
+    /// Whether an old copy goes unnoticed, and power cuts leave nodes unconfirmed. Otherwise an old
+    /// copy is always recognised, so that a reboot need not be told from a restart.
+    pub hides_rollbacks: bool,
     /// What may happen.
     pub budget: Budget,
 }
 
 impl Scenario {
     const fn strict(name: &'static str, seats: usize, budget: Budget) -> Self {
-        Self { name, mode: Mode::Strict, seats, founders: seats, budget }
+        Self { name, mode: Mode::Strict, seats, founders: seats, hides_rollbacks: false, budget }
     }
 
     const fn relaxed(name: &'static str, seats: usize, budget: Budget) -> Self {
@@ -83,6 +86,30 @@ impl Scenario {
     pub const OLD_COPY: Self =
         Self::strict("old copy", 3, Budget { elections: 2, writes: 1, old_copies: 1, ..NOTHING });
 
+    /// A disk is rolled back unnoticed, and another node loses power.
+    pub const UNSEEN_COPY: Self = Self {
+        hides_rollbacks: true,
+        ..Self::strict(
+            "unseen copy",
+            3,
+            Budget { elections: 2, power_cuts: 1, old_copies: 1, ..NOTHING },
+        )
+    };
+
+    /// One disk of five is rolled back unnoticed.
+    pub const UNSEEN_COPY_OF_FIVE: Self = Self {
+        hides_rollbacks: true,
+        ..Self::strict("unseen copy of five", 5, Budget { elections: 2, old_copies: 1, ..NOTHING })
+    };
+
+    /// A disk is rolled back unnoticed, while a voter is added or removed.
+    pub const UNSEEN_COPY_WHILE_MEMBERS_CHANGE: Self = Self {
+        name: "unseen copy while members change",
+        seats: 4,
+        budget: Budget { elections: 2, changes: 1, old_copies: 1, ..NOTHING },
+        ..Self::UNSEEN_COPY
+    };
+
     /// A relaxed cluster loses power.
     pub const RELAXED: Self =
         Self::relaxed("relaxed", 3, Budget { elections: 2, writes: 2, power_cuts: 2, ..NOTHING });
@@ -105,18 +132,26 @@ impl Scenario {
     };
 
     /// The searches that take seconds, and run with the tests.
-    pub const QUICK: [Self; 7] = [
+    pub const QUICK: [Self; 8] = [
         Self::GROWTH,
         Self::TAILS,
         Self::TAILS_OF_FIVE,
         Self::EMPTY_DISK,
         Self::OLD_COPY,
+        Self::UNSEEN_COPY,
         Self::RELAXED,
         Self::RELAXED_TAILS,
     ];
 
     /// The searches that take minutes.
-    pub const LONG: [Self; 5] = [
+    pub const LONG: [Self; 8] = [
+        Self {
+            name: "unseen copy while four shrink",
+            founders: 4,
+            ..Self::UNSEEN_COPY_WHILE_MEMBERS_CHANGE
+        },
+        Self::UNSEEN_COPY_OF_FIVE,
+        Self::UNSEEN_COPY_WHILE_MEMBERS_CHANGE,
         Self::strict(
             "three damaged tails of five",
             5,

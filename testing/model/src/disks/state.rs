@@ -84,6 +84,8 @@ impl Membership {
 pub(super) struct Leadership {
     /// How much of the leader's log each node has acknowledged.
     pub acks: [u8; SEATS_MAX],
+    /// Whether each node was unconfirmed when it did so.
+    pub unconfirmed: [bool; SEATS_MAX],
     pub committed: u8,
 }
 
@@ -102,6 +104,8 @@ pub(super) struct Node {
     pub marked: u8,
     /// While the node is in doubt, the highest position that it may have acknowledged.
     pub doubt: Option<Position>,
+    /// Whether the node has rebooted, and has not caught up since.
+    pub is_unconfirmed: bool,
     /// How much of the current leader's log the node must hold to be sure of itself again.
     pub target: Option<u8>,
     pub leadership: Option<Leadership>,
@@ -189,7 +193,7 @@ impl Representative for State {
             let acked: u8 = acks.sum();
             let who = (node.is_founder, node.disk, node.history(), node.leadership.is_some());
             let log = (node.term, node.last(), node.durable, node.marked, acked);
-            (who, log, node.doubt, node.target)
+            (who, log, node.doubt, node.is_unconfirmed, node.target)
         });
         let new_seat = |old: Seat| order.iter().position(|it| *it == old).expect("a permutation");
 
@@ -207,6 +211,7 @@ fn renumbered(mut node: Node, order: &[Seat]) -> Node {
     }
     if let Some(leadership) = &mut node.leadership {
         reorder(&mut leadership.acks, order);
+        reorder(&mut leadership.unconfirmed, order);
     }
     renumber_log(&mut node.log, order);
     node

@@ -117,7 +117,9 @@ fn possible_for_leader(rules: Rules, state: &State, leader: Seat, steps: &mut Ve
 
 fn possible_faults(rules: Rules, state: &State, seat: Seat, steps: &mut Vec<Step>) {
     let (node, budget) = (&state.nodes[seat], &state.budget);
-    if budget.power_cuts > 0 && (rules.mode == Mode::Relaxed || node.leadership.is_some()) {
+    let has_effect =
+        rules.mode == Mode::Relaxed || rules.hides_rollbacks || node.leadership.is_some();
+    if budget.power_cuts > 0 && has_effect {
         steps.push(Step::PowerCut { seat });
     }
     // After the last election, damage can only leave the cluster stuck. That is a violation only
@@ -257,12 +259,13 @@ fn replicate(
     reach: Reach,
 ) {
     let source = state.nodes[leader];
+    let is_current = rules.is_current(state, &source, Mutant::ConfirmByAnyLeader);
     let node = &mut state.nodes[to];
     node.enter_term(source.term);
     if node.membership.map(|it| it.index) < source.membership.map(|it| it.index) {
         node.membership = source.membership;
     }
-    if node.doubt.is_some() {
+    if node.doubt.is_some() || node.is_unconfirmed {
         node.target.get_or_insert(source.len());
     }
     let matching = common_prefix(&node.log, &source.log);
@@ -286,20 +289,25 @@ fn replicate(
         Reach::Marked => (node.marked, node.durable) = (node.len(), node.len()),
     }
     if rules.has_caught_up(node, through) {
-        (node.doubt, node.target) = (None, None);
+        node.doubt = None;
+        node.is_unconfirmed &= !is_current;
+        node.target.take_if(|_| !node.is_unconfirmed);
     }
     let ack = rules.ack(node, through);
-    acknowledge(state, leader, to, ack);
+    acknowledge(rules, state, leader, to, ack);
 }
 
 /// An acknowledgement stays with the leader even if its sender then forgets the entries.
-fn acknowledge(state: &mut State, leader: Seat, from: Seat, ack: u8) {
+fn acknowledge(rules: Rules, state: &mut State, leader: Seat, from: Seat, ack: u8) {
+    // A quorum has elected the leader since it started.
+    let is_unconfirmed = state.nodes[from].is_unconfirmed && from != leader;
     let node = &mut state.nodes[leader];
     let (Some(mut membership), Some(mut leadership)) = (node.membership, node.leadership) else {
         unreachable!("only a leader is acknowledged");
     };
     leadership.acks[from] = ack;
-    let reached = Rules::commit_index(&membership, &leadership.acks);
+    leadership.unconfirmed[from] = is_unconfirmed;
+    let reached = rules.commit_index(&membership, &node.log, &leadership);
     let has_committed = reached > leadership.committed && node.position(reached).term == node.term;
     if has_committed {
         leadership.committed = reached;
@@ -318,6 +326,7 @@ fn acknowledge(state: &mut State, leader: Seat, from: Seat, ack: u8) {
 
 fn cut_power(rules: Rules, node: &mut Node) {
     node.forget_memory();
+    node.is_unconfirmed = rules.hides_rollbacks;
     node.truncate(node.durable);
     if rules.mode == Mode::Relaxed {
         node.doubt = node.doubt.max(Some(node.last()));
@@ -348,12 +357,14 @@ fn empty_disk(rules: Rules, state: &mut State, seat: Seat) {
     };
 }
 
-/// The model assumes that an old copy is recognised as one. It keeps its data under a new id.
+/// An old copy that is recognised as one keeps its data under a new id. Any other has merely rebooted.
 fn restore_copy(rules: Rules, state: &mut State) {
     let (seat, mut copy) = state.copy.take().expect("there is a copy");
     state.promises.note_disk_fault();
     copy.forget_memory();
-    if !rules.has(Mutant::OldCopyKeepsId) {
+    if rules.hides_rollbacks {
+        copy.is_unconfirmed = true;
+    } else if !rules.has(Mutant::OldCopyKeepsId) {
         copy.disk = state.nodes[seat].disk + 1;
     }
     state.nodes[seat] = copy;

@@ -1,6 +1,7 @@
 //! The liveness check that ends every run. The faults stop, and the cluster must come back by itself.
 //!
-//! 1. A bare majority must serve writes, while the other voters are off, deaf, mute or hung.
+//! 1. A bare majority must serve writes, while the other voters are off, deaf, mute or hung. If
+//!    some of it have rebooted, it may first ask the operator to vouch for them.
 //! 2. Every member must catch up with no write to help it, since a cluster may be idle for hours.
 //! 3. Every member must serve under writes, and its watcher must get the latest one.
 //!
@@ -18,7 +19,7 @@ use crate::faults::Stop;
 use crate::host::process::Process;
 use crate::latency::LatencyProfile;
 use crate::machine::{Io, IoDelays, MachineSet, number_of};
-use crate::recovery::rejoin_contradicted_nodes;
+use crate::recovery::{adopt_waiting_nodes, rejoin_contradicted_nodes};
 use crate::trace::{self, note};
 use crate::violation::{Checked, broken, require};
 use crate::world::World;
@@ -104,6 +105,7 @@ fn serve_without_a_minority(world: &mut World) -> Checked {
         for &machine in present.iter().cycle().take(4) {
             world.request(machine, RequestKind::Put);
         }
+        adopt_waiting_nodes(world, present)?;
         world.run_for(ROUND / 2)?;
     }
     world.coverage.add(CoverageMark::MajorityServed);
@@ -137,6 +139,8 @@ fn majority_may_wait(
     };
     cluster.disks.iter().any(crate::disks::Disk::is_damaged)
         || cluster.history.membership() != Some(membership)
+        || pairs_to_come(cluster)
+            .any(|it| it.voters().any(|it| !present.contains(&number_of(&it.name))))
         || (mode == Mode::Relaxed && present.iter().any(is_in_doubt))
 }
 
@@ -160,6 +164,9 @@ fn await_healing(
             world.stop_and_restart(machine, Stop::Kill)?;
         }
         rejoin_contradicted_nodes(world)?;
+        if has_lost_a_voters_disk(world.cluster()) {
+            adopt_waiting_nodes(world, &(0..world.machines.len()).collect::<Vec<_>>())?;
+        }
         world.run_for(ROUND)?;
         if done(world) {
             return Ok(None);
@@ -177,6 +184,20 @@ fn await_healing(
     broken!(Liveness, "the cluster has not healed{}", world.cluster().describe())
 }
 
+/// The memberships of two voters that are in a leader's log, and have yet to commit.
+fn pairs_to_come(cluster: Cluster<'_>) -> impl Iterator<Item = &Membership> {
+    let leaders = cluster.processes().map(|it| it.core.replica()).filter(|it| it.is_leader());
+    leaders.flat_map(|it| &it.identity().pending).filter(|it| it.voters().count() == 2)
+}
+
+/// While every voter still has its disk, no number of reboots may call for an operator.
+fn has_lost_a_voters_disk(cluster: Cluster<'_>) -> bool {
+    let is_lost = |voter: &Member| {
+        cluster.replica(number_of(&voter.name)).is_some_and(|it| it.identity().disk != voter.disk)
+    };
+    cluster.processes().any(|it| it.core.replica().identity().membership.voters().any(is_lost))
+}
+
 fn rightly_awaits_operator(cluster: Cluster<'_>, mode: Mode) -> bool {
     // The only disk that knew of the latest membership may be among those that were lost.
     // What an outsider has heard of it does not count, since no member believes an outsider.
@@ -186,9 +207,11 @@ fn rightly_awaits_operator(cluster: Cluster<'_>, mode: Mode) -> bool {
     };
     let known = identities().filter(|it| is_believed(it.disk)).map(|it| &it.membership);
     let known = known.filter(|it| it.cluster.is_some()).max_by_key(|it| it.position);
-    known.or(cluster.history.membership()).is_some_and(|membership| {
-        is_beyond_repair(cluster, mode, membership) && calls_for_operator(cluster, membership)
-    })
+    pairs_to_come(cluster).next().or(known).or(cluster.history.membership()).is_some_and(
+        |membership| {
+            is_beyond_repair(cluster, mode, membership) && calls_for_operator(cluster, membership)
+        },
+    )
 }
 
 /// Whether the disks are too damaged for the cluster to go on safely by itself.
@@ -213,10 +236,12 @@ fn calls_for_operator(cluster: Cluster<'_>, membership: &Membership) -> bool {
         Some(
             Waiting::DisksGone { .. }
             | Waiting::PossibleLoss
+            | Waiting::Unconfirmed { .. }
             | Waiting::Claimed { has_leader: false, .. }
             | Waiting::Orphaned
             | Waiting::NeedsInit { .. },
-        ) => cluster.leader().is_none(),
+        ) if cluster.leader().is_none() => true,
+        Some(Waiting::DisksGone { .. }) => pairs_to_come(cluster).next().is_some(),
         Some(Waiting::Fetching { donor: None, .. }) => !has_donor,
         _ => false,
     })

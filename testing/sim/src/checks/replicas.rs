@@ -2,7 +2,7 @@
 
 use tidemark_core::{Output, PeerMessage};
 use tidemark_log::{Mode, Position, Term};
-use tidemark_replica::{Halt, Losses, Member, Pledge, Rejoin, Replica};
+use tidemark_replica::{Halt, Identity, Losses, Member, Pledge, Rejoin, Replica};
 
 use super::calls::CallChecker;
 use super::history::History;
@@ -65,9 +65,9 @@ impl ReplicaChecker<'_> {
         Cluster { machines: self.machines, disks: self.disks, history: self.history }
     }
 
-    /// A disk that was rolled back must not take part. Returns false if it is about to, and nothing
-    /// could have stopped it. The caller then drops the outputs and kills the process, and the disk
-    /// comes back empty.
+    /// A disk that was rolled back must not take part if every majority has a witness of that. Returns
+    /// false if it is about to take part while the cluster has more faults than it is promised to
+    /// survive. The caller then drops the outputs and kills the process, and the disk comes back empty.
     pub fn may_proceed(&mut self, process: &Process, outputs: &[Output]) -> Checked<bool> {
         let (machine, replica) = (process.machine, process.core.replica());
         let pledges = |output: &Output| match output {
@@ -79,12 +79,22 @@ impl ReplicaChecker<'_> {
         if !self.disks[machine].is_rolled_back() || !takes_part() {
             return Ok(true);
         }
+        let Identity { membership, doubt, .. } = replica.identity();
         require!(
-            self.disks.is_rollback_undetectable(machine, &replica.identity().membership),
+            self.disks.is_rollback_undetectable(machine, membership),
             OldDisk,
             "n{machine} takes part, and every majority knows it is old"
         );
-        note!("is an old copy that no majority need know of; it is emptied instead");
+        let mut memberships = self.history.membership().into_iter().chain([membership]);
+        if memberships.all(|it| self.disks.is_rollback_tolerated(machine, it)) {
+            let saved = self.disks[machine].saved_identity();
+            if doubt.is_confirmed() && saved.is_some_and(|it| it.doubt.is_confirmed()) {
+                self.coverage.hit(machine, CoverageMark::CopyConfirmed);
+                self.disks[machine].end_rollback();
+            }
+            return Ok(true);
+        }
+        note!("is an old copy among too many faults; it is emptied instead");
         self.coverage.hit(machine, CoverageMark::UndetectableCopy);
         self.disks[machine].empty_at_next_boot();
         Ok(false)
@@ -177,8 +187,10 @@ impl ReplicaChecker<'_> {
                 .any(|position| self.history.is_contested(position));
         let diverged_states = self.disks.iter().filter(|it| it.state_ever_diverged()).count();
         let is_outvoted = diverged_states >= identity.membership.majority();
-        let has_cause =
-            self.disks[machine].is_damaged() || has_no_seat || holds_lost_entries || is_outvoted;
+        let has_cause = self.disks[machine].may_be_taken_for_a_copy()
+            || has_no_seat
+            || holds_lost_entries
+            || is_outvoted;
         require!(has_cause, NoFalseAlarm, "n{machine} is sound, and decided on {rejoin:?}");
         match rejoin {
             Rejoin::NewId if !has_no_seat => {

@@ -62,6 +62,12 @@ impl VoteChecker {
         Ok(())
     }
 
+    /// That disk has gone back in time unnoticed, so it cannot know what it has said.
+    pub fn forget(&mut self, disk: DiskId) {
+        self.terms.remove(&disk);
+        self.votes.retain(|(voter, _), _| *voter != disk);
+    }
+
     /// A sole voter leads before its term is synced, and sends nothing until it is. So it may rightly
     /// forget a term that it led, and lead it again. Returns such terms, and forgets them here too.
     pub fn annul_terms(&mut self, disk: DiskId, found: Term) -> Vec<Term> {

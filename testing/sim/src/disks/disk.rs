@@ -69,6 +69,8 @@ pub struct Disk {
     is_damaged: bool,
     log_may_be_corrupt: bool,
     state_ever_diverged: bool,
+    /// It went back in time and caught up again, which a witness may still bring to light.
+    has_outlived_rollback: bool,
 }
 
 impl Disk {
@@ -89,6 +91,7 @@ impl Disk {
             is_damaged: false,
             log_may_be_corrupt: false,
             state_ever_diverged: false,
+            has_outlived_rollback: false,
         }
     }
 
@@ -164,6 +167,16 @@ impl Disk {
     /// Whether this is an old copy that only a witness could detect.
     pub fn is_rolled_back(&self) -> bool {
         self.rollback.is_some()
+    }
+
+    /// The old copy has caught up under its own id.
+    pub fn end_rollback(&mut self) {
+        self.rollback = None;
+        self.has_outlived_rollback = true;
+    }
+
+    pub fn may_be_taken_for_a_copy(&self) -> bool {
+        self.is_damaged || self.has_outlived_rollback
     }
 
     pub(super) fn rollback(&self) -> Option<&Rollback> {

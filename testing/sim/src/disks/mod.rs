@@ -80,6 +80,16 @@ impl Disks {
         Ok(())
     }
 
+    /// Whether that machine's disk is the only one that was rolled back, and most of these voters, of
+    /// which there are several, have sound disks. The cluster must then lose nothing by it.
+    pub fn is_rollback_tolerated(&self, machine: usize, membership: &Membership) -> bool {
+        let sound = membership.voters().map(|it| number_of(&it.name));
+        let sound = sound.filter(|it| *it != machine && !self[*it].is_damaged()).count();
+        let others = membership.voters().filter(|it| number_of(&it.name) != machine).count();
+        self.iter().filter(|disk| disk.is_rolled_back()).count() == 1
+            && sound >= membership.majority().min(others).max(1)
+    }
+
     /// Whether that machine's disk was rolled back, and a majority of these voters cannot tell.
     pub fn is_rollback_undetectable(&self, machine: usize, membership: &Membership) -> bool {
         let Some(rollback) = self[machine].rollback() else { return false };

@@ -2,7 +2,7 @@
 //!
 //! After a reboot, nothing on such a disk or its machine shows that it is old. Only a *witness*
 //! can tell: a peer that has saved how far along the disk once was. If the node finds a majority
-//! without a witness, no design could stop it, so the simulator must know when that is the case.
+//! without a witness, it takes part as an unconfirmed voter, so the simulator must know when that is so.
 
 use tidemark_log::{Index, Meta, Position, Term};
 use tidemark_replica::{DiskId, Identity};

@@ -166,7 +166,9 @@ impl World {
         let log = found.accept_stepped(meta.clone())?;
         self.history.note_durable(disk, terms.last());
         self.disks[machine].finish_boot(&start.identity, &meta, terms.last());
-        if !self.disks[machine].is_rolled_back() {
+        if self.disks[machine].is_rolled_back() {
+            self.votes.forget(disk);
+        } else {
             self.votes.check_boot((machine, disk), &meta).map_err(BootFailure::Violation)?;
             for term in self.votes.annul_terms(disk, meta.term) {
                 self.history.annul(term);

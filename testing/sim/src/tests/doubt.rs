@@ -13,6 +13,7 @@ use crate::disks::{Damage, DiskFault};
 use crate::faults::{Fault, Stop};
 use crate::latency::LatencyProfile;
 use crate::plan::Plan;
+use crate::recovery::adopt;
 
 use crate::violation::{Checked, Promise, require};
 use crate::world::World;
@@ -67,6 +68,8 @@ pub fn a_log_that_lost_its_marks_may_have_acknowledged_more_than_those_that_are_
         world.write(leader, 1)?;
         world.isolate_only(&[leader]);
         world.restart(&[forgetful], Stop::PowerLoss, &[DiskFault::Tail(Damage::Deleted, 1)])?;
+        // Otherwise the reboot alone would make the two wait.
+        adopt(world, forgetful)?;
         world.run_for(A_WHILE)
     });
 }

@@ -9,6 +9,7 @@ use crate::coverage::CoverageMark;
 use crate::disks::{Damage, DiskFault};
 use crate::faults::{Fault, Stop};
 use crate::plan::Plan;
+use crate::recovery::adopt_waiting_nodes;
 use crate::violation::Checked;
 use crate::world::World;
 
@@ -135,12 +136,14 @@ fn begin_a_write(world: &mut World, leader: usize, machines: &[usize]) -> Checke
 }
 
 #[test]
-fn torn_writes_do_not_hold_up_a_bare_majority() {
+fn torn_writes_do_not_hold_up_a_bare_majority_that_is_adopted() {
     heals(&five(), |world| {
         let [leader, absent, torn @ .., _] = world.come_to_rest::<5>()?;
         begin_a_write(world, leader, &torn)?;
         world.switch_off(&[leader, absent])?;
         world.damage_last_writes(&torn)?;
+        world.run_for(A_WHILE)?;
+        adopt_waiting_nodes(world, &torn)?;
         world.until("the three elect a leader", |it| it.leader().is_some())
     });
 }

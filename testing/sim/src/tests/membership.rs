@@ -6,10 +6,9 @@ use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Change, Pledge};
 
-use super::scenario::{A_WHILE, Scenario, breaks, ends_in, heals, is_append, pledge};
+use super::scenario::{A_WHILE, Scenario, breaks, heals, is_append, pledge};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
-use crate::coverage::CoverageMark;
 use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
 use crate::plan::Plan;
@@ -94,18 +93,17 @@ pub fn a_voter_that_holds_two_changes_does_not_campaign_among_the_voters_from_be
     breaks(Promise::Durability, Mutant::IgnoreSupersededMembership, &plan, scenario);
 }
 
-/// The removal is synced by the leader and the removed node, so only one of the two voters that are
-/// left ever had it. That one then loses it.
+/// The removal is synced by the leader and the removed node, so only one of the two voters that would
+/// be left has it. That one then loses it.
 #[test]
-fn a_relaxed_cluster_that_has_just_shrunk_does_not_lose_a_synced_entry() {
-    ends_in(CoverageMark::AwaitsOperator, &Plan::plain(Relaxed, 3), |world| {
+fn a_relaxed_cluster_that_is_shrinking_does_not_lose_a_synced_entry() {
+    heals(&Plan::plain(Relaxed, 3), |world| {
         let [leader, removed, behind] = world.leader_first();
         let disk = world.node(removed).identity().disk;
         world.network.drop_if(move |_, to, message| is_append(message) && to == behind);
         world.call(leader, Operation::Change(Change::Remove(disk)));
-        world.until("the removal is known", |it| {
-            it.node(behind).identity().membership.members.len() == 2
-        })?;
+        world.run_for(10 * TICK)?;
+        assert_eq!(world.node(leader).identity().membership.members.len(), 3);
         world.damage_last_write(&[leader], Stop::PowerLoss)?;
         world.run_for(A_WHILE)
     });

@@ -13,6 +13,7 @@ mod outcomes;
 mod overload;
 mod raft_rs;
 mod reads;
+mod reboots;
 mod recovery;
 mod regressions;
 mod scenario;

@@ -8,7 +8,8 @@ use tidemark_mutant::Mutant;
 use super::scenario::CAUGHT;
 use super::seeds::threads;
 use super::{
-    doubt, fetch, health, membership, outcomes, overload, reads, recovery, senders, slow_leader,
+    doubt, fetch, health, membership, outcomes, overload, reads, reboots, recovery, senders,
+    slow_leader,
 };
 use crate::soak::Soak;
 
@@ -94,6 +95,15 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
             slow_leader::no_back_off_keeps_a_leader_under_which_writes_time_out
         }
         Mutant::NoBackoff => slow_leader::a_change_of_leader_that_did_not_help_is_not_repeated,
+        Mutant::TrustRebootedDisk | Mutant::RestartConfirms => {
+            reboots::an_old_copy_that_nobody_witnessed_elects_no_leader_with_two_that_are_behind
+        }
+        Mutant::ConfirmByAnyLeader | Mutant::CountUnconfirmedAck | Mutant::CountUnconfirmedAnswer => {
+            reboots::a_deposed_leader_regains_no_majority_from_a_disk_that_forgot_the_later_term
+        }
+        Mutant::CommitWithOldVotersAlone => {
+            reboots::a_removal_leaves_no_write_on_one_disk_alone
+        }
         Mutant::IgnoreSupersededMembership => {
             membership::a_voter_that_holds_two_changes_does_not_campaign_among_the_voters_from_before_both
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tidemark_cluster::node_name;
 
+use super::operator::{adopt_rebooted, expect_wait_for_a_fourth};
 use crate::check::Promise;
 use crate::run::{RECOVERY_LIMIT, SERVICE_LIMIT};
 use crate::runner::damage::{Backup, Damage};
@@ -72,18 +73,28 @@ pub(super) fn shared_tails_damaged(harness: &mut Harness) -> Result<()> {
     [a, b, c].into_iter().try_for_each(|node| harness.await_scrub(node))
 }
 
-/// Every node finds noise after its last record. That is no loss, and any three serve.
+/// Every node finds noise after its last record. That is no loss, and any three serve, once those
+/// that have also rebooted are adopted.
 pub(super) fn torn_write_everywhere(harness: &mut Harness) -> Result<()> {
     harness.kill(&ALL)?;
+    let mut rebooted = Vec::new();
     for node in ALL {
         let length = harness.rng.u64(1..8192);
         harness.damage_tail(node, Damage::TornWrite, length)?;
         if harness.is_strict() && harness.rng.bool() {
             harness.lose_runtime_dir(node)?;
+            rebooted.push(node);
         }
     }
     let nodes = harness.shuffled_nodes();
-    harness.start(&nodes[..MAJORITY])?;
+    let three = &nodes[..MAJORITY];
+    rebooted.retain(|node| three.contains(node));
+    if rebooted.is_empty() {
+        harness.start(three)?;
+    } else {
+        expect_wait_for_a_fourth(harness, three)?;
+        adopt_rebooted(harness, &rebooted)?;
+    }
     harness.expect_service()
 }
 

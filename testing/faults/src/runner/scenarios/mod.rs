@@ -46,7 +46,7 @@ const fn scenario(
     Scenario { name, needs, play }
 }
 
-pub(super) static SCENARIOS: [Scenario; 48] = [
+pub(super) static SCENARIOS: [Scenario; 49] = [
     scenario("kill", Needs::Nothing, processes::kill),
     scenario("kill-all", Needs::Nothing, processes::kill_all),
     scenario("pause", Needs::Nothing, processes::pause),
@@ -99,6 +99,7 @@ pub(super) static SCENARIOS: [Scenario; 48] = [
     scenario("leader-loss", Needs::Tidemark, processes::leader_loss),
     scenario("old-majority-returns", Needs::Tidemark, operator::old_majority_returns),
     scenario("rot-everywhere", Needs::Tidemark, disks::corruption_everywhere),
+    scenario("one-disk-lies", Needs::TidemarkOnMounts, power::one_disk_lies),
 ];
 
 impl Harness {

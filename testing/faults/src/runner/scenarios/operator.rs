@@ -241,11 +241,38 @@ pub(super) fn expect_no_service(harness: &mut Harness, nodes: &[usize]) -> Resul
     harness.run.load.set_paused(false);
     harness.start(nodes)?;
     if harness.until(Duration::from_secs(2), |harness| harness.run.has_served(since))? {
-        let description =
-            "a write was acknowledged although a majority's disks are empty or copies";
+        let description = "a write was acknowledged although no quorum has disks that it can trust";
         return Err(harness.report_violation(Promise::NoAnswerAlone, description));
     }
     Ok(())
+}
+
+/// Starts these nodes, after which exactly three run, some of them since a reboot. They must
+/// acknowledge no write, and say that they wait for a fourth or for `recover --adopt`.
+pub(super) fn expect_wait_for_a_fourth(harness: &mut Harness, nodes: &[usize]) -> Result<()> {
+    let since = harness.run.clock.now();
+    expect_no_service(harness, nodes)?;
+    let say_why = |harness: &Harness| {
+        let views = &harness.run.monitor.reports().views;
+        nodes.iter().map(|&node| &views[node]).all(|view| {
+            let waiting = view.detail.as_ref().and_then(|it| it.waiting.as_ref());
+            view.at > since && waiting.is_some_and(|why| why.contains("recover --adopt"))
+        })
+    };
+    if !harness.until(SERVICE_LIMIT, say_why)? {
+        let description = "three nodes that wait after a reboot do not say why";
+        return Err(harness.report_violation(Promise::StaysUp, description));
+    }
+    Ok(())
+}
+
+/// Vouches for the disks of these running nodes, as the runbook says.
+pub(super) fn adopt_rebooted(harness: &mut Harness, nodes: &[usize]) -> Result<()> {
+    for &node in nodes {
+        harness.terminate(node)?;
+        recover(harness, node, "--adopt")?;
+    }
+    harness.start(nodes)
 }
 
 /// Runs `init` through a seed, while another member holds data. It must fail with these words.

@@ -1,0 +1,165 @@
+//! Decides which voters are enough to elect a leader, commit an entry or confirm a read.
+//!
+//! A disk that was restored from a block-level snapshot, or that lied about an fsync, looks exactly
+//! like an honest one after a reboot. So we do not try to tell the two apart. A voter is
+//! *unconfirmed* from a start at which nothing in its runtime directory vouches for its log, until
+//! it [has caught up](has_heard_quorum_in_term) with a leader. No quorum rests on the word of one
+//! such voter, and so no single disk can lose an acknowledged write.
+
+use tidemark_log::Mode;
+use tidemark_mutant::mutant;
+
+use crate::context::Context;
+use crate::membership::{Member, Membership};
+
+/// How one voter counts towards a quorum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Voice {
+    /// It agrees, and its disk has forgotten nothing unnoticed.
+    Confirmed,
+    /// It agrees, but its disk may have gone back in time.
+    Unconfirmed,
+    /// It [cannot agree, and has nothing to add](Self::without_consent).
+    Excused,
+    /// It disagrees, or has not been heard.
+    Absent,
+}
+
+impl Voice {
+    /// The voice of a voter that agrees.
+    pub fn of(is_confirmed: bool) -> Self {
+        if is_confirmed { Self::Confirmed } else { Self::Unconfirmed }
+    }
+
+    /// The voice of a voter that has not agreed.
+    ///
+    /// It is excused if its disk answers, holds no more than ours, and is known to have forgotten:
+    /// it is in doubt beyond our log, or has been found to be a copy. To wait for that disk would
+    /// let one fault stop a cluster of three. An empty disk is never excused, because the volume
+    /// with the only copy of a write may merely have failed to mount.
+    pub fn without_consent(cx: &Context, voter: &Member) -> Self {
+        let is_excused = cx.occupant(&voter.name).is_some_and(|status| {
+            let cannot_vote = cx.mode() == Mode::Strict
+                && status.stamp.disk == voter.disk
+                && status.ack_mark > Some(cx.last());
+            let is_copy = status.former_disk == Some(voter.disk);
+            (cannot_vote || is_copy) && status.last <= cx.last() && !status.has_halted
+        });
+        if is_excused { Self::Excused } else { Self::Absent }
+    }
+}
+
+/// A majority that needs an unconfirmed voter needs one voter more, unless there is no other to ask.
+/// There is one voice for each voter.
+///
+/// A, B and C commit entry 10. The power fails, and C boots on a snapshot from before that entry. If
+/// C, D and E were enough, they would elect a leader without it. Any fourth voter has the entry.
+pub(crate) fn is_quorum(voices: impl IntoIterator<Item = Voice>) -> bool {
+    let mut counts = [0; 4];
+    voices.into_iter().for_each(|voice| counts[voice as usize] += 1);
+    let [confirmed, unconfirmed, _, absent] = counts;
+    let (agreed, majority) = (confirmed + unconfirmed, counts.iter().sum::<usize>() / 2 + 1);
+    confirmed >= majority || agreed > majority || (agreed == majority && absent == 0)
+}
+
+/// The highest value that a quorum has reached. `reached` gives a voter's value, if it has one, and
+/// whether that voter is confirmed.
+pub(crate) fn reached<T: Copy + Ord>(
+    membership: &Membership,
+    reached: impl FnMut(&Member) -> Option<(T, bool)>,
+) -> Option<T> {
+    let values: Vec<Option<(T, bool)>> = membership.voters().map(reached).collect();
+    let has_quorum = |wanted: &T| {
+        let enough = values.iter().map(|value| value.filter(|(value, _)| value >= wanted));
+        is_quorum(enough.map(|it| it.map_or(Voice::Absent, |(_, confirmed)| Voice::of(confirmed))))
+    };
+    values.iter().flatten().map(|(value, _)| *value).filter(has_quorum).max()
+}
+
+/// To catch up with a leader confirms a voter only if a quorum has said, since that voter started,
+/// that it has seen no later term.
+///
+/// A leads B, and both are cut off. C, D and E elect D, and sell a slot. C then boots on a snapshot
+/// from A's term. If catching up with A confirmed it, A, B and C would sell that slot again.
+pub(crate) fn has_heard_quorum_in_term(cx: &Context) -> bool {
+    mutant!(ConfirmByAnyLeader => return true);
+    is_quorum(cx.membership().voters().map(|voter| match cx.peers.latest(voter) {
+        _ if voter.disk == cx.disk() => Voice::Unconfirmed,
+        Some(status) if status.term <= cx.raft.term() => Voice::of(status.is_confirmed),
+        Some(_) => Voice::Absent,
+        None => Voice::without_consent(cx, voter),
+    }))
+}
+
+/// How a voter would count if it were asked now, going by its status.
+pub(crate) fn expected_voice(cx: &Context, voter: &Member) -> Voice {
+    match cx.status_of(voter) {
+        _ if voter.disk == cx.disk() => Voice::of(cx.identity.doubt.is_confirmed()),
+        Some(status) if status.is_log_stuck => Voice::Absent,
+        Some(status) => Voice::of(status.is_confirmed),
+        None => Voice::without_consent(cx, voter),
+    }
+}
+
+/// Whether the voters that answer would be a quorum, but for the reboots of some.
+pub(crate) fn needs_one_more(cx: &Context) -> bool {
+    let voices = || cx.membership().voters().map(|voter| expected_voice(cx, voter));
+    let answering = voices().filter(|it| matches!(it, Voice::Confirmed | Voice::Unconfirmed));
+    answering.count() >= cx.membership().majority() && !is_quorum(voices())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_log::Term;
+
+    use super::*;
+    use crate::testing::{at, context, disk, hear, voice};
+
+    #[test]
+    fn a_majority_that_needs_an_unconfirmed_voter_needs_one_more_or_all() {
+        for voices in ["C", "U", "UU", "CC-", "UUU", "UUx", "CCC--", "CCCU-", "UUUU-", "UUUxx"] {
+            assert!(is_quorum(voices.chars().map(voice)), "{voices}");
+        }
+        for voices in ["C-", "CU-", "Uxx", "CCU-", "CCU--", "UUU--", "UUUx-", "CCxxx"] {
+            assert!(!is_quorum(voices.chars().map(voice)), "{voices}");
+        }
+    }
+
+    #[test]
+    fn a_value_is_reached_by_three_confirmed_voters_or_by_any_four() {
+        let cx = context(Mode::Strict, 5);
+        let reached = |confirmed: [bool; 5]| {
+            let mut values = [9, 8, 7, 6, 5].into_iter().zip(confirmed);
+            reached(cx.membership(), |_| values.next())
+        };
+        assert_eq!(reached([true, true, true, false, false]), Some(7));
+        assert_eq!(reached([true, true, false, true, true]), Some(6));
+        assert_eq!(reached([false; 5]), Some(6));
+    }
+
+    #[test]
+    fn a_voter_in_a_later_term_does_not_help_to_confirm_this_one() {
+        let mut cx = context(Mode::Strict, 5);
+        (1..=2).for_each(|node| hear(&mut cx, node, |_| {}));
+        hear(&mut cx, 3, |status| status.term = Term(2));
+        assert!(!has_heard_quorum_in_term(&cx));
+        hear(&mut cx, 4, |status| status.is_confirmed = false);
+        assert!(has_heard_quorum_in_term(&cx));
+    }
+
+    #[test]
+    fn a_copy_that_holds_no_more_is_excused_and_an_empty_disk_is_not() {
+        let voice_of = |former_disk, last| {
+            let mut cx = context(Mode::Strict, 3);
+            hear(&mut cx, 1, |status| {
+                status.stamp.disk = disk(9);
+                status.former_disk = former_disk;
+                status.last = last;
+            });
+            Voice::without_consent(&cx, &cx.membership().members[1])
+        };
+        assert_eq!(voice_of(Some(disk(1)), at(1, 10)), Voice::Excused);
+        assert_eq!(voice_of(Some(disk(1)), at(1, 11)), Voice::Absent);
+        assert_eq!(voice_of(None, at(0, 0)), Voice::Absent);
+    }
+}

@@ -1,0 +1,187 @@
+//! A rebooted disk may be an old copy that nobody can expose, and must lose no write all the same.
+
+use tidemark_disk::Restore;
+use tidemark_log::Mode::{Relaxed, Strict};
+use tidemark_mutant::Mutant;
+use tidemark_replica::Waiting;
+
+use super::doubt::catches;
+use super::scenario::{A_WHILE, Scenario, breaks, heals};
+use crate::agenda::TICK;
+use crate::clients::RequestKind;
+use crate::disks::{Damage, DiskFault};
+use crate::faults::{Fault, Stop};
+use crate::machine::name_of;
+use crate::plan::Plan;
+use crate::recovery::adopt_waiting_nodes;
+use crate::violation::{Checked, Promise};
+use crate::world::World;
+
+const SNAPSHOT: DiskFault = DiskFault::OldCopy { log: Some(Restore::InPlace), state: true };
+
+impl World {
+    /// Reboots these machines on the backups of their disks, which leaves no sign on them.
+    pub fn roll_back(&mut self, machines: &[usize]) -> Checked {
+        self.restart(machines, Stop::PowerLoss, &[SNAPSHOT])
+    }
+
+    fn await_service(&mut self, machine: usize) -> Checked {
+        self.until("it serves", |it| it.replica(machine).is_some_and(|it| it.waiting().is_none()))?;
+        self.write(machine, 1)
+    }
+}
+
+#[test]
+pub fn an_old_copy_that_nobody_witnessed_elects_no_leader_with_two_that_are_behind() {
+    let scenario: Scenario = |world| {
+        let [leader, holder, old, behind @ ..] = world.come_to_rest::<5>()?;
+        world.isolate(&behind);
+        world.inject(Fault::Backup { machine: old })?;
+        world.write(leader, 3)?;
+        world.switch_off(&[leader, holder])?;
+        world.roll_back(&[old])?;
+        world.restart(&[old], Stop::Kill, &[])?;
+        world.isolate_only(&[]);
+        world.run_for(A_WHILE)
+    };
+    let plan = Plan::plain(Strict, 5);
+    catches(Mutant::TrustRebootedDisk, Promise::Durability, &plan, scenario);
+    breaks(Promise::Durability, Mutant::RestartConfirms, &plan, scenario);
+}
+
+/// The old leader and its follower stand still while the others go on without them.
+fn deposed_leader_meets_an_old_copy(world: &mut World, request: RequestKind) -> Checked {
+    let [deposed, follower, old, others @ ..] = world.come_to_rest::<5>()?;
+    world.inject(Fault::Backup { machine: old })?;
+    world.isolate(&[deposed, follower]);
+    for machine in [deposed, follower] {
+        world.inject(Fault::Pause { machine, lasts: A_WHILE })?;
+    }
+    let wakes_at = world.now() + A_WHILE;
+    world.until("another leads", |it| it.leader().is_some_and(|leader| leader != deposed))?;
+    world.await_service(others[0])?;
+    world.run_for(wakes_at - world.now() - TICK)?;
+    world.isolate_only(&others);
+    world.roll_back(&[old])?;
+    for _ in 0..40 {
+        world.request(deposed, request);
+        world.run_for(TICK)?;
+    }
+    Ok(())
+}
+
+#[test]
+pub fn a_deposed_leader_regains_no_majority_from_a_disk_that_forgot_the_later_term() {
+    let plan = Plan::plain(Strict, 5);
+    let writes: Scenario = |world| deposed_leader_meets_an_old_copy(world, RequestKind::Put);
+    catches(Mutant::CountUnconfirmedAck, Promise::Durability, &plan, writes);
+    breaks(Promise::Durability, Mutant::ConfirmByAnyLeader, &plan, writes);
+    let reads: Scenario = |world| deposed_leader_meets_an_old_copy(world, RequestKind::Read);
+    catches(Mutant::CountUnconfirmedAnswer, Promise::Linearizability, &plan, reads);
+}
+
+#[test]
+pub fn a_removal_leaves_no_write_on_one_disk_alone() {
+    let scenario: Scenario = |world| {
+        let [leader, removed, behind] = world.come_to_rest()?;
+        world.inject(Fault::Backup { machine: leader })?;
+        world.network.drop_if(move |from, to, _| (from, to) == (leader, behind));
+        world.write(leader, 1)?;
+        world.inject(Fault::Remove { machine: removed })?;
+        world.run_for(6 * TICK)?;
+        if world.node(behind).identity().membership.members.len() == 3 {
+            // The removal waits for the voter that lacks the write.
+            world.network.remove_filter();
+            return Ok(());
+        }
+        world.roll_back(&[leader])?;
+        world.isolate(&[removed]);
+        world.network.remove_filter();
+        world.run_for(A_WHILE)
+    };
+    let plan = Plan::plain(Strict, 3);
+    catches(Mutant::CommitWithOldVotersAlone, Promise::Durability, &plan, scenario);
+}
+
+#[test]
+fn three_that_boot_together_keep_the_writes_that_one_of_them_has_forgotten() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [leader, old, behind] = world.come_to_rest()?;
+        world.isolate(&[behind]);
+        world.inject(Fault::Backup { machine: old })?;
+        world.write(leader, 3)?;
+        world.switch_off(&[leader, behind])?;
+        world.roll_back(&[old])?;
+        world.restart(&[leader, behind], Stop::PowerLoss, &[])?;
+        world.isolate_only(&[]);
+        world.await_service(behind)
+    });
+}
+
+#[test]
+fn one_bad_disk_of_three_calls_for_no_operator_after_a_power_cut() {
+    fn with(world: &mut World, fault: DiskFault) -> Checked {
+        let [sound @ .., bad] = world.come_to_rest::<3>()?;
+        world.inject(Fault::Backup { machine: bad })?;
+        world.write(sound[0], 3)?;
+        world.switch_off(&[bad])?;
+        world.restart(&sound, Stop::PowerLoss, &[])?;
+        world.restart(&[bad], Stop::PowerLoss, &[fault])?;
+        world.await_service(sound[0])
+    }
+    let scenarios: [Scenario; 2] = [
+        |world| with(world, DiskFault::Tail(Damage::Deleted, 1)),
+        |world| with(world, DiskFault::OldCopy { log: Some(Restore::NewFiles), state: true }),
+    ];
+    for scenario in scenarios {
+        heals(&Plan::plain(Strict, 3), scenario);
+    }
+}
+
+/// Shuts all five down, reboots three of them, and requires them to wait and say why.
+fn reboot_three_of_five(world: &mut World) -> Checked {
+    world.come_to_rest::<5>()?;
+    (0..5).try_for_each(|machine| world.stop(machine, Stop::Clean))?;
+    world.restart(&[0, 1, 2], Stop::PowerLoss, &[])?;
+    world.switch_off(&[3, 4])?;
+    world.run_for(A_WHILE)?;
+    let (rebooted, awaited) = ([0, 1, 2].map(name_of).into(), [3, 4].map(name_of).into());
+    assert_eq!(world.node(0).waiting(), Some(Waiting::Unconfirmed { rebooted, awaited }));
+    assert_eq!(world.leader(), None);
+    Ok(())
+}
+
+#[test]
+fn three_rebooted_nodes_of_five_serve_with_a_fourth_or_once_they_are_adopted() {
+    for mode in [Strict, Relaxed] {
+        heals(&Plan::plain(mode, 5), |world| {
+            reboot_three_of_five(world)?;
+            world.restart(&[3], Stop::PowerLoss, &[])?;
+            (0..4).try_for_each(|machine| world.await_service(machine))?;
+            // They are confirmed now, so three are enough again.
+            world.switch_off(&[0])?;
+            world.run_for(A_WHILE)?;
+            world.await_service(1)
+        });
+        heals(&Plan::plain(mode, 5), |world| {
+            reboot_three_of_five(world)?;
+            adopt_waiting_nodes(world, &[0, 1, 2])?;
+            world.await_service(0)
+        });
+    }
+}
+
+#[test]
+fn neither_a_rolling_reboot_nor_a_restart_of_a_bare_majority_needs_another_voter() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        world.switch_off(&[4])?;
+        for machine in 0..4 {
+            world.restart(&[machine], Stop::PowerLoss, &[])?;
+            world.await_service(machine)?;
+        }
+        world.run_for(10 * TICK)?;
+        world.switch_off(&[3])?;
+        world.restart(&[0, 1, 2], Stop::Kill, &[])?;
+        world.await_service(0)
+    });
+}
