@@ -6,8 +6,8 @@ use tidemark_log::{
     Copied, FaultDisk, Found, Index, Log, Loss, Meta, Mode, Position, Term, Verdict,
 };
 use tidemark_replica::{
-    AdoptError, Boot, BootError, ClusterConfig, Config, DiskId, Identity, Lineage, Membership,
-    Rejoin, Seed, Start, StateFound, adopt, boot,
+    AdoptError, Boot, BootError, ClusterConfig, Config, DiskId, Identity, Lineage, Member,
+    Membership, Rejoin, Replica, Role, Seed, Start, StateFound, adopt, boot,
 };
 
 const ID: DiskId = DiskId(7);
@@ -239,4 +239,21 @@ fn the_operator_overrules_neither_a_witness_nor_a_doubt() {
     damaged.verdict = lost(Some(at(4, 30)), true);
     let identity = Identity::decode(&adopted(damaged).unwrap().meta.host).unwrap();
     assert_eq!(identity.doubt.ack_mark(), Some(at(4, 30)));
+}
+
+#[test]
+fn a_former_member_that_starts_with_a_seat_to_take_gives_up_its_id() {
+    let successor = Member {
+        disk: DiskId(8),
+        alias: None,
+        name: "n0".parse().unwrap(),
+        peer_address: String::new(),
+        client_address: String::new(),
+        role: Role::Voter,
+        promote: false,
+    };
+    let found = member(Mode::Strict, |identity| identity.membership.members.push(successor));
+    let start = start(Mode::Strict, &found, StateFound::default());
+    let replica = Replica::new(config(Mode::Strict), start, found.terms.clone());
+    assert_eq!(replica.identity().rejoin, Some(Rejoin::NewId));
 }

@@ -165,6 +165,7 @@ impl Replica {
 impl Replica {
     pub(super) fn tick_status_exchange(&mut self) {
         self.exchange.expire(self.cx.now);
+        self.rejoin_if_unseated();
         mutant!(InitUnasked => if !self.cx.has_cluster() {
             let request = InitRequest { token: crate::InitToken(self.rng.u32(1..)), unused_index: self.applied() };
             let _ = self.try_init(request, Some(self.cx.now));
@@ -379,6 +380,15 @@ impl Replica {
         }
     }
 
+    /// An id joins only once, so a former member needs a new one to take a seat again. That can come
+    /// about without any change of membership, by a start at another address or under an adopted id.
+    fn rejoin_if_unseated(&mut self) {
+        let cx = &self.cx;
+        if cx.me().is_none() && cx.identity.has_joined && cx.has_seat_in(cx.membership()) {
+            self.rejoin(Rejoin::NewId, "this disk's seat has been given to another");
+        }
+    }
+
     pub(super) fn adopt(&mut self, membership: Membership) {
         let goes_on_leading = self.is_leader() && membership.is_voter(self.cx.disk());
         if self.cx.raft.role() != RaftRole::Follower && !goes_on_leading {
@@ -390,10 +400,7 @@ impl Replica {
         if had_leader && self.leader().is_none() {
             self.election.handle_leader_lost(&mut self.cx, &mut self.rng);
         }
-        let cx = &self.cx;
-        if cx.me().is_none() && cx.identity.has_joined && cx.has_seat_in(cx.membership()) {
-            self.rejoin(Rejoin::NewId, "this disk's seat has been given to another");
-        }
+        self.rejoin_if_unseated();
         self.halt_if_replaced();
         self.exchange.request_broadcast();
     }
