@@ -256,6 +256,10 @@ async fn a_node_fetches_no_state_that_would_not_fit_until_there_is_room() {
     let behind = cluster.follower().await;
     cluster.nodes[behind].kill();
     cluster.write(1200, 64 << 10).await;
+    // Otherwise the node would catch up from the log, and never ask for the state.
+    for node in cluster.nodes.iter().filter(|node| node.is_started()) {
+        node.await_status("a trimmed log", |it| it.first_index > 100).await;
+    }
     // This leaves more than its reserve, and less than the 75 MiB that the others now hold.
     let gap = disks[behind].path.join("gap");
     fs::write(&gap, vec![1; 56 << 20]).unwrap();
