@@ -72,7 +72,7 @@ fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
         args.base.as_deref().map(Backup::load).transpose().context("--base is not a backup")?;
     let (taken, sent_bytes) = copy(args, base, work)?;
     let verified = verify(&taken).inspect_err(|error| {
-        if let StoreError::Damaged { path, .. } = error {
+        if let StoreError::Damaged { path, .. } | StoreError::Unreadable { path, .. } = error {
             forget_file(work, path);
         }
     });

@@ -62,6 +62,8 @@ pub(crate) struct Driver {
     pub outputs: Vec<Output>,
     /// A checkpoint that has arrived, until the core says whether to install it.
     pub fetched: Option<StagedCheckpoint>,
+    /// A reset of the log and the operations after it, while the values in the log are being kept.
+    pub held_ops: Vec<(Op, Ticket)>,
     /// The calls that have arrived, and that the core has yet to be given.
     pub new_calls: VecDeque<NewCall<Caller>>,
     /// Dropped when the core has stepped down, which wakes whoever asked it to.
@@ -202,6 +204,15 @@ impl Driver {
             Event::CatchUp(CatchUpEvent::Expected(index)) => {
                 self.core.handle(Input::CheckpointExpected(index));
             }
+            Event::CatchUp(CatchUpEvent::LoggedValuesKept) => {
+                for (op, ticket) in std::mem::take(&mut self.held_ops) {
+                    self.submit(op, ticket, now)?;
+                }
+            }
+            Event::CatchUp(CatchUpEvent::StateIsReadable) => {
+                tracing::warn!("the disk reads again; reopening the log and the state");
+                return Break(Ok(Exit::Restart));
+            }
             Event::SyncWanted => self.core.handle(Input::SnapshotBlocked),
             Event::StepDown(done) => {
                 self.stepped_down = Some(done);
@@ -311,7 +322,14 @@ impl Driver {
                 self.links.send(&to, message);
             }
 
-            Output::Log { op, ticket } => self.submit(op, ticket, now)?,
+            Output::Log { op, ticket } => {
+                let is_reset = matches!(op, Op::Reset(_));
+                if !self.held_ops.is_empty() || (is_reset && self.catch_up.keep_logged_values()) {
+                    self.held_ops.push((op, ticket));
+                } else {
+                    self.submit(op, ticket, now)?;
+                }
+            }
             Output::ReadLog { from, through } => self.catch_up.read_log(from, through),
 
             Output::Apply { through, entries } => {

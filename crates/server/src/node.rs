@@ -129,6 +129,7 @@ impl Node {
             watch_limit,
             outputs: Vec::new(),
             fetched: None,
+            held_ops: Vec::new(),
             new_calls: std::collections::VecDeque::new(),
             stepped_down: None,
         };

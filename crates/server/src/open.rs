@@ -81,9 +81,12 @@ impl Storage for DataDirectory<'_> {
         Ok((store.progress(), store.membership()?.map(|membership| membership.payload)))
     }
 
-    /// The old state may be the only copy of some writes, so its files are kept.
+    /// The old state may be the only copy of some writes, so its files are kept. A damaged one goes
+    /// too, or a later start could bring it back.
     fn set_state_aside(&mut self) -> Result<(), NodeError> {
-        if let Some(store) = self.store.take_if(|store| store.progress().position.index.0 > 0) {
+        let keeps_damaged = Store::keeps_damaged_state(&self.config.state_dir());
+        let has_data = |store: &mut Store| keeps_damaged || store.progress().position.index.0 > 0;
+        if let Some(store) = self.store.take_if(has_data) {
             store.set_aside()?;
         }
         self.store().map(drop)

@@ -6,7 +6,8 @@
 //! new/                        an empty database that is being created
 //! incoming/                   a state that is being received
 //! outgoing/<id>/              checkpoints that are being sent
-//! damaged/                    a database that failed to open, kept with its values until it is replaced
+//! damaged/                    a database that failed to open, kept and tried again until it is replaced
+//! logged/                     the values of a log that was emptied, kept until the state is replaced
 //! aside/, aside.2/, ...       states that the node gave up. Only an operator deletes them
 //! held/                       a second link to each of the live database's large tables
 //! spent/                      a few unused blob files, which the log recycles as segments
@@ -102,6 +103,10 @@ impl StateDirectory {
         self.root.join("damaged")
     }
 
+    pub fn logged(&self) -> PathBuf {
+        self.root.join("logged")
+    }
+
     pub fn held(&self) -> PathBuf {
         self.root.join("held")
     }
@@ -116,7 +121,9 @@ impl StateDirectory {
 
     /// Whether this is one of the names in the layout above, apart from what only an operator deletes.
     pub fn is_own_name(name: &str) -> bool {
-        let fixed = ["FORMAT", "new", "incoming", "outgoing", "damaged", "held", "spent", "trash"];
+        let fixed = [
+            "FORMAT", "new", "incoming", "outgoing", "damaged", "logged", "held", "spent", "trash",
+        ];
         fixed.contains(&name) || Generation::at(name.into()).is_some()
     }
 
@@ -140,6 +147,35 @@ impl StateDirectory {
         Ok(Generation { number, source, path })
     }
 
+    /// Moves the live database, which does not open, to `damaged/`. That leaves no database.
+    ///
+    /// If `damaged/` is taken, the live one was to replace it. It is deleted if it has no table yet.
+    /// Otherwise the log may have been trimmed for it, so both are [set aside](Self::set_aside).
+    pub fn keep_as_damaged(
+        &self,
+        prepare: impl FnOnce(&Path) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        self.create()?;
+        let Some(live) = self.only_generation()? else { return Ok(()) };
+        if !self.exists(&self.damaged()) {
+            return durable::rename(&*self.disk, &live.path, &self.damaged());
+        }
+        let is_table = |file: &PathBuf| file.extension().is_some_and(|it| it == "sst");
+        if durable::list(&*self.disk, &live.path)?.iter().any(is_table) {
+            return self.set_aside(prepare).map(drop);
+        }
+        self.throw_away(&live.path)
+    }
+
+    /// Returns the live database, and deletes those that it has replaced. Otherwise the newest of them
+    /// would become the state once it is moved.
+    fn only_generation(&self) -> Result<Option<Generation>, StoreError> {
+        let mut generations = self.generations()?;
+        let live = generations.pop();
+        generations.iter().try_for_each(|replaced| self.throw_away(&replaced.path))?;
+        Ok(live)
+    }
+
     /// Moves the live database into a new `aside` directory, which is then a state directory of its
     /// own. `prepare` is called on that directory first. Returns the directory, or `None` if there is
     /// no database.
@@ -149,11 +185,7 @@ impl StateDirectory {
         &self,
         prepare: impl FnOnce(&Path) -> Result<(), StoreError>,
     ) -> Result<Option<PathBuf>, StoreError> {
-        let mut generations = self.generations()?;
-        let Some(live) = generations.pop() else { return Ok(None) };
-        // Otherwise the newest of these would become the state.
-        generations.iter().try_for_each(|replaced| self.throw_away(&replaced.path))?;
-
+        let Some(live) = self.only_generation()? else { return Ok(None) };
         let aside = self.new_aside(prepare)?;
         if self.exists(&self.damaged()) {
             let kept = Self::on(self.disk.clone(), &aside).damaged();

@@ -19,6 +19,12 @@ pub enum StoreError {
         "the state in {path} is damaged ({detail}); it has to be rebuilt from the log or a peer"
     )]
     Damaged { path: PathBuf, detail: String },
+    /// The disk answers, but does not give the bytes of this file. That counts as damage, but may pass.
+    #[error(
+        "the state is damaged, or its disk has a passing fault: {path} cannot be read ({detail}); \
+         it is read again, or rebuilt from the log or a peer"
+    )]
+    Unreadable { path: PathBuf, detail: String },
     /// A blob file is damaged, and what it lacks has not been fetched yet. The rest of the state is sound.
     #[error("{path} is damaged, and has not been repaired yet")]
     Unrepaired { path: PathBuf },
@@ -49,9 +55,9 @@ pub enum StoreError {
 }
 
 impl StoreError {
-    /// Whether the state is corrupt or incomplete, so that a fresh copy of it would help.
+    /// Whether the state is corrupt, incomplete or unreadable, so that a fresh copy of it would help.
     pub fn is_damage(&self) -> bool {
-        matches!(self, Self::Damaged { .. })
+        matches!(self, Self::Damaged { .. } | Self::Unreadable { .. })
     }
 
     /// Whether the cause is a lack of disk space or of file descriptors, either of which may pass.
@@ -66,7 +72,9 @@ impl StoreError {
     /// What is wrong, without the advice for a running node.
     pub fn cause(&self) -> String {
         match self {
-            Self::Damaged { path, detail } | Self::Io { path, detail } => {
+            Self::Damaged { path, detail }
+            | Self::Unreadable { path, detail }
+            | Self::Io { path, detail } => {
                 format!("{} is damaged ({detail})", path.display())
             }
             _ => self.to_string(),
@@ -88,10 +96,12 @@ impl StoreError {
         Self::Donor { detail: detail.to_string() }
     }
 
-    /// The error of a read. A sector that the disk cannot read is damage, like one that is wrong.
+    /// The error of a read of a database's file.
     pub(crate) fn unread(path: &Path, error: &io::Error) -> Self {
-        let is_damage = is_bad_data(error) && path.parent().is_some_and(disk_answers);
-        if is_damage { Self::damaged(path, error) } else { Self::io(path, error) }
+        if is_unreadable(error) && path.parent().is_some_and(disk_answers) {
+            return Self::Unreadable { path: path.to_owned(), detail: error.to_string() };
+        }
+        Self::io(path, error)
     }
 
     pub(crate) fn io(path: &Path, error: &io::Error) -> Self {
@@ -119,7 +129,11 @@ impl StoreError {
                 && (says("While pread") || says("While reading"))
                 && disk_answers(&path) =>
             {
-                Self::Damaged { path, detail }
+                let before = detail.split(": Input/output error").next().unwrap_or_default();
+                Self::Unreadable {
+                    path: path.join(before.rsplit('/').next().unwrap_or(before)),
+                    detail,
+                }
             }
             _ if says("No space left") || says("quota exceeded") => Self::Full { path, detail },
             _ if says("lock hold by") || (says("While lock file") && says("unavailable")) => {
@@ -134,19 +148,34 @@ impl StoreError {
 ///
 /// The storage that all five nodes share gives `EIO` for a minute. If each took its tables for corrupt,
 /// none would have a state to give, although all are intact. A node whose disk fails stops instead.
-fn disk_answers(directory: &Path) -> bool {
-    let file = RealDisk.open(&directory.join("CURRENT"), OpenMode::Read);
-    file.and_then(|file| file.evict().and_then(|()| file.read_at(0, &mut [0]))).is_ok()
+pub(crate) fn disk_answers(directory: &Path) -> bool {
+    // One of these may be the file with the bad sector.
+    ["CURRENT", "IDENTITY"].iter().any(|name| read_from_disk(&directory.join(name)).is_ok())
 }
 
-/// Whether a read failed because of that file: it is missing or short, or the disk or the file system
-/// cannot give its bytes.
-pub(crate) fn is_bad_data(error: &io::Error) -> bool {
+/// Reads all of a file, and not from the page cache.
+pub(crate) fn read_from_disk(path: &Path) -> io::Result<()> {
+    let (file, mut buffer) = (RealDisk.open(path, OpenMode::Read)?, vec![0; 256 << 10]);
+    file.evict()?;
+    let mut offset = 0;
+    while let len @ 1.. = file.read_at(offset, &mut buffer)? {
+        offset += len as u64;
+    }
+    Ok(())
+}
+
+/// Whether the disk or the file system did not give a file's bytes. They may be intact all the same.
+pub(crate) fn is_unreadable(error: &io::Error) -> bool {
     // File systems report a failed checksum of their own as `EBADMSG` or `EUCLEAN`.
     const EUCLEAN: i32 = 117;
     let codes = [Errno::IO.raw_os_error(), Errno::BADMSG.raw_os_error(), EUCLEAN];
+    error.raw_os_error().is_some_and(|code| codes.contains(&code))
+}
+
+/// Whether a read failed because of that file: it is missing, short or [unreadable](is_unreadable).
+pub(crate) fn is_bad_data(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
-        || error.raw_os_error().is_some_and(|code| codes.contains(&code))
+        || is_unreadable(error)
 }
 
 /// Gives `None` if the file is missing, short or unreadable. Any other failure, such as a lack of

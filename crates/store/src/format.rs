@@ -23,6 +23,7 @@ use crate::blobs::LIST_FILE;
 use crate::checksum::crc32c;
 use crate::directory::StateDirectory;
 use crate::durable;
+use crate::error::{disk_answers, is_unreadable};
 
 const FORMAT_FILE: &str = "FORMAT";
 const PREFIX: &str = "tidemark state ";
@@ -36,7 +37,7 @@ pub enum FormatFileStatus {
     Older,
     /// It is not there. Opening the state writes it.
     Missing,
-    /// It fails its checksum. Opening the state writes it again.
+    /// It fails its checksum, or has a bad sector. Opening the state writes it again.
     Damaged,
 }
 
@@ -46,14 +47,17 @@ pub enum FormatFileStatus {
 /// An upgrade or a rollback of all members at once would then leave no copy of it.
 pub fn check_state_format(path: &Path) -> Result<FormatFileStatus, StoreError> {
     let file = path.join(FORMAT_FILE);
+    let live = StateDirectory::new(path).generations().unwrap_or_default().pop();
+    let is_bad_sector =
+        |error: &_| is_unreadable(error) && live.as_ref().is_some_and(|it| disk_answers(&it.path));
     let status = match fs::read(&file).map(|bytes| decode(&bytes)) {
         Ok(Some(version)) if version == STATE.newest() => FormatFileStatus::Intact,
         Ok(Some(version)) => STATE.check(version, path).map(|()| FormatFileStatus::Older)?,
         Ok(None) => FormatFileStatus::Damaged,
         Err(error) if matches!(error.kind(), NotFound | NotADirectory) => FormatFileStatus::Missing,
+        Err(ref error) if is_bad_sector(error) => FormatFileStatus::Damaged,
         Err(error) => return Err(StoreError::io(&file, &error)),
     };
-    let live = StateDirectory::new(path).generations().unwrap_or_default().pop();
     if live.is_some_and(|live| is_version_1(&live.path)) {
         STATE.check(1, path)?;
     }

@@ -1,5 +1,6 @@
 //! The public interface of the state. It knows which database is live, and can replace that.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -9,13 +10,14 @@ use parking_lot::{Mutex, RwLock};
 use tidemark_kv::{Effects, Membership, Progress, View, kind};
 use tidemark_log::{Entry, Index, Position, Reader};
 
-use crate::blobs::{BlobBuffer, BlobContext, BlobList, BlobStore, DamageReport, Peers};
+use crate::blobs::{
+    BlobBuffer, BlobContext, BlobList, BlobStore, DamageReport, Peers, keep_logged_values,
+};
 use crate::config::StoreConfig;
 use crate::database::{Database, DatabaseFactory, SnapshotGuard, create_empty};
 use crate::deleter::FileDeleter;
 use crate::directory::{Generation, StateDirectory};
-use crate::durable;
-use crate::error::{At, StoreError};
+use crate::error::{At, StoreError, read_from_disk};
 use crate::format::{FormatFileStatus, check_state_format, write_format_file};
 use crate::job::DatabaseJob;
 use crate::rocks::layout::Batch;
@@ -51,6 +53,8 @@ pub struct Store {
     directory: StateDirectory,
     deleter: Arc<FileDeleter>,
     factory: DatabaseFactory,
+    /// The file in `damaged/` that kept that database from opening, if the disk would not read it.
+    unread_at_open: Option<PathBuf>,
 }
 
 impl Drop for Store {
@@ -110,6 +114,7 @@ impl Store {
             directory,
             deleter,
             factory,
+            unread_at_open: None,
         })
     }
 
@@ -117,25 +122,49 @@ impl Store {
     ///
     /// The corrupt files stay in `damaged/` until the log or a peer has rebuilt the state. A
     /// [fetch](Self::fetch) keeps their values. If nothing can, they are all that an operator has left.
+    ///
+    /// While the state is still empty, each call tries them again. Storage that five nodes share fails one
+    /// read on each as they start. Otherwise none would ever have a state, although all five are intact.
     pub fn open_or_discard(
         path: &Path,
         config: StoreConfig,
         guard: SnapshotGuard,
     ) -> Result<(Self, Option<StoreError>), StoreError> {
-        let damage = match Self::open(path, config.clone(), guard.clone()) {
+        let directory = StateDirectory::new(path);
+        let open = move || Self::open(path, config.clone(), guard.clone());
+        let mut opened = open();
+        let is_empty = opened.as_ref().is_ok_and(|store| store.progress().position.index.0 == 0);
+        let is_retry = is_empty && directory.damaged().exists();
+        if is_retry {
+            drop(opened);
+            directory.commit(&directory.damaged())?;
+            opened = open();
+        }
+        let damage = match opened {
             Err(error) if error.is_damage() => error,
             opened => return Ok((opened?, None)),
         };
-        let directory = StateDirectory::new(path);
-        directory.create()?;
-        let damaged = directory.generations()?.pop();
-        create_empty(&directory, &config, &block_cache(&config))?;
-        // If `damaged/` exists already, no rebuild has made progress since it was filled. So it holds
-        // more than this database, which the open below throws away.
-        if let Some(damaged) = damaged.filter(|_| !directory.damaged().exists()) {
-            durable::rename(&**directory.disk(), &damaged.path, &directory.damaged())?;
+        directory.keep_as_damaged(write_format_file)?;
+        let mut store = open()?;
+        if let StoreError::Unreadable { path, .. } = &damage {
+            store.unread_at_open = path.file_name().map(|name| directory.damaged().join(name));
         }
-        Ok((Self::open(path, config, guard)?, Some(damage)))
+        if is_retry {
+            tracing::warn!("{damage}");
+        }
+        Ok((store, Some(damage).filter(|_| !is_retry)))
+    }
+
+    /// Whether the state failed, or did not open, for a file that the disk would not read and now does.
+    /// Opening the state again then brings it back. This reads all of that file.
+    pub fn is_readable_again(&self) -> bool {
+        let file = match self.database().rocks.check() {
+            Err(StoreError::Unreadable { path, .. }) => Some(path),
+            _ => self.unread_at_open.clone().filter(|_| self.progress().position.index.0 == 0),
+        };
+        // A compaction may have replaced it since.
+        let is_gone = |error: io::Error| error.kind() == io::ErrorKind::NotFound;
+        file.is_some_and(|file| read_from_disk(&file).map_or_else(is_gone, |()| true))
     }
 
     /// The directory in which the state in `path` leaves files for the log to recycle as segments.
@@ -265,9 +294,6 @@ impl Store {
         if let Some(progress) = database.rocks.take_new_snapshot()? {
             snapshot = progress.position;
             database.blobs.horizon().note_snapshot(snapshot.index);
-            if snapshot.index.0 > 0 {
-                self.deleter.delete(&self.directory.damaged())?;
-            }
         }
         if database.blobs.horizon().has_moved() || database.blobs.is_repair_due() {
             self.collector.request(&database);
@@ -477,6 +503,17 @@ impl Store {
         self.receiver.abandon_transfer()
     }
 
+    /// Deletes what was kept for a rebuild. Call it only once the state has caught up with a leader.
+    pub fn delete_leftovers(&self) -> Result<(), StoreError> {
+        let (damaged, applied) = (self.directory.damaged(), self.progress().position.index);
+        let list = BlobList::read(&**self.directory.disk(), &damaged).unwrap_or_default();
+        if list.through() <= applied {
+            self.deleter.delete(&damaged)?;
+        }
+        self.deleter.delete(&self.directory.logged())?;
+        self.abandon_transfer()
+    }
+
     /// Starts to copy in the backup of `listing`, keeping those of its files that are here already.
     pub fn receive(&self, listing: Listing) -> Result<Incoming, StoreError> {
         self.receiver.receive(listing)
@@ -495,6 +532,7 @@ impl Store {
         if is_accepted {
             self.replace(self.directory.commit(&staged.files))?;
             self.deleter.delete(&self.directory.damaged())?;
+            self.deleter.delete(&self.directory.logged())?;
         }
         self.deleter.delete(&self.directory.incoming())?;
         drop(staged);
@@ -550,6 +588,12 @@ impl Store {
     #[cfg(test)]
     pub(crate) fn collect_garbage_now(&self) -> Result<(), StoreError> {
         self.database().collect_garbage()
+    }
+
+    /// Keeps the values that only the log has, until the state is replaced, and offers them to the peers.
+    /// Call it before the log is emptied. It reads all of the log that no snapshot covers.
+    pub fn keep_logged_values(&self) -> Result<(), StoreError> {
+        keep_logged_values(&self.factory.context, self.snapshot_position().index)
     }
 
     /// Says how far the log is committed. Peers may then be given its values before they are applied.

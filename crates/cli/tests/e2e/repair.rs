@@ -250,3 +250,94 @@ async fn a_key_without_a_good_copy_fails_alone_and_holds_up_no_backup_or_rebuild
         tidemark(&format!("verify {}", node.data_dir.display())).await.unwrap();
     }
 }
+
+/// A stopped cluster with [ten values](Cluster::fill_and_stop), whose first node is on a fault disk.
+async fn stopped_on_a_fault_disk(size: u16) -> (Mount, Cluster) {
+    let mut cluster = Cluster::plan(size, "127.0.0.1", &format!("{SHORT_LOG} --scrub-rate 1GiB"));
+    fs::create_dir(&cluster.nodes[0].data_dir).unwrap();
+    let mount = Mount::new(&cluster.nodes[0].data_dir, 1).unwrap();
+    cluster.start_new("").await;
+    cluster.fill_and_stop().await;
+    (mount, cluster)
+}
+
+fn in_database(node: &Node, name: &str) -> PathBuf {
+    state_files(node, "sst")[0].with_file_name(name)
+}
+
+async fn await_one_more(node: &Node, words: &str, before: usize) {
+    let has_come = async || (node.messages().matches(words).count() > before).then_some(());
+    eventually(words, async || has_come().await.ok_or_else(|| node.messages())).await;
+}
+
+/// A cluster of one has no donor, and nor has one whose nodes share their storage.
+#[tokio::test]
+async fn a_state_that_could_not_be_read_for_a_while_is_served_again_unaided() {
+    if !can_mount("an unreadable sector") {
+        return;
+    }
+    let (mount, mut cluster) = stopped_on_a_fault_disk(1).await;
+    for is_needed_to_open in [true, false] {
+        let node = &mut cluster.nodes[0];
+        let tables = state_files(node, "sst");
+        let files = if is_needed_to_open { vec![in_database(node, "VALUES")] } else { tables };
+        for file in files {
+            mount.spoil_sector(&file, 0).unwrap();
+        }
+        let errors = node.messages().matches("Input/output error").count();
+        node.start();
+        await_one_more(node, "Input/output error", errors).await;
+        mount.disk().mend_sectors();
+        cluster.leader().await;
+        cluster.assert_nothing_is_lost().await;
+        cluster.nodes[0].stop().await;
+    }
+}
+
+#[tokio::test]
+async fn a_bad_sector_in_the_manifest_or_another_small_file_keeps_no_node_down() {
+    if !can_mount("an unreadable sector") {
+        return;
+    }
+    let (mount, mut cluster) = stopped_on_a_fault_disk(3).await;
+    let files: [fn(&Node) -> PathBuf; 3] = [
+        |node| in_database(node, fs::read_to_string(in_database(node, "CURRENT")).unwrap().trim()),
+        |node| in_database(node, "CURRENT"),
+        |node| node.data_dir.join("state/FORMAT"),
+    ];
+    for file in files {
+        mount.spoil_sector(&file(&cluster.nodes[0]), 0).unwrap();
+        cluster.start_all().await;
+        cluster.assert_nothing_is_lost().await;
+        cluster.stop_all().await;
+    }
+}
+
+/// Nothing has read the bad copies, so the others let the returning node skip its log.
+#[tokio::test]
+async fn a_value_whose_last_copy_is_in_the_log_of_a_node_that_falls_behind_is_not_lost() {
+    let mut cluster = Cluster::start(3, &format!("{SHORT_LOG} --scrub-rate 0")).await;
+    let away = cluster.follower().await;
+    cluster.write(10, 1000).await;
+    let index = cluster.acknowledged[&key(9)].0.cast_unsigned();
+    cluster.nodes[away].await_status("the puts", |it| it.durable_index >= index).await;
+    cluster.nodes[away].kill();
+    trim_past(&mut cluster, index + 20).await;
+    let others = [(away + 1) % 3, (away + 2) % 3];
+    for node in others {
+        cluster.nodes[node].stop().await;
+    }
+    for node in others {
+        cluster.corrupt(node, &key(9));
+        cluster.nodes[node].start();
+    }
+    cluster.leader().await;
+    cluster.nodes[away].start();
+    cluster.nodes[away].await_message("installed a checkpoint").await;
+    cluster.leader().await;
+    for node in 0..3 {
+        cluster.assert_reads(node, &key(9)).await;
+    }
+    let kept = cluster.nodes[away].data_dir.join("state/logged");
+    assert!(!kept.exists(), "the values of the old log outlast the installation");
+}

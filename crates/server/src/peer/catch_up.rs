@@ -3,6 +3,7 @@
 //! the driver's thread.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_log::{Entry, Index, Reader};
 use tidemark_replica::DiskId;
@@ -20,6 +21,8 @@ use crate::workers::throttle::IoThrottle;
 /// The most that is read for one append. New entries wait behind it, on the sender thread and on
 /// the disk.
 const READ_BYTES_MAX: usize = 128 << 10;
+/// The log waits no longer than this for its values to be kept, since the state's disk may hang.
+const KEEPING_TIME_MAX: Duration = Duration::from_mins(1);
 
 /// The results of [`CatchUp`]'s work.
 pub(crate) enum CatchUpEvent {
@@ -33,6 +36,10 @@ pub(crate) enum CatchUpEvent {
     FetchFailed,
     /// The checkpoint that is being fetched will have applied at least this index.
     Expected(Index),
+    /// [`CatchUp::keep_logged_values`] has ended, so the log may be emptied.
+    LoggedValuesKept,
+    /// The state failed for an I/O error that has passed, so a restart brings it back.
+    StateIsReadable,
 }
 
 /// Starts catch-up work, whose results arrive as [`CatchUpEvent`]s.
@@ -58,13 +65,19 @@ impl CatchUp {
         runtime: &Handle,
     ) -> Self {
         store.repair_from(Arc::new(ValueClient::new(config, handshake.clone(), runtime)));
+        let transfer = Transfer::start(handshake, store, throttle, runtime);
+        let (watched, readable) = (transfer.clone(), events.clone());
+        runtime.spawn(async move {
+            watched.until_state_is_readable_again().await;
+            readable.post(CatchUpEvent::StateIsReadable);
+        });
         Self {
             runtime: runtime.clone(),
             events,
             handshake: handshake.clone(),
             log: log.clone(),
             throttle: throttle.clone(),
-            transfer: Transfer::start(handshake, store, throttle, runtime),
+            transfer,
             state_server: StateServer {
                 handshake: handshake.clone(),
                 store: store.clone(),
@@ -90,6 +103,25 @@ impl CatchUp {
             throttle.take(entries.iter().map(|entry| entry.payload.len()).sum());
             events.post(CatchUpEvent::LogRead(from, entries));
         });
+    }
+
+    /// Starts to keep the values that only the log has, if there may be any. Returns whether it did.
+    pub fn keep_logged_values(&self) -> bool {
+        let (store, events) = (self.state_server.store.clone(), self.events.clone());
+        let terms = self.log.terms();
+        if terms.last().index <= store.snapshot_position().index.max(terms.base().index) {
+            return false;
+        }
+        let kept = self.runtime.spawn_blocking(move || store.keep_logged_values());
+        self.runtime.spawn(async move {
+            match tokio::time::timeout(KEEPING_TIME_MAX, kept).await {
+                Ok(Ok(Ok(()))) => {}
+                Ok(Ok(Err(error))) => tracing::warn!("cannot keep the old log's values: {error}"),
+                Ok(Err(_)) | Err(_) => tracing::warn!("cannot keep the old log's values in time"),
+            }
+            events.post(CatchUpEvent::LoggedValuesKept);
+        });
+        true
     }
 
     /// Fetches a checkpoint that has applied `at_least` from the members with these disks.

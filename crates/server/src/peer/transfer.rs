@@ -30,6 +30,8 @@ const NO_ROOM_PAUSE_MIN: Duration = Duration::from_secs(3);
 const NO_ROOM_PAUSE_MAX: Duration = Duration::from_mins(1);
 /// How often to look for what an unfinished transfer has left, once the node has a complete state.
 const CLEANING_INTERVAL: Duration = Duration::from_secs(5);
+/// How often to try a file of the state that the disk would not read.
+const REREAD_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What the node's status shows of its transfers.
 #[derive(Clone, Copy, Debug, Default)]
@@ -174,6 +176,20 @@ impl Transfer {
         self.handshake.roster.borrow().value_partners(self.handshake.disk).unwrap_or_default()
     }
 
+    /// Returns once a state that could not be read can be read again, and no donor has stepped in.
+    pub async fn until_state_is_readable_again(&self) {
+        let mut idle_rounds = 0;
+        loop {
+            tokio::time::sleep(REREAD_INTERVAL).await;
+            idle_rounds = if self.progress().fetching.is_some() { 0 } else { idle_rounds + 1 };
+            let store = self.store.clone();
+            let is_readable = move || store.is_readable_again();
+            if idle_rounds >= 2 && tokio::task::spawn_blocking(is_readable).await.unwrap_or(false) {
+                return;
+            }
+        }
+    }
+
     async fn clean(self: Arc<Self>) {
         loop {
             tokio::time::sleep(CLEANING_INTERVAL).await;
@@ -181,7 +197,7 @@ impl Transfer {
                 continue;
             }
             let store = self.store.clone();
-            match tokio::task::spawn_blocking(move || store.abandon_transfer()).await {
+            match tokio::task::spawn_blocking(move || store.delete_leftovers()).await {
                 Ok(Ok(()) | Err(StoreError::Busy { .. })) | Err(_) => {}
                 Ok(Err(error)) => tracing::warn!(%error, "cannot clear away an abandoned transfer"),
             }

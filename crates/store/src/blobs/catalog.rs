@@ -86,7 +86,7 @@ impl BlobCatalog {
         &self.path
     }
 
-    pub fn context(&self) -> &BlobContext {
+    pub fn context(&self) -> &Arc<BlobContext> {
         &self.context
     }
 

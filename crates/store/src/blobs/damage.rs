@@ -2,7 +2,7 @@
 //!
 //! A blob file is *damaged* from when a read of it fails until it has been rewritten. A value is
 //! *missing* if neither this node nor a peer could supply it. It is *lost* once every member has
-//! answered that it has no intact copy.
+//! answered that it has no intact copy. An I/O error is no such answer.
 //!
 //! ```text
 //! damage = count file_number{count} (index ordinal length is_lost)* crc32c
@@ -83,7 +83,7 @@ impl DamageReport {
 /// Why a value is missing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Fate {
-    /// Some member has not answered, or has collected it.
+    /// Some member has not answered, cannot read it, or has collected it.
     Pending,
     /// Every member has answered that it has no intact copy.
     Lost,

@@ -1,5 +1,6 @@
 //! Answers another member's request for values. Whatever is sent has been verified here.
 
+use std::cell::LazyCell;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Acquire;
@@ -11,6 +12,7 @@ use tidemark_log::Index;
 use super::catalog::{BlobCatalog, Location};
 use super::damage::Fate;
 use super::file::{BlobFile, BlobRead};
+use super::list::BlobList;
 use super::peers::{Holding, SLOTS_MAX, SlotList, ValueReply, ValueRequest};
 use super::salvage::{OwnCopy, Salvage, SalvagedSlots};
 use super::slot::Slot;
@@ -42,7 +44,7 @@ impl<T: BlobTombstones> Donor<'_, T> {
 
     /// It reads no rows, so a node whose tables are damaged still gives its values.
     fn values(&self, mut wanted: &[(ValueId, u32)]) -> Result<Vec<Holding<Bytes>>, StoreError> {
-        let mut values = Vec::new();
+        let (mut values, kept) = (Vec::new(), LazyCell::new(|| KeptValues::open(self.catalog)));
         while let Some(&(id, _)) = wanted.first() {
             match self.catalog.locate(id) {
                 Some(Location::Buffered(value)) if value.len() == wanted[0].1 as usize => {
@@ -55,7 +57,7 @@ impl<T: BlobTombstones> Donor<'_, T> {
                     continue;
                 }
                 None if id.index <= self.applied => values.push(Holding::Collected),
-                None => values.push(self.unapplied_value(wanted[0])),
+                None => values.push(self.unapplied_value(wanted[0], &kept)),
                 Some(Location::Buffered(_)) => values.push(Holding::Lacking),
             }
             wanted = &wanted[1..];
@@ -63,18 +65,19 @@ impl<T: BlobTombstones> Donor<'_, T> {
         Ok(values)
     }
 
-    /// A node that has not applied a value does not say that it lacks it while its log may have it.
+    /// A node that has not applied a value does not say that it lacks it while its log may have it, or
+    /// what it has [kept](super::kept).
     ///
     /// A and B have a value corrupt. C waits for their state, and has the only good copy in its log. If A
     /// took the value for lost, C would install A's state without it, and then drop its log.
-    fn unapplied_value(&self, (id, len): (ValueId, u32)) -> Holding<Bytes> {
+    fn unapplied_value(&self, (id, len): (ValueId, u32), kept: &KeptValues) -> Holding<Bytes> {
         let context = self.catalog.context();
         // This is read first, since an entry that is not committed may be replaced at any moment.
         let is_committed = id.index.0 <= context.committed.load(Acquire);
         match context.read_from_log(id).filter(|value| value.len() == len as usize) {
             Some(value) if is_committed => Holding::Intact(value),
-            Some(_) => Holding::Collected,
-            None => Holding::Lacking,
+            Some(value) => Holding::Unconfirmed(value),
+            None => kept.get(id, len).map_or(Holding::Lacking, Holding::Unconfirmed),
         }
     }
 
@@ -100,9 +103,11 @@ impl<T: BlobTombstones> Donor<'_, T> {
         let holding = |&(id, len): &(ValueId, u32)| match table.find(id) {
             Some(slot) if slot.len == len => Ok(match salvage.own_copy(slot)? {
                 OwnCopy::Intact(value) => Holding::Intact(value),
-                OwnCopy::Corrupt(_) | OwnCopy::Unreadable => self.lacking(id),
+                OwnCopy::Corrupt(_) | OwnCopy::Absent => self.lacking(id),
+                OwnCopy::Unreadable => Holding::Unreadable,
             }),
             None if table.is_sound => Ok(Holding::Collected),
+            _ if table.has_unreadable_part => Ok(Holding::Unreadable),
             _ => Ok(self.lacking(id)),
         };
         wanted.iter().map(holding).collect()
@@ -162,9 +167,14 @@ impl<T: BlobTombstones> Donor<'_, T> {
         let mut wanted = Vec::new();
         let holds_some = |file: &&Arc<BlobFile>| overlap(&file.ids(), ids);
         for file in files.iter().filter(holds_some) {
-            let SalvagedSlots { slots, gaps } = Salvage::open(self.catalog, file)?.slots()?;
+            let SalvagedSlots { slots, gaps, has_unreadable_part } =
+                Salvage::open(self.catalog, file)?.slots()?;
             if gaps.iter().any(|gap| overlap(gap, ids)) {
-                return Ok(Holding::Lacking);
+                return Ok(if has_unreadable_part {
+                    Holding::Unreadable
+                } else {
+                    Holding::Lacking
+                });
             }
             wanted.extend(slots.into_iter().filter(is_wanted));
         }
@@ -177,6 +187,30 @@ impl<T: BlobTombstones> Donor<'_, T> {
         let through = if wanted.len() > SLOTS_MAX { wanted[SLOTS_MAX - 1].id } else { *ids.end() };
         let slots = wanted.iter().take(SLOTS_MAX).map(|slot| (slot.id, slot.len, slot.check()));
         Ok(Holding::Intact(SlotList { through, slots: slots.collect() }))
+    }
+}
+
+/// The blob files in `logged/` and in `damaged/`.
+struct KeptValues(Vec<Arc<BlobFile>>);
+
+impl KeptValues {
+    fn open(catalog: &BlobCatalog) -> Self {
+        let (context, mut files) = (catalog.context(), Vec::new());
+        for path in [context.directory.logged(), context.directory.damaged()] {
+            let records = BlobList::read(&**context.disk(), &path).unwrap_or_default().records;
+            let open = |record| BlobFile::new(context.disk().clone(), &path, record);
+            files.extend(records.into_iter().map(open));
+        }
+        Self(files)
+    }
+
+    /// A value that matches the slot with which it was kept.
+    fn get(&self, id: ValueId, len: u32) -> Option<Bytes> {
+        self.0.iter().filter(|file| file.ids().contains(&id)).find_map(|file| {
+            let mut value = Bytes::new();
+            file.read(&mut [BlobRead { id, len: len as usize, value: &mut value }]).ok()?;
+            Some(value)
+        })
     }
 }
 

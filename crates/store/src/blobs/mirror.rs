@@ -34,7 +34,7 @@ use super::writer::BlobWriter;
 use crate::durable;
 use crate::error::{At, StoreError};
 
-/// Takes each fetched value. It is never given [`Holding::Lacking`].
+/// Takes each fetched value. That is intact, collected or lost.
 pub(crate) type TakeValue<'a> = &'a mut dyn FnMut(Slot, Holding<Bytes>) -> Result<(), StoreError>;
 
 /// Where values come from.
@@ -192,9 +192,7 @@ impl Mirror {
                     writer.copy_as(slot, &vec![0; slot.len as usize])
                 }
                 Holding::Collected => Ok(()),
-                Holding::Lost | Holding::Lacking => {
-                    Err(StoreError::donor("too many values are lost"))
-                }
+                _ => Err(StoreError::donor("too many values are lost")),
             })
         })?;
         let Some(record) = record else { return Ok(None) };

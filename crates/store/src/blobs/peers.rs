@@ -4,7 +4,8 @@
 //!
 //! ```text
 //! request = 0 (id length)*                      | 1 first_id last_id horizon
-//! reply   = 0 (0 | 1 | 2 length bytes | 3)*     | 1 (0 | 1 | 2 through_id (id length check)*)
+//! reply   = 0 (0 | 1 | 2 length bytes | 3 | 4 length bytes | 5)*
+//!         | 1 (0 | 1 | 2 through_id (id length check)* | 5)
 //! id      = index ordinal
 //! ```
 //!
@@ -83,13 +84,16 @@ pub enum ValueReply {
 pub enum Holding<T> {
     /// It has this, and has verified it.
     Intact(T),
-    /// It may have collected it as garbage, because of an entry that the asking node will apply too. Or
-    /// it has it only in an entry that it does not yet know to be committed. Either way, it is not lost.
+    /// It may have collected it as garbage, because of an entry that the asking node will apply too.
     Collected,
     /// Its copy is damaged, or it has none.
     Lacking,
     /// Its copy is damaged, and every other member has told it that it has none either.
     Lost,
+    /// It has this in an entry that it does not know to be committed, so only its hash can vouch for it.
+    Unconfirmed(T),
+    /// Its disk does not give its copy now. That may pass, so this does not show that it is lost.
+    Unreadable,
 }
 
 /// The values of a span of ids.
@@ -222,8 +226,9 @@ impl<T> Holding<T> {
             Self::Lacking => put(out, &[0]),
             Self::Collected => put(out, &[1]),
             Self::Lost => put(out, &[3]),
-            Self::Intact(held) => {
-                put(out, &[2]);
+            Self::Unreadable => put(out, &[5]),
+            Self::Intact(held) | Self::Unconfirmed(held) => {
+                put(out, &[if matches!(self, Self::Intact(_)) { 2 } else { 4 }]);
                 encode(out, held);
             }
         }
@@ -235,6 +240,8 @@ impl<T> Holding<T> {
             [1] => Some(Self::Collected),
             [2] => decode(bytes).map(Self::Intact),
             [3] => Some(Self::Lost),
+            [4] => decode(bytes).map(Self::Unconfirmed),
+            [5] => Some(Self::Unreadable),
             _ => None,
         }
     }

@@ -4,9 +4,10 @@
 //! fetched from a peer, and the collector then rewrites its file. What a rewrite does with a value
 //! depends on what this node has of it, and on what the peers answer:
 //!
-//! | Our copy | A peer has it | Every member lacks it | Some member is silent, or has collected it |
+//! | Our copy | A peer has it | Every member lacks it | Some member is silent, cannot read it, or has collected it |
 //! |---|---|---|---|
 //! | Corrupt | Copies the peer's | Copies ours, which stays corrupt, and records the value as lost | Stops, and is tried again |
+//! | Absent | Copies the peer's | Stops, and records the value as lost | Stops, and is tried again |
 //! | Unreadable | Copies the peer's | Stops, and is tried again | Stops, and is tried again |
 //!
 //! A value that has been replaced up to the horizon is garbage, and no rewrite reads it. So
@@ -37,17 +38,34 @@ struct Wanted {
     slot: Option<Slot>,
     /// Whether `slot` is known to be right.
     is_slot_sound: bool,
+    /// Whether the disk did not give all slots.
+    may_have_slot: bool,
 }
 
 impl Wanted {
     fn in_table(table: &SlotTable, id: ValueId, len: u32) -> Self {
         let slot = table.find(id).filter(|slot| slot.len == len);
-        Self { id, len, slot, is_slot_sound: table.is_sound }
+        Self {
+            id,
+            len,
+            slot,
+            is_slot_sound: table.is_sound,
+            may_have_slot: table.has_unreadable_part,
+        }
     }
 
     /// Whether the file certainly does not hold it.
     fn is_absent(&self) -> bool {
         self.is_slot_sound && self.slot.is_none()
+    }
+
+    fn has_sound_hash(&self) -> bool {
+        self.is_slot_sound && self.slot.is_some_and(|slot| slot.has_hash())
+    }
+
+    /// Whether `value` is certainly the one that we applied, even if its slot is in a damaged file.
+    fn hash_matches(&self, value: &[u8]) -> bool {
+        self.slot.is_some_and(|slot| slot.has_hash() && slot.matches(value))
     }
 
     /// A peer's value must match the checksum that we took when we applied it. Only if that is
@@ -123,11 +141,13 @@ impl Repair<'_> {
     ) -> Result<Vec<Result<Bytes, Missing>>, StoreError> {
         let mut values = Vec::new();
         for it in wanted {
-            let missing = |corrupt| Err(Missing { fate: Fate::Pending, corrupt });
+            let missing = |fate, corrupt| Err(Missing { fate, corrupt });
             values.push(match it.slot.map(|slot| salvage.own_copy(slot)).transpose()? {
                 Some(OwnCopy::Intact(value)) => Ok(value),
-                Some(OwnCopy::Corrupt(bytes)) => missing(Some(bytes)),
-                Some(OwnCopy::Unreadable) | None => missing(None),
+                Some(OwnCopy::Unreadable) => missing(Fate::Pending, None),
+                _ if it.may_have_slot => missing(Fate::Pending, None),
+                Some(OwnCopy::Corrupt(bytes)) => missing(Fate::Lost, Some(bytes)),
+                Some(OwnCopy::Absent) | None => missing(Fate::Lost, None),
             });
         }
         let bad: Vec<_> = (0..wanted.len()).filter(|at| values[*at].is_err()).collect();
@@ -144,6 +164,8 @@ impl Repair<'_> {
                     }
                     (Err(fate), Err(missing)) => {
                         let Wanted { id, len, .. } = wanted[at];
+                        // It is lost only if our own copy is, and also those of the peers.
+                        let fate = fate.min(missing.fate);
                         missing.fate = self.catalog.damage().note_missing(id, len, fate);
                     }
                     (Err(_), Ok(_)) => unreachable!("only a bad value is asked for"),
@@ -166,7 +188,15 @@ impl Repair<'_> {
             for ((holding, wanted), value) in holdings.into_iter().zip(wanted).zip(&mut values) {
                 match holding {
                     Holding::Intact(bytes) if wanted.accepts(&bytes) => *value = Ok(bytes),
-                    Holding::Collected if value.is_err() => *value = Err(Fate::Pending),
+                    Holding::Unconfirmed(bytes) if wanted.hash_matches(&bytes) => {
+                        *value = Ok(bytes);
+                    }
+                    Holding::Unconfirmed(_) if wanted.has_sound_hash() => {}
+                    Holding::Collected | Holding::Unconfirmed(_) | Holding::Unreadable
+                        if value.is_err() =>
+                    {
+                        *value = Err(Fate::Pending);
+                    }
                     _ => {}
                 }
             }
@@ -225,6 +255,7 @@ impl Repair<'_> {
             len: slot.len,
             slot: Some(*slot),
             is_slot_sound: true,
+            may_have_slot: false,
         };
         let wanted: Vec<_> = slots.iter().map(wanted).collect();
         let salvage = Salvage::open(self.catalog, file)?;

@@ -1,6 +1,8 @@
 //! Reads what can be read of a blob file that may be damaged. It takes no bad byte for an error.
 
+use std::io;
 use std::ops::RangeInclusive;
+use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,14 +16,16 @@ use super::file::BlobFile;
 use super::slot::{Slot, id_after, id_before};
 use crate::checksum::crc32c;
 use crate::durable::read_exact;
-use crate::error::{StoreError, unless_bad};
+use crate::error::{StoreError, is_unreadable, unless_bad};
 
 /// What this node has of one value.
 pub(super) enum OwnCopy {
     Intact(Bytes),
     /// These bytes are in its place, and fail its checksum.
     Corrupt(Bytes),
-    /// The disk does not give its bytes, or its slot.
+    /// The file is missing or short, or has no slot for it.
+    Absent,
+    /// The disk does not give its bytes or its slot. They may be intact all the same.
     Unreadable,
 }
 
@@ -30,13 +34,22 @@ pub(super) struct SalvagedSlots {
     pub slots: Vec<Slot>,
     /// The file may also hold blobs with any of these ids.
     pub gaps: Vec<RangeInclusive<ValueId>>,
+    /// Whether the disk did not give some bytes, so that the gaps may close again.
+    pub has_unreadable_part: bool,
 }
 
 /// One blob file, opened for salvage. Whatever is wrong with it is noted as damage.
 pub(super) struct Salvage<'a> {
     catalog: &'a BlobCatalog,
     file: &'a BlobFile,
-    values: Option<Arc<dyn File>>,
+    values: Result<Arc<dyn File>, Bad>,
+}
+
+/// Why a file did not give some bytes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Bad {
+    Absent,
+    Unreadable,
 }
 
 /// The contents of a `.slots` file, with zeroes for what is unreadable.
@@ -44,6 +57,8 @@ pub(super) struct SlotTable {
     slots: Vec<Slot>,
     /// Whether it matches its checksum. If not, any slot may be wrong.
     pub is_sound: bool,
+    /// Whether the disk did not give some of it.
+    pub has_unreadable_part: bool,
 }
 
 impl SlotTable {
@@ -67,7 +82,7 @@ impl SlotTable {
 impl<'a> Salvage<'a> {
     pub fn open(catalog: &'a BlobCatalog, file: &'a BlobFile) -> Result<Self, StoreError> {
         let path = file.values_path();
-        let values = unless_bad(catalog.context().disk().open(path, OpenMode::Read), path)?;
+        let values = or_bad(catalog.context().disk().open(path, OpenMode::Read), path)?;
         Ok(Self { catalog, file, values })
     }
 
@@ -78,12 +93,14 @@ impl<'a> Salvage<'a> {
     pub fn slot_table(&self) -> Result<SlotTable, StoreError> {
         let (path, sum) = (self.file.slots_path(), self.file.record().slots);
         let mut bytes = vec![0; sum.size as usize];
-        let opened = unless_bad(self.catalog.context().disk().open(path, OpenMode::Read), path)?;
-        if let Some(slots) = opened
-            && unless_bad(slots.read_at(0, &mut bytes), path)?.is_none()
+        let opened = or_bad(self.catalog.context().disk().open(path, OpenMode::Read), path)?;
+        let mut has_unreadable_part = matches!(opened, Err(Bad::Unreadable));
+        if let Ok(slots) = opened
+            && or_bad(slots.read_at(0, &mut bytes), path)?.is_err()
         {
             for (offset, block) in (0..).step_by(BLOCK).zip(bytes.chunks_mut(BLOCK)) {
-                if unless_bad(slots.read_at(offset, block), path)?.is_none() {
+                if or_bad(slots.read_at(offset, block), path)?.is_err() {
+                    has_unreadable_part = true;
                     block.fill(0);
                 }
             }
@@ -93,7 +110,7 @@ impl<'a> Salvage<'a> {
             self.note_damaged();
         }
         let slots = self.file.decode_slots(&bytes).collect();
-        Ok(SlotTable { slots, is_sound })
+        Ok(SlotTable { slots, is_sound, has_unreadable_part })
     }
 
     /// A slot of an unsound table is relied on only if its value matches it. Its check covers its id,
@@ -103,11 +120,15 @@ impl<'a> Salvage<'a> {
         let all_ids = self.file.ids();
         let (mut slots, mut gaps) = (Vec::<Slot>::new(), Vec::new());
         let mut unlisted = *all_ids.start();
-        let mut is_in_gap = false;
+        let (mut is_in_gap, mut has_unreadable_part) = (false, table.has_unreadable_part);
         for (at, slot) in table.slots.iter().enumerate() {
-            if !table.is_sound && !self.is_reliable(&table, at)? {
-                is_in_gap = true;
-                continue;
+            if !table.is_sound {
+                let copy = if table.is_in_place(at) { self.read(*slot)? } else { OwnCopy::Absent };
+                has_unreadable_part |= matches!(copy, OwnCopy::Unreadable);
+                if !matches!(copy, OwnCopy::Intact(_)) {
+                    is_in_gap = true;
+                    continue;
+                }
             }
             if std::mem::take(&mut is_in_gap) {
                 gaps.push(unlisted..=id_before(slot.id));
@@ -120,13 +141,17 @@ impl<'a> Salvage<'a> {
         }
         // Slots that match their values can still have been written over others.
         if !table.is_sound && (gaps.is_empty() || !slots.is_sorted_by(|a, b| a.id < b.id)) {
-            return Ok(SalvagedSlots { slots: Vec::new(), gaps: vec![all_ids] });
+            return Ok(SalvagedSlots {
+                slots: Vec::new(),
+                gaps: vec![all_ids],
+                has_unreadable_part,
+            });
         }
         // After a crash, a file may go on beyond its last entry.
         slots.retain(|slot| all_ids.contains(&slot.id));
         let clip = |gap: RangeInclusive<ValueId>| *gap.start()..=*gap.end().min(all_ids.end());
         let gaps = gaps.into_iter().map(clip).filter(|gap| !gap.is_empty()).collect();
-        Ok(SalvagedSlots { slots, gaps })
+        Ok(SalvagedSlots { slots, gaps, has_unreadable_part })
     }
 
     /// The slots whose values match them, in order. Unlike [`Self::slots`], it does not say what is missing.
@@ -155,7 +180,7 @@ impl<'a> Salvage<'a> {
     pub fn own_copy(&self, slot: Slot) -> Result<OwnCopy, StoreError> {
         let mut copy = self.read(slot)?;
         // The bytes on the disk may be better than those in the page cache.
-        if let (OwnCopy::Corrupt(_), Some(values)) = (&copy, &self.values) {
+        if let (OwnCopy::Corrupt(_), Ok(values)) = (&copy, &self.values) {
             let _ = values.evict();
             copy = self.read(slot)?;
         }
@@ -163,22 +188,29 @@ impl<'a> Salvage<'a> {
             OwnCopy::Intact(_) => return Ok(copy),
             // A sound file may hold a lost value.
             OwnCopy::Corrupt(_) if self.catalog.damage().fate(slot.id) == Some(Fate::Lost) => {}
-            OwnCopy::Corrupt(_) | OwnCopy::Unreadable => self.note_damaged(),
+            _ => self.note_damaged(),
         }
         let logged = self.read_from_log(slot).inspect(|_| self.note_damaged());
         Ok(logged.map_or(copy, OwnCopy::Intact))
     }
 
     fn read(&self, slot: Slot) -> Result<OwnCopy, StoreError> {
-        let Some(values) = self.values.as_ref().filter(|_| self.file.reaches(&slot)) else {
-            return Ok(OwnCopy::Unreadable);
-        };
+        if !self.file.reaches(&slot) {
+            return Ok(OwnCopy::Absent);
+        }
         let mut bytes = vec![0; slot.len as usize];
-        let read = read_exact(&**values, slot.offset.into(), &mut bytes);
-        Ok(match unless_bad(read, self.file.values_path())? {
-            Some(()) if slot.matches(&bytes) => OwnCopy::Intact(bytes.into()),
-            Some(()) => OwnCopy::Corrupt(bytes.into()),
-            None => OwnCopy::Unreadable,
+        let read = match &self.values {
+            Ok(values) => {
+                let read = read_exact(&**values, slot.offset.into(), &mut bytes);
+                or_bad(read, self.file.values_path())?
+            }
+            Err(bad) => Err(*bad),
+        };
+        Ok(match read {
+            Ok(()) if slot.matches(&bytes) => OwnCopy::Intact(bytes.into()),
+            Ok(()) => OwnCopy::Corrupt(bytes.into()),
+            Err(Bad::Absent) => OwnCopy::Absent,
+            Err(Bad::Unreadable) => OwnCopy::Unreadable,
         })
     }
 
@@ -186,4 +218,11 @@ impl<'a> Salvage<'a> {
     fn read_from_log(&self, slot: Slot) -> Option<Bytes> {
         self.catalog.context().read_from_log(slot.id).filter(|value| slot.matches(value))
     }
+}
+
+/// Like [`unless_bad`], but says what was wrong.
+fn or_bad<T>(outcome: io::Result<T>, path: &Path) -> Result<Result<T, Bad>, StoreError> {
+    let bad =
+        if outcome.as_ref().is_err_and(is_unreadable) { Bad::Unreadable } else { Bad::Absent };
+    Ok(unless_bad(outcome, path)?.ok_or(bad))
 }

@@ -84,6 +84,11 @@ impl Slot {
         value.len() == self.len as usize && check(self.id, value) == self.check
     }
 
+    /// Whether no other value can match it.
+    pub fn has_hash(&self) -> bool {
+        !is_crc(self.check)
+    }
+
     /// This slot with a hash in place of its CRC, if it has a CRC and `value` matches that.
     pub fn upgraded(self, value: &[u8]) -> Self {
         let is_due = is_crc(self.check) && self.matches(value);

@@ -32,7 +32,11 @@ impl ManifestRepair {
     pub fn needed(database: &Path) -> Result<Option<Self>, StoreError> {
         let damaged = |detail| StoreError::damaged(database, detail);
         let number = |name: &str| name.strip_prefix("MANIFEST-")?.parse::<u64>().ok();
-        let current = fs::read(database.join(CURRENT)).at(&database.join(CURRENT))?;
+        let read = |name: &str| {
+            let path = database.join(name);
+            fs::read(&path).map_err(|error| StoreError::unread(&path, &error))
+        };
+        let current = read(CURRENT)?;
         let current = String::from_utf8_lossy(&current).strip_suffix('\n').and_then(number);
         let current = current.ok_or_else(|| damaged("CURRENT is garbled"))?;
         let (mut newest, mut name) = (current, format!("MANIFEST-{current:06}"));
@@ -45,7 +49,7 @@ impl ManifestRepair {
             (newest, name) = manifests.max().ok_or_else(|| damaged("there is no MANIFEST"))?;
         }
 
-        let bytes = fs::read(database.join(&name)).at(database)?;
+        let bytes = read(&name)?;
         manifest::file_checksums(&bytes).ok_or_else(|| damaged("the MANIFEST is corrupt"))?;
         Ok((newest != current).then_some(Self { name }))
     }

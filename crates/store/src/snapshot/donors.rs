@@ -226,7 +226,7 @@ impl ValueSource for LiveValues<'_> {
                 Holding::Intact(list) => return Ok(list),
                 Holding::Collected if self.at.is_some() => break,
                 Holding::Collected => {}
-                Holding::Lacking | Holding::Lost => thread::sleep(REPAIR_PAUSE),
+                _ => thread::sleep(REPAIR_PAUSE),
             }
         }
         Err(StoreError::donor("it cannot list its values"))

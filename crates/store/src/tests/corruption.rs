@@ -1,7 +1,7 @@
 //! Whatever happens to the state's files, it is right at the position it claims or reported.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use fastrand::Rng;
@@ -139,6 +139,31 @@ fn damage_to_the_empty_replacement_does_not_displace_the_damaged_state_that_was_
         assert!(open().unwrap().1.is_some());
     }
     assert_eq!(fs::read_to_string(dir.path().join("damaged/CURRENT")).unwrap(), "first");
+}
+
+#[test]
+fn a_state_that_did_not_open_is_tried_again_and_kept_until_its_replacement_has_caught_up() {
+    let (model, dir) = stopped_state();
+    let open = || Store::open_or_discard(dir.path(), StoreConfig::small(), Arc::new(|_| true));
+    let flip_current = || {
+        let is_full = |it: &PathBuf| !files_named(it.parent().unwrap(), ".sst").is_empty();
+        flip(&files_named(dir.path(), "CURRENT").into_iter().find(is_full).unwrap(), 0);
+    };
+    flip_current();
+    assert!(open().unwrap().1.is_some());
+    assert_eq!(model.assert_prefix(&open().unwrap().0), 0);
+    flip_current();
+    assert_eq!(model.assert_prefix(&open().unwrap().0), 300);
+
+    flip_current();
+    let store = open().unwrap().0;
+    for entries in model.log.chunks(100) {
+        assert!(Store::keeps_damaged_state(dir.path()));
+        store.apply(entries).unwrap();
+        store.snapshot_and_wait().unwrap();
+        store.delete_leftovers().unwrap();
+    }
+    assert!(!Store::keeps_damaged_state(dir.path()));
 }
 
 fn cut(file: &Path, length: u64) {

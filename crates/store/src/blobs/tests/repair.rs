@@ -445,12 +445,52 @@ fn a_value_whose_only_good_copy_is_in_the_log_of_a_lagging_member_is_not_lost() 
         node.take_snapshot();
         node.corrupt(value(20));
     }
-    // It does not know yet that the entry is committed.
-    assert_eq!(cluster.node(0).refused(), [value(20)]);
-    assert_eq!(cluster.node(0).collect().lost_values, 0);
-
-    cluster.node(2).blobs.context().committed.store(21, std::sync::atomic::Ordering::Release);
+    // It does not know yet that the entry is committed, so only an intact slot can vouch for its copy.
+    cluster.node(1).corrupt_slot(value(20), 20);
+    assert_eq!(cluster.node(1).refused(), [value(20)]);
+    assert_eq!(cluster.node(1).collect().lost_values, 0);
+    assert_eq!(cluster.node(0).refused(), []);
     cluster.assert_repairs(0);
+}
+
+#[test]
+fn the_values_of_a_log_that_was_emptied_are_given_only_for_the_hashes_that_they_match() {
+    for is_committed in [true, false] {
+        let (mut cluster, mut other) = (Cluster::filled(), Cluster::filled());
+        cluster.model.run(&put("20", vec![1; 300])).unwrap();
+        other.model.run(&put("20", vec![if is_committed { 1 } else { 2 }; 300])).unwrap();
+        let lagging = cluster.node(2);
+        let log = write_log(&lagging.disk, &other.model.log, 64 << 10);
+        lagging.blobs.context().log.get_or_init(|| log.reader());
+        crate::blobs::keep_logged_values(lagging.blobs.catalog().context(), Index(10)).unwrap();
+        drop(lagging);
+        // It starts again without that log.
+        cluster.restart(2);
+        for mut node in [0, 1].map(|node| cluster.node(node)) {
+            node.apply_up_to(&cluster.model.log, usize::MAX);
+            node.take_snapshot();
+            node.corrupt(value(20));
+        }
+        assert_eq!(cluster.node(0).refused().is_empty(), is_committed);
+        assert_eq!(cluster.node(0).collect().lost_values, u64::from(!is_committed));
+    }
+}
+
+#[test]
+fn a_value_that_one_member_cannot_read_for_now_is_not_lost() {
+    for (unread, is_in_slots) in [(0, false), (0, true), (2, false), (2, true)] {
+        let cluster = Cluster::filled();
+        (0..NODES).filter(|node| *node != unread).for_each(|it| cluster.node(it).corrupt(value(3)));
+        let (values, offset, slot_offset) = cluster.node(unread).place(value(3));
+        let slot = (values.with_extension("slots"), slot_offset);
+        let (path, offset) = if is_in_slots { slot } else { (values, offset) };
+        cluster.node(unread).disk.spoil_sector(&path, offset).unwrap();
+        assert_eq!(cluster.node(0).refused(), [value(3)]);
+        assert_eq!(cluster.node(0).collect().lost_values, 0);
+
+        cluster.node(unread).disk.mend_sectors();
+        cluster.assert_repairs(0);
+    }
 }
 
 #[test]

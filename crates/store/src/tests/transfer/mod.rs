@@ -357,7 +357,7 @@ impl Traffic {
                     match value {
                         Holding::Intact(value) => self.value_bytes_from[node] += value.len() as u64,
                         Holding::Lost => self.lost_values += 1,
-                        Holding::Collected | Holding::Lacking => {}
+                        _ => {}
                     }
                 }
             }

@@ -268,7 +268,7 @@ impl Round<'_> {
             }
             if has_rows && self.one_in(8) {
                 cluster.apply(receiver, cluster.last()).unwrap();
-                self.node().store().abandon_transfer().unwrap();
+                self.node().store().delete_leftovers().unwrap();
                 self.note("overtaken by the log");
                 break;
             }
