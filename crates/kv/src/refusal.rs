@@ -1,5 +1,9 @@
 //! The reasons for which a request is refused. A refused request has certainly written nothing.
 
+/// The longest key that a put may have. RocksDB keeps whole keys in the indexes of its tables, and
+/// those stay in memory, so longer ones would take a node past its memory limit at every start.
+pub(crate) const KEY_BYTES_MAX: usize = 1 << 10;
+
 /// A request's failure. Its `Display` text is the gRPC message; stock clients recognise errors by
 /// that text, so where etcd has the same error the text and the code are etcd's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -64,11 +68,13 @@ pub enum Refusal {
          Overwrite or delete its key: `tidemark status` names its revision"
     )]
     ValueLost,
+    #[error("tidemark: a key may have at most {KEY_BYTES_MAX} bytes; not applied")]
+    KeyTooLong,
 }
 
 impl Refusal {
     /// Every refusal, in the order of its wire byte. New ones go at the end.
-    const ALL: [Self; 20] = [
+    const ALL: [Self; 21] = [
         Self::EmptyKey,
         Self::KeyNotFound,
         Self::ValueProvided,
@@ -89,6 +95,7 @@ impl Refusal {
         Self::Cancelled,
         Self::Contended,
         Self::ValueLost,
+        Self::KeyTooLong,
     ];
 
     /// The number of the gRPC status code.
@@ -108,6 +115,7 @@ impl Refusal {
             | Self::DuplicateKey
             | Self::InvalidSort
             | Self::Malformed
+            | Self::KeyTooLong
             | Self::WriteTooLarge => INVALID_ARGUMENT,
             Self::LeaseNotFound => NOT_FOUND,
             Self::RangeTooLarge | Self::NoSpace | Self::TooCostly => RESOURCE_EXHAUSTED,

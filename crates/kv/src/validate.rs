@@ -1,4 +1,4 @@
-//! The checks of a request that need no state. They refuse what etcd refuses. If a request has
+//! The checks of a request that need no state. They refuse what etcd refuses, and long keys. If a request has
 //! several faults, they report the same one as etcd.
 
 use std::collections::BTreeSet;
@@ -9,6 +9,7 @@ use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest};
 
 use crate::key_set::KeyRanges;
+use crate::refusal::KEY_BYTES_MAX;
 use crate::txn::ops;
 use crate::{Refusal, Span};
 
@@ -33,6 +34,9 @@ pub(crate) fn put(put: &PutRequest) -> Result<(), Refusal> {
     }
     if put.ignore_lease && put.lease != 0 {
         return Err(Refusal::LeaseProvided);
+    }
+    if put.key.len() > KEY_BYTES_MAX {
+        return Err(Refusal::KeyTooLong);
     }
     Ok(())
 }

@@ -40,6 +40,11 @@ impl Serial {
     /// Answers `request`, and applies it if it writes.
     pub fn run(&mut self, request: &Request) -> Result<Response, Refusal> {
         request.validate()?;
+        self.run_unvalidated(request)
+    }
+
+    /// Like [`Self::run`], but can also put the long keys that earlier releases stored.
+    pub fn run_unvalidated(&mut self, request: &Request) -> Result<Response, Refusal> {
         if request.is_read_only() {
             return read(&self.state, request);
         }

@@ -50,7 +50,7 @@ fn a_range_too_large_is_refused_and_its_parts_are_served() {
 fn a_delete_too_large_for_one_entry_deletes_nothing() {
     let mut model = Serial::default();
     for number in 0..300 {
-        model.run(&put(format!("{number:010000}"), "")).unwrap();
+        model.run_unvalidated(&put(format!("{number:010000}"), "")).unwrap();
     }
     assert_eq!(model.run(&Request::DeleteRange(delete_everything())), Err(Refusal::WriteTooLarge));
     assert_eq!(contents(&model.state).unwrap().len(), 300);
@@ -131,4 +131,19 @@ fn the_log_alone_is_a_complete_change_feed() {
         }
         assert!(watched.values().eq(&contents(&model.state).unwrap()));
     }
+}
+
+#[test]
+fn a_key_of_over_one_kibibyte_cannot_be_put_but_can_be_read_and_deleted() {
+    let put = |bytes| PutRequest { key: vec![7; bytes].into(), ..PutRequest::default() };
+    assert_eq!(Request::Put(put(1024)).validate(), Ok(()));
+    assert_eq!(Request::Put(put(1025)).validate(), Err(Refusal::KeyTooLong));
+    let nested = txn([Op::RequestTxn(txn([Op::RequestPut(put(1025))]))]);
+    assert_eq!(Request::Txn(nested).validate(), Err(Refusal::KeyTooLong));
+
+    let key = put(1 << 20).key;
+    let get = RangeRequest { key: key.clone(), ..RangeRequest::default() };
+    assert_eq!(Request::Range(get).validate(), Ok(()));
+    let delete = DeleteRangeRequest { key, ..DeleteRangeRequest::default() };
+    assert_eq!(Request::DeleteRange(delete).validate(), Ok(()));
 }

@@ -268,7 +268,7 @@ fn a_manifest_whose_records_cross_its_blocks_is_read() {
     let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
     for at in 0..4 {
         let store = open(dir.path());
-        model.run(&put("k".repeat((20 << 10) + at), "")).unwrap();
+        model.run_unvalidated(&put("k".repeat((20 << 10) + at), "")).unwrap();
         store.apply(&model.log[at..]).unwrap();
         store.snapshot_and_wait().unwrap();
         scrub(&store).unwrap();
