@@ -49,6 +49,9 @@ pub enum Failure {
     /// The request is over the limit of 1.5 MiB.
     #[error("etcdserver: request is too large")]
     TooLarge,
+    /// The client's certificate is not an operator's.
+    #[error("tidemark: this needs a client certificate for `{0}`; not applied")]
+    NotAnOperator(&'static str),
     /// A part of etcd's API that Tidemark does not have.
     #[error("tidemark: {0}; not applied")]
     NotServed(String),
@@ -65,6 +68,7 @@ impl Failure {
             Self::Rejected(_) => Code::FailedPrecondition,
             Self::NoSuchMember => Code::NotFound,
             Self::Invalid(_) | Self::Abandoned | Self::TooLarge => Code::InvalidArgument,
+            Self::NotAnOperator(_) => Code::PermissionDenied,
             Self::NotServed(_) => Code::Unimplemented,
         }
     }

@@ -11,7 +11,7 @@ use rcgen::{
 use tempfile::TempDir;
 
 use crate::cluster::Cluster;
-use crate::program::{assert_says, etcdctl, eventually, tidemark};
+use crate::program::{assert_says, etcdctl, eventually, init, tidemark};
 
 /// A folder of certificates. One authority signs for members and clients alike, as it should not:
 /// that is the harder case.
@@ -35,6 +35,7 @@ impl Certificates {
         let (here, both) = (&["127.0.0.1"], &[ServerAuth, ClientAuth]);
         issue("member", &ca, here, both, 2999);
         issue("client", &ca, here, &[ClientAuth], 2999);
+        issue("operator", &ca, &["tidemark-operator"], &[ClientAuth], 2999);
         issue("unmarked-client", &ca, &[], &[], 2999);
         issue("expired", &ca, here, both, 2001);
         issue("untrusted", &other, here, both, 2999);
@@ -78,7 +79,7 @@ async fn a_cluster_serves_etcdctl_over_tls_and_refuses_bad_certificates_with_the
     let certificates = Certificates::new();
     let flags = certificates.for_clients() + &certificates.as_peer("member");
     let mut cluster = Cluster::plan(3, "127.0.0.1", &flags);
-    cluster.start_new(&certificates.as_client("client")).await;
+    cluster.start_new(&certificates.as_client("operator")).await;
     let node = &cluster.nodes[cluster.follower().await];
     let (at, good) = (format!("https://{}", node.client), certificates.as_client("client"));
     eventually("a put", async || etcdctl(&at, &format!("{good} put slot ada")).await).await;
@@ -95,6 +96,30 @@ async fn a_cluster_serves_etcdctl_over_tls_and_refuses_bad_certificates_with_the
         tidemark(&format!("status --endpoints {} {flags}", node.client)).await.unwrap_err();
         node.await_message(reason).await;
     }
+}
+
+#[tokio::test]
+async fn only_an_operators_certificate_changes_the_cluster_or_takes_a_backup() {
+    const REFUSAL: &str = "needs a client certificate for `tidemark-operator`";
+    let certificates = Certificates::new();
+    let [application, operator] = ["client", "operator"].map(|it| certificates.as_client(it));
+    let mut cluster = Cluster::plan(1, "127.0.0.1", &certificates.for_clients());
+    cluster.nodes[0].start();
+    let at = format!("https://{}", cluster.nodes[0].client);
+    assert_says(&init(&at, &application).await.unwrap_err(), REFUSAL);
+    cluster.start_new(&operator).await;
+
+    let add = "member add n2 --learner --peer-urls http://n2.invalid:1";
+    for command in [add, "member promote 1", "member remove 1", "move-leader 1"] {
+        let refusal = etcdctl(&at, &format!("{application} {command}")).await.unwrap_err();
+        assert_says(&refusal, "PermissionDenied");
+        assert_says(&refusal, REFUSAL);
+    }
+    let backup = format!("backup --endpoints {at} {}/backup", cluster.dir.path().display());
+    assert_says(&tidemark(&format!("{backup} {application}")).await.unwrap_err(), REFUSAL);
+
+    tidemark(&format!("{backup} {operator}")).await.unwrap();
+    etcdctl(&at, &format!("{operator} {add}")).await.unwrap();
 }
 
 #[tokio::test]

@@ -14,6 +14,7 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use http::request::Parts;
+use tidemark_core::Failure;
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::task::coop::unconstrained;
@@ -24,7 +25,7 @@ use super::call::{Call, Outgoing};
 use super::route::Method;
 use super::service::Service;
 use super::socket::Socket;
-use crate::net::tls::Stream;
+use crate::net::tls::{OPERATOR, Stream};
 
 /// What a stream takes in h2's tables.
 const STREAM_BYTES: usize = 1536;
@@ -59,6 +60,7 @@ impl Connection {
     pub async fn serve(
         self,
         stream: Stream,
+        is_operator: bool,
         on_first_call: impl FnOnce(),
     ) -> Result<(), &'static str> {
         let Self { number, service, account, mut stopping } = self;
@@ -69,6 +71,7 @@ impl Connection {
         let tables = StreamTables { charge: account.overdraw(0), streams: 0 };
         let mut turns = Turns {
             number,
+            is_operator,
             service,
             account: Arc::clone(&account),
             socket,
@@ -172,6 +175,7 @@ async fn sleep(timers: &Handle, duration: Duration) {
 /// What a connection needs in each of its turns.
 struct Turns {
     number: u64,
+    is_operator: bool,
     service: Arc<Service>,
     account: Arc<Account>,
     socket: Socket,
@@ -229,6 +233,9 @@ impl Turns {
         self.has_calls = true;
         let method = match Method::of(head, &self.service) {
             Method::Kv(method) => method,
+            Method::Other(method) if method.is_for_operators() && !self.is_operator => {
+                return call.fail(&Failure::NotAnOperator(OPERATOR), &self.service.metrics);
+            }
             Method::Other(method) => return method.serve(&self.service, call),
         };
         let polled = pin!(call.request()).poll(&mut Context::from_waker(Waker::noop()));

@@ -190,7 +190,8 @@ impl AcceptedClient {
     async fn hand_over(self, socket: TcpStream, tls: ClientTls, placement: Placement) {
         match self.slot.hold(Box::pin(tls.accept(socket))).await {
             Some(Ok(stream)) => {
-                placement.spawn(self.connection.number, Box::pin(self.serve(stream)));
+                let is_operator = tls.is_operator(&stream);
+                placement.spawn(self.connection.number, Box::pin(self.serve(stream, is_operator)));
             }
             // Load balancers connect and hang up all day.
             Some(Err(why)) if why.kind() == io::ErrorKind::UnexpectedEof => {}
@@ -200,9 +201,10 @@ impl AcceptedClient {
     }
 
     /// Serves the connection until it ends, or is displaced before its first call.
-    async fn serve(self, stream: Stream) {
+    async fn serve(self, stream: Stream, is_operator: bool) {
         let Self { from, slot, connection } = self;
-        let served = slot.hold(Box::pin(connection.serve(stream, || slot.pin()))).await;
+        let served =
+            slot.hold(Box::pin(connection.serve(stream, is_operator, || slot.pin()))).await;
         served.unwrap_or(Err(DISPLACED)).unwrap_or_else(|why| log_refusal(from, why));
     }
 }

@@ -147,6 +147,10 @@ impl Kv {
 }
 
 impl Other {
+    pub(super) fn is_for_operators(&self) -> bool {
+        self.changes_cluster() || matches!(self, Self::Backup)
+    }
+
     fn changes_cluster(&self) -> bool {
         match self {
             Self::Init

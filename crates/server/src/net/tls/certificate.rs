@@ -31,11 +31,11 @@ impl PeerCertificate {
         Some(Self { chain, common_names, shown_at: SystemTime::now() })
     }
 
-    /// Returns `None` for a connection in plain text.
+    /// Returns `None` for a connection in plain text. One under TLS must be mutual.
     pub fn of(stream: &Stream) -> Option<Self> {
         let Stream::Right(tls) = stream else { return None };
         let chain = tls.get_ref().1.peer_certificates().and_then(|it| Self::new(it.to_vec()));
-        Some(chain.expect("TLS between members is mutual"))
+        Some(chain.expect("the handshake required a certificate"))
     }
 
     /// Whether a subject alternative name matches this DNS name or IP address.

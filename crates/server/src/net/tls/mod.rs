@@ -37,6 +37,9 @@ use crate::config::{Config, TlsFiles};
 /// A handshake holds a socket and some memory for a stranger, so it may not take for ever.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The name that an operator's client certificate carries.
+pub(crate) const OPERATOR: &str = "tidemark-operator";
+
 /// A connection in plain text or under TLS. TLS buffers, so flush after writing.
 pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
@@ -164,6 +167,19 @@ impl ClientTls {
     /// Whether connections are encrypted.
     pub fn is_on(&self) -> bool {
         self.0.is_some()
+    }
+
+    fn requires_certificates(&self) -> bool {
+        self.0.as_ref().is_some_and(|shared| shared.borrow().files.ca.is_some())
+    }
+
+    /// Whether the client of an accepted connection may change the cluster and take backups.
+    ///
+    /// Every application has a certificate from the clients' authority. Without this rule, any of them
+    /// could remove four members of five. Without that authority, nothing tells clients apart.
+    pub(crate) fn is_operator(&self, stream: &Stream) -> bool {
+        !self.requires_certificates()
+            || PeerCertificate::of(stream).is_some_and(|it| it.carries_name(OPERATOR))
     }
 
     /// Shakes hands with a client. The error gives the reason for a refusal.
