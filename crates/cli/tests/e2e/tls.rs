@@ -9,7 +9,11 @@ use rcgen::{
     KeyPair,
 };
 use tempfile::TempDir;
+use tidemark_etcd::Tls;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
+use crate::bad_input::PREFACE;
 use crate::cluster::Cluster;
 use crate::program::{assert_says, etcdctl, eventually, init, tidemark};
 
@@ -169,4 +173,34 @@ async fn plain_text_beyond_loopback_is_loudly_warned_of() {
     node.start();
     node.await_message("INSECURE: --listen-client").await;
     node.await_message("INSECURE: --listen-peer").await;
+}
+
+#[tokio::test]
+async fn tls_beyond_loopback_that_asks_for_no_certificate_is_warned_of() {
+    let certificates = Certificates::new();
+    let flags = certificates.for_clients();
+    let mut cluster = Cluster::plan(1, "127.0.0.1", &flags[flags.find("--cert-file").unwrap()..]);
+    let node = &mut cluster.nodes[0];
+    let exposed = format!(" --listen-client 0.0.0.0:{}", cluster.ports.base);
+    node.flags += &exposed;
+    node.start();
+    node.await_message("asks for no certificate").await;
+}
+
+#[tokio::test]
+async fn no_session_is_resumed_so_every_connection_shows_its_certificate() {
+    let certificates = Certificates::new();
+    let mut cluster = Cluster::plan(1, "127.0.0.1", &certificates.for_clients());
+    cluster.start_new(&certificates.as_client("operator")).await;
+    let [ca, cert, key] =
+        ["ca.pem", "client.pem", "client.key"].map(|it| certificates.0.path().join(it));
+    let tls = Tls::from_pem_files(&ca, Some((&cert, &key))).unwrap();
+    for _ in 0..2 {
+        let socket = TcpStream::connect(&cluster.nodes[0].client).await.unwrap();
+        let mut stream = tls.connect("127.0.0.1", socket).await.unwrap();
+        // A ticket for the next connection would come before the node's first byte.
+        stream.write_all(PREFACE).await.unwrap();
+        stream.read_u8().await.unwrap();
+        assert_eq!(format!("{:?}", stream.get_ref().1.handshake_kind()), "Some(Full)");
+    }
 }

@@ -42,7 +42,7 @@ use crate::api::backend::Backend;
 use crate::config::Config;
 use crate::net::connection_pool::{ConnectionPool, Slot};
 use crate::net::listen::{ListenError, accept, listen};
-use crate::net::tls::{ClientTls, Stream, warn_if_exposed};
+use crate::net::tls::{ClientTls, Stream};
 use crate::observe::metrics::Metrics;
 use crate::runtime_thread::RuntimeThread;
 
@@ -96,7 +96,7 @@ impl ApiServer {
         backend: Arc<Backend>,
         metrics: Arc<Metrics>,
     ) -> io::Result<Self> {
-        warn_if_exposed("--listen-client", listeners.client.local_addr()?, listeners.tls.is_on());
+        listeners.tls.warn_if_exposed(listeners.client.local_addr()?);
         let readers = RuntimeThread::start("api-readers")?;
         let aside = RuntimeThread::start("api")?;
         let handles = (readers.handle().clone(), aside.handle().clone());

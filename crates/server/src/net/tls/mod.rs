@@ -20,6 +20,7 @@ use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::NoServerSessionStorage;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{RootCertStore, ServerConfig};
@@ -164,9 +165,15 @@ impl ClientTls {
         Ok(Self(Some(Credentials::load(files, None)?.into_shared())))
     }
 
-    /// Whether connections are encrypted.
-    pub fn is_on(&self) -> bool {
-        self.0.is_some()
+    /// Warns if other machines can connect to `bound` without a certificate.
+    pub(crate) fn warn_if_exposed(&self, bound: SocketAddr) {
+        warn_if_exposed("--listen-client", bound, self.0.is_some());
+        if self.0.is_some() && !self.requires_certificates() && !bound.ip().is_loopback() {
+            tracing::warn!(
+                "INSECURE: --listen-client {bound} asks for no certificate and is reachable from other \
+                 machines. Anyone who can connect can read and change the ledger. Add --client-ca-file"
+            );
+        }
     }
 
     fn requires_certificates(&self) -> bool {
@@ -323,12 +330,16 @@ fn server_config(
         Some(ca) => client_verifier(roots(ca)?).map_err(error_in(ca))?,
         None => WebPkiClientVerifier::no_client_auth(),
     };
-    ServerConfig::builder_with_provider(provider())
+    let mut config = ServerConfig::builder_with_provider(provider())
         .with_safe_default_protocol_versions()
         .map_err(error_in(&files.cert))?
         .with_client_cert_verifier(verifier)
         .with_single_cert(chain, private_key(&files.key)?)
-        .map_err(error_in(&files.key))
+        .map_err(error_in(&files.key))?;
+    // A resumed session shows no certificate, so it would outlast the expiry of its own.
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    Ok(config)
 }
 
 fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
