@@ -73,7 +73,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     for node in &mut nodes {
         // A log that was closed has no use for its runtime directory.
         if node.ends_cleanly(deadline) || temporary.is_some() {
-            let _ = fs::remove_dir_all(default_runtime_dir(&node.spec.data_dir));
+            let _ = default_runtime_dir(&node.spec.data_dir).map(fs::remove_dir_all);
         }
     }
     outcome

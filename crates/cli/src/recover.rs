@@ -45,7 +45,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let dir = std::path::absolute(args.dir.or(args.data_dir).expect("clap requires one"))?;
     crate::private::become_owner_of(&dir)?;
-    let runtime_dir = args.runtime_dir.unwrap_or_else(|| default_runtime_dir(&dir));
+    let runtime_dir = args.runtime_dir.map_or_else(|| default_runtime_dir(&dir), Ok)?;
     if args.rejoin {
         recover::rejoin(&dir, &runtime_dir, |holds| println!("{holds}"))?;
         println!("Its data is set aside, and it now counts as empty. Start the node as usual.");

@@ -60,7 +60,7 @@ async fn dev_runs_a_process_a_node_and_ctrl_c_stops_them_all() {
         let pid = fs::read_to_string(dir.path().join(name).with_extension("pid")).unwrap();
         assert!(!Path::new("/proc").join(pid.trim()).exists(), "{name} lives on");
         let runtime_dir = tidemark_server::config::default_runtime_dir(&dir.path().join(name));
-        assert!(!runtime_dir.exists(), "{name} did not stop cleanly");
+        assert!(!runtime_dir.unwrap().exists(), "{name} did not stop cleanly");
     }
 }
 

@@ -9,13 +9,16 @@ mod settings;
 mod tests;
 
 use std::fmt;
+use std::fs;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 pub use address::Address;
 use bytesize::{ByteSize, GIB, MIB};
 use rustix::fs::Access;
+use rustix::process::getuid;
 use serde::{Deserialize, Serialize};
 pub use settings::Settings;
 
@@ -179,7 +182,7 @@ impl Config {
         let config = Self {
             runtime_dir: match given.runtime_dir {
                 Some(dir) => absolute(&dir, "--runtime-dir")?,
-                None => default_runtime_dir(&data_dir),
+                None => default_runtime_dir(&data_dir)?,
             },
             listen_peer: given.listen_peer.unwrap_or_else(|| own.peer_address.clone()),
             listen_http: given.listen_http.unwrap_or_else(|| loopback(2381)),
@@ -274,7 +277,7 @@ impl Config {
 
 /// The runtime directory of a node that was not given one: a folder named after `data_dir`, which
 /// must be absolute, in the first memory-backed place that this user may write to.
-pub fn default_runtime_dir(data_dir: &Path) -> PathBuf {
+pub fn default_runtime_dir(data_dir: &Path) -> Result<PathBuf, ConfigError> {
     let writable = |dir: &Path| rustix::fs::access(dir, Access::WRITE_OK).is_ok();
     let run = Path::new("/run/tidemark");
     let session = std::env::var_os("XDG_RUNTIME_DIR").map(PathBuf::from);
@@ -283,11 +286,32 @@ pub fn default_runtime_dir(data_dir: &Path) -> PathBuf {
     } else if let Some(session) = session.filter(|dir| writable(dir)) {
         session.join("tidemark")
     } else {
-        format!("/dev/shm/tidemark-{}", rustix::process::getuid().as_raw()).into()
+        let shared = PathBuf::from(format!("/dev/shm/tidemark-{}", getuid().as_raw()));
+        claim_directory(&shared)?;
+        shared
     };
     let hash =
         crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, data_dir.as_os_str().as_bytes());
-    root.join(format!("{}-{hash:016x}", data_dir.file_name().unwrap_or_default().display()))
+    Ok(root.join(format!("{}-{hash:016x}", data_dir.file_name().unwrap_or_default().display())))
+}
+
+/// Creates a directory in a place where every user may, or checks that only this user can write to it.
+///
+/// Another user creates it first, and puts a link where the node's file will be. The node would then
+/// overwrite whichever of its own files that link names.
+fn claim_directory(path: &Path) -> Result<(), ConfigError> {
+    const OTHERS_MAY_WRITE: u32 = 0o022;
+    // If this fails, the check says so.
+    let _ = fs::DirBuilder::new().mode(0o700).create(path);
+    let is_ours = fs::symlink_metadata(path).is_ok_and(|it| {
+        it.is_dir() && it.uid() == getuid().as_raw() && it.mode() & OTHERS_MAY_WRITE == 0
+    });
+    require!(
+        is_ours,
+        "{} is not a private directory of this user: give --runtime-dir",
+        path.display()
+    );
+    Ok(())
 }
 
 fn required<T>(value: Option<T>, flag: &str) -> Result<T, ConfigError> {
