@@ -1,6 +1,6 @@
 # No tool could get the rows out of a state with a corrupt table
 
-**Cases** `table-rot-everywhere`, which still fails because the cluster does not heal unaided.
+**Cases** `table-rot-everywhere`. The cluster now also [heals unaided](a-bad-table-on-every-node-stopped-the-cluster.md).
 
 **How it showed** One bit flipped in a table on each of five nodes. The cluster stopped, and `recover`, `backup` and `backup --local` all refused every disk.
 

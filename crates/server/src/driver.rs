@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use tidemark_core::watchdog::Watchdog;
 use tidemark_core::{Core, Input, NewCall, Output};
 use tidemark_log::{Log, Mode, Notice, Op, Ticket};
-use tidemark_replica::{Stall, WatchLimit, WatchRefusal};
+use tidemark_replica::{Stall, Waiting, WatchLimit, WatchRefusal};
 use tidemark_store::StagedCheckpoint;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
@@ -160,6 +160,10 @@ impl Driver {
         let has_caught_up = self.core.replica().has_caught_up();
         self.catch_up.transfer.update(self.space.latest().reserve_bytes, has_caught_up);
         let replica = self.core.replica();
+        self.catch_up.transfer.set_lacks_donor(
+            !replica.has_complete_state()
+                && matches!(replica.waiting(), Some(Waiting::Fetching { donor: None, .. })),
+        );
         if let Some(leader) = replica.leader().filter(|_| replica.is_sitting_out()) {
             self.catch_up.transfer.ask_what_is_missed(leader.disk);
         }
@@ -211,6 +215,10 @@ impl Driver {
             }
             Event::CatchUp(CatchUpEvent::StateIsReadable) => {
                 tracing::warn!("the disk reads again; reopening the log and the state");
+                return Break(Ok(Exit::Restart));
+            }
+            Event::CatchUp(CatchUpEvent::StateIsMended) => {
+                tracing::warn!("the state is mended with other members' rows; reopening it");
                 return Break(Ok(Exit::Restart));
             }
             Event::SyncWanted => self.core.handle(Input::SnapshotBlocked),

@@ -291,7 +291,8 @@ impl<'a> ReadOnlyDatabase<'a> {
     }
 
     /// Fails unless the blob files have a slot for the value of every row. It reads all rows and slots.
-    pub fn check_rows_have_values(&self) -> Result<(), StoreError> {
+    /// Returns the values that have neither a row nor a tombstone.
+    pub fn check_rows_have_values(&self) -> Result<Vec<ValueId>, StoreError> {
         check_rows_have_values(&&self.db, &self.blob_list, self.path)
     }
 

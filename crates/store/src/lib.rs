@@ -70,4 +70,4 @@ pub use snapshot::{
 };
 pub use stats::StoreStats;
 pub use store::Store;
-pub use view::StoreView;
+pub use view::{Page, StoreView};

@@ -24,7 +24,7 @@ use crate::rocks::layout::Batch;
 use crate::rocks::options::block_cache;
 use crate::scrub::Scrub;
 use crate::snapshot::{
-    self, Backup, Checkpoints, Donors, FetchPlan, Incoming, Listing, StagedCheckpoint,
+    self, Backup, Checkpoints, Donors, FetchPlan, Incoming, Listing, Mending, StagedCheckpoint,
     StateReceiver, StateReply, StateRequest, Summary,
 };
 use crate::space::FreeSpace;
@@ -406,6 +406,7 @@ impl Store {
                 let piece = self.checkpoints.read((checkpoint, place as usize), &file, offset);
                 StateReply::Piece(piece.inspect_err(|_| self.check_file(checkpoint, file))?)
             }
+            StateRequest::Page(ref from) => StateReply::Page(self.view().page(from)),
             StateRequest::Release(id, suspect) => {
                 if let Some(file) = suspect.and_then(|place| self.checkpoints.file(id, place)) {
                     self.check_file(id, file);
@@ -478,6 +479,45 @@ impl Store {
         let damaged = damaged.ok().filter(|it| it.flushed_through() > live.flushed_through());
         let held = (Some(damaged.as_ref().unwrap_or(&live)), None);
         snapshot::fetch(&self.receiver, donors, plan, held, &self.factory)
+    }
+
+    /// Whether the live database has failed because its files are damaged.
+    pub fn is_damaged(&self) -> bool {
+        self.database().rocks.check().is_err_and(|error| error.is_damage())
+    }
+
+    /// Replaces a damaged state by a sound one at the same index, with the rows that it cannot read from
+    /// `members`. This blocks for as long as it takes to copy the tables, unless `is_wanted` says no.
+    pub fn mend(
+        &self,
+        members: &dyn Donors,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Result<(), StoreError> {
+        let (view, target) = (self.view(), self.directory.new_database());
+        // Only a failed state stands still, and a fetch may replace that at any moment.
+        let is_current = || {
+            self.is_damaged()
+                && Arc::ptr_eq(view.database(), &self.database())
+                && view.progress() == self.progress()
+        };
+        let is_wanted = &|| is_wanted() && is_current();
+        self.directory.throw_away(&target)?;
+        let mending = Mending {
+            view: &view,
+            members,
+            factory: &self.factory,
+            is_wanted,
+            last_giver: 0.into(),
+        };
+        let mended = mending.write(&target).and_then(|()| {
+            let _writer = self.writer.lock();
+            if !is_current() {
+                return Err(StoreError::donor("the state has changed meanwhile"));
+            }
+            self.replace(self.directory.commit(&target))
+        });
+        self.deleter.delete(&target)?;
+        mended
     }
 
     /// Makes a backup of the state of `donors` somewhere under `work`, from where the caller moves it.

@@ -13,12 +13,38 @@ use crate::StoreError;
 use crate::blobs::{BlobRead, is_blob};
 use crate::database::Database;
 use crate::error::At;
+use crate::rocks::Record;
 use crate::rocks::layout::{self, ROW, prefixed};
 
 /// A scan may step over this many tombstones and old versions between two rows without charge.
 const FREE_SKIPS_MAX: usize = 64;
 /// Stepping over this many of them costs about as much as visiting one row.
 const SKIPS_PER_ROW: usize = 4;
+/// A page ends once it is this large.
+const PAGE_BYTES: usize = if cfg!(test) { 2 << 10 } else { 256 << 10 };
+
+/// Records that follow each other in a state, with none left out.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Page {
+    /// What that state had applied.
+    pub(crate) progress: Progress,
+    pub(crate) records: Vec<Record>,
+    /// Whether the state has no later records. Otherwise the page is full, or has met a bad block.
+    pub(crate) is_last: bool,
+}
+
+impl Page {
+    /// Whether it says anything about the records that were asked for.
+    pub(crate) fn makes_progress(&self) -> bool {
+        self.is_last || !self.records.is_empty()
+    }
+
+    /// Whether it can be the answer to a request for the records from `key` on.
+    pub(crate) fn begins_at(&self, key: &[u8]) -> bool {
+        self.records.first().is_none_or(|(first, _)| **first >= *key)
+            && self.records.is_sorted_by(|one, next| one.0 < next.0)
+    }
+}
 
 self_cell::self_cell!(
     struct Pinned {
@@ -70,6 +96,22 @@ impl StoreView {
         let decode =
             |bytes: &[u8]| layout::decode_membership(bytes).ok_or_else(|| self.corrupt_record());
         bytes.as_deref().map(decode).transpose()
+    }
+
+    /// The records from the key `from` on, as far as they can be read. An error fails nothing.
+    pub(crate) fn page(&self, from: &[u8]) -> Page {
+        let mut options = ReadOptions::default();
+        options.fill_cache(false);
+        let mut cursor = self.0.pinned.borrow_dependent().raw_iterator_opt(options);
+        let (mut records, mut bytes) = (Vec::new(), 0);
+        cursor.seek(from);
+        while let Some((key, value)) = cursor.item().filter(|_| bytes < PAGE_BYTES) {
+            bytes += key.len() + value.len();
+            records.push((key.into(), value.into()));
+            cursor.next();
+        }
+        let is_last = !cursor.valid() && cursor.status().is_ok();
+        Page { progress: self.progress(), records, is_last }
     }
 
     pub(crate) fn first_lost(&self) -> Result<Option<Index>, StoreError> {

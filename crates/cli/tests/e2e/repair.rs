@@ -341,3 +341,30 @@ async fn a_value_whose_last_copy_is_in_the_log_of_a_node_that_falls_behind_is_no
     let kept = cluster.nodes[away].data_dir.join("state/logged");
     assert!(!kept.exists(), "the values of the old log outlast the installation");
 }
+
+/// Each node has lost another block, so no node has a whole state to give.
+#[tokio::test]
+async fn a_flipped_bit_in_a_table_on_every_node_heals_unaided() {
+    let mut cluster = Cluster::start(3, &format!("{SHORT_LOG} --scrub-rate 0")).await;
+    cluster.write(400, 100).await;
+    let last = cluster.acknowledged[&key(399)].0.cast_unsigned();
+    trim_past(&mut cluster, last).await;
+    cluster.assert_nothing_is_lost().await;
+    cluster.stop_all().await;
+    for (node, number) in cluster.nodes.iter().zip([70, 200, 330]) {
+        let value = &cluster.acknowledged[&key(number)].1[40..60];
+        for table in state_files(node, "sst") {
+            let offset = fs::read(&table).unwrap().windows(20).position(|it| it == value);
+            offset.inspect(|offset| flip_a_bit(&table, *offset as u64));
+        }
+    }
+    cluster.start_all().await;
+    // This finds each node's damage, by a read or by the checkpoint that another node fetches.
+    cluster.assert_nothing_is_lost().await;
+    cluster.write(5, 100).await;
+    assert!(cluster.nodes.iter().any(|node| node.messages().contains("the state is mended")));
+    cluster.stop_all().await;
+    for node in &cluster.nodes {
+        tidemark(&format!("verify {}", node.data_dir.display())).await.unwrap();
+    }
+}

@@ -40,6 +40,8 @@ pub(crate) enum CatchUpEvent {
     LoggedValuesKept,
     /// The state failed for an I/O error that has passed, so a restart brings it back.
     StateIsReadable,
+    /// The damaged state has been replaced by a sound one, which a restart takes up.
+    StateIsMended,
 }
 
 /// Starts catch-up work, whose results arrive as [`CatchUpEvent`]s.
@@ -70,6 +72,11 @@ impl CatchUp {
         runtime.spawn(async move {
             watched.until_state_is_readable_again().await;
             readable.post(CatchUpEvent::StateIsReadable);
+        });
+        let (mending, mended) = (transfer.clone().until_state_is_mended(), events.clone());
+        runtime.spawn(async move {
+            mending.await;
+            mended.post(CatchUpEvent::StateIsMended);
         });
         Self {
             runtime: runtime.clone(),

@@ -32,6 +32,8 @@ const NO_ROOM_PAUSE_MAX: Duration = Duration::from_mins(1);
 const CLEANING_INTERVAL: Duration = Duration::from_secs(5);
 /// How often to try a file of the state that the disk would not read.
 const REREAD_INTERVAL: Duration = Duration::from_secs(2);
+/// A damaged node waits this long for a donor before it mends its state, and at least this long between tries.
+const MENDING_PAUSE: Duration = Duration::from_secs(3);
 
 /// What the node's status shows of its transfers.
 #[derive(Clone, Copy, Debug, Default)]
@@ -75,6 +77,8 @@ pub(crate) struct Transfer {
     progress: Mutex<TransferProgress>,
     reserve_bytes: AtomicU64,
     is_needless: AtomicBool,
+    /// The node needs a state, and no voter has one to give.
+    lacks_donor: AtomicBool,
     /// The way to the leader. It is locked while [`Self::ask_what_is_missed`] awaits a reply.
     leader: Arc<tokio::sync::Mutex<Option<Link>>>,
 }
@@ -95,6 +99,7 @@ impl Transfer {
             progress: Mutex::default(),
             reserve_bytes: 0.into(),
             is_needless: false.into(),
+            lacks_donor: false.into(),
             leader: Arc::default(),
         });
         runtime.spawn(transfer.clone().clean());
@@ -110,6 +115,45 @@ impl Transfer {
     pub fn update(&self, reserve_bytes: u64, is_needless: bool) {
         self.reserve_bytes.store(reserve_bytes, Relaxed);
         self.is_needless.store(is_needless, Relaxed);
+    }
+
+    /// Says whether the node needs a state that no voter has to give.
+    pub fn set_lacks_donor(&self, lacks_donor: bool) {
+        self.lacks_donor.store(lacks_donor, Relaxed);
+    }
+
+    /// Returns once a damaged state for which there was no donor has been [mended](Store::mend). Tries take
+    /// at most a fifth of the time.
+    pub async fn until_state_is_mended(self: Arc<Self>) {
+        let is_due = || self.lacks_donor.load(Relaxed) && self.store.is_damaged();
+        let (mut pause, mut reported) = (MENDING_PAUSE, None);
+        loop {
+            let was_due = is_due();
+            tokio::time::sleep(pause).await;
+            pause = MENDING_PAUSE;
+            if !(was_due && is_due()) {
+                continue;
+            }
+            let link = |partner| Arc::new(Link::new(partner, Purpose::Transfer));
+            let mut links: Vec<_> = self.partners().into_iter().map(link).collect();
+            fastrand::shuffle(&mut links);
+            let began = Instant::now();
+            let members = Members { transfer: self.clone(), links, expect: |_| {}, began };
+            let mend = move || {
+                let Transfer { store, lacks_donor, .. } = &*members.transfer;
+                store.mend(&members, &|| lacks_donor.load(Relaxed))
+            };
+            match tokio::task::spawn_blocking(mend).await {
+                Ok(Ok(())) => return,
+                Ok(Err(error)) if reported.replace(error.clone()).as_ref() != Some(&error) => {
+                    tracing::warn!(
+                        "no voter has a whole state, and ours cannot be mended: {error}"
+                    );
+                }
+                _ => {}
+            }
+            pause = pause.max(4 * began.elapsed());
+        }
     }
 
     /// Starts to ask the `leader` how much this node has missed, unless that is under way. A node whose

@@ -61,25 +61,30 @@ impl Sum {
 }
 
 /// Fails unless the blob files of `list`, which are in `path`, have a slot for the blob of each row. It
-/// reads no value.
+/// reads no value. Returns the blobs that have neither a row nor a tombstone.
 pub(crate) fn check_rows_have_values(
     rows: &dyn Rows,
     list: &BlobList,
     path: &Path,
-) -> Result<(), StoreError> {
+) -> Result<Vec<ValueId>, StoreError> {
     let ends: Vec<_> = list.records.iter().map(|record| record.last).collect();
     let mut held = |place: usize| {
         let file = BlobFile::new(Arc::new(RealDisk), path, list.records[place]);
         let slots = file.slots()?.into_iter().filter(|slot| file.ids().contains(&slot.id));
         Ok(slots.map(|slot| (slot.id, slot.len)).collect())
     };
+    let mut orphans = Vec::new();
     compare(rows, &ends, &mut held, &mut |difference| match difference {
         Difference::Lacking((id, _)) => {
             let detail = format!("a row of revision {} has no value", id.index);
             Err(StoreError::damaged(path, detail))
         }
-        Difference::Orphan(_) => Ok(()),
-    })
+        Difference::Orphan(id) => {
+            orphans.push(id);
+            Ok(())
+        }
+    })?;
+    Ok(orphans)
 }
 
 /// Passes each difference to `note`. `ends` has the last entry of each blob file, and `held` lists, in

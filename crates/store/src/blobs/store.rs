@@ -165,6 +165,20 @@ impl BlobStore {
         self.catalog.with_list(task)
     }
 
+    /// Gives the database in `target` every blob so far, as links, with what is known of their damage.
+    pub fn link_into(&self, target: &Path) -> Result<(), StoreError> {
+        let (disk, _files_stay) = (&**self.context().disk(), self.collecting.lock());
+        self.flusher.flush_all()?;
+        self.catalog.damage().known().save(disk, target)?;
+        self.with_list(|list| {
+            for file in list.files() {
+                let from = self.catalog.path().join(&file.name);
+                durable::link_or_copy(disk, &from, &target.join(&file.name))?;
+            }
+            list.save(disk, target)
+        })
+    }
+
     /// Answers another member. The rows must have been written up to `applied`.
     pub fn answer(
         &self,

@@ -18,6 +18,6 @@ mod table;
 
 pub(crate) use self::files::{TableFiles, check_tables, snapshot_progress, table_checksums};
 pub(crate) use self::instance::Rocks;
-pub(crate) use self::records::Records;
+pub(crate) use self::records::{Record, Records};
 pub(crate) use self::repair::ManifestRepair;
 pub(crate) use self::salvage::{Gap, SalvagedRecords};

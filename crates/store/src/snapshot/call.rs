@@ -4,9 +4,10 @@
 //!
 //! ```text
 //! request = 0 checkpoint value_request | 1 after at_least | 2 checkpoint at_least
-//!         | 3 checkpoint file offset   | 4 checkpoint suspect+1
+//!         | 3 checkpoint file offset   | 4 checkpoint suspect+1 | 5 key_len key
 //! reply   = 0 value_reply | 1 snapshot value_bytes later_bytes table_bytes log_bytes+1
 //!         | 2 listing     | 3 bytes | 4 | 5 reason
+//!         | 6 term index hash is_last (key_len value_len key value)*
 //! ```
 //!
 //! Numbers are LEB128. The peer transport adds a checksum, but a backup's does not. So the receiver checks
@@ -15,11 +16,13 @@
 use std::path::Path;
 
 use bytes::Bytes;
-use tidemark_log::Index;
+use tidemark_kv::Progress;
+use tidemark_log::{Index, Position, Term};
 
 use super::listing::Listing;
 use crate::blobs::{ValueReply, ValueRequest};
 use crate::varint::{numbers, put};
+use crate::view::Page;
 
 /// What is asked of a donor. A checkpoint is named by a random number that the receiver chooses.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,6 +50,8 @@ pub enum StateRequest {
     },
     /// The checkpoint is no longer needed. If one of its files failed its checksum, this has its place.
     Release(u64, Option<u64>),
+    /// The records from this key on, for a member that cannot read its own. A damaged state answers too.
+    Page(Bytes),
 }
 
 /// The reply to a [`StateRequest`].
@@ -58,6 +63,7 @@ pub enum StateReply {
     Checkpoint(Listing),
     Piece(Bytes),
     Released,
+    Page(Page),
     /// The donor cannot help now, for this reason.
     Declined(String),
 }
@@ -111,6 +117,10 @@ impl StateRequest {
             Self::Release(checkpoint, suspect) => {
                 put(&mut out, &[4, checkpoint, optional(suspect)]);
             }
+            Self::Page(ref from) => {
+                put(&mut out, &[5, from.len() as u64]);
+                out.extend_from_slice(from);
+            }
         }
         out
     }
@@ -120,6 +130,10 @@ impl StateRequest {
         let [kind, first] = numbers(&mut bytes)?;
         if kind == 0 {
             return ValueRequest::decode(bytes).map(|request| Self::Values(first, request));
+        }
+        if kind == 5 {
+            return (bytes.len() as u64 == first)
+                .then(|| Self::Page(Bytes::copy_from_slice(bytes)));
         }
         let [second] = numbers(&mut bytes)?;
         let request = match kind {
@@ -155,6 +169,7 @@ impl StateReply {
             Self::Checkpoint(listing) => [&[2], &listing.encode()[..]].concat(),
             Self::Piece(bytes) => [&[3], &bytes[..]].concat(),
             Self::Released => vec![4],
+            Self::Page(page) => encode_page(page),
             Self::Declined(reason) => [&[5], reason.as_bytes()].concat(),
         }
     }
@@ -181,9 +196,32 @@ impl StateReply {
             3 => Self::Piece(Bytes::copy_from_slice(rest)),
             4 => Self::Released,
             5 => Self::Declined(String::from_utf8_lossy(rest).replace(char::is_control, " ")),
+            6 => Self::Page(decode_page(rest)?),
             _ => return None,
         })
     }
+}
+
+fn encode_page(Page { progress, records, is_last }: &Page) -> Vec<u8> {
+    let (Progress { position: Position { term, index }, hash }, mut out) = (*progress, vec![6]);
+    put(&mut out, &[term.0, index.0, hash, u64::from(*is_last)]);
+    for (key, value) in records {
+        put(&mut out, &[key.len() as u64, value.len() as u64]);
+        out.extend_from_slice(key);
+        out.extend_from_slice(value);
+    }
+    out
+}
+
+fn decode_page(mut bytes: &[u8]) -> Option<Page> {
+    let [term, index, hash, is_last] = numbers(&mut bytes)?;
+    let mut records = Vec::new();
+    while !bytes.is_empty() {
+        let [key_len, value_len] = numbers(&mut bytes)?.map(|len| len as usize);
+        records.push((bytes.split_off(..key_len)?.into(), bytes.split_off(..value_len)?.into()));
+    }
+    let position = Position { term: Term(term), index: Index(index) };
+    Some(Page { progress: Progress { position, hash }, records, is_last: is_last != 0 })
 }
 
 #[cfg(test)]

@@ -11,6 +11,7 @@
 //! | `donors`, `call` | The receiver's requests, and their encoding |
 //! | `incoming` | The receiver's directory, and what a later try keeps of it |
 //! | `checkpoint` | What a donor keeps for a receiver |
+//! | `mend` | What a node does instead if every member has a damaged table |
 //! | `listing`, `backup` | A list of files, and a directory that has them all |
 
 mod backup;
@@ -20,6 +21,7 @@ mod donors;
 mod fetch;
 mod incoming;
 mod listing;
+mod mend;
 
 pub use self::backup::Backup;
 pub use self::call::{StateReply, StateRequest, Summary};
@@ -30,3 +32,4 @@ pub(crate) use self::fetch::fetch;
 pub(crate) use self::incoming::StateReceiver;
 pub use self::incoming::{Incoming, IncomingFile, StagedCheckpoint};
 pub use self::listing::Listing;
+pub(crate) use self::mend::Mending;

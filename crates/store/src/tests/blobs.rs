@@ -15,7 +15,7 @@ use tidemark_log::{Config, Entry, Log, RealDisk};
 use super::{History, Serial, contents, copy, eventually, files_named, flip, open, put};
 use crate::{Answered, Peers, Store, StoreConfig, ValueReply, ValueRequest, Waiter, verify_state};
 
-fn open_log(dir: &Path) -> Log {
+pub(super) fn open_log(dir: &Path) -> Log {
     let mut config = Config::new(dir.join("log"), dir.join("run"));
     config.segment_size = 256 << 10;
     let found = Log::examine(Arc::new(RealDisk), config).unwrap();

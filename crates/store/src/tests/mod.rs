@@ -5,6 +5,7 @@ mod blobs;
 mod checkpoint;
 mod corruption;
 mod costs;
+mod mend;
 mod readable;
 mod store;
 mod transfer;

@@ -1,0 +1,128 @@
+//! Members whose tables are all damaged mend each other, and never give a wrong row.
+
+use std::fs;
+
+use fastrand::Rng;
+use tempfile::TempDir;
+use tidemark_etcd::pb::DeleteRangeRequest;
+use tidemark_kv::{Request, kind};
+use tidemark_log::{Entry, Log};
+
+use super::blobs::open_log;
+use super::{History, Serial, contents, eventually, files_named, flip, open, put};
+use crate::{Donors, StateReply, StateRequest, Store, StoreError, verify_state};
+
+/// Each member takes a snapshot after this many entries, and has at most three of them.
+const SNAPSHOT_ENTRIES: usize = 1500;
+
+/// Puts, overwrites and deletes all over the keys, and now and then a membership. Two histories differ only in
+/// the bytes of their short values, so nothing but the running hash tells them apart.
+fn history(number: u8) -> Serial {
+    let (mut model, mut rng) = (Serial::default(), Rng::with_seed(1));
+    while model.log.len() < 3 * SNAPSHOT_ENTRIES + 200 {
+        let key = format!("slot/{:05}", rng.u32(..3000));
+        let delete =
+            DeleteRangeRequest { key: key.clone().into(), ..DeleteRangeRequest::default() };
+        match rng.u8(..100) {
+            0 => model.append(kind::MEMBERSHIP, format!("members {}", rng.u32(..)).into()),
+            1..25 => _ = model.run(&Request::DeleteRange(delete)).unwrap(),
+            25..60 => _ = model.run(&put(key, vec![rng.u8(..); 200])).unwrap(),
+            _ => _ = model.run(&put(key, [rng.u8(..), number].repeat(20))).unwrap(),
+        }
+    }
+    model
+}
+
+struct Member {
+    store: Store,
+    _log: Log,
+    dir: TempDir,
+}
+
+impl Member {
+    /// It has logged all `entries` and applied so many. A bit has flipped in one of its tables, at a place
+    /// that is given in percent, and it has found that.
+    fn damaged(entries: &[Entry], applied: usize, flips: &[(usize, u64)]) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let (log, path) = (open_log(dir.path()), dir.path().join("state"));
+        log.append(entries.to_vec()).unwrap();
+        let last = entries[entries.len() - 1].index;
+        eventually("the log", || log.reader().entries(last, last, 0).is_ok());
+        let (saved, in_memory) = entries[..applied].split_at(3 * SNAPSHOT_ENTRIES);
+        let store = open(&path);
+        for batch in saved.chunks(SNAPSHOT_ENTRIES) {
+            store.apply(batch).unwrap();
+            store.snapshot_and_wait().unwrap();
+        }
+        drop(store);
+        for (table, percent) in flips {
+            let table = &files_named(&path, ".sst")[*table];
+            flip(table, fs::metadata(table).unwrap().len() * percent / 100);
+        }
+        let store = open(&path);
+        store.share_segments_of(log.reader());
+        store.apply(in_memory).unwrap();
+        let mut scrub = store.scrub().unwrap();
+        while let Ok(Some(_)) = scrub.step() {}
+        assert!(store.is_damaged());
+        Self { store, _log: log, dir }
+    }
+
+    fn mend(&self, others: &[&Self]) -> Result<(), StoreError> {
+        self.store.mend(&Others(others), &|| true)
+    }
+}
+
+struct Others<'a>(&'a [&'a Member]);
+
+impl Donors for Others<'_> {
+    fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    fn ask(&self, member: usize, request: &StateRequest) -> Result<StateReply, String> {
+        let request = StateRequest::decode(&request.encode()).unwrap();
+        Ok(StateReply::decode(&self.0[member].store.answer(&request).encode()).unwrap())
+    }
+}
+
+const SAVED: usize = 3 * SNAPSHOT_ENTRIES;
+
+#[test]
+fn the_furthest_member_gets_exactly_its_state_back_whichever_block_is_bad() {
+    let model = history(1);
+    let behind = [(SAVED, 20), (SAVED + 90, 60)]
+        .map(|(applied, percent)| Member::damaged(&model.log, applied, &[(0, percent)]));
+    for table in 0..3 {
+        for percent in [0, 10, 20, 35, 50, 60, 75] {
+            let member = Member::damaged(&model.log, SAVED + 150, &[(table, percent)]);
+            member.mend(&behind.each_ref()).unwrap();
+            assert_eq!(model.assert_prefix(&member.store), SAVED as u64 + 150);
+            member.store.apply(&model.log[SAVED + 150..]).unwrap();
+            member.store.snapshot_and_wait().unwrap();
+            let Member { store, dir, .. } = member;
+            drop(store);
+            assert_eq!(verify_state(&dir.path().join("state"), |_| {}), Ok(model.state.progress()));
+        }
+    }
+}
+
+#[test]
+fn no_rows_are_taken_from_a_member_that_is_ahead_or_has_another_history() {
+    let (model, other) = (history(1), history(2));
+    let member = Member::damaged(&model.log, SAVED + 100, &[(0, 30)]);
+    for (entries, applied) in [(&model.log, 101), (&other.log, 100), (&other.log, 50)] {
+        let giver = Member::damaged(entries, SAVED + applied, &[(0, 70)]);
+        member.mend(&[&giver]).unwrap_err();
+        assert!(member.store.is_damaged());
+    }
+}
+
+#[test]
+fn a_row_that_no_member_can_read_leaves_the_state_as_it_is() {
+    let model = history(1);
+    let [member, other] = [(); 2].map(|()| Member::damaged(&model.log, SAVED, &[(0, 30)]));
+    let tables = files_named(member.dir.path(), ".sst");
+    member.mend(&[&other]).unwrap_err();
+    assert!(contents(&member.store.view()).is_err() && tables.iter().all(|it| it.exists()));
+}
