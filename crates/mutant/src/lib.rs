@@ -114,6 +114,8 @@ declare_mutants! {
     IgnoreCopiedFiles,
     /// A disk is trusted although a peer remembers it further along.
     IgnoreWitness,
+    /// A disk compares what a peer remembers only with its latest start.
+    CompareLatestStart,
     /// A starting node takes part before it has heard from a majority.
     SkipVerification,
     /// Messages are sent before the term and vote in them are durable.

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use tidemark_log::{Copied, Found, Meta, Mode, Position, Term, Verdict};
 use tidemark_mutant::mutant;
 
-use crate::{Config, DiskId, Doubt, Identity, Membership, Name, Rejoin};
+use crate::{Config, DiskId, Doubt, Identity, Membership, Name, Rejoin, rollback};
 
 /// What the host found in the state directory.
 #[derive(Clone, Debug, Default)]
@@ -81,7 +81,8 @@ pub enum BootError {
 /// Decides who this disk is and what it doubts.
 pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, BootError> {
     // Not the replica's own stream, or the id would be the first number that it draws.
-    let new_id = DiskId::random(&mut fastrand::Rng::with_seed(!config.seed));
+    let mut rng = fastrand::Rng::with_seed(!config.seed);
+    let (new_id, process) = (DiskId::random(&mut rng), rng.u64(..));
     let Meta { term, mut vote, ref host } = found.meta;
     let mut identity = if host.is_empty() {
         let used = found.had_predecessor || state.applied != Position::default();
@@ -127,6 +128,7 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
         tracing::warn!("this disk may be an old copy ({why}); rejoining under a new id");
     }
     note_verdict(config, found, &mut identity);
+    rollback::note_start(&mut identity, process, (term, vote.is_some()), found.terms.last().index);
     let is_adopted = identity.adopted_in_boot.take() == Some(found.boot_id);
     if !host.is_empty() && !found.is_vouched_for && !is_adopted {
         identity.doubt.note_reboot();

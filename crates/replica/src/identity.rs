@@ -13,6 +13,7 @@ use tidemark_log::{Index, Mode, Position, Terms};
 use tidemark_mutant::mutant;
 
 use crate::doubt::Doubt;
+use crate::history::History;
 use crate::ids::{DiskId, Name};
 use crate::loss::Losses;
 use crate::membership::Membership;
@@ -110,8 +111,14 @@ pub struct Identity {
     pub(crate) adopted_in_boot: Option<u64>,
     /// How far along each other member has been seen.
     pub(crate) witnessed: BTreeMap<DiskId, DurableProgress>,
-    /// An entry that it has held as committed. It is saved within a few seconds, and tells a recovery
-    /// which entries are certain.
+    /// How far along this disk was at each of its latest starts, oldest first.
+    #[serde(default)]
+    pub(crate) starts: Vec<DurableProgress>,
+    /// The terms of the committed entries. Only a strict node keeps them.
+    #[serde(default)]
+    pub(crate) history: History,
+    /// An entry that it has held as committed. It is saved within a few seconds, and tells the next
+    /// start or a recovery which entries are certain.
     #[serde(default)]
     pub committed: Position,
     /// Every loss that the cluster has reported.
@@ -164,6 +171,8 @@ impl Identity {
             doubt: Doubt::default(),
             adopted_in_boot: None,
             witnessed: BTreeMap::new(),
+            starts: Vec::new(),
+            history: History::default(),
             committed: Position::default(),
             losses: Losses::default(),
             seed: None,
@@ -291,6 +300,7 @@ mod tests {
             r#""known_names":[],"doubt":{"term":4,"index":18446744073709551615},"#,
             r#""unconfirmed":true,"adopted_in_boot":5,"#,
             r#""witnessed":{"8":{"boot":1,"tick":5,"opens":2,"ballot":[3,true],"settled":4}},"#,
+            r#""starts":[],"history":[{"term":0,"index":0}],"#,
             r#""committed":{"term":1,"index":1},"losses":[{"from":2,"through":3}],"#,
             r#""seed":{"cluster_id":2,"last":{"term":1,"index":2},"first_lost":2,"root":3,"#,
             r#""earlier_losses":[]},"seed_heard":null,"halt":{"Replaced":"n1"},"renewal":"NewId"}"#,

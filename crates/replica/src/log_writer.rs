@@ -116,6 +116,9 @@ impl LogWriter {
             && committed.index > cx.identity.committed.index
         {
             cx.identity.committed = committed;
+            if cx.mode() == Mode::Strict {
+                cx.identity.history.extend(cx.raft.log().terms(), committed);
+            }
             cx.request_save(Urgency::Lazy);
         }
         let is_due = cx.now >= self.saved_at + LAZY_SAVE_TICKS && cx.durability.stuck_ticks() < 2;

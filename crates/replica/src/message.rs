@@ -161,7 +161,7 @@ impl fmt::Display for Message {
         let (raft, doubt) = match &self.0 {
             Body::Status(status) => {
                 write!(f, "Status")?;
-                return status.directive.map_or(Ok(()), |it| write!(f, " with {it:?}"));
+                return status.directive.as_ref().map_or(Ok(()), |it| write!(f, " with {it:?}"));
             }
             Body::Addressed { content: Content::Raft(raft, doubt), .. } => (raft, doubt),
             Body::Addressed { content, .. } => return write!(f, "{content:?}"),

@@ -4,42 +4,71 @@
 //! how far along each other has been, and tells it. A node that is remembered further along than it
 //! has ever been rejoins under a new id. [`crate::boot()`] checks the signs that are on the disk.
 
-use tidemark_log::Index;
+use tidemark_log::{Index, Term};
 use tidemark_mutant::mutant;
 
 use crate::context::{Context, Urgency};
+use crate::identity::Identity;
 use crate::ids::DiskId;
 use crate::membership::Member;
 use crate::progress::DurableProgress;
 use crate::status::PeerStatus;
 
+/// How many of its starts a disk remembers.
+const STARTS_MAX: usize = 32;
+
+/// Records the furthest that an earlier process can have been, if this disk is the one that it left.
+/// `process` is a random number that identifies this start, and `last` is the end of the log.
+pub(crate) fn note_start(identity: &mut Identity, process: u64, ballot: (Term, bool), last: Index) {
+    // A doubt already covers whatever lay between the end of the log and the ack mark.
+    let durable_commit = identity.doubt.ack_mark().map_or(last, |mark| last.max(mark.index));
+    let starts = &mut identity.starts;
+    starts.push(DurableProgress {
+        process,
+        tick: 0,
+        opens: identity.opens,
+        ballot,
+        durable_commit,
+    });
+    starts.drain(..starts.len().saturating_sub(STARTS_MAX));
+}
+
+/// Whether a disk with these starts has forgotten what an earlier process on it was seen to have.
+/// That process must be among them, and the start after it must have found all that it had.
+///
+/// A, B and C are rolled back, sell D's slots again, and restart. They are now further along than D
+/// ever saw them, so their latest starts would show nothing.
+fn has_forgotten(starts: &[DurableProgress], witnessed: &DurableProgress) -> bool {
+    mutant!(CompareLatestStart => return starts.last().is_none_or(|it| !it.covers(witnessed)));
+    let own = starts.iter().find(|start| start.opens.saturating_add(1) == witnessed.opens);
+    let next = starts.iter().find(|start| start.opens >= witnessed.opens);
+    own.is_some_and(|own| own.process != witnessed.process)
+        || next.is_none_or(|next| !next.covers(witnessed))
+}
+
+/// Whether this node remembers the sender further along than its disk has been. The sender will give
+/// up its id as soon as it hears that, and must not lead this node astray meanwhile.
+pub(crate) fn exposes(cx: &Context, status: &PeerStatus) -> bool {
+    testimony(cx, status.stamp.disk).is_some_and(|witnessed| {
+        witnessed.process != status.stamp.process && has_forgotten(&status.starts, &witnessed)
+    })
+}
+
 pub(crate) struct RollbackDetector {
-    /// The furthest that an earlier process can have been, if this disk is the one that it left.
-    at_start: DurableProgress,
+    process: u64,
     is_verified: bool,
 }
 
 impl RollbackDetector {
-    /// For a node that has just started. `process` is a random number that identifies this start.
-    pub fn new(cx: &Context, process: u64) -> Self {
-        // A doubt already covers whatever lay between the end of the log and the ack mark.
-        let ack_mark = cx.identity.doubt.ack_mark().map_or(Index(0), |mark| mark.index);
-        let at_start = DurableProgress {
-            process,
-            tick: 0,
-            opens: cx.identity.opens - 1,
-            ballot: cx.durability.ballot(),
-            durable_commit: cx.last().index.max(ack_mark),
-        };
-        Self { at_start, is_verified: false }
+    /// For a node whose start has just been [noted](note_start).
+    pub fn new(cx: &Context) -> Self {
+        let start = cx.identity.starts.last().expect("every boot notes its start");
+        Self { process: start.process, is_verified: false }
     }
 
+    /// The random number that identifies this start.
     pub fn process(&self) -> u64 {
-        self.at_start.process
-    }
-
-    pub fn at_start(&self) -> DurableProgress {
-        self.at_start
+        self.process
     }
 
     /// How far along this disk is now, for the others to witness.
@@ -64,7 +93,7 @@ impl RollbackDetector {
         if witnessed.process == self.process() {
             witnessed.tick > cx.now || !self.progress(cx).covers(&witnessed)
         } else {
-            !self.at_start.covers(&witnessed)
+            has_forgotten(&cx.identity.starts, &witnessed)
         }
     }
 
@@ -86,7 +115,9 @@ impl RollbackDetector {
 /// In the example above, C could otherwise vote for B before any witness had had time to object.
 fn has_heard_majority(cx: &Context) -> bool {
     mutant!(SkipVerification => return true);
-    let is_heard = |voter: &&Member| voter.disk == cx.disk() || cx.peers.latest(voter).is_some();
+    let is_heard = |voter: &&Member| {
+        voter.disk == cx.disk() || cx.peers.latest(voter).is_some_and(|it| !exposes(cx, it))
+    };
     cx.membership().voters().filter(is_heard).count() >= cx.membership().majority()
 }
 
@@ -99,14 +130,16 @@ pub(crate) fn witness(cx: &mut Context, status: &PeerStatus) {
         let goes_on = if is_same_process {
             progress.tick >= known.tick
         } else {
-            status.at_start.covers(known)
+            !has_forgotten(&status.starts, known)
         };
         // Time alone is not progress, or an idle node would save its identity for ever.
         goes_on && progress.covers(known) && !(is_same_process && known.covers(&progress))
     };
     if testimony(cx, status.stamp.disk).as_ref().is_none_or(advances) {
-        cx.identity.witnessed.insert(status.stamp.disk, progress);
-        cx.request_save(Urgency::Lazy);
+        let known = cx.identity.witnessed.insert(status.stamp.disk, progress);
+        // A start is rare, and to know of it exposes every snapshot from before it.
+        let has_started = known.is_none_or(|known| known.process != progress.process);
+        cx.request_save(if has_started { Urgency::Prompt } else { Urgency::Lazy });
     }
 }
 
@@ -124,10 +157,18 @@ pub(crate) fn testimony(cx: &Context, member: DiskId) -> Option<DurableProgress>
 
 #[cfg(test)]
 mod tests {
-    use tidemark_log::{Mode, Term};
+    use tidemark_log::Mode;
 
     use super::*;
     use crate::testing::{at, context, disk, hear, status};
+
+    /// Notes the second start of the disk, as process 7.
+    fn started(cx: &mut Context) -> RollbackDetector {
+        cx.identity.opens = 1;
+        note_start(&mut cx.identity, 7, (Term(1), false), Index(10));
+        cx.identity.opens = 2;
+        RollbackDetector::new(cx)
+    }
 
     fn progress(process: u64, index: u64) -> DurableProgress {
         DurableProgress {
@@ -141,8 +182,9 @@ mod tests {
 
     #[test]
     fn a_disk_that_is_remembered_further_along_in_any_respect_is_an_old_copy() {
-        let cx = context(Mode::Strict, 3);
-        let is_old_copy = |witnessed| RollbackDetector::new(&cx, 7).is_old_copy(&cx, witnessed);
+        let mut cx = context(Mode::Strict, 3);
+        let detector = started(&mut cx);
+        let is_old_copy = |witnessed| detector.is_old_copy(&cx, witnessed);
         assert!(!is_old_copy(progress(6, 10)));
         assert!(is_old_copy(progress(6, 11)));
         assert!(is_old_copy(DurableProgress { opens: 2, ..progress(6, 10) }));
@@ -153,7 +195,7 @@ mod tests {
     fn a_process_that_is_remembered_in_its_own_future_was_rolled_back_with_its_memory() {
         let mut cx = context(Mode::Strict, 3);
         let (detector, witnessed) =
-            (RollbackDetector::new(&cx, 7), DurableProgress { tick: 50, ..progress(7, 0) });
+            (started(&mut cx), DurableProgress { tick: 50, ..progress(7, 0) });
         cx.now = 49;
         assert!(detector.is_old_copy(&cx, witnessed));
         cx.now = 50;
@@ -162,16 +204,26 @@ mod tests {
     }
 
     #[test]
+    fn later_starts_hide_neither_forgotten_entries_nor_a_forgotten_process() {
+        let start = |process, opens, index| DurableProgress { opens, ..progress(process, index) };
+        let starts = [start(5, 0, 0), start(6, 1, 10), start(7, 2, 90)];
+        assert!(!has_forgotten(&starts, &start(5, 1, 10)));
+        assert!(has_forgotten(&starts, &start(5, 1, 11)));
+        assert!(!has_forgotten(&starts, &start(6, 2, 50)));
+        assert!(has_forgotten(&starts, &start(4, 2, 50)));
+    }
+
+    #[test]
     fn a_loss_that_the_ack_mark_covers_is_not_a_rollback() {
         let mut cx = context(Mode::Strict, 3);
         cx.identity.doubt.enter(Some(at(1, 12)));
-        assert!(!RollbackDetector::new(&cx, 7).is_old_copy(&cx, progress(6, 12)));
+        assert!(!started(&mut cx).is_old_copy(&cx, progress(6, 12)));
     }
 
     #[test]
     fn a_node_is_verified_once_it_has_heard_a_majority() {
         let mut cx = context(Mode::Strict, 5);
-        let mut detector = RollbackDetector::new(&cx, 7);
+        let mut detector = started(&mut cx);
         let results = [1, 2, 3].map(|node| {
             hear(&mut cx, node, |_| {});
             detector.verify(&cx)
@@ -186,7 +238,7 @@ mod tests {
         let original = PeerStatus { progress: at_tick(50, 8), ..status(&cx, 1) };
         let copy_with_memory = PeerStatus { progress: at_tick(20, 9), ..status(&cx, 1) };
         let copy =
-            PeerStatus { progress: progress(2, 9), at_start: progress(2, 5), ..status(&cx, 1) };
+            PeerStatus { progress: progress(2, 9), starts: vec![progress(2, 5)], ..status(&cx, 1) };
         witness(&mut cx, &original);
         witness(&mut cx, &copy);
         witness(&mut cx, &copy_with_memory);

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_log::{Index, Mode, Position, Term};
 
 use crate::health::Health;
+use crate::history::History;
 use crate::ids::{DiskId, Name};
 use crate::loss::Losses;
 use crate::membership::Membership;
@@ -71,8 +72,8 @@ pub(crate) struct PeerStatus {
     pub membership: Membership,
 
     pub progress: DurableProgress,
-    /// The furthest that its disk can have been before this process started.
-    pub at_start: DurableProgress,
+    /// The furthest that its disk can have been before each of its latest starts.
+    pub starts: Vec<DurableProgress>,
     /// Whether it has heard a majority, none of which takes it for an old copy.
     pub is_verified: bool,
     /// Whether it has stopped serving for good. It then counts only as a witness.
@@ -123,7 +124,7 @@ impl PeerStatus {
             wants_to_join: false,
             membership: Membership::default(),
             progress: DurableProgress::default(),
-            at_start: DurableProgress::default(),
+            starts: Vec::new(),
             is_verified: false,
             has_halted: false,
             has_leader: false,
@@ -175,7 +176,7 @@ pub struct InitRequest {
 }
 
 /// What the leader tells one follower.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LeaderDirective {
     /// The open of the follower's disk that this is meant for. A later process must ignore it.
     pub opens: u64,
@@ -183,6 +184,8 @@ pub(crate) struct LeaderDirective {
     pub target: Position,
     /// Where the leader's log starts, if the follower needs entries from before that.
     pub behind: Option<Position>,
+    /// What such a follower must compare with its own committed entries. It is empty for any other.
+    pub history: History,
     /// The follower may restart its log here at once, and fetch its state meanwhile.
     pub skip_to: Option<Position>,
     /// The follower has held this entry as committed, and the leader is certain to lack it.

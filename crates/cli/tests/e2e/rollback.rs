@@ -16,6 +16,8 @@ use crate::node::Node;
 use crate::program::{assert_says, command, copy, eventually, run, tidemark};
 use crate::sales::{assert_none_set_its_data_aside, await_halt, owner, sell, try_to_sell};
 
+const STARTS_REMEMBERED: usize = 32;
+
 async fn shell(script: &str, dir: &Path) {
     run(command("sh", "-ec").arg(script).env("DIR", dir), "").await.unwrap();
 }
@@ -67,8 +69,8 @@ async fn sell_again(cluster: &mut Cluster) {
     sell(&cluster.nodes[0], "seat", "bob").await;
 }
 
-/// Takes the three past the witnesses' memory of their commits and of their starts.
-async fn overtake_the_witnesses(cluster: &mut Cluster) {
+/// Takes the three past the witnesses' memory of their commits, and restarts each of them.
+async fn go_on_and_restart(cluster: &mut Cluster) {
     for slot in 0..30 {
         sell(&cluster.nodes[0], &format!("more/{slot}"), "bob").await;
     }
@@ -77,6 +79,31 @@ async fn overtake_the_witnesses(cluster: &mut Cluster) {
         cluster.nodes[node].start();
         cluster.nodes[node].await_status("ready", |it| it.ready).await;
     }
+}
+
+/// Also takes the three past their own memory of their starts, so that nothing shows the rollback.
+async fn overtake_the_witnesses(cluster: &mut Cluster) {
+    go_on_and_restart(cluster).await;
+    let restart = async |node: &mut Node| {
+        for _ in 0..STARTS_REMEMBERED {
+            node.kill();
+            node.start();
+            node.await_status("a start", |_| true).await;
+        }
+        node.await_status("ready", |it| it.ready).await;
+    };
+    join_all(cluster.nodes[..3].iter_mut().map(restart)).await;
+}
+
+/// Waits until a witness would still know after a crash that the sale is committed.
+async fn await_record_of_commit(witness: &Node, revision: u64) {
+    let inspect = format!("inspect {} --json", witness.data_dir.display());
+    eventually("the record of the commit", async || {
+        let summary: Value = serde_json::from_str(&tidemark(&inspect).await?).unwrap();
+        let committed = summary["identity"]["committed"]["index"].as_u64();
+        (committed >= Some(revision)).then_some(()).ok_or(summary.to_string())
+    })
+    .await;
 }
 
 /// The witnesses must halt, for good, and the first sale must still be on their disks.
@@ -135,6 +162,37 @@ async fn the_witnesses_of_a_majority_that_repeats_a_term_halt_and_keep_their_dat
     assert_witnesses_halt(cluster).await;
 }
 
+#[tokio::test]
+async fn witnesses_that_have_crashed_halt_and_keep_their_data() {
+    let mut cluster = Cluster::start(5, "").await;
+    take_snapshots(&cluster.nodes[..3]).await;
+    let revision = sell_once(&mut cluster).await;
+    join_all(cluster.nodes[3..].iter().map(|it| await_record_of_commit(it, revision))).await;
+    sell_again(&mut cluster).await;
+    cluster.nodes[3..].iter_mut().for_each(Node::kill);
+    overtake_the_witnesses(&mut cluster).await;
+    cluster.nodes[3..].iter_mut().for_each(Node::start);
+    assert_witnesses_halt(cluster).await;
+}
+
+#[tokio::test]
+async fn witnesses_that_are_behind_the_leaders_log_halt_and_keep_their_data() {
+    let mut cluster = Cluster::start(5, "").await;
+    take_snapshots(&cluster.nodes[..3]).await;
+    sell_once(&mut cluster).await;
+    let last = cluster.nodes[3].status().await.written_index;
+    sell_again(&mut cluster).await;
+    let value = "x".repeat(512 << 10);
+    for slot in 0..100 {
+        sell(&cluster.nodes[0], &format!("large/{slot}"), &value).await;
+    }
+    overtake_the_witnesses(&mut cluster).await;
+    for node in &cluster.nodes[..3] {
+        node.await_status("a trim", |it| it.first_index > last + 10).await;
+    }
+    assert_witnesses_halt(cluster).await;
+}
+
 /// The witnesses return while they still remember the `recognised` nodes further along. Those take
 /// new ids, so the witnesses either halt or find that no majority is left.
 async fn assert_witnesses_call_the_operator(mut cluster: Cluster, recognised: Range<usize>) {
@@ -167,6 +225,17 @@ async fn the_witnesses_of_a_rollback_that_they_recognise_stop_serving_and_keep_t
     let revision = sell_once(&mut cluster).await;
     await_record_of_sale(&cluster.nodes[3], &cluster.nodes[..3], revision).await;
     sell_again(&mut cluster).await;
+    assert_witnesses_call_the_operator(cluster, 0..3).await;
+}
+
+#[tokio::test]
+async fn the_witnesses_recognise_a_rollback_after_the_three_have_gone_on_and_restarted() {
+    let mut cluster = Cluster::start(5, "").await;
+    take_snapshots(&cluster.nodes[..3]).await;
+    let revision = sell_once(&mut cluster).await;
+    await_record_of_sale(&cluster.nodes[3], &cluster.nodes[..3], revision).await;
+    sell_again(&mut cluster).await;
+    go_on_and_restart(&mut cluster).await;
     assert_witnesses_call_the_operator(cluster, 0..3).await;
 }
 

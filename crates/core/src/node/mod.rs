@@ -107,6 +107,7 @@ impl<C: Client> Core<C> {
                 router.tick(replica);
             }
             Input::StepDown => {
+                replica.prepare_to_stop();
                 self.is_stepping_down = replica.hand_over(None);
                 router.stop_batching();
                 if !self.is_stepping_down {

@@ -208,7 +208,7 @@ impl Replica {
                 cx.membership().clone()
             },
             progress: rollback.progress(cx),
-            at_start: rollback.at_start(),
+            starts: cx.identity.starts.clone(),
             is_verified: rollback.is_verified(),
             has_halted: cx.identity.halt.is_some(),
             has_leader: cx.me().is_some() && cx.leader().is_some(),
@@ -306,6 +306,9 @@ impl Replica {
             return;
         }
         rollback::witness(&mut self.cx, status);
+        if rollback::exposes(&self.cx, status) {
+            return;
+        }
         let previous = self.cx.membership().member(disk).and_then(|it| self.cx.peers.latest(it));
         let was_verified =
             previous.is_some_and(|it| it.is_verified && it.stamp.process == status.stamp.process);
@@ -320,7 +323,7 @@ impl Replica {
         }
         self.cx.note_losses(&status.losses);
         self.audit.note_claims(disk, status.term, &status.hashes);
-        if let Some(directive) = status.directive
+        if let Some(directive) = &status.directive
             && echoes_this_process
             && self.takes_part()
             && (status.term, Some(disk)) == (self.term(), self.cx.raft.leader())
@@ -330,7 +333,7 @@ impl Replica {
         }
     }
 
-    fn follow_directive(&mut self, directive: LeaderDirective) {
+    fn follow_directive(&mut self, directive: &LeaderDirective) {
         // A checkpoint may have replaced that entry since the leader heard of it.
         if let Some(entry) = directive.contradicted.filter(|entry| self.cx.log().holds(*entry)) {
             let how = format!("it holds {entry} as committed, and the leader lacks that entry");
@@ -339,6 +342,16 @@ impl Replica {
                 return self.halt(Halt::Contradicted(how));
             }
             return self.handle_contradiction(how);
+        }
+        let committed = self.committed();
+        if directive.history.contradicts(committed) {
+            let how = format!(
+                "it holds {committed} as committed, and the leader had another entry there"
+            );
+            return self.handle_contradiction(how);
+        }
+        if directive.behind.is_some() {
+            self.cx.identity.history.clone_from(&directive.history);
         }
         self.target = Some(CatchUpTarget::new(self.term(), directive.target));
         self.end_doubt_if_caught_up();

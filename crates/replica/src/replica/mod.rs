@@ -71,16 +71,16 @@ impl Replica {
         let mut cx = Context::new(config, identity, term, vote, terms);
         adoption::resume(&mut cx);
         let election = Election::new(&mut rng);
-        let process = rng.u64(..);
+        let rollback = RollbackDetector::new(&cx);
         let mut replica = Self {
             log_writer: LogWriter::new(&cx),
             outbox: Outbox::default(),
             election,
             leadership: None,
             target: None,
-            term_checks: FollowerChecks::new(process),
+            term_checks: FollowerChecks::new(rollback.process()),
             exchange: StatusExchange::default(),
-            rollback: RollbackDetector::new(&cx, process),
+            rollback,
             roll_call: RollCall::default(),
             fence: Fence::default(),
             state: StateTracker::new(state.applied.index),
@@ -94,9 +94,27 @@ impl Replica {
             tracing::error!("{halt}");
         } else if replica.cx.has_cluster() {
             replica.take_up_state(state.applied, state.membership.as_deref());
+            replica.recall_commit();
         }
         replica.tick_status_exchange();
         replica
+    }
+
+    /// In strict mode, what was committed before a restart is still committed.
+    ///
+    /// D crashes with sales in its log that its state's last snapshot lacks. If it took them for
+    /// uncommitted, the leader of a majority that was rolled back would overwrite them unopposed.
+    fn recall_commit(&mut self) {
+        if self.cx.mode() == Mode::Strict {
+            self.cx.raft.commit_if_held(self.cx.identity.committed);
+        }
+    }
+
+    /// The node is about to stop, so it saves what it has witnessed and committed lately.
+    pub fn prepare_to_stop(&mut self) {
+        if self.cx.requested_save().is_some() {
+            self.cx.request_save(Urgency::Prompt);
+        }
     }
 
     /// Marks the passing of one tick. After a pause, call it once, not once for each tick missed:

@@ -104,6 +104,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::CommitWithOldVotersAlone => {
             reboots::a_removal_leaves_no_write_on_one_disk_alone
         }
+        Mutant::CompareLatestStart => reboots::a_witness_exposes_an_old_copy_that_has_overtaken_it_and_restarted,
         Mutant::IgnoreSupersededMembership => {
             membership::a_voter_that_holds_two_changes_does_not_campaign_among_the_voters_from_before_both
         }

@@ -14,7 +14,7 @@ use crate::faults::{Fault, Stop};
 use crate::machine::name_of;
 use crate::plan::Plan;
 use crate::recovery::adopt_waiting_nodes;
-use crate::violation::{Checked, Promise};
+use crate::violation::{Checked, Promise, require};
 use crate::world::World;
 
 const SNAPSHOT: DiskFault = DiskFault::OldCopy { log: Some(Restore::InPlace), state: true };
@@ -101,6 +101,28 @@ pub fn a_removal_leaves_no_write_on_one_disk_alone() {
     };
     let plan = Plan::plain(Strict, 3);
     catches(Mutant::CommitWithOldVotersAlone, Promise::Durability, &plan, scenario);
+}
+
+#[test]
+pub fn a_witness_exposes_an_old_copy_that_has_overtaken_it_and_restarted() {
+    catches(Mutant::CompareLatestStart, Promise::OldDisk, &Plan::plain(Strict, 5), |world| {
+        let [witness, old, others @ ..] = world.come_to_rest::<5>()?;
+        let id = world.node(old).identity().disk;
+        world.inject(Fault::Backup { machine: old })?;
+        world.network.drop_if(move |from, to, _| from == old && to != witness);
+        world.write(witness, 3)?;
+        world.run_for(A_WHILE)?;
+        world.switch_off(&[witness])?;
+        world.roll_back(&[old])?;
+        world.network.remove_filter();
+        world.await_service(old)?;
+        world.write(others[0], 10)?;
+        world.restart(&[old], Stop::Kill, &[])?;
+        world.restart(&[witness], Stop::Kill, &[])?;
+        world.run_for(A_WHILE)?;
+        require!(world.node(old).identity().disk != id, OldDisk, "the old copy has kept its id");
+        Ok(())
+    });
 }
 
 #[test]

@@ -1,0 +1,83 @@
+//! Remembers the term of every committed entry, also after the entry has left the log.
+//!
+//! Raft compares a follower's log with the leader's only where both still have entries. A follower
+//! that is behind the start of the leader's log compares what it has committed with this instead,
+//! before it gives up its log or its state.
+
+use serde::{Deserialize, Serialize};
+use tidemark_log::{Position, Terms};
+
+/// How many terms are remembered. A term counts only if it has committed an entry.
+const TERMS_MAX: usize = 128;
+
+/// The oldest position that is known, and then the last committed entry of each term.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct History(Vec<Position>);
+
+impl History {
+    /// Takes in the terms of `log` as far as `committed`, which the log holds.
+    pub fn extend(&mut self, log: &Terms, committed: Position) {
+        let base = log.base();
+        if self.0.last().is_none_or(|last| last.index < base.index && last.term != base.term) {
+            // Nothing tells where the terms in between ended.
+            self.0 = vec![base];
+        }
+        let ends = log.ends().iter().copied().take_while(|end| end.index < committed.index);
+        for end in [base].into_iter().chain(ends).chain([committed]) {
+            match &mut self.0[..] {
+                [.., last] if end.index <= last.index => {}
+                [_, .., last] if last.term == end.term => *last = end,
+                _ => self.0.push(end),
+            }
+        }
+        self.0.drain(..self.0.len().saturating_sub(TERMS_MAX));
+    }
+
+    /// Whether another entry is known to have committed at the index of `committed`.
+    ///
+    /// A, B and C are rolled back, sell D's slots again, and trim their logs. If D then took their
+    /// checkpoint unchecked, it would delete the only copy of the first sales, and tell nobody.
+    pub fn contradicts(&self, committed: Position) -> bool {
+        let is_known = self.0.first().is_some_and(|first| first.index <= committed.index);
+        let end = self.0.iter().find(|end| end.index >= committed.index);
+        is_known && end.is_some_and(|end| end.term != committed.term)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::at;
+
+    fn log(base: Position, ends: &[Position]) -> Terms {
+        let mut log = Terms::new(base);
+        for end in ends {
+            log.push(*end);
+        }
+        log
+    }
+
+    #[test]
+    fn a_term_is_known_after_its_entries_have_left_the_log() {
+        let mut history = History::default();
+        history.extend(&log(at(0, 0), &[at(1, 10), at(3, 30)]), at(3, 20));
+        history.extend(&log(at(3, 40), &[at(4, 60)]), at(4, 50));
+        for held in [at(0, 0), at(1, 10), at(3, 11), at(3, 40), at(4, 41), at(9, 51)] {
+            assert!(!history.contradicts(held), "{held}");
+        }
+        for held in [at(2, 10), at(1, 11), at(3, 41)] {
+            assert!(history.contradicts(held), "{held}");
+        }
+    }
+
+    #[test]
+    fn nothing_is_claimed_about_a_gap_or_about_terms_that_are_too_old() {
+        let mut history = History::default();
+        history.extend(&log(at(0, 0), &[at(1, 10)]), at(1, 10));
+        let ends: Vec<Position> = (100..300).map(|it| at(it, it)).collect();
+        history.extend(&log(at(5, 50), &ends), at(5, 50));
+        assert!(!history.contradicts(at(2, 20)) && history.contradicts(at(4, 50)));
+        history.extend(&log(at(5, 50), &ends), at(299, 299));
+        assert!(!history.contradicts(at(4, 50)) && history.contradicts(at(4, 200)));
+    }
+}
