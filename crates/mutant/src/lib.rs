@@ -154,8 +154,10 @@ declare_mutants! {
     CommitWithOldVotersAlone,
     /// A strict node sets its data aside when its committed entries are contradicted.
     WipeWhenContradicted,
-    /// A node that hears no majority ignores the names on its command line.
-    IgnoreListedNames,
+    /// A node ignores the members that were added while it was away.
+    IgnoreLaterMembers,
+    /// A node that has rebooted takes part before members that it has forgotten can call.
+    ServeWithoutListening,
     /// An empty disk takes up the membership of any cluster that it hears.
     JoinUnadmitted,
     /// A cluster is created from a seed whose state is not what the recovery said.

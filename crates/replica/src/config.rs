@@ -31,6 +31,7 @@ pub struct Config {
     /// Whether this node only joins a cluster that exists, and never helps to create one.
     pub join: bool,
     /// How long an empty disk listens for a cluster that counts on it, before `init` may use it.
+    /// A node that has rebooted listens as long for members that it has forgotten.
     pub listen_ticks: u64,
     /// The [ack window](crate::ClusterConfig::window), if this node creates the cluster.
     pub window: u64,

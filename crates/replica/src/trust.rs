@@ -3,7 +3,8 @@
 //! The host says which name a message came from, and under TLS it has checked that name against the
 //! sender's certificate. The rules here decide what that name may say. An *outsider* is a name that
 //! this node does not take for a member: one that was removed, or has yet to be added. It is sent
-//! our status, from which it learns where it stands, and nothing that it says is believed.
+//! our status, from which it learns where it stands, and is believed only while this node
+//! [may be behind](may_be_claimed_by).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,6 +12,7 @@ use tidemark_mutant::mutant;
 
 use crate::context::Context;
 use crate::ids::{DiskId, Name};
+use crate::quorum::{expected_voice, is_quorum};
 use crate::status::PeerStatus;
 
 /// The peer address of each member, and of each name on the command line.
@@ -35,20 +37,8 @@ pub(crate) fn is_impersonation(cx: &Context, from: &Name, disk: DiskId) -> bool 
 ///
 /// A status carries the sender's membership, and a later one replaces ours. Without this rule, a
 /// removed node could put itself back.
-///
-/// A node can be away while the members that it knows are replaced. So one that hears no majority of
-/// its voters also believes the names on its command line. It cannot tell a name that was added again
-/// from one that was removed for good, and leaves that to the operator who wrote the list.
-pub(crate) fn believes(cx: &Context, name: &Name, answers_at_its_address: bool) -> bool {
-    let ours = cx.membership();
-    let is_stranded = || {
-        mutant!(IgnoreListedNames => return false);
-        let hears_majority = ours.voters().filter(|it| cx.is_up(it)).count() >= ours.majority();
-        cx.now >= cx.config.listen_ticks && !hears_majority
-    };
-    !cx.has_cluster()
-        || ours.has_name(name)
-        || (cx.config.initial_cluster.contains_key(name) && answers_at_its_address && is_stranded())
+pub(crate) fn believes(cx: &Context, name: &Name) -> bool {
+    !cx.has_cluster() || cx.membership().has_name(name)
 }
 
 /// A member takes no membership from a disk that is a member neither of that one nor of its own.
@@ -63,39 +53,55 @@ pub(crate) fn is_hearsay(cx: &Context, status: &PeerStatus) -> bool {
         && status.membership.member(sender).is_none()
 }
 
+/// After a reboot, a node listens before it takes part, unless a confirmed voter has a leader.
+///
+/// A is rolled back to when it was the only member. It has nobody to ask, and would sell its slots
+/// again before the members that it has forgotten had called.
+pub(crate) fn has_listened(cx: &Context) -> bool {
+    mutant!(ServeWithoutListening => return true);
+    let mut statuses = cx.membership().voters().filter_map(|voter| cx.status_of(voter));
+    cx.identity.doubt.is_confirmed()
+        || cx.now >= cx.config.listen_ticks
+        || statuses.any(|status| status.is_confirmed && status.has_leader)
+}
+
 /// Whether to believe an outsider whose later membership has a seat for it and for this node.
 ///
-/// A cluster is created on A and grows to five. A's volume is then rolled back to when it was
-/// alone. If A ignored the four that call it, it would lead a second cluster for ever.
+/// C is away while D and E are added, and A and B then fail. If C ignored D and E, that sound
+/// majority would never serve. Or A is rolled back to when it was alone, and leads a second cluster.
 ///
-/// A removed member could make the same claim, and so could a staging cluster that was made from
-/// copies of our disks. So a member that has other members to ask never believes it. A sole member
-/// believes a name that is new to it. A disk that is no member has no vote to misuse, and believes
-/// any name once the members that it knows have fallen silent.
+/// A removed member could make the same claim, and cannot be told from one that was added again. So
+/// it is believed only while this node may be behind: it has had time to hear of a leader and has
+/// not, and either has no quorum or [is still listening](has_listened). A sole member is always its
+/// own leader, and so also believes a name that is new to it.
 pub(crate) fn may_be_claimed_by(cx: &Context, caller: &Name, status: &PeerStatus) -> bool {
+    mutant!(IgnoreLaterMembers => return false);
     let (ours, theirs) = (cx.membership(), &status.membership);
-    let calls_from_its_seat = (theirs.members.iter())
-        .any(|member| member.name == *caller && member.peer_address == status.peer_address);
+    let is_listed = cx.config.initial_cluster.contains_key(caller);
+    let calls_from_its_seat = theirs.members.iter().any(|member| {
+        member.name == *caller && (is_listed || member.peer_address == status.peer_address)
+    });
     let has_seats_for_both =
         theirs.supersedes(ours) && calls_from_its_seat && cx.has_seat_in(theirs);
 
-    // Another old copy at a member's address knows no more than this one, and counts as silence.
-    let is_member = |status: &PeerStatus| status.membership.member(status.stamp.disk).is_some();
-    let hears_a_member = ours.members.iter().filter_map(|it| cx.occupant(&it.name)).any(is_member);
-    let is_alone = cx.now >= cx.config.listen_ticks && !hears_a_member;
-    let is_credible = match cx.me() {
-        Some(_) => ours.seats().count() == 1 && !cx.identity.known_names.contains(caller),
-        None => is_alone,
-    };
-    has_seats_for_both && is_credible
+    let hears_of_leader = cx.leader().is_some()
+        || ours.voters().filter_map(|it| cx.status_of(it)).any(|status| status.has_leader);
+    let has_quorum = is_quorum(ours.voters().map(|voter| expected_voice(cx, voter)));
+    let may_be_behind = cx.now >= cx.config.listen_ticks / 2
+        && !hears_of_leader
+        && !(has_quorum && has_listened(cx));
+    let is_new_to_sole_member =
+        cx.me().is_some() && ours.seats().count() == 1 && !cx.identity.known_names.contains(caller);
+    has_seats_for_both && (may_be_behind || is_new_to_sole_member)
 }
 
 #[cfg(test)]
 mod tests {
+    use raft::eraftpb::MessageType;
     use tidemark_log::Mode;
 
     use super::*;
-    use crate::testing::{at, context, disk, hear, name, status};
+    use crate::testing::{at, context, disk, hear, message_from, name, status};
 
     /// Whether `n4`, of a later membership of five, is believed.
     fn is_claimed(cx: &Context) -> bool {
@@ -105,12 +111,37 @@ mod tests {
     }
 
     #[test]
-    fn a_member_that_has_others_to_ask_never_believes_an_outsider() {
-        let mut cx = context(Mode::Strict, 3);
+    fn a_member_believes_an_outsider_only_while_it_has_neither_a_quorum_nor_word_of_a_leader() {
+        let mut cx = context(Mode::Strict, 4);
+        assert!(!is_claimed(&cx), "the leader may be about to call");
         cx.now = cx.config.listen_ticks;
+        assert!(is_claimed(&cx));
+        hear(&mut cx, 1, |status| status.has_leader = true);
         assert!(!is_claimed(&cx));
         hear(&mut cx, 1, |_| {});
+        assert!(is_claimed(&cx));
+        hear(&mut cx, 2, |_| {});
         assert!(!is_claimed(&cx));
+    }
+
+    #[test]
+    fn a_follower_of_a_live_leader_never_believes_an_outsider() {
+        let mut cx = context(Mode::Strict, 4);
+        cx.now = cx.config.listen_ticks;
+        cx.identity.doubt.note_reboot();
+        cx.raft.step(message_from(1, MessageType::MsgHeartbeat, 1));
+        assert!(!is_claimed(&cx));
+    }
+
+    #[test]
+    fn a_sole_member_believes_even_a_removed_name_while_it_listens_after_a_reboot() {
+        let mut cx = context(Mode::Strict, 1);
+        cx.identity.known_names.insert(name(4));
+        cx.identity.doubt.note_reboot();
+        cx.now = cx.config.listen_ticks - 1;
+        assert!(is_claimed(&cx) && !has_listened(&cx));
+        cx.now += 1;
+        assert!(!is_claimed(&cx) && has_listened(&cx));
     }
 
     #[test]
@@ -128,7 +159,7 @@ mod tests {
         assert!(!is_claimed(&cx));
         cx.now = cx.config.listen_ticks;
         assert!(is_claimed(&cx));
-        hear(&mut cx, 1, |_| {});
+        hear(&mut cx, 1, |status| status.has_leader = true);
         assert!(!is_claimed(&cx));
     }
 
@@ -149,17 +180,5 @@ mod tests {
         let cx = context(Mode::Strict, 3);
         assert!(!is_impersonation(&cx, &name(1), disk(1)));
         assert!(is_impersonation(&cx, &name(2), disk(1)));
-    }
-
-    #[test]
-    fn a_name_on_the_command_line_is_believed_only_while_no_majority_answers() {
-        let mut cx = context(Mode::Strict, 4);
-        cx.identity.membership.members.pop();
-        let believed = |cx: &Context| [1, 3, 7].map(|node| believes(cx, &name(node), true));
-        assert_eq!(believed(&cx), [true, false, false]);
-        cx.now = cx.config.listen_ticks;
-        assert_eq!(believed(&cx), [true, true, false]);
-        hear(&mut cx, 1, |_| {});
-        assert_eq!(believed(&cx), [true, false, false]);
     }
 }

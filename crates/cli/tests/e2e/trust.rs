@@ -174,7 +174,7 @@ async fn only_a_member_is_given_values_by_their_ids() {
 }
 
 #[tokio::test]
-async fn a_node_that_knows_none_of_the_present_members_believes_one_that_the_operator_lists() {
+async fn a_node_that_knows_none_of_the_present_members_believes_them_when_they_call() {
     let mut cluster = Cluster::start(3, "").await;
     cluster.write(3, 10).await;
     cluster.assert_nothing_is_lost().await;
@@ -190,11 +190,6 @@ async fn a_node_that_knows_none_of_the_present_members_believes_one_that_the_ope
     cluster.leader().await;
     cluster.write(3, 10).await;
 
-    cluster.nodes[2].start();
-    cluster.nodes[2].await_message("add it to this node's --initial-cluster").await;
-    cluster.nodes[2].kill();
-    let listed = format!("--initial-cluster n4={},", cluster.nodes[3].peer);
-    cluster.nodes[2].flags = cluster.nodes[2].flags.replace("--initial-cluster ", &listed);
     cluster.nodes[2].start();
     cluster.leader().await;
     cluster.assert_nothing_is_lost().await;

@@ -174,9 +174,12 @@ impl Replica {
         self.exchange.request_broadcast();
     }
 
-    /// Lets a starting node take part, once it has dialled every member and heard a majority.
+    /// Lets a starting node take part, once it has listened, dialled every member and heard a majority.
     fn verify(&mut self) {
-        if self.fence.has_dialled_all(&self.cx) && self.rollback.verify(&self.cx) {
+        if trust::has_listened(&self.cx)
+            && self.fence.has_dialled_all(&self.cx)
+            && self.rollback.verify(&self.cx)
+        {
             self.exchange.request_broadcast();
         }
     }
@@ -245,7 +248,7 @@ impl Replica {
         {
             self.note_seed(seed.last);
         }
-        if trust::believes(&self.cx, from, echoed.is_some())
+        if trust::believes(&self.cx, from)
             || (echoed.is_some() && trust::may_be_claimed_by(&self.cx, from, &status))
         {
             let is_old_copy = |witnessed| self.rollback.is_old_copy(&self.cx, witnessed);

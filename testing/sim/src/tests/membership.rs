@@ -6,7 +6,9 @@ use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Change, Pledge};
 
-use super::scenario::{A_WHILE, Scenario, breaks, heals, is_append, pledge};
+use super::doubt::catches;
+use super::recovery::repeat_until_voters;
+use super::scenario::{A_WHILE, LONG, Scenario, breaks, heals, is_append, pledge};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
 use crate::disks::DiskFault;
@@ -156,6 +158,23 @@ fn an_old_copy_does_not_wait_for_news_from_another_old_copy() {
         an_old_copy_returns(world, |world, departed| {
             world.restart(&[departed], Stop::PowerLoss, &[OLD_COPY])
         })
+    });
+}
+
+#[test]
+fn a_voter_that_was_away_makes_a_majority_with_two_that_were_added_meanwhile() {
+    catches(Mutant::IgnoreLaterMembers, Promise::Liveness, &Plan::plain(Strict, 3), |world| {
+        world.inject(Fault::Stop { machine: 2, how: Stop::Kill, down: LONG })?;
+        for machine in [3, 4] {
+            repeat_until_voters(world, Fault::Add { machine, learner: false }, machine + 1)?;
+        }
+        world.run_for(A_WHILE / 4)?;
+        world.switch_off(&[0, 1])?;
+        world.restart(&[2], Stop::Kill, &[])?;
+        world
+            .until("it learns of them", |it| it.node(2).identity().membership.members.len() == 5)?;
+        world.run_for(A_WHILE)?;
+        world.write(2, 3)
     });
 }
 

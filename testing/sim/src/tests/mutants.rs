@@ -105,6 +105,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
             reboots::a_removal_leaves_no_write_on_one_disk_alone
         }
         Mutant::CompareLatestStart => reboots::a_witness_exposes_an_old_copy_that_has_overtaken_it_and_restarted,
+        Mutant::ServeWithoutListening => reboots::a_node_that_is_rolled_back_to_when_it_was_alone_leads_no_second_cluster,
         Mutant::IgnoreSupersededMembership => {
             membership::a_voter_that_holds_two_changes_does_not_campaign_among_the_voters_from_before_both
         }
@@ -136,7 +137,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::WipeWhenContradicted => {
             recovery::a_strict_node_that_a_majority_contradicts_halts_and_keeps_its_data
         }
-        Mutant::IgnoreListedNames => {
+        Mutant::IgnoreLaterMembers => {
             recovery::a_node_that_missed_the_return_of_two_names_on_its_command_line_believes_them
         }
         _ => return None,

@@ -6,9 +6,11 @@ use tidemark_mutant::Mutant;
 use tidemark_replica::Waiting;
 
 use super::doubt::catches;
+use super::recovery::repeat_until_voters;
 use super::scenario::{A_WHILE, Scenario, breaks, heals};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
+use crate::coverage::CoverageMark;
 use crate::disks::{Damage, DiskFault};
 use crate::faults::{Fault, Stop};
 use crate::machine::name_of;
@@ -121,6 +123,27 @@ pub fn a_witness_exposes_an_old_copy_that_has_overtaken_it_and_restarted() {
         world.restart(&[witness], Stop::Kill, &[])?;
         world.run_for(A_WHILE)?;
         require!(world.node(old).identity().disk != id, OldDisk, "the old copy has kept its id");
+        Ok(())
+    });
+}
+
+#[test]
+pub fn a_node_that_is_rolled_back_to_when_it_was_alone_leads_no_second_cluster() {
+    catches(Mutant::ServeWithoutListening, Promise::OldDisk, &Plan::plain(Strict, 3), |world| {
+        for machine in [2, 1] {
+            repeat_until_voters(world, Fault::Remove { machine }, machine)?;
+        }
+        world.inject(Fault::Backup { machine: 0 })?;
+        for machine in [1, 2] {
+            world.restart(&[machine], Stop::Kill, &[DiskFault::Emptied])?;
+            repeat_until_voters(world, Fault::Add { machine, learner: false }, machine + 1)?;
+        }
+        world.write(0, 3)?;
+        world.run_for(A_WHILE)?;
+        world.roll_back(&[0])?;
+        world.run_for(A_WHILE)?;
+        let is_exposed = world.coverage.count(CoverageMark::UndetectableCopy) == 0;
+        require!(is_exposed, OldDisk, "it took part as the only member");
         Ok(())
     });
 }

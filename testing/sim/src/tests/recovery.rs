@@ -228,7 +228,7 @@ fn machines_that_are_rolled_back_with_their_memory_are_told_so_by_a_witness() {
     ends_in(CoverageMark::AwaitsOperator, &plan, |world| roll_back_with_memory(world, 3));
 }
 
-fn repeat_until_voters(world: &mut World, change: Fault, count: usize) -> Checked {
+pub fn repeat_until_voters(world: &mut World, change: Fault, count: usize) -> Checked {
     for _ in 0..20 {
         world.inject(change)?;
         world.run_for(A_WHILE / 4)?;
@@ -241,7 +241,7 @@ fn repeat_until_voters(world: &mut World, change: Fault, count: usize) -> Checke
 
 #[test]
 pub fn a_node_that_missed_the_return_of_two_names_on_its_command_line_believes_them() {
-    catches(Mutant::IgnoreListedNames, Promise::Liveness, &Plan::plain(Strict, 5), |world| {
+    catches(Mutant::IgnoreLaterMembers, Promise::Liveness, &Plan::plain(Strict, 5), |world| {
         for (machine, left) in [(4, 4), (3, 3)] {
             repeat_until_voters(world, Fault::Remove { machine }, left)?;
         }
