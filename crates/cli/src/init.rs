@@ -27,10 +27,13 @@ pub struct Args {
     /// How long to keep trying while members are still starting
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     timeout: u32,
+    /// Refuse unless one member is a seed. Give this after `recover` or `restore`
+    #[arg(long)]
+    from_seed: bool,
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let mut init = Init::new(args.endpoints.clients()?);
+    let mut init = Init { from_seed: args.from_seed, ..Init::new(args.endpoints.clients()?) };
     let deadline = Instant::now() + Duration::from_secs(args.timeout.into());
     crate::block_on(async {
         loop {
@@ -71,6 +74,7 @@ pub enum Step {
 pub struct Init {
     clients: Vec<Client>,
     token: InitToken,
+    from_seed: bool,
     created: Created,
     is_created: bool,
     may_exist: bool,
@@ -82,14 +86,22 @@ pub struct Init {
 #[derive(Default)]
 struct Created {
     cluster_id: u64,
-    /// A seed whose volume is not mounted looks empty, so the operator is told what came of it.
+    /// Whether it is empty, or was made from a seed.
     origin: &'static str,
 }
 
 impl Init {
     pub fn new(clients: Vec<Client>) -> Self {
         let (token, created) = (InitToken(fastrand::u32(1..)), Created::default());
-        Self { clients, token, created, is_created: false, may_exist: false, refused_since: None }
+        Self {
+            clients,
+            token,
+            from_seed: false,
+            created,
+            is_created: false,
+            may_exist: false,
+            refused_since: None,
+        }
     }
 
     /// Looks at every endpoint, and asks for the cluster if it is still needed. An error is final.
@@ -164,7 +176,7 @@ impl Init {
 
     /// Returns why the member does not belong to the cluster yet, if it does not.
     async fn request(&mut self, member: &Client) -> Result<Option<String>> {
-        let request = own::InitRequest { token: self.token.0 };
+        let request = own::InitRequest { token: self.token.0, from_seed: self.from_seed };
         let refused_since = self.refused_since.take().unwrap_or_else(Instant::now);
         let member = member.with_timeout(CALL_TIMEOUT);
         let reply = member.call::<own::InitReply>(own::INIT, &request).await;

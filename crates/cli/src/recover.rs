@@ -11,7 +11,7 @@ use crate::progress::Progress;
 
 /// What the operator does with a seed.
 pub const NEXT_STEPS: &str = "Start its node, start every other member in --initial-cluster on an empty \
-                              disk, and run `tidemark init`.";
+                              disk, and run `tidemark init --from-seed`.";
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("directory").required(true)))]

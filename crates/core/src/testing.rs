@@ -114,6 +114,7 @@ pub fn replica_config(seed: u64) -> Config {
         client_address: String::new(),
         mode: Mode::Strict,
         join: false,
+        has_data_set_aside: false,
         listen_ticks: 0,
         window: 64,
         retain_bytes: 1 << 20,

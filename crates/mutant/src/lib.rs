@@ -162,6 +162,8 @@ declare_mutants! {
     JoinUnadmitted,
     /// A cluster is created from a seed whose state is not what the recovery said.
     InitFromPartialSeed,
+    /// An empty cluster is created although the operator expects a seed.
+    InitWithoutSeed,
     /// A cluster is created from a seed although another that has a leader is heard.
     InitBesideLiveCluster,
     /// A recovery reports a loss that starts after its log, and not after its last known commit.

@@ -54,6 +54,18 @@ pub enum InitError {
          See its status. To make its disk count as empty, stop it and run `tidemark recover --rejoin`"
     )]
     NotNew(Name),
+    #[error(
+        "no member is a seed. Check that the seed's volume is mounted, and that its node is in \
+         --initial-cluster. If `tidemark recover --rejoin` was run on it, see \"Data is set aside\" in \
+         the runbook"
+    )]
+    NoSeed,
+    #[error(
+        "no member is a seed, so the cluster would be empty, but {0} has set data aside. After a \
+         disaster, check that the seed's volume is mounted. To start afresh, stop {0}, move the \
+         directories called `aside` out of its data directory, and start it again"
+    )]
+    DataSetAside(Name),
     #[error("no answer from {}", .0.join(", "))]
     Missing(Vec<Name>),
     #[error("{0} was started with other names in --initial-cluster")]
@@ -74,6 +86,7 @@ impl InitError {
         use InitError::{AlreadyMember, Claimed, HoldsData, LiveCluster, NotNew, TwoSeeds};
         matches!(self, AlreadyMember { .. } | Claimed { .. } | HoldsData { .. })
             || matches!(self, LiveCluster { .. } | TwoSeeds(..) | NotNew(_))
+            || matches!(self, Self::NoSeed | Self::DataSetAside(_))
     }
 }
 
@@ -150,8 +163,9 @@ pub(crate) fn check_all_ready(
     cx: &Context,
     exchange: &StatusExchange,
     state: &StateTracker,
-    token: InitToken,
+    request: InitRequest,
 ) -> Result<Name, InitError> {
+    let token = request.token;
     let own_name = &cx.config.name;
     let ours = offer(cx, exchange, state).ok_or_else(|| InitError::NotNew(own_name.clone()))?;
     let others = || other_initial_members(cx).filter_map(|name| Some((name, cx.occupant(name)?)));
@@ -189,6 +203,9 @@ pub(crate) fn check_all_ready(
         return Err(InitError::OtherMembers((*name).clone()));
     }
     check_all_present(cx)?;
+    if seed.is_none() {
+        check_may_be_empty(cx, request)?;
+    }
     if let Some((name, _)) = offers.iter().find(|(_, offer)| !offer.has_listened) {
         return Err(InitError::Listening((*name).clone()));
     }
@@ -210,6 +227,21 @@ fn check_claim(name: &Name, claim: &Claim, seed: Option<&Seed>) -> Result<(), In
         }
         _ => Ok(()),
     }
+}
+
+/// No empty cluster is created if the operator expects a seed, or beside data that was set aside.
+///
+/// The operator makes A the seed, empties the others, and starts A with its volume unmounted. Every
+/// disk now looks new, so `init` would create an empty ledger in which every slot is free again.
+fn check_may_be_empty(cx: &Context, request: InitRequest) -> Result<(), InitError> {
+    mutant!(InitWithoutSeed => return Ok(()));
+    if request.from_seed {
+        return Err(InitError::NoSeed);
+    }
+    let own = cx.config.has_data_set_aside.then_some(&cx.config.name);
+    let has_data = |name: &&Name| cx.occupant(name).is_some_and(|it| it.has_data_set_aside);
+    let holder = own.or_else(|| other_initial_members(cx).find(has_data));
+    holder.map_or(Ok(()), |name| Err(InitError::DataSetAside(name.clone())))
 }
 
 /// A cluster is created only if every initial member is present.
@@ -299,7 +331,8 @@ mod tests {
     use super::*;
     use crate::testing::{at, blank_context, context, hear, name, status};
 
-    const TOKEN: InitToken = InitToken(7);
+    const REQUEST: InitRequest =
+        InitRequest { token: InitToken(7), unused_index: Index(100), from_seed: false };
 
     /// Three new disks that have listened, of which this node is the first.
     fn three_new_disks() -> (Context, BootstrapOffer) {
@@ -313,7 +346,7 @@ mod tests {
     }
 
     fn check(cx: &Context) -> Result<Name, InitError> {
-        check_all_ready(cx, &StatusExchange::default(), &StateTracker::new(Index(0)), TOKEN)
+        check_all_ready(cx, &StatusExchange::default(), &StateTracker::new(Index(0)), REQUEST)
     }
 
     fn old_membership() -> Membership {
@@ -347,6 +380,18 @@ mod tests {
         assert!(matches!(check(&cx), Err(InitError::HoldsData { .. })));
         hear(&mut cx, 1, |status| status.bootstrap = seeded);
         assert_eq!(check(&cx), Err(InitError::TwoSeeds(name(1), name(2))));
+    }
+
+    #[test]
+    fn data_that_was_set_aside_holds_up_an_empty_cluster_but_not_a_seed() {
+        let (mut cx, ready) = three_new_disks();
+        hear(&mut cx, 1, |status| {
+            status.bootstrap = Some(ready.clone());
+            status.has_data_set_aside = true;
+        });
+        assert_eq!(check(&cx), Err(InitError::DataSetAside(name(1))));
+        hear(&mut cx, 2, |it| it.bootstrap = Some(BootstrapOffer { seed: seed(), ..ready }));
+        assert_eq!(check(&cx), Ok(name(2)));
     }
 
     #[test]

@@ -91,6 +91,8 @@ pub(crate) struct PeerStatus {
     pub is_log_stuck: bool,
     /// The id that its disk had until it was taken for a copy.
     pub former_disk: Option<DiskId>,
+    /// Whether its disk holds a log or a state that was set aside.
+    pub has_data_set_aside: bool,
     /// Zero if its state is damaged.
     pub applied: Index,
     /// Whether its log takes up where its state ends.
@@ -135,6 +137,7 @@ impl PeerStatus {
             is_confirmed: false,
             is_log_stuck: false,
             former_disk: None,
+            has_data_set_aside: false,
             applied: Index(0),
             has_complete_state: false,
             health: Health::default(),
@@ -173,6 +176,8 @@ pub struct InitRequest {
     /// An index that no cluster has reached: the time of day in microseconds. A cluster that is made
     /// from a seed begins there.
     pub unused_index: Index,
+    /// Whether the operator expects one member to be a seed.
+    pub from_seed: bool,
 }
 
 /// What the leader tells one follower.

@@ -56,6 +56,7 @@ fn config(mode: Mode, nodes: u64) -> Config {
         client_address: String::new(),
         mode,
         join: false,
+        has_data_set_aside: false,
         listen_ticks: 5,
         window: ACK_WINDOW,
         retain_bytes: 1000,

@@ -90,7 +90,7 @@ pub enum Waiting {
 
 /// No node says which disk to recover, because none can know what the silent ones hold.
 const IF_LOST: &str = "follow \"After a disaster\" in the runbook, which begins with fencing the old \
-                       machines and ends with `tidemark recover --accept-loss` and `tidemark init`";
+                       machines and ends with `tidemark recover --accept-loss` and `tidemark init --from-seed`";
 
 impl fmt::Display for Waiting {
     #[expect(clippy::too_many_lines, reason = "it is a table")]
@@ -122,7 +122,7 @@ impl fmt::Display for Waiting {
                 f,
                 "this disk is a seed, which holds the ledger up to revision {last} and serves \
                  nothing. To make a new cluster from it, start the other members on empty disks \
-                 and run `tidemark init`"
+                 and run `tidemark init --from-seed`"
             ),
             Self::Seed { live_caller: Some(caller), .. } => write!(
                 f,

@@ -24,6 +24,7 @@ fn config(mode: Mode) -> Config {
         client_address: String::new(),
         mode,
         join: false,
+        has_data_set_aside: false,
         listen_ticks: 0,
         window: 8,
         retain_bytes: 0,

@@ -112,6 +112,7 @@ impl Config {
             client_address: self.advertise_client.to_string(),
             mode: self.durability.into(),
             join: self.join,
+            has_data_set_aside: crate::observe::set_aside::is_any(self),
             listen_ticks: (LISTEN_BEFORE_INIT * ELECTION_TICKS as u32)
                 .div_duration_f64(self.election_timeout)
                 .ceil() as u64,

@@ -193,6 +193,7 @@ fn replica_config() -> tidemark_replica::Config {
         client_address: String::new(),
         mode: Mode::Strict,
         join: false,
+        has_data_set_aside: false,
         listen_ticks: 0,
         window: WINDOW_DEFAULT,
         retain_bytes: 0,

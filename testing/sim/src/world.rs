@@ -247,7 +247,11 @@ impl World {
     pub fn request_init(&mut self, machine: usize, token: u32) -> CallId {
         // The server uses the time of day. The margin is for an old cluster that goes on.
         let unused_index = self.history.highest_index_or_term() + 200;
-        self.call(machine, Operation::Init(InitRequest { token: InitToken(token), unused_index }))
+        let from_seed = token >= FIRST_SEEDED_TOKEN;
+        self.call(
+            machine,
+            Operation::Init(InitRequest { token: InitToken(token), unused_index, from_seed }),
+        )
     }
 
     /// The operator repeats for so long the request to make the next cluster from a seed.

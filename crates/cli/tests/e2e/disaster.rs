@@ -513,3 +513,20 @@ async fn a_restore_that_root_runs_follows_no_link_that_the_nodes_user_has_plante
         assert!(contents(&roots) == before, "through {planted}: {said:?}");
     }
 }
+
+/// The operator has emptied the seed along with the others.
+#[tokio::test]
+async fn init_makes_no_empty_cluster_in_the_middle_of_a_recovery() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(3, 10).await;
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    for node in &mut cluster.nodes {
+        node.recover("--rejoin").await.unwrap();
+        node.start();
+    }
+    for (flags, why) in [("--from-seed", "no member is a seed. Check"), ("", "has set data aside")]
+    {
+        let line = format!("init --endpoints {} {flags}", cluster.endpoints());
+        assert_says(&crate::program::tidemark(&line).await.unwrap_err(), why);
+    }
+}

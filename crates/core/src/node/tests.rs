@@ -31,6 +31,7 @@ impl Host {
             Self { core, log, storage, is_disk_hung: false, answers, has_stepped_down: false };
         for _ in 0..100 {
             host.call(Operation::Init(tidemark_replica::InitRequest {
+                from_seed: false,
                 token: tidemark_replica::InitToken(7),
                 unused_index: Index(0),
             }));

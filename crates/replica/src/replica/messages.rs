@@ -167,7 +167,7 @@ impl Replica {
         self.exchange.expire(self.cx.now);
         self.rejoin_if_unseated();
         mutant!(InitUnasked => if !self.cx.has_cluster() {
-            let request = InitRequest { token: crate::InitToken(self.rng.u32(1..)), unused_index: self.applied() };
+            let request = InitRequest { token: crate::InitToken(self.rng.u32(1..)), unused_index: self.applied(), from_seed: false };
             let _ = self.try_init(request, Some(self.cx.now));
         });
         self.verify();
@@ -222,6 +222,7 @@ impl Replica {
             is_confirmed: cx.identity.doubt.is_confirmed(),
             is_log_stuck: cx.durability.is_stuck(),
             former_disk: cx.identity.former.map(|former| former.disk),
+            has_data_set_aside: cx.config.has_data_set_aside,
             applied: state.offered(),
             has_complete_state: state.is_complete(cx),
             health: self.fitness.health(cx.now),

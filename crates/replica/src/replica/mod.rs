@@ -425,7 +425,7 @@ impl Replica {
     /// on to this node comes with the tick of ours that its status echoed.
     fn try_init(&mut self, request: InitRequest, echoed: Option<u64>) -> Result<(), InitError> {
         let Self { cx, exchange, state, .. } = self;
-        let creator = bootstrap::check_all_ready(cx, exchange, state, request.token)?;
+        let creator = bootstrap::check_all_ready(cx, exchange, state, request)?;
         if creator != cx.config.name {
             if echoed.is_none() {
                 self.send_status(&creator, Some(request));

@@ -27,6 +27,9 @@ pub struct InitRequest {
     /// Random, not zero, and the same in every repetition. It is the upper half of the cluster's id.
     #[prost(uint32, tag = "2")]
     pub token: u32,
+    /// Whether to refuse unless one member is a seed.
+    #[prost(bool, tag = "3")]
+    pub from_seed: bool,
 }
 
 /// Whether the request has to be repeated.

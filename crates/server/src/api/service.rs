@@ -137,7 +137,8 @@ impl Service {
         let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
         let unused_index = tidemark_log::Index(now.as_micros() as u64);
         let token = tidemark_replica::InitToken(request.token);
-        let request = tidemark_replica::InitRequest { token, unused_index };
+        let request =
+            tidemark_replica::InitRequest { token, unused_index, from_seed: request.from_seed };
         match self.backend.admin(Operation::Init(request)).await {
             Ok(_) => Ok(own::InitReply { waiting: None }),
             Err(Failure::Unavailable(why)) => Ok(own::InitReply { waiting: Some(why) }),

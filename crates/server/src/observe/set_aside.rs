@@ -58,13 +58,23 @@ impl SetAside {
     }
 }
 
+/// Whether this node's disk holds anything that was set aside.
+pub(crate) fn is_any(config: &Config) -> bool {
+    !directories(&[config.log_dir(), config.state_dir()]).is_empty()
+}
+
+fn directories(parents: &[PathBuf]) -> Vec<PathBuf> {
+    let is_aside =
+        |path: &PathBuf| path.file_stem().is_some_and(|stem| stem == "aside") && path.is_dir();
+    let mut directories: Vec<PathBuf> =
+        parents.iter().flat_map(|parent| children(parent)).filter(is_aside).collect();
+    directories.sort();
+    directories
+}
+
 impl Inventory {
     fn count(parents: &[PathBuf]) -> Self {
-        let is_aside =
-            |path: &PathBuf| path.file_stem().is_some_and(|stem| stem == "aside") && path.is_dir();
-        let mut directories: Vec<PathBuf> =
-            parents.iter().flat_map(|parent| children(parent)).filter(is_aside).collect();
-        directories.sort();
+        let directories = directories(parents);
         let mut counted = HashSet::new();
         let bytes = directories.iter().map(|path| size(path, &mut counted)).sum();
         Self { directories, bytes }

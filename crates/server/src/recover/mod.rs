@@ -336,7 +336,10 @@ fn describe(identity: &Identity, last: Position) -> String {
             "It has heard of no other seed. One that ends earlier lacks some of this.".to_owned()
         }
     };
-    format!("{} holds everything up to {last}. {comparison}", identity.name)
+    let cluster_id =
+        identity.membership.cluster_id().or(identity.seed.as_ref().map(|it| it.cluster_id));
+    let cluster = cluster_id.map_or_else(String::new, |id| format!(" Its cluster is {id:x}."));
+    format!("{} holds everything up to {last}.{cluster} {comparison}", identity.name)
 }
 
 fn identity_in(found: &Found) -> Result<Option<Identity>, BootError> {

@@ -223,6 +223,7 @@ impl World {
             client_address: String::new(),
             mode: plan.mode,
             join,
+            has_data_set_aside: false,
             listen_ticks: LISTEN_TICKS,
             window: plan.window,
             retain_bytes: plan.retain_bytes,

@@ -131,6 +131,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::NoRevisionJump => {
             recovery::a_new_cluster_gives_no_write_the_revision_of_a_lost_one
         }
+        Mutant::InitWithoutSeed => recovery::no_empty_cluster_is_made_while_the_seeds_volume_is_not_mounted,
         Mutant::InitFromPartialSeed => {
             recovery::a_seed_that_has_lost_its_state_is_not_used
         }

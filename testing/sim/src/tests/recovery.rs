@@ -156,6 +156,21 @@ pub fn a_new_cluster_gives_no_write_the_revision_of_a_lost_one() {
 }
 
 #[test]
+pub fn no_empty_cluster_is_made_while_the_seeds_volume_is_not_mounted() {
+    catches(Mutant::InitWithoutSeed, Promise::OneLeader, &Plan::plain(Strict, 3), |world| {
+        world.write(0, 3)?;
+        switch_off(world, &[0, 1, 2])?;
+        accept_loss(world, 0)?;
+        [1, 2].into_iter().try_for_each(|machine| rejoin(world, machine))?;
+        world.disks[0].suffer_at_next_boot(DiskFault::Unmounted);
+        (0..3).try_for_each(|machine| world.boot(machine))?;
+        world.init_for(0, A_WHILE)?;
+        world.restart(&[0], Stop::Kill, &[DiskFault::Remounted])?;
+        world.init_for(0, A_WHILE)
+    });
+}
+
+#[test]
 pub fn a_seed_that_has_lost_its_state_is_not_used() {
     catches(Mutant::InitFromPartialSeed, Promise::Durability, &Plan::plain(Strict, 1), |world| {
         world.write(0, 3)?;
