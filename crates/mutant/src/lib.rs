@@ -176,6 +176,8 @@ declare_mutants! {
     NoFence,
     /// A starting node takes part before it has dialled every member.
     ServeBeforeDialling,
+    /// A node that has stood still goes on at once.
+    ServeOnWaking,
     /// An empty disk comes back under the id of the one that it replaces.
     ReuseDiskId,
     /// A leader evaluates requests before it has applied its own first entry.

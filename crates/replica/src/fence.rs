@@ -20,6 +20,8 @@ use crate::membership::{Lineage, Member};
 pub(crate) struct Fence {
     /// The names that this process has dialled, each with the cluster that answered last, if any.
     dialled: BTreeMap<Name, Option<Lineage>>,
+    /// The tick at which this process last woke from standing still.
+    woke_at: Option<u64>,
 }
 
 impl Fence {
@@ -36,6 +38,23 @@ impl Fence {
         let needs_dialling = |it: &&Member| it.name != cx.config.name;
         let mut members = cx.membership().members.iter().filter(needs_dialling);
         members.all(|member| self.dialled.contains_key(&member.name))
+    }
+
+    pub fn note_standstill(&mut self, now: u64) {
+        self.woke_at = Some(now);
+    }
+
+    /// A node that has stood still waits until every member has answered again. For one that does not,
+    /// it waits for as long as it takes to dial that address again.
+    ///
+    /// Three machines of five are frozen, and the operator makes a new cluster from the other two.
+    /// The three wake, still connected to each other, and would sell a slot before they had redialled.
+    pub fn is_waking(&self, cx: &Context) -> bool {
+        mutant!(ServeOnWaking => return false);
+        self.woke_at.filter(|at| cx.now < at + cx.config.listen_ticks).is_some_and(|at| {
+            let mut others = cx.membership().members.iter().filter(|it| it.name != cx.config.name);
+            others.any(|member| !cx.peers.has_echoed(&member.name, at + 1))
+        })
     }
 
     /// A node stops for good if a successor of its cluster answers at the address of a member.

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use tidemark_core::watchdog::Watchdog;
 use tidemark_core::{Core, Input, NewCall, Output};
@@ -73,6 +73,14 @@ pub(crate) struct Driver {
 /// Continues, or breaks with the reason why the driver ends.
 type Flow = ControlFlow<Result<Exit, NodeError>>;
 
+/// No recovery fits into a shorter pause, because its nodes listen for this long before `init`.
+const STANDSTILL: Duration = Duration::from_millis(1500);
+
+/// The monotonic clock stops while a machine is suspended, so the time of day counts too.
+fn time_between(earlier: (Instant, SystemTime), later: (Instant, SystemTime)) -> Duration {
+    (later.0 - earlier.0).max(later.1.duration_since(earlier.1).unwrap_or_default())
+}
+
 impl Driver {
     pub async fn run(
         mut self,
@@ -83,6 +91,7 @@ impl Driver {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut events = Vec::new();
         let (started, mut cpu) = (Instant::now(), ThreadCpu::of_this_thread());
+        let mut last_round = (Instant::now(), SystemTime::now());
         loop {
             let ticked = tokio::select! {
                 biased;
@@ -90,7 +99,11 @@ impl Driver {
                 _ = inbox.recv_many(&mut events, EVENTS_PER_ROUND_MAX) => false,
                 () = std::future::ready(()), if !self.new_calls.is_empty() => false,
             };
-            self.core.handle(Input::Clock(started.elapsed()));
+            let round = (Instant::now(), SystemTime::now());
+            if time_between(std::mem::replace(&mut last_round, round), round) > STANDSTILL + tick {
+                self.core.handle(Input::StoodStill);
+            }
+            self.core.handle(Input::Clock(round.0 - started));
             cpu.count_round();
             if ticked && let Some(time) = cpu.read() {
                 self.core.handle(Input::CpuTime(time));

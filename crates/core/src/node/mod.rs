@@ -106,6 +106,7 @@ impl<C: Client> Core<C> {
                 admission.tick(awaits_leader, stall.as_deref());
                 router.tick(replica);
             }
+            Input::StoodStill => replica.handle_standstill(),
             Input::StepDown => {
                 replica.prepare_to_stop();
                 self.is_stepping_down = replica.hand_over(None);

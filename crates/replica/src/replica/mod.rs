@@ -138,6 +138,16 @@ impl Replica {
         }
     }
 
+    /// The process has stood still for so long that its cluster may have been replaced. Call this
+    /// before passing on anything that has arrived meanwhile.
+    pub fn handle_standstill(&mut self) {
+        self.fence.note_standstill(self.cx.now);
+        if self.fence.is_waking(&self.cx) {
+            tracing::warn!("this process has stood still; checking its members before it goes on");
+            self.step_down();
+        }
+    }
+
     /// Moves everything that the host must now do to the end of `actions`.
     pub fn poll(&mut self, actions: &mut Vec<Action>) {
         self.reconcile();
@@ -262,6 +272,10 @@ impl Replica {
 
     /// Whether this node may send or act on anything but statuses.
     fn takes_part(&self) -> bool {
+        self.is_seated() && !self.fence.is_waking(&self.cx)
+    }
+
+    fn is_seated(&self) -> bool {
         self.rollback.is_verified() && !self.cx.has_withdrawn() && self.cx.me().is_some()
     }
 
@@ -547,7 +561,7 @@ impl Replica {
     /// Whether this node may answer clients at all. It may not before a majority has verified that
     /// its disk is no old copy, nor while that disk replaces another and has yet to be promoted.
     pub fn may_answer(&self) -> bool {
-        self.takes_part() && self.cx.me().is_some_and(|me| me.role == Role::Voter || !me.promote)
+        self.is_seated() && self.cx.me().is_some_and(|me| me.role == Role::Voter || !me.promote)
     }
 
     /// What stands between this node and serving from its own state, if anything.

@@ -21,6 +21,9 @@ use crate::trace::note;
 use crate::violation::Checked;
 use crate::world::World;
 
+/// The server notices a longer pause than this, at its default tick.
+pub const STANDSTILL: Time = 60 * TICK;
+
 /// How a process ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stop {
@@ -127,6 +130,9 @@ impl Fault {
             Self::Pause { machine, lasts } => {
                 let it = &mut world.machines[machine];
                 it.paused_until = if it.process.is_some() { now + lasts } else { 0 };
+                if let Some(process) = &mut it.process {
+                    process.has_stood_still |= lasts > STANDSTILL;
+                }
             }
 
             Self::Cut { from, to, lasts } => world.network.cut(from, to, now + lasts),

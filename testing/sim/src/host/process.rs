@@ -108,6 +108,8 @@ pub struct Process {
     pub log_threads: LogThreads,
     /// It was started with the wrong `--durability`.
     pub is_misconfigured: bool,
+    /// It has been paused for a long time, and has yet to be told.
+    pub has_stood_still: bool,
     lanes: Lanes,
     /// Whether a [`Work::Poll`] is on the agenda.
     polling: bool,
@@ -132,6 +134,7 @@ impl Process {
             ended: None,
             log_threads: LogThreads::default(),
             is_misconfigured: false,
+            has_stood_still: false,
             lanes: Lanes::new(),
             polling: false,
             links: MachineSet::NONE,
@@ -195,6 +198,9 @@ impl World {
 
     fn work(&mut self, process: &mut Process, work: Work) -> Checked {
         let machine = process.machine;
+        if std::mem::take(&mut process.has_stood_still) {
+            process.core.handle(Input::StoodStill);
+        }
         process.core.handle(Input::Clock(as_duration(self.now())));
         match work {
             Work::Poll => {

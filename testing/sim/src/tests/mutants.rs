@@ -116,6 +116,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::ServeBeforeDialling => {
             recovery::an_old_majority_waits_for_a_successor_that_is_slow_to_answer
         }
+        Mutant::ServeOnWaking => recovery::an_old_majority_that_wakes_finds_its_successor_before_it_sells,
         Mutant::InitBesideLiveCluster => {
             recovery::no_cluster_is_made_from_a_seed_beside_a_live_one
         }

@@ -12,7 +12,7 @@ use crate::agenda::TICK;
 use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
 use crate::disks::{Damage, DiskFault};
-use crate::faults::{Fault, Stop};
+use crate::faults::{Fault, STANDSTILL, Stop};
 use crate::machine::name_of;
 use crate::plan::Plan;
 use crate::recovery::adopt_waiting_nodes;
@@ -51,15 +51,16 @@ pub fn an_old_copy_that_nobody_witnessed_elects_no_leader_with_two_that_are_behi
     breaks(Promise::Durability, Mutant::RestartConfirms, &plan, scenario);
 }
 
-/// The old leader and its follower stand still while the others go on without them.
+/// The old leader and its follower stand still while the others go on without them, and
+/// too briefly to notice that.
 fn deposed_leader_meets_an_old_copy(world: &mut World, request: RequestKind) -> Checked {
     let [deposed, follower, old, others @ ..] = world.come_to_rest::<5>()?;
     world.inject(Fault::Backup { machine: old })?;
     world.isolate(&[deposed, follower]);
     for machine in [deposed, follower] {
-        world.inject(Fault::Pause { machine, lasts: A_WHILE })?;
+        world.inject(Fault::Pause { machine, lasts: STANDSTILL })?;
     }
-    let wakes_at = world.now() + A_WHILE;
+    let wakes_at = world.now() + STANDSTILL;
     world.until("another leads", |it| it.leader().is_some_and(|leader| leader != deposed))?;
     world.await_service(others[0])?;
     world.run_for(wakes_at - world.now() - TICK)?;

@@ -85,6 +85,26 @@ pub fn an_old_majority_waits_for_a_successor_that_is_slow_to_answer() {
 }
 
 #[test]
+pub fn an_old_majority_that_wakes_finds_its_successor_before_it_sells() {
+    catches(Mutant::ServeOnWaking, Promise::OneHistory, &Plan::plain(Strict, 5), |world| {
+        let [frozen @ .., seed, other] = world.come_to_rest::<5>()?;
+        let wakes_at = world.now() + 3 * A_WHILE;
+        for machine in frozen {
+            world.inject(Fault::Pause { machine, lasts: 3 * A_WHILE })?;
+        }
+        // Nothing from the new cluster waits for them, and it is slow to answer when they wake.
+        world.isolate(&frozen);
+        new_cluster(world, &[seed, other])?;
+        world.run_for(wakes_at - world.now() - 1)?;
+        for machine in [seed, other] {
+            world.inject(Fault::Pause { machine, lasts: 4 * TICK })?;
+        }
+        world.isolate_only(&[]);
+        offer_writes(world, &frozen)
+    });
+}
+
+#[test]
 pub fn no_cluster_is_made_from_a_seed_beside_a_live_one() {
     let plan = Plan::plain(Strict, 3);
     catches(Mutant::InitBesideLiveCluster, Promise::OneHistory, &plan, |world| {
