@@ -46,6 +46,8 @@ pub enum Input<'a, C> {
     /// The time since the host started, as of the inputs that follow. It serves only to notice a
     /// slow leader or an overload, and no answer's correctness depends on it.
     Clock(Duration),
+    /// The time since 1970, which the host gives before each tick. Only a recovery uses it.
+    TimeOfDay(Duration),
     /// The CPU time of the thread that runs the core. A host that knows it gives it before each tick.
     CpuTime(CpuTime),
     /// A tick interval has passed. After a pause the host gives one tick, not one for each that

@@ -164,6 +164,8 @@ declare_mutants! {
     InitFromPartialSeed,
     /// An empty cluster is created although the operator expects a seed.
     InitWithoutSeed,
+    /// A cluster is made from a seed although its members' clocks disagree.
+    IgnoreClocks,
     /// A cluster is created from a seed although another that has a leader is heard.
     InitBesideLiveCluster,
     /// A recovery reports a loss that starts after its log, and not after its last known commit.

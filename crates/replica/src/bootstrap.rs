@@ -12,7 +12,7 @@
 //! grew to five, and that A's disk is replaced. If A concluded that all its initial members are new,
 //! it would serve an empty ledger and sell every slot again.
 
-use tidemark_log::Position;
+use tidemark_log::{Index, Position};
 use tidemark_mutant::mutant;
 
 use crate::catch_up::StateTracker;
@@ -26,6 +26,9 @@ use crate::status_exchange::StatusExchange;
 
 /// How long the answers to one roll call are trusted.
 const ROLL_CALL_TICKS: u64 = 4 * ELECTION_TICKS;
+
+/// How far the clocks of a recovered cluster's members may differ.
+const CLOCK_SKEW_MICROS_MAX: u64 = 60_000_000;
 
 /// Why a request to init has not yielded a cluster.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -66,6 +69,11 @@ pub enum InitError {
          directories called `aside` out of its data directory, and start it again"
     )]
     DataSetAside(Name),
+    #[error(
+        "the clock of {behind} is {seconds} s behind that of {ahead}. The new revisions begin at the \
+         time of day, so set both clocks right"
+    )]
+    ClocksDisagree { behind: Name, ahead: Name, seconds: u64 },
     #[error("no answer from {}", .0.join(", "))]
     Missing(Vec<Name>),
     #[error("{0} was started with other names in --initial-cluster")]
@@ -205,6 +213,8 @@ pub(crate) fn check_all_ready(
     check_all_present(cx)?;
     if seed.is_none() {
         check_may_be_empty(cx, request)?;
+    } else {
+        check_clocks(cx)?;
     }
     if let Some((name, _)) = offers.iter().find(|(_, offer)| !offer.has_listened) {
         return Err(InitError::Listening((*name).clone()));
@@ -242,6 +252,31 @@ fn check_may_be_empty(cx: &Context, request: InitRequest) -> Result<(), InitErro
     let has_data = |name: &&Name| cx.occupant(name).is_some_and(|it| it.has_data_set_aside);
     let holder = own.or_else(|| other_initial_members(cx).find(has_data));
     holder.map_or(Ok(()), |name| Err(InitError::DataSetAside(name.clone())))
+}
+
+/// A cluster is made from a seed only if its members' clocks agree.
+///
+/// A backup is restored, that cluster is lost too, and the backup is restored again on a machine whose
+/// clock is an hour behind. The new cluster would count as the older of the two, and its reported loss
+/// would end before the other's sales. To go by the latest clock alone would do that to the next one.
+fn check_clocks(cx: &Context) -> Result<(), InitError> {
+    mutant!(IgnoreClocks => return Ok(()));
+    match clocks(cx).min().zip(clocks(cx).max()) {
+        Some(((earliest, behind), (latest, ahead)))
+            if latest - earliest > CLOCK_SKEW_MICROS_MAX =>
+        {
+            let seconds = (latest - earliest) / 1_000_000;
+            Err(InitError::ClocksDisagree { behind: behind.clone(), ahead: ahead.clone(), seconds })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The time of day on each initial member that answers.
+fn clocks(cx: &Context) -> impl Iterator<Item = (u64, &Name)> {
+    let others =
+        other_initial_members(cx).filter_map(|name| Some((cx.occupant(name)?.time_of_day, name)));
+    others.chain([(cx.time_of_day, &cx.config.name)])
 }
 
 /// A cluster is created only if every initial member is present.
@@ -298,7 +333,9 @@ pub(crate) fn first_membership(cx: &Context, request: InitRequest) -> Membership
     };
     if let Some(seed) = seed {
         let seats = first.members.len();
-        first.position = seed.first_position(request.unused_index, cx.raft.term());
+        let latest =
+            clocks(cx).map(|(micros, _)| Index(micros)).fold(request.unused_index, Index::max);
+        first.position = seed.first_position(latest, cx.raft.term());
         first.seeded = Some(seed.lineage(first.position.index));
         first.losses = seed.losses(first.position.index);
         first.voters_min = if seats > 1 { seats / 2 + 1 } else { 0 };
@@ -326,8 +363,6 @@ pub(crate) fn outcome(cx: &Context, token: InitToken) -> Result<(), InitError> {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_log::Index;
-
     use super::*;
     use crate::testing::{at, blank_context, context, hear, name, status};
 
@@ -392,6 +427,26 @@ mod tests {
         assert_eq!(check(&cx), Err(InitError::DataSetAside(name(1))));
         hear(&mut cx, 2, |it| it.bootstrap = Some(BootstrapOffer { seed: seed(), ..ready }));
         assert_eq!(check(&cx), Ok(name(2)));
+    }
+
+    #[test]
+    fn a_recovery_goes_by_the_latest_clock_and_needs_the_others_to_be_near_it() {
+        let (mut cx, ready) = three_new_disks();
+        cx.identity.seed = seed();
+        let mut check_with = |time_of_day| {
+            hear(&mut cx, 1, |status| {
+                status.bootstrap = Some(ready.clone());
+                status.time_of_day = time_of_day;
+            });
+            check_all_ready(&cx, &StatusExchange::default(), &StateTracker::new(Index(10)), REQUEST)
+                .map(|_| first_membership(&cx, REQUEST).position.index.0)
+        };
+        assert_eq!(check_with(5000), Ok(5000));
+        let (behind, ahead) = (name(0), name(1));
+        assert_eq!(
+            check_with(61_000_000),
+            Err(InitError::ClocksDisagree { behind, ahead, seconds: 61 })
+        );
     }
 
     #[test]

@@ -32,6 +32,8 @@ pub(crate) struct Context {
     pub config: Config,
     /// The ticks since this process started.
     pub now: u64,
+    /// Microseconds since 1970, as of the last tick. Only a recovery uses it.
+    pub time_of_day: u64,
     /// Whoever changes it calls [`Self::request_save`].
     pub identity: Identity,
     pub raft: Consensus,
@@ -57,6 +59,7 @@ impl Context {
             actions: Vec::new(),
             requested_save: None,
             now: 0,
+            time_of_day: 0,
             config,
             identity,
         }

@@ -93,6 +93,8 @@ pub(crate) struct PeerStatus {
     pub former_disk: Option<DiskId>,
     /// Whether its disk holds a log or a state that was set aside.
     pub has_data_set_aside: bool,
+    /// Its clock, in microseconds since 1970.
+    pub time_of_day: u64,
     /// Zero if its state is damaged.
     pub applied: Index,
     /// Whether its log takes up where its state ends.
@@ -138,6 +140,7 @@ impl PeerStatus {
             is_log_stuck: false,
             former_disk: None,
             has_data_set_aside: false,
+            time_of_day: 0,
             applied: Index(0),
             has_complete_state: false,
             health: Health::default(),

@@ -104,6 +104,10 @@ impl Driver {
                 self.core.handle(Input::StoodStill);
             }
             self.core.handle(Input::Clock(round.0 - started));
+            if ticked {
+                let time_of_day = round.1.duration_since(SystemTime::UNIX_EPOCH);
+                self.core.handle(Input::TimeOfDay(time_of_day.unwrap_or_default()));
+            }
             cpu.count_round();
             if ticked && let Some(time) = cpu.read() {
                 self.core.handle(Input::CpuTime(time));

@@ -2,6 +2,7 @@
 //! numbers, and machine 3 has the name `n3`. Their disks are in [`crate::disks`].
 
 use std::fmt;
+use std::time::Duration;
 
 use fastrand::Rng;
 use tidemark_core::CpuShares;
@@ -41,6 +42,8 @@ pub struct Machine {
     pub will_be_misconfigured: bool,
     /// What the process is told of its use of the CPU. This does not slow it down.
     pub cpu: CpuShares,
+    /// What its clock says. It stands still, and the operator's request has the real time.
+    pub time_of_day: Duration,
 }
 
 impl Machine {
@@ -55,6 +58,7 @@ impl Machine {
             space: Space::Ample,
             will_be_misconfigured: false,
             cpu: AMPLE_CPU,
+            time_of_day: Duration::ZERO,
         }
     }
 

@@ -36,7 +36,7 @@ macro_rules! variants {
 variants! {
     Input<'_, Caller> {
         Call, Message, Dialled, Connected, Disconnected, MessagesLost,
-        Health, ExtraLogBytes, Clock, CpuTime, Tick, StoodStill, StepDown,
+        Health, ExtraLogBytes, Clock, TimeOfDay, CpuTime, Tick, StoodStill, StepDown,
         Log, LogRead, LogCorrupt,
         Applied, Hash, ApplyBlocked, SnapshotBlocked, SnapshotSaved, CompactionPressure, StateCorrupt,
         CheckpointFetched, CheckpointInstalled, CheckpointFailed, CheckpointExpected,

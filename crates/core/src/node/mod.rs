@@ -93,6 +93,7 @@ impl<C: Client> Core<C> {
                 policy.set_clock(now);
                 admission.set_clock(now);
             }
+            Input::TimeOfDay(time) => replica.set_time_of_day(time.as_micros() as u64),
             Input::CpuTime(cpu) => policy.set_cpu_time(cpu),
             Input::Tick => {
                 replica.tick();

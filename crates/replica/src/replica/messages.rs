@@ -223,6 +223,7 @@ impl Replica {
             is_log_stuck: cx.durability.is_stuck(),
             former_disk: cx.identity.former.map(|former| former.disk),
             has_data_set_aside: cx.config.has_data_set_aside,
+            time_of_day: cx.time_of_day,
             applied: state.offered(),
             has_complete_state: state.is_complete(cx),
             health: self.fitness.health(cx.now),

@@ -138,6 +138,11 @@ impl Replica {
         }
     }
 
+    /// Takes the time of day, in microseconds since 1970.
+    pub fn set_time_of_day(&mut self, micros: u64) {
+        self.cx.time_of_day = micros;
+    }
+
     /// The process has stood still for so long that its cluster may have been replaced. Call this
     /// before passing on anything that has arrived meanwhile.
     pub fn handle_standstill(&mut self) {

@@ -326,6 +326,7 @@ impl World {
         process.cpu_time.waiting += as_duration(TICK * Time::from(cpu.waiting) / 1000);
         process.cpu_time.rounds += u64::from(cpu.rounds_per_second) / 40;
         process.core.handle(Input::CpuTime(process.cpu_time));
+        process.core.handle(Input::TimeOfDay(self.machines[process.machine].time_of_day));
         process.core.handle(Input::Tick);
         if let Some((id, since)) = process.open_calls.first_key_value() {
             let in_time = process.ticks <= since + ANSWER_TICKS_MAX;

@@ -133,6 +133,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
             recovery::a_new_cluster_gives_no_write_the_revision_of_a_lost_one
         }
         Mutant::InitWithoutSeed => recovery::no_empty_cluster_is_made_while_the_seeds_volume_is_not_mounted,
+        Mutant::IgnoreClocks => recovery::no_cluster_is_made_from_a_seed_while_the_clocks_disagree,
         Mutant::InitFromPartialSeed => {
             recovery::a_seed_that_has_lost_its_state_is_not_used
         }

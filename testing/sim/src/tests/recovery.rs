@@ -1,6 +1,8 @@
 //! An operator makes a new cluster from a seed. No slot is sold twice, no node gives up data unasked,
 //! and the reported loss covers every write that is gone.
 
+use std::time::Duration;
+
 use tidemark_log::Mode::Strict;
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Halt, Waiting};
@@ -186,6 +188,17 @@ pub fn no_empty_cluster_is_made_while_the_seeds_volume_is_not_mounted() {
         (0..3).try_for_each(|machine| world.boot(machine))?;
         world.init_for(0, A_WHILE)?;
         world.restart(&[0], Stop::Kill, &[DiskFault::Remounted])?;
+        world.init_for(0, A_WHILE)
+    });
+}
+
+#[test]
+pub fn no_cluster_is_made_from_a_seed_while_the_clocks_disagree() {
+    catches(Mutant::IgnoreClocks, Promise::OneHistory, &Plan::plain(Strict, 3), |world| {
+        world.write(0, 3)?;
+        world.machines[1].time_of_day = Duration::from_hours(1);
+        try_new_cluster(world, &[0, 1, 2])?;
+        world.machines[1].time_of_day = Duration::ZERO;
         world.init_for(0, A_WHILE)
     });
 }
