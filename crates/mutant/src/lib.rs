@@ -172,6 +172,8 @@ declare_mutants! {
     ReportLossFromLogEnd,
     /// A recovery reports only its own loss.
     ForgetEarlierLosses,
+    /// A relaxed state is taken to know every loss, although its membership is of an earlier term.
+    TrustLossesOfEarlierTerm,
     /// A cluster that is made from a seed goes on with the next revision.
     NoRevisionJump,
     /// A node goes on although a successor of its cluster answers at a member's address.

@@ -210,7 +210,11 @@ impl Identity {
         let committed = applied.index.max(saved.unwrap_or_default().index);
         // A contradicted node cannot tell where the other history left its own.
         let is_contradicted = matches!(self.halt, Some(Halt::Contradicted(_)));
-        seed.first_lost = if is_contradicted { Index(1) } else { committed.min(last.index) + 1 };
+        let first_lost = if is_contradicted { Index(1) } else { committed.min(last.index) + 1 };
+        // A member has noted every loss whose void entries it stored, unless it has lost its log since.
+        let knows_its_losses = self.has_joined || self.former.is_some();
+        seed.first_lost =
+            if knows_its_losses { first_lost } else { first_lost.min(seed.first_lost) };
         Some(seed)
     }
 

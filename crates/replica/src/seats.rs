@@ -6,7 +6,7 @@
 //! step makes a majority harder to find.
 
 use fastrand::Rng;
-use tidemark_log::{Index, Position};
+use tidemark_log::{Index, Mode, Position};
 use tidemark_mutant::mutant;
 
 use crate::catch_up::StateTracker;
@@ -130,11 +130,14 @@ impl<'a> ChangePlanner<'a> {
             .find_map(|at| self.updated_seat(at).filter(|next| next != current))
             .or_else(|| current.vacancies.iter().find_map(|vacancy| self.filled(vacancy)));
         // The first membership goes into the log too, and so does each loss. So a state, or a backup
-        // of it, names its cluster and says what that has lost.
+        // of it, names its cluster and says what that has lost. A relaxed leader also writes one if
+        // there is no new loss, which shows a seed that it has missed none.
         next.or_else(|| {
-            let mut next = current.clone();
-            let has_new_loss = next.losses.merge(&self.cx.identity.losses);
-            (has_new_loss || current.position == Position::default()).then_some(next)
+            let has_new_loss = current.losses.clone().merge(&self.cx.identity.losses);
+            let opens_term =
+                self.cx.mode() == Mode::Relaxed && current.position.term < self.cx.raft.term();
+            (has_new_loss || opens_term || current.position == Position::default())
+                .then(|| current.clone())
         })
     }
 
@@ -287,8 +290,6 @@ fn promote(membership: &mut Membership, at: usize) {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_log::Mode;
-
     use super::*;
     use crate::testing::{at, context, disk, hear};
 

@@ -6,7 +6,7 @@
 //! [fence](crate::fence) stops the nodes of the old cluster that find the new one.
 
 use serde::{Deserialize, Serialize};
-use tidemark_log::{Index, Position, Term};
+use tidemark_log::{Index, Mode, Position, Term};
 use tidemark_mutant::mutant;
 
 use crate::loss::{Loss, Losses};
@@ -37,7 +37,7 @@ impl Seed {
         Some(Self {
             cluster_id: membership.cluster?.cluster_id,
             last,
-            first_lost: last.index + 1,
+            first_lost: first_unaccounted(membership, last),
             root: membership.lineage()?.root,
             earlier_losses: membership.losses.clone(),
         })
@@ -72,10 +72,20 @@ impl Seed {
     }
 }
 
+/// The first revision of whose fate a state that ends at `last` knows nothing.
+///
+/// A relaxed leader voids the revisions that a power cut has taken, and only then writes that loss
+/// into the membership. A backup that falls between the two holds the void entries, and would report no
+/// loss there. Every relaxed leader writes the membership, so one of an earlier term shows that case.
+fn first_unaccounted(membership: &Membership, last: Position) -> Index {
+    mutant!(TrustLossesOfEarlierTerm => return last.index + 1);
+    let is_relaxed = membership.cluster.is_some_and(|it| it.mode == Mode::Relaxed);
+    let may_lack_a_loss = is_relaxed && membership.position.term < last.term;
+    if may_lack_a_loss { membership.position.index.min(last.index) + 1 } else { last.index + 1 }
+}
+
 #[cfg(test)]
 mod tests {
-    use tidemark_log::Mode;
-
     use super::*;
     use crate::identity::{Halt, Identity};
     use crate::testing::{at, blank_context, context, log_ending_at};
@@ -100,6 +110,15 @@ mod tests {
         assert_eq!(seed_of(&identity, 10, 7).unwrap().first_lost, Index(8));
         identity.halt = Some(Halt::Contradicted(String::new()));
         assert_eq!(seed_of(&identity, 10, 7).unwrap().first_lost, Index(1));
+    }
+
+    #[test]
+    fn a_relaxed_state_vouches_for_nothing_after_a_membership_of_an_earlier_term() {
+        let first_lost =
+            |mode, last| Seed::of_state(context(mode, 3).membership(), last).unwrap().first_lost;
+        assert_eq!(first_lost(Mode::Relaxed, at(2, 50)), Index(2));
+        assert_eq!(first_lost(Mode::Relaxed, at(1, 50)), Index(51));
+        assert_eq!(first_lost(Mode::Strict, at(2, 50)), Index(51));
     }
 
     #[test]

@@ -129,6 +129,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::ForgetEarlierLosses => {
             recovery::a_second_recovery_reports_the_first_loss_too
         }
+        Mutant::TrustLossesOfEarlierTerm => recovery::a_state_that_ends_with_void_entries_makes_a_seed_that_reports_them,
         Mutant::NoRevisionJump => {
             recovery::a_new_cluster_gives_no_write_the_revision_of_a_lost_one
         }

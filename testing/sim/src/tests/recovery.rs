@@ -7,7 +7,7 @@ use tidemark_log::Mode::Strict;
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Halt, Waiting};
 
-use super::doubt::catches;
+use super::doubt::{catches, lazy};
 use super::scenario::{A_WHILE, LONG, ends_in, heals};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
@@ -200,6 +200,17 @@ pub fn no_cluster_is_made_from_a_seed_while_the_clocks_disagree() {
         try_new_cluster(world, &[0, 1, 2])?;
         world.machines[1].time_of_day = Duration::ZERO;
         world.init_for(0, A_WHILE)
+    });
+}
+
+#[test]
+pub fn a_state_that_ends_with_void_entries_makes_a_seed_that_reports_them() {
+    catches(Mutant::TrustLossesOfEarlierTerm, Promise::Voids, &lazy(1), |world| {
+        world.write(0, 3)?;
+        world.restart(&[0], Stop::PowerLoss, &[])?;
+        world.until("it has applied the void entries", |it| it.node(0).may_evaluate())?;
+        world.restart(&[0], Stop::Clean, &[DiskFault::MetaLost])?;
+        new_cluster(world, &[0])
     });
 }
 
