@@ -530,3 +530,25 @@ async fn init_makes_no_empty_cluster_in_the_middle_of_a_recovery() {
         assert_says(&crate::program::tidemark(&line).await.unwrap_err(), why);
     }
 }
+
+/// The second seed ends far beyond `n3`'s log, and yet lacks the sale that the first one lacked.
+#[tokio::test]
+async fn recover_does_not_assure_the_operator_that_a_later_seed_has_every_write() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(3, 10).await;
+    cluster.assert_nothing_is_lost().await;
+    cluster.nodes[0].stop().await;
+    sell(&cluster.nodes[2], "seat", "bob").await;
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    let mut old = cluster.nodes.split_off(1);
+    Cluster::list_as_members(&mut cluster.nodes, "");
+    for _ in 0..2 {
+        cluster.nodes[0].kill();
+        cluster.nodes[0].recover("--accept-loss").await.unwrap();
+        cluster.start_new("--from-seed").await;
+    }
+    old[1].start();
+    await_halt(&old[1], "replaced").await;
+    old[1].stop().await;
+    assert_says(&old[1].recover("").await.unwrap(), "may still exist only here");
+}

@@ -247,6 +247,7 @@ impl Replica {
         let echoed = echo.map(|echo| echo.tick);
         if let Some(seed) = status.bootstrap.as_ref().and_then(|offer| offer.seed.as_ref())
             && Some(seed.cluster_id) == self.cx.membership().cluster_id()
+            && trust::believes(&self.cx, from)
         {
             self.note_seed(seed.last);
         }

@@ -324,9 +324,11 @@ pub fn rejoin(
 fn describe(identity: &Identity, last: Position) -> String {
     let last = identity.seed.as_ref().map_or(last, |seed| seed.last.max(last));
     let comparison = match identity.seed_heard {
-        Some(seed) if seed >= last => {
-            format!("The seed ends at {seed}, so it has every committed write that this disk has.")
-        }
+        // That seed may come from a later cluster, which was itself made without this disk's writes.
+        Some(seed) if seed >= last => format!(
+            "The latest seed that it has heard of ends at {seed}. Any write of this disk within the \
+             new cluster's possible loss may still exist only here."
+        ),
         Some(seed) => format!(
             "The seed ends at {seed}, so THIS DISK HOLDS WRITES THAT THE SEED LACKS, up to \
              revision {}.",

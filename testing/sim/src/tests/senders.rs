@@ -16,6 +16,7 @@ use crate::faults::{Fault, Stop};
 use crate::machine::address_of;
 use crate::network::Packet;
 use crate::plan::Plan;
+use crate::recovery::accept_loss;
 use crate::violation::{Checked, Promise, require};
 use crate::world::{Event, World};
 
@@ -177,6 +178,21 @@ fn a_removed_member_that_calls_under_many_names_does_not_keep_a_new_member_out()
             world.run_for(TICK)?;
         }
         assert!(world.replica(newcomer).is_some_and(Replica::may_answer));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_removed_members_word_about_a_seed_is_not_recorded() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [leader, _, removed] = world.come_to_rest()?;
+        world.inject(Fault::Stop { machine: removed, how: Stop::Clean, down: LONG })?;
+        world.inject(Fault::Remove { machine: removed })?;
+        world.run_for(A_WHILE)?;
+        accept_loss(world, removed)?;
+        world.restart(&[removed], Stop::Kill, &[])?;
+        world.run_for(A_WHILE)?;
+        assert_eq!(world.node(leader).identity().seed_heard, None);
         Ok(())
     });
 }
