@@ -90,7 +90,9 @@ fn a_new_leader_changes_no_membership_before_it_has_committed_in_its_term() {
 #[test]
 pub fn a_voter_that_holds_two_changes_does_not_campaign_among_the_voters_from_before_both() {
     let scenario: Scenario = |world| shrink_twice(world, SecondRemoval::BeforeTheRestart);
-    let plan = Plan::plain(Strict, 5);
+    heals(&Plan::plain(Strict, 5), scenario);
+    // A strict leader recalls its commit index after the restart, and passes it on.
+    let plan = Plan::plain(Relaxed, 5);
     heals(&plan, scenario);
     breaks(Promise::Durability, Mutant::IgnoreSupersededMembership, &plan, scenario);
 }

@@ -94,7 +94,9 @@ fn a_leader_whose_state_stalls_takes_no_more_than_a_bounded_backlog() {
         }
         let (progress, limit) = (world.node(leader).progress(), world.plan.limits.unapplied_max);
         let backlog = progress.committed.0 - progress.applied.0;
-        assert!((limit - 2..=limit + 2).contains(&backlog), "{progress:?}");
+        // It stops short of the limit only by giving way, before it hears that the others stall too.
+        let least = if world.node(leader).is_leader() { limit - 2 } else { 0 };
+        assert!((least..=limit + 2).contains(&backlog), "{progress:?}");
         Ok(())
     });
 }

@@ -108,6 +108,8 @@ pub fn the_follower_of_a_deposed_leader_serves_no_read() {
 pub fn a_learner_and_a_deposed_leader_are_no_majority_of_three() {
     let scenario: Scenario = |world| {
         let learner = world.add_learner()?;
+        // The leader hands over at once only if it knows that the successor has its whole log.
+        world.run_for(TICK)?;
         let [old, successor, _] = world.leader_first();
         deafen(world, [old, learner], is_status);
         depose(world, old, successor)?;

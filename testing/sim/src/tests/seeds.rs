@@ -10,7 +10,7 @@ pub fn threads() -> usize {
 
 #[test]
 fn random_runs_keep_every_promise_and_reach_every_rare_branch() {
-    let soak = Soak::run(0..3000, None, threads(), 1, |_| {});
+    let soak = Soak::run(0..6000, None, threads(), 1, |_| {});
     assert!(soak.failures.is_empty(), "replay with `tidemark-sim --seed`: {:#?}", soak.failures);
     for (mark, words) in CoverageMark::ALL {
         assert!(soak.coverage.count(*mark) > 0, "no run had any {words}");
