@@ -100,6 +100,14 @@ impl Storage for DataDirectory<'_> {
     }
 
     fn accept(&mut self, found: Found, start: &Start) -> Result<Log, NodeError> {
+        // As a copy of its old cluster, it could pass on entries that never committed, or lack rows.
+        if start.identity.seed.is_none() && self.store()?.first_lost()?.is_some() {
+            return Err(NodeError::Refused(
+                "this state was made into a seed, and its log no longer says so: mount the log's \
+                 volume, or run `tidemark recover` again"
+                    .into(),
+            ));
+        }
         let (first, last) = (found.terms.base().index.0 + 1, found.terms.last().index.0);
         if let Some((path, offset)) = found.bad_blocks.first() {
             tracing::error!(

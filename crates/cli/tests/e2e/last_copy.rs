@@ -220,6 +220,9 @@ async fn a_seed_that_loses_its_log_still_reports_the_entries_that_may_never_have
     let first = make_seed(&cluster.nodes[0]).await;
     assert!(reported(&first) <= number_after(&first, "every write after revision "), "{first}");
     fs::remove_dir_all(cluster.nodes[0].data_dir.join("log")).unwrap();
+    cluster.nodes[0].start();
+    cluster.nodes[0].await_message("was made into a seed").await;
+    assert!(!cluster.nodes[0].exit().await.success());
     assert_eq!(reported(&make_seed(&cluster.nodes[0]).await), reported(&first));
 }
 
