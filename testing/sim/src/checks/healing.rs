@@ -93,6 +93,9 @@ fn serve_without_a_minority(world: &mut World) -> Checked {
     for &machine in absent {
         keep_away(world, machine)?;
     }
+    // If only an absent voter knows of a removal, the others still need the node that was removed.
+    let reachable: Vec<usize> =
+        (0..world.machines.len()).filter(|it| !absent.contains(it)).collect();
     let acknowledged = |world: &World| world.coverage.count(CoverageMark::WriteAnswered);
     let (deadline, goal) = (world.now() + HEALING_MAX / 2, acknowledged(world) + MAJORITY_WRITES);
     while acknowledged(world) < goal {
@@ -105,7 +108,7 @@ fn serve_without_a_minority(world: &mut World) -> Checked {
         for &machine in present.iter().cycle().take(4) {
             world.request(machine, RequestKind::Put);
         }
-        adopt_waiting_nodes(world, present)?;
+        adopt_waiting_nodes(world, &reachable)?;
         world.run_for(ROUND / 2)?;
     }
     world.coverage.add(CoverageMark::MajorityServed);

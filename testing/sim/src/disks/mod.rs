@@ -62,8 +62,8 @@ impl Disks {
         state: bool,
         now: Time,
     ) -> std::io::Result<()> {
-        let leaves_no_sign =
-            log == Some(Restore::InPlace) && !self[machine].would_see_rollback(now);
+        let would_see = self[machine].would_see_rollback(now);
+        let replaced = self[machine].saved_identity().map(|identity| identity.disk);
         if !self[machine].restore_backup(log, state)? {
             return Ok(());
         }
@@ -73,6 +73,8 @@ impl Disks {
                 other.forget_witness(restored);
             }
         }
+        // The runtime directory says nothing about another log that the machine once had.
+        let leaves_no_sign = log == Some(Restore::InPlace) && !(would_see && restored == replaced);
         let rollback = restored
             .filter(|_| leaves_no_sign)
             .map(|disk| Rollback::new(disk, self.iter().map(Disk::encoded_identity)));
