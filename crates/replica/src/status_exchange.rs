@@ -169,8 +169,8 @@ impl StatusExchange {
             self.warned_of_outsider_at = Some(cx.now);
             tracing::warn!(
                 "{from} is not a member as far as this node knows, so it is ignored. If it was \
-                 removed, stop it. If it is a member and this node cannot catch up, add it to this \
-                 node's --initial-cluster"
+                 removed, stop it. If it is a member and this node cannot catch up, check that it \
+                 advertises the address of its seat"
             );
         }
     }
