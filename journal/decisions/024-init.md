@@ -47,3 +47,5 @@ member that is served on other ports therefore never receives the stamp that it 
 If a majority of the disks is swapped for empty ones in the moment between the creation and the command
 hearing of it, the command creates the cluster again with the same id. Were the first disks then brought
 back, two histories would share that id. We left this, since it needs both within one run of `init`.
+
+Decision 51 has since closed it: a cluster's id now includes the id of the disk that created it.
