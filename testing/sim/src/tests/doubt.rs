@@ -101,6 +101,18 @@ pub fn voids_cover_every_lost_index_however_slow_the_fsyncs_were() {
     });
 }
 
+/// The other four are a quorum even after a reboot, so only this rule makes them wait.
+#[test]
+pub fn a_relaxed_election_waits_for_the_silent_voter_that_kept_its_power() {
+    catches(Mutant::SilenceIsGone, Promise::Durability, &lazy(5), |world| {
+        let [holder, others @ ..] = world.leader_first::<5>();
+        world.write(holder, 3)?;
+        world.isolate(&[holder]);
+        world.restart(&others, Stop::PowerLoss, &[])?;
+        world.run_for(A_WHILE)
+    });
+}
+
 /// Had `second` and `third` not synced the first entry of their term, `first` would win the last
 /// election with a log that is longer, and in which other writes have the indexes of theirs.
 #[test]

@@ -55,6 +55,9 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::IgnoreMarksAbove => {
             doubt::a_relaxed_cluster_that_lost_synced_entries_waits_for_the_operator
         }
+        Mutant::SilenceIsGone => {
+            doubt::a_relaxed_election_waits_for_the_silent_voter_that_kept_its_power
+        }
         Mutant::NoAckWindow => {
             doubt::voids_cover_every_lost_index_however_slow_the_fsyncs_were
         }
