@@ -1,6 +1,7 @@
 //! A database: rows in RocksDB and the blobs that they refer to, together in one directory.
 
 use std::fs::{File, TryLockError};
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -11,7 +12,7 @@ use tidemark_kv::{Membership, Progress, ValueId};
 use tidemark_log::Index;
 
 use crate::blobs::{
-    BlobContext, BlobList, BlobStore, BlobTombstones, DAMAGE_FILE, LIST_FILE,
+    BlobContext, BlobList, BlobStore, BlobTombstones, DAMAGE_FILE, LIST_FILE, Rows,
     check_rows_have_values,
 };
 use crate::checksum::{FileInfo, crc32c};
@@ -245,6 +246,12 @@ impl Drop for Database {
 impl BlobTombstones for Rocks {
     fn scan(&self, first: Index, last: Index) -> Result<Vec<(ValueId, Index)>, StoreError> {
         self.blob_tombstones(first, last)
+    }
+
+    fn referenced(&self, ids: &RangeInclusive<ValueId>) -> Result<Vec<(ValueId, u32)>, StoreError> {
+        let is_wanted =
+            |blob: &Result<(_, _), _>| !matches!(blob, Ok((id, _)) if !ids.contains(id));
+        self.db().references().filter(is_wanted).collect()
     }
 
     fn delete(&self, ids: &[ValueId]) -> Result<(), StoreError> {

@@ -218,6 +218,22 @@ impl StateDirectory {
         aside.commit(&links).map(drop)
     }
 
+    /// Keeps links to those of these `files` that exist in an `aside` directory, and returns that.
+    pub fn link_files_aside(&self, files: &[&Path]) -> Result<PathBuf, StoreError> {
+        self.new_aside(|aside| {
+            let prefix = fastrand::u32(..);
+            for file in files.iter().filter(|file| self.exists(file)) {
+                let name = file.file_name().unwrap_or_default().display();
+                durable::link_or_copy(
+                    &*self.disk,
+                    file,
+                    &aside.join(format!("{prefix:08x}-{name}")),
+                )?;
+            }
+            durable::sync_dir(&*self.disk, aside)
+        })
+    }
+
     /// Makes the first `aside` directory that has no database, and calls `prepare` on it.
     fn new_aside(
         &self,

@@ -2,6 +2,7 @@
 
 use std::fs::{self, OpenOptions};
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use tidemark_harness::mount::{Mount, can_mount};
@@ -91,4 +92,42 @@ async fn a_last_write_in_a_sector_that_cannot_be_read_survives_a_power_cut() {
     if can_mount("an unreadable sector in the log") {
         damaged_node_meets_two_behind(Damage::Unreadable).await;
     }
+}
+
+/// An fsync of one file system orders nothing on the other, and the state cannot link the log's segments.
+#[tokio::test]
+async fn power_cuts_lose_nothing_with_the_log_and_the_state_on_different_file_systems() {
+    if !can_mount("power cuts under two file systems") {
+        return;
+    }
+    let mut cluster = Cluster::plan(3, "127.0.0.1", "--segment-size 2MiB --log-retain 2MiB");
+    let parts =
+        cluster.nodes.iter().flat_map(|it| ["log", "state"].map(|dir| it.data_dir.join(dir)));
+    let mount = |(seed, path): (u64, PathBuf)| {
+        fs::create_dir_all(&path).unwrap();
+        Mount::new(&path, seed).unwrap()
+    };
+    let mut mounts: Vec<_> = (0..).zip(parts).map(mount).collect();
+    cluster.start_new("").await;
+    for round in 0..8 {
+        // The rounds differ in length, so that the cuts meet snapshots and trims at different stages.
+        cluster.write(30 + 7 * round, 64 << 10).await;
+        for node in &mut cluster.nodes {
+            node.kill();
+            fs::remove_dir_all(node.data_dir.with_extension("run")).unwrap();
+        }
+        for (at, mount) in mounts.iter_mut().enumerate() {
+            // Each file system in turn loses all that it has not synced, and the other a random part.
+            mount.disk().set_forgetting((at + round) % 2 == 0);
+            mount.disk().set_garbling(true);
+            mount.power_cycle().unwrap();
+        }
+        cluster.start_all().await;
+        cluster.assert_nothing_is_lost().await;
+    }
+    for node in &cluster.nodes {
+        assert!(node.status().await.first_index > 1, "the log was never trimmed");
+        assert!(!node.messages().contains("is damaged"), "{}", node.messages());
+    }
+    cluster.nodes.clear();
 }

@@ -326,7 +326,12 @@ impl<T: BlobTombstones> Collector<'_, T> {
                     _ => Repair { catalog }.bytes_to_copy(input, near)?,
                 };
                 for (slot, blob) in near.iter().zip(blobs) {
-                    writer.copy_as(slot.upgraded(&blob), &blob)?;
+                    // A blob without a check has come from the peers, unless it is lost.
+                    if slot.has_check() || catalog.damage().fate(slot.id).is_some() {
+                        writer.copy_as(slot.upgraded(&blob), &blob)?;
+                    } else {
+                        writer.copy(slot.id, &blob)?;
+                    }
                 }
             }
         }

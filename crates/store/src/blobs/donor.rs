@@ -148,7 +148,11 @@ impl<T: BlobTombstones> Donor<'_, T> {
         horizon: Index,
     ) -> Result<Holding<SlotList>, StoreError> {
         if self.applied < horizon.max(ids.end().index) {
-            return Ok(Holding::Lacking);
+            // One that waits for a state may be waiting for this very list.
+            let log = self.catalog.context().log.get();
+            let awaits_state =
+                self.applied == Index(0) || log.is_some_and(|log| log.term(self.applied).is_none());
+            return Ok(if awaits_state { Holding::Lacking } else { Holding::Unreadable });
         }
         let ids = &self.clip(ids);
         // A blob moves from a buffer to a file, and its tombstone outlasts it. Reading them in this

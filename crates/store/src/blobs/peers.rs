@@ -92,7 +92,7 @@ pub enum Holding<T> {
     Lost,
     /// It has this in an entry that it does not know to be committed, so only its hash can vouch for it.
     Unconfirmed(T),
-    /// Its disk does not give its copy now. That may pass, so this does not show that it is lost.
+    /// It cannot read this now, because of an I/O error or because it has yet to apply it. That may pass.
     Unreadable,
 }
 
@@ -106,6 +106,12 @@ pub struct SlotList {
 }
 
 impl SlotList {
+    /// Leaves out whatever comes after `id`.
+    pub(super) fn end_at(&mut self, id: ValueId) {
+        self.through = self.through.min(id);
+        self.slots.retain(|slot| slot.0 <= id);
+    }
+
     /// Whether it is in order, and can be the answer to a request for `ids`.
     pub(super) fn fits(&self, ids: &RangeInclusive<ValueId>) -> bool {
         ids.contains(&self.through)

@@ -7,6 +7,7 @@
 //! | Our copy | A peer has it | Every member lacks it | Some member is silent, cannot read it, or has collected it |
 //! |---|---|---|---|
 //! | Corrupt | Copies the peer's | Copies ours, which stays corrupt, and records the value as lost | Stops, and is tried again |
+//! | Without a slot | Copies the one that [two peers agree on](Claims) | Writes zeroes, and records the value as lost | Stops, and is tried again |
 //! | Absent | Copies the peer's | Stops, and records the value as lost | Stops, and is tried again |
 //! | Unreadable | Copies the peer's | Stops, and is tried again | Stops, and is tried again |
 //!
@@ -26,7 +27,7 @@ use super::damage::Fate;
 use super::file::{BlobFile, BlobRead};
 use super::peers::{Answered, Holding, SlotList, ValueReply, ValueRequest, Waiter, fitting};
 use super::salvage::{OwnCopy, Salvage, SalvagedSlots, SlotTable};
-use super::slot::{Slot, id_after};
+use super::slot::{NO_CHECK, Slot, id_after};
 use super::tombstones::BlobTombstones;
 use crate::error::StoreError;
 
@@ -59,25 +60,56 @@ impl Wanted {
         self.is_slot_sound && self.slot.is_none()
     }
 
-    fn has_sound_hash(&self) -> bool {
-        self.is_slot_sound && self.slot.is_some_and(|slot| slot.has_hash())
+    /// The value, if one peer's `holding` settles it. Otherwise its fate if every peer answered so.
+    fn judge(&self, holding: Holding<Bytes>, claims: &mut Claims<Bytes>) -> Result<Bytes, Fate> {
+        // No other value matches a hash, so that need not be from a sound file.
+        let hashed = self.slot.filter(Slot::has_hash);
+        match (holding, self.sound_slot()) {
+            (Holding::Intact(value) | Holding::Unconfirmed(value), _)
+                if hashed.is_some_and(|slot| slot.matches(&value)) =>
+            {
+                Ok(value)
+            }
+            (Holding::Intact(value), Some(slot)) if slot.matches(&value) => Ok(value),
+            (Holding::Intact(value), None) if value.len() == self.len as usize => {
+                claims.add(value, Bytes::eq).ok_or(Fate::Pending)
+            }
+            (Holding::Unconfirmed(_), Some(slot)) if slot.has_hash() => Err(Fate::Lost),
+            (Holding::Unconfirmed(_) | Holding::Collected | Holding::Unreadable, _) => {
+                Err(Fate::Pending)
+            }
+            (Holding::Intact(_) | Holding::Lacking | Holding::Lost, _) => Err(Fate::Lost),
+        }
     }
 
-    /// Whether `value` is certainly the one that we applied, even if its slot is in a damaged file.
-    fn hash_matches(&self, value: &[u8]) -> bool {
-        self.slot.is_some_and(|slot| slot.has_hash() && slot.matches(value))
-    }
-
-    /// A peer's value must match the checksum that we took when we applied it. Only if that is
-    /// damaged too do we rely on the peer, which has verified the value against its own.
+    /// The slot that a peer's value must match: ours, unless that is damaged too.
     ///
     /// B's memory is bad, or B has applied another entry at that index. Without this rule, what B
     /// sends would be given to a client as the key's value.
-    fn accepts(&self, value: &[u8]) -> bool {
-        match self.slot.filter(|_| self.is_slot_sound) {
-            Some(slot) => slot.matches(value),
-            None => value.len() == self.len as usize,
+    fn sound_slot(&self) -> Option<Slot> {
+        self.slot.filter(|slot| self.is_slot_sound && slot.has_check())
+    }
+}
+
+/// What the peers say of something that we have no checksum for. It is believed once two of them agree,
+/// or if every member has answered and only one has it.
+///
+/// Our slots are damaged, and B's memory is bad. If we believed B alone, its value would be served.
+#[derive(Clone)]
+struct Claims<T>(Vec<T>);
+
+impl<T> Claims<T> {
+    /// Returns `claim` if an earlier one `agrees` with it.
+    fn add(&mut self, claim: T, agrees: impl Fn(&T, &T) -> bool) -> Option<T> {
+        if self.0.iter().any(|earlier| agrees(earlier, &claim)) {
+            return Some(claim);
         }
+        self.0.push(claim);
+        None
+    }
+
+    fn sole(mut self, answered: Answered) -> Option<T> {
+        self.0.pop().filter(|_| self.0.is_empty() && answered == Answered::ByAll)
     }
 }
 
@@ -147,7 +179,11 @@ impl Repair<'_> {
                 Some(OwnCopy::Unreadable) => missing(Fate::Pending, None),
                 _ if it.may_have_slot => missing(Fate::Pending, None),
                 Some(OwnCopy::Corrupt(bytes)) => missing(Fate::Lost, Some(bytes)),
-                Some(OwnCopy::Absent) | None => missing(Fate::Lost, None),
+                Some(OwnCopy::Absent) if it.sound_slot().is_some() => missing(Fate::Lost, None),
+                // Without its slot, nothing shows which bytes are its own.
+                Some(OwnCopy::Absent) | None => {
+                    missing(Fate::Lost, Some(vec![0; it.len as usize].into()))
+                }
             });
         }
         let bad: Vec<_> = (0..wanted.len()).filter(|at| values[*at].is_err()).collect();
@@ -179,31 +215,26 @@ impl Repair<'_> {
     fn fetch(&self, wanted: &[Wanted], waiter: Waiter) -> Vec<Result<Bytes, Fate>> {
         let request = ValueRequest::Values(wanted.iter().map(|it| (it.id, it.len)).collect());
         let mut values = vec![Err(Fate::Lost); wanted.len()];
+        let mut claims = vec![Claims(Vec::new()); wanted.len()];
         let answered = self.catalog.context().ask_peers(&request, waiter, &mut |reply| {
             let holdings = match reply {
                 ValueReply::Values(holdings) if holdings.len() == wanted.len() => holdings,
                 // A reply that does not fit its request does not show that the peer lacks anything.
                 _ => vec![Holding::Collected; wanted.len()],
             };
-            for ((holding, wanted), value) in holdings.into_iter().zip(wanted).zip(&mut values) {
-                match holding {
-                    Holding::Intact(bytes) if wanted.accepts(&bytes) => *value = Ok(bytes),
-                    Holding::Unconfirmed(bytes) if wanted.hash_matches(&bytes) => {
-                        *value = Ok(bytes);
-                    }
-                    Holding::Unconfirmed(_) if wanted.has_sound_hash() => {}
-                    Holding::Collected | Holding::Unconfirmed(_) | Holding::Unreadable
-                        if value.is_err() =>
-                    {
-                        *value = Err(Fate::Pending);
-                    }
-                    _ => {}
+            for (at, holding) in holdings.into_iter().enumerate() {
+                if let Err(fate) = values[at] {
+                    let judged = wanted[at].judge(holding, &mut claims[at]);
+                    values[at] = judged.map_err(|now| now.min(fate));
                 }
             }
             if values.iter().all(Result::is_ok) { Break(()) } else { Continue(()) }
         });
         let fate = |fate| if answered == Answered::ByAll { fate } else { Fate::Pending };
-        values.into_iter().map(|value| value.map_err(fate)).collect()
+        let settle = |(value, claims): (Result<_, _>, Claims<_>)| {
+            value.or_else(|so_far| claims.sole(answered).ok_or(fate(so_far)))
+        };
+        values.into_iter().zip(claims).map(settle).collect()
     }
 }
 
@@ -295,10 +326,17 @@ impl Repair<'_> {
         if let Entry::Vacant(place) = relisted.entry(number) {
             let salvaged = Salvage::open(self.catalog, file)?.slots()?;
             let newest = self.catalog.buffered_through();
-            let complete = |index| Some((index, self.complete(file, &salvaged, index)?));
-            place.insert(
-                complete(horizon).or_else(|| complete(newest)).ok_or_else(|| unrepaired(file))?,
-            );
+            let complete = |index| {
+                let listed = fill_gaps(file, &salvaged, &mut |ids| self.list(ids, index));
+                listed.map(|slots| (index, slots))
+            };
+            place.insert(match complete(horizon).or_else(|_| complete(newest)) {
+                Ok(listed) => listed,
+                Err(Fate::Lost) if !salvaged.has_unreadable_part => {
+                    self.complete_from_rows(file, &salvaged, tombstones)?
+                }
+                Err(_) => return Err(unrepaired(file)),
+            });
         }
         let (index, slots) = &relisted[&number];
         if *index > horizon {
@@ -308,41 +346,79 @@ impl Repair<'_> {
         Ok(slots.clone())
     }
 
-    /// Where our slots cannot be relied on, a peer lists the blobs that are live at `index` or later.
-    /// Those get places beyond the end of the file, so that a rewrite fetches them.
-    fn complete(
+    /// No member can list some blobs, so our own rows do, without their checks. Returns the index of those
+    /// rows too. Otherwise one slot that is damaged everywhere would stop all transfers and backups for good.
+    ///
+    /// The bytes of those blobs may well be intact, although nothing shows it. So the file is set aside.
+    fn complete_from_rows(
         &self,
         file: &BlobFile,
         salvaged: &SalvagedSlots,
-        index: Index,
-    ) -> Option<Vec<Slot>> {
-        let (mut slots, mut offset) = (salvaged.slots.clone(), file.record().values.size);
-        for mut gap in salvaged.gaps.iter().cloned() {
-            while !gap.is_empty() {
-                let list = self.list(&gap, index)?;
-                for (id, len, check) in list.slots {
-                    let place = offset.try_into().unwrap_or(u32::MAX);
-                    slots.push(Slot::with_check(id, place, len, check));
-                    offset += u64::from(len);
-                }
-                gap = id_after(list.through)..=*gap.end();
-            }
-        }
-        slots.sort_by_key(|slot| slot.id);
-        Some(slots)
+        tombstones: &impl BlobTombstones,
+    ) -> Result<(Index, Vec<Slot>), StoreError> {
+        let referenced = tombstones.referenced(&file.ids())?;
+        // This is read afterwards, so that the rows are no later.
+        let index = self.catalog.buffered_through();
+        let directory = &self.catalog.context().directory;
+        let aside = directory.link_files_aside(&[file.values_path(), file.slots_path()])?;
+        tracing::error!(
+            "no member has some slots of a blob file; it is kept in {}",
+            aside.display()
+        );
+        let mut list = |ids: &RangeInclusive<ValueId>| {
+            let blobs = referenced.iter().filter(|(id, _)| ids.contains(id));
+            let slots = blobs.map(|&(id, len)| (id, len, NO_CHECK)).collect();
+            Ok(SlotList { through: *ids.end(), slots })
+        };
+        Ok((index, fill_gaps(file, salvaged, &mut list).map_err(|_| unrepaired(file))?))
     }
 
-    fn list(&self, ids: &RangeInclusive<ValueId>, horizon: Index) -> Option<SlotList> {
-        let (request, mut list) = (ValueRequest::Slots { ids: ids.clone(), horizon }, None);
-        self.catalog.context().ask_peers(&request, Waiter::Background, &mut |reply| match reply {
-            ValueReply::Slots(Holding::Intact(it)) if it.fits(ids) => {
-                list = Some(it);
-                Break(())
-            }
-            _ => Continue(()),
-        });
-        list
+    /// Has the peers list the first blobs among `ids` that are live at `horizon` or later.
+    fn list(&self, ids: &RangeInclusive<ValueId>, horizon: Index) -> Result<SlotList, Fate> {
+        let request = ValueRequest::Slots { ids: ids.clone(), horizon };
+        let (mut list, mut claims) = (Err(Fate::Lost), Claims(Vec::<SlotList>::new()));
+        let answered =
+            self.catalog.context().ask_peers(&request, Waiter::Background, &mut |reply| {
+                match reply {
+                    ValueReply::Slots(Holding::Intact(mut it)) if it.fits(ids) => {
+                        // Each peer ends its list where it likes.
+                        it.end_at(
+                            claims.0.iter().map(|claim| claim.through).min().unwrap_or(it.through),
+                        );
+                        claims.0.iter_mut().for_each(|claim| claim.end_at(it.through));
+                        list = claims.add(it, SlotList::eq).ok_or(Fate::Pending);
+                    }
+                    ValueReply::Slots(Holding::Lacking) => {}
+                    _ => list = Err(Fate::Pending),
+                }
+                if list.is_ok() { Break(()) } else { Continue(()) }
+            });
+        let fate = |fate| if answered == Answered::ByAll { fate } else { Fate::Pending };
+        list.or_else(|so_far| claims.sole(answered).ok_or(fate(so_far)))
     }
+}
+
+/// Where our slots cannot be relied on, `list` gives the blobs that are live. Those get places beyond
+/// the end of the file, so that a rewrite fetches them.
+fn fill_gaps(
+    file: &BlobFile,
+    salvaged: &SalvagedSlots,
+    list: &mut dyn FnMut(&RangeInclusive<ValueId>) -> Result<SlotList, Fate>,
+) -> Result<Vec<Slot>, Fate> {
+    let (mut slots, mut offset) = (salvaged.slots.clone(), file.record().values.size);
+    for mut gap in salvaged.gaps.iter().cloned() {
+        while !gap.is_empty() {
+            let list = list(&gap)?;
+            for (id, len, check) in list.slots {
+                let place = offset.try_into().unwrap_or(u32::MAX);
+                slots.push(Slot::with_check(id, place, len, check));
+                offset += u64::from(len);
+            }
+            gap = id_after(list.through)..=*gap.end();
+        }
+    }
+    slots.sort_by_key(|slot| slot.id);
+    Ok(slots)
 }
 
 /// Whether the value has been replaced up to the horizon. If it was replaced later, this asks for the

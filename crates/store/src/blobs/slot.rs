@@ -25,6 +25,8 @@ use crate::checksum::crc32c;
 pub(super) const SLOT_BYTES: usize = 28;
 /// The size of a slot in version 2 of the state.
 pub(super) const OLD_SLOT_BYTES: usize = 24;
+/// The check of a blob whose slot no member had. No value matches it.
+pub(super) const NO_CHECK: u64 = u64::MAX;
 /// A read costs about as much as this many bytes more, so a shorter gap is read through.
 pub(super) const GAP_BYTES_MAX: u64 = 16 << 10;
 /// The most that one read of several blobs may span.
@@ -86,7 +88,11 @@ impl Slot {
 
     /// Whether no other value can match it.
     pub fn has_hash(&self) -> bool {
-        !is_crc(self.check)
+        self.has_check() && !is_crc(self.check)
+    }
+
+    pub fn has_check(&self) -> bool {
+        self.check != NO_CHECK
     }
 
     /// This slot with a hash in place of its CRC, if it has a CRC and `value` matches that.
@@ -132,7 +138,7 @@ fn is_crc(check: u64) -> bool {
 
 fn hash(id: ValueId, value: &[u8]) -> u64 {
     let hash = xxh3_64_with_seed(value, xxh3_64(&number_of(id).to_le_bytes()));
-    if is_crc(hash) { hash | 1 << 32 } else { hash }
+    if is_crc(hash) || hash == NO_CHECK { hash ^ 1 << 32 } else { hash }
 }
 
 pub(super) fn crc(id: ValueId, value: &[u8]) -> u64 {

@@ -1,5 +1,7 @@
 //! What the blobs need from the rows: the record of which blobs have been replaced.
 
+use std::ops::RangeInclusive;
+
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
@@ -10,6 +12,9 @@ pub(crate) trait BlobTombstones {
     /// The replaced blobs of the entries from `first` to `last`, sorted, each with the entry that
     /// replaced it.
     fn scan(&self, first: Index, last: Index) -> Result<Vec<(ValueId, Index)>, StoreError>;
+
+    /// The id and the length of each blob among `ids` that the newest rows refer to. It reads all rows.
+    fn referenced(&self, ids: &RangeInclusive<ValueId>) -> Result<Vec<(ValueId, u32)>, StoreError>;
 
     /// Deletes tombstones. This need not be durable: a tombstone without its blob does no harm.
     fn delete(&self, ids: &[ValueId]) -> Result<(), StoreError>;

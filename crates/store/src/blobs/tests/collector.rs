@@ -3,6 +3,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -47,6 +48,10 @@ impl<F: FnMut(Step)> BlobTombstones for Interrupted<'_, F> {
         let found = self.tombstones.scan(first, last);
         self.meanwhile.borrow_mut()(Step::Scanned);
         found
+    }
+
+    fn referenced(&self, ids: &RangeInclusive<ValueId>) -> Result<Vec<(ValueId, u32)>, StoreError> {
+        self.tombstones.referenced(ids)
     }
 
     fn delete(&self, ids: &[ValueId]) -> Result<(), StoreError> {

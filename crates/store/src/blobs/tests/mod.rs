@@ -8,6 +8,7 @@ mod repair;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::{Arc, OnceLock, Weak};
 
@@ -41,6 +42,8 @@ enum Source {
 #[derive(Clone, Default)]
 struct MemoryTombstones {
     replaced_by: RefCell<BTreeMap<ValueId, Index>>,
+    /// The length of each blob that was ever applied and has not been replaced.
+    live: RefCell<BTreeMap<ValueId, u32>>,
     copied_bytes: Cell<u64>,
     is_snapshot_requested: Cell<bool>,
 }
@@ -49,6 +52,10 @@ impl BlobTombstones for MemoryTombstones {
     fn scan(&self, first: Index, last: Index) -> Result<Vec<(ValueId, Index)>, StoreError> {
         let all = self.replaced_by.borrow().clone().into_iter();
         Ok(all.filter(|(id, _)| (first..=last).contains(&id.index)).collect())
+    }
+
+    fn referenced(&self, ids: &RangeInclusive<ValueId>) -> Result<Vec<(ValueId, u32)>, StoreError> {
+        Ok(self.live.borrow().range(ids.clone()).map(|(id, len)| (*id, *len)).collect())
     }
 
     fn delete(&self, ids: &[ValueId]) -> Result<(), StoreError> {
@@ -239,6 +246,10 @@ fn apply(blobs: &BlobStore, tombstones: &MemoryTombstones, entries: &[Entry]) {
         for effect in Effects::of(entry).map(Result::unwrap) {
             if let Some((id, _)) = effect.replaced.filter(|(_, len)| is_blob(*len)) {
                 tombstones.replaced_by.borrow_mut().insert(id, entry.index);
+                tombstones.live.borrow_mut().remove(&id);
+            }
+            if let Some((meta, value)) = effect.content.as_ref().filter(|it| is_blob(it.1.len())) {
+                tombstones.live.borrow_mut().insert(meta.value_id(), value.len() as u32);
             }
             buffer.add_effect(entry, &effect);
         }

@@ -317,6 +317,57 @@ fn a_value_that_does_not_match_our_slot_is_not_believed() {
 }
 
 #[test]
+fn a_node_that_has_lost_a_slot_believes_no_peer_alone_while_another_could_answer() {
+    let cluster = Cluster::filled();
+    cluster.node(0).corrupt_slot(value(3), 0);
+    cluster.node(1).is_lying = true;
+    assert_eq!(cluster.node(0).refused(), [value(3)]);
+    cluster.set_reachable(&[2], false);
+    assert_eq!(cluster.node(0).refused(), [value(3)]);
+    assert_eq!(cluster.node(0).collect().lost_values, 0);
+    cluster.node(1).is_lying = false;
+    cluster.set_reachable(&[2], true);
+    cluster.assert_repairs(0);
+}
+
+#[test]
+fn slots_are_not_rebuilt_from_the_list_of_one_peer_that_has_applied_another_value() {
+    let (mut cluster, mut other) = (Cluster::filled(), Cluster::filled());
+    cluster.model.run(&put("20", vec![1; 300])).unwrap();
+    other.model.run(&put("20", vec![2; 300])).unwrap();
+    cluster.node(1).apply_up_to(&other.model.log, usize::MAX);
+    cluster.catch_up();
+    cluster.node(0).corrupt_slot(value(20), 0);
+    cluster.node(0).scrub();
+    assert_eq!(cluster.node(0).collect().damaged_files, 1);
+    assert_eq!(cluster.node(0).refused(), [value(20)]);
+}
+
+/// The gaps around the two slots overlap on every node, so no member can list either.
+#[test]
+fn a_slot_that_is_damaged_on_every_member_costs_only_its_own_value() {
+    let cluster = Cluster::filled();
+    for node in 0..NODES {
+        let (path, _, offset) = cluster.node(node).place(value(3));
+        let damaged_slots = if node == 0 { 2 } else { 1 };
+        for slot in 0..damaged_slots {
+            let check = offset + (slot * SLOT_BYTES + 20) as u64;
+            cluster.node(node).disk.flip_bit(&path.with_extension("slots"), check).unwrap();
+        }
+    }
+    for node in 0..NODES {
+        assert_eq!(cluster.node(node).refused(), [value(3)]);
+        let report = cluster.node(node).collect();
+        assert_eq!((report.damaged_files, report.lost_values), (0, 1));
+        cluster.restart(node);
+        assert!(cluster.node(node).scrub());
+        assert_eq!(cluster.refused_alone(node), [value(3)]);
+    }
+    let aside = tidemark_disk::Disk::list(&cluster.node(0).disk, Path::new("/state/aside"));
+    assert_eq!(aside.unwrap().len(), 2);
+}
+
+#[test]
 fn the_nodes_own_log_is_a_copy_too() {
     let cluster = Cluster::filled();
     let log = write_log(&cluster.node(0).disk, &cluster.model.log, 64 << 10);

@@ -210,6 +210,18 @@ fn a_value_that_every_node_has_lost_fails_alone_and_stays_on_record() {
     cluster.assert_nothing_leaks(0..NODES);
 }
 
+#[test]
+fn a_slot_that_every_node_has_lost_holds_up_no_transfer() {
+    let cluster = Cluster::with_keys(20, 1..NODES);
+    for node in &cluster.nodes[1..] {
+        flip(&node.files("/db-", ".slots")[0], 7 * 28 + 20);
+    }
+    let store = cluster.nodes[0].store();
+    assert_eq!(store.install(cluster.fetch(0, &cluster.wire(&[1, 2, 3])).unwrap()), Ok(true));
+    assert_eq!(get(&store.view(), &key(7).into()), Err(Refusal::ValueLost));
+    assert_eq!(cluster.unreadable(0).len(), 1);
+}
+
 /// Two clusters whose values have the same ids and lengths, and also the same checksums if they end
 /// with their own.
 fn twins() -> [Cluster; 2] {
