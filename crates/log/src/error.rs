@@ -74,7 +74,7 @@ pub enum Error {
     #[error("the disk is full at {path}: make room, then restart")]
     Full { path: PathBuf },
     /// The file system failed. An open log stops, unless it was only reading.
-    #[error("cannot {action} {path}: {cause}")]
+    #[error("cannot {action} {path}: {cause}; check that path and its disk, then restart")]
     Io { action: &'static str, path: PathBuf, cause: Arc<io::Error> },
     /// One of the log's threads, or the host's callback on it, panicked. The log stops.
     #[error("the log's {thread} thread panicked: restart, and report this")]

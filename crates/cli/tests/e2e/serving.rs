@@ -284,6 +284,7 @@ async fn a_node_whose_log_fails_exits_and_says_why() {
     assert!(!node.exit().await.success());
     let log_dir = node.data_dir.join("log");
     assert_says(node.messages().lines().last().unwrap(), log_dir.to_str().unwrap());
+    assert_says(node.messages().lines().last().unwrap(), "check that path and its disk");
 }
 
 /// A thread that closed the state while RocksDB's statics were destroyed once aborted a shutdown.
