@@ -193,6 +193,9 @@ impl Init {
                 self.refused_since = Some(refused_since);
                 Ok(Some(why))
             }
+            Err(CallError::Status(refusal)) if refusal.code == Code::PermissionDenied => {
+                bail!("refused: {}", refusal.message.trim_start_matches("tidemark: "))
+            }
             Err(error) if error.certainly_not_applied() => Ok(Some(error.to_string())),
             Err(error) => Ok(Some(format!(
                 "{} may or may not have created the cluster ({error})",

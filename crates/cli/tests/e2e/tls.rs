@@ -110,7 +110,8 @@ async fn only_an_operators_certificate_changes_the_cluster_or_takes_a_backup() {
     let mut cluster = Cluster::plan(1, "127.0.0.1", &certificates.for_clients());
     cluster.nodes[0].start();
     let at = format!("https://{}", cluster.nodes[0].client);
-    assert_says(&init(&at, &application).await.unwrap_err(), REFUSAL);
+    let refusal = init(&at, &application).await.unwrap_err();
+    assert_says(&refusal, &format!("refused: this {REFUSAL}"));
     cluster.start_new(&operator).await;
 
     let add = "member add n2 --learner --peer-urls http://n2.invalid:1";
