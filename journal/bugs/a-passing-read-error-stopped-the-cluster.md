@@ -9,7 +9,7 @@ restarted it. A bad sector in the MANIFEST, `CURRENT` or `FORMAT` instead made t
 **Cause** A read error was a final verdict: of damage for some files, and of a failed disk for others.
 
 **Fix** Any file that the disk will not read, while it reads others, is *unreadable*. A donor may replace that state. Until one does, the node
-reads the file again every 2 s, and restarts in place once it can. Each start tries `state/damaged` again while the state is empty. An
+reads the file again every 2 s, and restarts in place once it can. Each start tries `state/damaged` again while that is ahead. An
 unreadable `FORMAT` is written again.
 
 Three relatives were mended with it. `state/damaged` is deleted once its replacement has caught up, and no longer at its first snapshot.

@@ -25,4 +25,4 @@ one row, on a busy machine. A state of 2 TB has about 800 tables.
 | 1,000 | 164 KB | 4.9 ms | 5.2 ms |
 | 5,000 | 808 KB | 2.7 ms | 9.5 ms |
 
-A MANIFEST that a power cut tore under an earlier build now counts as damage. Start that build once before you upgrade.
+A MANIFEST of an earlier build may still end in half a record. One with noise at its end counts as damage.

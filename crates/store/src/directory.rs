@@ -150,7 +150,7 @@ impl StateDirectory {
     /// Moves the live database, which does not open, to `damaged/`. That leaves no database.
     ///
     /// If `damaged/` is taken, the live one was to replace it. It is deleted if it has no table yet.
-    /// Otherwise the log may have been trimmed for it, so both are [set aside](Self::set_aside).
+    /// Otherwise the log may have been trimmed for it, so it is set aside.
     pub fn keep_as_damaged(
         &self,
         prepare: impl FnOnce(&Path) -> Result<(), StoreError>,
@@ -162,9 +162,24 @@ impl StateDirectory {
         }
         let is_table = |file: &PathBuf| file.extension().is_some_and(|it| it == "sst");
         if durable::list(&*self.disk, &live.path)?.iter().any(is_table) {
-            return self.set_aside(prepare).map(drop);
+            return self.move_aside(&live.path, prepare).map(drop);
         }
         self.throw_away(&live.path)
+    }
+
+    /// Stands for `damaged/`, so that it can be opened where it is.
+    pub fn damaged_generation(&self) -> Generation {
+        Generation { number: 0, source: 0, path: self.damaged() }
+    }
+
+    /// Makes `database` the state of a new `aside` directory, and returns that.
+    pub fn move_aside(
+        &self,
+        database: &Path,
+        prepare: impl FnOnce(&Path) -> Result<(), StoreError>,
+    ) -> Result<PathBuf, StoreError> {
+        let aside = self.new_aside(prepare)?;
+        Self::on(self.disk.clone(), &aside).commit(database).map(|_| aside)
     }
 
     /// Returns the live database, and deletes those that it has replaced. Otherwise the newest of them
@@ -185,7 +200,10 @@ impl StateDirectory {
         &self,
         prepare: impl FnOnce(&Path) -> Result<(), StoreError>,
     ) -> Result<Option<PathBuf>, StoreError> {
-        let Some(live) = self.only_generation()? else { return Ok(None) };
+        let Some(live) = self.only_generation()? else {
+            let damaged = Some(self.damaged()).filter(|path| self.exists(path));
+            return damaged.map(|path| self.move_aside(&path, prepare)).transpose();
+        };
         let aside = self.new_aside(prepare)?;
         if self.exists(&self.damaged()) {
             let kept = Self::on(self.disk.clone(), &aside).damaged();

@@ -88,6 +88,12 @@ impl StoreError {
         if may_be { Ok(self) } else { Err(self) }
     }
 
+    /// If this is about a file that the disk would not read, the file of that name in `directory`.
+    pub(crate) fn unread_file_in(&self, directory: &Path) -> Option<PathBuf> {
+        let Self::Unreadable { path, .. } = self else { return None };
+        Some(directory.join(path.file_name()?))
+    }
+
     pub(crate) fn damaged(path: &Path, detail: impl Display) -> Self {
         Self::Damaged { path: path.to_owned(), detail: detail.to_string() }
     }

@@ -123,8 +123,8 @@ impl Store {
     /// The corrupt files stay in `damaged/` until the log or a peer has rebuilt the state. A
     /// [fetch](Self::fetch) keeps their values. If nothing can, they are all that an operator has left.
     ///
-    /// While the state is still empty, each call tries them again. Storage that five nodes share fails one
-    /// read on each as they start. Otherwise none would ever have a state, although all five are intact.
+    /// Each call tries them again, and goes back to them if they are ahead of the state. Storage that five nodes
+    /// share fails one read on each as they start. Otherwise none would ever have a state, although all are intact.
     pub fn open_or_discard(
         path: &Path,
         config: StoreConfig,
@@ -132,39 +132,43 @@ impl Store {
     ) -> Result<(Self, Option<StoreError>), StoreError> {
         let directory = StateDirectory::new(path);
         let open = move || Self::open(path, config.clone(), guard.clone());
-        let mut opened = open();
-        let is_empty = opened.as_ref().is_ok_and(|store| store.progress().position.index.0 == 0);
-        let is_retry = is_empty && directory.damaged().exists();
-        if is_retry {
-            drop(opened);
-            directory.commit(&directory.damaged())?;
-            opened = open();
+        let (mut opened, mut unread) = (open(), None);
+        if let Some(store) = opened.as_ref().ok().filter(|_| directory.damaged().exists()) {
+            match open_view(&store.factory, &directory.damaged_generation()).map(|it| it.applied())
+            {
+                Ok(damaged) if damaged.index > store.progress().position.index => {
+                    drop(opened);
+                    directory.commit(&directory.damaged())?;
+                    opened = open();
+                }
+                Ok(_) => {}
+                Err(error) => {
+                    tracing::warn!("{error}");
+                    unread = error.unread_file_in(&directory.damaged());
+                }
+            }
         }
-        let damage = match opened {
-            Err(error) if error.is_damage() => error,
-            opened => return Ok((opened?, None)),
+        let (mut store, damage) = match opened {
+            Err(error) if error.is_damage() => {
+                directory.keep_as_damaged(write_format_file)?;
+                unread = error.unread_file_in(&directory.damaged());
+                (open()?, Some(error))
+            }
+            opened => (opened?, None),
         };
-        directory.keep_as_damaged(write_format_file)?;
-        let mut store = open()?;
-        if let StoreError::Unreadable { path, .. } = &damage {
-            store.unread_at_open = path.file_name().map(|name| directory.damaged().join(name));
-        }
-        if is_retry {
-            tracing::warn!("{damage}");
-        }
-        Ok((store, Some(damage).filter(|_| !is_retry)))
+        store.unread_at_open = unread;
+        Ok((store, damage))
     }
 
     /// Whether the state failed, or did not open, for a file that the disk would not read and now does.
     /// Opening the state again then brings it back. This reads all of that file.
     pub fn is_readable_again(&self) -> bool {
-        let file = match self.database().rocks.check() {
-            Err(StoreError::Unreadable { path, .. }) => Some(path),
-            _ => self.unread_at_open.clone().filter(|_| self.progress().position.index.0 == 0),
-        };
-        // A compaction may have replaced it since.
-        let is_gone = |error: io::Error| error.kind() == io::ErrorKind::NotFound;
-        file.is_some_and(|file| read_from_disk(&file).map_or_else(is_gone, |()| true))
+        if let Err(StoreError::Unreadable { path, .. }) = self.database().rocks.check() {
+            // A compaction may have replaced it since.
+            let is_gone = |error: io::Error| error.kind() == io::ErrorKind::NotFound;
+            return read_from_disk(&path).map_or_else(is_gone, |()| true);
+        }
+        self.unread_at_open.as_ref().is_some_and(|file| read_from_disk(file).is_ok())
     }
 
     /// The directory in which the state in `path` leaves files for the log to recycle as segments.
@@ -543,12 +547,25 @@ impl Store {
         self.receiver.abandon_transfer()
     }
 
+    /// Deletes `damaged/` unless it may hold something that the state lacks. Returns whether it is gone.
+    fn delete_damaged_if_replaced(&self) -> Result<bool, StoreError> {
+        let damaged = self.directory.damaged();
+        let is_replaced = match BlobList::read(&**self.directory.disk(), &damaged) {
+            Ok(list) => list.through() <= self.progress().position.index,
+            // Without their list, its values have been neither used nor offered to the peers.
+            Err(_) => self.damage().missing_values == 0,
+        };
+        if is_replaced {
+            self.deleter.delete(&damaged)?;
+        }
+        Ok(!damaged.exists())
+    }
+
     /// Deletes what was kept for a rebuild. Call it only once the state has caught up with a leader.
     pub fn delete_leftovers(&self) -> Result<(), StoreError> {
-        let (damaged, applied) = (self.directory.damaged(), self.progress().position.index);
-        let list = BlobList::read(&**self.directory.disk(), &damaged).unwrap_or_default();
-        if list.through() <= applied {
-            self.deleter.delete(&damaged)?;
+        if !self.delete_damaged_if_replaced()? {
+            let aside = self.directory.move_aside(&self.directory.damaged(), write_format_file)?;
+            tracing::warn!("the damaged state may hold more, and is kept in {}", aside.display());
         }
         self.deleter.delete(&self.directory.logged())?;
         self.abandon_transfer()
@@ -571,7 +588,7 @@ impl Store {
         let is_accepted = self.may_be_replaced_by(&staged);
         if is_accepted {
             self.replace(self.directory.commit(&staged.files))?;
-            self.deleter.delete(&self.directory.damaged())?;
+            self.delete_damaged_if_replaced()?;
             self.deleter.delete(&self.directory.logged())?;
         }
         self.deleter.delete(&self.directory.incoming())?;

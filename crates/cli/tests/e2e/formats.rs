@@ -137,6 +137,19 @@ async fn assert_is_read(archive: &str) {
     assert_serves_slots(&mut restored, 40).await;
 }
 
+/// That build appended to its MANIFEST, so a crash could leave a part of a record at the end.
+#[tokio::test]
+async fn a_stored_state_whose_manifest_ends_in_half_a_record_is_still_read() {
+    let (mut cluster, _) = unpack("state-2").await;
+    let dir = cluster.nodes[0].data_dir.clone();
+    let is_manifest = |path: &Path| path.to_str().unwrap().contains("MANIFEST");
+    let (path, bytes) = contents(&dir).into_iter().find(|(path, _)| is_manifest(path)).unwrap();
+    fs::write(path, [&bytes[..], &bytes[..20]].concat()).unwrap();
+    tidemark(&format!("recover {0} --adopt --runtime-dir {0}.run", dir.display())).await.unwrap();
+    assert_serves_slots(&mut cluster, 45).await;
+    assert!(!cluster.nodes[0].messages().contains("damaged"), "the state was rebuilt, not read");
+}
+
 #[tokio::test]
 async fn a_stored_data_directory_makes_a_seed() {
     let (mut cluster, _) = unpack(READABLE).await;

@@ -16,7 +16,7 @@ use super::context::BlobContext;
 use super::damage::{Damage, KnownDamage};
 use super::debt::CollectionDebt;
 use super::file::BlobFile;
-use super::list::{BlobList, BlobRecord};
+use super::list::{BlobList, BlobRecord, SLOTS, VALUES, file_name};
 use crate::error::StoreError;
 
 /// The buffers and blob files of one database. Readers, the flusher and the collector share it.
@@ -120,6 +120,14 @@ impl BlobCatalog {
     /// Reserves the number of a new blob file.
     pub fn take_number(&self) -> u64 {
         self.next_number.fetch_add(1, Relaxed)
+    }
+
+    /// Deletes at once whatever exists of a blob file that no list on disk names.
+    pub fn remove_unlisted(&self, number: u64) {
+        // If this fails, the next open finds the file and throws it away.
+        for extension in [VALUES, SLOTS] {
+            let _ = self.context.disk().remove_file(&self.path.join(file_name(number, extension)));
+        }
     }
 
     /// Makes the handle for a blob file that has been written. It is not yet in the catalog.

@@ -77,7 +77,7 @@ impl<T: BlobTombstones> Donor<'_, T> {
         match context.read_from_log(id).filter(|value| value.len() == len as usize) {
             Some(value) if is_committed => Holding::Intact(value),
             Some(value) => Holding::Unconfirmed(value),
-            None => kept.get(id, len).map_or(Holding::Lacking, Holding::Unconfirmed),
+            None => kept.get(id, len),
         }
     }
 
@@ -195,27 +195,43 @@ impl<T: BlobTombstones> Donor<'_, T> {
 }
 
 /// The blob files in `logged/` and in `damaged/`.
-struct KeptValues(Vec<Arc<BlobFile>>);
+struct KeptValues {
+    files: Vec<Arc<BlobFile>>,
+    /// Whether a list of them could not be read for now.
+    may_have_more: bool,
+}
 
 impl KeptValues {
     fn open(catalog: &BlobCatalog) -> Self {
-        let (context, mut files) = (catalog.context(), Vec::new());
+        let (context, mut kept) =
+            (catalog.context(), Self { files: Vec::new(), may_have_more: false });
         for path in [context.directory.logged(), context.directory.damaged()] {
-            let records = BlobList::read(&**context.disk(), &path).unwrap_or_default().records;
             let open = |record| BlobFile::new(context.disk().clone(), &path, record);
-            files.extend(records.into_iter().map(open));
+            match BlobList::read(&**context.disk(), &path) {
+                Ok(list) => kept.files.extend(list.records.into_iter().map(open)),
+                Err(error) => kept.may_have_more |= may_pass(&error),
+            }
         }
-        Self(files)
+        kept
     }
 
-    /// A value that matches the slot with which it was kept.
-    fn get(&self, id: ValueId, len: u32) -> Option<Bytes> {
-        self.0.iter().filter(|file| file.ids().contains(&id)).find_map(|file| {
+    /// Gives a value that matches the slot with which it was kept.
+    fn get(&self, id: ValueId, len: u32) -> Holding<Bytes> {
+        let mut may_have_it = self.may_have_more;
+        for file in self.files.iter().filter(|file| file.ids().contains(&id)) {
             let mut value = Bytes::new();
-            file.read(&mut [BlobRead { id, len: len as usize, value: &mut value }]).ok()?;
-            Some(value)
-        })
+            match file.read(&mut [BlobRead { id, len: len as usize, value: &mut value }]) {
+                Ok(()) => return Holding::Unconfirmed(value),
+                Err(error) => may_have_it |= may_pass(&error),
+            }
+        }
+        if may_have_it { Holding::Unreadable } else { Holding::Lacking }
     }
+}
+
+/// Whether a read failed for another reason than bytes that are wrong or gone.
+fn may_pass(error: &StoreError) -> bool {
+    !matches!(error, StoreError::Damaged { .. })
 }
 
 fn overlap(one: &RangeInclusive<ValueId>, other: &RangeInclusive<ValueId>) -> bool {

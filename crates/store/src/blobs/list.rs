@@ -95,6 +95,12 @@ impl BlobRecord {
 }
 
 impl BlobList {
+    /// Whether `directory` has an intact list that version 2 of the state wrote.
+    pub fn is_of_version_2(disk: &dyn Disk, directory: &Path) -> bool {
+        let bytes = disk.read(&directory.join(LIST_FILE)).unwrap_or_default();
+        bytes.split_last_chunk().is_some_and(|(list, crc)| crc32c(list) == u32::from_le_bytes(*crc))
+    }
+
     /// Reads the list in `directory` as it is.
     pub fn read(disk: &dyn Disk, directory: &Path) -> Result<Self, StoreError> {
         let path = directory.join(LIST_FILE);

@@ -233,7 +233,7 @@ fn write_file(
         // Terabytes of values would push everything else out of the page cache.
         let _ = disk.open(&path(VALUES), tidemark_disk::OpenMode::Read).and_then(|it| it.evict());
     } else {
-        let _ = [VALUES, SLOTS].map(|extension| disk.remove_file(&path(extension)));
+        catalog.remove_unlisted(number);
     }
     written
 }

@@ -54,6 +54,18 @@ fn read(manifest: &[u8]) -> Option<Contents> {
     Some(contents)
 }
 
+/// Whether the only fault of `manifest` is that it ends within its last record.
+pub(super) fn is_only_short(manifest: &[u8]) -> bool {
+    let mut intact = 0;
+    while next_edit(manifest, &mut intact).is_some() {}
+    let is_short = match manifest[intact..] {
+        [_, _, _, _, l0, l1, _, ref body @ ..] => body.len() < u16::from_le_bytes([l0, l1]).into(),
+        _ => true,
+    };
+    // A flipped bit in a length would leave whole records after it.
+    is_short && (intact..manifest.len()).all(|at| fragment(manifest, at).is_none())
+}
+
 /// Joins the fragments of the edit at `offset`, and moves past it if it is whole.
 fn next_edit(manifest: &[u8], offset: &mut usize) -> Option<Vec<u8>> {
     let (mut at, mut edit) = (*offset, Vec::new());

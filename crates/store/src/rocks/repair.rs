@@ -16,6 +16,7 @@ use tempfile::TempDir;
 use tidemark_disk::RealDisk;
 
 use crate::StoreError;
+use crate::blobs::BlobList;
 use crate::durable;
 use crate::error::At;
 use crate::rocks::manifest;
@@ -50,7 +51,12 @@ impl ManifestRepair {
         }
 
         let bytes = read(&name)?;
-        manifest::file_checksums(&bytes).ok_or_else(|| damaged("the MANIFEST is corrupt"))?;
+        // Version 2 appended to its MANIFEST. RocksDB ignores the half record that a crash left there.
+        let is_half_appended =
+            || manifest::is_only_short(&bytes) && BlobList::is_of_version_2(&RealDisk, database);
+        if manifest::file_checksums(&bytes).is_none() && !is_half_appended() {
+            return Err(damaged("the MANIFEST is corrupt"));
+        }
         Ok((newest != current).then_some(Self { name }))
     }
 

@@ -158,12 +158,46 @@ fn a_state_that_did_not_open_is_tried_again_and_kept_until_its_replacement_has_c
     flip_current();
     let store = open().unwrap().0;
     for entries in model.log.chunks(100) {
-        assert!(Store::keeps_damaged_state(dir.path()));
         store.apply(entries).unwrap();
         store.snapshot_and_wait().unwrap();
-        store.delete_leftovers().unwrap();
+        assert!(Store::keeps_damaged_state(dir.path()));
     }
-    assert!(!Store::keeps_damaged_state(dir.path()));
+    store.delete_leftovers().unwrap();
+    assert!(!Store::keeps_damaged_state(dir.path()) && !dir.path().join("aside").exists());
+}
+
+/// The log can rebuild only a part of the state, and the replacement then fails to open too.
+#[test]
+fn a_state_that_did_not_open_is_tried_again_while_it_is_ahead_of_its_replacement() {
+    for does_replacement_fail in [false, true] {
+        let (model, dir) = stopped_state();
+        let open = || Store::open_or_discard(dir.path(), StoreConfig::small(), Arc::new(|_| true));
+        let flip_list = |part: &str| {
+            let is_there = |it: &PathBuf| it.to_str().unwrap().contains(part);
+            flip(&files_named(dir.path(), "VALUES").into_iter().find(is_there).unwrap(), 0);
+        };
+        flip_list("/db-");
+        let store = open().unwrap().0;
+        store.apply(&model.log[..100]).unwrap();
+        store.snapshot_and_wait().unwrap();
+        drop(store);
+        assert_eq!(model.assert_prefix(&open().unwrap().0), 100);
+        if does_replacement_fail {
+            flip_list("/db-");
+            assert_eq!(model.assert_prefix(&open().unwrap().0), 0);
+        }
+        flip_list("/damaged");
+        assert_eq!(model.assert_prefix(&open().unwrap().0), 300);
+    }
+}
+
+#[test]
+fn a_damaged_state_is_set_aside_although_no_state_has_taken_its_place() {
+    let (_, dir) = stopped_state();
+    let current = files_named(dir.path(), "CURRENT").remove(0);
+    fs::rename(current.parent().unwrap(), dir.path().join("damaged")).unwrap();
+    let aside = Store::set_aside_unopened(dir.path()).unwrap().unwrap();
+    assert!(!Store::keeps_damaged_state(dir.path()) && !files_named(&aside, ".sst").is_empty());
 }
 
 fn cut(file: &Path, length: u64) {

@@ -528,6 +528,30 @@ fn the_values_of_a_log_that_was_emptied_are_given_only_for_the_hashes_that_they_
 }
 
 #[test]
+fn a_kept_value_that_cannot_be_read_for_now_is_not_lost() {
+    for name in ["VALUES", "000000.values", "000000.slots"] {
+        let mut cluster = Cluster::filled();
+        cluster.put(20);
+        let lagging = cluster.node(2);
+        let log = write_log(&lagging.disk, &cluster.model.log, 64 << 10);
+        lagging.blobs.context().log.get_or_init(|| log.reader());
+        crate::blobs::keep_logged_values(lagging.blobs.catalog().context(), Index(20)).unwrap();
+        drop(lagging);
+        cluster.restart(2);
+        cluster.node(2).disk.spoil_sector(&Path::new("/state/logged").join(name), 0).unwrap();
+        for mut node in [0, 1].map(|node| cluster.node(node)) {
+            node.apply_up_to(&cluster.model.log, usize::MAX);
+            node.take_snapshot();
+            node.corrupt(value(20));
+        }
+        assert_eq!(cluster.node(0).refused(), [value(20)]);
+        assert_eq!(cluster.node(0).collect().lost_values, 0, "{name}");
+        cluster.node(2).disk.mend_sectors();
+        cluster.assert_repairs(0);
+    }
+}
+
+#[test]
 fn a_value_that_one_member_cannot_read_for_now_is_not_lost() {
     for (unread, is_in_slots) in [(0, false), (0, true), (2, false), (2, true)] {
         let cluster = Cluster::filled();
@@ -655,6 +679,23 @@ fn old_slots_become_those_of_the_peers_whatever_damage_or_power_cut_the_conversi
             assert_eq!(cluster.node(0).checks(), cluster.node(1).checks());
         }
     }
+}
+
+#[test]
+fn the_conversion_needs_no_room_for_a_second_set_of_slots() {
+    let mut cluster = Cluster::filled();
+    for key in 20..220 {
+        cluster.put(key);
+        if key % 20 == 19 {
+            cluster.catch_up();
+        }
+    }
+    cluster.node(0).downgrade();
+    cluster.restart(0);
+    let node = cluster.node(0);
+    node.disk.set_capacity(Some(node.disk.used_bytes() + 5 * 20 * SLOT_BYTES as u64));
+    node.blobs.upgrade().unwrap();
+    assert_eq!(node.checks(), cluster.node(1).checks());
 }
 
 /// What a seed of the simulation may damage for good.

@@ -222,6 +222,20 @@ fn a_slot_that_every_node_has_lost_holds_up_no_transfer() {
     assert_eq!(cluster.unreadable(0).len(), 1);
 }
 
+/// Without its list, the values of the damaged state are neither used nor offered.
+#[test]
+fn a_damaged_state_that_may_have_a_lost_value_is_set_aside_and_not_deleted() {
+    let cluster = Cluster::with_keys(20, 0..NODES);
+    cluster.nodes[1..].iter().for_each(|node| node.corrupt(&cluster.value_of(7)));
+    let node = &cluster.nodes[0];
+    cluster.stop(0);
+    flip(&node.files("/db-", "VALUES")[0], 0);
+    assert!(!cluster.start(0));
+    assert_eq!(node.store().install(cluster.fetch(0, &cluster.wire(&[1])).unwrap()), Ok(true));
+    node.store().delete_leftovers().unwrap();
+    assert_eq!((node.store().damage().lost_values, node.files("/aside", ".values").len()), (1, 1));
+}
+
 /// Two clusters whose values have the same ids and lengths, and also the same checksums if they end
 /// with their own.
 fn twins() -> [Cluster; 2] {

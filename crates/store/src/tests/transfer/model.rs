@@ -307,6 +307,7 @@ impl Round<'_> {
         write(cluster, 50);
         self.heal_donors();
         cluster.settle(self.receiver).unwrap();
+        self.node().store().delete_leftovers().unwrap();
         for number in [self.receiver, self.rotten] {
             let node = &cluster.nodes[number];
             assert!(node.scrub());
