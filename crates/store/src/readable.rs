@@ -10,6 +10,7 @@
 //! The rows that can be read in a span are kept. Most are right, and without them every slot that was sold
 //! in the span would look free.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -28,9 +29,9 @@ use crate::database::{ReadOnlyDatabase, create_empty, create_rows, open_rows};
 use crate::directory::StateDirectory;
 use crate::error::{At, StoreError};
 use crate::format::write_format_file;
-use crate::rocks::layout::{self, BLOB_TOMBSTONE, Batch, ROW};
+use crate::rocks::layout::{self, BLOB_TOMBSTONE, Batch, Gap, ROW};
 use crate::rocks::{
-    Gap, ManifestRepair, Records, Rocks, SalvagedRecords, TableFiles, options, snapshot_progress,
+    ManifestRepair, Records, Rocks, SalvagedRecords, TableFiles, options, snapshot_progress,
 };
 
 /// How much of the log is read at a time, and how many records are written.
@@ -75,6 +76,8 @@ pub struct ReadableState {
     records: Source,
     /// The gaps in `records` that the rest of this describes.
     gaps: Vec<Gap>,
+    /// Those of the state that it was rescued from, if it is a seed's.
+    earlier_gaps: Vec<Gap>,
     blobs: ReadableBlobs,
     /// It has the log, if that holds the entry which was applied last.
     context: Arc<BlobContext>,
@@ -124,8 +127,12 @@ impl ReadableState {
         if let Some(log) = log {
             context.log.get_or_init(|| log);
         }
+        let earlier_gaps = records.get().find(layout::GAPS_KEY)?;
+        let earlier_gaps =
+            earlier_gaps.as_deref().and_then(layout::decode_gaps).unwrap_or_default();
         let lost_values = Vec::new();
-        let state = Self { records, gaps, blobs, context, progress, faults, lost_values };
+        let state =
+            Self { records, gaps, earlier_gaps, blobs, context, progress, faults, lost_values };
         Ok(Self { lost_values: state.find_lost_values()?, ..state })
     }
 
@@ -186,9 +193,13 @@ impl ReadableState {
         &self.lost_values
     }
 
-    /// The spans in which rows could not be read, in order.
+    /// The spans in which rows could not be read, now or by an earlier rescue, in order.
     pub fn missing_spans(&self) -> Vec<KeySpan> {
-        self.gaps.iter().filter_map(KeySpan::of_rows_in).collect()
+        self.all_gaps().iter().filter_map(KeySpan::of_rows_in).collect()
+    }
+
+    fn all_gaps(&self) -> BTreeSet<Gap> {
+        self.gaps.iter().chain(&self.earlier_gaps).cloned().collect()
     }
 
     /// Writes a sound database with all that can be read into the new directory `target`.
@@ -233,7 +244,8 @@ impl ReadableState {
             batch.blob_tombstone(*id, index);
         }
         if let Some(first_lost) = self.first_lost()? {
-            batch.first_lost(Some(first_lost));
+            batch.first_lost(first_lost);
+            batch.gaps(&self.all_gaps());
         }
         batch.progress(self.progress);
         rocks.write(&batch, index)?;
@@ -355,14 +367,13 @@ fn fill_gaps_from(
     records: &mut SalvagedRecords,
 ) -> Result<(), StoreError> {
     let spans: Vec<_> = records.gaps().iter().filter_map(KeySpan::of_rows_in).collect();
-    let mut next = log.terms().base().index + 1;
+    let (mut next, mut changes, mut has_skipped) =
+        (log.terms().base().index + 1, BTreeMap::new(), false);
     while next <= applied && !spans.is_empty() {
         let entries = match log.entries(next, applied, LOG_BYTES_MAX) {
             Ok(entries) => entries,
-            // An entry that cannot be read may have changed any key again.
             Err(tidemark_log::Error::Damaged { through, .. }) => {
-                records.known.clear();
-                next = through + 1;
+                (next, has_skipped) = (through + 1, true);
                 continue;
             }
             Err(error) => {
@@ -370,15 +381,27 @@ fn fill_gaps_from(
             }
         };
         next = next + entries.len() as u64;
-        for effect in entries.iter().flat_map(Effects::of) {
-            let effect = effect?;
-            let before = spans.partition_point(|span| span.first <= effect.key);
-            if spans[..before].last().is_some_and(|span| span.contains(&effect.key)) {
-                let row = effect.content.map(|(meta, value)| layout::encode_row(meta, &value));
-                records.known.insert(layout::prefixed(ROW, &effect.key).into(), row);
+        for entry in &entries {
+            for effect in Effects::of(entry) {
+                let effect = effect?;
+                let before = spans.partition_point(|span| span.first <= effect.key);
+                if spans[..before].last().is_some_and(|span| span.contains(&effect.key)) {
+                    let row = effect.content.map(|(meta, value)| layout::encode_row(meta, &value));
+                    changes
+                        .insert(Box::from(layout::prefixed(ROW, &effect.key)), (entry.index, row));
+                }
             }
         }
     }
+    // A readable row may be from an entry that the log does not give.
+    for record in records.with_prefix(ROW).take_while(|_| has_skipped) {
+        let record = record?;
+        let revision = records.row(&record)?.meta.value_id().index;
+        if changes.get(&record.0).is_some_and(|(index, _)| *index < revision) {
+            changes.remove(&record.0);
+        }
+    }
+    records.known = changes.into_iter().map(|(key, (_, row))| (key, row)).collect();
     Ok(())
 }
 

@@ -251,7 +251,7 @@ impl Store {
     pub fn note_first_lost(&self, index: Index) -> Result<(), StoreError> {
         let mut batch = self.writer.lock();
         batch.clear();
-        batch.first_lost(Some(index));
+        batch.first_lost(index);
         self.write(&mut batch, self.progress(), &[]).map(drop)
     }
 
@@ -270,7 +270,7 @@ impl Store {
         let entry = Entry { index, term, kind: kind::MEMBERSHIP, payload: membership };
         let mut batch = self.writer.lock();
         batch.clear();
-        batch.first_lost(None);
+        batch.end_seed();
         self.write(&mut batch, before, &[entry])?;
         drop(batch);
         self.snapshot_and_wait().map(drop)

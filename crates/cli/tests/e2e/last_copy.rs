@@ -12,6 +12,7 @@ use crate::cluster::Cluster;
 use crate::node::Node;
 use crate::program::{assert_says, copy, tidemark};
 use crate::recover::number_after;
+use crate::repair::state_files;
 use crate::sales::{owner, sell, try_to_sell};
 use crate::tools::{contents, flip_a_bit};
 
@@ -199,6 +200,23 @@ async fn missing_rows_need_their_own_consent_and_a_sale_that_the_log_still_has_i
     }
     assert!(contents(&state) == before);
     let preview = make_seed(&new.nodes[0]).await;
+    let spans = |preview: &str| {
+        preview
+            .split_once("EXCEPT")
+            .unwrap()
+            .1
+            .split_once("\nAccepting")
+            .unwrap()
+            .0
+            .lines()
+            .filter(|it| it.starts_with("- "))
+            .collect::<String>()
+    };
+    assert_eq!(
+        spans(&make_seed(&new.nodes[0]).await),
+        spans(&preview),
+        "a second run names others"
+    );
     assert!(unserved(&mut new, &old, &preview).await.contains(&"key/000020".to_owned()));
     assert_eq!(owner(&new.nodes[2], "key/000150/seat").await.unwrap().0, "ada");
 }
@@ -291,4 +309,89 @@ async fn verify_fails_on_a_flipped_bit_in_any_file_that_a_node_relies_on() {
         }
     }
     tidemark(&verify).await.unwrap();
+}
+
+/// A node that was killed with twenty writes in its state, and twenty more in its log alone.
+async fn killed_survivor(value_bytes: usize) -> Cluster {
+    let mut cluster = Cluster::start(1, "--segment-size 2MiB --log-retain 1GiB").await;
+    cluster.write(20, value_bytes).await;
+    back_up(&cluster, &cluster.dir.path().join("backup")).await.unwrap();
+    cluster.write(20, value_bytes).await;
+    cluster.nodes[0].kill();
+    cluster
+}
+
+/// Spoils a write beyond any correction, in the files under `dir`.
+fn spoil(dir: &Path, cluster: &Cluster, key: &str) {
+    for (file, offset) in files_with(dir, &cluster.acknowledged[key].1[..32]) {
+        (0..8).for_each(|byte| flip_a_bit(&file, offset + byte));
+    }
+}
+
+/// Starts a node on a directory, as its service manager would, and kills it.
+async fn start_once(node: &mut Node) {
+    node.start();
+    node.status().await;
+    node.kill();
+}
+
+#[tokio::test]
+async fn a_bad_entry_in_the_tail_that_the_state_has_applied_costs_no_later_one() {
+    let old = killed_survivor(100).await;
+    for is_started_first in [false, true] {
+        let mut new = with_copy_of(&old).await;
+        spoil(&new.nodes[0].data_dir.join("log"), &old, "key/000010");
+        if is_started_first {
+            start_once(&mut new.nodes[0]).await;
+        }
+        let preview = make_seed(&new.nodes[0]).await;
+        assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0], "{preview}");
+    }
+}
+
+#[tokio::test]
+async fn a_log_that_was_set_aside_for_its_lost_identity_still_continues_the_state() {
+    let old = killed_survivor(100).await;
+    let mut new = with_copy_of(&old).await;
+    for name in ["log/meta.a", "log/meta.b"] {
+        fs::remove_file(new.nodes[0].data_dir.join(name)).unwrap();
+    }
+    start_once(&mut new.nodes[0]).await;
+    let preview = make_seed(&new.nodes[0]).await;
+    assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0], "{preview}");
+}
+
+/// The first twenty rows are in a bad block, and one of their entries is bad too.
+#[tokio::test]
+async fn a_bad_entry_costs_a_missing_span_none_of_the_logs_other_writes() {
+    let mut old = killed_survivor(256 << 10).await;
+    old.start_all().await;
+    old.nodes[0].stop().await;
+    let mut new = with_copy_of(&old).await;
+    spoil(&new.nodes[0].data_dir.join("log"), &old, "key/000010");
+    let mut tables = state_files(&new.nodes[0], "sst");
+    tables.sort();
+    flip_a_bit(&tables[0], 20);
+    let preview = make_seed(&new.nodes[0]).await;
+    let unserved = unserved(&mut new, &old, &preview).await;
+    // The log gives up the rest of that entry's segment.
+    assert!(
+        unserved.len() < 9 && unserved.iter().all(|key| **key >= *"key/000007"),
+        "{unserved:?}"
+    );
+}
+
+#[tokio::test]
+async fn a_state_that_has_lost_its_log_and_its_membership_makes_a_seed() {
+    let mut old = Cluster::start(1, "").await;
+    old.write(300, 100).await;
+    old.nodes[0].stop().await;
+    let mut new = with_copy_of(&old).await;
+    fs::remove_dir_all(new.nodes[0].data_dir.join("log")).unwrap();
+    for (table, offset) in files_with(&new.nodes[0].data_dir, old.nodes[0].peer.as_bytes()) {
+        flip_a_bit(&table, offset);
+    }
+    let preview = make_seed(&new.nodes[0]).await;
+    assert_says(&preview, "NO OLD NODE WILL HALT");
+    assert!(unserved(&mut new, &old, &preview).await.len() < 40);
 }

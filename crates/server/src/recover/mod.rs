@@ -19,12 +19,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidemark_core::{LogDirectory, examine_log};
-use tidemark_log::{Found, Index, Inspection, Log, Loss, Meta, Position, RealDisk, Terms, Verdict};
+use tidemark_log::{
+    Found, Index, Inspection, Log, Loss, Meta, Position, RealDisk, Salvage, Terms, Verdict,
+};
 use tidemark_replica::{BootError, DiskId, Doubt, Identity, Name, Seed};
 use tidemark_store::{ReadableState, Store, StoreConfig, replace_state, set_damaged_state_aside};
 
 use self::remains::{
-    APPLY_BYTES_MAX, ReadableLog, Remains, copy_log_aside, membership_of, next_aside,
+    APPLY_BYTES_MAX, ReadableLog, Remains, copy_log_aside, last_aside, membership_of,
+    unknown_membership,
 };
 use crate::error::NodeError;
 use crate::formats::{self, Entries};
@@ -50,6 +53,8 @@ pub struct Preview {
     seed: Seed,
     /// The last entry that the disk claims to hold.
     claimed: Position,
+    /// Whether the log or the state still says which cluster the disk was of.
+    is_cluster_known: bool,
 }
 
 /// What an operator has agreed to lose, beyond the writes that the disk never had and any lost values.
@@ -98,6 +103,7 @@ impl Recovery {
     /// Reads the whole state and the log that follows it, and changes nothing. `on_bytes` is called
     /// with the size of each piece.
     pub fn preview(mut self, mut on_bytes: impl FnMut(usize)) -> Result<Preview, NodeError> {
+        let salvage = self.salvage_tail()?;
         let log_dir = &self.log.0.dir;
         let has_log = self.found.as_ref().map_or(log_dir.exists(), |found| !found.fresh);
         let log = has_log.then(|| Log::inspect(Arc::new(RealDisk), log_dir)).transpose()?;
@@ -111,19 +117,32 @@ impl Recovery {
         let own = identity.membership.cluster.map(|cluster| cluster.cluster_id);
         let clusters: Vec<_> =
             own.into_iter().chain(identity.seed.as_ref().map(|it| it.cluster_id)).collect();
-        let remains =
+        let mut remains =
             Remains::find(&self.data_dir.join("state"), readable, &clusters, &mut on_bytes)?;
+        if let Some(salvage) = &salvage {
+            remains.go_on_with_salvage(salvage, &mut on_bytes)?;
+        }
+        // A node sets a log aside that has lost its identity, and so does a recovery that is interrupted.
+        if let Some(aside) = last_aside(log_dir).filter(|_| terms.base() == terms.last()) {
+            let aside = Log::inspect(Arc::new(RealDisk), &aside)?;
+            if aside.meta.is_none() && remains.state.is_some() {
+                remains.go_on_with((aside, None), &mut on_bytes)?;
+            }
+        }
         let state = remains.state.as_ref();
         // A disk that has lost its log belongs to the cluster that its state came from.
+        let mut is_cluster_known = true;
         if let Some(state) = state.filter(|_| clusters.is_empty()) {
-            identity.membership = membership_of(state)?.unwrap_or_default();
+            let membership = membership_of(state)?;
+            is_cluster_known = membership.is_some();
+            identity.membership = membership.unwrap_or_else(unknown_membership);
         }
 
         let Some(mut seed) = identity.to_seed(&terms, remains.applied, remains.kept) else {
             let why = remains.faults.first().map_or_else(String::new, |it| format!(" ({it})"));
             return Err(refused(&format!(
                 "this directory holds no data that a cluster can begin with{why}: check that its \
-                 volume is mounted, recover another node, or restore a backup"
+                 volume is mounted and that no data was set aside, recover another node, or restore a backup"
             )));
         };
         if let Some(first_lost) = state.map(ReadableState::first_lost).transpose()?.flatten() {
@@ -133,7 +152,20 @@ impl Recovery {
             Some(earlier) if identity.mode().is_none() => earlier.last,
             _ => terms.last(),
         };
-        Ok(Preview { recovery: self, log, remains, seed, claimed })
+        Ok(Preview { recovery: self, log, remains, seed, claimed, is_cluster_known })
+    }
+
+    /// Finds the entries behind a bad record in the log's tail, if there is or was one. Opening a log ends
+    /// it at that record, even if the state has applied that entry, and leaves the rest to the peers.
+    fn salvage_tail(&mut self) -> Result<Option<Salvage>, NodeError> {
+        let was_cut = self.log.0.dir.join("cut-off").exists();
+        // A salvage takes the log's lock for itself.
+        if self.found.take_if(|found| !found.fresh && (was_cut || is_cut(found))).is_none() {
+            return Ok(None);
+        }
+        let salvage = Salvage::scan(Arc::new(RealDisk), &self.log.0.dir)?;
+        self.found = Some(self.log.examine()?);
+        Ok(Some(salvage))
     }
 }
 
@@ -157,7 +189,7 @@ impl Preview {
             )));
         }
         let gives_up_entries = self.gives_up_entries();
-        let Self { recovery, log: inspection, remains, seed, .. } = self;
+        let Self { recovery, log: inspection, mut remains, seed, .. } = self;
         let Recovery { found, log: mut files, data_dir, identity } = recovery;
         let (log_dir, first_lost) = (files.0.dir.clone(), seed.first_lost);
         let not_aside =
@@ -169,8 +201,9 @@ impl Preview {
             }
             (Some(found), _) => (found, None),
             (None, None) => (files.examine()?, None),
-            (None, Some(_)) => {
-                let aside = next_aside(&log_dir).map_err(not_aside)?;
+            // Such a log cannot be opened, so it has to move. After a crash in that move, only the copy is whole.
+            (None, Some(inspection)) => {
+                let aside = copy_log_aside(&log_dir, inspection).map_err(not_aside)?;
                 files.set_aside()?;
                 (files.examine()?, Some(aside))
             }
@@ -187,6 +220,7 @@ impl Preview {
         } else {
             replace_state(&state_dir, remains.state.as_ref())?;
         }
+        let sequel = remains.sequel.take();
         drop(remains);
         let store = Store::open(&state_dir, StoreConfig::default(), Arc::new(|_| true))?;
         if first_lost <= last {
@@ -194,7 +228,11 @@ impl Preview {
         }
         while store.progress().position.index < last {
             let next = store.progress().position.index + 1;
-            store.apply(&reader.entries(next, last, APPLY_BYTES_MAX)?)?;
+            let (reader, through) = match &sequel {
+                Some(sequel) if next > sequel.after => (&sequel.reader, last),
+                sequel => (&reader, sequel.as_ref().map_or(last, |it| it.after)),
+            };
+            store.apply(&reader.entries(next, through, APPLY_BYTES_MAX)?)?;
         }
         store.snapshot_and_wait()?;
         Ok(log.close()?)
@@ -203,10 +241,8 @@ impl Preview {
     /// Whether the log's files may hold entries beyond those that are kept. The new cluster reuses them.
     fn gives_up_entries(&self) -> bool {
         let Some(found) = &self.recovery.found else { return self.log.is_some() };
-        let is_cut = matches!(&found.verdict,
-            Verdict::PossiblyLost { reason, .. } if *reason != Loss::CacheLost);
         let is_done = self.recovery.identity.seed.as_ref().is_some_and(|it| *it == self.seed);
-        !is_done && (is_cut || found.terms.last().index > self.seed.last.index)
+        !is_done && (is_cut(found) || found.terms.last().index > self.seed.last.index)
     }
 
     /// Returns how far this node may once have been, if that is beyond what it can now read.
@@ -234,6 +270,7 @@ impl Preview {
         let base = self.log.as_ref().map(|log| log.terms.base());
         match (log_damage, base) {
             (Some(damage), _) => writeln!(f, "Its log cannot be read beyond that: {damage}")?,
+            (None, _) if self.remains.sequel.is_some() => {}
             (None, None) => writeln!(f, "Its log is gone, so only its state would be kept.")?,
             (None, Some(base)) if base.index > kept.index => {
                 writeln!(f, "Its log begins only after {base}, so only its state would be kept.")?;
@@ -242,6 +279,12 @@ impl Preview {
         }
         if self.gives_up_entries() {
             writeln!(f, "Its log would be set aside.")?;
+        }
+        if !self.is_cluster_known {
+            writeln!(
+                f,
+                "It no longer says which cluster it was of, so NO OLD NODE WILL HALT for the new one."
+            )?;
         }
         if !lost_values.is_empty() {
             writeln!(
@@ -342,6 +385,11 @@ fn describe(identity: &Identity, last: Position) -> String {
         identity.membership.cluster_id().or(identity.seed.as_ref().map(|it| it.cluster_id));
     let cluster = cluster_id.map_or_else(String::new, |id| format!(" Its cluster is {id:x}."));
     format!("{} holds everything up to {last}.{cluster} {comparison}", identity.name)
+}
+
+/// Whether damage has ended the log before entries that it once had.
+fn is_cut(found: &Found) -> bool {
+    matches!(&found.verdict, Verdict::PossiblyLost { reason, .. } if *reason != Loss::CacheLost)
 }
 
 fn identity_in(found: &Found) -> Result<Option<Identity>, BootError> {

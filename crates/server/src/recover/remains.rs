@@ -6,17 +6,23 @@
 //! | The one in `damaged/`, which a node gave up when it failed to open | If it gets further |
 //! | An empty one | If the log still begins at the first entry, and gets as far with less loss |
 //!
-//! The log is used as far as it continues that state without a gap or an unreadable entry.
+//! The log is used as far as it continues that state without a gap or an unreadable entry. Then a *sequel*
+//! may go on from there: the entries behind a bad record in the log's tail, or those of a log that was set
+//! aside because it had lost its identity.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use tempfile::TempDir;
 use tidemark_kv::Effects;
-use tidemark_log::{Inspection, Position, Reader, Terms};
-use tidemark_replica::Membership;
+use tidemark_log::{
+    Config, Index, Inspection, Log, Mode, Position, Reader, RealDisk, Salvage, Term, Terms,
+};
+use tidemark_replica::{ClusterConfig, Membership, WINDOW_DEFAULT};
 use tidemark_store::{KeySpan, LostValue, ReadableState, StoreError};
 
 use crate::error::NodeError;
@@ -42,6 +48,17 @@ pub(super) struct Remains {
     pub log_damage: Option<tidemark_log::Error>,
     /// The state's lost values, apart from those that the log replaces.
     pub lost_values: Vec<LostValue>,
+    /// Where the last entries come from, if not from the node's log.
+    pub sequel: Option<Sequel>,
+}
+
+/// Entries that the node's log does not give.
+pub(super) struct Sequel {
+    /// It continues after this entry.
+    pub after: Index,
+    pub reader: Reader,
+    /// Holds the entries, if they had to be salvaged.
+    _copy: Option<TempDir>,
 }
 
 /// The entries of a log that can be relied on, and a way to read them.
@@ -91,29 +108,88 @@ impl Remains {
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<Self, NodeError> {
         let applied = state.as_ref().map(|state| state.progress().position).unwrap_or_default();
-        let mut lost_values = state.as_ref().map_or(&[][..], ReadableState::lost_values).to_vec();
-        let mut lost_keys: BTreeSet<_> = lost_values.iter().map(|it| it.key.clone()).collect();
-        let (mut kept, mut log_damage) = (applied, None);
-        if let Some(ReadableLog { terms, reader }) = log
-            && terms.term(applied.index) == Some(applied.term)
-        {
-            while kept.index < terms.last().index && log_damage.is_none() {
-                match reader.entries(kept.index + 1, terms.last().index, APPLY_BYTES_MAX) {
-                    Ok(entries) => {
-                        on_bytes(entries.iter().map(|entry| entry.payload.len()).sum());
-                        for effect in entries.iter().flat_map(Effects::of).flatten() {
-                            lost_keys.remove(&effect.key);
-                        }
-                        kept = entries.last().expect("a read returns its first entry").position();
+        let lost_values = state.as_ref().map_or(&[][..], ReadableState::lost_values).to_vec();
+        let mut remains = Self {
+            state,
+            is_usable_as_it_is: false,
+            faults: Vec::new(),
+            applied,
+            kept: applied,
+            log_damage: None,
+            lost_values,
+            sequel: None,
+        };
+        log.map(|log| remains.follow(log, on_bytes)).transpose()?;
+        Ok(remains)
+    }
+
+    /// Keeps the entries that `log` has after the last one that is kept, if it has that one too.
+    fn follow(
+        &mut self,
+        ReadableLog { terms, reader }: ReadableLog<'_>,
+        on_bytes: &mut dyn FnMut(usize),
+    ) -> Result<(), NodeError> {
+        let mut lost_keys: BTreeSet<_> = self.lost_values.iter().map(|it| it.key.clone()).collect();
+        let continues = terms.term(self.kept.index) == Some(self.kept.term);
+        while continues && self.kept.index < terms.last().index {
+            match reader.entries(self.kept.index + 1, terms.last().index, APPLY_BYTES_MAX) {
+                Ok(entries) => {
+                    on_bytes(entries.iter().map(|entry| entry.payload.len()).sum());
+                    for effect in entries.iter().flat_map(Effects::of).flatten() {
+                        lost_keys.remove(&effect.key);
                     }
-                    Err(error) if error.is_shortage() => return Err(error.into()),
-                    Err(error) => log_damage = Some(error),
+                    self.kept = entries.last().expect("a read returns its first entry").position();
+                    self.log_damage = None;
+                }
+                Err(error) if error.is_shortage() => return Err(error.into()),
+                Err(error) => {
+                    self.log_damage = Some(error);
+                    break;
                 }
             }
         }
-        lost_values.retain(|it| lost_keys.contains(&it.key));
-        let (is_usable_as_it_is, faults) = (false, Vec::new());
-        Ok(Self { state, is_usable_as_it_is, faults, applied, kept, log_damage, lost_values })
+        self.lost_values.retain(|it| lost_keys.contains(&it.key));
+        Ok(())
+    }
+
+    /// Goes on with `log` as the sequel, if there is none yet and it continues what is kept.
+    pub fn go_on_with(
+        &mut self,
+        (log, copy): (Inspection, Option<TempDir>),
+        on_bytes: &mut dyn FnMut(usize),
+    ) -> Result<(), NodeError> {
+        let (after, reader) = (self.kept.index, log.reader.bulk());
+        if self.sequel.is_none() {
+            self.follow(ReadableLog { terms: &log.terms, reader: &reader }, on_bytes)?;
+            self.sequel =
+                (self.kept.index > after).then_some(Sequel { after, reader, _copy: copy });
+        }
+        Ok(())
+    }
+
+    /// Goes on with what a salvage has found behind damage. That is copied to a temporary log, together
+    /// with the last entry that is kept, whose term shows that the two are of one history.
+    pub fn go_on_with_salvage(
+        &mut self,
+        salvage: &Salvage,
+        on_bytes: &mut dyn FnMut(usize),
+    ) -> Result<(), NodeError> {
+        let kept = self.kept;
+        if !salvage.ranges().iter().any(|range| range.contains(&(kept.index + 1))) {
+            return Ok(());
+        }
+        let before = || Position { term: Term(0), index: kept.index - 1 };
+        let is_base = kept.index.0 == 0 || salvage.base() == Some(kept);
+        let copy = tempfile::tempdir()?;
+        let mut config = Config::new(copy.path().join("log"), copy.path().join("run"));
+        config.segment_size = (2 * salvage.segment_size_min()).next_power_of_two().max(2 << 20);
+        let dir = config.dir.clone();
+        match salvage.write_to(config, if is_base { kept } else { before() }, |_| None) {
+            // These entries were cut off long ago, and a later leader has replaced them.
+            Err(tidemark_log::Error::TermFell { .. }) => return Ok(()),
+            written => written?,
+        };
+        self.go_on_with((Log::inspect(Arc::new(RealDisk), &dir)?, Some(copy)), on_bytes)
     }
 
     /// The spans of keys in which rows could not be read.
@@ -127,6 +203,14 @@ pub(super) fn membership_of(state: &ReadableState) -> Result<Option<Membership>,
     Ok(state.membership()?.and_then(|it| Membership::decode(&it.payload).ok()))
 }
 
+/// What stands in for a membership that was in a bad block. No old node takes a cluster that is made from
+/// it for its successor.
+pub(super) fn unknown_membership() -> Membership {
+    let (cluster_id, mode) = (fastrand::u64(1..), Mode::Strict);
+    let cluster = Some(ClusterConfig { cluster_id, mode, window: WINDOW_DEFAULT });
+    Membership { cluster, ..Membership::default() }
+}
+
 /// Whether the state is of another cluster than the log. Beside a gap, an old membership proves nothing.
 fn is_foreign(state: &ReadableState, clusters: &[u64]) -> Result<bool, StoreError> {
     let cluster = membership_of(state)?.and_then(|it| it.cluster);
@@ -134,8 +218,17 @@ fn is_foreign(state: &ReadableState, clusters: &[u64]) -> Result<bool, StoreErro
     Ok(is_other && !clusters.is_empty() && state.missing_spans().is_empty())
 }
 
-/// The directory in `log_dir` to which the next log is set aside.
-pub(super) fn next_aside(log_dir: &Path) -> io::Result<PathBuf> {
+/// The log that was set aside last in `log_dir`, if there is one.
+pub(super) fn last_aside(log_dir: &Path) -> Option<PathBuf> {
+    let number = highest_aside(log_dir).ok().filter(|number| *number > 0)?;
+    Some(aside(log_dir, number))
+}
+
+fn aside(log_dir: &Path, number: u32) -> PathBuf {
+    log_dir.join(if number == 1 { "aside".into() } else { format!("aside.{number}") })
+}
+
+fn highest_aside(log_dir: &Path) -> io::Result<u32> {
     let mut highest = 0;
     for entry in fs::read_dir(log_dir)? {
         let number = match entry?.file_name().to_str().and_then(|it| it.strip_prefix("aside")) {
@@ -144,15 +237,15 @@ pub(super) fn next_aside(log_dir: &Path) -> io::Result<PathBuf> {
         };
         highest = highest.max(number.unwrap_or(0));
     }
-    Ok(log_dir.join(if highest == 0 { "aside".into() } else { format!("aside.{}", highest + 1) }))
+    Ok(highest)
 }
 
-/// Sets a copy of the log aside, and leaves the log in place.
+/// Sets a copy of the log aside, and leaves the log in place. Returns the copy's directory.
 ///
 /// If the log were moved, a crash could leave a state with uncommitted entries on a disk that does not say
 /// that it is a seed. Segments before the tail never change, so they are linked.
-pub(super) fn copy_log_aside(log_dir: &Path, log: &Inspection) -> io::Result<()> {
-    let aside = next_aside(log_dir)?;
+pub(super) fn copy_log_aside(log_dir: &Path, log: &Inspection) -> io::Result<PathBuf> {
+    let aside = aside(log_dir, highest_aside(log_dir)? + 1);
     fs::create_dir(&aside)?;
     for entry in fs::read_dir(log_dir)? {
         let from = entry?.path();
@@ -166,7 +259,7 @@ pub(super) fn copy_log_aside(log_dir: &Path, log: &Inspection) -> io::Result<()>
         }
     }
     File::open(&aside)?.sync_all()?;
-    File::open(log_dir)?.sync_all()
+    File::open(log_dir)?.sync_all().map(|()| aside)
 }
 
 fn copy_what_can_be_read(from: &Path, to: &Path) -> io::Result<()> {

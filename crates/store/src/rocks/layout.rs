@@ -6,6 +6,7 @@
 //! 'p'                term index hash     the progress, written with every batch
 //! 'm'                index payload       the latest membership entry
 //! 's'                index               in a seed only: the first revision that may be lost
+//! 'u'                (len first len last)*   in a seed only: the keys among which a rescue could not read
 //! ```
 //!
 //! A row contains its value only if that is short. A longer value is a *blob*, and is kept in a
@@ -26,6 +27,10 @@ pub(crate) const BLOB_TOMBSTONE: u8 = b'd';
 pub(crate) const PROGRESS_KEY: &[u8] = b"p";
 pub(crate) const MEMBERSHIP_KEY: &[u8] = b"m";
 pub(crate) const FIRST_LOST_KEY: &[u8] = b"s";
+pub(crate) const GAPS_KEY: &[u8] = b"u";
+
+/// The first and the last key of some records that could not be read.
+pub(crate) type Gap = (Box<[u8]>, Box<[u8]>);
 
 pub(crate) fn blob_tombstone_key(ValueId { index, ordinal }: ValueId) -> [u8; 13] {
     let mut key = [BLOB_TOMBSTONE; 13];
@@ -69,6 +74,18 @@ pub(crate) fn encode_row(meta: Meta, value: &[u8]) -> Box<[u8]> {
 
 pub(crate) fn decode_index(mut bytes: &[u8]) -> Option<Index> {
     numbers(&mut bytes).map(|[index]| Index(index))
+}
+
+pub(crate) fn decode_gaps(mut bytes: &[u8]) -> Option<Vec<Gap>> {
+    let key = |bytes: &mut &[u8]| {
+        let [len] = numbers(bytes)?;
+        bytes.split_off(..len as usize).map(Box::from)
+    };
+    let mut gaps = Vec::new();
+    while !bytes.is_empty() {
+        gaps.push((key(&mut bytes)?, key(&mut bytes)?));
+    }
+    Some(gaps)
 }
 
 pub(crate) fn decode_progress(mut bytes: &[u8]) -> Option<Progress> {
@@ -151,10 +168,24 @@ impl Batch {
         self.rocks.put(key, value);
     }
 
-    pub fn first_lost(&mut self, index: Option<Index>) {
-        let Some(index) = index else { return self.rocks.delete(FIRST_LOST_KEY) };
+    pub fn first_lost(&mut self, index: Index) {
         self.fill(&[index.0], &[]);
         self.rocks.put(FIRST_LOST_KEY, &self.value);
+    }
+
+    pub fn gaps<'a>(&mut self, gaps: impl IntoIterator<Item = &'a Gap>) {
+        self.value.clear();
+        for key in gaps.into_iter().flat_map(|(first, last)| [first, last]) {
+            encode_varint(key.len() as u64, &mut self.value);
+            self.value.extend_from_slice(key);
+        }
+        self.rocks.put(GAPS_KEY, &self.value);
+    }
+
+    /// Deletes the records that only a seed has.
+    pub fn end_seed(&mut self) {
+        self.rocks.delete(FIRST_LOST_KEY);
+        self.rocks.delete(GAPS_KEY);
     }
 
     pub fn membership(&mut self, index: Index, payload: &[u8]) {

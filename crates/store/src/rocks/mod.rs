@@ -20,4 +20,4 @@ pub(crate) use self::files::{TableFiles, check_tables, snapshot_progress, table_
 pub(crate) use self::instance::Rocks;
 pub(crate) use self::records::{Record, Records};
 pub(crate) use self::repair::ManifestRepair;
-pub(crate) use self::salvage::{Gap, SalvagedRecords};
+pub(crate) use self::salvage::SalvagedRecords;

@@ -20,6 +20,7 @@ use std::path::{Path, PathBuf};
 
 use tidemark_disk::RealDisk;
 
+use super::layout::Gap;
 use super::manifest::{self, ListedTable};
 use super::records::{Record, Records};
 use super::table::{Piece, Table, Version};
@@ -29,9 +30,6 @@ use crate::error::{StoreError, unless_bad};
 
 /// No key of a record is as high.
 const BEYOND_ALL_KEYS: &[u8] = &[u8::MAX];
-
-/// The first and the last key of a gap.
-pub(crate) type Gap = (Box<[u8]>, Box<[u8]>);
 
 /// The readable records of a database.
 pub(crate) struct SalvagedRecords {
