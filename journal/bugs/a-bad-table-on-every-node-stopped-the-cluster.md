@@ -13,7 +13,8 @@ Merging spans at the highest of the members' indexes would let any node mend. Bu
 would have to know. One node is enough, and the furthest always can.
 
 **Tests** `a_flipped_bit_in_a_table_on_every_node_heals_unaided`, which failed without the fix. `crates/store/src/tests/mend.rs` compares the result with a model, for members
-at different indexes. Its `no_rows_are_taken_from_a_member_that_is_ahead_or_has_another_history` failed without the check of the running hash.
+at different indexes. Its `no_rows_are_taken_from_a_member_that_is_ahead_or_has_another_history` failed without the check of the running hash. A review
+found that one bad slot kept the furthest node from mending. `a_bad_slot_keeps_no_member_from_mending_its_tables` failed until such a file was passed over.
 
 **Cost** One more request in the peer protocol. A node that mends writes all of its tables again, and restarts once. That has not been measured on a large state. A cluster in which
 no member's state opens, or every member has a bad block around the same key, still needs `recover`.

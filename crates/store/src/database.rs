@@ -13,7 +13,7 @@ use tidemark_log::Index;
 
 use crate::blobs::{
     BlobContext, BlobList, BlobStore, BlobTombstones, DAMAGE_FILE, LIST_FILE, Rows,
-    check_rows_have_values,
+    check_rows_have_values, find_orphans,
 };
 use crate::checksum::{FileInfo, crc32c};
 use crate::config::StoreConfig;
@@ -298,9 +298,13 @@ impl<'a> ReadOnlyDatabase<'a> {
     }
 
     /// Fails unless the blob files have a slot for the value of every row. It reads all rows and slots.
-    /// Returns the values that have neither a row nor a tombstone.
-    pub fn check_rows_have_values(&self) -> Result<Vec<ValueId>, StoreError> {
+    pub fn check_rows_have_values(&self) -> Result<(), StoreError> {
         check_rows_have_values(&&self.db, &self.blob_list, self.path)
+    }
+
+    /// See [`find_orphans`].
+    pub fn orphans(&self) -> Result<Vec<ValueId>, StoreError> {
+        find_orphans(&&self.db, &self.blob_list, self.path)
     }
 
     /// All the files that it consists of.

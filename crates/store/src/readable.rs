@@ -219,7 +219,7 @@ impl ReadableState {
                 "it does not read the same twice",
             ));
         }
-        ReadOnlyDatabase::open(target, &config, &cache)?.check_rows_have_values().map(drop)
+        ReadOnlyDatabase::open(target, &config, &cache)?.check_rows_have_values()
     }
 
     fn write_rows(&self, rocks: &Rocks) -> Result<(), StoreError> {

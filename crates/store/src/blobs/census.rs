@@ -7,6 +7,7 @@
 //! memory. So one pass adds up, for each blob file, a hash of the blobs that the rows refer to. Only the
 //! files whose own sum differs are compared blob by blob, in further passes.
 
+use std::cell::RefCell;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -61,28 +62,54 @@ impl Sum {
 }
 
 /// Fails unless the blob files of `list`, which are in `path`, have a slot for the blob of each row. It
-/// reads no value. Returns the blobs that have neither a row nor a tombstone.
+/// reads no value.
 pub(crate) fn check_rows_have_values(
     rows: &dyn Rows,
     list: &BlobList,
     path: &Path,
+) -> Result<(), StoreError> {
+    compare_with_slots(rows, list, path, &Err).map(drop)
+}
+
+/// Returns the blobs that have neither a row nor a tombstone, and fails if a row has no slot. It passes
+/// over a file whose slots are damaged, which a node can repair later.
+pub(crate) fn find_orphans(
+    rows: &dyn Rows,
+    list: &BlobList,
+    path: &Path,
+) -> Result<Vec<ValueId>, StoreError> {
+    compare_with_slots(rows, list, path, &|error| error.into_fault().map(drop))
+}
+
+/// Returns the orphans. A file whose slots cannot be read is passed over if `on_bad_slots` allows it.
+fn compare_with_slots(
+    rows: &dyn Rows,
+    list: &BlobList,
+    path: &Path,
+    on_bad_slots: &dyn Fn(StoreError) -> Result<(), StoreError>,
 ) -> Result<Vec<ValueId>, StoreError> {
     let ends: Vec<_> = list.records.iter().map(|record| record.last).collect();
+    let (passed_over, mut orphans) = (RefCell::new(Vec::new()), Vec::new());
     let mut held = |place: usize| {
         let file = BlobFile::new(Arc::new(RealDisk), path, list.records[place]);
-        let slots = file.slots()?.into_iter().filter(|slot| file.ids().contains(&slot.id));
+        let slots = file.slots().or_else(|error| {
+            passed_over.borrow_mut().push(file.ids());
+            on_bad_slots(error).map(|()| Vec::new())
+        })?;
+        let slots = slots.into_iter().filter(|slot| file.ids().contains(&slot.id));
         Ok(slots.map(|slot| (slot.id, slot.len)).collect())
     };
-    let mut orphans = Vec::new();
-    compare(rows, &ends, &mut held, &mut |difference| match difference {
-        Difference::Lacking((id, _)) => {
-            let detail = format!("a row of revision {} has no value", id.index);
-            Err(StoreError::damaged(path, detail))
+    compare(rows, &ends, &mut held, &mut |difference| {
+        match difference {
+            Difference::Orphan(id) => orphans.push(id),
+            Difference::Lacking((id, _)) => {
+                if !passed_over.borrow().iter().any(|ids| ids.contains(&id)) {
+                    let detail = format!("a row of revision {} has no value", id.index);
+                    return Err(StoreError::damaged(path, detail));
+                }
+            }
         }
-        Difference::Orphan(id) => {
-            orphans.push(id);
-            Ok(())
-        }
+        Ok(())
     })?;
     Ok(orphans)
 }

@@ -59,7 +59,7 @@ mod upgrade;
 mod writer;
 
 pub(crate) use self::buffer::{BlobBuffer, is_blob};
-pub(crate) use self::census::{Reference, Rows, Stream, check_rows_have_values};
+pub(crate) use self::census::{Reference, Rows, Stream, check_rows_have_values, find_orphans};
 pub(crate) use self::context::BlobContext;
 pub(crate) use self::damage::DAMAGE_FILE;
 pub use self::damage::DamageReport;

@@ -184,7 +184,7 @@ impl StateReceiver {
         if checked.as_ref().is_err_and(StoreError::is_damage) {
             self.deleter.delete(&path)?;
         }
-        checked.map(|_| StagedCheckpoint { files, listing, _claim: claim })
+        checked.map(|()| StagedCheckpoint { files, listing, _claim: claim })
     }
 
     fn claim(&self) -> Result<Arc<Claim>, StoreError> {

@@ -66,7 +66,7 @@ impl Mending<'_> {
 
         database.blobs.link_into(target)?;
         // A member deletes the tombstones of the values that it has collected, which may still be here.
-        let orphans = ReadOnlyDatabase::open(target, config, cache)?.check_rows_have_values()?;
+        let orphans = ReadOnlyDatabase::open(target, config, cache)?.orphans()?;
         self.factory.add_tombstones(target, orphans.into_iter().map(Ok), index)
     }
 

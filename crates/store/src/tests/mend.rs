@@ -4,12 +4,12 @@ use std::fs;
 
 use fastrand::Rng;
 use tempfile::TempDir;
-use tidemark_etcd::pb::DeleteRangeRequest;
-use tidemark_kv::{Request, kind};
+use tidemark_etcd::pb::{DeleteRangeRequest, RangeRequest};
+use tidemark_kv::{MemoryState, Request, kind, read};
 use tidemark_log::{Entry, Log};
 
 use super::blobs::open_log;
-use super::{History, Serial, contents, eventually, files_named, flip, open, put};
+use super::{History, Serial, contents, eventually, everything, files_named, flip, open, put};
 use crate::{Donors, StateReply, StateRequest, Store, StoreError, verify_state};
 
 /// Each member takes a snapshot after this many entries, and has at most three of them.
@@ -125,4 +125,18 @@ fn a_row_that_no_member_can_read_leaves_the_state_as_it_is() {
     let tables = files_named(member.dir.path(), ".sst");
     member.mend(&[&other]).unwrap_err();
     assert!(contents(&member.store.view()).is_err() && tables.iter().all(|it| it.exists()));
+}
+
+/// Its slots are repaired from the other members afterwards, like those of any state.
+#[test]
+fn a_bad_slot_keeps_no_member_from_mending_its_tables() {
+    let model = history(1);
+    let [member, other] = [30, 70].map(|at| Member::damaged(&model.log, SAVED, &[(0, at)]));
+    let slots = files_named(member.dir.path(), ".slots").remove(0);
+    flip(&slots, 100);
+    member.mend(&[&other]).unwrap();
+    let keys = Request::Range(RangeRequest { keys_only: true, ..everything() });
+    let mut expected = MemoryState::default();
+    expected.apply(&model.log[..SAVED]).unwrap();
+    assert!(read(&member.store.view(), &keys) == read(&expected, &keys));
 }
