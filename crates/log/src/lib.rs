@@ -47,6 +47,7 @@ mod open;
 mod position;
 mod progress;
 mod reader;
+mod record_search;
 mod runtime;
 mod salvage;
 mod scanner;

@@ -1,6 +1,5 @@
 //! Recovers the entries behind damage, for a member that has no peer to ask.
 
-mod records;
 mod runs;
 
 use std::io;
@@ -17,7 +16,7 @@ use crate::format::list::{self, List};
 use crate::format::meta::{self, MetaRecord};
 use crate::format::{BLOCK, Salt, head, record};
 use crate::mirrored::{Access, MirroredFile};
-use crate::{Config, Entry, Error, Index, Log, Meta, Position, Result, layout};
+use crate::{Config, Entry, Error, Index, Log, Meta, Position, Result, layout, record_search};
 use runs::Run;
 
 /// How much is handed to the new log at a time.
@@ -183,11 +182,11 @@ impl Salvage {
 
 impl Source {
     /// The file's bytes from its first record on, and the records in them.
-    fn read(&self, disk: &dyn Disk) -> Result<(Vec<u8>, Vec<records::Record>)> {
+    fn read(&self, disk: &dyn Disk) -> Result<(Vec<u8>, Vec<record_search::Record>)> {
         let mut bytes = read_around_bad_blocks(disk, &self.path).context("read", &self.path)?;
         let head_len = head::LEN.saturating_sub(self.start);
         bytes.drain(..bytes.len().min(head_len as usize));
-        let mut found = records::find_all(&mut bytes, self.start + head_len, self.salt);
+        let mut found = record_search::find_all(&mut bytes, self.start + head_len, self.salt);
         found.retain(|record| self.indexes.contains(&record.position.index));
         Ok((bytes, found))
     }
@@ -195,7 +194,7 @@ impl Source {
     fn entries(&self, disk: &dyn Disk) -> Result<Vec<Entry>> {
         let (bytes, found) = self.read(disk)?;
         let bytes = Bytes::from(bytes);
-        let entry = |record: records::Record| Entry {
+        let entry = |record: record_search::Record| Entry {
             index: record.position.index,
             term: record.position.term,
             kind: record.kind,

@@ -9,7 +9,7 @@ use crate::{Index, Position};
 /// The CRC-32C polynomial, with its bits reversed as the checksum uses it.
 const POLYNOMIAL: u32 = 0x82F6_3B78;
 
-pub(super) struct Record {
+pub(crate) struct Record {
     pub position: Position,
     pub kind: u8,
     /// Where the payload lies in the bytes.
@@ -20,7 +20,7 @@ pub(super) struct Record {
 
 /// The records in `bytes`, which began at `file_offset` in their segment. Bits that are corrected
 /// are corrected in `bytes`.
-pub(super) fn find_all(bytes: &mut [u8], file_offset: u64, salt: Salt) -> Vec<Record> {
+pub(crate) fn find_all(bytes: &mut [u8], file_offset: u64, salt: Salt) -> Vec<Record> {
     let mut records: Vec<Record> = Vec::new();
     let mut end = 0;
     loop {
