@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crate::format::head::{Point, Points};
-use crate::format::list::{List, Segment};
+use crate::format::list::{Kept, List, Segment};
 use crate::spare::{SegmentFile, Spare};
 use crate::{Config, Error, Index, Position, Result, Stats, Terms};
 
@@ -23,6 +23,8 @@ pub(crate) struct Catalog {
     pub open: VecDeque<OpenSegment>,
     /// Listed on disk, and still empty.
     pub spares: VecDeque<Arc<Spare>>,
+    /// The segments with entries that repairs have cut off.
+    pub kept: Vec<Kept>,
     /// The latest request to truncate the prefix: through which entry, and how many bytes to
     /// retain.
     pub prefix_truncation: Option<(Index, u64)>,
@@ -56,6 +58,7 @@ impl Catalog {
             sealed: list.sealed.into(),
             open: VecDeque::new(),
             spares: VecDeque::new(),
+            kept: list.kept,
             prefix_truncation: None,
             removable_through: Index(0),
             free_bytes: 0,
@@ -92,13 +95,25 @@ impl Catalog {
             terms,
             sealed: self.sealed.iter().copied().collect(),
             open: open.chain(self.spares.iter().map(|spare| spare.file.id)).collect(),
+            kept: self.kept.clone(),
         }
+    }
+
+    /// Whether the entries that a repair cut off still continue the log.
+    pub fn has_salvageable_suffix(&self) -> bool {
+        self.kept.iter().any(|kept| !kept.is_abandoned)
+    }
+
+    /// Notes that the log goes on without the entries that repairs have cut off.
+    pub fn abandon_kept(&mut self) {
+        self.kept.iter_mut().for_each(|kept| kept.is_abandoned = true);
+        self.kept.retain(Kept::is_needed);
     }
 
     /// The length of the list if every segment were sealed, and one more were added.
     pub fn list_len_max(&self) -> usize {
         let segments = self.sealed.len() + self.open.len() + self.spares.len() + 1;
-        List::len_max(self.terms.ends().len(), segments)
+        List::len_max(self.terms.ends().len(), segments + self.kept.len())
     }
 
     /// How many open segments can be sealed. A later entry must be durable, and not only their

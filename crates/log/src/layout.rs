@@ -32,21 +32,10 @@ pub(crate) fn segment_number(name: &str) -> Option<u64> {
     (number <= SEGMENT_NUMBER_MAX && segment_name(number) == name).then_some(number)
 }
 
-/// A segment's name in [`CUT_OFF`]. It has the salt, without which no record can be read: the list
-/// is about to forget it, and the segment's first blocks may be destroyed.
+/// A segment's name in [`CUT_OFF`]. Numbers are used again, so the salt keeps it from replacing an
+/// earlier one.
 pub(crate) fn cut_off_name(number: u64, salt: u64) -> String {
-    format!("{}.salt-{salt:016x}", segment_name(number))
-}
-
-/// The salt in a [`cut_off_name`].
-pub(crate) fn cut_off_salt(name: &str) -> Option<u64> {
-    u64::from_str_radix(name.split_once(".salt-")?.1, 16).ok()
-}
-
-/// A segment's name in [`CUT_OFF`] if no list gives its salt. Numbers are used again, so `nonce`
-/// keeps it from replacing an earlier one.
-pub(crate) fn unlisted_name(number: u64, nonce: u64) -> String {
-    format!("{}.unlisted-{nonce:016x}", segment_name(number))
+    format!("{}.{salt:016x}", segment_name(number))
 }
 
 /// Low enough that counting on from any number found on disk cannot overflow.

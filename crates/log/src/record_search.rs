@@ -38,6 +38,13 @@ pub(crate) fn find_all(bytes: &mut [u8], file_offset: u64, salt: Salt) -> Vec<Re
     }
 }
 
+/// How many of `bytes` belong to records, including damaged ones whose header is left.
+pub(crate) fn extent(bytes: &mut [u8], file_offset: u64, salt: Salt) -> usize {
+    let readable = find_all(bytes, file_offset, salt).last().map_or(0, |last| last.payload.end);
+    let end_of = |at| Some(at + header_at(bytes, at, salt)?.len);
+    (readable..bytes.len()).filter_map(end_of).max().unwrap_or(readable)
+}
+
 fn header_at(bytes: &[u8], at: usize, salt: Salt) -> Option<Header> {
     let header = Header::decode(bytes.get(at..)?, salt)?;
     let is_plausible = (1..=Index::BASE_MAX.0).contains(&header.position.index.0);

@@ -103,6 +103,9 @@ fn report(salvage: &Salvage, base: Option<Position>) -> bool {
     for index in salvage.corrected() {
         println!("One flipped bit was corrected in entry {index}.");
     }
+    for path in salvage.left_out() {
+        println!("{} is left out: the log may have gone on without its entries.", path.display());
+    }
     let mark = salvage.synced_mark();
     if next.unwrap_or(Index(1)) <= mark.index {
         println!("The end is missing: the log had reached {mark}.");

@@ -4,7 +4,7 @@
 //! 1. A segment is in the list before its first entry is written.
 //! 2. A segment is sealed only when its entries are durable.
 //! 3. A file is shortened, reused or deleted only when both copies of the list allow it, and never
-//!    while it is shared with the host.
+//!    while it is shared with the host or kept by a repair.
 //! 4. Truncating the prefix needs neither free space nor a new file descriptor. All other work is
 //!    postponed when it lacks one of them, and never stops the log for that reason.
 
@@ -17,7 +17,7 @@ use tidemark_disk::{AlignedBuf, Disk, OpenMode};
 
 use super::Engine;
 use crate::error::{Context, unless_shortage};
-use crate::format::list::{Segment, SegmentId};
+use crate::format::list::{List, Segment, SegmentId};
 use crate::format::{BLOCK, head};
 use crate::layout::is_shared;
 use crate::mirrored::MirroredFile;
@@ -216,8 +216,14 @@ impl SegmentAllocator {
             let open = engine.catalog.lock().open.len();
             self.seal(engine, open)?;
             let mut catalog = engine.catalog.lock();
+            let old_end = catalog.terms.last();
             change(&mut catalog.terms);
             let (base, end) = (catalog.terms.base(), catalog.terms.last());
+            // A host whose snapshot is ahead of the repaired log resets the log to that snapshot.
+            // That gives up none of the entries behind the snapshot.
+            if end.index <= old_end.index {
+                catalog.abandon_kept();
+            }
             let kept = catalog.sealed.partition_point(|s| base != end && s.first <= end.index);
             let dropped = catalog.sealed.split_off(kept);
             if let Some(segment) = catalog.sealed.back_mut() {
@@ -231,8 +237,23 @@ impl SegmentAllocator {
             let list = catalog.to_list(&engine.config);
             drop(catalog);
             self.list_files.save(&list.encode())?;
-            self.set_free(&dropped);
+            self.set_free(&dropped, &list);
             Ok(())
+        })
+    }
+
+    /// Records that the log goes on without the entries that repairs have cut off. It needs no
+    /// space, since the list does not grow.
+    ///
+    /// A repair cuts off entries 92 to 2,000, and the host appends others, up to 300. A salvage that
+    /// did not know this would put the old entries from 301 on behind them.
+    pub(super) fn abandon_kept(&mut self, engine: &Engine) -> Result<()> {
+        engine.guarded(|| {
+            let mut catalog = engine.catalog.lock();
+            catalog.abandon_kept();
+            let list = catalog.to_list(&engine.config);
+            drop(catalog);
+            self.list_files.save(&list.encode())
         })
     }
 
@@ -289,7 +310,7 @@ impl SegmentAllocator {
         self.reservation_is_due = true;
         if !dropped.is_empty() {
             engine.notify(Notice::PrefixTruncated { base: list.terms.base() });
-            self.set_free(&dropped);
+            self.set_free(&dropped, &list);
         }
         Ok(true)
     }
@@ -358,10 +379,11 @@ impl SegmentAllocator {
         Ok(())
     }
 
-    fn set_free(&mut self, segments: &VecDeque<Segment>) {
+    fn set_free(&mut self, segments: &VecDeque<Segment>, list: &List) {
+        let is_free = |it: &&Segment| list.kept_in_place().all(|number| number != it.id.number);
         // The end offset approximates the file's length, which would cost a system call for each
         // file.
-        self.free.extend(segments.iter().map(|segment| (segment.end, segment.id.number)));
+        self.free.extend(segments.iter().filter(is_free).map(|it| (it.end, it.id.number)));
         self.free.sort_unstable();
     }
 

@@ -187,6 +187,10 @@ impl Writer {
     /// Starts the next segment. It is listed already, unless the allocator has fallen behind.
     fn roll(&mut self, engine: &Engine, first: Index) -> Result<()> {
         self.publish(engine)?;
+        // The first append after an open comes through here.
+        if engine.catalog.lock().has_salvageable_suffix() {
+            engine.allocator.lock().abandon_kept(engine)?;
+        }
         let next_spare = || engine.catalog.lock().spares.front().map(Arc::clone);
         if next_spare().is_none() {
             engine.stats.lock().segment_waits += 1;

@@ -6,15 +6,17 @@
 //! count u32 | sealed segment (number u64 | salt u64 | last index u64 | end offset u32) ...
 //! count u32 | open segment (number u64 | salt u64) ...
 //! waits for the ack mark u8
+//! count u32 | kept segment (number u64 | salt u64 | last index u64 | 3 flags u8) ...
 //! ```
 
 use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 
 use bytes::BufMut;
 
 use super::frame::{self, Fields};
 use super::{OFFSET_MAX, Salt, head};
-use crate::layout::SEGMENT_NUMBER_MAX;
+use crate::layout::{self, SEGMENT_NUMBER_MAX};
 use crate::{Index, Mode, Position, Terms};
 
 pub(crate) const MAGIC: frame::Magic = b"TDMKlist";
@@ -37,6 +39,35 @@ pub(crate) struct Segment {
     pub end: u64,
 }
 
+/// A segment from which a repair has taken entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Kept {
+    pub id: SegmentId,
+    /// Its records beyond this had been truncated before the repair.
+    pub last: Index,
+    /// If not, the list was lost: the salt in `id` is only a name, and the true one is in the file.
+    pub was_listed: bool,
+    /// The file is not yet in `cut-off/`, so only this record keeps the log from reusing it.
+    pub is_in_place: bool,
+    /// The log has gone on without those entries, so a salvage must not bring them back.
+    pub is_abandoned: bool,
+}
+
+impl Kept {
+    pub fn new(id: SegmentId, last: Index) -> Self {
+        Self { id, last, was_listed: true, is_in_place: true, is_abandoned: false }
+    }
+
+    /// Whether the list must go on naming it.
+    pub fn is_needed(&self) -> bool {
+        self.is_in_place || !self.is_abandoned
+    }
+
+    pub fn cut_off_path(&self, dir: &Path) -> PathBuf {
+        dir.join(layout::CUT_OFF).join(layout::cut_off_name(self.id.number, self.id.salt.0))
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct List {
     /// Rises whenever the marks may fall: at every open, suffix truncation and reset.
@@ -56,12 +87,14 @@ pub(crate) struct List {
     pub sealed: Vec<Segment>,
     /// The segments that follow, in order. Only a scan can tell how far they were used.
     pub open: Vec<SegmentId>,
+    /// The segments with entries that repairs have cut off.
+    pub kept: Vec<Kept>,
 }
 
 impl List {
     /// The most that a list with so many terms and segments can take when it is encoded.
     pub fn len_max(terms: usize, segments: usize) -> usize {
-        55 + 16 * terms + 28 * segments
+        59 + 16 * terms + 28 * segments
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -90,7 +123,13 @@ impl List {
             put_id(&mut body, id);
         }
         body.put_u8(self.waits_for_ack_mark.into());
-        let segments = self.sealed.len() + self.open.len();
+        body.put_u32_le(self.kept.len() as u32);
+        for kept in &self.kept {
+            put_id(&mut body, kept.id);
+            body.put_u64_le(kept.last.0);
+            body.extend([kept.was_listed, kept.is_in_place, kept.is_abandoned].map(u8::from));
+        }
+        let segments = self.sealed.len() + self.open.len() + self.kept.len();
         assert!(body.len() <= Self::len_max(self.terms.ends().len(), segments));
         body
     }
@@ -120,6 +159,18 @@ impl List {
         }
         let open = (0..fields.u32()?).map(|_| take_id(&mut fields)).collect::<Option<_>>()?;
         let waits_for_ack_mark = fields.flag().unwrap_or(false);
+        let take_kept = |fields: &mut Fields<'_>| {
+            let number = fields.u64().filter(|&number| number <= SEGMENT_NUMBER_MAX)?;
+            Some(Kept {
+                id: SegmentId { number, salt: Salt(fields.u64()?) },
+                last: Index(fields.u64()?),
+                was_listed: fields.flag()?,
+                is_in_place: fields.flag()?,
+                is_abandoned: fields.flag()?,
+            })
+        };
+        let kept_count = fields.u32().unwrap_or(0);
+        let kept = (0..kept_count).map(|_| take_kept(&mut fields)).collect::<Option<_>>()?;
         let consistent = first == terms.last().index + 1 && mark.index >= terms.last().index;
         consistent.then_some(Self {
             epoch,
@@ -130,11 +181,28 @@ impl List {
             terms,
             sealed,
             open,
+            kept,
         })
+    }
+
+    /// Names a segment from which a repair takes entries.
+    pub fn keep(&mut self, segment: Kept) {
+        match self.kept.iter_mut().find(|kept| kept.id == segment.id) {
+            // What an earlier repair took from it still continues the log.
+            Some(earlier) if !earlier.is_abandoned => earlier.is_in_place = true,
+            Some(earlier) => *earlier = segment,
+            None => self.kept.push(segment),
+        }
+    }
+
+    /// The files that must not be changed although they may hold no entry of the log.
+    pub fn kept_in_place(&self) -> impl Iterator<Item = u64> {
+        self.kept.iter().filter(|kept| kept.is_in_place).map(|kept| kept.id.number)
     }
 
     /// Every file that it names.
     pub fn numbers(&self) -> impl Iterator<Item = u64> {
-        self.sealed.iter().map(|segment| &segment.id).chain(&self.open).map(|id| id.number)
+        let ids = self.sealed.iter().map(|segment| &segment.id).chain(&self.open);
+        ids.map(|id| id.number).chain(self.kept_in_place())
     }
 }

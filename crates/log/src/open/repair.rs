@@ -1,12 +1,13 @@
 //! Turns what was found into an open log.
 //!
 //! 1. Save the host's meta, with a new nonce. From here on its doubt cannot be forgotten.
-//!    If the log is damaged, keep the damaged segments for a salvage.
 //! 2. If the exact ack mark is known, put it into the runtime copy. The old list may be its only
 //!    proof.
 //! 3. Save a list in which the prefix is sealed and nothing is open. Whatever lay behind a tear is
 //!    now outside the log for good, and new entries go to a new segment under a new salt.
+//!    If the log is damaged, that list also names the segments that are kept for a salvage.
 //! 4. Lower the runtime mark to the end of the prefix.
+//! 5. Put the kept segments into `cut-off/`, as far as the disk allows.
 //!
 //! Step 4 must follow step 3. Otherwise a crash between the two would leave the damage next to a
 //! lowered runtime mark, and the next open would report that mark as exact.
@@ -62,9 +63,11 @@ impl RepairPlan {
         meta_files.save(&record.encode())?;
 
         if survey.unreadable == Some(Loss::ListLost) {
-            cut_off::keep_unlisted(&*disk, dir, nonce)?;
+            survey.list.kept = cut_off::unlisted(&*disk, dir, nonce)?;
         } else if damaged {
-            cut_off::keep_damaged(&*disk, dir, &survey.segments_beyond_the_prefix())?;
+            for segment in survey.segments_beyond_the_prefix() {
+                survey.list.keep(segment);
+            }
         }
 
         let list = &mut survey.list;
@@ -97,6 +100,9 @@ impl RepairPlan {
             runtime.set_meta_saves(meta_files.saves)?;
         }
 
+        if cut_off::hand_over(&*disk, dir, &mut survey.list) {
+            survey.list_files.save(&survey.list.encode())?;
+        }
         for (id, points) in &survey.indexes {
             let path = layout::segment_path(dir, id.number);
             if is_shared(&*disk, &path) {
@@ -107,7 +113,9 @@ impl RepairPlan {
             let written = file.write_at(head::INDEX_OFFSET, &points.encode(id.salt));
             unless_shortage(written.context("write", &path))?;
         }
-        if let Some(last) = survey.list.sealed.last() {
+        if let Some(last) = survey.list.sealed.last()
+            && survey.list.kept_in_place().all(|number| number != last.id.number)
+        {
             engine::shorten(&*disk, &config, last, u64::MAX)?;
         }
 

@@ -14,7 +14,7 @@ use super::verdict::{Loss, Tail, higher};
 use crate::bad_blocks::BadBlocks;
 use crate::error::Context;
 use crate::format::head::{self, Marks, Point, Points};
-use crate::format::list::{self, List, Segment, SegmentId};
+use crate::format::list::{self, Kept, List, Segment, SegmentId};
 use crate::format::meta::MetaRecord;
 use crate::mirrored::{Access, MirroredFile};
 use crate::scanner::Scanner;
@@ -27,8 +27,8 @@ pub(super) struct Survey {
     pub list: List,
     /// The indexes of the segments that were scanned.
     pub indexes: Vec<(SegmentId, Points)>,
-    /// Listed segments that hold no entry of the prefix.
-    dropped: Vec<SegmentId>,
+    /// The segments that were scanned, each with the last entry that the list allowed it.
+    scanned: Vec<(SegmentId, Index)>,
     /// Why the ack mark on disk may have been higher.
     pub unreadable: Option<Loss>,
     pub tear: Option<Tail>,
@@ -113,12 +113,12 @@ impl Survey {
     }
 
     pub fn empty(list_files: MirroredFile) -> Self {
-        let (list, indexes, dropped) = Default::default();
+        let (list, indexes, scanned) = Default::default();
         Self {
             list_files,
             list,
             indexes,
-            dropped,
+            scanned,
             unreadable: None,
             tear: None,
             bad_blocks: BTreeSet::new(),
@@ -154,15 +154,13 @@ impl Survey {
         self.bad_blocks.extend(found.offsets.iter().map(|offset| (path.to_owned(), *offset)));
     }
 
-    /// The segments that may hold records beyond the prefix: its last one, and the dropped ones.
-    pub fn segments_beyond_the_prefix(&self) -> Vec<SegmentId> {
-        self.list
-            .sealed
-            .last()
-            .map(|last| last.id)
-            .into_iter()
-            .chain(self.dropped.clone())
-            .collect()
+    /// The segments that may hold entries beyond the prefix.
+    pub fn segments_beyond_the_prefix(&self) -> Vec<Kept> {
+        let (end, sealed) = (self.list.terms.last().index, &self.list.sealed);
+        let earlier = &sealed[..sealed.len().saturating_sub(1)];
+        let is_earlier = |id| earlier.iter().any(|segment| segment.id == id);
+        let beyond = self.scanned.iter().filter(|&&(id, last)| last > end && !is_earlier(id));
+        beyond.map(|&(id, last)| Kept::new(id, last)).collect()
     }
 
     pub fn tail(&self, dir: &Path) -> Option<Tail> {
@@ -222,10 +220,8 @@ impl Surveyor<'_> {
     /// Extends the prefix by the entries that this segment has for it, up to `through`.
     fn scan(&mut self, id: SegmentId, file: Option<Arc<dyn File>>, through: Index) -> Result<()> {
         let (access, survey) = (self.access, &mut self.survey);
-        let Some(file) = file else {
-            survey.dropped.push(id);
-            return Ok(());
-        };
+        let Some(file) = file else { return Ok(()) };
+        survey.scanned.push((id, through));
         let path = layout::segment_path(self.dir, id.number);
         let terms = &mut survey.list.terms;
         let first = terms.last().index + 1;
@@ -248,9 +244,7 @@ impl Surveyor<'_> {
         }
         let last = terms.last().index;
         survey.note_bad_blocks(&path, &scanner.bad_blocks);
-        if last < first {
-            survey.dropped.push(id);
-        } else {
+        if last >= first {
             survey.list.sealed.push(Segment { id, first, last, end });
             survey.indexes.push((id, points));
         }

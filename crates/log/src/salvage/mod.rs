@@ -41,6 +41,7 @@ pub struct Salvage {
     sources: Vec<Source>,
     runs: Vec<Run>,
     corrected: Vec<Index>,
+    left_out: Vec<PathBuf>,
     payload_bytes_max: usize,
 }
 
@@ -57,7 +58,7 @@ struct Source {
 
 impl Salvage {
     /// Reads all segments of the log in `dir`, which must not be running. That includes what
-    /// earlier repairs kept in `cut-off`, and works without the list of segments.
+    /// repairs have cut off, unless the log has gone on since. It works without the list of segments.
     pub fn scan(disk: Arc<dyn Disk>, dir: &Path) -> Result<Self> {
         disk.list(dir).context("list", dir)?;
         let _lock = crate::open::lock(&*disk, dir)?;
@@ -95,7 +96,11 @@ impl Salvage {
         corrected.dedup();
         let synced_mark = Log::inspect(disk.clone(), dir)?.synced_mark.max(record.mark);
         let listed_base = list.map(|list| list.terms.base());
-        let runs = runs::choose(found);
+        let runs = runs::after(listed_base.unwrap_or_default(), runs::choose(found));
+        let cut_off = dir.join(layout::CUT_OFF);
+        let names = disk.list(&cut_off).unwrap_or_default();
+        let mut left_out: Vec<PathBuf> = names.iter().map(|name| cut_off.join(name)).collect();
+        left_out.retain(|path| sources.iter().all(|source| source.path != *path));
         Ok(Self {
             disk,
             meta: record.meta,
@@ -104,6 +109,7 @@ impl Salvage {
             sources,
             runs,
             corrected,
+            left_out,
             payload_bytes_max,
         })
     }
@@ -117,6 +123,12 @@ impl Salvage {
     /// The entries in which one flipped bit was corrected.
     pub fn corrected(&self) -> &[Index] {
         &self.corrected
+    }
+
+    /// The files in `cut-off` that were not read, because the log has gone on without their entries
+    /// or no list says that it has not.
+    pub fn left_out(&self) -> &[PathBuf] {
+        &self.left_out
     }
 
     /// The log had been synced at least this far, as far as its files still say.
@@ -228,37 +240,79 @@ fn read_around_bad_blocks(disk: &dyn Disk, path: &Path) -> io::Result<Vec<u8>> {
 fn find_sources(disk: &dyn Disk, dir: &Path, list: Option<&List>) -> Result<Vec<Source>> {
     let unsealed = list.map_or(Index(1), |list| list.terms.last().index + 1)..=Index(u64::MAX);
     let mut sources = Vec::new();
-    let mut add = |path: PathBuf, salt: Option<Salt>, start, indexes| {
+    let mut add = |path: PathBuf, salt: Option<Salt>, indexes| {
         let salt = salt.filter(|_| disk.stat(&path).is_ok());
-        sources.extend(salt.map(|salt| Source { path, salt, start, indexes }));
+        sources.extend(salt.map(|salt| Source { path, salt, start: 0, indexes }));
     };
     if let Some(list) = list {
         for segment in &list.sealed {
             let path = layout::segment_path(dir, segment.id.number);
-            add(path, Some(segment.id.salt), 0, segment.first..=segment.last);
+            add(path, Some(segment.id.salt), segment.first..=segment.last);
         }
         for id in &list.open {
-            add(layout::segment_path(dir, id.number), Some(id.salt), 0, unsealed.clone());
+            add(layout::segment_path(dir, id.number), Some(id.salt), unsealed.clone());
         }
+        for kept in list.kept.iter().filter(|kept| !kept.is_abandoned) {
+            let mut path = kept.cut_off_path(dir);
+            if kept.is_in_place && disk.stat(&path).is_err() {
+                path = layout::segment_path(dir, kept.id.number);
+            }
+            let salt = if kept.was_listed { Some(kept.id.salt) } else { read_salt(disk, &path)? };
+            // Its copy of the log's last entry shows whether it continues this log.
+            add(path, salt, list.terms.last().index..=kept.last);
+        }
+        let kept_earlier = kept_by_an_earlier_build(disk, dir, list, &sources)?;
+        sources.extend(kept_earlier);
     } else {
         for name in disk.list(dir).context("list", dir)? {
             if layout::segment_number(&name).is_some() {
-                add(dir.join(&name), read_salt(disk, &dir.join(&name))?, 0, unsealed.clone());
+                add(dir.join(&name), read_salt(disk, &dir.join(&name))?, unsealed.clone());
             }
         }
     }
+    Ok(sources)
+}
+
+/// What the last repair by an earlier build left in `cut-off`, if the log still ends where that
+/// repair cut it. No list names those files: whole segments under their own names, and the bytes
+/// behind the last entry as a piece without a head.
+fn kept_by_an_earlier_build(
+    disk: &dyn Disk,
+    dir: &Path,
+    list: &List,
+    listed: &[Source],
+) -> Result<Vec<Source>> {
     let cut_off = dir.join(layout::CUT_OFF);
-    for name in disk.list(&cut_off).unwrap_or_default() {
-        // Earlier builds kept a piece without a head. Its salt is in the segment that it is from.
-        let piece =
-            name.split_once(".from-").and_then(|(of, at)| Some((of, at.parse::<u32>().ok()?)));
-        let (head_path, start) =
-            piece.map_or((cut_off.join(&name), 0), |(of, at)| (dir.join(of), at));
-        let salt = match layout::cut_off_salt(&name) {
-            Some(salt) => Some(Salt(salt)),
-            None => read_salt(disk, &head_path)?,
-        };
-        add(cut_off.join(&name), salt, start.into(), unsealed.clone());
+    let names = disk.list(&cut_off).unwrap_or_default();
+    let indexes = list.terms.last().index + 1..=Index(u64::MAX);
+    let mut sources = Vec::new();
+    if let Some(last) = list.sealed.last() {
+        let piece = format!("{}.from-{}", layout::segment_name(last.id.number), last.end);
+        if !names.contains(&piece) {
+            return Ok(Vec::new());
+        }
+        let (path, salt) = (cut_off.join(piece), last.id.salt);
+        sources.push(Source { path, salt, start: last.end, indexes: indexes.clone() });
+    }
+    for name in names.iter().filter(|name| layout::segment_number(name).is_some()) {
+        let (path, indexes) = (cut_off.join(name), indexes.clone());
+        let salt = read_salt(disk, &path)?;
+        sources.extend(salt.map(|salt| Source { path, salt, start: 0, indexes }));
+    }
+    if sources.is_empty() {
+        return Ok(sources);
+    }
+    // A record in an open segment was appended since. One beyond the last entry, but before the
+    // piece, was truncated since.
+    let sealed_end = |source: &Source| {
+        list.sealed.last().filter(|last| last.id.salt == source.salt).map(|last| last.end)
+    };
+    for source in listed.iter().filter(|source| *source.indexes.end() >= list.terms.last().index) {
+        let end = sealed_end(source).unwrap_or(u64::MAX);
+        let unbounded = Source { path: source.path.clone(), indexes: indexes.clone(), ..*source };
+        if unbounded.read(disk)?.1.iter().any(|it| head::LEN + it.payload.end as u64 <= end) {
+            return Ok(Vec::new());
+        }
     }
     Ok(sources)
 }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use crate::format::Salt;
-use crate::{Index, Term};
+use crate::{Index, Position, Term};
 
 /// Consecutive entries of one term that were found in one file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +51,20 @@ pub(super) fn choose(mut found: Vec<Run>) -> Vec<Run> {
         }
     }
     chosen
+}
+
+/// The chosen runs behind `base`, or none if they are of a history that does not lead through it.
+pub(super) fn after(base: Position, mut runs: Vec<Run>) -> Vec<Run> {
+    let contradicts = |run: &Run| {
+        (run.indexes().contains(&base.index) && run.term != base.term)
+            || (run.last > base.index && run.term < base.term)
+    };
+    if runs.iter().any(contradicts) {
+        return Vec::new();
+    }
+    runs.retain(|run| run.last > base.index);
+    runs.iter_mut().for_each(|run| run.first = run.first.max(base.index + 1));
+    runs
 }
 
 #[cfg(test)]

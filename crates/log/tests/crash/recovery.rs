@@ -1,10 +1,11 @@
 //! Crashes a copy of the machine, opens its log, and checks that. Then crashes the recovery too.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use fastrand::Rng;
 use tidemark_log::{
-    Config, Disk, Entry, Error, FaultDisk, Found, Index, Log, Loss, Meta, Position, SteppedLog,
+    Config, Entry, Error, FaultDisk, Found, Index, Log, Loss, Meta, Position, Salvage, SteppedLog,
     Term, Verdict,
 };
 
@@ -90,8 +91,7 @@ impl Examiner {
         );
         let is_damaged = matches!(&found.verdict,
             Verdict::PossiblyLost { reason, .. } if *reason != Loss::CacheLost);
-        let damaged = self.damaged.as_ref().filter(|_| is_damaged);
-        let (damaged, lists) = (damaged.and_then(|path| disk.read(path).ok()), self.lists(disk));
+        let salvageable = is_damaged.then(|| self.salvageable(disk)).transpose()?;
         let meta = Meta { term: Term(self.rng.u64(..)), vote: None, host: "doubt".into() };
         let log = found.accept_stepped(meta.clone()).map_err(words)?;
         let machines = disk.take_forks();
@@ -134,23 +134,21 @@ impl Examiner {
                 found.verdict
             );
             require!(found.copied.is_none(), "the repair made it look like a copy");
-            if let Some(damaged) = damaged.as_ref().filter(|_| self.lists(&machine) != lists) {
-                require!(self.has_kept(&machine, damaged), "the damaged segment was given up");
+            if let Some(before) = &salvageable {
+                let after = self.salvageable(&machine)?;
+                require!(after == *before, "a salvage found {before:?}, and now finds {after:?}");
             }
         }
         got.meta = meta;
         Ok((log, got))
     }
 
-    fn lists(&self, disk: &FaultDisk) -> [Option<Vec<u8>>; 2] {
-        ["list.a", "list.b"].map(|name| disk.read(&self.config.dir.join(name)).ok())
-    }
-
-    /// Whether a segment with these bytes is there for a salvage.
-    fn has_kept(&self, disk: &FaultDisk, segment: &[u8]) -> bool {
-        let dir = self.config.dir.join("cut-off");
-        let names = disk.list(&dir).unwrap_or_default();
-        names.iter().any(|name| disk.read(&dir.join(name)).is_ok_and(|bytes| bytes == segment))
+    /// The entries that a salvage would find.
+    fn salvageable(&self, disk: &FaultDisk) -> Checked<Vec<RangeInclusive<Index>>> {
+        let disk = disk.fork();
+        disk.record_forks(false);
+        disk.crash();
+        Ok(Salvage::scan(Arc::new(disk), &self.config.dir).map_err(words)?.ranges())
     }
 
     pub fn is_relaxed(&self) -> bool {

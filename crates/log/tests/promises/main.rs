@@ -3,6 +3,7 @@
 mod bad_sectors;
 mod compatibility;
 mod copies;
+mod cut_off;
 mod damage;
 mod hostile;
 mod kill;

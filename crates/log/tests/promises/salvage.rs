@@ -196,7 +196,16 @@ fn a_later_repair_keeps_what_an_earlier_one_kept() {
             rig.disk.flip_bit(&tail.path, tail.end_offset - 1).unwrap();
         }
         rig.open().close().unwrap();
-        assert_eq!(readable(&rig).last(), Some(&(Index(6)..=Index(600))));
+        assert_eq!(readable(&rig), [Index(1)..=Index(5)]);
+
+        // The log went on without the old entries, so they are salvaged in a directory of their own.
+        let old = Rig { disk: rig.disk.clone(), config: Config::new("/old", "/run") };
+        rig.disk.create_dir(&old.config.dir).unwrap();
+        rig.disk.hard_link(&rig.path("meta.a"), &old.path("meta.a")).unwrap();
+        for path in Salvage::scan(rig.seam(), &rig.config.dir).unwrap().left_out() {
+            rig.disk.hard_link(path, &old.config.dir.join(path.file_stem().unwrap())).unwrap();
+        }
+        assert_eq!(readable(&old), [Index(1)..=Index(600)]);
     }
 }
 
@@ -214,4 +223,14 @@ fn a_piece_that_an_earlier_build_cut_off_is_still_read() {
     let piece = rig.path(&format!("cut-off/{}.from-{end}", path.file_name().unwrap().display()));
     rig.disk.open(&piece, OpenMode::Create).unwrap().write_at(0, &bytes[end as usize..]).unwrap();
     assert_eq!(readable(&rig), [Index(1)..=Index(2000)]);
+
+    for op in [
+        Op::TruncateSuffix { from: Index(50) },
+        Op::Append(vec![entry(rig.inspect().terms.last().index.0 + 1)]),
+    ] {
+        let rig = rig.fork();
+        apply(&mut rig.open(), op);
+        rig.disk.crash();
+        assert_eq!(readable(&rig), [Index(1)..=rig.inspect().terms.last().index]);
+    }
 }
