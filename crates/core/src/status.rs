@@ -74,7 +74,7 @@ pub struct Status {
     pub seed: bool,
     /// Its disk holds a cluster's data, but is not a member: it was taken for a copy, or removed.
     pub unseated: bool,
-    /// The size of the logs and states that it has set aside.
+    /// The size of the logs and states that it has set aside, and of what repairs cut off its log.
     pub set_aside_bytes: u64,
     /// In plain words: what needs an operator's attention, but does not keep it from serving.
     pub warnings: Vec<String>,

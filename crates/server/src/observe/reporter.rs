@@ -138,6 +138,8 @@ impl StatusReporter {
         let set_aside = self.sources.set_aside.latest();
         status.set_aside_bytes = set_aside.bytes();
         status.warnings.extend(set_aside.warning());
+        let lacks_nothing = status.ready && !status.doubt && status.possible_loss.is_none();
+        status.warnings.extend(set_aside.cut_off_warning(lacks_nothing));
 
         let disk = self.sources.space.latest();
         status.disk_free_bytes = disk.free_bytes;

@@ -1,5 +1,6 @@
 //! Reports the logs and states that this node has *set aside*: moved into a directory called
-//! `aside`, so that it could start again from an empty one.
+//! `aside`, so that it could start again from an empty one. The segments from which a repair of the
+//! log has taken entries are in `cut-off`, and count too.
 //!
 //! They may hold the only copy of acknowledged writes, so the node never deletes them. They can be
 //! as large as the ledger, so it names them in its log, its status and a metric until an operator
@@ -29,6 +30,8 @@ pub(crate) struct SetAside(watch::Receiver<Arc<Inventory>>);
 pub(crate) struct Inventory {
     directories: Vec<PathBuf>,
     bytes: u64,
+    /// The log's `cut-off` directory and its size, unless it is empty.
+    cut_off: Option<(PathBuf, u64)>,
 }
 
 impl SetAside {
@@ -37,12 +40,12 @@ impl SetAside {
     pub fn watch(config: &Config, background: &Handle) -> Self {
         let parents = [config.log_dir(), config.state_dir()];
         let inventory = Inventory::count(&parents);
-        if let Some(warning) = inventory.warning() {
+        for warning in inventory.warning().into_iter().chain(inventory.cut_off_warning(false)) {
             tracing::warn!("{warning}");
         }
         let (sender, receiver) = watch::channel(Arc::new(inventory));
         background.spawn(async move {
-            while !sender.borrow().directories.is_empty() {
+            while !sender.borrow().is_empty() {
                 tokio::time::sleep(RECOUNT_PERIOD).await;
                 let parents = parents.clone();
                 let count = tokio::task::spawn_blocking(move || Inventory::count(&parents));
@@ -77,11 +80,32 @@ impl Inventory {
         let directories = directories(parents);
         let mut counted = HashSet::new();
         let bytes = directories.iter().map(|path| size(path, &mut counted)).sum();
-        Self { directories, bytes }
+        let cut_off = parents.iter().map(|parent| parent.join("cut-off")).find_map(|path| {
+            let bytes = size(&path, &mut counted);
+            (bytes > 0).then_some((path, bytes))
+        });
+        Self { directories, bytes, cut_off }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.directories.is_empty() && self.cut_off.is_none()
     }
 
     pub fn bytes(&self) -> u64 {
-        self.bytes
+        self.bytes + self.cut_off.as_ref().map_or(0, |(_, bytes)| *bytes)
+    }
+
+    /// `lacks_nothing` says that the node has caught up, and that its cluster reports no loss.
+    pub fn cut_off_warning(&self, lacks_nothing: bool) -> Option<String> {
+        let (path, bytes) = self.cut_off.as_ref()?;
+        let advice = if lacks_nothing {
+            "This node has caught up and its cluster reports no loss, so you may delete it"
+        } else {
+            "It may hold the only copy of some writes, so keep it until this node has caught up \
+             and its cluster reports no loss"
+        };
+        let (bytes, path) = (ByteSize(*bytes), path.display());
+        Some(format!("{path} holds {bytes} that a repair cut off the damaged log. {advice}"))
     }
 
     pub fn warning(&self) -> Option<String> {
@@ -131,5 +155,19 @@ mod tests {
         let inventory = Inventory::count(&parents);
         assert_eq!(inventory.bytes(), 120);
         assert_eq!(inventory.directories, ["log/aside", "log/aside.2", "state/aside"].map(at));
+    }
+
+    #[test]
+    fn what_a_repair_cut_off_is_counted_and_may_be_deleted_only_once_nothing_is_missing() {
+        let dir = tempfile::tempdir().unwrap();
+        let (parents, cut_off) = ([dir.path().to_owned()], dir.path().join("cut-off"));
+        fs::create_dir(&cut_off).unwrap();
+        assert!(Inventory::count(&parents).is_empty());
+
+        fs::write(cut_off.join("1"), [0; 100]).unwrap();
+        let inventory = Inventory::count(&parents);
+        assert_eq!((inventory.bytes(), inventory.warning()), (100, None));
+        assert!(inventory.cut_off_warning(false).unwrap().contains("keep it"));
+        assert!(inventory.cut_off_warning(true).unwrap().contains("you may delete it"));
     }
 }
