@@ -28,9 +28,9 @@ pub(crate) struct Catalog {
     /// The latest request to truncate the prefix: through which entry, and how many bytes to
     /// retain.
     pub prefix_truncation: Option<(Index, u64)>,
-    /// No entry beyond this is removed yet. A request raises it once all that was submitted before
-    /// the request is synced: the host may have appended an entry that replaces the older ones.
-    pub removable_through: Index,
+    /// The latest such request before which everything is synced. No more is removed than it allows
+    /// too: the host may have appended an entry that replaces the older ones.
+    pub synced_prefix_truncation: (Index, u64),
     /// The size of the files that are in no list.
     pub free_bytes: u64,
     pub allocator_has_work: bool,
@@ -60,7 +60,7 @@ impl Catalog {
             spares: VecDeque::new(),
             kept: list.kept,
             prefix_truncation: None,
-            removable_through: Index(0),
+            synced_prefix_truncation: (Index(0), 0),
             free_bytes: 0,
             allocator_has_work: false,
         }
@@ -122,16 +122,19 @@ impl Catalog {
         self.open.iter().take_while(|open| open.segment.last < self.durable.index).count()
     }
 
-    /// Lets the latest request to truncate the prefix take effect as far as `through`.
-    pub fn allow_removal(&mut self, through: Index) {
-        self.removable_through = self.removable_through.max(through);
+    /// Lets this request to truncate the prefix take effect.
+    pub fn allow_removal(&mut self, request: (Index, u64)) {
+        self.synced_prefix_truncation = request;
         self.allocator_has_work |= self.removable_segments() > 0;
     }
 
-    /// How many sealed segments the latest request to truncate the prefix allows to be removed.
+    /// How many sealed segments both the latest request and the latest synced one allow to be removed.
     pub fn removable_segments(&self) -> usize {
-        let Some((through, retain_bytes)) = self.prefix_truncation else { return 0 };
-        let through = through.min(self.removable_through);
+        let Some(latest) = self.prefix_truncation else { return 0 };
+        self.removable_by(latest).min(self.removable_by(self.synced_prefix_truncation))
+    }
+
+    fn removable_by(&self, (through, retain_bytes): (Index, u64)) -> usize {
         let mut count = self.sealed.partition_point(|segment| segment.last <= through);
         let mut retained = 0;
         while count > 0 && retained < retain_bytes {

@@ -233,7 +233,8 @@ impl SegmentAllocator {
             catalog.epoch += 1;
             catalog.prefix_truncation =
                 catalog.prefix_truncation.map(|(through, bytes)| (through.min(end.index), bytes));
-            catalog.removable_through = catalog.removable_through.min(end.index);
+            let (through, bytes) = catalog.synced_prefix_truncation;
+            catalog.synced_prefix_truncation = (through.min(end.index), bytes);
             let list = catalog.to_list(&engine.config);
             drop(catalog);
             self.list_files.save(&list.encode())?;

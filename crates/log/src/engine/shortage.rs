@@ -83,8 +83,8 @@ impl Engine {
         if truncations == QueuedPrefixTruncations::MayOvertake {
             let mut catalog = self.catalog.lock();
             catalog.prefix_truncation = queued_request.or(catalog.prefix_truncation);
-            if let Some((through, _)) = catalog.prefix_truncation {
-                catalog.allow_removal(through);
+            if let Some(request) = catalog.prefix_truncation {
+                catalog.allow_removal(request);
             }
         }
         self.allocator.lock().make_room(self)

@@ -27,8 +27,8 @@ pub(crate) struct Batch {
     pub bytes: u64,
     /// The host asked for this sync, so its mark must not wait for a timer.
     pub is_urgent: bool,
-    /// How far its prefix truncations reach, if it has any.
-    pub truncates_through: Option<Index>,
+    /// Its last request to truncate the prefix: through which entry, and how many bytes to retain.
+    pub prefix_truncation: Option<(Index, u64)>,
 }
 
 impl Batch {
@@ -44,7 +44,7 @@ impl Batch {
         self.entries += later.entries;
         self.bytes += later.bytes;
         self.is_urgent |= later.is_urgent;
-        self.truncates_through = self.truncates_through.max(later.truncates_through);
+        self.prefix_truncation = later.prefix_truncation.or(self.prefix_truncation);
     }
 }
 
@@ -87,8 +87,8 @@ impl Syncer {
                 self.sync_entries(engine, batch, newest)?;
                 self.report_marked(engine);
             }
-            if let Some(through) = batch.truncates_through {
-                engine.catalog.lock().allow_removal(through);
+            if let Some(request) = batch.prefix_truncation {
+                engine.catalog.lock().allow_removal(request);
             }
             if engine.config.wait_for_ack_mark && (has_entries || self.unmarked.is_some()) {
                 self.unmarked = Some(batch.ticket);

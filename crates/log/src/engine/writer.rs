@@ -123,7 +123,7 @@ impl Writer {
         let batch = self.unsynced.get_or_insert_default();
         (batch.last, batch.ticket) = (last, ticket);
         batch.is_urgent |= is_urgent;
-        batch.truncates_through = batch.truncates_through.max(truncation.map(|(index, _)| index));
+        batch.prefix_truncation = truncation.or(batch.prefix_truncation);
         if is_urgent
             || config.mode == Mode::Strict
             || batch.entries == 0

@@ -100,6 +100,22 @@ fn a_prefix_truncation_does_not_overtake_an_append() {
 }
 
 #[test]
+fn a_prefix_truncation_that_retains_less_does_not_overtake_an_append() {
+    let rig = Rig::new();
+    let mut log = rig.open();
+    fill(&mut log, 1..=600);
+    apply(&mut log, Op::TruncatePrefix { through: Index(600), retain_bytes: 1 << 30 });
+    log.submit(Op::Append(entries(601..=601))).unwrap();
+    log.submit(Op::TruncatePrefix { through: Index(600), retain_bytes: 0 }).unwrap();
+    log.step(Step::Write);
+    log.step(Step::Background);
+    rig.disk.set_forgetting(true);
+    rig.disk.power_loss();
+    let terms = rig.examine().unwrap().terms;
+    assert!(terms.base().index == Index(0) || terms.last().index == Index(601), "{terms:?}");
+}
+
+#[test]
 fn prefix_truncations_take_effect_although_each_is_replaced_before_its_sync() {
     let rig = Rig::new();
     let mut log = rig.open();
