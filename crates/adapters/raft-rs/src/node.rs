@@ -252,6 +252,7 @@ impl Node {
     /// For proposals, reads, changes of membership and reports. Its `tick`, `step`, `campaign` and
     /// `ready` know nothing of lost entries: use this type's.
     pub fn raw_mut(&mut self) -> &mut RawNode<Store> {
+        self.step_down_unless_voter();
         &mut self.raw
     }
 
@@ -296,9 +297,13 @@ impl Node {
     }
 
     /// raft-rs leaves a leader in office after its own removal, and panics at its next commit.
+    ///
+    /// If one voter is left, such a leader also takes itself for that voter, and grants a read without
+    /// asking anyone. The host can ask for one before this is called, so granted reads are dropped.
     fn step_down_unless_voter(&mut self) {
         let raft = &mut self.raw.raft;
         if raft.state != StateRole::Follower && !raft.promotable() {
+            raft.read_states.clear();
             raft.become_follower(raft.term, raft::INVALID_ID);
         }
     }

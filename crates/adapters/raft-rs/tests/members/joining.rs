@@ -1,10 +1,12 @@
 //! Members that join, or replace one whose disk is lost, after the log has been compacted.
 
+use protobuf::Message as _;
+use raft::eraftpb::ConfChange;
 use raft::eraftpb::ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
 use tidemark_log::FaultDisk;
 use tidemark_log_raft_rs::Start;
 
-use crate::cluster::{Cluster, Machine};
+use crate::cluster::{Cluster, Machine, Work};
 
 fn compacted_cluster(machine: Machine) -> Cluster {
     let mut cluster = Cluster::with(1, machine);
@@ -98,4 +100,41 @@ fn member_that_was_removed_does_not_campaign() {
     cluster.node(0).campaign().unwrap();
     assert_eq!(cluster.node(0).raft.state, raft::StateRole::Follower);
     assert!(matches!(cluster.wait(), Some(1 | 2)));
+}
+
+/// The leader's host applies its own removal late, and serves a read before it polls again.
+#[test]
+fn removed_leader_answers_no_stale_read() {
+    for borrows_again in [false, true] {
+        let mut cluster = Cluster::with(1, Machine::PersistentAndLate);
+        cluster.elect(0);
+        cluster.change_members(0, RemoveNode, 2);
+        cluster.members[0].paused = true;
+        cluster.change_members(0, RemoveNode, 0);
+        cluster.members[0].cut_off = true;
+        cluster.members[2].cut_off = true;
+        cluster.elect(1);
+        cluster.write(1, b"new");
+        let acknowledged = cluster.members[1].position.index;
+        let Some(Work::Apply(entry)) = cluster.members[0].backlog.pop_front() else { panic!() };
+        let mut change = ConfChange::default();
+        change.merge_from_bytes(&entry.data).unwrap();
+        let node = cluster.node(0);
+        let mut raw = node.raw_mut();
+        raw.apply_conf_change(&change).unwrap();
+        if borrows_again {
+            raw = node.raw_mut();
+        }
+        raw.read_index(b"read".to_vec());
+        node.applied_to(entry.index);
+        while let Some(output) = node.poll().unwrap() {
+            for read in output.read_states {
+                assert!(
+                    read.index >= acknowledged,
+                    "a read at {} misses {acknowledged}",
+                    read.index
+                );
+            }
+        }
+    }
 }
