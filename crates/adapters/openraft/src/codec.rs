@@ -1,5 +1,6 @@
 //! Stores the host's serde types as MessagePack, and refuses a value that would not read back.
 
+use std::fmt::Debug;
 use std::io;
 
 use rmp_serde::{Deserializer, Serializer, decode};
@@ -23,7 +24,7 @@ pub(crate) enum Encoding {
 ///
 /// MessagePack has one `nil` for `None` and for `Some(None)`, for example. A command to clear a
 /// field would be applied as a command to leave it alone.
-pub(crate) fn encode<T: Serialize + DeserializeOwned>(value: &T) -> io::Result<Vec<u8>> {
+pub(crate) fn encode<T: Serialize + DeserializeOwned + Debug>(value: &T) -> io::Result<Vec<u8>> {
     let refusal = |cause: &dyn std::fmt::Display| {
         let name = std::any::type_name::<T>();
         io::Error::other(format!("refusing to store a {name} that does not read back: {cause}"))

@@ -3,16 +3,42 @@
 //! A value's *fingerprint* is the sum of the hashes of all the calls that it makes to a serializer.
 //! Encoded bytes would not do: they lack just what an encoding loses, and two equal hash maps are
 //! encoded in different orders.
+//!
+//! Two variants of an untagged enum can make the very same calls, and so can a flattened `None` and
+//! an empty `Some`. So the sum also has the hash of each word of the value's `Debug` text.
 
+use std::fmt::{self, Debug, Write};
 use std::io;
 
 use rmp_serde::encode::Error;
 use serde::{Serialize, Serializer, ser};
 
-pub(crate) fn fingerprint(value: &impl Serialize) -> io::Result<u64> {
+pub(crate) fn fingerprint(value: &(impl Serialize + Debug)) -> io::Result<u64> {
     let mut sum = Sum(0);
     value.serialize(&mut sum).map_err(io::Error::other)?;
-    Ok(sum.0)
+    let mut words = Words { sum, word: Vec::new() };
+    write!(words, "{value:?} ").map_err(io::Error::other)?;
+    Ok(words.sum.0)
+}
+
+/// Adds each word of a text to a sum, so that their order does not matter.
+struct Words {
+    sum: Sum,
+    word: Vec<u8>,
+}
+
+impl Write for Words {
+    fn write_str(&mut self, text: &str) -> fmt::Result {
+        for byte in text.bytes() {
+            if byte.is_ascii_alphanumeric() || byte == b'_' || !byte.is_ascii() {
+                self.word.push(byte);
+            } else if !self.word.is_empty() {
+                self.sum.add("word", &self.word);
+                self.word.clear();
+            }
+        }
+        Ok(())
+    }
 }
 
 struct Sum(u64);
