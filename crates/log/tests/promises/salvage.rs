@@ -234,3 +234,16 @@ fn a_piece_that_an_earlier_build_cut_off_is_still_read() {
         assert_eq!(readable(&rig), [Index(1)..=rig.inspect().terms.last().index]);
     }
 }
+
+/// An open bug: only the list records a truncation.
+#[test]
+#[should_panic(expected = "truncated entries came back")]
+fn entries_that_were_truncated_stay_out_although_both_lists_are_lost() {
+    let rig = one_segment();
+    apply(&mut rig.open(), Op::TruncateSuffix { from: Index(501) });
+    rig.disk.crash();
+    for name in ["list.a", "list.b"] {
+        rig.disk.delete(&rig.path(name)).unwrap();
+    }
+    assert_eq!(readable(&rig), [Index(1)..=Index(500)], "truncated entries came back");
+}
