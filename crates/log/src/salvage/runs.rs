@@ -63,7 +63,9 @@ pub(super) fn after(base: Position, mut runs: Vec<Run>) -> Vec<Run> {
         return Vec::new();
     }
     runs.retain(|run| run.last > base.index);
-    runs.iter_mut().for_each(|run| run.first = run.first.max(base.index + 1));
+    if let Some(run) = runs.first_mut() {
+        run.first = run.first.max(base.index + 1);
+    }
     runs
 }
 

@@ -264,3 +264,42 @@ fn assert_damage_is_noticed_despite_marks(rig: &Rig, entry_end: &Tail) {
         assert!(is_noticed, "{entry_end:?} without {first:?} and {second:?}: {verdict:?}");
     }
 }
+
+/// The power fails at every change of the disk, and for half of them again during the next open.
+#[test]
+fn a_power_cut_alone_never_causes_doubt() {
+    for seed in 0..40 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut rig = Rig { disk: tidemark_log::FaultDisk::new(seed), ..Rig::new() };
+        rig.disk.mount_volatile(&rig.config.runtime_dir).unwrap();
+        rig.config.segment_size = 8 << 10;
+        rig.config.wait_for_ack_mark = seed % 4 != 0;
+        rig.disk.set_garbling(true);
+        let mut log = rig.open();
+        rig.disk.record_forks(true);
+        let mut last = 0;
+        for _ in 0..150 {
+            let step =
+                [Step::Write, Step::Write, Step::Sync, Step::Sync, Step::Mark, Step::Background]
+                    [usize::from(rng.u8(..6))];
+            if matches!(step, Step::Write) {
+                let count = rng.u64(1..30);
+                log.submit(Op::Append(entries(last + 1..=last + count))).unwrap();
+                last += count;
+            }
+            log.step(step);
+        }
+        for disk in rig.disk.take_forks() {
+            disk.record_forks(false);
+            let rig = Rig { disk, config: rig.config.clone() };
+            if rng.bool() {
+                rig.disk.crash();
+                rig.disk.halt_after(rng.u64(..12));
+                drop(rig.examine().and_then(|found| found.accept_stepped(crate::rig::vote(1))));
+            }
+            rig.disk.power_loss();
+            let verdict = rig.examine().unwrap().verdict;
+            assert!(!matches!(verdict, Verdict::PossiblyLost { .. }), "seed {seed}: {verdict:?}");
+        }
+    }
+}
