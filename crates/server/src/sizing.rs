@@ -99,7 +99,9 @@ impl Config {
         // The debt grows by a segment at a time, and one such step must not slow the clients.
         let collection_debt_bytes_max =
             config.collection_debt_bytes_max.max(8 * self.segment_bytes);
-        StoreConfig { garbage_bytes_min, collection_debt_bytes_max, ..config }
+        // The reserve is counted in segments.
+        let file_bytes_max = self.segment_bytes;
+        StoreConfig { garbage_bytes_min, collection_debt_bytes_max, file_bytes_max, ..config }
     }
 
     pub(crate) fn for_replica(&self, seed: u64) -> tidemark_replica::Config {

@@ -46,6 +46,8 @@ pub struct StoreConfig {
     pub collection_debt_bytes_max: u64,
     /// The newest blob files stay in the page cache up to this total size. Older ones are evicted.
     pub cached_value_bytes: u64,
+    /// No blob file is written much beyond this size, so that a rewrite fits into the disk's reserve.
+    pub file_bytes_max: u64,
 }
 
 impl Default for StoreConfig {
@@ -75,6 +77,7 @@ impl StoreConfig {
             lenient_garbage_bytes: 16 * GIB,
             collection_debt_bytes_max: (2 * memory_bytes as u64).min(2 * GIB),
             cached_value_bytes: memory_bytes as u64 / 8,
+            file_bytes_max: u64::MAX,
         }
     }
 
@@ -90,7 +93,7 @@ impl StoreConfig {
 
     /// The size at which the store ends a blob file that it writes itself.
     pub(crate) fn blob_file_bytes_max(&self) -> u64 {
-        self.memtable_bytes() as u64
+        self.file_bytes_max.min(self.memtable_bytes() as u64)
     }
 
     /// How much garbage may lie beside this many bytes of live blobs. More of it means less

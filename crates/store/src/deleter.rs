@@ -202,7 +202,8 @@ impl Worker {
     fn release_dropped(&mut self) {
         for (link, _) in self.dropped.extract_if(.., |(_, original)| !original.exists()) {
             let name = link.file_name().unwrap_or_default();
-            let _ = fs::rename(&link, self.directory.trash().join(name));
+            let _ = fs::rename(&link, self.directory.trash().join(name))
+                .or_else(|_| fs::remove_file(&link));
         }
     }
 

@@ -32,9 +32,10 @@ impl FreeSpace {
         bytes.saturating_add(SLACK_BYTES) <= self.free_bytes.load(Relaxed)
     }
 
-    /// The most that [fits](Self::fits), if space is short.
+    /// The size of the blobs that [fit](Self::fits) with their slots, if space is short. The slots of the
+    /// shortest blobs add over a fifth.
     pub fn room_bytes(&self) -> Option<u64> {
-        self.is_short().then(|| self.free_bytes.load(Relaxed).saturating_sub(SLACK_BYTES))
+        self.is_short().then(|| self.free_bytes.load(Relaxed).saturating_sub(SLACK_BYTES) / 5 * 4)
     }
 
     pub fn is_short(&self) -> bool {

@@ -15,7 +15,7 @@ use tidemark_log::Index;
 use super::catalog::BlobCatalog;
 use super::file::BlobFile;
 use super::horizon::Horizon;
-use super::list::{BlobRecord, SLOTS, VALUES, file_name};
+use super::list::BlobRecord;
 use super::policy::{FileSize, Policy, Rewrite};
 use super::repair::Repair;
 use super::slot::{GAP_BYTES_MAX, Slot, runs};
@@ -145,6 +145,7 @@ impl<T: BlobTombstones> Collector<'_, T> {
         let obsolete_tombstones = match self.rewrite(inputs, &rewrite, self.horizon.index()) {
             Ok(Outcome::Done { obsolete_tombstones, .. }) => obsolete_tombstones,
             Ok(Outcome::TooMuchIsLive(_)) | Err(StoreError::Unrepaired { .. }) => return Ok(false),
+            Err(error) if error.is_shortage() => return Ok(false),
             Err(error) => return Err(error),
         };
         self.save_list_then_delete(inputs.to_vec())?;
@@ -202,6 +203,8 @@ impl<T: BlobTombstones> Collector<'_, T> {
                 }
                 // That input is now known to be damaged, so it is not chosen again.
                 Err(StoreError::Unrepaired { .. }) => {}
+                // Like a compaction, it is tried again. A failed database could not even take deletes.
+                Err(error) if error.is_shortage() => break,
                 Err(error) => return Err(error),
             }
         }
@@ -288,22 +291,15 @@ impl<T: BlobTombstones> Collector<'_, T> {
         Ok(Liveness { kept, kept_dead_bytes, obsolete_tombstones, estimated_dead_bytes })
     }
 
-    /// Writes the new file. If a value is missing, it leaves nothing of that behind.
+    /// Writes the new file. If that fails, it leaves nothing of it behind.
     fn copy_kept(
         &self,
         inputs: &[Arc<BlobFile>],
         liveness: &[Liveness],
     ) -> Result<BlobRecord, StoreError> {
         let number = self.catalog.take_number();
-        let copied = self.copy_kept_to(number, inputs, liveness);
-        if let Err(StoreError::Unrepaired { .. }) = copied
-            && let Some(deleter) = self.catalog.context().deleter.upgrade()
-        {
-            for extension in [VALUES, SLOTS] {
-                deleter.delete(&self.catalog.path().join(file_name(number, extension)))?;
-            }
-        }
-        copied
+        self.copy_kept_to(number, inputs, liveness)
+            .inspect_err(|_| self.catalog.remove_unlisted(number))
     }
 
     fn copy_kept_to(

@@ -248,9 +248,10 @@ impl BlobFile {
 impl Drop for BlobFile {
     fn drop(&mut self) {
         let Some((trash, values)) = self.trash.get() else { return };
-        // If this fails, the next open finds the file and throws it away.
+        // An operator may have removed the trash. If both fail, the next open throws the file away.
         for (path, extension) in [(&self.values_path, *values), (&self.slots_path, SLOTS)] {
-            let _ = self.disk.rename(path, &trash.join(file_name(fastrand::u64(..), extension)));
+            let to = trash.join(file_name(fastrand::u64(..), extension));
+            let _ = self.disk.rename(path, &to).or_else(|_| self.disk.remove_file(path));
         }
     }
 }

@@ -30,6 +30,15 @@ impl Horizon {
         self.views.lock().first_key_value().map_or(snapshot, |(oldest, _)| snapshot.min(*oldest))
     }
 
+    /// [Pins](Self::pin) the last snapshot, and returns its index. The horizon may be older.
+    pub fn pin_snapshot(&self) -> Index {
+        // The lock keeps the horizon from passing that index before it is pinned.
+        let mut views = self.views.lock();
+        let snapshot = Index(self.snapshot.load(Relaxed));
+        *views.entry(snapshot).or_default() += 1;
+        snapshot
+    }
+
     /// Keeps the blobs that the rows at `index` refer to, until a matching call of `unpin`.
     pub fn pin(&self, index: Index) {
         *self.views.lock().entry(index).or_default() += 1;

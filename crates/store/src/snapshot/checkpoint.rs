@@ -45,9 +45,7 @@ struct Pin(Arc<BlobStore>, Index);
 
 impl Pin {
     fn new(blobs: &Arc<BlobStore>) -> Self {
-        let index = blobs.horizon().index();
-        blobs.horizon().pin(index);
-        Self(blobs.clone(), index)
+        Self(blobs.clone(), blobs.horizon().pin_snapshot())
     }
 }
 

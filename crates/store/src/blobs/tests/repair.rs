@@ -446,6 +446,23 @@ fn disks_that_all_fail_their_reads_for_a_while_lose_nothing() {
     (0..NODES).for_each(|node| cluster.assert_repairs(node));
 }
 
+#[test]
+fn a_rewrite_that_finds_no_room_leaves_nothing_behind_and_is_tried_again() {
+    let mut cluster = Cluster::filled();
+    (0..18).for_each(|key| cluster.put(key));
+    cluster.catch_up();
+    let mut node = cluster.node(0);
+    let (used_bytes, files) = (node.disk.used_bytes(), node.files());
+    node.disk.set_capacity(Some(used_bytes + 100));
+    node.collect();
+    let names = tidemark_disk::Disk::list(&node.disk, Path::new(DATABASE)).unwrap();
+    assert_eq!((node.files(), names.len()), (files.clone(), files.len() + 1));
+
+    node.disk.set_capacity(None);
+    node.collect();
+    assert_ne!(node.files(), files);
+}
+
 /// Nodes 1 and 2 have collected the first values of keys 0 to 17. Node 0 has not heard of that.
 fn node_0_lags() -> Cluster {
     let mut cluster = Cluster::filled();

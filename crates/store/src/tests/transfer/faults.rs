@@ -327,6 +327,27 @@ fn a_donor_lets_go_of_the_tables_that_the_receiver_has() {
     assert_eq!(*counts.lock(), [4, 4, 3, 2, 1]);
 }
 
+/// Each backup begins before the checkpoint of the last has expired.
+#[test]
+fn checkpoints_that_overlap_keep_only_the_garbage_of_their_own_time() {
+    let cluster = Cluster::with_keys(100, 1..2);
+    let store = cluster.nodes[1].store();
+    for id in 1..10 {
+        store.answer(&StateRequest::Checkpoint(id, Index(0)));
+        store.answer(&StateRequest::Release(id - 1, None));
+        cluster.put(0..100, 1..2);
+    }
+    let bytes = store.view().database().blobs.disk_bytes();
+    assert!(bytes < 3 * 100 * VALUE_BYTES, "{bytes}");
+}
+
+#[test]
+fn collected_files_are_deleted_although_the_trash_was_removed() {
+    let cluster = Cluster::with_keys(100, 1..2);
+    fs::remove_dir_all(cluster.nodes[1].dir.path().join("trash")).unwrap();
+    cluster.assert_nothing_leaks(1..2);
+}
+
 #[test]
 fn receivers_that_die_leave_a_bounded_number_of_checkpoints() {
     let cluster = Cluster::with_keys(10, 1..2);
