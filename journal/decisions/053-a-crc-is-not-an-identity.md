@@ -35,3 +35,5 @@ fingerprints under new tags, so a client and a server of different builds fall b
 Checksums of files cannot show that the files belong together. So `backup` and `verify` also open the result read-only,
 with the check that a restore and a transfer use. A backup that an earlier build took with `--base` or `--resume`
 should be verified again.
+
+**Later.** A value's check [became a 64-bit hash](../bugs/a-crc-took-one-value-for-another.md), in version 3 of the state.

@@ -121,3 +121,5 @@ donor in the identity with the rules for awaiting it, two inputs of the core, an
 - If the list of blob files is corrupt, no value is kept.
 - Making a checkpoint pauses RocksDB's deletions, which holds up applying on the donor for about 30 ms at 2 TB, once for each try.
 - Tombstones that come with the tables, for values that the receiver never had, stay until a file that covers them is rewritten.
+
+**Later.** Pruning [was removed](../bugs/pruning-spoiled-the-last-copy.md). A node without room keeps its whole state.
