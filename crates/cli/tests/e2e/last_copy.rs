@@ -338,9 +338,11 @@ async fn start_once(node: &mut Node) {
 #[tokio::test]
 async fn a_bad_entry_in_the_tail_that_the_state_has_applied_costs_no_later_one() {
     let old = killed_survivor(100).await;
-    for is_started_first in [false, true] {
+    for (key, is_started_first) in
+        [("key/000010", false), ("key/000010", true), ("key/000019", false)]
+    {
         let mut new = with_copy_of(&old).await;
-        spoil(&new.nodes[0].data_dir.join("log"), &old, "key/000010");
+        spoil(&new.nodes[0].data_dir.join("log"), &old, key);
         if is_started_first {
             start_once(&mut new.nodes[0]).await;
         }

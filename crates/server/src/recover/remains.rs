@@ -167,29 +167,35 @@ impl Remains {
         Ok(())
     }
 
-    /// Goes on with what a salvage has found behind damage. That is copied to a temporary log, together
-    /// with the last entry that is kept, whose term shows that the two are of one history.
+    /// Goes on with what a salvage has found behind damage, which is copied to a temporary log. The two are
+    /// of one history if the salvage has the last entry that is kept, or the next one in the same term.
     pub fn go_on_with_salvage(
         &mut self,
         salvage: &Salvage,
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<(), NodeError> {
         let kept = self.kept;
-        if !salvage.ranges().iter().any(|range| range.contains(&(kept.index + 1))) {
+        let has = |index| salvage.ranges().iter().any(|range| range.contains(&index));
+        if !has(kept.index + 1) {
             return Ok(());
         }
-        let before = || Position { term: Term(0), index: kept.index - 1 };
         let is_base = kept.index.0 == 0 || salvage.base() == Some(kept);
+        let base =
+            if has(kept.index) { Position { term: Term(0), index: kept.index - 1 } } else { kept };
         let copy = tempfile::tempdir()?;
         let mut config = Config::new(copy.path().join("log"), copy.path().join("run"));
         config.segment_size = (2 * salvage.segment_size_min()).next_power_of_two().max(2 << 20);
         let dir = config.dir.clone();
-        match salvage.write_to(config, if is_base { kept } else { before() }, |_| None) {
+        match salvage.write_to(config, base, |_| None) {
             // These entries were cut off long ago, and a later leader has replaced them.
             Err(tidemark_log::Error::TermFell { .. }) => return Ok(()),
             written => written?,
         };
-        self.go_on_with((Log::inspect(Arc::new(RealDisk), &dir)?, Some(copy)), on_bytes)
+        let log = Log::inspect(Arc::new(RealDisk), &dir)?;
+        if is_base || has(kept.index) || log.terms.term(kept.index + 1) == Some(kept.term) {
+            self.go_on_with((log, Some(copy)), on_bytes)?;
+        }
+        Ok(())
     }
 
     /// The spans of keys in which rows could not be read.
