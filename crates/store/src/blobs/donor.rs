@@ -150,8 +150,9 @@ impl<T: BlobTombstones> Donor<'_, T> {
         if self.applied < horizon.max(ids.end().index) {
             // One that waits for a state may be waiting for this very list.
             let log = self.catalog.context().log.get();
-            let awaits_state =
-                self.applied == Index(0) || log.is_some_and(|log| log.term(self.applied).is_none());
+            let awaits_state = self.applied == Index(0)
+                || self.tombstones.has_failed()
+                || log.is_some_and(|log| log.term(self.applied).is_none());
             return Ok(if awaits_state { Holding::Lacking } else { Holding::Unreadable });
         }
         let ids = &self.clip(ids);

@@ -222,6 +222,19 @@ fn a_slot_that_every_node_has_lost_holds_up_no_transfer() {
     assert_eq!(cluster.unreadable(0).len(), 1);
 }
 
+/// Those members will apply nothing until they have the donor's state, so it must not wait for their lists.
+#[test]
+fn the_only_donor_repairs_a_slot_although_the_others_have_failed_and_are_behind() {
+    let cluster = Cluster::with_keys(20, 0..NODES);
+    cluster.put([0], 1..2);
+    for node in [0, 2, 3].map(|node| &cluster.nodes[node]) {
+        node.files("/db-", ".sst").iter().for_each(|table| try_flip(table, 30));
+        assert!(!node.scrub());
+    }
+    flip(&cluster.nodes[1].files("/db-", ".slots")[0], 7 * 28 + 20);
+    cluster.install(0, &cluster.wire(&[1]));
+}
+
 /// Without its list, the values of the damaged state are neither used nor offered.
 #[test]
 fn a_damaged_state_that_may_have_a_lost_value_is_set_aside_and_not_deleted() {
