@@ -17,5 +17,4 @@ at different indexes. Its `no_rows_are_taken_from_a_member_that_is_ahead_or_has_
 found that one bad slot kept the furthest node from mending. `a_bad_slot_keeps_no_member_from_mending_its_tables` failed until such a file was passed over.
 
 **Cost** One more request in the peer protocol. A node that mends writes all of its tables again, and restarts once. That has not been measured on a large state. A cluster in which
-no member's state opens, or every member has a bad block around the same key, still needs `recover`. So may one whose only mended node also has a bad slot: in one
-run of a review, that node could not list its values for the others, which stayed down.
+no member's state opens, or every member has a bad block around the same key, still needs `recover`.

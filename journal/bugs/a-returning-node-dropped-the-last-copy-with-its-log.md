@@ -17,4 +17,4 @@ the fix. `the_values_of_a_log_that_was_emptied_are_given_only_for_the_hashes_tha
 
 **Cost** Before it skips, a node reads the log that no snapshot covers, usually some hundred MB. It acknowledges nothing and cannot vote
 meanwhile. Those segments then stay on its disk until the installation. If the disk has no room for the copy of the last segment, or it takes
-over a minute, the node warns and skips with what it has kept by then.
+over a minute, the node warns and skips with what it has kept by then. That is still open, as `no-room-for-last-copy`.

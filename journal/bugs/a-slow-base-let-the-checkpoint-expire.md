@@ -12,3 +12,4 @@
 five files for 16 s each, but its shim held the first for all 80 s. The shim is mended, and the case still fails without the fix.
 
 **Cost** One round trip for each blob file of the base. A single file must still be copied within 60 s, which takes about 1 MB/s.
+That is still open, as `one-slow-base-file`.
