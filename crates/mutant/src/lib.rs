@@ -152,6 +152,10 @@ declare_mutants! {
     CountUnconfirmedAnswer,
     /// Three voters shrink to two, although only one of those holds the change.
     CommitWithOldVotersAlone,
+    /// Two voters elect a leader after a reboot, without the third that their log promotes.
+    IgnoreThirdVoter,
+    /// A voter grants the same vote again, to a candidate that has forgotten its campaign.
+    RepeatVote,
     /// A strict node sets its data aside when its committed entries are contradicted.
     WipeWhenContradicted,
     /// A node ignores the members that were added while it was away.

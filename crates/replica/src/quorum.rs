@@ -91,6 +91,22 @@ pub(crate) fn has_heard_quorum_in_term(cx: &Context) -> bool {
     }))
 }
 
+/// The member that an election among two voters must wait for, if one of them is unconfirmed. Their
+/// log promotes it, and it has not said that it holds no more than this node.
+///
+/// A and B promote C, but B never learns that this has committed. A and C commit entry 10, and A then
+/// boots on a snapshot. As all the voters that they know, A and B would elect a leader without it.
+pub(crate) fn awaited_third(cx: &Context) -> Option<&Member> {
+    mutant!(IgnoreThirdVoter => return None);
+    let ours = cx.membership();
+    let pending = cx.identity.pending.iter().filter(|it| cx.log().holds(it.position));
+    let mut promoted = pending.flat_map(Membership::voters).filter(|it| !ours.is_voter(it.disk));
+    let holds_no_more = |it: &Member| {
+        it.disk == cx.disk() || cx.status_of(it).is_some_and(|status| status.last <= cx.last())
+    };
+    promoted.find(|it| ours.voters().count() == 2 && !holds_no_more(it))
+}
+
 /// How a voter would count if it were asked now, going by its status.
 pub(crate) fn expected_voice(cx: &Context, voter: &Member) -> Voice {
     match cx.status_of(voter) {

@@ -43,12 +43,14 @@ fn one_disk_that_is_rolled_back_unnoticed_loses_nothing() {
     let budget = Budget { elections: 2, writes: 1, old_copies: 1, ..Budget::default() };
     let scenario = Scenario { budget, ..Scenario::UNSEEN_COPY };
     assert_safe(scenario, "a second leader commits");
+    assert_safe(Scenario::UNSEEN_COPY_WHILE_TWO_GROW, "a second leader commits");
     for (scenario, mutant) in [
         (scenario, Mutant::CountUnconfirmedVote),
         (scenario, Mutant::CountUnconfirmedAck),
         (scenario, Mutant::CountUnconfirmedAnswer),
         (scenario, Mutant::ConfirmByAnyLeader),
         (Scenario::UNSEEN_COPY_WHILE_MEMBERS_CHANGE, Mutant::CommitWithOldVotersAlone),
+        (Scenario::UNSEEN_COPY_WHILE_TWO_GROW, Mutant::IgnoreThirdVoter),
     ] {
         assert!(search(scenario, Some(mutant)).violation.is_some(), "{mutant:?} breaks nothing");
     }

@@ -214,13 +214,17 @@ pub fn rejoin_contradicted_nodes(world: &mut World) -> Checked {
     Ok(())
 }
 
-/// Adopts each of these machines that says that it waits for more voters after its own reboot. The
-/// operator vouches for no old copy.
+/// Adopts each of these machines that any of them names as rebooted, while it waits for more voters.
+/// The operator vouches for no old copy.
 pub fn adopt_waiting_nodes(world: &mut World, machines: &[usize]) -> Checked {
     for &machine in machines {
-        let waiting = world.cluster().replica(machine).and_then(tidemark_replica::Replica::waiting);
-        let Some(Waiting::Unconfirmed { rebooted, .. }) = waiting else { continue };
-        if rebooted.contains(&name_of(machine)) && !world.disks[machine].is_rolled_back() {
+        let names_it = |other: &usize| {
+            let waiting =
+                world.cluster().replica(*other).and_then(tidemark_replica::Replica::waiting);
+            matches!(waiting, Some(Waiting::Unconfirmed { rebooted, .. }) if rebooted.contains(&name_of(machine)))
+        };
+        let is_running = world.cluster().replica(machine).is_some();
+        if is_running && machines.iter().any(names_it) && !world.disks[machine].is_rolled_back() {
             adopt(world, machine)?;
         }
     }

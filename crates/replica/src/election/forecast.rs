@@ -56,7 +56,8 @@ impl Forecast {
         let voices: Vec<Voice> =
             cx.membership().voters().map(|voter| quorum::expected_voice(cx, voter)).collect();
         if wins(&vec![Voice::Confirmed; ballots.len()]) {
-            let is_for_reboots = !wins(&voices) && voices.contains(&Voice::Unconfirmed);
+            let needs_more = !wins(&voices) || quorum::awaited_third(cx).is_some();
+            let is_for_reboots = needs_more && voices.contains(&Voice::Unconfirmed);
             if is_for_reboots { awaiting_more_voters(cx) } else { Waiting::Election }
         } else if disks_left < majority {
             Waiting::DisksGone { gone }
@@ -72,14 +73,13 @@ impl Forecast {
 
 /// Names the voters that have rebooted, and those that could make a quorum with them.
 pub(crate) fn awaiting_more_voters(cx: &Context) -> Waiting {
-    let with_voice = |voice| {
+    let with_voice = |voice| -> Vec<Name> {
         let voters = cx.membership().voters().filter(|it| quorum::expected_voice(cx, it) == voice);
         voters.map(|voter| voter.name.clone()).collect()
     };
-    Waiting::Unconfirmed {
-        rebooted: with_voice(Voice::Unconfirmed),
-        awaited: with_voice(Voice::Absent),
-    }
+    let mut awaited = with_voice(Voice::Absent);
+    awaited.extend(quorum::awaited_third(cx).map(|it| it.name.clone()));
+    Waiting::Unconfirmed { rebooted: with_voice(Voice::Unconfirmed), awaited }
 }
 
 #[cfg(test)]

@@ -33,7 +33,7 @@ use crate::doubt::Doubt;
 use crate::ids::DiskId;
 use crate::membership::Member;
 use crate::message::{RaftMessage, position};
-use crate::quorum::Voice;
+use crate::quorum::{Voice, awaited_third};
 
 /// On disks so slow that a vote outlasts the timeout, each failure doubles it, up to this often.
 const BACKOFFS_MAX: u32 = 4;
@@ -163,6 +163,9 @@ impl Election {
         let (last, from) = (position(request.log_term, request.index), DiskId(request.from));
         let is_pre_vote = request.msg_type == MessageType::MsgRequestPreVote;
         if !is_pre_vote {
+            if has_voted_for(cx, from, Term(request.term)) {
+                return;
+            }
             self.rival = self.rival.max(Some((Term(request.term), last, from)));
         }
         if !cx.identity.doubt.allows_vote_for(last, cx.mode()) {
@@ -276,6 +279,9 @@ impl Election {
             cx.membership().voters().map(|voter| self.ballot_of(cx, voter)).collect();
         let voices: Vec<Voice> =
             cx.membership().voters().map(|voter| self.voice_of(cx, voter)).collect();
+        if voices.contains(&Voice::Unconfirmed) && awaited_third(cx).is_some() {
+            return Outcome::NotWon;
+        }
         judge(cx.mode(), cx.last(), &ballots, &voices)
     }
 
@@ -302,6 +308,15 @@ impl Election {
             None => Ballot::Missing,
         }
     }
+}
+
+/// A vote is given once. raft-rs would repeat it, but only a candidate that has forgotten asks again.
+///
+/// A is elected in term 2, and its first entry reaches only E. A boots on a snapshot from term 1. If
+/// it won term 2 again, it would write another entry with the same position as E's.
+fn has_voted_for(cx: &Context, candidate: DiskId, term: Term) -> bool {
+    mutant!(RepeatVote => return false);
+    cx.raft.term() == term && cx.raft.vote() == Some(candidate.0)
 }
 
 /// Whether this node has heard from its leader so recently that raft-rs would ignore a campaign.

@@ -1,6 +1,6 @@
 //! The rules under test. Each is a named function, and each can be replaced by a [`Mutant`].
 
-use super::state::{Entry, Kind, Leadership, Membership, Node, Position, State};
+use super::state::{Entry, Kind, Leadership, Membership, Node, Position, SEATS_MAX, State};
 
 /// In relaxed mode, how many entries a node may acknowledge beyond its last fsync.
 pub(super) const WINDOW: u8 = 1;
@@ -41,6 +41,8 @@ pub enum Mutant {
     ConfirmByAnyLeader,
     /// Three voters shrink to two, although only one of those holds the change.
     CommitWithOldVotersAlone,
+    /// Two voters elect a leader after a reboot, without the third that their log promotes.
+    IgnoreThirdVoter,
     /// In relaxed mode, a majority of votes in doubt is enough.
     RelaxedMajorityInDoubt,
     /// In relaxed mode, a candidate wins although a majority may have synced more than it has.
@@ -168,6 +170,24 @@ impl Rules {
         } else {
             Outcome::Lost
         }
+    }
+
+    /// Whether two voters, one of them unconfirmed, must wait for a third that holds more than the
+    /// candidate, whose log promotes it.
+    pub fn awaits_third(self, state: &State, candidate: &Node, heard: &[&Node]) -> bool {
+        let ours = candidate.membership.expect("a candidate belongs to a cluster");
+        let is_ahead = |voters: [Option<_>; SEATS_MAX], seat: usize| {
+            let is_promoted = voters[seat].is_some() && ours.voters[seat].is_none();
+            is_promoted && state.nodes[seat].last() > candidate.last()
+        };
+        let promotes_one_ahead = |entry: &Entry| match entry.kind {
+            Kind::Membership(voters) => (0..state.nodes.len()).any(|it| is_ahead(voters, it)),
+            _ => false,
+        };
+        !self.has(Mutant::IgnoreThirdVoter)
+            && ours.voter_count() == 2
+            && heard.iter().any(|it| it.is_unconfirmed)
+            && candidate.log.iter().skip(ours.index.into()).any(promotes_one_ahead)
     }
 
     /// Whether a node that holds the first `matching` entries of the leader's log is sure again.

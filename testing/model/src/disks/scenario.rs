@@ -131,14 +131,23 @@ impl Scenario {
         )
     };
 
+    /// Two voters add a third, and one disk is rolled back unnoticed.
+    pub const UNSEEN_COPY_WHILE_TWO_GROW: Self = Self {
+        name: "unseen copy while two grow",
+        founders: 2,
+        budget: Budget { elections: 2, writes: 1, changes: 1, old_copies: 1, ..NOTHING },
+        ..Self::UNSEEN_COPY
+    };
+
     /// The searches that take seconds, and run with the tests.
-    pub const QUICK: [Self; 8] = [
+    pub const QUICK: [Self; 9] = [
         Self::GROWTH,
         Self::TAILS,
         Self::TAILS_OF_FIVE,
         Self::EMPTY_DISK,
         Self::OLD_COPY,
         Self::UNSEEN_COPY,
+        Self::UNSEEN_COPY_WHILE_TWO_GROW,
         Self::RELAXED,
         Self::RELAXED_TAILS,
     ];

@@ -96,7 +96,11 @@ fn possible_for_leader(rules: Rules, state: &State, leader: Seat, steps: &mut Ve
     {
         for (seat, other) in state.nodes.iter().enumerate().filter(|(seat, _)| *seat != leader) {
             let may_join = other.history().is_none_or(|it| it == membership.history);
-            if membership.voters[seat].is_some() || (may_join && other.term <= node.term) {
+            // No rule can save a sole voter from a rollback.
+            let may_leave = !rules.hides_rollbacks || membership.voter_count() > 2;
+            let is_voter = membership.voters[seat].is_some();
+            let may_change = if is_voter { may_leave } else { may_join && other.term <= node.term };
+            if may_change {
                 steps.push(Step::ChangeMembership { leader, seat });
             }
         }
@@ -106,7 +110,12 @@ fn possible_for_leader(rules: Rules, state: &State, leader: Seat, steps: &mut Ve
         Mode::Strict => &[Reach::Synced, Reach::Marked],
         Mode::Relaxed => &[Reach::Written, Reach::Marked],
     };
-    for to in state.present_voters(membership).filter(|it| state.nodes[*it].term <= node.term) {
+    // A node that knows of a leader's removal believes nothing that it says.
+    let listens = |it: &Node| {
+        let knows_more = it.membership.filter(|theirs| theirs.index > membership.index);
+        it.term <= node.term && knows_more.is_none_or(|theirs| state.is_present(&theirs, leader))
+    };
+    for to in state.present_voters(membership).filter(|it| listens(&state.nodes[*it])) {
         let matching = common_prefix(&node.log, &state.nodes[to].log);
         for through in matching.max(1)..=node.len() {
             let replicate = |&reach| Step::Replicate { leader, to, through, reach };
@@ -198,7 +207,7 @@ fn elect(rules: Rules, state: &mut State, candidate: Seat, heard: u8) -> Option<
     let gone = membership.voter_count() - state.present_voters(&membership).count();
     let last = state.nodes[candidate].last();
     let outcome = rules.judge(&membership, last, &ballots, gone);
-    if outcome == Outcome::Lost {
+    if outcome == Outcome::Lost || rules.awaits_third(state, &state.nodes[candidate], &ballots) {
         return None;
     }
     let term = ballots.iter().map(|node| node.term).max()? + 1;

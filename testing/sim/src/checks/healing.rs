@@ -141,7 +141,7 @@ fn majority_may_wait(
         cluster.replica(*machine).is_some_and(|it| it.identity().doubt.ack_mark().is_some())
     };
     cluster.disks.iter().any(crate::disks::Disk::is_damaged)
-        || cluster.history.membership() != Some(membership)
+        || cluster.history.membership().map(|it| &it.members) != Some(&membership.members)
         || pairs_to_come(cluster)
             .any(|it| it.voters().any(|it| !present.contains(&number_of(&it.name))))
         || (mode == Mode::Relaxed && present.iter().any(is_in_doubt))
@@ -167,7 +167,7 @@ fn await_healing(
             world.stop_and_restart(machine, Stop::Kill)?;
         }
         rejoin_contradicted_nodes(world)?;
-        if has_lost_a_voters_disk(world.cluster()) {
+        if has_lost_a_voters_disk(world.cluster()) || has_pair_behind_third(world.cluster()) {
             adopt_waiting_nodes(world, &(0..world.machines.len()).collect::<Vec<_>>())?;
         }
         world.run_for(ROUND)?;
@@ -193,12 +193,31 @@ fn pairs_to_come(cluster: Cluster<'_>) -> impl Iterator<Item = &Membership> {
     leaders.flat_map(|it| &it.identity().pending).filter(|it| it.voters().count() == 2)
 }
 
-/// While every voter still has its disk, no number of reboots may call for an operator.
+/// Whether two voters are promoting a third, which holds more than both. They cannot tell that from
+/// a rollback of one of them.
+fn has_pair_behind_third(cluster: Cluster<'_>) -> bool {
+    let last = |it: &Member| {
+        let progress = cluster.replica(number_of(&it.name))?.progress();
+        Some((progress.last_term, progress.last))
+    };
+    cluster.processes().map(|it| it.core.replica().identity()).any(|identity| {
+        let ours = &identity.membership;
+        let longest = ours.voters().map(last).max().flatten();
+        let mut promoted = identity.pending.iter().flat_map(Membership::voters);
+        ours.voters().count() == 2 && promoted.any(|it| last(it) > longest)
+    })
+}
+
+/// Otherwise, while every voter still has its disk, no number of reboots may call for an operator.
 fn has_lost_a_voters_disk(cluster: Cluster<'_>) -> bool {
     let is_lost = |voter: &Member| {
         cluster.replica(number_of(&voter.name)).is_some_and(|it| it.identity().disk != voter.disk)
     };
-    cluster.processes().any(|it| it.core.replica().identity().membership.voters().any(is_lost))
+    cluster.processes().map(|it| it.core.replica().identity()).any(|identity| {
+        let is_pair = identity.membership.voters().count() == 2;
+        let pending = identity.pending.iter().filter(|_| is_pair);
+        pending.chain([&identity.membership]).flat_map(Membership::voters).any(is_lost)
+    })
 }
 
 fn rightly_awaits_operator(cluster: Cluster<'_>, mode: Mode) -> bool {

@@ -1,9 +1,10 @@
 //! A rebooted disk may be an old copy that nobody can expose, and must lose no write all the same.
 
+use tidemark_core::PeerMessage;
 use tidemark_disk::Restore;
 use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_mutant::Mutant;
-use tidemark_replica::Waiting;
+use tidemark_replica::{MessageKind, Waiting};
 
 use super::doubt::catches;
 use super::recovery::repeat_until_voters;
@@ -104,6 +105,52 @@ pub fn a_removal_leaves_no_write_on_one_disk_alone() {
     };
     let plan = Plan::plain(Strict, 3);
     catches(Mutant::CommitWithOldVotersAlone, Promise::Durability, &plan, scenario);
+}
+
+#[test]
+pub fn two_voters_wait_for_the_third_that_they_have_promoted() {
+    catches(Mutant::IgnoreThirdVoter, Promise::Durability, &Plan::plain(Strict, 2), |world| {
+        let [leader, unaware] = world.come_to_rest()?;
+        let third = world.add_learner()?;
+        world.run_for(A_WHILE)?;
+        world.inject(Fault::Backup { machine: leader })?;
+        world.inject(Fault::Promote { machine: third })?;
+        world
+            .until("it votes", |it| it.node(leader).identity().membership.voters().count() == 3)?;
+        world.switch_off(&[unaware])?;
+        world.write(leader, 3)?;
+        world.switch_off(&[third])?;
+        world.roll_back(&[leader])?;
+        world.restart(&[unaware], Stop::PowerLoss, &[])?;
+        world.run_for(2 * A_WHILE)?;
+        world.restart(&[third], Stop::PowerLoss, &[])?;
+        world.run_for(A_WHILE)
+    });
+}
+
+/// The power fails before any voter has saved what it witnessed of the first campaign.
+#[test]
+pub fn a_leader_that_is_rolled_back_does_not_lead_its_term_again() {
+    use MessageKind::{Append, Heartbeat, PreVote, Status, Vote};
+    fn is_any(message: &PeerMessage, kinds: &[MessageKind]) -> bool {
+        matches!(message, PeerMessage::Replica(it) if kinds.contains(&it.kind()))
+    }
+    catches(Mutant::RepeatVote, Promise::OneLeader, &Plan::plain(Strict, 5), |world| {
+        let all @ [leader, holder, others @ ..] = world.come_to_rest::<5>()?;
+        world.inject(Fault::Backup { machine: leader })?;
+        let is_rival = move |from, it: &PeerMessage| from != leader && is_any(it, &[PreVote, Vote]);
+        world.network.drop_if(move |from, to, message| {
+            let is_news = from == leader && is_any(message, &[Append, Heartbeat, Status]);
+            is_rival(from, message) || (is_news && to != holder)
+        });
+        let term = world.node(leader).term();
+        world.until("it leads a later term", |it| it.last(holder).term > term)?;
+        world.switch_off(&all)?;
+        world.network.drop_if(move |from, _, message| is_rival(from, message));
+        world.roll_back(&[leader])?;
+        world.restart(&others, Stop::PowerLoss, &[])?;
+        world.run_for(A_WHILE)
+    });
 }
 
 #[test]
