@@ -1,16 +1,17 @@
 //! The power fails just after a write is acknowledged, and that write is damaged as well.
 
 use tidemark_log::Mode::Strict;
+use tidemark_mutant::Mutant;
 
-use super::scenario::{A_WHILE, LONG, Scenario, ends_in, heals, is_append};
+use super::scenario::{A_WHILE, LONG, Scenario, breaks, ends_in, heals, is_append};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
 use crate::disks::{Damage, DiskFault};
 use crate::faults::{Fault, Stop};
 use crate::plan::Plan;
-use crate::recovery::adopt_waiting_nodes;
-use crate::violation::Checked;
+use crate::recovery::{adopt, adopt_waiting_nodes};
+use crate::violation::{Checked, Promise};
 use crate::world::World;
 
 fn five() -> Plan {
@@ -26,6 +27,11 @@ impl World {
 
     pub fn damage_last_writes(&mut self, machines: &[usize]) -> Checked {
         self.restart(machines, Stop::PowerLoss, &[DiskFault::Tail(Damage::Flipped, 1)])
+    }
+
+    /// Without this, their reboot alone would make them wait, whatever the rules of doubt did.
+    fn adopt_all(&mut self, machines: &[usize]) -> Checked {
+        machines.iter().try_for_each(|&machine| adopt(self, machine))
     }
 
     /// Returns once there is a leader that has nothing left to do.
@@ -44,6 +50,7 @@ fn one_damaged_node_meets_two_behind(world: &mut World, damage: Damage, depth: u
     world.write(leader, 1)?;
     world.switch_off(&[leader, holder])?;
     world.restart(&[damaged], Stop::PowerLoss, &[DiskFault::Tail(damage, depth)])?;
+    world.adopt_all(&[damaged])?;
     world.isolate_only(&[]);
     world.run_for(A_WHILE)
 }
@@ -59,6 +66,7 @@ fn a_write_that_only_a_bare_majority_holds_is_marked_before_it_is_acknowledged()
     ];
     for scenario in scenarios {
         heals(&five(), scenario);
+        breaks(Promise::Durability, Mutant::VoteBelowMark, &five(), scenario);
     }
 }
 
@@ -69,6 +77,7 @@ fn two_damaged_nodes_meet_one_behind(world: &mut World, restart_again: bool) -> 
     world.write(leader, 1)?;
     world.switch_off(&[leader, holder])?;
     world.damage_last_writes(&damaged)?;
+    world.adopt_all(&damaged)?;
     if restart_again {
         world.restart(&damaged, Stop::Kill, &[])?;
     }
@@ -80,12 +89,14 @@ fn two_damaged_nodes_meet_one_behind(world: &mut World, restart_again: bool) -> 
 fn two_damaged_nodes_and_one_behind_do_not_lose_a_write() {
     let scenario: Scenario = |world| two_damaged_nodes_meet_one_behind(world, false);
     heals(&five(), scenario);
+    breaks(Promise::Durability, Mutant::VoteBelowMark, &five(), scenario);
 }
 
 #[test]
 fn nor_do_they_after_their_logs_were_repaired() {
     let scenario: Scenario = |world| two_damaged_nodes_meet_one_behind(world, true);
     heals(&five(), scenario);
+    breaks(Promise::Durability, Mutant::VoteBelowMark, &five(), scenario);
 }
 
 #[test]
@@ -98,6 +109,7 @@ fn a_write_outlives_damage_to_the_block_that_marked_it() {
         world.damage_last_writes(&[damaged])?;
         let both = DiskFault::Tail(Damage::FlippedWithMark, 1);
         world.restart(&[with_mark], Stop::PowerLoss, &[both])?;
+        world.adopt_all(&[with_mark, damaged])?;
         world.isolate_only(&[]);
         world.run_for(A_WHILE)
     });
@@ -213,6 +225,7 @@ fn a_membership_commits_only_once_it_is_marked() {
         }
         world.switch_off(&[leader, removed])?;
         world.damage_last_writes(&damaged)?;
+        world.adopt_all(&damaged)?;
         world.network.remove_filter();
         world.run_for(A_WHILE)
     });

@@ -316,6 +316,9 @@ pub(super) fn damaged_last_writes(harness: &mut Harness) -> Result<()> {
         harness.repair_disk(node);
     }
     harness.start(&[damaged[0], damaged[1], behind])?;
+    // Otherwise the reboot alone would make the three wait.
+    harness.wait(1000..1500)?;
+    adopt_rebooted(harness, &damaged)?;
     harness.wait(2000..3000)
 }
 
