@@ -62,6 +62,8 @@ pub(crate) struct Leadership {
     uncommitted_bytes: usize,
     /// The last corrupt entry that a follower needs before it can commit, and since which tick.
     unreadable: Option<(Index, u64)>,
+    /// The tick since which the voters that answer have been no quorum, because of reboots.
+    needs_one_more_since: Option<u64>,
 }
 
 impl Leadership {
@@ -79,6 +81,7 @@ impl Leadership {
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
             unreadable: None,
+            needs_one_more_since: None,
         };
         tracing::info!(term = term.0, "elected leader");
         if won_in_doubt {
@@ -318,6 +321,17 @@ impl Leadership {
     }
 
     // Passing leadership on.
+
+    /// Whether the voters that answer have for two election timeouts been a majority, and no quorum.
+    ///
+    /// raft-rs counts them as enough. Their leases would keep a confirmed majority, which this node
+    /// cannot reach, from electing a leader that can commit.
+    pub fn has_long_needed_one_more(&mut self, cx: &Context) -> bool {
+        mutant!(LeadWithoutQuorum => return false);
+        let since = self.needs_one_more_since.unwrap_or(cx.now);
+        self.needs_one_more_since = quorum::needs_one_more(cx).then_some(since);
+        self.needs_one_more_since.is_some_and(|since| cx.now >= since + 2 * ELECTION_TICKS)
+    }
 
     /// Hands over if another voter could do the work that this node cannot.
     pub fn give_way_if_unfit(&mut self, cx: &mut Context, state: &StateTracker, fitness: &Fitness) {

@@ -218,6 +218,10 @@ impl Replica {
         if let Some(index) = leadership.entry_that_cannot_commit(&self.cx) {
             return self.truncate_corrupt_tail(index);
         }
+        if leadership.has_long_needed_one_more(&self.cx) {
+            tracing::warn!("no longer leading: the majority that answers needs a rebooted voter");
+            return self.step_down();
+        }
         if self.cx.raft.is_transferring_leadership() {
             return;
         }

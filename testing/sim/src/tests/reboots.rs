@@ -8,13 +8,13 @@ use tidemark_replica::{MessageKind, Waiting};
 
 use super::doubt::catches;
 use super::recovery::repeat_until_voters;
-use super::scenario::{A_WHILE, Scenario, breaks, heals};
+use super::scenario::{A_WHILE, LONG, Scenario, breaks, heals};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
 use crate::disks::{Damage, DiskFault};
 use crate::faults::{Fault, STANDSTILL, Stop};
-use crate::machine::name_of;
+use crate::machine::{MachineSet, name_of};
 use crate::plan::Plan;
 use crate::recovery::adopt_waiting_nodes;
 use crate::violation::{Checked, Promise, require};
@@ -150,6 +150,22 @@ pub fn a_leader_that_is_rolled_back_does_not_lead_its_term_again() {
         world.roll_back(&[leader])?;
         world.restart(&others, Stop::PowerLoss, &[])?;
         world.run_for(A_WHILE)
+    });
+}
+
+#[test]
+pub fn a_leader_that_cannot_commit_makes_way_for_a_confirmed_majority() {
+    catches(Mutant::LeadWithoutQuorum, Promise::Liveness, &Plan::plain(Strict, 5), |world| {
+        let [leader, rebooted, between, far @ ..] = world.come_to_rest::<5>()?;
+        let (near, far) = (MachineSet::of([leader, rebooted]), MachineSet::of(far));
+        world.network.cut(near, far, LONG);
+        world.network.cut(far, near, LONG);
+        world.restart(&[rebooted], Stop::PowerLoss, &[])?;
+        world.run_for(3 * A_WHILE)?;
+        let call = world.request(between, RequestKind::Put);
+        world.run_for(A_WHILE)?;
+        require!(matches!(world.calls[call].answer, Some(Ok(_))), Liveness, "nobody serves");
+        Ok(())
     });
 }
 
