@@ -156,6 +156,8 @@ declare_mutants! {
     IgnoreThirdVoter,
     /// A voter grants the same vote again, to a candidate that has forgotten its campaign.
     RepeatVote,
+    /// A member's restart is noticed only by its count of opens, or once it has got further.
+    IgnoreNewProcess,
     /// A leader stays in office with a majority that is no quorum.
     LeadWithoutQuorum,
     /// A strict node sets its data aside when its committed entries are contradicted.

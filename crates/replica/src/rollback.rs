@@ -126,14 +126,13 @@ fn has_heard_majority(cx: &Context) -> bool {
 pub(crate) fn witness(cx: &mut Context, status: &PeerStatus) {
     let progress = status.progress;
     let advances = |known: &DurableProgress| {
-        let is_same_process = known.process == progress.process;
-        let goes_on = if is_same_process {
-            progress.tick >= known.tick
-        } else {
-            !has_forgotten(&status.starts, known)
-        };
+        if known.process != progress.process {
+            // Its start covers what was known, even while its commit index is not yet back.
+            mutant!(IgnoreNewProcess => if !progress.covers(known) { return false });
+            return !has_forgotten(&status.starts, known);
+        }
         // Time alone is not progress, or an idle node would save its identity for ever.
-        goes_on && progress.covers(known) && !(is_same_process && known.covers(&progress))
+        progress.tick >= known.tick && progress.covers(known) && !known.covers(&progress)
     };
     if testimony(cx, status.stamp.disk).as_ref().is_none_or(advances) {
         let known = cx.identity.witnessed.insert(status.stamp.disk, progress);

@@ -243,6 +243,9 @@ impl Replica {
             return;
         }
         let mut replies_at_once = self.cx.peers.note_stamp(from, status.stamp);
+        if replies_at_once {
+            self.forget_earlier_process(status.stamp.disk);
+        }
         let echo = status.echo.filter(|echo| echo.process == self.rollback.process());
         let echoed = echo.map(|echo| echo.tick);
         if let Some(seed) = status.bootstrap.as_ref().and_then(|offer| offer.seed.as_ref())
@@ -270,6 +273,18 @@ impl Replica {
         }
         if replies_at_once {
             self.send_status(from, None);
+        }
+    }
+
+    /// A disk that is rolled back repeats its count of opens, so only its stamp shows the restart.
+    ///
+    /// C acknowledges entry 10, and boots on a snapshot from just before that start. If the leader kept
+    /// C's old target, it would confirm C without entry 10, and never send that entry again.
+    fn forget_earlier_process(&mut self, disk: DiskId) {
+        mutant!(IgnoreNewProcess => return);
+        let is_follower = disk != self.cx.disk() && self.cx.membership().member(disk).is_some();
+        if let Some(leadership) = self.leadership.as_mut().filter(|_| is_follower) {
+            leadership.rewind(&mut self.cx, disk);
         }
     }
 

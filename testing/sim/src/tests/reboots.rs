@@ -4,7 +4,8 @@ use tidemark_core::PeerMessage;
 use tidemark_disk::Restore;
 use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_mutant::Mutant;
-use tidemark_replica::{MessageKind, Waiting};
+use tidemark_replica::MessageKind::{self, Append, Heartbeat, PreVote, Status, Vote};
+use tidemark_replica::Waiting;
 
 use super::doubt::catches;
 use super::recovery::repeat_until_voters;
@@ -128,13 +129,38 @@ pub fn two_voters_wait_for_the_third_that_they_have_promoted() {
     });
 }
 
+fn is_any(message: &PeerMessage, kinds: &[MessageKind]) -> bool {
+    matches!(message, PeerMessage::Replica(it) if kinds.contains(&it.kind()))
+}
+
+#[test]
+pub fn a_follower_that_repeats_its_count_of_opens_is_not_confirmed_without_a_write() {
+    catches(Mutant::IgnoreNewProcess, Promise::Durability, &Plan::plain(Strict, 5), |world| {
+        let [leader, holder, old, behind @ ..] = world.come_to_rest::<5>()?;
+        world.write(leader, 1)?;
+        world.run_for(10 * TICK)?;
+        world.inject(Fault::Backup { machine: old })?;
+        // Its statuses after the restart show no progress, and it acknowledges before the next one.
+        world.network.drop_if(move |_, to, it| to == old && is_any(it, &[Append, Heartbeat]));
+        world.restart(&[old], Stop::Kill, &[])?;
+        world.run_for(6 * TICK)?;
+        let lags = move |to, it: &PeerMessage| behind.contains(&to) && is_any(it, &[Append]);
+        world
+            .network
+            .drop_if(move |from, to, it| lags(to, it) || (from == old && is_any(it, &[Status])));
+        world.write(leader, 1)?;
+        world.roll_back(&[old])?;
+        world.network.drop_if(move |_, to, it| lags(to, it));
+        world.run_for(A_WHILE)?;
+        world.switch_off(&[leader, holder])?;
+        world.network.remove_filter();
+        world.run_for(2 * A_WHILE)
+    });
+}
+
 /// The power fails before any voter has saved what it witnessed of the first campaign.
 #[test]
 pub fn a_leader_that_is_rolled_back_does_not_lead_its_term_again() {
-    use MessageKind::{Append, Heartbeat, PreVote, Status, Vote};
-    fn is_any(message: &PeerMessage, kinds: &[MessageKind]) -> bool {
-        matches!(message, PeerMessage::Replica(it) if kinds.contains(&it.kind()))
-    }
     catches(Mutant::RepeatVote, Promise::OneLeader, &Plan::plain(Strict, 5), |world| {
         let all @ [leader, holder, others @ ..] = world.come_to_rest::<5>()?;
         world.inject(Fault::Backup { machine: leader })?;
