@@ -85,3 +85,28 @@ wrong alike. On the first build, seeds 0 to 4,999 caught the new mutants this of
 | `CountPastMembership` | 0 | Durability |
 | `CountWithLaterVoters` | 0 | Durability |
 | `AnnounceBeforeSave` | 0 | Durability |
+
+## With unconfirmed voters
+
+These runs checked [rule 11](../decisions/070-unconfirmed-voters.md), without early commits. Every seed has shifted again.
+
+Seeds 900,000,000 to 900,199,999 took 1.8 billion steps, with 14 million acknowledged writes and 1.8 million power losses. 187,330 runs healed, and
+12,019 rightly waited for an operator. None lost a write. One failed, and **is not fixed:**
+
+- **900054654** removes a learner and adds it again at once. The leader gives the new seat to its old id, just as the learner takes a
+  new one, which the checks call a false alarm.
+
+On the build just before, one of 80,000 failed, also for no loss:
+
+- **800029104** runs `init` twice, and a volume of the other cluster is then mounted. Nothing was ever committed. The status names
+  `recover --rejoin`, which the simulated operator does not run in that case.
+
+Random runs missed [three](../bugs/two-voters-forgot-their-third.md) [ways](../bugs/a-rolled-back-leader-led-its-term-twice.md) for
+[one rolled-back disk](../bugs/a-rollback-repeated-its-count-of-opens.md) to lose a write, which a review found. They seldom roll a disk back across
+an election, a restart or a promotion.
+
+Two seeds that had failed at e089171 were replayed there:
+
+- **91008772** waited because two sound nodes had torn writes, whose intents named an entry that nobody held. Only early commits needed that wait, and it went with them.
+- **93052323** was a false alarm. The simulator restored a copy of an earlier log of that machine, and assumed that the runtime directory would expose it.
+  It now counts that as an unseen rollback, and with that change the old build heals.
