@@ -1,15 +1,15 @@
 # Copying a base to a slow file system let the checkpoint expire
 
-**Cases** `slow-base-copy`.
+**Cases** `slow-base-copy`, `one-slow-base-file`.
 
 **How it showed** `backup --base` failed if the files that one list of values covers took more than 60 s to copy.
 
 **Cause** The node drops a checkpoint that has not been used for 60 s, and the backup asked nothing while it copied.
 
-**Fix** The backup sends an empty request after each file that it takes from its base.
+**Fix** While a backup takes values from its base, a thread sends an empty request every 10 s. A first fix sent one after each file, and so
+still failed if a single file took 60 s.
 
-**Tests** `a_backup_uses_its_checkpoint_after_each_file_that_it_takes_from_its_base`, which failed without the fix. The case was meant to hold up
-five files for 16 s each, but its shim held the first for all 80 s. The shim is mended, and the case still fails without the fix.
+**Tests** `a_backup_uses_its_checkpoint_while_one_step_is_held_up` and `one-slow-base-file` failed with the first fix alone. `slow-base-copy` was meant to hold up
+five files for 16 s each, but its shim held the first for all 80 s. The shim is mended, and the case still fails without either fix.
 
-**Cost** One round trip for each blob file of the base. A single file must still be copied within 60 s, which takes about 1 MB/s.
-That is still open, as `one-slow-base-file`.
+**Cost** If the backup's disk hangs during that copy, the node keeps the checkpoint and collects no garbage, until the command is ended or the node runs short of space.

@@ -44,9 +44,6 @@ pub(crate) trait ValueSource {
 
     /// Fetches the values of `slots`, and passes them to `take` in order. An intact one matches its slot.
     fn fetch(&self, slots: &[Slot], take: TakeValue<'_>) -> Result<(), StoreError>;
-
-    /// Keeps the donor's checkpoint from expiring, while nothing else is asked of it.
-    fn keep_alive(&self) -> Result<(), StoreError>;
 }
 
 /// Is called before each file is fetched, with its first entry.
@@ -129,10 +126,6 @@ impl Mirror {
             let surplus = candidate.surplus_over(live);
             if let Some(garbage) = surplus.filter(|_| !candidate.would_keep_a_hole(live)) {
                 assembly.link(&candidate, live)?;
-                // A backup's base may be on another file system, so that each link is a slow copy.
-                if self.catalog().context().is_of_backup() {
-                    source.keep_alive()?;
-                }
                 garbage.into_iter().try_for_each(&mut *note_garbage)?;
                 lister.skip_through(candidate.last);
             } else if std::ptr::eq(candidate.catalog, self.catalog()) {

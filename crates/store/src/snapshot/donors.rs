@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::mpsc::sync_channel;
+use std::sync::mpsc::{RecvTimeoutError, channel, sync_channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -28,6 +28,8 @@ const REPAIR_PAUSE: Duration = Duration::from_millis(200);
 const HASTY_REPAIR_TRIES: usize = 5;
 /// A donor that has failed to reply is left alone for this long.
 const REST_AFTER_FAILURE: Duration = Duration::from_mins(5);
+/// A donor gives up a checkpoint that has not been used for a minute.
+const KEEP_ALIVE_PAUSE: Duration = Duration::from_secs(10);
 
 /// The nodes from which a state is fetched, and whoever waits for it. The first donor gives the lists
 /// and the tables. All of them give values.
@@ -98,6 +100,26 @@ impl<'a> Session<'a> {
         // If the donor does not hear this, its checkpoint expires.
         let _ = self.ask(&StateRequest::Release(self.checkpoint, None));
         outcome
+    }
+
+    /// Keeps the checkpoint from expiring while `task` runs, however long that asks nothing of the donor.
+    pub fn keeping_alive<T>(
+        &self,
+        task: impl FnOnce() -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        thread::scope(|scope| {
+            let (_running, ended) = channel::<()>();
+            let no_values = StateRequest::Values(self.checkpoint, ValueRequest::Values(Vec::new()));
+            let keep_alive = move || {
+                while ended.recv_timeout(KEEP_ALIVE_PAUSE) == Err(RecvTimeoutError::Timeout) {
+                    // If the donor is gone, the next request of the fetch says so.
+                    let _ = self.ask(&no_values);
+                }
+            };
+            let thread = thread::Builder::new().name("keep-alive".into());
+            thread.spawn_scoped(scope, keep_alive).map_err(StoreError::donor)?;
+            task()
+        })
     }
 
     /// Passes the pieces of the checkpoint's file at this `place` to `take`, and verifies them. A file
@@ -230,11 +252,6 @@ impl ValueSource for LiveValues<'_> {
             }
         }
         Err(StoreError::donor("it cannot list its values"))
-    }
-
-    fn keep_alive(&self) -> Result<(), StoreError> {
-        let no_values = ValueRequest::Values(Vec::new());
-        self.session.ask(&StateRequest::Values(self.session.checkpoint, no_values)).map(drop)
     }
 
     fn fetch(&self, mut slots: &[Slot], take: TakeValue<'_>) -> Result<(), StoreError> {

@@ -134,13 +134,18 @@ impl Fetch<'_> {
         self.session.donors.note_progress(index, incoming.missing_bytes());
         let mut garbage = GarbageFile::create(target.join("GARBAGE"))?;
         let mut table_bytes = incoming.missing_bytes();
-        let completed = self.mirror.complete(
-            &LiveValues { session: &self.session, at: Some(index) },
-            (index, target),
-            self.held,
-            &|bytes| self.require_room(bytes.saturating_add(table_bytes)).is_ok(),
-            &mut |id| garbage.push(id),
-        );
+        let mut complete = || {
+            self.mirror.complete(
+                &LiveValues { session: &self.session, at: Some(index) },
+                (index, target),
+                self.held,
+                &|bytes| self.require_room(bytes.saturating_add(table_bytes)).is_ok(),
+                &mut |id| garbage.push(id),
+            )
+        };
+        // A backup's base may be on another file system, so that each link is a slow copy.
+        let completed =
+            if base.is_some() { self.session.keeping_alive(complete) } else { complete() };
         if let Err(StoreError::NoRoom { bytes }) = completed {
             return Err(StoreError::NoRoom { bytes: bytes.saturating_add(table_bytes) });
         }

@@ -1,6 +1,8 @@
 //! A backup has every value or says which it lacks, and harms no earlier one.
 
 use std::fs;
+use std::sync::mpsc::channel;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -113,28 +115,27 @@ fn a_backup_that_takes_what_there_is_lacks_only_the_bad_value() {
     assert_eq!((damage.lost_values, damage.revisions), (1, vec![Index(8)]));
 }
 
-/// On another file system each file of the base is copied, which can take longer in all than a
-/// checkpoint lasts unused.
+/// A list that does not arrive stands for a file that is slow to copy. The node would wait for a minute.
 #[test]
-fn a_backup_uses_its_checkpoint_after_each_file_that_it_takes_from_its_base() {
-    let (mut model, store, _dir) = filled();
-    let mut backups = vec![back_up(&store)];
-    // Each backup adds one file to those of its base.
-    for number in 0..3 {
-        model.run(&put(format!("later{number}"), vec![number; 1000])).unwrap();
-        store.apply(&model.log[model.log.len() - 1..]).unwrap();
-        let (base, work) = (backups.last().map(|it| &it.0), tempfile::tempdir().unwrap());
-        backups
-            .push((Store::back_up(&store, FetchPlan::default(), base, work.path()).unwrap(), work));
-    }
-    let ((base, _work), work) = (backups.pop().unwrap(), tempfile::tempdir().unwrap());
-    let taken = Mutex::new(vec![0]);
+fn a_backup_uses_its_checkpoint_while_one_step_is_held_up() {
+    let (_, store, _dir) = filled();
+    let ((base, _work), work) = (back_up(&store), tempfile::tempdir().unwrap());
+    let (used, uses) = channel();
+    let (uses, has_checkpoint, was_used) =
+        (Mutex::new(Some(uses)), Mutex::new(false), Mutex::new(false));
     let donor = Answering(|request: &StateRequest| {
-        taken.lock().push(files_named(&work.path().join("incoming/database"), ".values").len());
+        match request {
+            StateRequest::Checkpoint(..) => *has_checkpoint.lock() = true,
+            StateRequest::Values(_, ValueRequest::Values(_)) => _ = used.send(()),
+            StateRequest::Values(..) if *has_checkpoint.lock() => {
+                if let Some(uses) = uses.lock().take() {
+                    *was_used.lock() = uses.recv_timeout(Duration::from_mins(1)).is_ok();
+                }
+            }
+            _ => {}
+        }
         store.answer(request)
     });
     Store::back_up(&donor, FetchPlan::default(), Some(&base), work.path()).unwrap();
-    let mut taken = taken.into_inner();
-    taken.dedup();
-    assert_eq!(taken, [0, 1, 2, 3, 4]);
+    assert!(was_used.into_inner());
 }
