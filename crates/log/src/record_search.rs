@@ -28,10 +28,12 @@ pub(crate) fn find_all(bytes: &mut [u8], file_offset: u64, salt: Salt) -> Vec<Re
         let next_block =
             ((file_offset + end as u64).next_multiple_of(BLOCK) - file_offset) as usize;
         let expected = records.last().map(|last| last.position.index + 1);
-        let places = [end, next_block];
-        let found = (places.iter().find_map(|&at| intact_at(bytes, at, salt)))
-            .or_else(|| places.iter().find_map(|&at| correct_at(bytes, at, salt, expected)))
-            .or_else(|| (end..bytes.len()).find_map(|at| intact_at(bytes, at, salt)));
+        // A record at the next block comes next only if none begins before it.
+        let found = intact_at(bytes, end, salt)
+            .or_else(|| correct_at(bytes, end, salt, expected))
+            .or_else(|| (end..=next_block).find_map(|at| intact_at(bytes, at, salt)))
+            .or_else(|| correct_at(bytes, next_block, salt, expected))
+            .or_else(|| (next_block..bytes.len()).find_map(|at| intact_at(bytes, at, salt)));
         let Some(record) = found else { return records };
         end = record.payload.end;
         records.push(record);

@@ -5,7 +5,9 @@ use std::process::Command;
 use std::sync::Arc;
 
 use tidemark_disk::OpenMode;
-use tidemark_log::{Bytes, Config, Disk, Index, Log, Op, Position, RealDisk, Salvage, Verdict};
+use tidemark_log::{
+    Bytes, Config, Disk, Entry, Index, Log, Op, Position, RealDisk, Salvage, Verdict,
+};
 
 use crate::rig::{Rig, apply, assert_holds, entries, entry, vote};
 
@@ -246,4 +248,23 @@ fn entries_that_were_truncated_stay_out_although_both_lists_are_lost() {
         rig.disk.delete(&rig.path(name)).unwrap();
     }
     assert_eq!(readable(&rig), [Index(1)..=Index(500)], "truncated entries came back");
+}
+
+/// Each synced batch begins at a new block, so the record at the next block need not be the next one.
+#[test]
+fn one_flipped_bit_hides_no_entry_of_its_batch() {
+    let before = Rig::new();
+    let mut log = before.open();
+    for first in [1, 11, 21] {
+        let entry = |index| Entry { payload: vec![index as u8; 300].into(), ..entry(index) };
+        apply(&mut log, Op::Append((first..first + 10).map(entry).collect()));
+    }
+    before.disk.crash();
+    let tail = before.inspect().tail.unwrap();
+    for at in (FIRST_RECORD + 100..tail.end_offset).step_by(328) {
+        let rig = before.fork();
+        rig.disk.flip_bit(&tail.path, at).unwrap();
+        let salvage = Salvage::scan(rig.seam(), &rig.config.dir).unwrap();
+        assert_eq!(salvage.ranges(), [Index(1)..=Index(30)], "a flip at {at}");
+    }
 }
