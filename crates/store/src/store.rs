@@ -98,6 +98,7 @@ impl Store {
         let factory = DatabaseFactory { context, cache, guard };
         let view = open_view(&factory, &live)?;
         generations.iter().try_for_each(|replaced| directory.throw_away(&replaced.path))?;
+        directory.throw_away(&directory.new_database())?;
         deleter.link_tables(&live.path, view.database().table_names()?);
 
         Ok(Self {

@@ -140,3 +140,32 @@ fn a_bad_slot_keeps_no_member_from_mending_its_tables() {
     expected.apply(&model.log[..SAVED]).unwrap();
     assert!(read(&member.store.view(), &keys) == read(&expected, &keys));
 }
+
+#[test]
+fn what_a_killed_mend_leaves_is_deleted_by_the_next_start() {
+    let model = history(1);
+    let [member, other] = [30, 70].map(|at| Member::damaged(&model.log, SAVED, &[(0, at)]));
+    // A panic stands for a kill in the middle of the copy.
+    let pages = std::cell::Cell::new(0);
+    let is_wanted = || {
+        assert!(pages.replace(pages.get() + 1) < 20);
+        true
+    };
+    let mend = || member.store.mend(&Others(&[&other]), &is_wanted);
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(mend)).unwrap_err();
+    let state = member.dir.path().join("state");
+    assert!(state.join("new").exists());
+    drop(member.store);
+    drop(open(&state));
+    assert!(!state.join("new").exists());
+}
+
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "it cannot mend its tables")]
+fn a_missing_blob_file_keeps_no_member_from_mending() {
+    let model = history(1);
+    let [member, other] = [30, 70].map(|at| Member::damaged(&model.log, SAVED, &[(0, at)]));
+    fs::remove_file(files_named(&member.dir.path().join("state"), ".values").remove(0)).unwrap();
+    member.mend(&[&other]).expect("it cannot mend its tables");
+}
