@@ -6,6 +6,7 @@ mod doubt;
 mod failover;
 mod fetch;
 mod health;
+mod known_issues;
 mod last_write;
 mod membership;
 mod mutants;
