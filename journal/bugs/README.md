@@ -1,5 +1,5 @@
 # Bugs
 
-One file for each bug that was fixed, or that a real attempt failed to fix. Cases with one cause share a file. Each file says how the
+One file for each bug that was fixed, and for some that are open, which say so. Cases with one cause share a file. Each file says how the
 bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A *case* is a reproduction in
 [testing/outside](../../testing/outside/README.md). The bugs that are still open are in [the README](../../README.md#known-issues).

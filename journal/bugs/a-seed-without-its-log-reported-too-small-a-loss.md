@@ -1,6 +1,6 @@
 # A seed that lost its log reported too small a loss
 
-**Cases** None. The documents listed it as a limit.
+**Cases** `seed-loses-log`. The documents listed it as a limit.
 
 **How it showed** A deposed leader was made a seed, which applied its uncommitted entries. It lost its log, and was recovered again. The loss then began after those entries,
 although another leader may have acknowledged other writes there. A local backup of a seed did the same.

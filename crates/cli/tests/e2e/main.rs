@@ -25,6 +25,7 @@ mod full_disk;
 mod hung_state;
 mod identity;
 mod init;
+mod known_issues;
 mod last_copy;
 mod last_write;
 mod many_files;
