@@ -1,13 +1,17 @@
-# A rebuild waited for the very disk that it was replacing
+# A rebuild waits for the very disk that it is replacing
 
-**Cases** `rebuild-past-lost-value`.
+**This bug is open.** A fix was tried, and undone because it lost data.
+
+**Cases** `rebuild-past-lost-value`, which is expected to fail.
 
 **How it showed** One of three disks was replaced while one value was corrupt on both others. The new disk did not catch up until that key was overwritten.
 
 **Cause** A value is lost only once every member has answered. The old disk stays a member until its successor has caught up, and can never answer.
 
-**Fix** A member that answers at its address with another disk counts as having no copy. It is still asked at each retry, in case the old disk returns.
+**The fix that was undone** A member that answered at its address with another disk counted as having no copy. But a volume that is not mounted looks the same.
+The others then answered `DATA_LOSS` for a value that still existed. If their slots were damaged, they recorded it as lost, and the volume's node later replaced its good copy with theirs.
+Letting that node keep its file only narrowed the loss: nothing shows that a value which is alone in its file is of the same history.
 
-**Tests** `a_value_that_both_other_members_have_lost_holds_up_no_replaced_disk` was seen to fail without the fix.
+**Not tried** Letting the transfer go on without the value, while it is not yet called lost.
 
-**Cost** None.
+**Tests** `last-copy-on-unmounted-volume` fails with that fix, and passes without it.

@@ -435,3 +435,55 @@ These two failed in the round's last runs of `make test`.
 
 `a_follower_that_missed_the_deletes_gets_its_space_back_from_peers_with_room` failed once too, on a heavily loaded machine, and **has not been changed**. The follower got
 the room that it asked for, filled it with the puts that it had missed, and asked again. The test gives room only once. The node does not know how much it has missed.
+
+## After the audit of `e089171`
+
+Someone who did not write it read each change. Most verdicts rest on reading alone. "Required the bug" means that the old test
+passed only because of the behaviour that was fixed. One test is still weaker than at `e089171`: `forgetful_meets_two_behind`.
+The other rows say where a check became milder, or has no successor.
+
+| The test | Why it was wrong, or had to change | What replaced it | Verdict |
+|---|---|---|---|
+| **The store** | | | |
+| Two tests of a damaged MANIFEST in `corruption.rs` | They required the bug: an older state opens, and newer tables are deleted | Every cut, and zeroes anywhere, must be reported or lose nothing. All tables stay | Stricter. A cut between records is caught by the list of blob files, and not by the MANIFEST's own check |
+| `the_scrub_reads_every_byte_…` | It needed a MANIFEST over 32 KiB, which no longer grows | `a_manifest_whose_records_cross_its_blocks_is_read` | Stricter. It crosses two block ends |
+| Six stories of pruning, the model of transfers, and a power cut during a fetch | Pruning is gone | A node without room keeps every value, stays a donor, fetches nothing and asks once. The old state must be whole | As strict about data. Healing unaided is given up. One check has no successor, and no longer applies: that a corrupt donor is refused before anything is dropped |
+| `a_lagging_node_heals_unaided_although_every_disk_is_85_percent_full` | It needed pruning | The node gets the room that it asks for, once, and at most 5/4 of what it missed | The other checks stay. Only the fetched bytes and the wait for readiness guard against asking twice |
+| `a_full_node_keeps_the_only_sound_state` | A node without room no longer reads the donors' tables | The backup must fail with "checksum", and not with any error. The node then gets its room | As strict or stricter |
+| `a_node_with_no_room_for_what_it_missed_…` | The node sometimes freed enough log to heal | The set-up waits for a short log, and the node misses 30 MiB more | As strict. The shortage is larger, and no check changed |
+| `a_node_fetches_no_state_that_would_not_fit_…` | The leader had not always trimmed its log | It waits for the trim | As strict. No limit or assertion changed |
+| `a_value_whose_only_good_copy_is_in_the_log_of_a_lagging_member_is_not_lost` | It required a refusal until the entry was known to be committed | A node with an intact hash gets the value. One with a damaged slot refuses, and does not call it lost | As strict, **with a gap:** the second node is never shown to heal after the commit |
+| The model of transfers, when the log overtakes a fetch | The server now calls `delete_leftovers` | So does the model | The same checks |
+| **Recovery and backups** | | | |
+| `a_corrupt_state_that_the_log_cannot_rebuild_is_refused_…` | It required the bug: one bad value refuses the whole disk | The preview names the key and changes no file. Flipping the bit back still restores every write | As strict |
+| `a_key_without_a_good_copy_fails_alone_…` | It required the bug: `verify` passes a backup that lacks values | `verify` must fail, and it and `backup` must name both keys | Stricter |
+| The shim behind `slow-base-copy` | It held one file for 80 s, where the case says five for 16 s each | A call hangs only while the fault names its path | Right, but a milder fault. The harsher one is now the case `one-slow-base-file`. Only the author reran the case on `e089171` |
+| `a_backup_uses_its_checkpoint_after_each_file_…` | That mechanism is gone | A request must come while a single step is held up | Stricter. It waits 10 s of real time, requires one request only, and does not check which checkpoint that names. Only the two cases hold up a real copy |
+| **The log and its adapters** | | | |
+| `Cluster::turn` in the tests of raft-rs | A removed member's response gives `StepPeerNotFound` | That error is allowed | As strict about safety. It is allowed from any sender, but a forgotten member still fails to catch up |
+| `the_entries_behind_a_bad_sector_are_kept_for_a_salvage` | The kept file now includes the bad sector | A real salvage must give entry 50 | As strict, **with a gap:** no test salvages after the log has been refilled |
+| `a_later_repair_keeps_what_an_earlier_one_kept` | It required the bug: abandoned entries are joined to a log that has gone on | Exactly 1 to 5 from the log, and all 600 from the files left out | Stricter |
+| The kept bytes in `crash/recovery.rs` | Kept files are now cut behind their last record | A salvage finds the same ranges at every crash point of a repair | Stricter for entries. **Weaker** for the bytes of an unreadable record, and a last record without a header is now cut off. It compares the salvage only with itself |
+| **The API** | | | |
+| `one_stream_carries_filters_…` | It required the bug: a `prev_kv` watch is cancelled inside the stream | Three stock clients must see the refusal and its reason | As strict |
+| `assert_holds` in `by_value.rs` | Its wait for the applied index is no longer needed | The form before `ebb4733e` | Stricter |
+| The simulator's helpers for vacant seats | A vacant seat is no longer a member | The same questions, put to `vacancies` | As strict, with the same draws |
+| `only_a_local_read_may_miss_…` | It allowed a stale local read on the same machine | That must now be caught | Stricter |
+| Two tests with long keys, and the test of TLS | Keys end at 1 KiB, and `init` needs an operator's certificate | The set-up skips validation, or uses that certificate | As strict. What is under test is unchanged |
+| **Replication** | | | |
+| The tests of early commits, twelve mutants, and one measurement | The mechanism is gone | A commit needs a majority of ack marks, and every strict search checks for stale reads. Three excuses and the allowance for torn writes are gone | As strict or stricter. **A gap:** no scenario fails without `hurry_reads`, which affects only latency |
+| `last_write.rs`, and the model's tests that required a loss or an operator | Some required a silent loss | The cluster must wait. One scenario tears two writes, one has a tick more, and a helper hangs the fsync | Stricter, but see the row on damaged last writes |
+| The simulator's `leave_behind` | The seeds no longer reached a checkpoint that is too old | It sometimes also cuts the bulk connection, and slows transfers | It only adds faults |
+| Five reboot scenarios of the fault runner, `sell_again`, and two simulator scenarios | Three rebooted nodes of five no longer serve by themselves | They must acknowledge nothing, name `recover --adopt`, and then serve with a fourth or once adopted | As strict, for the new promise |
+| The simulator's check of a bare majority | The same rule | Its operator adopts the nodes that ask. An unwitnessed rollback takes part. A cluster that is shrinking must now heal | As strict for that rule. It also excuses a pending change from three voters to two, which is a further cost |
+| Damaged last writes: four scenarios in `last_write.rs`, and `damaged_last_writes` | After that rule they passed because of the reboot alone. The mutant `VoteBelowMark` was caught in 0 of 24 seeds | They adopt the damaged nodes, and three must break with that mutant | **Tightened.** But `forgetful_meets_two_behind` **stays weaker:** the half of its runs that lose the runtime directory are still masked |
+| `majority_may_wait` | Any relaxed election had come to end the check early | It compares members, and not positions | **Tightened** |
+| The simulator's operator | A removed node may still be needed, and so may a third voter that two are promoting | It adopts any reachable node that another names as rebooted, and also in that promotion | **Milder, and justified.** Nothing checks that the adoption was needed. The promotion is a further cost |
+| The simulator's judgement of a rollback | The runtime directory cannot expose a copy of another log | That copy counts as unseen | **Milder, and justified.** The witnesses must still find it |
+| The model | It differed from the code | A node ignores a leader whose removal it knows. Searches with an unseen copy do not shrink to one voter | It matches the code. A sole voter's rollback is a documented limit |
+| The witnesses in `rollback.rs` | One restart overtook their record, which was the bug | 32 restarts, and three tests that wait for no record | Stricter |
+| Three tests of which members a node believes, and the mutant `IgnoreListedNames` | They required the bug: later members are ignored until an operator lists them | Tests of the new rule, with no operator. The mutant keeps its scenario | The test on real nodes is stricter, and the rest acceptable |
+| A pause in `reboots.rs`, and `a_voter_that_holds_two_changes_…` | New rules would hide their mutants | 60 ticks and not 100. The second mutant is caught in the relaxed mode | Acceptable. Both mutants are still caught |
+| `a_learner_and_a_deposed_leader_…` and `a_leader_whose_state_stalls_…` | In each, one seed missed the premise | A tick more. The lower bound applies only while that node leads | Acceptable. That bound is lost only where the node has given way |
+| `random_runs_…`, and the mutant `SilenceIsGone` | The seeds no longer reached a coverage mark, or caught the mutant | 6,000 seeds and not 3,000, and a scenario for the mutant | Acceptable. The old seeds are included, and none had a violation |
+| Forged messages in `intruder.rs`, the codec's tests, `nameless-peer-writes` and `outsider-invents-seed` | The messages grew. The forged status no longer decoded, so its case passed in vain | One more byte in the header, and more padding | As strict, and the last stricter. No control shows that the status decodes, so it can pass in vain again |

@@ -368,15 +368,3 @@ async fn a_flipped_bit_in_a_table_on_every_node_heals_unaided() {
         tidemark(&format!("verify {}", node.data_dir.display())).await.unwrap();
     }
 }
-
-/// The replaced disk stays a member until its successor has caught up, and can never answer.
-#[tokio::test]
-async fn a_value_that_both_other_members_have_lost_holds_up_no_replaced_disk() {
-    let mut cluster = Cluster::start(3, &format!("{SHORT_LOG} --scrub-rate 0")).await;
-    cluster.fill_and_stop().await;
-    (0..2).for_each(|node| cluster.corrupt(node, &key(3)));
-    cluster.nodes[2].wipe();
-    cluster.start_all().await;
-    cluster.nodes[2].await_status("the lost value", |it| it.ready && it.lost_values == 1).await;
-    cluster.assert_reads(2, &key(4)).await;
-}

@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 use super::frame::invalid;
 use super::handshake::{Handshake, Purpose};
-use super::state_call::{self, DiskReplaced, framed};
+use super::state_call::{self, framed};
 use crate::config::Config;
 
 /// If a member has not replied by then, the next one is asked as well.
@@ -80,29 +80,12 @@ impl ValueClient {
             {
                 tracing::warn!("cannot fetch values from {}: {error}", link.member.name);
             }
-            let is_replaced = |error: &std::io::Error| {
-                error.get_ref().is_some_and(|cause| cause.downcast_ref::<DiskReplaced>().is_some())
-            };
-            let outcome = match reply {
-                Ok(reply) => Outcome::Reply(reply),
-                Err(error) if is_replaced(&error) => Outcome::DiskReplaced,
-                Err(_) => Outcome::Silence,
-            };
-            let _ = outcomes.send((link.member.disk, outcome));
+            let _ = outcomes.send((link.member.disk, reply.ok()));
         });
     }
 }
 
-type Outcomes = mpsc::Sender<(DiskId, Outcome)>;
-
-/// How a call has ended.
-enum Outcome {
-    Reply(ValueReply),
-    /// This counts as an answer that it has nothing. A replaced disk stays a member until its successor
-    /// has caught up, and that may be waiting to learn whether this very value is lost.
-    DiskReplaced,
-    Silence,
-}
+type Outcomes = mpsc::Sender<(DiskId, Option<ValueReply>)>;
 
 impl Peers for ValueClient {
     fn ask(
@@ -133,17 +116,15 @@ impl Peers for ValueClient {
             } else {
                 NEXT_MEMBER_AFTER
             };
-            let Ok((disk, outcome)) = outcomes.recv_timeout(wait) else {
+            let Ok((disk, reply)) = outcomes.recv_timeout(wait) else {
                 if is_all_asked {
                     break;
                 }
                 continue;
             };
             awaited.retain(|link| link.member.disk != disk);
-            replies += usize::from(!matches!(outcome, Outcome::Silence));
-            if let Outcome::Reply(reply) = outcome
-                && take(reply).is_break()
-            {
+            replies += usize::from(reply.is_some());
+            if reply.is_some_and(|reply| take(reply).is_break()) {
                 return Answered::NotByAll;
             }
         }
