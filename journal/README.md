@@ -113,3 +113,4 @@ These record measurements and test runs in the order in which they were made, th
 | [Sparse states of up to 2 TB](runs/sparse-state.md) | Starts and memory meet their targets. The machines were too noisy to judge stalls of 10 ms. |
 | [What the fixes after `e089171` cost in latency](runs/cost-of-one-way-to-commit.md) | At 40,000 writes/s the p99 rose from 4.9 to 6.9 ms. |
 | [The outside check at `6855de0`](runs/outside-check-6855de0.md) | No wrong answer and no lost write. On a starved machine, four runs of the fault runner did not serve in time. |
+| [The outside check at `802d130`](runs/outside-check-802d130.md) | No wrong answer and no lost write. The fault runner met the open bug of shedding, and a bug of its own. |

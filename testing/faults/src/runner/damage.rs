@@ -122,7 +122,7 @@ fn listed_size(path: &Path) -> Option<u64> {
     let list = fs::read(path.with_file_name("VALUES")).ok()?;
     let mut bytes = list.split_last_chunk::<4>()?.0;
     let numbers: Vec<_> = std::iter::from_fn(|| decode_varint(&mut bytes).ok()).collect();
-    let records = numbers.get(3..)?.as_chunks::<9>().0;
+    let records = numbers.get(3..)?.as_chunks::<10>().0;
     records.iter().find(|record| record[0] == number).map(|record| record[5])
 }
 
