@@ -61,3 +61,14 @@ The expected failures in the Rust suites were not run as part of this check.
 `record-tight-relaxed` 278163, `record-go-3` 897062, `record-go-5` 205538, `record-delayed-5-strict` 689357, `record-delayed-3-relaxed` 711697,
 `record-minority` 376736, `record-full-rate` 406898, `record-rollback-3-strict` 806175, `record-rollback-5-strict` 486834,
 `record-rollback-5-relaxed` 613828, `record-votes-5-strict` 543451, `record-votes-3-relaxed` 89696.
+
+## The repeat at `ab10dd1`
+
+A developer ran these, after [the runner's parser was fixed](../bugs/the-fault-runner-misread-the-list-of-blob-files.md) and
+[one fix was undone](../bugs/a-replaced-disk-was-awaited-for-a-lost-value.md), which reopened `rebuild-past-lost-value`. Someone else read both changes, and found the runner as strict as at `e089171`.
+
+| Runs | Result |
+|---|---|
+| The fault runner's seeds 7329007, 8451000, 8451001 and 8451003, which had not been judged | Every promise was kept. |
+| Seed 8451002 | **It failed `leader-loss` again,** with 13 writes. |
+| `record-3-strict`, `record-5-strict`, `record-5-relaxed`, `record-moves`, and 31 cases of repair and transfer | All passed. The rest of `make outside` was not repeated. |
