@@ -3,6 +3,9 @@
 //! With a state of 2 TB, most reads go to the disk. Prefetches run on many threads, so those reads
 //! overlap, and the one thread that orders writes finds all that it needs in memory. Both branches
 //! of a transaction are read, because entries that are not yet applied may decide which one runs.
+//! If that is too much, or meets a damaged value, only the values that the request uses are read.
+
+use std::cell::{OnceCell, RefCell};
 
 use bytes::Bytes;
 use tidemark_etcd::pb::compare::CompareTarget;
@@ -11,6 +14,7 @@ use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest
 use tidemark_log::Index;
 
 use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
+use crate::evaluate::evaluate;
 use crate::metered::Metered;
 use crate::range;
 use crate::txn::ops;
@@ -18,7 +22,7 @@ use crate::{Cost, Keys, Meta, Meter, Refusal, Request, Row, Span, View, Visitor}
 
 /// Bounds the keys that one write may touch, and so the memory that its draft takes.
 const KEY_BYTES_MAX: usize = RESPONSE_BYTES_MAX / 2;
-/// Values beyond this are left out. That refuses only a request that turns out to need one.
+/// Bounds the values that one write may use.
 const VALUE_BYTES_MAX: usize = RESPONSE_BYTES_MAX / 2;
 
 /// The part of a view that one request can touch.
@@ -38,7 +42,8 @@ impl Prefetched {
     /// The memory that it holds.
     pub fn bytes(&self) -> usize {
         let bytes = |row: &Fetched| {
-            ROW_OVERHEAD_BYTES + row.key.len() + row.value.as_ref().map_or(0, Bytes::len)
+            let value = row.value.get().and_then(|value| value.as_ref().ok());
+            ROW_OVERHEAD_BYTES + row.key.len() + value.map_or(0, Bytes::len)
         };
         self.rows.as_ref().map_or(0, |rows| rows.0.iter().map(bytes).sum())
     }
@@ -54,7 +59,65 @@ pub fn prefetch(view: &impl View, request: &Request) -> Prefetched {
 /// Like [`prefetch`], but ends as soon as `meter` refuses.
 pub fn prefetch_within(view: &impl View, request: &Request, meter: &Meter<'_>) -> Prefetched {
     let rows = Needs::of(request).fetch(&Metered { keys: view, meter });
+    let rows = rows.and_then(|(rows, values)| match values {
+        Values::All => Ok(rows),
+        Values::Some => with_used_values(rows, view, request, &meter.fresh()),
+    });
     Prefetched { at: view.applied().index, rows }
+}
+
+/// Whether a prefetch has read every value that its request may look at.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Values {
+    All,
+    Some,
+}
+
+/// Gives `rows` the values that `request` uses when it is evaluated against `view`, and no others.
+///
+/// A swap overwrites a key whose value is lost, and would read it only if its compare failed. It must
+/// not be refused for that value. Nor must a write that reads the last of 20 MiB of values.
+fn with_used_values(
+    mut rows: Rows,
+    view: &impl View,
+    request: &Request,
+    meter: &Meter<'_>,
+) -> Result<Rows, Refusal> {
+    // A failed read has waited for the peers, and is not repeated.
+    for row in rows.0.iter_mut().filter(|row| matches!(row.value.get(), Some(Ok(_)))) {
+        row.value.take();
+    }
+    let loading = Loading { rows: &rows, view, budget: ByteBudget::new(VALUE_BYTES_MAX).into() };
+    unless_stopped(evaluate(&loading, view.applied().index, request, meter)).map(|_| rows)
+}
+
+/// Separates a meter's refusal, which ends the prefetch, from one that is left to the sequencer.
+fn unless_stopped<T>(outcome: Result<T, Refusal>) -> Result<Result<T, Refusal>, Refusal> {
+    match outcome {
+        Err(stop @ (Refusal::TooCostly | Refusal::Cancelled)) => Err(stop),
+        outcome => Ok(outcome),
+    }
+}
+
+/// Rows that get each value from the view when it is first used.
+struct Loading<'a, V> {
+    rows: &'a Rows,
+    view: &'a V,
+    budget: RefCell<ByteBudget>,
+}
+
+impl<V: Keys> Keys for Loading<'_, V> {
+    fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        self.rows.scan(span, visit)
+    }
+
+    fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
+        let load = || {
+            self.budget.borrow_mut().take(meta.value_len)?;
+            self.view.value(key, meta)
+        };
+        self.rows.find(key)?.value.get_or_init(load).clone()
+    }
 }
 
 /// Every span that `request` may read or write, in either branch.
@@ -114,23 +177,31 @@ impl<'a> Needs<'a> {
         }
     }
 
-    fn fetch(self, view: &impl Keys) -> Result<Rows, Refusal> {
-        let mut rows = Vec::new();
+    fn fetch(self, view: &impl Keys) -> Result<(Rows, Values), Refusal> {
+        let (mut rows, mut values) = (Vec::new(), Values::All);
         let (mut key_budget, mut value_budget) =
             (ByteBudget::new(KEY_BYTES_MAX), ByteBudget::new(VALUE_BYTES_MAX));
-        for (span, values) in self.0 {
+        for (span, wants_values) in self.0 {
             view.scan(span, &mut |row| {
                 key_budget.take(ROW_OVERHEAD_BYTES + row.key.len())?;
-                let load = values && value_budget.take(row.meta.value_len).is_ok();
-                let value = load.then(|| row.load(view)).transpose()?;
+                let mut value = OnceCell::new();
+                if wants_values && values == Values::All {
+                    if value_budget.take(row.meta.value_len).is_ok() {
+                        value = unless_stopped(row.load(view))?.into();
+                    }
+                    if !matches!(value.get(), Some(Ok(_))) {
+                        values = Values::Some;
+                    }
+                }
                 rows.push(Fetched { key: Bytes::copy_from_slice(row.key), meta: row.meta, value });
                 Ok(())
             })?;
         }
         // Of two copies of a row, the one with its value sorts first and stays.
-        rows.sort_by(|a, b| (&a.key, a.value.is_none()).cmp(&(&b.key, b.value.is_none())));
+        let lacks_value = |row: &Fetched| row.value.get().is_none();
+        rows.sort_by(|a, b| (&a.key, lacks_value(a)).cmp(&(&b.key, lacks_value(b))));
         rows.dedup_by(|later, first| later.key == first.key);
-        Ok(Rows(rows))
+        Ok((Rows(rows), values))
     }
 }
 
@@ -138,7 +209,8 @@ impl<'a> Needs<'a> {
 struct Fetched {
     key: Bytes,
     meta: Meta,
-    value: Option<Bytes>,
+    /// The value or the reason why it cannot be had, if it has been read.
+    value: OnceCell<Result<Bytes, Refusal>>,
 }
 
 /// Every row of every span that the request names, in key order.
@@ -148,6 +220,10 @@ pub(crate) struct Rows(Vec<Fetched>);
 impl Rows {
     fn from(&self, key: &[u8]) -> &[Fetched] {
         &self.0[self.0.partition_point(|row| row.key[..] < *key)..]
+    }
+
+    fn find(&self, key: &[u8]) -> Result<&Fetched, Refusal> {
+        self.from(key).first().filter(|row| row.key == key).ok_or(Refusal::Stale)
     }
 }
 
@@ -159,8 +235,8 @@ impl Keys for Rows {
             .try_for_each(|row| visit(Row { key: &row.key, meta: row.meta, value: None }))
     }
 
+    /// A value that was left out is used only if other writes have changed the request's course.
     fn value(&self, key: &[u8], _: Meta) -> Result<Bytes, Refusal> {
-        let row = self.from(key).first().filter(|row| row.key == key);
-        row.and_then(|row| row.value.clone()).ok_or(Refusal::RangeTooLarge)
+        self.find(key)?.value.get().ok_or(Refusal::Contended)?.clone()
     }
 }

@@ -5,4 +5,5 @@ mod etcd;
 mod limits;
 mod overlay;
 mod pages;
+mod prefetch;
 mod recent;
