@@ -274,8 +274,8 @@ fn interrupt_recovery(machine: &Machine, kept: Position, applied: usize) {
         assert_eq!(warning.contains("knows of none"), has_lost_nothing, "{outcome}: {warning}");
         outcome
     };
-    let recover =
-        || machine.recovery().preview(|_| {}).unwrap().accept_loss(Consent::default()).unwrap();
+    let consent = Consent { after: (kept < LAST).then_some(kept.index), missing_spans: 0 };
+    let recover = || machine.recovery().preview(|_| {}).unwrap().accept_loss(consent).unwrap();
     let outcomes = machine.interrupt_everywhere(recover, check);
     assert_eq!(outcomes, ["as before", "refuses", "as after"].into());
 }

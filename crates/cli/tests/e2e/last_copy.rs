@@ -397,3 +397,27 @@ async fn a_state_that_has_lost_its_log_and_its_membership_makes_a_seed() {
     assert_says(&preview, "NO OLD NODE WILL HALT");
     assert!(unserved(&mut new, &old, &preview).await.len() < 40);
 }
+
+/// The log then ends at the entry before, and only its ack mark shows that there were more. A start
+/// lowers that mark and leaves it in the node's doubt, or sets the log aside if it has lost its identity.
+#[tokio::test]
+async fn a_bad_entry_in_the_tail_that_the_state_lacks_is_given_up_only_with_after() {
+    let old = killed_survivor(100).await;
+    for (has_identity, is_started_first) in
+        [(true, false), (true, true), (false, false), (false, true)]
+    {
+        let mut new = with_copy_of(&old).await;
+        spoil(&new.nodes[0].data_dir.join("log"), &old, "key/000030");
+        for name in ["log/meta.a", "log/meta.b"].iter().filter(|_| !has_identity) {
+            fs::remove_file(new.nodes[0].data_dir.join(name)).unwrap();
+        }
+        if is_started_first {
+            start_once(&mut new.nodes[0]).await;
+        }
+        let refusal = new.nodes[0].recover("--accept-loss").await.unwrap_err();
+        let kept = old.acknowledged["key/000030"].0 - 1;
+        assert_eq!(number_after(&refusal, "--accept-loss --after "), kept);
+        let preview = make_seed(&new.nodes[0]).await;
+        assert_eq!(unserved(&mut new, &old, &preview).await.len(), 10, "{preview}");
+    }
+}

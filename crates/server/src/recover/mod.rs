@@ -51,7 +51,7 @@ pub struct Preview {
     remains: Remains,
     /// What the directory would become. It ends at the last entry that is kept.
     seed: Seed,
-    /// The last entry that the disk claims to hold.
+    /// The last entry that the disk claims to hold, apart from what only its node's ack mark shows.
     claimed: Position,
     /// Whether the log or the state still says which cluster the disk was of.
     is_cluster_known: bool,
@@ -60,7 +60,7 @@ pub struct Preview {
 /// What an operator has agreed to lose, beyond the writes that the disk never had and any lost values.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Consent {
-    /// The last revision that is kept. If it is not given, the disk must hold all that it claims to.
+    /// The last revision that is kept. If it is not given, the disk must hold all that it ever reached.
     pub after: Option<Index>,
     /// The number of spans of keys in which rows cannot be read.
     pub missing_spans: usize,
@@ -148,9 +148,10 @@ impl Recovery {
         if let Some(first_lost) = state.map(ReadableState::first_lost).transpose()?.flatten() {
             seed.first_lost = seed.first_lost.min(first_lost);
         }
+        let synced_mark = log.as_ref().map(|log| log.synced_mark).unwrap_or_default();
         let claimed = match &identity.seed {
             Some(earlier) if identity.mode().is_none() => earlier.last,
-            _ => terms.last(),
+            _ => terms.last().max(remains.claimed).max(synced_mark),
         };
         Ok(Preview { recovery: self, log, remains, seed, claimed, is_cluster_known })
     }
@@ -173,7 +174,7 @@ impl Preview {
     /// What the operator must name to accept the loss. An earlier preview, from before some corruption,
     /// may have promised more.
     pub fn consent_needed(&self) -> Consent {
-        let after = (self.seed.last < self.claimed).then_some(self.seed.last.index);
+        let after = self.reached().map(|_| self.seed.last.index);
         Consent { after, missing_spans: self.remains.missing_spans().len() }
     }
 
@@ -246,6 +247,9 @@ impl Preview {
     }
 
     /// Returns how far this node may once have been, if that is beyond what it can now read.
+    ///
+    /// A bad record in the tail ends the log before it, so the log's end proves nothing. The ack mark still
+    /// shows the entries behind that record, and after a start of the node its doubt does.
     fn reached(&self) -> Option<Position> {
         let Recovery { found, identity, .. } = &self.recovery;
         let doubt =

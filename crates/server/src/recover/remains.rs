@@ -44,6 +44,8 @@ pub(super) struct Remains {
     pub applied: Position,
     /// The last entry that can be read together with all entries before it.
     pub kept: Position,
+    /// How far a sequel's log had been synced, which may be further than it can be read.
+    pub claimed: Position,
     /// Why the log cannot be read beyond that.
     pub log_damage: Option<tidemark_log::Error>,
     /// The state's lost values, apart from those that the log replaces.
@@ -115,6 +117,7 @@ impl Remains {
             faults: Vec::new(),
             applied,
             kept: applied,
+            claimed: applied,
             log_damage: None,
             lost_values,
             sequel: None,
@@ -159,7 +162,8 @@ impl Remains {
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<(), NodeError> {
         let (after, reader) = (self.kept.index, log.reader.bulk());
-        if self.sequel.is_none() {
+        if self.sequel.is_none() && log.terms.term(after) == Some(self.kept.term) {
+            self.claimed = log.terms.last().max(log.synced_mark);
             self.follow(ReadableLog { terms: &log.terms, reader: &reader }, on_bytes)?;
             self.sequel =
                 (self.kept.index > after).then_some(Sequel { after, reader, _copy: copy });
