@@ -181,9 +181,8 @@ impl Driver {
             !replica.has_complete_state()
                 && matches!(replica.waiting(), Some(Waiting::Fetching { donor: None, .. })),
         );
-        if let Some(leader) = replica.leader().filter(|_| replica.is_sitting_out()) {
-            self.catch_up.transfer.ask_what_is_missed(leader.disk);
-        }
+        let leader = replica.leader().filter(|_| self.space.is_full() && !replica.is_leader());
+        self.catch_up.transfer.ask_what_is_missed(leader.map(|leader| leader.disk));
         self.links.connect_to(self.core.replica().addresses());
         self.answers.tick(self.core.replica().is_leader(), now);
         self.reporter.tick(self.core.replica());

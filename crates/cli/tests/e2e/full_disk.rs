@@ -327,13 +327,14 @@ async fn a_node_outlasts_a_lack_of_file_descriptors() {
     cluster.assert_nothing_is_lost().await;
 }
 
-/// Puts `count` values of 1 MiB under `bulk/`, over the same keys each time.
-async fn put_bulk(node: &Node, count: usize) {
-    let client = node.connect().await;
+/// Puts `count` values of 1 MiB under `bulk/`, over the same keys each time. Returns the last revision.
+async fn put_bulk(node: &Node, count: usize) -> u64 {
+    let (client, mut revision) = (node.connect().await, 0);
     for key in (0..count).map(|number| format!("bulk/{number:03}")) {
         let put = async || client.kv_client().put(key.as_str(), random_value(1 << 20), None).await;
-        eventually("a put", put).await;
+        revision = eventually("a put", put).await.header().unwrap().revision();
     }
+    revision.cast_unsigned()
 }
 
 /// Waits for the node to say, in `/readyz`, its status and its log, that it needs at most `bytes_max`
@@ -406,8 +407,7 @@ async fn leave_behind(
 ) -> (usize, u64) {
     let Rig { disks, cluster } = rig;
     let (leader, behind) = (cluster.leader().await, cluster.follower().await);
-    put_bulk(&cluster.nodes[leader], 120).await;
-    let applied = cluster.nodes[leader].status().await.applied_index;
+    let applied = put_bulk(&cluster.nodes[leader], 120).await;
     cluster.nodes[behind].await_status("the puts", |it| it.applied_index >= applied).await;
     stop(&mut cluster.nodes[behind]).await;
     put_bulk(&cluster.nodes[leader], overwritten).await;
@@ -522,6 +522,25 @@ async fn a_node_with_no_room_for_what_it_missed_keeps_its_state_until_it_gets_wh
     node.await_message("installed a checkpoint").await;
     cluster.leader().await;
     await_alarms(node, 0).await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+/// Nothing commits without it, so it takes the leader's entries until its disk has no byte left.
+#[tokio::test]
+async fn a_node_that_fills_its_disk_for_a_bare_majority_heals_with_the_room_that_it_asks_for() {
+    let rig = &mut Rig::start_with(3, 384, "--log-retain 1GiB").await;
+    let Some(Rig { disks, cluster }) = rig else { return };
+    let (leader, behind) = (cluster.leader().await, cluster.follower().await);
+    cluster.nodes[behind].kill();
+    cluster.write(2000, 64 << 10).await;
+    disks[behind].fill();
+    disks[behind].give_back(16 << 20);
+    cluster.nodes[3 - leader - behind].kill();
+    cluster.nodes[behind].start();
+
+    let asked_bytes = await_room_asked(&cluster.nodes[behind], u64::MAX).await;
+    disks[behind].resize((384 << 20) + asked_bytes);
+    cluster.write(20, 1000).await;
     cluster.assert_nothing_is_lost().await;
 }
 

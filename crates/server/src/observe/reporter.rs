@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use tidemark_core::status::{Status, TransferStatus};
-use tidemark_replica::{DiskId, ELECTION_TICKS, Replica, Waiting};
+use tidemark_replica::{DiskId, ELECTION_TICKS, Replica, Stall, Waiting};
 use tidemark_store::Store;
 
 use crate::config::{Config, Durability};
@@ -147,10 +147,17 @@ impl StatusReporter {
         status.nospace_alarm = !disk.space.has_room_for_puts();
         status.warnings.extend(disk.warning());
         let unfit_bytes = transfer.unfit_bytes.filter(|_| !replica.has_complete_state());
-        let missed_bytes = if replica.is_sitting_out() { transfer.missed_bytes } else { 0 };
-        status.room_needed_bytes = disk.room_needed_bytes(missed_bytes, unfit_bytes);
-        if let Some(why) = lack_of_room(replica, unfit_bytes.is_some(), status.room_needed_bytes) {
-            status.waiting = Some(why);
+        let needed_bytes = disk.room_needed_bytes(transfer.missed_bytes.unwrap_or(0), unfit_bytes);
+        status.room_needed_bytes = needed_bytes;
+        let is_full = self.sources.space.is_full();
+        if let Some(why) = lack_of_room(replica.waiting(), is_full, unfit_bytes.is_some()) {
+            // An operator who got a figure before the leader's answer would have to make room twice.
+            let is_follower = replica.leader().is_some() && !replica.is_leader();
+            let awaits_answer = is_full && is_follower && transfer.missed_bytes.is_none();
+            let is_known = needed_bytes > 0 && (unfit_bytes.is_some() || !awaits_answer);
+            let need =
+                format!(". It keeps its data, and needs {needed_bytes} more bytes of free space");
+            status.waiting = Some(why + if is_known { &need } else { "" });
         }
 
         let waiting = status.waiting.clone();
@@ -161,16 +168,22 @@ impl StatusReporter {
     }
 }
 
-/// What to tell the operator if room is what the node waits for. Only the server knows how much.
-fn lack_of_room(replica: &Replica, is_state_unfit: bool, needed_bytes: u64) -> Option<String> {
-    let why = match replica.waiting().filter(|_| needed_bytes > 0)? {
-        waiting @ Waiting::DiskFull => waiting.to_string(),
-        Waiting::Fetching { donor: Some(_), .. } | Waiting::Election if is_state_unfit => {
+/// What to tell the operator if room is what the node waits for.
+fn lack_of_room(waiting: Option<Waiting>, is_full: bool, is_state_unfit: bool) -> Option<String> {
+    match waiting? {
+        waiting @ (Waiting::DiskFull | Waiting::Stalled(Stall::Exhausted)) => {
+            Some(waiting.to_string())
+        }
+        Waiting::Fetching { donor: Some(_), .. } | Waiting::Election if is_state_unfit => Some(
             "this node has fallen behind, and the disk of its state has no room for what it has \
              missed. Make room, and it catches up by itself"
-                .to_owned()
-        }
-        _ => return None,
-    };
-    Some(format!("{why}. It keeps its data, and needs {needed_bytes} more bytes of free space"))
+                .to_owned(),
+        ),
+        Waiting::Joining | Waiting::Confirming if is_full => Some(
+            "this node has yet to catch up, and its disk is nearly full. Make room, and it catches \
+             up by itself"
+                .to_owned(),
+        ),
+        _ => None,
+    }
 }

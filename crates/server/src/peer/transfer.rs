@@ -42,8 +42,8 @@ pub(crate) struct TransferProgress {
     pub fetching: Option<Fetching>,
     /// How much the last fetch had no room for.
     pub unfit_bytes: Option<u64>,
-    /// About how much room it takes to catch up, as of the last [`Transfer::ask_what_is_missed`].
-    pub missed_bytes: u64,
+    /// About how much room it takes to catch up, once the leader has [said](Transfer::ask_what_is_missed).
+    pub missed_bytes: Option<u64>,
     /// What all fetches have received since the node started.
     pub received_bytes: u64,
 }
@@ -158,7 +158,10 @@ impl Transfer {
 
     /// Starts to ask the `leader` how much this node has missed, unless that is under way. A node whose
     /// disk is too full to take entries would otherwise fill the room that it asks for, and ask again.
-    pub fn ask_what_is_missed(self: &Arc<Self>, leader: DiskId) {
+    ///
+    /// Without a leader to ask, it forgets the last answer.
+    pub fn ask_what_is_missed(self: &Arc<Self>, leader: Option<DiskId>) {
+        let Some(leader) = leader else { return self.progress.lock().missed_bytes = None };
         let Ok(mut link) = self.leader.clone().try_lock_owned() else { return };
         let transfer = self.clone();
         self.runtime.spawn(async move {
@@ -171,7 +174,7 @@ impl Transfer {
             let request = framed(&StateRequest::Summary { after, at_least: None }.encode());
             if let Ok((StateReply::Summary(it), _)) = link.call(&transfer.handshake, &request).await
             {
-                transfer.progress.lock().missed_bytes = it.catch_up_bytes();
+                transfer.progress.lock().missed_bytes = Some(it.catch_up_bytes());
             }
         });
     }

@@ -170,6 +170,12 @@ impl SpaceMonitor {
     pub fn is_exhausted(&self) -> bool {
         self.is_exhausted.load(Relaxed)
     }
+
+    /// Whether a lack of room may be keeping the node from taking or applying entries.
+    pub fn is_full(&self) -> bool {
+        let space = self.latest().space;
+        space == Space::Critical || (self.is_exhausted() && !space.has_room_for_puts())
+    }
 }
 
 struct Worker {
