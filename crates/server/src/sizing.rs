@@ -87,7 +87,7 @@ impl Config {
     /// Whether the state and the log are on one device. If not, the log cannot reuse the state's
     /// spent files. It must not even look for them, or a hung disk under the state would hang the
     /// log too.
-    fn state_shares_the_log_disk(&self) -> bool {
+    pub(crate) fn state_shares_the_log_disk(&self) -> bool {
         let device = |dir: PathBuf| dir.ancestors().find_map(|it| Some(it.metadata().ok()?.dev()));
         device(self.state_dir()) == device(self.log_dir())
     }

@@ -578,3 +578,17 @@ async fn a_state_with_a_disk_of_its_own_is_fetched_though_it_is_larger_than_the_
     cluster.leader().await;
     cluster.assert_nothing_is_lost().await;
 }
+
+/// They are less than a segment and no snapshot is due, so the state has yet to write any of them.
+#[tokio::test]
+async fn values_that_the_state_holds_in_memory_count_against_a_disk_of_its_own() {
+    let flags = "--segment-size 64MiB --log-retain 4GiB --memory-limit 2GiB";
+    let mut cluster = Cluster::plan(1, "127.0.0.1", flags);
+    fs::create_dir(&cluster.nodes[0].data_dir).unwrap();
+    let Some(_state_disk) = SmallDisk::mount(cluster.nodes[0].data_dir.join("state"), 500) else {
+        return note_not_run("full disks: a tmpfs cannot be mounted here");
+    };
+    cluster.start_new("").await;
+    put_bulk(&cluster.nodes[0], 40).await;
+    cluster.nodes[0].await_status("less space", |it| it.disk_free_bytes <= 460 << 20).await;
+}

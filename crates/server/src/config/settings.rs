@@ -55,7 +55,7 @@ pub struct Settings {
     #[arg(long, env = "TIDEMARK_LOG_RETAIN", value_name = "SIZE")]
     pub log_retain: Option<ByteSize>,
     /// The free disk space below which puts are refused; room for a compaction is added to it
-    /// [default: 12 segments, or 1/8 of the disk if that is less]
+    /// [default: 12 segments, or 1/8 to 1/4 of a small disk]
     #[arg(long, env = "TIDEMARK_DISK_RESERVE", value_name = "SIZE")]
     pub disk_reserve: Option<ByteSize>,
     /// The memory to share among caches and queues; a small one means few threads [default: 2GiB]

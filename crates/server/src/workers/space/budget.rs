@@ -17,9 +17,11 @@ pub(crate) struct Budget {
 
 impl Budget {
     /// `configured_bytes` is `--disk-reserve`. The defaults follow the segment size, since the log
-    /// and the files of values grow by segments, and never take much of a small disk.
+    /// and the files of values grow by segments, and never take much of a small disk. But a snapshot
+    /// and a rewrite each write up to a segment's worth, so the reserve has two segments if it can.
     pub fn new(configured_bytes: Option<u64>, segment_bytes: u64, disk_bytes: u64) -> Self {
-        let base_bytes = configured_bytes.unwrap_or((12 * segment_bytes).min(disk_bytes / 8));
+        let default_bytes = (disk_bytes / 8).clamp(2 * segment_bytes, 12 * segment_bytes);
+        let base_bytes = configured_bytes.unwrap_or(default_bytes.min(disk_bytes / 4));
         let ballast_bytes = (2 * segment_bytes + 8 * MIB).min(disk_bytes / 16).min(base_bytes);
         Self { base_bytes, compaction_bytes: 0, ballast_bytes: ballast_bytes / 4096 * 4096 }
     }
@@ -80,6 +82,8 @@ mod tests {
         assert_eq!(in_mib(Budget::new(None, 64 * MIB, 4 << 40)), (768, 136));
         assert_eq!(in_mib(Budget::new(None, 4 * MIB, 4 << 40)), (48, 16));
         assert_eq!(in_mib(Budget::new(None, 4 * MIB, 128 * MIB)), (16, 8));
+        assert_eq!(in_mib(Budget::new(None, 64 * MIB, 640 * MIB)), (128, 40));
+        assert_eq!(in_mib(Budget::new(None, 64 * MIB, 256 * MIB)), (64, 16));
         assert_eq!(in_mib(Budget::new(Some(MIB), 4 * MIB, 4 << 40)), (1, 1));
     }
 

@@ -137,6 +137,7 @@ impl SpaceMonitor {
         let monitor = Arc::new(Self::default());
         let mut worker = Worker {
             config: config.clone(),
+            has_two_disks: !config.state_shares_the_log_disk(),
             ballast: Ballast::in_dir(&config.data_dir),
             log: Arc::downgrade(log),
             store: Arc::downgrade(store),
@@ -180,6 +181,8 @@ impl SpaceMonitor {
 
 struct Worker {
     config: Config,
+    /// Whether the state is on another file system than the log, and so has to copy every value.
+    has_two_disks: bool,
     ballast: Ballast,
     log: Weak<Log>,
     store: Weak<Store>,
@@ -213,13 +216,17 @@ impl Worker {
     fn measure(&mut self, monitor: &SpaceMonitor) {
         let (log_disk, state_disk) =
             (measure_disk(&self.config.log_dir()), measure_disk(&self.config.state_dir()));
-        let fullest_disk = log_disk.into_iter().chain(state_disk).min();
-        let Some((free_bytes, disk_bytes)) = fullest_disk else { return };
-        let state_free_bytes = state_disk.map_or(free_bytes, |(free_bytes, _)| free_bytes);
         let Some(store) = self.store.upgrade() else { return };
         let (config, stats) = (&self.config, store.stats());
-        let budget = Budget::new(config.disk_reserve_bytes, config.segment_bytes, disk_bytes)
-            .with_compaction(stats.compaction_space_bytes);
+        let budget_of = |disk: Disk| {
+            Budget::new(config.disk_reserve_bytes, config.segment_bytes, disk.size_bytes)
+                .with_compaction(stats.compaction_space_bytes)
+        };
+        let unwritten_bytes = if self.has_two_disks { stats.snapshot_space_bytes } else { 0 };
+        let disks = log_disk.into_iter().chain(state_disk.map(|it| it.after(unwritten_bytes)));
+        let Some(disk) = fullest(disks, budget_of) else { return };
+        let (free_bytes, budget) = (disk.free_bytes, budget_of(disk));
+        let state_free_bytes = state_disk.unwrap_or(disk).free_bytes;
 
         let missing_bytes = self.ballast.missing_bytes(budget.ballast_bytes());
         let before = monitor.latest().space;
@@ -230,7 +237,7 @@ impl Worker {
         // Space comes back only after a snapshot, so there must be room for one. The last eighth
         // of the ballast is for a restart.
         if space == Space::Critical
-            && free_bytes < WORKING_BYTES + stats.snapshot_space_bytes
+            && free_bytes < WORKING_BYTES + stats.snapshot_space_bytes - unwritten_bytes
             && self.ballast.bytes() > budget.ballast_bytes() / 8
         {
             self.ballast.release_half();
@@ -288,10 +295,37 @@ impl Worker {
     }
 }
 
-/// The free and the total bytes of the file system that holds `dir`.
-fn measure_disk(dir: &Path) -> Option<(u64, u64)> {
+/// One file system.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Disk {
+    free_bytes: u64,
+    size_bytes: u64,
+}
+
+impl Disk {
+    /// The disk as it will be once the state has written what it holds in memory.
+    ///
+    /// A state with a disk of its own holds up to a segment of values, and then writes them all at once.
+    /// If they counted only from then on, they could take the whole reserve before any put was refused.
+    fn after(self, unwritten_bytes: u64) -> Self {
+        Self { free_bytes: self.free_bytes.saturating_sub(unwritten_bytes), ..self }
+    }
+}
+
+/// The disk that has the least free space for its reserve. A small one has a small reserve.
+fn fullest(disks: impl Iterator<Item = Disk>, budget_of: impl Fn(Disk) -> Budget) -> Option<Disk> {
+    let share =
+        |disk: &Disk| disk.free_bytes as f64 / budget_of(*disk).reserve_bytes().max(1) as f64;
+    disks.min_by(|one, other| share(one).total_cmp(&share(other)))
+}
+
+/// Measures the file system that holds `dir`.
+fn measure_disk(dir: &Path) -> Option<Disk> {
     let disk = rustix::fs::statvfs(dir).ok().filter(|disk| disk.f_blocks > 0)?;
-    Some((disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize))
+    Some(Disk {
+        free_bytes: disk.f_bavail * disk.f_frsize,
+        size_bytes: disk.f_blocks * disk.f_frsize,
+    })
 }
 
 fn try_write(dir: &Path) -> io::Result<()> {
@@ -356,6 +390,14 @@ mod tests {
             ..Reading::default()
         };
         assert_eq!([0, 10, 100].map(|missed| disk.room_needed_bytes(missed, None)), [25, 25, 115]);
+    }
+
+    #[test]
+    fn a_small_disk_under_the_log_does_not_hide_that_the_states_is_in_its_reserve() {
+        let log = Disk { free_bytes: 600 << 20, size_bytes: 1 << 30 };
+        let state = Disk { free_bytes: 700 << 20, size_bytes: 4 << 40 };
+        let budget_of = |disk: Disk| Budget::new(None, 64 << 20, disk.size_bytes);
+        assert_eq!(fullest([log, state].into_iter(), budget_of), Some(state));
     }
 
     #[test]
