@@ -10,7 +10,8 @@ does not sit out. The test got there by accident: it took the last index of its 
 sometimes still reached the node that was meant to have fallen behind it.
 
 **Fix** Every follower whose disk is critically full, or whose log or state has failed for lack of space, asks the leader. It names its figure once the leader
-has answered. The test takes the index from the reply to its last put.
+has answered. While puts are refused, the figure leaves it twice its reserve: with just the reserve, the alarm came back and stayed in two runs of 30.
+The test takes the index from the reply to its last put.
 
 **Tests** `a_node_that_fills_its_disk_for_a_bare_majority_heals_with_the_room_that_it_asks_for` in `cli/tests/e2e/full_disk.rs` failed six times of six without the fix.
 

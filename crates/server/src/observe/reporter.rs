@@ -147,7 +147,8 @@ impl StatusReporter {
         status.nospace_alarm = !disk.space.has_room_for_puts();
         status.warnings.extend(disk.warning());
         let unfit_bytes = transfer.unfit_bytes.filter(|_| !replica.has_complete_state());
-        let needed_bytes = disk.room_needed_bytes(transfer.missed_bytes.unwrap_or(0), unfit_bytes);
+        let missed_bytes = transfer.missed_bytes.unwrap_or(0);
+        let needed_bytes = disk.room_needed_bytes(missed_bytes, unfit_bytes, status.puts_refused);
         status.room_needed_bytes = needed_bytes;
         let is_full = self.sources.space.is_full();
         if let Some(why) = lack_of_room(replica.waiting(), is_full, unfit_bytes.is_some()) {

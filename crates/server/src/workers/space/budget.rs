@@ -35,9 +35,14 @@ impl Budget {
         self.base_bytes.saturating_add(self.compaction_bytes)
     }
 
+    /// With less than this free, the disk is [`Space::Tight`].
+    pub fn ample_bytes(self) -> u64 {
+        self.reserve_bytes().saturating_add(self.base_bytes)
+    }
+
     /// How much of `free_bytes` could be used before the disk is [`Space::Tight`].
     pub fn spare_bytes(self, free_bytes: u64) -> u64 {
-        free_bytes.saturating_sub(self.reserve_bytes()).saturating_sub(self.base_bytes)
+        free_bytes.saturating_sub(self.ample_bytes())
     }
 
     /// With this much free, the alarm ends, whichever level the disk was at.
@@ -64,7 +69,7 @@ impl Budget {
             Space::Critical
         } else if free_bytes < self.reserve_bytes() {
             Space::Low
-        } else if free_bytes < self.reserve_bytes().saturating_add(self.base_bytes) {
+        } else if free_bytes < self.ample_bytes() {
             Space::Tight
         } else {
             Space::Ample

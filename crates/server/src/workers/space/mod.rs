@@ -70,6 +70,8 @@ pub(crate) struct Reading {
     all_clear_bytes: u64,
     /// The free space that would refill the ballast and leave the reserve.
     no_alarm_bytes: u64,
+    /// The free space that would refill the ballast and leave the disk ample.
+    ample_bytes: u64,
     /// The free space where the state is. The log may be on another disk, with less.
     state_free_bytes: u64,
     /// How much log the disk can afford beyond `--log-retain`. It is 0 if that flag is set.
@@ -92,11 +94,20 @@ impl Reading {
     }
 
     /// How much more free space the node needs to end its alarm, if it has raised one, and to take the
-    /// `missed_bytes` of the log or the `unfit_bytes` of a checkpoint without raising it again.
-    pub fn room_needed_bytes(self, missed_bytes: u64, unfit_bytes: Option<u64>) -> u64 {
+    /// `missed_bytes` of the log or the `unfit_bytes` of a checkpoint and keep its reserve.
+    ///
+    /// Catching up holds some values twice for a moment, which can raise the alarm again. If that alarm
+    /// `refuses_puts` for the whole cluster, the node asks for enough to end it once more.
+    pub fn room_needed_bytes(
+        self,
+        missed_bytes: u64,
+        unfit_bytes: Option<u64>,
+        refuses_puts: bool,
+    ) -> u64 {
         let has_alarm = !self.space.has_room_for_puts();
-        let wanted_bytes =
-            self.all_clear_bytes.max(self.no_alarm_bytes.saturating_add(missed_bytes));
+        let left_bytes =
+            if refuses_puts && missed_bytes > 0 { self.ample_bytes } else { self.no_alarm_bytes };
+        let wanted_bytes = self.all_clear_bytes.max(left_bytes.saturating_add(missed_bytes));
         let for_alarm = has_alarm.then(|| wanted_bytes.saturating_sub(self.free_bytes));
         let for_state = unfit_bytes.map(|bytes| {
             bytes.saturating_add(self.all_clear_bytes).saturating_sub(self.state_free_bytes)
@@ -256,6 +267,7 @@ impl Worker {
             reserve_bytes: budget.reserve_bytes(),
             all_clear_bytes: budget.all_clear_bytes().saturating_add(missing_bytes),
             no_alarm_bytes: budget.reserve_bytes().saturating_add(missing_bytes),
+            ample_bytes: budget.ample_bytes().saturating_add(missing_bytes),
             state_free_bytes,
             extra_log_bytes,
         };
@@ -374,8 +386,9 @@ mod tests {
             all_clear_bytes: 30,
             ..Reading::default()
         };
-        let asked =
-            |disk: Reading| [None, Some(80), Some(200)].map(|it| disk.room_needed_bytes(0, it));
+        let asked = |disk: Reading| {
+            [None, Some(80), Some(200)].map(|it| disk.room_needed_bytes(0, it, false))
+        };
         assert_eq!(asked(Reading { space: Space::Tight, ..disk }), [0, 10, 130]);
         assert_eq!(asked(Reading { space: Space::Low, ..disk }), [20, 20, 130]);
     }
@@ -387,9 +400,13 @@ mod tests {
             free_bytes: 5,
             no_alarm_bytes: 20,
             all_clear_bytes: 30,
+            ample_bytes: 40,
             ..Reading::default()
         };
-        assert_eq!([0, 10, 100].map(|missed| disk.room_needed_bytes(missed, None)), [25, 25, 115]);
+        let asked =
+            |refuses_puts| [0, 10, 100].map(|it| disk.room_needed_bytes(it, None, refuses_puts));
+        assert_eq!(asked(false), [25, 25, 115]);
+        assert_eq!(asked(true), [25, 45, 135]);
     }
 
     #[test]
