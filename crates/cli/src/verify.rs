@@ -105,7 +105,7 @@ fn check_log(log: &Inspection) -> Result<Vec<String>, FormatError> {
 fn read_state(dir: &Path) -> Result<Option<ReadableState>, StoreError> {
     let mut progress = Progress::start("verifying the state", None);
     let [live, _] = ReadableState::databases_in(&dir.join("state"))?;
-    live.map(|live| ReadableState::read(&live, None, &mut |bytes| progress.advance(bytes)))
+    live.map(|live| ReadableState::read(&live, &[], &mut |bytes| progress.advance(bytes)))
         .transpose()
 }
 

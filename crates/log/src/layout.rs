@@ -11,6 +11,8 @@ pub(crate) const META: [&str; 2] = ["meta.a", "meta.b"];
 pub(crate) const LIST: [&str; 2] = ["list.a", "list.b"];
 /// A directory with the segments from which repairs have removed entries.
 pub(crate) const CUT_OFF: &str = "cut-off";
+/// A directory with the [emptied logs](crate::emptied).
+pub(crate) const EMPTIED: &str = "emptied";
 /// A directory with the first log that was set aside. Later ones are `aside.2`, `aside.3` and so
 /// on.
 const ASIDE: &str = "aside";
@@ -57,7 +59,7 @@ pub(crate) fn aside_number(name: &str) -> Option<u64> {
 pub(crate) fn is_log_file(name: &str) -> bool {
     META.contains(&name)
         || LIST.contains(&name)
-        || name == CUT_OFF
+        || [CUT_OFF, EMPTIED].contains(&name)
         || segment_number(name).is_some()
 }
 

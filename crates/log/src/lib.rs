@@ -26,11 +26,12 @@
 //! `format` encodes and decodes the files. `open` examines a directory, reaches a verdict and
 //! repairs the log. `engine` holds the queue and the three workers, without threads: [`Log`] runs
 //! them on threads, and `SteppedLog` runs them one step at a time. `salvage` recovers entries that
-//! lie beyond a damaged one.
+//! lie beyond a damaged one, and `emptied` keeps those that a reset removes.
 
 mod bad_blocks;
 mod catalog;
 mod config;
+mod emptied;
 mod engine;
 mod entry;
 mod error;

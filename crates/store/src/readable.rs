@@ -100,22 +100,22 @@ impl ReadableState {
         Ok([live.map(|live| live.path), Some(directory.damaged()).filter(|it| it.exists())])
     }
 
-    /// Reads all of the database or the backup in `path`, and changes nothing. The node's `log` makes up
-    /// for damage where it can. `on_bytes` is called with the length of each piece that is read.
+    /// Reads all of the database or the backup in `path`, and changes nothing. Of the node's `logs`, the
+    /// first that continues it makes up for damage where it can. `on_bytes` is called with the length of each piece that is read.
     pub fn read(
         path: &Path,
-        log: Option<&Reader>,
+        logs: &[Reader],
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<Self, StoreError> {
         let mut faults = Vec::new();
         let (mut records, progress) = read_sound_rows(path, on_bytes).or_else(|error| {
             faults.push(error.into_fault()?);
             let records = SalvagedRecords::read(path)?;
-            let progress = salvaged_progress(&records, log)?;
+            let progress = salvaged_progress(&records, logs)?;
             Ok::<_, StoreError>((Source::Salvaged(records), progress))
         })?;
         let Position { term, index } = progress.position;
-        let log = log.filter(|log| log.term(index) == Some(term)).cloned();
+        let log = logs.iter().find(|log| log.term(index) == Some(term)).cloned();
         let gaps = records.gaps();
         if let (Source::Salvaged(records), Some(log)) = (&mut records, &log) {
             fill_gaps_from(log, index, records)?;
@@ -310,7 +310,7 @@ pub fn verify_state(path: &Path, mut on_bytes: impl FnMut(usize)) -> Result<Prog
     let [Some(live), _] = ReadableState::databases_in(path)? else {
         return Ok(Progress::default());
     };
-    let state = ReadableState::read(&live, None, &mut on_bytes)?;
+    let state = ReadableState::read(&live, &[], &mut on_bytes)?;
     state.faults.first().cloned().map_or(Ok(state.progress), Err)
 }
 
@@ -334,10 +334,7 @@ fn read_sound_rows(
 
 /// How far damaged rows have applied. If the latest record of that may be in a gap, the rows show a
 /// lower bound. Applying an entry twice does no harm, since effects read nothing.
-fn salvaged_progress(
-    records: &SalvagedRecords,
-    log: Option<&Reader>,
-) -> Result<Progress, StoreError> {
+fn salvaged_progress(records: &SalvagedRecords, logs: &[Reader]) -> Result<Progress, StoreError> {
     let recorded = records.find(layout::PROGRESS_KEY)?;
     let recorded = recorded.as_deref().and_then(layout::decode_progress).unwrap_or_default();
     let covers = |(first, last): &Gap| (&**first..=&**last).contains(&layout::PROGRESS_KEY);
@@ -350,8 +347,8 @@ fn salvaged_progress(
     }
     // A log is trimmed only as far as a snapshot. It begins later only while a state is being fetched.
     let flushed = BlobList::read(&RealDisk, records.path()).map_or(index, |list| list.through());
-    let base = log.map(|log| log.terms().base().index).filter(|base| *base <= flushed);
-    index = index.max(base.unwrap_or_default());
+    let log = logs.iter().find(|log| log.terms().base().index <= flushed.max(index));
+    index = index.max(log.map(|log| log.terms().base().index).unwrap_or_default());
     if index == recorded.position.index {
         return Ok(recorded);
     }

@@ -569,7 +569,16 @@ impl Store {
             tracing::warn!("the damaged state may hold more, and is kept in {}", aside.display());
         }
         self.deleter.delete(&self.directory.logged())?;
+        self.delete_emptied_logs();
         self.abandon_transfer()
+    }
+
+    /// Deletes the emptied logs that the last snapshot covers. If that fails, a later call tries again.
+    fn delete_emptied_logs(&self) {
+        let Some(log) = self.factory.context.log.get() else { return };
+        if let Err(error) = log.delete_emptied(self.snapshot_position().index) {
+            tracing::warn!("{error}");
+        }
     }
 
     /// Starts to copy in the backup of `listing`, keeping those of its files that are here already.
@@ -591,6 +600,7 @@ impl Store {
             self.replace(self.directory.commit(&staged.files))?;
             self.delete_damaged_if_replaced()?;
             self.deleter.delete(&self.directory.logged())?;
+            self.delete_emptied_logs();
         }
         self.deleter.delete(&self.directory.incoming())?;
         drop(staged);
@@ -648,10 +658,14 @@ impl Store {
         self.database().collect_garbage()
     }
 
-    /// Keeps the values that only the log has, until the state is replaced, and offers them to the peers.
+    /// Keeps the entries that only the log has, until the state is replaced, and offers their values to the peers.
     /// Call it before the log is emptied. It reads all of the log that no snapshot covers.
     pub fn keep_logged_values(&self) -> Result<(), StoreError> {
-        keep_logged_values(&self.factory.context, self.snapshot_position().index)
+        let (context, snapshot) = (&self.factory.context, self.snapshot_position().index);
+        let log = context.log.get().expect("only a store with a log is asked");
+        let entries =
+            log.keep_emptied(snapshot).map_err(io::Error::other).at(self.directory.root());
+        keep_logged_values(context, snapshot).and(entries)
     }
 
     /// Says how far the log is committed. Peers may then be given its values before they are applied.

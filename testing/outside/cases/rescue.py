@@ -56,8 +56,8 @@ def local_backup_of_damage(rig, damage):
 
 @case("recover-ignores-kept-values")
 def recover_ignores_kept_values(rig):
-    """C has a write in a sealed segment of its log only. It returns, empties its log to follow the leader's, and keeps that segment
-    in state/logged. The other two disks are lost before C has their state. A cluster that is recovered from C must have the write."""
+    """C has a write in a sealed segment of its log only. It returns, and empties its log to follow the leader's.
+    The other two disks are lost before C has their state. A cluster that is recovered from C must have the write."""
     nodes = serving(start(stopped_with_tickets(rig, 3)))
     behind = insist(nodes[0].etcd.put, "a", "1").revision()
     a, b, c = left_behind_with_row(nodes, more_megabytes=5)
@@ -71,8 +71,8 @@ def recover_ignores_kept_values(rig):
         time.sleep(2)
         c.stop()
         c.fault_link.unlink()
-        kept = [f.read_bytes() for f in (c.dir / "state" / "logged").glob("*.values")]
-        control(any(row(0)[0].encode() in data and row(0)[1] in data for data in kept), "the write is not in state/logged")
+        kept = (f.read_bytes() for f in c.dir.rglob("*") if f.is_file())
+        control(any(row(0)[0].encode() in data and row(0)[1] in data for data in kept), "the write is no longer on C's disk")
     for n in (a, b):
         n.wipe()
     make_seed(rig, c)

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use futures_util::{StreamExt, stream};
 
 use crate::backup::back_up;
+use crate::catch_up::{SHORT_LOG, trim_past};
 use crate::cluster::Cluster;
 use crate::node::Node;
 use crate::program::{assert_says, copy, tidemark};
@@ -419,5 +420,46 @@ async fn a_bad_entry_in_the_tail_that_the_state_lacks_is_given_up_only_with_afte
         assert_eq!(number_after(&refusal, "--accept-loss --after "), kept);
         let preview = make_seed(&new.nodes[0]).await;
         assert_eq!(unserved(&mut new, &old, &preview).await.len(), 10, "{preview}");
+    }
+}
+
+/// At that rate, the returning node would need hours to fetch the others' state.
+#[tokio::test]
+async fn a_log_that_was_emptied_to_follow_the_leader_still_continues_the_state() {
+    let mut old = Cluster::start(3, SHORT_LOG).await;
+    // Each state gets a snapshot, which names the cluster.
+    old.stop_all().await;
+    old.start_all().await;
+    let away = old.follower().await;
+    old.nodes.rotate_left(away);
+    old.write(10, 20).await;
+    old.write(10, 256 << 10).await;
+    let held = old.acknowledged.clone();
+    let last = held["key/000019"].0.cast_unsigned();
+    old.nodes[0].await_status("the puts", |it| it.durable_index >= last).await;
+    old.nodes[0].kill();
+    trim_past(&mut old, last + 20).await;
+    for node in &mut old.nodes[1..] {
+        node.stop().await;
+        node.flags += " --background-rate 1KiB";
+    }
+    old.nodes[1..].iter_mut().for_each(Node::start);
+    old.leader().await;
+    old.write(1, 20).await;
+    let latest = old.acknowledged.values().next_back().unwrap().0.cast_unsigned();
+    old.nodes[0].start();
+    old.nodes[0].await_status("the leader's entries", |it| it.durable_index >= latest).await;
+    old.nodes.iter_mut().for_each(Node::kill);
+    old.acknowledged = held;
+
+    for has_identity in [true, false] {
+        let mut new = Cluster::plan(3, "127.0.0.1", "");
+        new.nodes.rotate_left(away);
+        copy(&old.nodes[0].data_dir, &new.nodes[0].data_dir).await;
+        for name in ["log/meta.a", "log/meta.b"].iter().filter(|_| !has_identity) {
+            fs::remove_file(new.nodes[0].data_dir.join(name)).unwrap();
+        }
+        let preview = make_seed(&new.nodes[0]).await;
+        assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0], "{preview}");
     }
 }

@@ -42,7 +42,7 @@ impl Cluster {
         self.stop_all().await;
     }
 
-    async fn stop_all(&mut self) {
+    pub async fn stop_all(&mut self) {
         for node in &mut self.nodes {
             node.stop().await;
         }

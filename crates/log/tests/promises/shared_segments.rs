@@ -82,3 +82,33 @@ fn a_spent_file_is_used_again_unless_it_has_another_name() {
     drop(log);
     assert_holds(&rig.open().reader(), 1001..=2000);
 }
+
+#[test]
+fn an_emptied_log_outlasts_a_reset_and_a_power_loss_until_a_snapshot_covers_it() {
+    let rig = Rig::killed_at(1000);
+    let mut log = rig.open();
+    fill(&mut log, 1001..=1020);
+    rig.disk.record_forks(true);
+    log.reader().keep_emptied(Index(600)).unwrap();
+    rig.disk.record_forks(false);
+    for disk in rig.disk.take_forks() {
+        disk.power_loss();
+        let reader = Rig { disk, config: rig.config.clone() }.open().reader();
+        reader.keep_emptied(Index(600)).unwrap();
+        reader.emptied().unwrap().iter().for_each(|it| assert_holds(&it.reader, 601..=1020));
+    }
+
+    rig.disk.power_loss();
+    drop(log);
+    let mut log = rig.open();
+    apply(&mut log, Op::Reset(Position { term: Term(101), index: Index(5000) }));
+    fill(&mut log, 5001..=7000);
+    log.reader().delete_emptied(Index(1019)).unwrap();
+    let [emptied] = &log.reader().emptied().unwrap()[..] else { panic!("one log was emptied") };
+    assert_holds(&emptied.reader, 601..=1020);
+    assert_eq!(emptied.terms.last(), entry(1020).position());
+    assert!(emptied.terms.base().index > Index(500), "it keeps what the snapshot has");
+
+    log.reader().delete_emptied(Index(1020)).unwrap();
+    assert!(log.reader().emptied().unwrap().is_empty());
+}

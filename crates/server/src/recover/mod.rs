@@ -26,7 +26,7 @@ use tidemark_replica::{BootError, DiskId, Doubt, Identity, Name, Seed};
 use tidemark_store::{ReadableState, Store, StoreConfig, replace_state, set_damaged_state_aside};
 
 use self::remains::{
-    APPLY_BYTES_MAX, ReadableLog, Remains, copy_log_aside, last_aside, membership_of,
+    APPLY_BYTES_MAX, ReadableLog, Remains, copy_log_aside, emptied_in, last_aside, membership_of,
     unknown_membership,
 };
 use crate::error::NodeError;
@@ -117,16 +117,18 @@ impl Recovery {
         let own = identity.membership.cluster.map(|cluster| cluster.cluster_id);
         let clusters: Vec<_> =
             own.into_iter().chain(identity.seed.as_ref().map(|it| it.cluster_id)).collect();
-        let mut remains =
-            Remains::find(&self.data_dir.join("state"), readable, &clusters, &mut on_bytes)?;
+        let (state_dir, emptied) = (self.data_dir.join("state"), emptied_in(log_dir)?);
+        let mut remains = Remains::find(&state_dir, readable, &emptied, &clusters, &mut on_bytes)?;
         if let Some(salvage) = &salvage {
             remains.go_on_with_salvage(salvage, &mut on_bytes)?;
         }
         // A node sets a log aside that has lost its identity, and so does a recovery that is interrupted.
         if let Some(aside) = last_aside(log_dir).filter(|_| terms.base() == terms.last()) {
-            let aside = Log::inspect(Arc::new(RealDisk), &aside)?;
-            if aside.meta.is_none() && remains.state.is_some() {
-                remains.go_on_with((aside, None), &mut on_bytes)?;
+            let log = Log::inspect(Arc::new(RealDisk), &aside)?;
+            if log.meta.is_none() && remains.state.is_some() {
+                for log in [log].into_iter().chain(emptied_in(&aside)?) {
+                    remains.go_on_with(&log, None, &mut on_bytes)?;
+                }
             }
         }
         let state = remains.state.as_ref();
@@ -138,7 +140,10 @@ impl Recovery {
             identity.membership = membership.unwrap_or_else(unknown_membership);
         }
 
-        let Some(mut seed) = identity.to_seed(&terms, remains.applied, remains.kept) else {
+        // What is known to have committed in a log that has skipped ahead says nothing of an emptied one.
+        let holds_kept = terms.term(remains.kept.index) == Some(remains.kept.term);
+        let kept_terms = if holds_kept { &terms } else { &remains.terms };
+        let Some(mut seed) = identity.to_seed(kept_terms, remains.applied, remains.kept) else {
             let why = remains.faults.first().map_or_else(String::new, |it| format!(" ({it})"));
             return Err(refused(&format!(
                 "this directory holds no data that a cluster can begin with{why}: check that its \
@@ -205,6 +210,7 @@ impl Preview {
             // Such a log cannot be opened, so it has to move. After a crash in that move, only the copy is whole.
             (None, Some(inspection)) => {
                 let aside = copy_log_aside(&log_dir, inspection).map_err(not_aside)?;
+                remains.read_emptied_from(&aside)?;
                 files.set_aside()?;
                 (files.examine()?, Some(aside))
             }
@@ -243,7 +249,8 @@ impl Preview {
     fn gives_up_entries(&self) -> bool {
         let Some(found) = &self.recovery.found else { return self.log.is_some() };
         let is_done = self.recovery.identity.seed.as_ref().is_some_and(|it| *it == self.seed);
-        !is_done && (is_cut(found) || found.terms.last().index > self.seed.last.index)
+        let end = found.terms.last().index.max(self.remains.claimed.index);
+        !is_done && (is_cut(found) || end > self.seed.last.index)
     }
 
     /// Returns how far this node may once have been, if that is beyond what it can now read.

@@ -7,8 +7,8 @@
 //! | An empty one | If the log still begins at the first entry, and gets as far with less loss |
 //!
 //! The log is used as far as it continues that state without a gap or an unreadable entry. Then a *sequel*
-//! may go on from there: the entries behind a bad record in the log's tail, or those of a log that was set
-//! aside because it had lost its identity.
+//! may go on from there: the entries behind a bad record in the log's tail, those of a log that the node
+//! emptied to follow a leader, or those of a log that was set aside because it had lost its identity.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -44,6 +44,8 @@ pub(super) struct Remains {
     pub applied: Position,
     /// The last entry that can be read together with all entries before it.
     pub kept: Position,
+    /// The terms of the entries from `applied` through `kept`.
+    pub terms: Terms,
     /// How far a sequel's log had been synced, which may be further than it can be read.
     pub claimed: Position,
     /// Why the log cannot be read beyond that.
@@ -76,27 +78,34 @@ impl Remains {
     pub fn find(
         state_dir: &Path,
         log: Option<ReadableLog<'_>>,
+        emptied: &[Inspection],
         clusters: &[u64],
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<Self, NodeError> {
         let [live, damaged] = ReadableState::databases_in(state_dir)?;
         let has_live = live.is_some();
         // The log makes up for damage only if it has an identity, since otherwise it will be moved.
-        let reader = log.filter(|_| !clusters.is_empty()).map(|log| log.reader);
+        let readers = log.map(|log| log.reader.clone()).into_iter();
+        let readers = readers.chain(emptied.iter().map(|log| log.reader.bulk()));
+        let readers: Vec<_> = readers.filter(|_| !clusters.is_empty()).collect();
         let (mut candidates, mut faults) = (Vec::new(), Vec::new());
         for (path, is_live) in [(live, true), (damaged, false)] {
             let Some(path) = path else { continue };
-            let state = ReadableState::read(&path, reader, on_bytes)?;
+            let state = ReadableState::read(&path, &readers, on_bytes)?;
             faults.extend_from_slice(state.faults());
             if !is_foreign(&state, clusters)? {
                 let is_usable_as_it_is = is_live && state.faults().is_empty();
-                candidates
-                    .push(Self { is_usable_as_it_is, ..Self::of(Some(state), log, on_bytes)? });
+                candidates.push(Self {
+                    is_usable_as_it_is,
+                    ..Self::of(Some(state), log, emptied, on_bytes)?
+                });
             }
         }
         if !candidates.iter().any(|it| it.is_usable_as_it_is && it.lost_values.is_empty()) {
-            candidates
-                .push(Self { is_usable_as_it_is: !has_live, ..Self::of(None, log, on_bytes)? });
+            candidates.push(Self {
+                is_usable_as_it_is: !has_live,
+                ..Self::of(None, log, emptied, on_bytes)?
+            });
         }
         let best = candidates.into_iter().rev().max_by_key(|it| {
             (it.kept.index, it.missing_spans().is_empty(), usize::MAX - it.lost_values.len())
@@ -107,6 +116,7 @@ impl Remains {
     fn of(
         state: Option<ReadableState>,
         log: Option<ReadableLog<'_>>,
+        emptied: &[Inspection],
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<Self, NodeError> {
         let applied = state.as_ref().map(|state| state.progress().position).unwrap_or_default();
@@ -117,12 +127,16 @@ impl Remains {
             faults: Vec::new(),
             applied,
             kept: applied,
+            terms: Terms::new(applied),
             claimed: applied,
             log_damage: None,
             lost_values,
             sequel: None,
         };
-        log.map(|log| remains.follow(log, on_bytes)).transpose()?;
+        match log.filter(|log| log.terms.term(applied.index) == Some(applied.term)) {
+            Some(log) => remains.follow(log, on_bytes)?,
+            None => emptied.iter().try_for_each(|log| remains.go_on_with(log, None, on_bytes))?,
+        }
         Ok(remains)
     }
 
@@ -141,7 +155,8 @@ impl Remains {
                     for effect in entries.iter().flat_map(Effects::of).flatten() {
                         lost_keys.remove(&effect.key);
                     }
-                    self.kept = entries.last().expect("a read returns its first entry").position();
+                    for entry in &entries { self.terms.push(entry.position()); }
+                    self.kept = self.terms.last();
                     self.log_damage = None;
                 }
                 Err(error) if error.is_shortage() => return Err(error.into()),
@@ -158,12 +173,13 @@ impl Remains {
     /// Goes on with `log` as the sequel, if there is none yet and it continues what is kept.
     pub fn go_on_with(
         &mut self,
-        (log, copy): (Inspection, Option<TempDir>),
+        log: &Inspection,
+        copy: Option<TempDir>,
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<(), NodeError> {
         let (after, reader) = (self.kept.index, log.reader.bulk());
         if self.sequel.is_none() && log.terms.term(after) == Some(self.kept.term) {
-            self.claimed = log.terms.last().max(log.synced_mark);
+            self.claimed = self.claimed.max(log.terms.last()).max(log.synced_mark);
             self.follow(ReadableLog { terms: &log.terms, reader: &reader }, on_bytes)?;
             self.sequel =
                 (self.kept.index > after).then_some(Sequel { after, reader, _copy: copy });
@@ -197,7 +213,17 @@ impl Remains {
         };
         let log = Log::inspect(Arc::new(RealDisk), &dir)?;
         if is_base || has(kept.index) || log.terms.term(kept.index + 1) == Some(kept.term) {
-            self.go_on_with((log, Some(copy)), on_bytes)?;
+            self.go_on_with(&log, Some(copy), on_bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Takes the sequel from the copy of the log in `aside`, if it is one of that log's emptied ones.
+    pub fn read_emptied_from(&mut self, aside: &Path) -> Result<(), NodeError> {
+        if let Some(Sequel { reader, .. }) = &mut self.sequel
+            && let Some(copy) = emptied_in(aside)?.iter().find(|it| it.terms == reader.terms())
+        {
+            *reader = copy.reader.bulk();
         }
         Ok(())
     }
@@ -253,7 +279,7 @@ fn highest_aside(log_dir: &Path) -> io::Result<u32> {
 /// Sets a copy of the log aside, and leaves the log in place. Returns the copy's directory.
 ///
 /// If the log were moved, a crash could leave a state with uncommitted entries on a disk that does not say
-/// that it is a seed. Segments before the tail never change, so they are linked.
+/// that it is a seed. Segments before the tail never change, and nor do emptied logs, so they are linked.
 pub(super) fn copy_log_aside(log_dir: &Path, log: &Inspection) -> io::Result<PathBuf> {
     let aside = aside(log_dir, highest_aside(log_dir)? + 1);
     fs::create_dir(&aside)?;
@@ -266,10 +292,29 @@ pub(super) fn copy_log_aside(log_dir: &Path, log: &Inspection) -> io::Result<Pat
             fs::hard_link(&from, &to)?;
         } else if from.is_file() {
             copy_what_can_be_read(&from, &to)?;
+        } else if from.ends_with("emptied") {
+            link_tree(&from, &to)?;
         }
     }
     File::open(&aside)?.sync_all()?;
     File::open(log_dir)?.sync_all().map(|()| aside)
+}
+
+fn link_tree(from: &Path, to: &Path) -> io::Result<()> {
+    if !from.is_dir() {
+        return fs::hard_link(from, to);
+    }
+    fs::create_dir(to)?;
+    for entry in fs::read_dir(from)? {
+        let name = entry?.file_name();
+        link_tree(&from.join(&name), &to.join(name))?;
+    }
+    File::open(to)?.sync_all()
+}
+
+/// The logs that the node has emptied, of the log in `log_dir`.
+pub(super) fn emptied_in(log_dir: &Path) -> Result<Vec<Inspection>, tidemark_log::Error> {
+    Log::emptied(&(Arc::new(RealDisk) as _), log_dir)
 }
 
 fn copy_what_can_be_read(from: &Path, to: &Path) -> io::Result<()> {

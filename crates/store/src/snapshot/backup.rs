@@ -69,7 +69,7 @@ impl Backup {
             let mut file = self.open(info)?;
             while file.next_piece()?.is_some() {}
         }
-        let state = ReadableState::read(&self.path, None, on_bytes)?;
+        let state = ReadableState::read(&self.path, &[], on_bytes)?;
         state.faults().first().cloned().map_or(Ok(()), Err)?;
         let config = StoreConfig::small();
         self.listing.open_database(&self.path, &config, &block_cache(&config))?;

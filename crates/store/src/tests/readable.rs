@@ -76,7 +76,7 @@ fn rescue(model: &Serial, state: &Path, name: &Path, damage: impl FnOnce(&Path))
     let database = live_database(dir.path());
     damage(&database.join(name));
     let before = bytes_by_name(&database);
-    let readable = ReadableState::read(&database, None, &mut |_| {}).unwrap();
+    let readable = ReadableState::read(&database, &[], &mut |_| {}).unwrap();
     assert!(bytes_by_name(&database) == before, "reading has changed it");
     assert!(readable.needs_repair() || !readable.faults().is_empty(), "{name:?} passes");
     replace_state(dir.path(), Some(&readable)).unwrap();
@@ -181,7 +181,7 @@ fn a_span_is_named_by_the_keys_around_the_bad_block() {
     let (_, dir) = layered_state();
     let bottom = files_named(&live_database(dir.path()), ".sst").remove(0);
     flip(&bottom, bottom.metadata().unwrap().len() / 2);
-    let readable = ReadableState::read(&live_database(dir.path()), None, &mut |_| {}).unwrap();
+    let readable = ReadableState::read(&live_database(dir.path()), &[], &mut |_| {}).unwrap();
     let [span @ KeySpan { last: Some(_), .. }] = &readable.missing_spans()[..] else { panic!() };
     assert!((10..400).contains(&(0..KEYS).filter(|it| span.contains(&key(*it))).count()), "{span}");
 }
@@ -192,7 +192,7 @@ fn a_rescued_state_frees_all_of_its_values_once_its_keys_are_deleted() {
     let (_, dir) = layered_state();
     let bottom = files_named(&live_database(dir.path()), ".sst").remove(0);
     flip(&bottom, bottom.metadata().unwrap().len() / 2);
-    let readable = ReadableState::read(&live_database(dir.path()), None, &mut |_| {}).unwrap();
+    let readable = ReadableState::read(&live_database(dir.path()), &[], &mut |_| {}).unwrap();
     replace_state(dir.path(), Some(&readable)).unwrap();
 
     let store = open(dir.path());

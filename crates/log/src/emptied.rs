@@ -1,0 +1,112 @@
+//! Keeps the entries that a reset is about to remove, for a host whose state machine does not have them yet.
+//!
+//! A follower has entries up to 100 and a snapshot at 50. It falls behind, and resets its log to 900 to
+//! follow the leader while it fetches a snapshot. If the other members are lost before that arrives, 51 to
+//! 100 would be on no disk.
+//!
+//! An *emptied log* is a directory under `emptied/` with hard links to the segments, and a list of them. So
+//! it takes only a few new blocks, and the log neither shortens nor reuses those files.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tidemark_disk::{Disk, OpenMode};
+
+use crate::error::Context;
+use crate::format::list::{self, List};
+use crate::mirrored::MirroredFile;
+use crate::{Error, Index, Inspection, Log, Reader, Result, layout};
+
+/// The name of an emptied log until it is complete and durable.
+const UNFINISHED: &str = "new";
+
+impl Reader {
+    /// Keeps the written entries after `after` as an emptied log. Call it before a reset, from one thread at
+    /// a time. After an error it can be called again.
+    pub fn keep_emptied(&self, after: Index) -> Result<()> {
+        let (disk, dir) = (&self.source.disk, &self.source.dir);
+        let list = self.list_after(after);
+        let (base, last) = (list.terms.base(), list.terms.last());
+        let parent = dir.join(layout::EMPTIED);
+        let finished = parent.join(format!("{}-{}-{}", last.index, last.term, base.index));
+        if base == last {
+            return Ok(());
+        }
+        if disk.stat(&finished).is_err() {
+            let unfinished = parent.join(UNFINISHED);
+            disk.remove_all(&unfinished).context("delete", &unfinished)?;
+            disk.create_dir_all(&unfinished).context("create", &unfinished)?;
+            for segment in &list.sealed {
+                let [from, to] =
+                    [dir, &unfinished].map(|it| layout::segment_path(it, segment.id.number));
+                match disk.hard_link(&from, &to) {
+                    // The other segments are still worth keeping, and this one reads as damaged.
+                    Err(error) if error.kind() == std::io::ErrorKind::NotFound => continue,
+                    linked => linked.context("link", &from)?,
+                }
+                disk.open(&to, OpenMode::Read).and_then(|it| it.sync_all()).context("sync", &to)?;
+            }
+            // A file that the log dropped before it had its second name may have been reused.
+            let terms = self.terms();
+            if terms.term(base.index) != Some(base.term)
+                || terms.term(last.index) != Some(last.term)
+            {
+                return Err(Error::NotThere { index: last.index, last: terms.last().index });
+            }
+            MirroredFile::new(disk, &unfinished, (layout::LIST, list::MAGIC))
+                .save(&list.encode())?;
+            disk.rename(&unfinished, &finished).context("move", &unfinished)?;
+        }
+        [&parent, dir].into_iter().try_for_each(|it| disk.sync_dir(it).context("sync", it))
+    }
+
+    /// The emptied logs beside this log, as [`Log::emptied`] gives them.
+    pub fn emptied(&self) -> Result<Vec<Inspection>> {
+        Log::emptied(&self.source.disk, &self.source.dir)
+    }
+
+    /// Deletes the emptied logs that end no later than `snapshot`, the last entry in the host's snapshot.
+    pub fn delete_emptied(&self, snapshot: Index) -> Result<()> {
+        let disk = &*self.source.disk;
+        for (last, path) in find(disk, &self.source.dir)? {
+            if last <= snapshot {
+                disk.remove_all(&path).context("delete", &path)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The list of a closed log that consists of the segments with entries after `after`.
+    fn list_after(&self, after: Index) -> List {
+        let catalog = self.source.catalog.lock();
+        let segments = catalog.sealed.iter().chain(catalog.open.iter().map(|open| &open.segment));
+        let sealed: Vec<_> =
+            segments.filter(|it| it.last > after && it.last >= it.first).copied().collect();
+        let mut terms = catalog.terms.clone();
+        terms.truncate_prefix(sealed.first().map_or(terms.last().index, |it| it.first - 1));
+        List { closed: true, mark: terms.last(), terms, sealed, ..List::default() }
+    }
+}
+
+impl Log {
+    /// The [emptied logs](Reader::keep_emptied) in the directory of a log, with the most up to date first.
+    /// Nothing says whether their entries were ever committed.
+    pub fn emptied(disk: &Arc<dyn Disk>, dir: &Path) -> Result<Vec<Inspection>> {
+        let inspect = |(_, path): (Index, PathBuf)| Self::inspect(disk.clone(), &path);
+        let mut logs = find(&**disk, dir)?.into_iter().map(inspect).collect::<Result<Vec<_>>>()?;
+        logs.sort_by_key(|log| std::cmp::Reverse(log.synced_mark));
+        Ok(logs)
+    }
+}
+
+/// The directory of each finished emptied log, after the index of its last entry.
+fn find(disk: &dyn Disk, dir: &Path) -> Result<Vec<(Index, PathBuf)>> {
+    let parent = dir.join(layout::EMPTIED);
+    let names = match disk.list(&parent) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Vec::new(),
+        names => names.context("list", &parent)?,
+    };
+    let parse =
+        |name: &String| Some((Index(name.split_once('-')?.0.parse().ok()?), parent.join(name)));
+    Ok(names.iter().filter_map(parse).collect())
+}
