@@ -155,7 +155,9 @@ impl Remains {
                     for effect in entries.iter().flat_map(Effects::of).flatten() {
                         lost_keys.remove(&effect.key);
                     }
-                    for entry in &entries { self.terms.push(entry.position()); }
+                    for entry in &entries {
+                        self.terms.push(entry.position());
+                    }
                     self.kept = self.terms.last();
                     self.log_damage = None;
                 }
