@@ -3,6 +3,8 @@
 This entry describes `8cf71c79`, with the corrections in `accf4d18`, `70945823` and `c5442920`. It was written afterwards, from the commits and the code.
 **The detailed logs of the intermediate runs were lost,** and the one measurement below is all that survives.
 
+The rule that ends an overload [has since been replaced](../bugs/an-overload-did-not-end.md).
+
 ## The problem
 
 The server admitted a call in two places, a connection's semaphores and the node's counters, and tried costly calls again there too. The simulator ran

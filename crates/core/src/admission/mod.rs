@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use slab::Slab;
 use tidemark_kv::{Cancellation, Refusal};
+use tidemark_log::Term;
 use tidemark_mutant::mutant;
 
 use self::overload::WriteLimit;
@@ -96,6 +97,14 @@ enum Stage {
     Routed { at: Duration, beside: usize },
 }
 
+impl<C> Open<C> {
+    /// Whether the present attempt counts towards overload. A costly one does not: it takes as long as
+    /// its scan, and has a share of its own. Nor does an operator's call, which is never refused.
+    fn is_ordinary_write(&self) -> bool {
+        self.kind == Kind::Write && self.attempts == 1 && matches!(self.operation, Operation::Kv(_))
+    }
+}
+
 /// The three shares of a connection.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
@@ -121,7 +130,7 @@ pub(crate) struct Admission<C> {
     routed: usize,
     routed_writes: usize,
     routed_bytes: usize,
-    /// The units of those writes.
+    /// The units of the ordinary ones among those writes.
     routed_write_units: usize,
     write_limit: WriteLimit,
     admitted: VecDeque<CallHandle>,
@@ -148,6 +157,11 @@ impl<C: Client> Admission<C> {
 
     pub fn set_clock(&mut self, clock: Duration) {
         self.clock = clock;
+    }
+
+    /// Takes the leader's term, if there is a leader, and whether one may be giving way because it is slow.
+    pub fn set_leader(&mut self, leader: Option<Term>, is_giving_way: bool) {
+        self.write_limit.set_leader(leader, is_giving_way);
     }
 
     pub fn receive(&mut self, call: NewCall<C>) {
@@ -194,11 +208,22 @@ impl<C: Client> Admission<C> {
         };
         self.routed -= 1;
         self.routed_bytes -= call.request_bytes;
-        if call.kind == Kind::Write {
-            self.routed_writes -= 1;
+        self.routed_writes -= usize::from(call.kind == Kind::Write);
+        if call.is_ordinary_write() {
             self.routed_write_units -= call.units;
-            if answer.is_ok() && call.attempts == 1 {
-                self.write_limit.note_success(self.clock.saturating_sub(at), call.units, beside);
+            match &answer {
+                Ok(_) => {
+                    self.write_limit.note_success(
+                        self.clock.saturating_sub(at),
+                        call.units,
+                        beside,
+                    );
+                }
+                Err(Failure::Refused(Refusal::Cancelled)) => {}
+                Err(Failure::Refused(_) | Failure::ReplyTooLarge(_)) => {
+                    self.write_limit.note_declined();
+                }
+                Err(_) => {}
             }
         }
         let may_repeat = call.attempts < ATTEMPTS_MAX && call.client.is_some();
@@ -228,14 +253,12 @@ impl<C: Client> Admission<C> {
         self.now += 1;
         let (mut given_up, mut oldest_write) = (Vec::new(), self.clock);
         for (handle, call) in &mut self.calls {
+            if let (Stage::Routed { at, .. }, true) = (call.stage, call.is_ordinary_write()) {
+                oldest_write = oldest_write.min(at);
+            }
             let (Some(client), waited) = (&mut call.client, self.now - call.since) else {
                 continue;
             };
-            if let (Stage::Routed { at, .. }, Kind::Write, 1) =
-                (call.stage, call.kind, call.attempts)
-            {
-                oldest_write = oldest_write.min(at);
-            }
             if self.now > call.deadline || (waited > 1 && client.has_left()) {
                 call.cancellation.cancel();
             }
@@ -251,7 +274,7 @@ impl<C: Client> Admission<C> {
                     given_up.push((handle, Refusal::Cancelled.into()));
                 }
                 (Stage::Waiting(kind), _) if kind != Kind::Costly && waited > CALL_TICKS_MAX => {
-                    given_up.push((handle, Failure::Overloaded));
+                    given_up.push((handle, no_room(&self.write_limit)));
                 }
                 (Stage::Routed { .. }, Some(why)) => {
                     let is_read = call.kind == Kind::Read;
@@ -337,11 +360,11 @@ impl<C: Client> Admission<C> {
         call.since = self.now;
         let reserves = |client: &mut C| client.reserve_reply(call.allowance.reply_bytes);
         if !has_room || (call.attempts > 1 && !call.client.as_mut().is_some_and(reserves)) {
-            return self.close(handle, Err(Failure::Overloaded));
+            return self.close(handle, Err(no_room(&self.write_limit)));
         }
         self.routed += 1;
-        if call.kind == Kind::Write {
-            self.routed_writes += 1;
+        self.routed_writes += usize::from(call.kind == Kind::Write);
+        if call.is_ordinary_write() {
             self.routed_write_units += call.units;
         }
         self.routed_bytes += call.request_bytes;
@@ -363,7 +386,11 @@ impl<C: Client> Admission<C> {
             || (memory_bytes <= self.limits.open_bytes_max
                 && self.routed_bytes + call.request_bytes
                     <= self.limits.open_request_bytes_max / 8 * eighths
-                && (call.kind == Kind::Read || self.write_limit.admits(writes, units, others)))
+                && match (call.kind, call.attempts) {
+                    (Kind::Read, _) => true,
+                    (_, 0) => self.write_limit.admits(writes, units, others),
+                    _ => self.write_limit.has_room(writes, others),
+                })
     }
 
     /// Answers a call that the router does not have, and gives back what it held of its shares.
@@ -376,6 +403,16 @@ impl<C: Client> Admission<C> {
             (Stage::Routed { .. }, _) => shares[Kind::Costly as usize].used -= 1,
         }
         self.answered.extend(call.client.map(|client| (client, answer)));
+    }
+}
+
+/// Why a call finds no room. Without a leader the node is full of calls that wait for one, and the
+/// client should try another member instead of slowing down.
+fn no_room(write_limit: &WriteLimit) -> Failure {
+    if write_limit.has_leader() {
+        Failure::Overloaded
+    } else {
+        Failure::Unavailable("this node has no leader, and no room for more calls to wait".into())
     }
 }
 

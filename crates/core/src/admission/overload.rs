@@ -1,71 +1,104 @@
 //! Decides how many writes a node may have open, which bounds how long an admitted write takes.
 //!
-//! The limit is normally high, so that a burst, a slow fsync or a change of leader refuses nothing. A
-//! fixed limit cannot also bound the latency, because the rate that the cluster can serve depends on
-//! its links, its disks and the size of the writes. So once a backlog has kept growing, the node is
-//! *overloaded*. It then admits only what it has lately finished in about the time that an undisturbed
-//! write takes, plus [`QUEUE_TIME`]. By Little's law, that is how long the admitted writes then take.
+//! The fixed limit is high, so that a burst, a slow fsync or a change of leader refuses nothing. It
+//! cannot also bound the latency, because the rate that the cluster can serve depends on its links, its
+//! disks and the size of the writes. So a node whose writes keep queuing is *overloaded*, and has a
+//! second, lower limit.
 //!
-//! A slow leader also causes a backlog, and is better [replaced](crate::slow_leader) than spared. So
-//! the limit falls only after the followers have had time to try out its work, and later still if they
-//! do that work better.
+//! **Only a present backlog keeps that limit down.** There is a *backlog* when even the fastest write
+//! of a period took longer than [it should](WriteLimit::target). The limit falls in a period with a
+//! backlog, rises in every other, and is lifted once it is far above what is open. So its own
+//! refusals cannot sustain it. A limit that was derived from the throughput did that: after an outage
+//! it let little through, measured little, and stayed low for good.
+//!
+//! Writes that wait for a leader are no backlog. A slow leader does cause one, and is better
+//! [replaced](crate::slow_leader) than spared. So a node is overloaded only after the followers have had
+//! time to try out the leader's work, and later still if they do that work better.
 //!
 //! This is policy. If it is wrong, writes are refused or slow, and no answer is wrong.
 
 use std::time::Duration;
 
+use tidemark_log::Term;
 use tidemark_replica::ELECTION_TICKS;
 
-/// How long a write should wait in queues under overload. Less would leave the cluster idle at times,
-/// and would hide a slow leader.
+/// How long a write may wait in queues under overload. Less would leave the cluster idle at times.
 const QUEUE_TIME: Duration = Duration::from_millis(10);
-/// If even the fastest write of a period has waited this long, there is a standing backlog.
-const BACKLOG_TIME: Duration = Duration::from_millis(25);
-/// A backlog of this length is overload even if it does not grow.
-const LONG_BACKLOG_TIME: Duration = Duration::from_millis(300);
+/// How long it may wait while the node keeps up with its load, so that the queues do not grow.
+const STEADY_QUEUE_TIME: Duration = Duration::from_secs(1);
+/// A node keeps up while at least this share of the writes that arrive succeed.
+const STEADY_SHARE: f64 = 0.97;
 const PERIOD_TICKS: u64 = 4;
-/// For so many periods in a row a backlog must grow before the node is overloaded.
-const PERIODS_TO_BEGIN: u8 = 12;
+/// For so many periods in a row there must be a backlog before the node is overloaded.
+const PERIODS_TO_BEGIN: u64 = 12;
 /// It takes so many around a change of leader. A successor that is no better gives way only once its
 /// writes are overdue, which a lower limit would prevent.
-const PERIODS_TO_BEGIN_IN_FAILOVER: u8 = 36;
-/// For so many periods in a row little must be refused before it no longer is.
-const PERIODS_TO_END: u8 = 10;
-/// That is at most one write for this many units served. The low limit refuses a few writes at each slow
-/// fsync, so a node that waited for none to be refused could stay overloaded for good.
-const SERVED_PER_REFUSAL: usize = 10;
-/// A write with fewer units than this beside it is always admitted, and counts as undisturbed.
-const UNITS_MIN: usize = 8;
-/// By how much a period with an undisturbed write can raise the estimate of such a write's latency. It
-/// may have waited behind other nodes' writes. If that wait were believed, the limit would sustain it.
-const BASE_GROWTH_MAX: f64 = 1.25;
-/// For how long the limit stays doubled once there is a leader again, while that leader works off
+const PERIODS_TO_BEGIN_IN_FAILOVER: u64 = 36;
+/// The limit is lifted once it is this many times the units that are open.
+const HEADROOM_TO_END: f64 = 4.0;
+/// The lowest limit.
+const UNITS_MIN: f64 = 8.0;
+/// A write with fewer units than this beside it is *undisturbed*. The lowest limit admits no other.
+const UNDISTURBED_UNITS: usize = 10;
+/// By how much one period can raise an [`Estimate`], and how far. Even an undisturbed write may have
+/// waited behind other nodes' writes. If that wait were believed, the limit would sustain it.
+const ESTIMATE_GROWTH_MAX: f64 = 1.25;
+const ESTIMATE_MAX: Duration = Duration::from_millis(400);
+/// The share of the load that is served is taken over at least this many writes.
+const SAMPLE_WRITES_MIN: f64 = 32.0;
+/// For how long the fixed limit stays doubled once there is a leader again, while that leader works off
 /// the writes that have gathered.
 const FAILOVER_DRAIN_TICKS: u64 = 4 * ELECTION_TICKS;
 
+/// The writes that have succeeded within a few ticks.
 #[derive(Default)]
 struct Period {
     began: Duration,
     ticks: u64,
-    /// The units of the writes that have succeeded.
-    served: usize,
+    writes: u32,
+    units: usize,
     fastest: Option<Duration>,
+    total_latency: Duration,
+    /// The most units that were open once one of them had been admitted.
+    open_units: usize,
     has_undisturbed: bool,
-    refused: usize,
+}
+
+/// A latency that falls to the mean of a period at once, but rises only step by step. It goes by the
+/// mean, because a refused claim can take a small part of the time of a sale.
+#[derive(Default)]
+struct Estimate(Option<Duration>);
+
+impl Estimate {
+    fn follow(&mut self, period: &Period, may_rise: bool) {
+        let bound = match self.0 {
+            Some(it) if may_rise => it.max(QUEUE_TIME / 10).mul_f64(ESTIMATE_GROWTH_MAX),
+            Some(it) => it,
+            None => ESTIMATE_MAX,
+        };
+        self.0 = Some((period.total_latency / period.writes).min(bound).min(ESTIMATE_MAX));
+    }
 }
 
 pub(super) struct WriteLimit {
     writes_max: usize,
     /// The limit in units that also holds while the node is overloaded.
-    overloaded: Option<usize>,
-    /// How long a write takes when it waits behind no others of this node.
-    base: Option<Duration>,
-    /// How long the fastest write of the last period had waited beyond that.
-    backlog: Duration,
-    /// How many units have lately succeeded in a second.
-    rate: f64,
-    /// How many periods in a row have called for the other state.
-    streak: u8,
+    overloaded: Option<f64>,
+    /// How long a write takes when it is undisturbed.
+    undisturbed: Estimate,
+    /// How long a write took when the node last kept up. A cluster needs larger batches to serve more,
+    /// so it may serve all of a load at 30 ms and only 90% of it at 10 ms. If only undisturbed writes
+    /// counted, it would refuse the rest for good after an outage.
+    steady: Estimate,
+    /// How many writes have lately arrived, and how many have succeeded.
+    arrived: f64,
+    served: f64,
+    /// The `open_units` of the last period in which a write succeeded.
+    open_units: usize,
+    /// How many periods in a row have had a backlog.
+    backlog_periods: u64,
+    /// The term of the leader, if this node knows of one.
+    leader: Option<Term>,
     /// The ticks since a new leader was last awaited.
     settled_ticks: u64,
     period: Period,
@@ -76,35 +109,67 @@ impl WriteLimit {
         Self {
             writes_max,
             overloaded: None,
-            base: None,
-            backlog: Duration::ZERO,
-            rate: 0.0,
-            streak: 0,
+            undisturbed: Estimate::default(),
+            steady: Estimate::default(),
+            arrived: 0.0,
+            served: 0.0,
+            open_units: 0,
+            backlog_periods: 0,
+            leader: Some(Term(0)),
             settled_ticks: u64::MAX,
             period: Period::default(),
         }
     }
 
-    /// Whether to admit a write beside `open` others, which take so many `units`, of which its own
+    /// A backlog ends with the leader that had it, unless that leader `is_giving_way` to escape it.
+    ///
+    /// If every link is too narrow for the load, the successor is no better. Were the limit lifted for
+    /// it, its link would jam, it would give way too, and so on for as long as the load lasted.
+    pub fn set_leader(&mut self, leader: Option<Term>, is_giving_way: bool) {
+        let former = std::mem::replace(&mut self.leader, leader);
+        if (leader.is_none() || leader != former) && !is_giving_way {
+            self.overloaded = None;
+            self.backlog_periods = 0;
+            self.settled_ticks = 0;
+            self.arrived = 0.0;
+            self.served = 0.0;
+        }
+    }
+
+    pub fn has_leader(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    /// Whether the fixed limit has room beside `open` writes, of which this write's connection has `own`.
+    pub fn has_room(&self, open: usize, own: usize) -> bool {
+        let factor = if self.settled_ticks < FAILOVER_DRAIN_TICKS { 2 } else { 1 };
+        open + own < factor * self.writes_max
+    }
+
+    /// Whether to admit a new write beside `open` others, which take so many `units`, of which its own
     /// connection has `own`.
     pub fn admits(&mut self, open: usize, units: usize, own: usize) -> bool {
-        let writes_max = if self.settled_ticks < FAILOVER_DRAIN_TICKS {
-            2 * self.writes_max
-        } else {
-            self.writes_max
-        };
+        self.arrived += 1.0;
         // A connection with nothing open gets a little more room, so that busy ones cannot starve it.
-        let is_below = |limit: usize| units < if own == 0 { limit + limit / 4 } else { limit };
-        let admits = open + own < writes_max && self.overloaded.is_none_or(is_below);
-        self.period.refused += usize::from(!admits);
-        admits
+        let is_below = |limit: f64| (units as f64) < if own == 0 { 1.25 * limit } else { limit };
+        self.has_room(open, own) && self.overloaded.is_none_or(is_below)
     }
 
     /// A write of so many units has succeeded, which was admitted beside so many more.
     pub fn note_success(&mut self, latency: Duration, units: usize, beside: usize) {
-        self.period.served += units;
-        self.period.fastest = Some(self.period.fastest.map_or(latency, |it| it.min(latency)));
-        self.period.has_undisturbed |= beside < UNITS_MIN;
+        self.served += 1.0;
+        let period = &mut self.period;
+        period.writes += 1;
+        period.units += units;
+        period.fastest = Some(period.fastest.map_or(latency, |it| it.min(latency)));
+        period.total_latency += latency;
+        period.open_units = period.open_units.max(beside + units);
+        period.has_undisturbed |= beside < UNDISTURBED_UNITS;
+    }
+
+    /// A write has been turned down on its merits, which says nothing of the load.
+    pub fn note_declined(&mut self) {
+        self.arrived = (self.arrived - 1.0).max(0.0);
     }
 
     /// `oldest` is the age of the oldest open write. `awaits_leader` says that there is no leader, that
@@ -112,48 +177,76 @@ impl WriteLimit {
     pub fn tick(&mut self, clock: Duration, oldest: Duration, awaits_leader: bool) {
         self.settled_ticks = if awaits_leader { 0 } else { self.settled_ticks.saturating_add(1) };
         self.period.ticks += 1;
-        if self.period.ticks == PERIOD_TICKS {
-            let ended =
-                std::mem::replace(&mut self.period, Period { began: clock, ..Period::default() });
-            let length = clock.saturating_sub(ended.began).max(Duration::from_micros(1));
-            self.end_period(&ended, length, oldest);
+        if self.period.ticks < PERIOD_TICKS {
+            return;
+        }
+        let ended =
+            std::mem::replace(&mut self.period, Period { began: clock, ..Period::default() });
+        match ended.fastest {
+            Some(fastest) => self.follow_latency(&ended, fastest),
+            // Once a backlog has outgrown the deadline, no write succeeds that could tell of it.
+            None if oldest > self.target() => self.note_backlog(),
+            // No write has stayed for the whole period, so none waits.
+            None if oldest < clock.saturating_sub(ended.began) => {
+                self.note_no_backlog(f64::INFINITY);
+            }
+            None => {}
+        }
+        if self.arrived >= 2.0 * SAMPLE_WRITES_MIN {
+            self.arrived /= 2.0;
+            self.served /= 2.0;
         }
     }
 
-    fn end_period(&mut self, period: &Period, length: Duration, oldest: Duration) {
-        if let Some(fastest) = period.fastest {
-            let growth = if period.has_undisturbed { BASE_GROWTH_MAX } else { 1.0 };
-            self.base = Some(self.base.map_or(fastest, |it| it.mul_f64(growth).min(fastest)));
+    /// Whether the node has admitted and served nearly all the writes that have lately arrived.
+    fn keeps_up(&self) -> bool {
+        self.overloaded.is_none() && self.served >= STEADY_SHARE * self.arrived
+    }
+
+    /// The longest that the fastest write of a period should take.
+    fn target(&self) -> Duration {
+        let queue_time = if self.keeps_up() { STEADY_QUEUE_TIME } else { QUEUE_TIME };
+        self.undisturbed.0.max(self.steady.0).unwrap_or_default().mul_f64(1.5) + queue_time
+    }
+
+    /// Each round trip moves the limit half way towards the one at which the fastest write would just
+    /// meet the target, as in FAST TCP.
+    fn follow_latency(&mut self, period: &Period, fastest: Duration) {
+        let is_too_low = fastest.mul_f64(ESTIMATE_GROWTH_MAX) > self.target();
+        self.undisturbed.follow(period, period.has_undisturbed && is_too_low);
+        if self.keeps_up() {
+            self.steady.follow(period, true);
         }
-        // Once a backlog has outgrown the deadline, no write succeeds that could tell of it.
-        let backlog =
-            period.fastest.unwrap_or(oldest).saturating_sub(self.base.unwrap_or_default());
-        let earlier = std::mem::replace(&mut self.backlog, backlog);
-        let calls_for_change = if self.overloaded.is_some() {
-            period.refused * SERVED_PER_REFUSAL <= period.served
-        } else {
-            let grows = backlog > earlier.mul_f64(1.1) || period.refused > 0;
-            backlog > if grows { BACKLOG_TIME } else { LONG_BACKLOG_TIME }
-        };
-        self.streak = if calls_for_change { self.streak + 1 } else { 0 };
-        let needed = match self.overloaded {
-            Some(_) => PERIODS_TO_END,
-            None if self.settled_ticks / PERIOD_TICKS < PERIODS_TO_BEGIN_IN_FAILOVER.into() => {
-                PERIODS_TO_BEGIN_IN_FAILOVER
+        self.open_units = period.open_units;
+
+        let ratio = self.target().div_duration_f64(fastest).min(3.0);
+        let finished = self.overloaded.unwrap_or_default().min(period.units as f64);
+        let step = finished * (ratio - 1.0) / 2.0;
+        match &mut self.overloaded {
+            _ if ratio >= 1.0 => self.note_no_backlog(step),
+            Some(limit) => {
+                *limit = (*limit + step).max(UNITS_MIN);
+                self.backlog_periods = 0;
             }
-            None => PERIODS_TO_BEGIN,
-        };
-        let changes = self.streak >= needed;
-        if changes {
-            self.streak = 0;
+            None => self.note_backlog(),
         }
-        // The average reaches back over one write's time, and the extra half lets the limit grow again.
-        let (base, rate) =
-            (self.base.unwrap_or_default(), period.served as f64 / length.as_secs_f64());
-        self.rate += (rate - self.rate) * length.div_duration_f64(length + base);
-        let limit = self.rate * (base.mul_f64(1.5) + QUEUE_TIME).as_secs_f64();
-        let limit = (limit as usize).clamp(UNITS_MIN, usize::MAX / 2);
-        self.overloaded = (self.overloaded.is_some() != changes).then_some(limit);
+    }
+
+    /// Once a backlog has lasted, admits next to nothing until it has been worked off.
+    fn note_backlog(&mut self) {
+        let is_settled = self.settled_ticks / PERIOD_TICKS >= PERIODS_TO_BEGIN_IN_FAILOVER;
+        let needed = if is_settled { PERIODS_TO_BEGIN } else { PERIODS_TO_BEGIN_IN_FAILOVER };
+        self.backlog_periods += 1;
+        if self.backlog_periods >= needed {
+            self.overloaded = Some(UNITS_MIN);
+        }
+    }
+
+    /// Raises the limit by `step`, or doubles it if that is less.
+    fn note_no_backlog(&mut self, step: f64) {
+        self.backlog_periods = 0;
+        let raised = self.overloaded.map(|limit| limit + step.min(limit));
+        self.overloaded = raised.filter(|limit| *limit <= HEADROOM_TO_END * self.open_units as f64);
     }
 }
 
@@ -275,5 +368,201 @@ mod tests {
             limit.tick(Duration::ZERO, Duration::ZERO, false);
         }
         assert!(limit.admits(WRITES_MAX - 1, 0, 0) && !limit.admits(WRITES_MAX - 1, 0, 1));
+    }
+
+    /// Some nodes in front of one leader, which serves their writes in batches. It counts milliseconds.
+    struct Cluster {
+        limits: Vec<WriteLimit>,
+        /// The units that each node has open.
+        open_units: Vec<usize>,
+        now: u64,
+        tick: u64,
+        rng: fastrand::Rng,
+        /// The units of each write.
+        units: usize,
+        /// A batch takes this long, and so much more for each write.
+        batch_time: f64,
+        write_time: f64,
+        batch_writes_max: usize,
+        /// The leader stands still for the first so many milliseconds of every so many.
+        pause: (u64, u64),
+        /// This share of the writes is answered at once, like a claim of a slot that is taken.
+        quick_share: f64,
+        /// Each write's node, when it was admitted, and beside how many units.
+        queue: VecDeque<(usize, u64, usize)>,
+        /// How many writes at the front of the queue are in the batch, and how long that still takes.
+        batch: (usize, f64),
+    }
+
+    impl Cluster {
+        fn new(nodes: usize, batch_time: f64, write_time: f64) -> Self {
+            Self {
+                limits: (0..nodes).map(|_| WriteLimit::new(WRITES_MAX)).collect(),
+                open_units: vec![0; nodes],
+                now: 0,
+                tick: 25,
+                rng: fastrand::Rng::with_seed(1),
+                units: 1,
+                batch_time,
+                write_time,
+                batch_writes_max: usize::MAX,
+                pause: (0, 1),
+                quick_share: 0.0,
+                queue: VecDeque::new(),
+                batch: (0, 0.0),
+            }
+        }
+
+        fn offer(&mut self, per_second: u64, milliseconds: u64) -> Outcome {
+            let mut outcome = Outcome::default();
+            for _ in 0..milliseconds {
+                self.now += 1;
+                if self.now % self.pause.1 >= self.pause.0 {
+                    self.serve(&mut outcome);
+                }
+                for _ in (self.now - 1) * per_second / 1000..self.now * per_second / 1000 {
+                    outcome.refused += usize::from(!self.arrive());
+                }
+                if self.now.is_multiple_of(self.tick) {
+                    for (node, limit) in self.limits.iter_mut().enumerate() {
+                        let oldest = self.queue.iter().find(|write| write.0 == node);
+                        let age = Duration::from_millis(oldest.map_or(0, |it| self.now - it.1));
+                        limit.tick(Duration::from_millis(self.now), age, false);
+                    }
+                }
+            }
+            outcome
+        }
+
+        fn serve(&mut self, outcome: &mut Outcome) {
+            self.batch.1 -= 1.0;
+            if self.batch.1 > 0.0 {
+                return;
+            }
+            for (node, at, beside) in self.queue.drain(..self.batch.0) {
+                let latency = self.now - at;
+                self.limits[node].note_success(Duration::from_millis(latency), self.units, beside);
+                self.open_units[node] -= self.units;
+                outcome.served += 1;
+                outcome.slowest = outcome.slowest.max(latency);
+            }
+            let writes = self.queue.len().min(self.batch_writes_max);
+            let time = self.batch_time + self.write_time * writes as f64;
+            self.batch = (writes, if writes == 0 { 0.0 } else { time });
+        }
+
+        fn arrive(&mut self) -> bool {
+            let node = self.rng.usize(..self.limits.len());
+            let open = self.open_units[node];
+            if !self.limits[node].admits(open / self.units, open, 0) {
+                return false;
+            }
+            if self.rng.f64() < self.quick_share {
+                self.limits[node].note_success(Duration::ZERO, self.units, open);
+            } else {
+                self.queue.push_back((node, self.now, open));
+                self.open_units[node] += self.units;
+            }
+            true
+        }
+
+        /// A load that is served before a stall of 6 s must be served again soon after it.
+        fn assert_recovers(mut self, per_second: u64) {
+            assert_eq!(self.offer(per_second, 10_000).refused, 0, "the load is too much");
+            let pause = std::mem::replace(&mut self.pause, (1, 1));
+            let quick_share = std::mem::take(&mut self.quick_share);
+            assert!(self.offer(per_second, 6000).refused > 0);
+            (self.pause, self.quick_share) = (pause, quick_share);
+            self.offer(per_second, 6000);
+            assert_eq!(self.offer(per_second, 10_000).refused, 0, "at {per_second} writes/s");
+            assert!(self.limits.iter().all(|limit| limit.overloaded.is_none()));
+        }
+    }
+
+    #[test]
+    fn an_overload_ends_although_the_leader_often_stands_still() {
+        for pause in [(40, 100), (90, 100), (150, 200), (200, 700)] {
+            Cluster { pause, ..Cluster::new(3, 1.0, 0.01) }.assert_recovers(3000);
+        }
+    }
+
+    #[test]
+    fn an_overload_ends_on_slow_disks_although_some_writes_take_no_time() {
+        for quick_share in [0.0, 0.001, 0.01, 0.3] {
+            let mut cluster = Cluster { quick_share, ..Cluster::new(1, 40.0, 0.01) };
+            cluster.limits[0].note_success(Duration::ZERO, 1, 0);
+            cluster.offer(0, 100);
+            cluster.assert_recovers(500);
+        }
+    }
+
+    #[test]
+    fn an_overload_ends_although_the_load_needs_batches_that_take_long() {
+        for (batch_time, write_time, per_second) in [(2.0, 0.1, 9000), (20.0, 0.5, 1600)] {
+            let mut cluster = Cluster::new(3, batch_time, write_time);
+            cluster.offer(30, 2000);
+            cluster.assert_recovers(per_second);
+        }
+    }
+
+    #[test]
+    fn an_overload_ends_although_the_disks_have_become_slower_meanwhile() {
+        for batch_time in [10.0, 50.0, 150.0] {
+            let mut cluster = Cluster::new(3, 2.0, 0.001);
+            cluster.offer(6000, 2000);
+            cluster.pause = (1, 1);
+            assert!(cluster.offer(6000, 6000).refused > 0);
+            (cluster.pause, cluster.batch_time) = ((0, 1), batch_time);
+            cluster.offer(6000, 10_000);
+            assert_eq!(cluster.offer(6000, 10_000).refused, 0, "at {batch_time} ms");
+        }
+    }
+
+    #[test]
+    fn an_overload_ends_with_large_writes() {
+        for units in [17, 257] {
+            Cluster { units, ..Cluster::new(3, 40.0, 1.0) }.assert_recovers(300);
+        }
+    }
+
+    /// Each node takes the others' writes for a part of its round trip. They must not outbid each other
+    /// until the writes time out.
+    #[test]
+    fn nodes_that_share_a_narrow_link_keep_it_busy_and_their_writes_within_three_seconds() {
+        for (units, write_time, tick) in
+            [(2, 8.0, 25), (2, 8.0, 83), (17, 130.0, 25), (17, 130.0, 83)]
+        {
+            let cluster = Cluster::new(3, 0.0, write_time);
+            let mut cluster = Cluster { units, tick, batch_writes_max: 1, ..cluster };
+            let capacity = (1000.0 / write_time) as u64;
+            cluster.offer(3 * capacity, 20_000);
+            let outcome = cluster.offer(3 * capacity, 120_000);
+            assert!(
+                outcome.slowest < 3000 && outcome.served as u64 > 110 * capacity,
+                "{outcome:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn an_overloaded_node_refuses_nothing_through_a_change_of_leader() {
+        for leaders in [[None, Some(Term(1))], [Some(Term(1)); 2]] {
+            let mut node = Node::new(1.0, 2.0);
+            assert!(node.offer(2, 4000).refused > 0);
+            node.busy_until += 1000.0;
+            for leader in leaders {
+                node.limit.set_leader(leader, false);
+                assert_eq!(node.offer(1, 1000).refused, 0, "{leaders:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn an_overload_outlasts_a_leader_that_gives_way_to_escape_it() {
+        let mut node = Node::new(1.0, 2.0);
+        node.offer(2, 4000);
+        node.limit.set_leader(None, true);
+        node.limit.set_leader(Some(Term(1)), true);
+        assert!(node.offer(2, 4000).slowest < 25);
     }
 }

@@ -1,3 +1,4 @@
+use tidemark_etcd::pb;
 use tidemark_replica::Membership;
 
 use super::*;
@@ -109,7 +110,7 @@ fn calls_that_wait_for_a_costly_turn_do_not_hold_up_cheap_ones() {
 #[test]
 fn large_requests_leave_room_for_small_ones_and_those_are_bounded_too() {
     let value = vec![0; 60 << 10].into();
-    let put = tidemark_etcd::pb::PutRequest { key: "a".into(), value, ..Default::default() };
+    let put = pb::PutRequest { key: "a".into(), value, ..Default::default() };
     let large = Operation::Kv(tidemark_kv::Request::Put(put).into());
     let limits = Limits { open_request_bytes_max: 1 << 20, open_bytes_max: 2 << 20, ..LIMITS };
     let mut admission = Admission::new(limits);
@@ -173,4 +174,32 @@ fn a_call_is_answered_at_its_deadline_and_keeps_its_room() {
     assert_eq!(admission.routed, 2);
     admission.finish(routed[0].handle, success());
     assert_eq!(admission.drain_answers().count(), 0);
+}
+
+#[test]
+fn a_node_without_a_leader_that_is_full_sends_its_clients_elsewhere() {
+    let mut admission = Admission::new(Limits { open_writes_max: 4, ..LIMITS });
+    admission.set_leader(None, false);
+    (0..9).for_each(|connection| send(&mut admission, connection, &write(0).operation, 1));
+    assert_eq!(attempts(&mut admission).len(), 8);
+    assert!(matches!(failures(&mut admission)[..], [Failure::Unavailable(_)]));
+}
+
+#[test]
+fn a_costly_write_takes_none_of_the_room_that_an_overloaded_node_has_for_others() {
+    let mut admission = Admission::new(LIMITS);
+    let range_end = "b".into();
+    let delete = pb::DeleteRangeRequest { key: "a".into(), range_end, ..Default::default() };
+    let wide = Operation::Kv(tidemark_kv::Request::DeleteRange(delete).into());
+    send(&mut admission, 1, &wide, 1);
+    let first = attempts(&mut admission)[0].handle;
+    admission.finish(first, Err(Refusal::TooCostly.into()));
+    send(&mut admission, 2, &write(0).operation, 1);
+    assert_eq!(attempts(&mut admission).len(), 2);
+    for tick in 0..100 {
+        admission.set_clock(Duration::from_millis(25 * tick));
+        admission.tick(false, None);
+    }
+    (3..23).for_each(|connection| send(&mut admission, connection, &write(0).operation, 1));
+    assert_eq!((attempts(&mut admission).len(), failures(&mut admission).len()), (9, 11));
 }

@@ -77,6 +77,7 @@ impl<C: Client> Core<C> {
             }
             Input::Disconnected(peer) => {
                 replica.handle_link_lost(peer);
+                policy.handle_disconnected(peer);
                 router.handle_disconnected(replica, peer);
             }
             Input::MessagesLost(peer) => {
@@ -216,6 +217,8 @@ impl<C: Client> Core<C> {
             self.router.handle_attempt(&mut self.replica, attempt);
         }
         self.poll_replica();
+        let leader = self.replica.leader().map(|_| self.replica.term());
+        self.admission.set_leader(leader, self.policy.may_be_giving_way());
         self.router.poll(&mut self.replica);
         // A sole voter confirms its leadership in the poll that asks, so its reads can go at once.
         self.poll_replica();

@@ -7,7 +7,7 @@ use tidemark_mutant::Mutant;
 use super::scenario::{A_WHILE, LONG, Scenario, breaks, heals};
 use crate::agenda::{TICK, Time};
 use crate::clients::{CallId, RequestKind};
-use crate::faults::Fault;
+use crate::faults::{Fault, Stop};
 use crate::plan::Plan;
 use crate::violation::{Checked, Promise, require};
 use crate::world::World;
@@ -195,6 +195,44 @@ fn the_leader_does_not_write_a_costly_call_that_a_followers_client_has_cancelled
         world.calls[call].cancellation.cancel();
         world.run_for(10 * TICK)?;
         require!(world.last(leader) == end, Bounds, "the cancelled call was written");
+        Ok(())
+    });
+}
+
+/// Starts this many puts through one machine in every tick, and returns how many it refused as overload.
+fn count_refusals(world: &mut World, machine: usize, puts: usize, ticks: u64) -> Checked<usize> {
+    let mut calls = Vec::new();
+    for _ in 0..ticks {
+        calls.extend(put_at_once(world, machine, puts));
+        world.run_for(TICK)?;
+    }
+    calls.retain(|call| matches!(world.calls[*call].answer, Some(Err(Failure::Overloaded))));
+    Ok(calls.len())
+}
+
+#[test]
+fn a_node_that_is_cut_off_is_not_overloaded_then_or_afterwards() {
+    heals(&Plan { limits: Plan::limits(1024, 64), ..Plan::plain(Strict, 3) }, |world| {
+        let [_, follower, _] = world.leader_first();
+        world.network.drop_if(move |from, to, _| from == follower || to == follower);
+        let during = count_refusals(world, follower, 1, 240)?;
+        world.network.drop_if(|_, _, _| false);
+        let after = count_refusals(world, follower, 1, 80)?;
+        require!(during + after == 0, Liveness, "{during} and then {after} writes were refused");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_was_overloaded_refuses_no_write_through_a_change_of_leader() {
+    heals(&Plan { limits: Plan::limits(1024, 64), ..Plan::plain(Strict, 5) }, |world| {
+        let [leader, follower, a, b, c] = world.leader_first();
+        world.hang_syncs(&[a, b, c], 200 * TICK)?;
+        assert!(count_refusals(world, follower, 1, 190)? > 0);
+        world.inject(Fault::Stop { machine: leader, how: Stop::Kill, down: 100 * TICK })?;
+        world.run_for(TICK)?;
+        let refused = count_refusals(world, follower, 2, 80)?;
+        require!(refused == 0, Liveness, "{refused} writes were refused");
         Ok(())
     });
 }

@@ -1,0 +1,28 @@
+# After an outage, a node went on refusing a load that it had served before
+
+**Cases.** `overload-sticks-beside-costly`, `overload-sticks-on-slow-disks`, `shedding-never-ends`, `no-leader-looks-like-load` and
+`shedding-refuses-in-failover`. The fault runner's `leader-loss` with the seeds 7329001, 8451002, 850302 and 850304.
+
+**How it showed.** After an outage of 6 s, a node refused 11 to 90% of its writes for as long as we watched. A node that was cut off said "too many requests".
+A node that had lately been without a majority refused writes through the next change of leader.
+
+**Cause.** Writes that waited for a leader counted as a backlog. The limit then came from the throughput, which the limit itself kept low, and was lifted only
+when little was refused. Costly attempts took the room and never counted as served. The latency of an undisturbed write was a minimum, which `init` set to zero for good.
+
+**Fix.** [The new limit](../../docs/etcd-api.md#overload) falls only while even the fastest write is slow, and otherwise rises until it is lifted. Neither the refusals nor the
+throughput set it. It ends with the leader, unless that leader is giving way because it is slow. Only first attempts at ordinary writes count. The target allows for the
+latency at which the node last served its whole load, so a load that needs large batches is served again too.
+
+We tried a target that grew as fewer writes were refused. Among several nodes, the one that was served best then took ever more from the others.
+We also lifted the limit at every change of leader. On narrow links each successor then jammed and gave way in its turn, and the tests in `slow_links` failed.
+
+**Tests.** In `admission::overload::tests`, these fail with the old rule: `an_overload_ends_although_the_leader_often_stands_still`,
+`an_overload_ends_on_slow_disks_although_some_writes_take_no_time`, `an_overload_ends_although_the_load_needs_batches_that_take_long`,
+`an_overloaded_node_refuses_nothing_through_a_change_of_leader` and `nodes_that_share_a_narrow_link_keep_it_busy_and_their_writes_within_three_seconds`. So do the simulator's
+`a_node_that_is_cut_off_is_not_overloaded_then_or_afterwards` and `a_node_that_was_overloaded_refuses_no_write_through_a_change_of_leader`, and
+`a_costly_write_takes_none_of_the_room_that_an_overloaded_node_has_for_others` and `a_node_without_a_leader_that_is_full_sends_its_clients_elsewhere` in `admission::tests`.
+
+**Cost.** In a real overload, the loss of a leader lifts the limit for 3.6 s, in which writes queue again. A node that is overloaded when its leader freezes refuses writes until it has
+given that leader up, and for up to 2.4 s if the leader was slow. An overload begins with the lowest limit, so for about half a second a
+node serves less than it could. In the tests' model of five nodes at twice their capacity of 24,000 writes/s, the slowest write crept from 24 to 259 ms in 40 s, and stayed at 27 ms
+under the old rule. At a capacity of 6,700 writes/s it crept to 184 ms, and to 412 ms under the old rule. Neither was measured on real nodes.
