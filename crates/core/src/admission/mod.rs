@@ -262,14 +262,11 @@ impl<C: Client> Admission<C> {
             if self.now > call.deadline || (waited > 1 && client.has_left()) {
                 call.cancellation.cancel();
             }
-            let abandoned = if waited > CALL_TICKS_MAX {
-                // The router has answered by now, unless it waits for a thread that hangs on the disk.
-                stall
-            } else {
-                // The router has had a tick in which to say that the cancelled call was not applied.
-                (self.now - 1 > call.deadline).then_some("the deadline has passed")
-            };
-            match (call.stage, abandoned) {
+            // The router has answered by now, unless it waits for a thread that hangs on the disk.
+            let hung = stall.filter(|_| waited > CALL_TICKS_MAX);
+            // The router has had a tick in which to say that the cancelled call was not applied.
+            let late = (self.now - 1 > call.deadline).then_some("the deadline has passed");
+            match (call.stage, hung.or(late)) {
                 (Stage::Waiting(_), _) if call.cancellation.is_cancelled() => {
                     given_up.push((handle, Refusal::Cancelled.into()));
                 }

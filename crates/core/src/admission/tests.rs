@@ -203,3 +203,18 @@ fn a_costly_write_takes_none_of_the_room_that_an_overloaded_node_has_for_others(
     (3..23).for_each(|connection| send(&mut admission, connection, &write(0).operation, 1));
     assert_eq!((attempts(&mut admission).len(), failures(&mut admission).len()), (9, 11));
 }
+
+#[test]
+fn a_call_is_answered_at_its_deadline_although_that_is_later_than_the_router_would_wait() {
+    let mut admission = Admission::new(LIMITS);
+    admission.receive(NewCall {
+        client: TestClient::default(),
+        connection: 1,
+        operation: read(0).operation,
+        allowance: Allowance::default(),
+        timeout_ticks: 2 * CALL_TICKS_MAX,
+    });
+    assert_eq!(attempts(&mut admission).len(), 1);
+    (0..2 * CALL_TICKS_MAX + 2).for_each(|_| admission.tick(false, None));
+    assert_eq!(failures(&mut admission), [Failure::Unavailable("the deadline has passed".into())]);
+}
