@@ -126,7 +126,17 @@ impl Effects {
                 let value = self.sized()?;
                 let (mod_revision, ordinal, value_len) =
                     (revision(self.index), self.ordinal, value.len());
-                Some((Meta { create_revision, mod_revision, ordinal, version, value_len }, value))
+                Some((
+                    Meta {
+                        create_revision,
+                        mod_revision,
+                        ordinal,
+                        version,
+                        value_len,
+                        renumbered_by: 0,
+                    },
+                    value,
+                ))
             }
             DELETE => None,
             _ => return None,

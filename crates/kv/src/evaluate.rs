@@ -138,6 +138,7 @@ impl<K: Keys> Evaluation<'_, K> {
         let meta = Meta {
             create_revision: old.map_or(mod_revision, |old| old.create_revision),
             mod_revision,
+            renumbered_by: 0,
             ordinal,
             version: old.map_or(1, |old| old.version + 1),
             value_len: value.len(),

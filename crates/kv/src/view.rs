@@ -28,12 +28,15 @@ pub struct Meta {
     pub version: i64,
     /// The length of its value.
     pub value_len: usize,
+    /// How far recoveries have moved `mod_revision` beyond that entry's index. It is usually 0.
+    pub renumbered_by: i64,
 }
 
 impl Meta {
     /// Identifies the key's present value.
     pub fn value_id(self) -> ValueId {
-        ValueId { index: Index(self.mod_revision.cast_unsigned()), ordinal: self.ordinal }
+        let index = Index((self.mod_revision - self.renumbered_by).cast_unsigned());
+        ValueId { index, ordinal: self.ordinal }
     }
 
     pub(crate) fn key_value(self, key: Bytes, value: Bytes) -> KeyValue {

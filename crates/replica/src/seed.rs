@@ -46,8 +46,7 @@ impl Seed {
     /// Where the new cluster's log begins. Its revisions jump there, so that no revision which a
     /// client has seen can match a new write. Its terms jump likewise, so that none seems to fall.
     ///
-    /// The seed's own entries keep their revisions. If the seed was a deposed leader, a revision inside
-    /// the reported loss may therefore name one write here and another in the old cluster.
+    /// The state shows the seed's writes that may never have committed at revisions just before this one.
     ///
     /// `unused_index` is the time of day in microseconds. No cluster takes a write every
     /// microsecond, so neither the old cluster nor any other that was made from it has got so far.

@@ -39,6 +39,7 @@ mod error;
 mod format;
 mod job;
 mod readable;
+mod renumbering;
 mod rocks;
 mod scrub;
 mod snapshot;

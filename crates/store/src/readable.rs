@@ -229,7 +229,7 @@ impl ReadableState {
             replaced.is_none_or(|(id, _)| !self.blobs.lacking().contains_key(&id))
         };
         let mut batch = Batch::default();
-        let kinds = [BLOB_TOMBSTONE, ROW, layout::MEMBERSHIP_KEY[0]];
+        let kinds = [BLOB_TOMBSTONE, ROW, layout::MEMBERSHIP_KEY[0], layout::RENUMBERING_KEY[0]];
         for (count, record) in (1..).zip(kinds.into_iter().flat_map(|it| records.with_prefix(it))) {
             let (key, bytes) = record?;
             if is_needed(&key, &bytes) {

@@ -85,7 +85,14 @@ impl SparseState {
         let mut batch = Batch::default();
         for (key, SparseBlob { id: ValueId { index, ordinal }, len: value_len, .. }) in rows {
             let (create_revision, mod_revision) = (index.0.cast_signed(), index.0.cast_signed());
-            let meta = Meta { create_revision, mod_revision, ordinal, version: 1, value_len };
+            let meta = Meta {
+                create_revision,
+                mod_revision,
+                ordinal,
+                version: 1,
+                value_len,
+                renumbered_by: 0,
+            };
             let content = Some((meta, self.zeroes.slice(..value_len)));
             batch.clear();
             batch.effects(&[(index, Effect { key, content, replaced: None })]);

@@ -20,7 +20,8 @@ use crate::directory::{Generation, StateDirectory};
 use crate::error::{At, StoreError, read_from_disk};
 use crate::format::{FormatFileStatus, check_state_format, write_format_file};
 use crate::job::DatabaseJob;
-use crate::rocks::layout::Batch;
+use crate::renumbering::Renumbering;
+use crate::rocks::layout::{Batch, RENUMBERING_KEY};
 use crate::rocks::options::block_cache;
 use crate::scrub::Scrub;
 use crate::snapshot::{
@@ -242,18 +243,23 @@ impl Store {
     pub fn apply(&self, entries: &[Entry]) -> Result<Vec<Progress>, StoreError> {
         let mut batch = self.writer.lock();
         batch.clear();
-        self.write(&mut batch, self.progress(), entries)
+        self.write(&mut batch, self.progress(), entries, None)
     }
 
     /// Records that this is a seed's state, of which the revisions from `index` on may never have committed.
     /// The record is durable no later than any entry that is applied after it.
     ///
     /// Otherwise a seed that loses its log, and is recovered again, would take all of them for committed.
-    pub fn note_first_lost(&self, index: Index) -> Result<(), StoreError> {
+    ///
+    /// From `contested` on, another leader may have given the same revisions to other writes. So
+    /// [`Self::skip_to`] will give new revisions to ours.
+    pub fn note_first_lost(&self, index: Index, contested: Index) -> Result<(), StoreError> {
         let mut batch = self.writer.lock();
         batch.clear();
         batch.first_lost(index);
-        self.write(&mut batch, self.progress(), &[]).map(drop)
+        let mut renumbering = Renumbering::clone(self.view().renumbering());
+        renumbering.plan(contested);
+        self.write(&mut batch, self.progress(), &[], Some(renumbering)).map(drop)
     }
 
     /// What [`Self::note_first_lost`] has recorded, until [`Self::skip_to`] begins a new cluster.
@@ -267,12 +273,14 @@ impl Store {
         let Position { term, index } = position;
         let mut before = self.progress();
         assert!(index > before.position.index, "the state never goes backwards");
+        let mut renumbering = Renumbering::clone(self.view().renumbering());
+        renumbering.begin_cluster(before.position.index, index);
         before.position.index = index - 1;
         let entry = Entry { index, term, kind: kind::MEMBERSHIP, payload: membership };
         let mut batch = self.writer.lock();
         batch.clear();
         batch.end_seed();
-        self.write(&mut batch, before, &[entry])?;
+        self.write(&mut batch, before, &[entry], Some(renumbering))?;
         drop(batch);
         self.snapshot_and_wait().map(drop)
     }
@@ -311,12 +319,13 @@ impl Store {
         Ok(stats)
     }
 
-    /// Writes `entries` together with what is in `batch` already.
+    /// Writes `entries` together with what is in `batch` already, and with a changed `renumbering`.
     fn write(
         &self,
         batch: &mut Batch,
         mut progress: Progress,
         entries: &[Entry],
+        renumbering: Option<Renumbering>,
     ) -> Result<Vec<Progress>, StoreError> {
         let database = self.database();
         database.rocks.check()?;
@@ -340,6 +349,11 @@ impl Store {
         }
         batch.effects(&effects);
         batch.progress(progress);
+        if let Some(renumbering) =
+            renumbering.as_ref().filter(|it| *it != &**self.view().renumbering())
+        {
+            batch.record(RENUMBERING_KEY, &renumbering.encode());
+        }
 
         // The blobs go first, because RocksDB may start a snapshot as soon as it has the rows.
         let is_flush_due = database.blobs.add(blobs).map_err(|error| database.rocks.fail(error))?;
@@ -347,7 +361,9 @@ impl Store {
             self.blob_flusher.request(&database);
         }
         database.rocks.write(batch, progress.position.index)?;
-        self.publish(StoreView::new(database, progress));
+        let renumbering =
+            renumbering.map_or_else(|| self.view.read().renumbering().clone(), Arc::new);
+        self.publish(StoreView::new(database, progress, renumbering));
         Ok(milestones)
     }
 
@@ -675,7 +691,12 @@ impl Store {
 
     /// The known damage to the values. This never waits for the disk.
     pub fn damage(&self) -> DamageReport {
-        self.view.read().database().blobs.damage_report()
+        let view = self.view.read();
+        let mut report = view.database().blobs.damage_report();
+        for revision in &mut report.revisions {
+            *revision = view.renumbering().revision_of(*revision);
+        }
+        report
     }
 }
 
@@ -722,7 +743,7 @@ impl Store {
 fn open_view(factory: &DatabaseFactory, generation: &Generation) -> Result<StoreView, StoreError> {
     let database = factory.open(generation)?;
     let progress = database.rocks.snapshot_progress()?;
-    let view = StoreView::new(Arc::new(database), progress);
+    let view = StoreView::first(Arc::new(database), progress)?;
     // A corrupt membership is found now, while the caller can still discard the state.
     view.membership()?;
     Ok(view)

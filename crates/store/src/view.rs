@@ -13,6 +13,7 @@ use crate::StoreError;
 use crate::blobs::{BlobRead, is_blob};
 use crate::database::Database;
 use crate::error::At;
+use crate::renumbering::Renumbering;
 use crate::rocks::Record;
 use crate::rocks::layout::{self, ROW, prefixed};
 
@@ -67,6 +68,7 @@ struct Inner {
     options: ReadOptions,
     pinned: Pinned,
     progress: Progress,
+    renumbering: Arc<Renumbering>,
 }
 
 impl Drop for Inner {
@@ -76,13 +78,29 @@ impl Drop for Inner {
 }
 
 impl StoreView {
-    /// Takes a view of the rows as they are now. The caller is the only writer, and `progress` is what it wrote last.
-    pub(crate) fn new(database: Arc<Database>, progress: Progress) -> Self {
+    /// Takes a view of the rows as they are now. The caller is the only writer, and the other arguments are what it wrote last.
+    pub(crate) fn new(
+        database: Arc<Database>,
+        progress: Progress,
+        renumbering: Arc<Renumbering>,
+    ) -> Self {
         database.blobs.horizon().pin(progress.position.index);
         let pinned = Pinned::new(database, |database| database.rocks.db().snapshot());
         let mut options = ReadOptions::default();
         options.set_snapshot(pinned.borrow_dependent());
-        Self(Arc::new(Inner { options, pinned, progress }))
+        Self(Arc::new(Inner { options, pinned, progress, renumbering }))
+    }
+
+    /// Takes the first view of a database that has just been opened.
+    pub(crate) fn first(database: Arc<Database>, progress: Progress) -> Result<Self, StoreError> {
+        let view = Self::new(database.clone(), progress, Arc::default());
+        let record = view.get(layout::RENUMBERING_KEY)?;
+        let renumbering = Renumbering::decode(record.as_deref().unwrap_or_default());
+        Ok(Self::new(database, progress, renumbering.ok_or_else(|| view.corrupt_record())?.into()))
+    }
+
+    pub(crate) fn renumbering(&self) -> &Arc<Renumbering> {
+        &self.0.renumbering
     }
 
     /// The last entry applied and the running hash.
@@ -129,7 +147,8 @@ impl StoreView {
     }
 
     fn row<'a>(&self, key: &'a [u8], bytes: &'a [u8]) -> Result<Row<'a>, StoreError> {
-        layout::decode_row(key, bytes).ok_or_else(|| self.corrupt_record())
+        let row = layout::decode_row(key, bytes).ok_or_else(|| self.corrupt_record())?;
+        Ok(Row { meta: self.0.renumbering.show(row.meta), ..row })
     }
 
     fn corrupt_record(&self) -> StoreError {

@@ -348,7 +348,13 @@ fn a_seed_whose_first_boot_in_its_new_cluster_is_interrupted_keeps_its_state() {
     let check = |machine: &Machine| {
         let had_moved = machine.store().progress().position == position;
         let (start, _, store) = machine.boot();
-        assert_eq!(keys(&store.view()), keys(&history(LAST.index).1));
+        let mut expected = keys(&history(LAST.index).1);
+        for kv in expected.iter_mut().filter(|kv| kv.mod_revision.cast_unsigned() > APPLIED as u64)
+        {
+            kv.mod_revision += (position.index.0 - 1 - LAST.index.0).cast_signed();
+            kv.create_revision = kv.mod_revision;
+        }
+        assert_eq!(keys(&store.view()), expected);
         assert_eq!(store.progress().position, position);
         assert!(start.identity.membership.is_voter(start.identity.disk));
         if had_moved { "as after" } else { "as before" }

@@ -143,6 +143,20 @@ impl Cluster {
             let get = async || client.kv_client().get(key.as_str(), Some(options.clone())).await;
             let got = eventually("a get", get).await;
             let found = got.kvs().first().map(|kv| (kv.mod_revision(), kv.value() == value));
+            if let Some((shown, true)) = found.filter(|(shown, _)| shown > revision) {
+                // A recovery has kept it, without knowing that it had committed.
+                let loss = node.await_status("a loss", |it| it.possible_loss.is_some()).await;
+                let covers = |&(first, last): &(u64, u64)| {
+                    first <= revision.cast_unsigned() && shown.cast_unsigned() <= last
+                };
+                let is_renumbered = loss.possible_loss.unwrap().ranges.iter().any(covers);
+                assert!(
+                    is_renumbered,
+                    "{key} on {} has moved from {revision} to {shown}",
+                    node.name
+                );
+                continue;
+            }
             assert_eq!(found, Some((*revision, true)), "{key} on {}", node.name);
         }
     }

@@ -25,7 +25,6 @@ mod full_disk;
 mod hung_state;
 mod identity;
 mod init;
-mod known_issues;
 mod last_copy;
 mod last_write;
 mod many_files;

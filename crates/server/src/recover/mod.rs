@@ -22,7 +22,7 @@ use tidemark_core::{LogDirectory, examine_log};
 use tidemark_log::{
     Found, Index, Inspection, Log, Loss, Meta, Position, RealDisk, Salvage, Terms, Verdict,
 };
-use tidemark_replica::{BootError, DiskId, Doubt, Identity, Name, Seed};
+use tidemark_replica::{BootError, DiskId, Doubt, Halt, Identity, Name, Seed};
 use tidemark_store::{ReadableState, Store, StoreConfig, replace_state, set_damaged_state_aside};
 
 use self::remains::{
@@ -53,6 +53,8 @@ pub struct Preview {
     seed: Seed,
     /// The last entry that the disk claims to hold, apart from what only its node's ack mark shows.
     claimed: Position,
+    /// The first entry that is kept although another leader may have acknowledged another write at its index.
+    contested: Option<Index>,
     /// Whether the log or the state still says which cluster the disk was of.
     is_cluster_known: bool,
 }
@@ -150,6 +152,11 @@ impl Recovery {
                  volume is mounted and that no data was set aside, recover another node, or restore a backup"
             )));
         };
+        // A sole voter has no rival, unless its own disk was rolled back.
+        let had_rival =
+            remains.had_other_voters || matches!(identity.halt, Some(Halt::Contradicted(_)));
+        let contested =
+            Some(seed.first_lost).filter(|first| had_rival && *first <= seed.last.index);
         if let Some(first_lost) = state.map(ReadableState::first_lost).transpose()?.flatten() {
             seed.first_lost = seed.first_lost.min(first_lost);
         }
@@ -158,7 +165,7 @@ impl Recovery {
             Some(earlier) if identity.mode().is_none() => earlier.last,
             _ => terms.last().max(remains.claimed).max(synced_mark),
         };
-        Ok(Preview { recovery: self, log, remains, seed, claimed, is_cluster_known })
+        Ok(Preview { recovery: self, log, remains, seed, claimed, contested, is_cluster_known })
     }
 
     /// Finds the entries behind a bad record in the log's tail, if there is or was one. Opening a log ends
@@ -195,7 +202,7 @@ impl Preview {
             )));
         }
         let gives_up_entries = self.gives_up_entries();
-        let Self { recovery, log: inspection, mut remains, seed, .. } = self;
+        let Self { recovery, log: inspection, mut remains, seed, contested, .. } = self;
         let Recovery { found, log: mut files, data_dir, identity } = recovery;
         let (log_dir, first_lost) = (files.0.dir.clone(), seed.first_lost);
         let not_aside =
@@ -231,7 +238,7 @@ impl Preview {
         drop(remains);
         let store = Store::open(&state_dir, StoreConfig::default(), Arc::new(|_| true))?;
         if first_lost <= last {
-            store.note_first_lost(first_lost)?;
+            store.note_first_lost(first_lost, contested.unwrap_or(last + 1))?;
         }
         while store.progress().position.index < last {
             let next = store.progress().position.index + 1;
@@ -487,6 +494,12 @@ impl fmt::Display for Preview {
                 "- revisions {} to {last} are kept, but are not known to have committed. Another \
                  leader may have acknowledged other writes there",
                 seed.first_lost
+            )?;
+        }
+        if self.contested.is_some() {
+            writeln!(
+                f,
+                "- each kept write that is not known to have committed gets a new revision"
             )?;
         }
         write!(f, "The new cluster will report a possible loss from revision {}.", seed.first_lost)

@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tempfile::TempDir;
-use tidemark_kv::Effects;
+use tidemark_kv::{Effects, kind};
 use tidemark_log::{
     Config, Index, Inspection, Log, Mode, Position, Reader, RealDisk, Salvage, Term, Terms,
 };
@@ -46,6 +46,8 @@ pub(super) struct Remains {
     pub kept: Position,
     /// The terms of the entries from `applied` through `kept`.
     pub terms: Terms,
+    /// Whether the cluster may have had several voters, at `applied` or since.
+    pub had_other_voters: bool,
     /// How far a sequel's log had been synced, which may be further than it can be read.
     pub claimed: Position,
     /// Why the log cannot be read beyond that.
@@ -121,8 +123,11 @@ impl Remains {
     ) -> Result<Self, NodeError> {
         let applied = state.as_ref().map(|state| state.progress().position).unwrap_or_default();
         let lost_values = state.as_ref().map_or(&[][..], ReadableState::lost_values).to_vec();
+        let membership = state.as_ref().map(membership_of).transpose()?.flatten();
+        let had_other_voters = applied.index.0 > 0 && !has_one_voter(membership);
         let mut remains = Self {
             state,
+            had_other_voters,
             is_usable_as_it_is: false,
             faults: Vec::new(),
             applied,
@@ -157,6 +162,8 @@ impl Remains {
                     }
                     for entry in &entries {
                         self.terms.push(entry.position());
+                        self.had_other_voters |= entry.kind == kind::MEMBERSHIP
+                            && !has_one_voter(Membership::decode(&entry.payload).ok());
                     }
                     self.kept = self.terms.last();
                     self.log_damage = None;
@@ -239,6 +246,10 @@ impl Remains {
 /// The last membership that a state has applied, if that can be read.
 pub(super) fn membership_of(state: &ReadableState) -> Result<Option<Membership>, StoreError> {
     Ok(state.membership()?.and_then(|it| Membership::decode(&it.payload).ok()))
+}
+
+fn has_one_voter(membership: Option<Membership>) -> bool {
+    membership.is_some_and(|it| it.majority() == 1)
 }
 
 /// What stands in for a membership that was in a bad block. No old node takes a cluster that is made from

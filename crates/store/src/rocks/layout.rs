@@ -5,6 +5,7 @@
 //! 'd' index ordinal  index               a blob tombstone
 //! 'p'                term index hash     the progress, written with every batch
 //! 'm'                index payload       the latest membership entry
+//! 'r'                (first last by)*    after a recovery: the revisions that are shown higher
 //! 's'                index               in a seed only: the first revision that may be lost
 //! 'u'                (len first len last)*   in a seed only: the keys among which a rescue could not read
 //! ```
@@ -26,6 +27,7 @@ pub(crate) const ROW: u8 = b'k';
 pub(crate) const BLOB_TOMBSTONE: u8 = b'd';
 pub(crate) const PROGRESS_KEY: &[u8] = b"p";
 pub(crate) const MEMBERSHIP_KEY: &[u8] = b"m";
+pub(crate) const RENUMBERING_KEY: &[u8] = b"r";
 pub(crate) const FIRST_LOST_KEY: &[u8] = b"s";
 pub(crate) const GAPS_KEY: &[u8] = b"u";
 
@@ -60,6 +62,7 @@ pub(crate) fn decode_row<'a>(key: &'a [u8], mut bytes: &'a [u8]) -> Option<Row<'
         ordinal: ordinal.try_into().ok()?,
         version: version.cast_signed(),
         value_len: value_len as usize,
+        renumbered_by: 0,
     };
     let value = (!is_blob(meta.value_len)).then_some(bytes);
     (bytes.len() == value.map_or(0, |_| meta.value_len)).then_some(Row { key, meta, value })

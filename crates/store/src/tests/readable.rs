@@ -214,7 +214,7 @@ fn a_rescued_state_frees_all_of_its_values_once_its_keys_are_deleted() {
 fn a_seed_remembers_its_first_lost_revision_until_its_cluster_begins() {
     let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
     let store = open(dir.path());
-    store.note_first_lost(Index(5)).unwrap();
+    store.note_first_lost(Index(5), Index(u64::MAX)).unwrap();
     store.apply(&model.fill(&mut Rng::with_seed(3), 10)).unwrap();
     store.snapshot_and_wait().unwrap();
     drop(store);

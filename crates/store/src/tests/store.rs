@@ -242,6 +242,30 @@ fn skipping_ahead_keeps_the_keys_and_survives_a_crash() {
     assert!(contents(&view) == contents(&model.state));
 }
 
+/// The values keep their ids, so that they can be read, and are collected once they are replaced.
+#[test]
+fn contested_writes_get_new_revisions_which_a_restart_and_a_rescue_keep() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut model, store) = (Serial::default(), open(dir.path()));
+    store.apply(&model.fill(&mut Rng::with_seed(10), 50)).unwrap();
+    store.note_first_lost(Index(31), Index(31)).unwrap();
+    store.skip_to(Position { term: Term(3), index: Index(1051) }, "new members".into()).unwrap();
+    let mut expected = contents(&model.state).unwrap();
+    for kv in &mut expected {
+        for revision in [&mut kv.create_revision, &mut kv.mod_revision] {
+            *revision += if *revision > 30 { 1000 } else { 0 };
+        }
+    }
+    assert!(contents(&store.view()).unwrap() == expected);
+    drop(store);
+    assert!(contents(&open(dir.path()).view()).unwrap() == expected);
+
+    let [live, _] = crate::ReadableState::databases_in(dir.path()).unwrap();
+    let readable = crate::ReadableState::read(&live.unwrap(), &[], &mut |_| {}).unwrap();
+    crate::replace_state(dir.path(), Some(&readable)).unwrap();
+    assert!(contents(&open(dir.path()).view()).unwrap() == expected);
+}
+
 #[test]
 fn a_second_opener_is_turned_away_and_discards_nothing() {
     let dir = tempfile::tempdir().unwrap();
