@@ -29,6 +29,13 @@ fn locate(node: &Node, value: &[u8]) -> Option<(PathBuf, u64)> {
     places.next().filter(|_| places.next().is_none())
 }
 
+/// How many calls the node has passed to the leader, of those that were made one at a time.
+async fn count_forwarded(node: &Node) -> u64 {
+    let (_, metrics) = node.get("/metrics").await.unwrap();
+    let name = "tidemark_stage_seconds_count{stage=\"forward\"} ";
+    metrics.lines().find_map(|line| line.strip_prefix(name)).unwrap().parse().unwrap()
+}
+
 fn key(number: usize) -> String {
     format!("key/{number:06}")
 }
@@ -72,10 +79,18 @@ impl Cluster {
     }
 
     /// Reads a key from a node's own state, with one try.
+    ///
+    /// A follower that has just started, or is stalled, passes the read to the leader. That is no try of
+    /// its own state, whatever the answer.
     async fn get_once(&self, node: usize, key: &str) -> Result<Vec<u8>, String> {
+        let node = &self.nodes[node];
         let options = etcd_client::GetOptions::new().with_serializable();
-        let got = self.nodes[node].connect().await.get(key, Some(options)).await;
-        Ok(got.map_err(|error| error.to_string())?.kvs()[0].value().to_vec())
+        let got = Box::pin(eventually("a read that is not forwarded", async || {
+            let before = count_forwarded(node).await;
+            let got = node.connect().await.get(key, Some(options.clone())).await;
+            if count_forwarded(node).await == before { Ok(got) } else { Err(got) }
+        }));
+        Ok(got.await.map_err(|error| error.to_string())?.kvs()[0].value().to_vec())
     }
 
     async fn assert_reads(&self, node: usize, key: &str) {
