@@ -76,7 +76,8 @@ pub struct CallChecker {
     local_floors: BTreeMap<usize, Index>,
     /// For each machine, when the latest linearizable call began that it has answered.
     served_at: BTreeMap<usize, Time>,
-    majority_lacks_room: bool,
+    /// Until when a node may believe that some disk is full.
+    seems_full_until: Option<Time>,
 }
 
 impl std::ops::Index<CallId> for CallChecker {
@@ -110,10 +111,17 @@ impl CallChecker {
         self.all.len() - 1
     }
 
-    /// Says whether so many disks are full or silent that no majority may have room. Only then may a
-    /// put be refused for lack of space.
-    pub fn set_majority_lacks_room(&mut self, lacks_room: bool) {
-        self.majority_lacks_room = lacks_room;
+    /// Says until when so many disks may seem full or silent that no majority has room. A put that
+    /// begins later must not be refused for lack of space.
+    pub fn set_seems_full_until(&mut self, until: Option<Time>) {
+        self.seems_full_until = until;
+    }
+
+    /// A fault keeps the news that there is room again from some node, from `now` on for `lasts`.
+    pub fn delay_news_of_room(&mut self, now: Time, lasts: Time) {
+        if let Some(until) = self.seems_full_until.as_mut().filter(|until| now <= **until) {
+            *until = until.saturating_add(lasts);
+        }
     }
 
     /// The call with this request may be refused as malformed.
@@ -220,7 +228,7 @@ impl CallChecker {
                     );
                 }
                 if *failure == Failure::Refused(Refusal::NoSpace) {
-                    let justified = self.majority_lacks_room && request.may_put();
+                    let justified = Some(call.began) <= self.seems_full_until && request.may_put();
                     require!(justified, Liveness, "call {id} was refused for lack of room");
                 } else if let Failure::Refused(refusal) = failure {
                     check_refusal(id, call, request, *refusal, history)?;

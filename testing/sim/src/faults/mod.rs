@@ -24,6 +24,9 @@ use crate::world::World;
 /// The server notices a longer pause than this, at its default tick.
 pub const STANDSTILL: Time = 60 * TICK;
 
+/// A node that runs has by then heard that a disk has room again, or counts its node as silent.
+const NEWS_TIME_MAX: Time = 4 * ELECTION_TICKS * TICK;
+
 /// How a process ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stop {
@@ -128,6 +131,7 @@ impl Fault {
                 None => world.disks[machine].crash_next_boot_after(changes),
             },
             Self::Pause { machine, lasts } => {
+                world.calls.delay_news_of_room(now, lasts);
                 let it = &mut world.machines[machine];
                 it.paused_until = if it.process.is_some() { now + lasts } else { 0 };
                 if let Some(process) = &mut it.process {
@@ -168,13 +172,7 @@ impl Fault {
                 let pressure = Input::CompactionPressure(f32::from(percent) / 100.0);
                 world.schedule(machine, 0, Work::Input(pressure));
             }
-            Self::Room { machine, space } => {
-                world.machines[machine].space = space;
-                // One full disk is enough, if the nodes that have room are silent.
-                if !space.has_room_for_puts() {
-                    world.calls.set_majority_lacks_room(true);
-                }
-            }
+            Self::Room { machine, space } => set_room(world, machine, space),
             Self::FullDisk { machine, lasts } => {
                 world.disks[machine].fill(now + lasts);
                 world.inject_after(lasts, Self::RestoreCapacity { machine });
@@ -221,6 +219,17 @@ pub fn corrupt_log(world: &mut World, machine: usize, target: Option<Index>) {
     if let Some(error) = world.disks[machine].corrupt_log(target, &mut world.rng) {
         note!("n{machine}'s log is corrupted: {error}");
         world.history.note_possible_loss(machine, world.now());
+    }
+}
+
+fn set_room(world: &mut World, machine: usize, space: Space) {
+    let former = std::mem::replace(&mut world.machines[machine].space, space);
+    // One full disk is enough, if the nodes that have room are silent.
+    if world.machines.iter().any(|it| !it.space.has_room_for_puts()) {
+        world.calls.set_seems_full_until(Some(Time::MAX));
+    } else if !former.has_room_for_puts() {
+        let awake_at = world.machines.iter().map(|it| it.paused_until).fold(world.now(), Time::max);
+        world.calls.set_seems_full_until(Some(awake_at + NEWS_TIME_MAX));
     }
 }
 

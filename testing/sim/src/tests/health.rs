@@ -88,7 +88,7 @@ fn puts_are_refused_only_while_no_majority_has_room() {
         expect_read(world, first)?;
 
         world.machines[third].space = Space::Low;
-        world.calls.set_majority_lacks_room(true);
+        world.calls.set_seems_full_until(Some(u64::MAX));
         world.run_for(A_WHILE)?;
         let call = world.request(first, RequestKind::Put);
         let answer = world.answer_to(call)?;
@@ -98,7 +98,7 @@ fn puts_are_refused_only_while_no_majority_has_room() {
 
         world.machines[third].space = Space::Tight;
         world.run_for(10 * TICK)?;
-        world.calls.set_majority_lacks_room(false);
+        world.calls.set_seems_full_until(None);
         world.write(third, 3)
     });
 }
