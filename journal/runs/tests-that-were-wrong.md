@@ -386,7 +386,7 @@ The tests in `server/src/peer/transfer/tests/` went with the protocol that they 
 | `a_donor_lets_go_of_the_files_that_the_receiver_has` | `a_donor_lets_go_of_the_tables_that_the_receiver_has` and `a_donor_keeps_the_values_of_its_checkpoint_until_the_tables_are_asked_for` |
 | `a_listing_of_a_million_files_arrives_whole` | `a_listing_of_a_million_files_is_encoded_whole` for backups. A listing that is sent has only tables, and must fit one frame. Values are listed in pieces: `more_values_than_one_list_holds_arrive_whole` |
 | `a_donor_reads_the_next_piece_while_it_sends` and `a_receiver_takes_the_next_piece_while_it_writes` | `several_requests_are_under_way_at_a_time` |
-| `a_receiver_whose_disk_stalls_is_not_taken_for_dead` | **Nothing, since it no longer holds.** A donor gives up its checkpoint after a minute without a request. The next try keeps the values and the finished tables |
+| `a_receiver_whose_disk_stalls_is_not_taken_for_dead` | **Nothing, since it no longer holds.** A donor gives up its checkpoint after a minute without a request. The next try keeps the values and the finished tables. `a_receiver_whose_disk_stalls_goes_on_without_fetching_its_values_again` was added later |
 
 **Verdict of [the repeated check](check-of-the-hot-path.md#the-repeat-after-the-last-fixes).** Every replacement that the table names exists. The check compared seven of the old tests with their
 replacements, and read six more of the new ones. It ran none against a broken server.

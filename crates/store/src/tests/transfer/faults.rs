@@ -421,6 +421,37 @@ fn a_checkpoint_expires_a_minute_after_its_last_use() {
     assert!(donor.files("/outgoing", "").is_empty());
 }
 
+/// The receiver's disk stalls for so long that the donor gives up its checkpoint, before each request in turn.
+#[test]
+fn a_receiver_whose_disk_stalls_goes_on_without_fetching_its_values_again() {
+    let mut tries_ended = 0;
+    for stalled_at in 0.. {
+        let cluster = Cluster::with_keys(KEYS, 1..2);
+        let (requests, values) = (AtomicUsize::new(0), AtomicUsize::new(0));
+        let wire = cluster.wire(&[1]).before(|_, request, _| {
+            if requests.fetch_add(1, SeqCst) == stalled_at {
+                let later = Instant::now() + Duration::from_secs(61);
+                cluster.nodes[1].store().expire_checkpoints_at(later);
+            }
+            if let StateRequest::Values(_, ValueRequest::Values(wanted)) = request {
+                values.fetch_add(wanted.len(), SeqCst);
+            }
+            Ok(())
+        });
+        let staged = cluster.fetch(0, &wire).or_else(|_| {
+            tries_ended += 1;
+            cluster.fetch(0, &wire)
+        });
+        assert_eq!(cluster.nodes[0].store().install(staged.unwrap()), Ok(true));
+        assert_eq!(cluster.unreadable(0), []);
+        if requests.load(SeqCst) <= stalled_at {
+            break;
+        }
+        assert_eq!((cluster.nodes[0].applied(), values.load(SeqCst)), (KEYS, KEYS), "{stalled_at}");
+    }
+    assert!(tries_ended > 0, "no stall has cost the checkpoint");
+}
+
 #[test]
 fn a_listing_of_a_million_files_is_encoded_whole() {
     let file = |number| FileInfo { name: format!("{number}.values"), size: 64 << 20, crc: number };
