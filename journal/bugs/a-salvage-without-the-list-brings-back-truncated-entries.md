@@ -1,14 +1,18 @@
-# A salvage without the list of segments brings back truncated entries
+# A salvage without the list of segments brought back truncated entries
 
-**Cases.** `entries_that_were_truncated_stay_out_although_both_lists_are_lost`.
+**Cases** `entries_that_were_truncated_stay_out_although_both_lists_are_lost`.
 
-**How it showed.** A log of 2,000 entries was truncated from entry 501, and then lost both copies of its list. A salvage found all 2,000.
+**How it showed** A log of 2,000 entries was truncated from entry 501, and then lost both copies of its list. A salvage found all 2,000.
 
-**Cause.** Only the list records a suffix truncation. The records stay in their segments until those are reused.
+**Cause** Only the list recorded a suffix truncation. The records stay in their segments until those are reused. The same was true of a reset, of a torn tail, and of the entries that
+a repair had cut off and the log had gone on without.
 
-**Fix.** None yet, and none was tried. The truncation would have to be recorded in a second place before it is reported durable. The
-segments cannot be that place, since the log must not change one that it shares with its host. The meta record could be.
+**Fix** Each of those first writes the segment's salt and its last entry into the file `cuts`, which a salvage reads if it has no list. An open takes back a cut that never reached the list.
+The segments cannot hold this record, since the log must not change one that it shares with its host. The meta record could, but only in a new version that earlier builds refuse.
 
-**Tests.** The case runs, and is expected to fail.
+A truncation must work on a full disk, so the record is then left out. Truncated entries come back only if both lists are lost after that, or if `cuts` is lost with them.
 
-**Cost.** None.
+**Tests** That test and `entries_that_a_repair_cut_off_stay_out_without_lists_once_the_log_has_gone_on` failed without the fix, and so did
+`a_salvage_without_lists_agrees_with_the_log_whenever_a_truncation_was_interrupted`.
+
+**Cost** Two more fsyncs for each suffix truncation and reset, and for an open that finds a torn tail. A log's directory has one more file, which earlier builds ignore.

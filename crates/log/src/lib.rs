@@ -31,6 +31,7 @@
 mod bad_blocks;
 mod catalog;
 mod config;
+mod cuts;
 mod emptied;
 mod engine;
 mod entry;

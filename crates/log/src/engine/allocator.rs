@@ -16,13 +16,14 @@ use std::time::Duration;
 use tidemark_disk::{AlignedBuf, Disk, OpenMode};
 
 use super::Engine;
+use crate::cuts::Cuts;
 use crate::error::{Context, unless_shortage};
 use crate::format::list::{List, Segment, SegmentId};
 use crate::format::{BLOCK, head};
 use crate::layout::is_shared;
 use crate::mirrored::MirroredFile;
 use crate::spare::Spare;
-use crate::{Config, Error, Notice, Result, Terms, layout};
+use crate::{Config, Error, Index, Notice, Result, Terms, layout};
 
 /// How many empty segments are kept ready: one for the writer to switch to, and one more in case it
 /// switches again while the list is being saved.
@@ -221,9 +222,10 @@ impl SegmentAllocator {
             let (base, end) = (catalog.terms.base(), catalog.terms.last());
             // A host whose snapshot is ahead of the repaired log resets the log to that snapshot.
             // That gives up none of the entries behind the snapshot.
-            if end.index <= old_end.index {
-                catalog.abandon_kept();
-            }
+            let mut cut =
+                if end.index <= old_end.index { catalog.abandon_kept() } else { Vec::new() };
+            let last = if base == end { Index(0) } else { end.index };
+            cut.extend(catalog.sealed.iter().filter(|it| it.last > last).map(|it| it.id));
             let kept = catalog.sealed.partition_point(|s| base != end && s.first <= end.index);
             let dropped = catalog.sealed.split_off(kept);
             if let Some(segment) = catalog.sealed.back_mut() {
@@ -237,6 +239,7 @@ impl SegmentAllocator {
             catalog.synced_prefix_truncation = (through.min(end.index), bytes);
             let list = catalog.to_list(&engine.config);
             drop(catalog);
+            Cuts::record(&*engine.disk, &engine.config.dir, &cut, last)?;
             self.list_files.save(&list.encode())?;
             self.set_free(&dropped, &list);
             Ok(())
@@ -251,9 +254,10 @@ impl SegmentAllocator {
     pub(super) fn abandon_kept(&mut self, engine: &Engine) -> Result<()> {
         engine.guarded(|| {
             let mut catalog = engine.catalog.lock();
-            catalog.abandon_kept();
+            let cut = catalog.abandon_kept();
             let list = catalog.to_list(&engine.config);
             drop(catalog);
+            Cuts::record(&*engine.disk, &engine.config.dir, &cut, list.terms.last().index)?;
             self.list_files.save(&list.encode())
         })
     }

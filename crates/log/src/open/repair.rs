@@ -22,6 +22,7 @@ use super::found::RepairPlan;
 use super::verdict::Loss;
 use super::{aside, cut_off};
 use crate::catalog::Catalog;
+use crate::cuts::Cuts;
 use crate::engine::{self, Engine, Listener, SegmentAllocator, Writer};
 use crate::error::{Context, unless_shortage};
 use crate::format::head;
@@ -68,7 +69,11 @@ impl RepairPlan {
             for segment in survey.segments_beyond_the_prefix() {
                 survey.list.keep(segment);
             }
+        } else if survey.tear.is_some() {
+            let torn: Vec<_> = survey.segments_beyond_the_prefix().iter().map(|it| it.id).collect();
+            Cuts::record(&*disk, dir, &torn, survey.list.terms.last().index)?;
         }
+        Cuts::take_back(&*disk, dir, &survey.list.sealed)?;
 
         let list = &mut survey.list;
         let old_epoch = list.epoch.max(remembered_epoch);

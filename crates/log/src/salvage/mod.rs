@@ -11,6 +11,7 @@ use bytes::Bytes;
 use tidemark_disk::{Disk, OpenMode};
 
 use crate::bad_blocks::BadBlocks;
+use crate::cuts::Cuts;
 use crate::error::Context;
 use crate::format::list::{self, List};
 use crate::format::meta::{self, MetaRecord};
@@ -236,10 +237,11 @@ fn read_around_bad_blocks(disk: &dyn Disk, path: &Path) -> io::Result<Vec<u8>> {
 }
 
 /// The files that may hold entries. A list says which those are, and that keeps entries out that
-/// were cut or truncated. Without one, every segment counts.
+/// were cut or truncated. Without one, every segment counts as far as the record of cuts allows.
 fn find_sources(disk: &dyn Disk, dir: &Path, list: Option<&List>) -> Result<Vec<Source>> {
     let unsealed = list.map_or(Index(1), |list| list.terms.last().index + 1)..=Index(u64::MAX);
-    let mut sources = Vec::new();
+    let (mut sources, cuts) = (Vec::new(), Cuts::read(disk, dir));
+    let uncut = |salt: Option<Salt>| salt.map_or(Index(0), |salt| cuts.last_in(salt));
     let mut add = |path: PathBuf, salt: Option<Salt>, indexes| {
         let salt = salt.filter(|_| disk.stat(&path).is_ok());
         sources.extend(salt.map(|salt| Source { path, salt, start: 0, indexes }));
@@ -259,14 +261,16 @@ fn find_sources(disk: &dyn Disk, dir: &Path, list: Option<&List>) -> Result<Vec<
             }
             let salt = if kept.was_listed { Some(kept.id.salt) } else { read_salt(disk, &path)? };
             // Its copy of the log's last entry shows whether it continues this log.
-            add(path, salt, list.terms.last().index..=kept.last);
+            let last = if kept.was_listed { kept.last } else { uncut(salt) };
+            add(path, salt, list.terms.last().index..=last);
         }
         let kept_earlier = kept_by_an_earlier_build(disk, dir, list, &sources)?;
         sources.extend(kept_earlier);
     } else {
         for name in disk.list(dir).context("list", dir)? {
             if layout::segment_number(&name).is_some() {
-                add(dir.join(&name), read_salt(disk, &dir.join(&name))?, unsealed.clone());
+                let salt = read_salt(disk, &dir.join(&name))?;
+                add(dir.join(&name), salt, Index(1)..=uncut(salt));
             }
         }
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use tidemark_log::{
-    Config, Entry, Error, FaultDisk, Found, Index, Log, Loss, Meta, Position, Salvage, SteppedLog,
-    Term, Verdict,
+    Config, Disk, Entry, Error, FaultDisk, Found, Index, Log, Loss, Meta, Position, Salvage,
+    SteppedLog, Term, Verdict,
 };
 
 use crate::model::{Checked, Crash, Model, State};
@@ -42,7 +42,10 @@ impl Examiner {
         for cache_kept in [true, false] {
             let disk = machine.fork();
             disk.set_capacity(None);
+            let cuts = || disk.read(&self.config.dir.join("cuts")).ok();
+            let recorded = at_rest.then(cuts);
             crash(&disk, cache_kept);
+            require!(recorded.is_none_or(|it| it == cuts()), "the record of a cut was not durable");
             let tail_damaged = self.rng.u8(..4) == 0 && self.damage_tail(&disk);
             // In the middle of a save, one copy may be torn already.
             if at_rest && self.rng.bool() {

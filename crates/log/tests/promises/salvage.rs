@@ -237,17 +237,60 @@ fn a_piece_that_an_earlier_build_cut_off_is_still_read() {
     }
 }
 
-/// An open bug: only the list records a truncation.
-#[test]
-#[should_panic(expected = "truncated entries came back")]
-fn entries_that_were_truncated_stay_out_although_both_lists_are_lost() {
-    let rig = one_segment();
-    apply(&mut rig.open(), Op::TruncateSuffix { from: Index(501) });
+fn readable_without_lists(rig: &Rig) -> Vec<RangeInclusive<Index>> {
+    let rig = rig.fork();
     rig.disk.crash();
     for name in ["list.a", "list.b"] {
         rig.disk.delete(&rig.path(name)).unwrap();
     }
-    assert_eq!(readable(&rig), [Index(1)..=Index(500)], "truncated entries came back");
+    let before = readable(&rig);
+    rig.open().close().unwrap();
+    assert_eq!(readable(&rig), before, "the repair has changed what counts");
+    before
+}
+
+#[test]
+fn entries_that_were_truncated_stay_out_although_both_lists_are_lost() {
+    for rig in [one_segment(), Rig::killed_at(2000)] {
+        let mut log = rig.open();
+        apply(&mut log, Op::TruncateSuffix { from: Index(501) });
+        assert_eq!(
+            readable_without_lists(&rig),
+            [Index(1)..=Index(500)],
+            "truncated entries came back"
+        );
+        apply(&mut log, Op::Append(entries(501..=520)));
+        apply(&mut log, Op::TruncateSuffix { from: Index(511) });
+        assert_eq!(readable_without_lists(&rig), [Index(1)..=Index(510)]);
+        apply(&mut log, Op::Reset(entry(300).position()));
+        apply(&mut log, Op::Append(entries(301..=310)));
+        assert_eq!(readable_without_lists(&rig), [Index(301)..=Index(310)]);
+    }
+}
+
+#[test]
+fn a_salvage_without_lists_agrees_with_the_log_whenever_a_truncation_was_interrupted() {
+    let rig = Rig::killed_at(600);
+    let mut log = rig.open();
+    rig.disk.record_forks(true);
+    apply(&mut log, Op::TruncateSuffix { from: Index(101) });
+    for disk in rig.disk.take_forks() {
+        disk.power_loss();
+        let rig = Rig { disk, config: rig.config.clone() };
+        let last = rig.open().reader().terms().last().index;
+        assert_eq!(readable_without_lists(&rig), [Index(1)..=last]);
+    }
+}
+
+#[test]
+fn entries_that_a_repair_cut_off_stay_out_without_lists_once_the_log_has_gone_on() {
+    let rig = one_segment();
+    rig.disk.flip_bit(&rig.inspect().tail.unwrap().path, FIRST_RECORD + 30_000).unwrap();
+    let mut log = rig.open();
+    assert_eq!(readable_without_lists(&rig), [Index(1)..=Index(2000)]);
+    let next = log.reader().terms().last().index + 1;
+    apply(&mut log, Op::Append(vec![entry(next.0)]));
+    assert_eq!(readable_without_lists(&rig), [Index(1)..=next]);
 }
 
 /// Each synced batch begins at a new block, so the record at the next block need not be the next one.
