@@ -87,6 +87,14 @@ impl DatabaseFactory {
         snapshot_progress(&open_rows(path, &self.context.config, &self.cache)?, path)
     }
 
+    /// [The orphans](find_orphans) of the database in `path`, which nobody has open. Its blob files may be
+    /// missing or damaged.
+    pub fn orphans_of(&self, path: &Path) -> Result<Vec<ValueId>, StoreError> {
+        let db = open_rows(path, &self.context.config, &self.cache)?;
+        let list = BlobList::load(&RealDisk, path, snapshot_progress(&db, path)?.position.index)?;
+        find_orphans(&&db, &list, path)
+    }
+
     /// Notes in the rows in `path`, which nobody has open, that entries up to `index` have replaced
     /// these blobs.
     pub fn add_tombstones(
@@ -300,11 +308,6 @@ impl<'a> ReadOnlyDatabase<'a> {
     /// Fails unless the blob files have a slot for the value of every row. It reads all rows and slots.
     pub fn check_rows_have_values(&self) -> Result<(), StoreError> {
         check_rows_have_values(&&self.db, &self.blob_list, self.path)
-    }
-
-    /// See [`find_orphans`].
-    pub fn orphans(&self) -> Result<Vec<ValueId>, StoreError> {
-        find_orphans(&&self.db, &self.blob_list, self.path)
     }
 
     /// All the files that it consists of.

@@ -173,7 +173,11 @@ impl BlobStore {
         self.with_list(|list| {
             for file in list.files() {
                 let from = self.catalog.path().join(&file.name);
-                durable::link_or_copy(disk, &from, &target.join(&file.name))?;
+                match durable::link_or_copy(disk, &from, &target.join(&file.name)) {
+                    // The new database finds it missing too, and repairs it.
+                    Err(error) if error.is_damage() && disk.stat(&from).is_err() => {}
+                    linked => linked?,
+                }
             }
             list.save(disk, target)
         })

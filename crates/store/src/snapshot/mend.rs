@@ -23,7 +23,7 @@ use tidemark_log::Reader;
 
 use super::call::{StateReply, StateRequest};
 use super::donors::Donors;
-use crate::database::{Database, DatabaseFactory, ReadOnlyDatabase, create_rows};
+use crate::database::{Database, DatabaseFactory, create_rows};
 use crate::error::{At, StoreError};
 use crate::rocks::layout::Batch;
 use crate::rocks::{Rocks, options};
@@ -66,7 +66,7 @@ impl Mending<'_> {
 
         database.blobs.link_into(target)?;
         // A member deletes the tombstones of the values that it has collected, which may still be here.
-        let orphans = ReadOnlyDatabase::open(target, config, cache)?.orphans()?;
+        let orphans = self.factory.orphans_of(target)?;
         self.factory.add_tombstones(target, orphans.into_iter().map(Ok), index)
     }
 

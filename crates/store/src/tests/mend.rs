@@ -160,12 +160,26 @@ fn what_a_killed_mend_leaves_is_deleted_by_the_next_start() {
     assert!(!state.join("new").exists());
 }
 
-/// This is a known issue.
+/// That file is repaired from the other members afterwards, like those of any state.
 #[test]
-#[should_panic(expected = "it cannot mend its tables")]
 fn a_missing_blob_file_keeps_no_member_from_mending() {
     let model = history(1);
-    let [member, other] = [30, 70].map(|at| Member::damaged(&model.log, SAVED, &[(0, at)]));
-    fs::remove_file(files_named(&member.dir.path().join("state"), ".values").remove(0)).unwrap();
-    member.mend(&[&other]).expect("it cannot mend its tables");
+    let mut expected = MemoryState::default();
+    expected.apply(&model.log[..SAVED]).unwrap();
+    let other = Member::damaged(&model.log, SAVED, &[(0, 70)]);
+    for (name, is_missing) in
+        [(".values", true), (".values", false), (".slots", true), (".slots", false)]
+    {
+        let member = Member::damaged(&model.log, SAVED, &[(0, 30)]);
+        let file = files_named(&member.dir.path().join("state"), name).remove(0);
+        if is_missing {
+            fs::remove_file(file).unwrap();
+        } else {
+            fs::File::options().write(true).open(file).unwrap().set_len(100).unwrap();
+        }
+        member.mend(&[&other]).expect("it cannot mend its tables");
+        let keys = Request::Range(RangeRequest { keys_only: true, ..everything() });
+        assert!(read(&member.store.view(), &keys) == read(&expected, &keys));
+        assert_eq!(member.store.damage().damaged_files, 1, "{name}");
+    }
 }
