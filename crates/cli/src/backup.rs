@@ -9,7 +9,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
@@ -17,8 +17,9 @@ use tidemark_core::status::Role;
 use tidemark_etcd::Client;
 use tidemark_replica::Membership;
 use tidemark_server::api::own::{self, BackupReply, BackupRequest};
+use tidemark_server::recover::local_backup::rescue;
 use tidemark_store::{
-    Backup, Donors, FetchPlan, LostValue, StateReply, StateRequest, Store, StoreError,
+    Backup, Donors, FetchPlan, KeySpan, LostValue, StateReply, StateRequest, Store, StoreError,
 };
 use tokio::runtime::Runtime;
 
@@ -28,18 +29,14 @@ use crate::progress::Progress;
 /// How long the node may be silent. The longest wait is while it catches up and takes a snapshot.
 const SILENCE_MAX: Duration = Duration::from_mins(2);
 
-/// What to do if a node cannot even give a local backup.
-const RECOVER_INSTEAD: &str =
-    "If its state is damaged, stop the node: `tidemark recover` takes all that can be read of it";
-
 #[derive(clap::Args)]
 pub struct Args {
     /// The directory to create
     backup: PathBuf,
     #[command(flatten)]
     endpoints: Endpoints,
-    /// Without a majority: take a node's state as it is, though it may lack acknowledged writes
-    /// and damaged values
+    /// Without a majority: take all that a node can still give. That may lack acknowledged writes,
+    /// and any damaged values or rows, which are named
     #[arg(long)]
     local: bool,
     /// An earlier backup of this cluster, from any node. The values that it has are taken from it, as
@@ -80,6 +77,7 @@ fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
         Some(base) => verified.with_context(|| format!("{} may be damaged", base.display()))?,
         None => verified?,
     };
+    let missing_spans = taken.missing_spans()?;
     let revision = taken.listing().progress.position.index;
     fs::rename(taken.path(), backup)?;
     File::open(backup.join(".."))?.sync_all()?;
@@ -90,6 +88,9 @@ fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
     println!("{} holds the ledger as of revision {revision}, verified", backup.display());
     if !lost_values.is_empty() {
         println!("WARNING: it lacks {}", list(&lost_values));
+    }
+    if !missing_spans.is_empty() {
+        println!("WARNING: it lacks {}", list_spans(&missing_spans));
     }
     Ok(())
 }
@@ -113,12 +114,27 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
         local: args.local,
         runtime,
         sent_bytes: 0.into(),
+        has_failed_to_answer: false.into(),
         progress: Mutex::new(Progress::start("copying", None)),
     };
     let plan = FetchPlan { history, takes_what_there_is: args.local, ..FetchPlan::default() };
-    let advice = if args.local { format!(". {RECOVER_INSTEAD}") } else { String::new() };
-    let taken = Store::back_up(&node, plan, base.as_ref(), work)
-        .map_err(|why| anyhow!("the backup from {} failed: {why}{advice}", client.address()))?;
+    let taken = match Store::back_up(&node, plan, base.as_ref(), work) {
+        Ok(taken) if !args.local || taken.listing().progress.position.index.0 > 0 => Ok(taken),
+        // The node answers, and has no sound state to give.
+        Ok(_) | Err(StoreError::Donor { .. } | StoreError::Damaged { .. })
+            if args.local && !node.has_failed_to_answer.load(Relaxed) =>
+        {
+            eprintln!(
+                "{} gives no sound state, so its files are copied as they are",
+                client.address()
+            );
+            fs::remove_dir_all(work)?;
+            rescue(&node, Some(history).filter(|id| *id != 0), work).map_err(|why| why.to_string())
+        }
+        other => other.map_err(|why| why.to_string()),
+    };
+    let taken =
+        taken.map_err(|why| anyhow!("the backup from {} failed: {why}", client.address()))?;
     Ok((taken, node.sent_bytes.into_inner()))
 }
 
@@ -148,6 +164,7 @@ struct Node {
     local: bool,
     runtime: Runtime,
     sent_bytes: AtomicU64,
+    has_failed_to_answer: AtomicBool,
     progress: Mutex<Progress>,
 }
 
@@ -155,6 +172,7 @@ impl Donors for Node {
     fn ask(&self, _donor: usize, request: &StateRequest) -> Result<StateReply, String> {
         let request = BackupRequest { local: self.local, request: request.encode().into() };
         let reply = self.runtime.block_on(self.client.call(own::BACKUP, &request));
+        self.has_failed_to_answer.fetch_or(reply.is_err(), Relaxed);
         let BackupReply { reply } = reply.map_err(|why| why.to_string())?;
         self.sent_bytes.fetch_add(reply.len() as u64, Relaxed);
         self.progress.lock().expect("no thread has panicked").advance(reply.len());
@@ -180,14 +198,14 @@ async fn choose(
         let status = answer.inspect_err(|why| eprintln!("{}: {why}", client.address())).ok()?;
         let is_source = !local && Some(status.state_id) == source;
         let spare = !local && status.role != Role::Leader;
-        (status.ready || (local && status.applied_index > 0))
+        (status.ready || local)
             .then_some(((client, status.cluster_id), (is_source, spare, status.applied_index)))
     });
     let best = usable.max_by_key(|(_, merit)| *merit);
     let refusal = if local {
-        format!("no node that answers has a state: see `tidemark status`. {RECOVER_INSTEAD}")
+        "no node answers. `tidemark recover` takes all that can be read of a stopped one"
     } else {
-        "no node is ready: see `tidemark status`, or add --local".to_owned()
+        "no node is ready: see `tidemark status`, or add --local"
     };
     Ok(best.context(refusal)?.0)
 }
@@ -204,4 +222,16 @@ pub fn list(lost_values: &[LostValue]) -> String {
         println!("- {value}");
     }
     format!("{} damaged values. The keys above cannot be read", lost_values.len())
+}
+
+/// Prints a line for each of these spans, and returns the words that sum them up.
+pub fn list_spans(missing_spans: &[KeySpan]) -> String {
+    for span in missing_spans {
+        println!("- {span}");
+    }
+    format!(
+        "rows in the {} spans of keys above. A key in them may be gone, may have an older value, or may be \
+         back although it was deleted. A SLOT THAT WAS SOLD MAY LOOK FREE",
+        missing_spans.len()
+    )
 }

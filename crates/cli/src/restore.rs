@@ -40,5 +40,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             "WARNING: when the backup was taken, {warning}. `tidemark verify` names the keys."
         );
     }
+    let spans = backup.missing_spans()?;
+    if !spans.is_empty() {
+        println!("WARNING: the backup lacks {}", crate::backup::list_spans(&spans));
+    }
     Ok(())
 }

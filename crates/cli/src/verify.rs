@@ -7,7 +7,7 @@ use tidemark_log::{Inspection, Loss, Position, Verdict};
 use tidemark_server::formats::{self, Entries, FormatError};
 use tidemark_store::{Backup, FormatFileStatus, ReadableState, StoreError, check_state_format};
 
-use crate::backup::list;
+use crate::backup::{list, list_spans};
 use crate::progress::Progress;
 
 #[derive(clap::Args)]
@@ -21,7 +21,12 @@ pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
         let backup = Backup::load(dir)?;
         let lost = crate::backup::verify(&backup)?;
         let last = backup.listing().progress.position;
-        ensure!(lost.is_empty(), "the backup restores up to {last}, but it lacks {}", list(&lost));
+        let spans = backup.missing_spans()?;
+        let values = (!lost.is_empty()).then(|| list(&lost));
+        let rows = (!spans.is_empty()).then(|| list_spans(&spans));
+        let lacking: Vec<_> = values.into_iter().chain(rows).collect();
+        let lacks = lacking.join(". It also lacks ");
+        ensure!(lacking.is_empty(), "the backup restores up to {last}, but it lacks {lacks}");
         println!(
             "The backup is whole, as of revision {}. It holds everything up to {last}",
             last.index

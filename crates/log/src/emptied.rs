@@ -20,6 +20,17 @@ use crate::{Error, Index, Inspection, Log, Reader, Result, layout};
 /// The name of an emptied log until it is complete and durable.
 const UNFINISHED: &str = "new";
 
+/// The files of a copy of a running log. [`Log::inspect`] reads a directory that has them all.
+#[derive(Debug)]
+pub struct Files {
+    /// The name to give to `list`.
+    pub list_name: &'static str,
+    /// A list of the segments.
+    pub list: Vec<u8>,
+    /// The path and the used length of each segment. One that the log drops before it is copied reads as damaged.
+    pub segments: Vec<(PathBuf, u64)>,
+}
+
 impl Reader {
     /// Keeps the written entries after `after` as an emptied log. Call it before a reset, from one thread at
     /// a time. After an error it can be called again.
@@ -74,6 +85,18 @@ impl Reader {
             }
         }
         Ok(())
+    }
+
+    /// What a copy of the written entries consists of.
+    pub fn files(&self) -> Files {
+        let list = self.list_after(Index(0));
+        let file =
+            |it: &list::Segment| (layout::segment_path(&self.source.dir, it.id.number), it.end);
+        Files {
+            list_name: layout::LIST[0],
+            list: MirroredFile::encode_for_a_copy(list::MAGIC, &list.encode()),
+            segments: list.sealed.iter().map(file).collect(),
+        }
     }
 
     /// The list of a closed log that consists of the segments with entries after `after`.

@@ -179,6 +179,14 @@ impl MirroredFile {
         Ok(())
     }
 
+    /// The bytes of a file that holds `record`, and was written to no inode.
+    pub fn encode_for_a_copy(magic: Magic, record: &[u8]) -> Vec<u8> {
+        frame::encode(magic, |body| {
+            body.put_bytes(0, PREFIX_BYTES);
+            body.put_slice(record);
+        })
+    }
+
     fn create(&self, path: &Path, record: &[u8]) -> Result<(Arc<dyn File>, Stat)> {
         let temporary = self.dir.join(TEMPORARY);
         let (file, stat) = self.open(&temporary, OpenMode::Create).context("create", &temporary)?;

@@ -67,7 +67,7 @@ pub use readable::{
 pub use scrub::{Scrub, damage_in_state};
 pub use snapshot::{
     Backup, Donors, FetchPlan, Incoming, IncomingFile, Listing, REQUESTS_MAX, StagedCheckpoint,
-    StateReply, StateRequest, Summary,
+    StateReply, StateRequest, Summary, copy_raw_files,
 };
 pub use stats::StoreStats;
 pub use store::Store;

@@ -63,7 +63,7 @@ impl KeySpan {
     }
 
     /// The part of a gap that holds rows, if there is one.
-    fn of_rows_in((first, last): &Gap) -> Option<Self> {
+    pub(crate) fn of_rows_in((first, last): &Gap) -> Option<Self> {
         let key = |record: &[u8]| record.strip_prefix(&[ROW]).map(Bytes::copy_from_slice);
         (first.first()..=last.first())
             .contains(&Some(&ROW))
@@ -127,9 +127,7 @@ impl ReadableState {
         if let Some(log) = log {
             context.log.get_or_init(|| log);
         }
-        let earlier_gaps = records.get().find(layout::GAPS_KEY)?;
-        let earlier_gaps =
-            earlier_gaps.as_deref().and_then(layout::decode_gaps).unwrap_or_default();
+        let earlier_gaps = recorded_gaps(records.get())?;
         let lost_values = Vec::new();
         let state =
             Self { records, gaps, earlier_gaps, blobs, context, progress, faults, lost_values };
@@ -312,6 +310,12 @@ pub fn verify_state(path: &Path, mut on_bytes: impl FnMut(usize)) -> Result<Prog
     };
     let state = ReadableState::read(&live, &[], &mut on_bytes)?;
     state.faults.first().cloned().map_or(Ok(state.progress), Err)
+}
+
+/// The gaps of the state that these records were rescued from.
+pub(crate) fn recorded_gaps(records: &dyn Records) -> Result<Vec<Gap>, StoreError> {
+    let gaps = records.find(layout::GAPS_KEY)?;
+    Ok(gaps.as_deref().and_then(layout::decode_gaps).unwrap_or_default())
 }
 
 /// Opens the rows with RocksDB, if every table matches its checksum.

@@ -14,7 +14,7 @@ use crate::blobs::{
     BlobBuffer, BlobContext, BlobList, BlobStore, DamageReport, Peers, keep_logged_values,
 };
 use crate::config::StoreConfig;
-use crate::database::{Database, DatabaseFactory, SnapshotGuard, create_empty};
+use crate::database::{Database, DatabaseFactory, ReadOnlyDatabase, SnapshotGuard, create_empty};
 use crate::deleter::FileDeleter;
 use crate::directory::{Generation, StateDirectory};
 use crate::error::{At, StoreError, read_from_disk};
@@ -423,11 +423,19 @@ impl Store {
                 StateReply::Checkpoint(self.checkpoints.create(id, &database, &self.factory)?)
             }
             StateRequest::Piece { checkpoint, file: place, offset } => {
+                if let Some(piece) = self.checkpoints.read_raw(checkpoint, place, offset) {
+                    return piece.map(StateReply::Piece);
+                }
                 let file = self.checkpoints.file(checkpoint, place).ok_or_else(given_up)?;
                 let piece = self.checkpoints.read((checkpoint, place as usize), &file, offset);
                 StateReply::Piece(piece.inspect_err(|_| self.check_file(checkpoint, file))?)
             }
             StateRequest::Page(ref from) => StateReply::Page(self.view().page(from)),
+            StateRequest::RawFiles(id) => StateReply::RawFiles(self.checkpoints.create_raw(
+                id,
+                &self.database(),
+                &self.factory,
+            )?),
             StateRequest::Release(id, suspect) => {
                 if let Some(file) = suspect.and_then(|place| self.checkpoints.file(id, place)) {
                     self.check_file(id, file);
@@ -557,6 +565,18 @@ impl Store {
         let staged =
             snapshot::fetch(&store.receiver, donors, plan, (held.as_ref(), base), &store.factory)?;
         Backup::of_database(&staged.files, staged.listing)
+    }
+
+    /// Takes a snapshot, closes the state, and turns its database into a backup, from where the caller moves it.
+    pub fn into_backup(self) -> Result<Backup, StoreError> {
+        self.snapshot_and_wait()?;
+        let (path, source) = (self.database().path().to_owned(), self.source());
+        drop(self);
+        let config = StoreConfig::small();
+        let database = ReadOnlyDatabase::open(&path, &config, &block_cache(&config))?;
+        let (id, progress, files) = (fastrand::u64(1..), database.progress, database.all_files()?);
+        drop(database);
+        Backup::of_database(&path, Listing { id, source, progress, files })
     }
 
     /// Deletes what an unfinished transfer has left. It fails if a transfer is running.

@@ -463,3 +463,54 @@ async fn a_log_that_was_emptied_to_follow_the_leader_still_continues_the_state()
         assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0], "{preview}");
     }
 }
+
+/// A node does not even open a state whose `VALUES` is damaged, and keeps it in `damaged/`.
+#[tokio::test]
+async fn a_local_backup_of_a_damaged_node_has_all_that_can_be_read_and_names_the_rest() {
+    let mut old = Cluster::start(3, SHORT_LOG).await;
+    old.write(300, 100).await;
+    old.write(20, 1000).await;
+    let last = old.acknowledged["key/000319"].0.cast_unsigned();
+    trim_past(&mut old, last).await;
+    old.assert_nothing_is_lost().await;
+    old.stop_all().await;
+    let sound = old.dir.path().join("sound");
+    copy(&old.nodes[0].data_dir, &sound).await;
+
+    for (damaged, lacking) in [("sst", 1..40), ("slots", 1..2), ("VALUES", 0..1)] {
+        let dir = old.nodes[0].data_dir.clone();
+        let files = match damaged {
+            "sst" => files_with(&dir, &old.acknowledged["key/000150"].1[40..60]),
+            "slots" => files_with(&dir, &old.acknowledged["key/000305"].1[..32]),
+            _ => contents(&dir).into_iter().map(|(path, _)| (path, 3)).collect(),
+        };
+        for (path, offset) in files {
+            if damaged == "slots" && path.extension().is_some_and(|it| it == "values") {
+                let slots = path.with_extension("slots");
+                let _ = slots.exists().then(|| flip_a_bit(&slots, 20));
+            } else if path.to_str().unwrap().ends_with(damaged) {
+                flip_a_bit(&path, offset);
+            }
+        }
+        old.nodes[0].start();
+        old.nodes[0].status().await;
+        let backup = old.dir.path().join(damaged);
+        let local = format!("backup --local --endpoints {} {}", old.endpoints(), backup.display());
+        let said = tidemark(&local).await.unwrap();
+        old.nodes[0].kill();
+        fs::remove_dir_all(&dir).unwrap();
+        fs::remove_dir_all(dir.with_extension("run")).unwrap();
+        copy(&sound, &dir).await;
+
+        let verified = tidemark(&format!("verify {}", backup.display())).await;
+        assert_eq!(verified.is_ok(), damaged == "VALUES", "{verified:?}");
+        let mut new = Cluster::plan(3, "127.0.0.1", "");
+        let restored = new.nodes[0].restore(&backup).await.unwrap();
+        assert_eq!(restored.contains("WARNING"), damaged != "VALUES", "{restored}");
+        let held = number_after(&said, "as of revision ");
+        assert!(old.acknowledged.values().all(|(revision, _)| *revision <= held), "{said}");
+        let named = format!("{said}\nIt lacks every write after revision {held}.");
+        let unserved = unserved(&mut new, &old, &named).await;
+        assert!(lacking.contains(&unserved.len()), "{damaged} has cost {unserved:?}");
+    }
+}

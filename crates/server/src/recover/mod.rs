@@ -11,6 +11,7 @@
 //! crash the node is as it was, or is a seed that `init` refuses until its state has got that far. Either
 //! way the command can be run again, and reports the same loss.
 
+pub mod local_backup;
 mod remains;
 pub mod restore;
 
@@ -23,11 +24,10 @@ use tidemark_log::{
     Found, Index, Inspection, Log, Loss, Meta, Position, RealDisk, Salvage, Terms, Verdict,
 };
 use tidemark_replica::{BootError, DiskId, Doubt, Halt, Identity, Name, Seed};
-use tidemark_store::{ReadableState, Store, StoreConfig, replace_state, set_damaged_state_aside};
+use tidemark_store::{ReadableState, Store};
 
 use self::remains::{
-    APPLY_BYTES_MAX, ReadableLog, Remains, copy_log_aside, emptied_in, last_aside, membership_of,
-    unknown_membership,
+    ReadableLog, Remains, copy_log_aside, emptied_in, last_aside, membership_of, unknown_membership,
 };
 use crate::error::NodeError;
 use crate::formats::{self, Entries};
@@ -228,26 +228,10 @@ impl Preview {
         let moved = moved_to.map(|aside| Log::inspect(Arc::new(RealDisk), &aside)).transpose()?;
         let reader = moved.map_or_else(|| log.reader(), |moved| moved.reader).bulk();
 
-        let state_dir = data_dir.join("state");
-        if remains.is_usable_as_it_is {
-            set_damaged_state_aside(&state_dir)?;
-        } else {
-            replace_state(&state_dir, remains.state.as_ref())?;
-        }
-        let sequel = remains.sequel.take();
-        drop(remains);
-        let store = Store::open(&state_dir, StoreConfig::default(), Arc::new(|_| true))?;
-        if first_lost <= last {
-            store.note_first_lost(first_lost, contested.unwrap_or(last + 1))?;
-        }
-        while store.progress().position.index < last {
-            let next = store.progress().position.index + 1;
-            let (reader, through) = match &sequel {
-                Some(sequel) if next > sequel.after => (&sequel.reader, last),
-                sequel => (&reader, sequel.as_ref().map_or(last, |it| it.after)),
-            };
-            store.apply(&reader.entries(next, through, APPLY_BYTES_MAX)?)?;
-        }
+        let store = remains.into_store(&data_dir.join("state"), &reader, |store| {
+            let contested = contested.unwrap_or(last + 1);
+            if first_lost <= last { store.note_first_lost(first_lost, contested) } else { Ok(()) }
+        })?;
         store.snapshot_and_wait()?;
         Ok(log.close()?)
     }

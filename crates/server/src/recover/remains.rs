@@ -23,12 +23,15 @@ use tidemark_log::{
     Config, Index, Inspection, Log, Mode, Position, Reader, RealDisk, Salvage, Term, Terms,
 };
 use tidemark_replica::{ClusterConfig, Membership, WINDOW_DEFAULT};
-use tidemark_store::{KeySpan, LostValue, ReadableState, StoreError};
+use tidemark_store::{
+    KeySpan, LostValue, ReadableState, Store, StoreConfig, StoreError, replace_state,
+    set_damaged_state_aside,
+};
 
 use crate::error::NodeError;
 
 /// How much of the log is read, or applied, at a time.
-pub(super) const APPLY_BYTES_MAX: usize = 8 << 20;
+const APPLY_BYTES_MAX: usize = 8 << 20;
 /// A bad sector costs this much of a file that is copied.
 const COPIED_BYTES_MAX: usize = 4096;
 
@@ -225,6 +228,34 @@ impl Remains {
             self.go_on_with(&log, Some(copy), on_bytes)?;
         }
         Ok(())
+    }
+
+    /// Makes all that is kept the state in `state_dir`, and sets aside what that replaces. `log` is the one that
+    /// was followed. `prepare` is called before its entries are applied. The caller takes a snapshot.
+    pub fn into_store(
+        mut self,
+        state_dir: &Path,
+        log: &Reader,
+        prepare: impl FnOnce(&Store) -> Result<(), StoreError>,
+    ) -> Result<Store, NodeError> {
+        if self.is_usable_as_it_is {
+            set_damaged_state_aside(state_dir)?;
+        } else {
+            replace_state(state_dir, self.state.as_ref())?;
+        }
+        let (sequel, last) = (self.sequel.take(), self.kept.index);
+        drop(self);
+        let store = Store::open(state_dir, StoreConfig::default(), Arc::new(|_| true))?;
+        prepare(&store)?;
+        while store.progress().position.index < last {
+            let next = store.progress().position.index + 1;
+            let (reader, through) = match &sequel {
+                Some(sequel) if next > sequel.after => (&sequel.reader, last),
+                sequel => (log, sequel.as_ref().map_or(last, |it| it.after)),
+            };
+            store.apply(&reader.entries(next, through, APPLY_BYTES_MAX)?)?;
+        }
+        Ok(store)
     }
 
     /// Takes the sequel from the copy of the log in `aside`, if it is one of that log's emptied ones.

@@ -17,6 +17,7 @@ use tidemark_core::LogDirectory;
 use tidemark_replica::{Membership, Seed};
 use tidemark_store::{Backup, Store, StoreConfig, StoreError, verify_state};
 
+use super::remains::unknown_membership;
 use super::{LogFiles, identity_in, open_as_seed, refused};
 use crate::config::Config;
 use crate::error::NodeError;
@@ -52,10 +53,13 @@ pub fn restore(
         }
     };
     let membership = store.membership()?.and_then(|it| Membership::decode(&it.payload).ok());
+    // A local backup may lack it, if it was in a bad block.
+    let is_rescued = store.first_lost()?.is_some();
+    let membership = membership.or_else(|| is_rescued.then(unknown_membership));
     let seed = membership.and_then(|it| Seed::of_state(&it, store.progress().position));
     let mut seed =
         seed.ok_or_else(|| refused("this backup does not say which cluster it is of"))?;
-    // It may be a local backup of a seed.
+    // It may be a local backup of a seed, or lack rows.
     seed.first_lost = store.first_lost()?.map_or(seed.first_lost, |it| it.min(seed.first_lost));
     drop(store);
     let found = LogFiles(config.for_log()).examine()?;

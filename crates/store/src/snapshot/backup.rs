@@ -11,10 +11,10 @@ use super::listing::{LISTING, Listing, is_blob_file};
 use crate::blobs::{DamageReport, recorded_damage};
 use crate::checksum::{CheckedFile, FileInfo};
 use crate::config::StoreConfig;
-use crate::database::ReadOnlyDatabase;
+use crate::database::{ReadOnlyDatabase, open_rows};
 use crate::durable;
 use crate::error::{At, StoreError};
-use crate::readable::{LostValue, ReadableState};
+use crate::readable::{KeySpan, LostValue, ReadableState, recorded_gaps};
 use crate::rocks::options::block_cache;
 
 /// A copy of a state that no longer changes.
@@ -80,6 +80,13 @@ impl Backup {
     pub fn membership(&self) -> Result<Option<Membership>, StoreError> {
         let config = StoreConfig::small();
         ReadOnlyDatabase::open(&self.path, &config, &block_cache(&config))?.membership()
+    }
+
+    /// The spans of keys in which rows could not be read when it was made, or before.
+    pub fn missing_spans(&self) -> Result<Vec<KeySpan>, StoreError> {
+        let config = StoreConfig::small();
+        let rows = open_rows(&self.path, &config, &block_cache(&config))?;
+        Ok(recorded_gaps(&rows)?.iter().filter_map(KeySpan::of_rows_in).collect())
     }
 
     /// The values in it that were lost when it was made.

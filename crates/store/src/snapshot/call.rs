@@ -4,10 +4,10 @@
 //!
 //! ```text
 //! request = 0 checkpoint value_request | 1 after at_least | 2 checkpoint at_least
-//!         | 3 checkpoint file offset   | 4 checkpoint suspect+1 | 5 key_len key
+//!         | 3 checkpoint file offset   | 4 checkpoint suspect+1 | 5 key_len key | 6 checkpoint
 //! reply   = 0 value_reply | 1 snapshot value_bytes later_bytes table_bytes log_bytes+1
 //!         | 2 listing     | 3 bytes | 4 | 5 reason
-//!         | 6 term index hash is_last (key_len value_len key value)*
+//!         | 6 term index hash is_last (key_len value_len key value)* | 7 listing
 //! ```
 //!
 //! Numbers are LEB128. The peer transport adds a checksum, but a backup's does not. So the receiver checks
@@ -19,7 +19,7 @@ use bytes::Bytes;
 use tidemark_kv::Progress;
 use tidemark_log::{Index, Position, Term};
 
-use super::listing::Listing;
+use super::listing::{Listing, is_valid_path};
 use crate::blobs::{ValueReply, ValueRequest};
 use crate::varint::{numbers, put};
 use crate::view::Page;
@@ -52,6 +52,8 @@ pub enum StateRequest {
     Release(u64, Option<u64>),
     /// The records from this key on, for a member that cannot read its own. A damaged state answers too.
     Page(Bytes),
+    /// List the node's files as they are, as a checkpoint of this name. A damaged state answers too.
+    RawFiles(u64),
 }
 
 /// The reply to a [`StateRequest`].
@@ -64,6 +66,7 @@ pub enum StateReply {
     Piece(Bytes),
     Released,
     Page(Page),
+    RawFiles(Listing),
     /// The donor cannot help now, for this reason.
     Declined(String),
 }
@@ -121,6 +124,7 @@ impl StateRequest {
                 put(&mut out, &[5, from.len() as u64]);
                 out.extend_from_slice(from);
             }
+            Self::RawFiles(checkpoint) => put(&mut out, &[6, checkpoint]),
         }
         out
     }
@@ -134,6 +138,9 @@ impl StateRequest {
         if kind == 5 {
             return (bytes.len() as u64 == first)
                 .then(|| Self::Page(Bytes::copy_from_slice(bytes)));
+        }
+        if kind == 6 {
+            return bytes.is_empty().then_some(Self::RawFiles(first));
         }
         let [second] = numbers(&mut bytes)?;
         let request = match kind {
@@ -170,6 +177,7 @@ impl StateReply {
             Self::Piece(bytes) => [&[3], &bytes[..]].concat(),
             Self::Released => vec![4],
             Self::Page(page) => encode_page(page),
+            Self::RawFiles(listing) => [&[7], &listing.encode()[..]].concat(),
             Self::Declined(reason) => [&[5], reason.as_bytes()].concat(),
         }
     }
@@ -197,6 +205,8 @@ impl StateReply {
             4 => Self::Released,
             5 => Self::Declined(String::from_utf8_lossy(rest).replace(char::is_control, " ")),
             6 => Self::Page(decode_page(rest)?),
+            7 => Listing::decode_with(rest, Path::new("the donor's files"), is_valid_path)
+                .map_or_else(|error| Self::Declined(error.to_string()), Self::RawFiles),
             _ => return None,
         })
     }

@@ -13,9 +13,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_disk::RealDisk;
-use tidemark_log::Index;
+use tidemark_kv::Progress;
+use tidemark_log::{Index, Position};
 
 use super::listing::Listing;
+use super::raw::{self, Source};
 use crate::blobs::BlobStore;
 use crate::checksum::{CheckedFile, FileInfo, crc32c};
 use crate::database::{Database, DatabaseFactory};
@@ -33,6 +35,8 @@ const IDLE_MAX: Duration = Duration::from_mins(1);
 struct Checkpoint {
     listing: Listing,
     pin: Option<Pin>,
+    /// The source of each listed file, if these are the node's [raw files](raw). It is empty otherwise.
+    sources: Vec<Source>,
     /// The links to the files before this place in the listing have been dropped.
     kept_from: usize,
     used_at: Instant,
@@ -96,10 +100,54 @@ impl Checkpoints {
             database.fail_if_damage(error)
         })?;
 
-        let listing = Listing { id, source: database.source, progress, files };
-        let used_at = Instant::now();
-        let made =
-            Checkpoint { listing: listing.clone(), pin, kept_from: 0, used_at, free_bytes_max: 0 };
+        self.insert(Listing { id, source: database.source, progress, files }, pin, Vec::new())
+    }
+
+    /// Links and lists the node's [raw files](raw), unless that checkpoint exists already.
+    pub fn create_raw(
+        &self,
+        id: u64,
+        database: &Database,
+        factory: &DatabaseFactory,
+    ) -> Result<Listing, StoreError> {
+        let _making = self.making.lock();
+        if let Some(made) = self.all.lock().get(&id) {
+            return Ok(made.listing.clone());
+        }
+        let _until_the_blobs_are_linked = Pin::new(&database.blobs);
+        // A database that has failed takes no snapshot. Its later entries are in the log.
+        let _ = database.rocks.flush_and_wait();
+        self.directory.ensure()?;
+        let listed = raw::list(database, &factory.context, &self.path(id));
+        let (files, index) = listed.inspect_err(|_| drop(self.deleter.delete(&self.path(id))))?;
+        let (files, sources) = files.into_iter().unzip();
+        let progress = Progress { position: Position { index, ..Position::default() }, hash: 0 };
+        self.insert(Listing { id, source: database.source, progress, files }, None, sources)
+    }
+
+    /// Reads a piece of the file at this `place`, if the checkpoint has raw files.
+    pub fn read_raw(&self, id: u64, place: u64, offset: u64) -> Option<Result<Bytes, StoreError>> {
+        self.note_used(id);
+        let (size, place) = (self.file(id, place)?.size, usize::try_from(place).ok()?);
+        let source = self.all.lock().get(&id)?.sources.get(place)?.clone();
+        Some(source.read(size, offset))
+    }
+
+    fn insert(
+        &self,
+        listing: Listing,
+        pin: Option<Pin>,
+        sources: Vec<Source>,
+    ) -> Result<Listing, StoreError> {
+        let (id, used_at) = (listing.id, Instant::now());
+        let made = Checkpoint {
+            listing: listing.clone(),
+            pin,
+            sources,
+            kept_from: 0,
+            used_at,
+            free_bytes_max: 0,
+        };
         let mut all = self.all.lock();
         all.insert(id, made);
         let oldest = all.iter().min_by_key(|(_, it)| it.used_at).map(|(id, _)| *id);

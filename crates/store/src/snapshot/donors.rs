@@ -269,7 +269,7 @@ impl ValueSource for LiveValues<'_> {
 
 /// Runs `request` for each job, several at a time, and passes the results to `take` in the jobs' order.
 /// So neither a round trip nor one end's disk leaves the other end idle.
-fn in_order<J: Sync, T: Send>(
+pub(super) fn in_order<J: Sync, T: Send>(
     jobs: &[J],
     request: impl Fn(&J) -> Result<T, StoreError> + Sync,
     mut take: impl FnMut(&J, T) -> Result<(), StoreError>,

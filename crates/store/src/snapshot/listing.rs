@@ -26,6 +26,10 @@ use crate::error::StoreError;
 use crate::varint::numbers;
 
 pub(super) const LISTING: &str = "LISTING";
+/// The directories in which a node lists its raw files.
+pub(super) const LOG: &str = "log";
+pub(super) const LIVE: &str = "state/db-1-0";
+pub(super) const DAMAGED: &str = "state/damaged";
 const MAGIC: &[u8] = b"TDMKckpt";
 
 /// The files of one checkpoint.
@@ -110,6 +114,15 @@ impl Listing {
     /// Decodes a listing from an untrusted source. Its names are then distinct and safe to use as paths. An error is
     /// either damage or an unknown format, and names `place` as where the bytes came from.
     pub fn decode(bytes: &[u8], place: &Path) -> Result<Self, StoreError> {
+        Self::decode_with(bytes, place, is_valid_name)
+    }
+
+    /// Like [`Self::decode`], for a listing whose names follow another rule.
+    pub(super) fn decode_with(
+        bytes: &[u8],
+        place: &Path,
+        is_valid_name: fn(&str) -> bool,
+    ) -> Result<Self, StoreError> {
         let damaged = || StoreError::damaged(place, "the list of files fails its checks");
         let (bytes, crc) = bytes.split_last_chunk().ok_or_else(damaged)?;
         if crc32c(bytes) != u32::from_le_bytes(*crc) {
@@ -169,7 +182,7 @@ pub(super) fn is_of_blobs(name: &str) -> bool {
 }
 
 /// Whether `name` is one that a checkpoint holds. No such name leads out of its directory.
-fn is_valid_name(name: &str) -> bool {
+pub(super) fn is_valid_name(name: &str) -> bool {
     let number = (name.strip_suffix(".sst"))
         .or(name.strip_suffix(".values"))
         .or(name.strip_suffix(".slots"))
@@ -179,4 +192,17 @@ fn is_valid_name(name: &str) -> bool {
     };
     ["CURRENT", LIST_FILE, DAMAGE_FILE, PRUNED_FILE].contains(&name)
         || number.is_some_and(is_number)
+}
+
+/// Whether a node may list this among its raw files. No such name leads out of the copy's directory.
+pub(super) fn is_valid_path(path: &str) -> bool {
+    let is_of_log = |name: &str| {
+        let number = name.strip_suffix(".seg");
+        name == "list.a" || number.is_some_and(|it| it.bytes().all(|byte| byte.is_ascii_digit()))
+    };
+    match path.rsplit_once('/') {
+        Some((LOG, name)) => is_of_log(name),
+        Some((LIVE | DAMAGED, name)) => is_valid_name(name),
+        _ => false,
+    }
 }

@@ -12,6 +12,7 @@
 //! | `incoming` | The receiver's directory, and what a later try keeps of it |
 //! | `checkpoint` | What a donor keeps for a receiver |
 //! | `mend` | What a node does instead if every member has a damaged table |
+//! | `raw` | What a local backup does instead if its node is too damaged for a checkpoint |
 //! | `listing`, `backup` | A list of files, and a directory that has them all |
 
 mod backup;
@@ -22,6 +23,7 @@ mod fetch;
 mod incoming;
 mod listing;
 mod mend;
+mod raw;
 
 pub use self::backup::Backup;
 pub use self::call::{StateReply, StateRequest, Summary};
@@ -33,3 +35,4 @@ pub(crate) use self::incoming::StateReceiver;
 pub use self::incoming::{Incoming, IncomingFile, StagedCheckpoint};
 pub use self::listing::Listing;
 pub(crate) use self::mend::Mending;
+pub use self::raw::copy_raw_files;

@@ -1,0 +1,34 @@
+//! Makes a local backup of a running node whose state is too damaged to give an ordinary one.
+//!
+//! It copies the node's files as they are, and rescues the copy by the rule of a [recovery](super). The one
+//! difference is that a backup takes only the entries that the node knows to be committed.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use tidemark_log::{Log, RealDisk};
+use tidemark_store::{Backup, Donors, copy_raw_files};
+
+use super::refused;
+use super::remains::{ReadableLog, Remains};
+use crate::error::NodeError;
+
+/// Makes a backup of all that can be read of `node`, somewhere under the new directory `work`. The node's
+/// cluster has this id, unless it no longer knows.
+pub fn rescue(
+    node: &dyn Donors,
+    cluster_id: Option<u64>,
+    work: &Path,
+) -> Result<Backup, NodeError> {
+    let committed = copy_raw_files(node, work)?;
+    let mut log = Log::inspect(Arc::new(RealDisk), &work.join("log"))?;
+    let (state_dir, reader) = (work.join("state"), log.reader.bulk());
+    log.terms.truncate_suffix(committed + 1);
+    let readable = ReadableLog { terms: &log.terms, reader: &reader };
+    let remains =
+        Remains::find(&state_dir, Some(readable), &[], cluster_id.as_slice(), &mut |_| {})?;
+    if remains.kept.index.0 == 0 {
+        return Err(refused("it has no state, and no committed entries to make one from"));
+    }
+    Ok(remains.into_store(&state_dir, &reader, |_| Ok(()))?.into_backup()?)
+}
