@@ -8,13 +8,14 @@ leader. A client that compared `mod_revision` with the revision of its acknowled
 **Cause** A revision is a log index. A recovery keeps the entries that may have been acknowledged, and kept their indexes as revisions too.
 
 **Fix** The kept writes that are not known to have committed get revisions just before the new cluster's first, in their old order. No row or value is rewritten: the state records
-the shift when the cluster begins, in the same atomic write, and adds it to each row that it shows. A sole voter has no rival, so its writes keep their revisions.
+the shift when the cluster begins, in the same atomic write, and adds it to each row that it shows. A disk that was the only voter has no rival, so its writes keep their revisions. A first fix
+also spared that voter's learners, which can hold entries that the voter has lost and replaced.
 
 No recovery can both do this and keep the revision of every acknowledged write. A seed's disk is the same whether its last entries were acknowledged or replaced. A comparison
 that fails makes a client read again, and one that wrongly succeeds sells a slot twice, so the first was chosen.
 
 **Tests** `a_recovery_gives_no_uncommitted_write_the_revision_of_an_acknowledged_one` failed without the fix. `contested_writes_get_new_revisions_which_a_restart_and_a_rescue_keep`
-calls the new code, so it cannot be run without it.
+calls the new code, so it cannot be run without it. Nor can `only_the_sole_voter_itself_keeps_the_revisions_of_its_last_writes`. A review's case with a learner failed with the first fix, and passes now.
 
 **Cost** A node saves what is committed only every few seconds. If the seed was killed under load, the acknowledged writes of those seconds keep their values, but show new revisions. Both
 revisions lie in `possible_loss`. The state of such a cluster has one more record, which is part of version 3 of its format.

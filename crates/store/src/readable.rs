@@ -29,6 +29,7 @@ use crate::database::{ReadOnlyDatabase, create_empty, create_rows, open_rows};
 use crate::directory::StateDirectory;
 use crate::error::{At, StoreError};
 use crate::format::write_format_file;
+use crate::renumbering::Renumbering;
 use crate::rocks::layout::{self, BLOB_TOMBSTONE, Batch, Gap, ROW};
 use crate::rocks::{
     ManifestRepair, Records, Rocks, SalvagedRecords, TableFiles, options, snapshot_progress,
@@ -136,12 +137,14 @@ impl ReadableState {
 
     fn find_lost_values(&self) -> Result<Vec<LostValue>, StoreError> {
         let (records, lacking, mut lost) = (self.records(), self.blobs.lacking(), Vec::new());
+        let renumbering = records.find(layout::RENUMBERING_KEY)?;
+        let renumbering = renumbering.as_deref().and_then(Renumbering::decode).unwrap_or_default();
         for record in records.with_prefix(ROW).take_while(|_| !lacking.is_empty()) {
             let record = record?;
             let id = records.row(&record)?.meta.value_id();
             if lacking.get(&id).is_some_and(|len| self.value_in_log(id, *len).is_none()) {
                 let key = Bytes::copy_from_slice(&record.0[1..]);
-                lost.push(LostValue { key, revision: id.index });
+                lost.push(LostValue { key, revision: renumbering.revision_of(id.index) });
             }
         }
         Ok(lost)

@@ -23,7 +23,7 @@ use tidemark_core::{LogDirectory, examine_log};
 use tidemark_log::{
     Found, Index, Inspection, Log, Loss, Meta, Position, RealDisk, Salvage, Terms, Verdict,
 };
-use tidemark_replica::{BootError, DiskId, Doubt, Halt, Identity, Name, Seed};
+use tidemark_replica::{BootError, DiskId, Doubt, Identity, Name, Seed};
 use tidemark_store::{ReadableState, Store};
 
 use self::remains::{
@@ -152,9 +152,7 @@ impl Recovery {
                  volume is mounted and that no data was set aside, recover another node, or restore a backup"
             )));
         };
-        // A sole voter has no rival, unless its own disk was rolled back.
-        let had_rival =
-            remains.had_other_voters || matches!(identity.halt, Some(Halt::Contradicted(_)));
+        let had_rival = remains.may_have_a_rival(identity);
         let contested =
             Some(seed.first_lost).filter(|first| had_rival && *first <= seed.last.index);
         if let Some(first_lost) = state.map(ReadableState::first_lost).transpose()?.flatten() {
@@ -456,7 +454,7 @@ impl fmt::Display for Preview {
                 writeln!(f, "- this node may have acknowledged any number more in term {term}")?;
             }
             Some(mark) => writeln!(f, "- this node had reached {mark}")?,
-            None if identity.seed.is_some() => {
+            None if identity.seed.is_some() && identity.mode().is_none() => {
                 writeln!(
                     f,
                     "- this disk is a seed already, and no longer knows how far it had got"
@@ -487,5 +485,44 @@ impl fmt::Display for Preview {
             )?;
         }
         write!(f, "The new cluster will report a possible loss from revision {}.", seed.first_lost)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_log::{Mode, Term};
+    use tidemark_replica::{ClusterConfig, Member, Membership, WINDOW_DEFAULT};
+
+    use super::*;
+    use crate::fixture::history;
+
+    /// The preview of a disk with twenty entries that are not known to have committed, in a cluster whose
+    /// only voter has the disk 1.
+    fn preview_of(disk: DiskId) -> Preview {
+        let dir = tempfile::tempdir().unwrap();
+        let (data_dir, runtime_dir) = (dir.path().join("data"), dir.path().join("run"));
+        let mut identity = Identity::blank("n".into(), disk, true);
+        identity.membership = Membership {
+            cluster: Some(ClusterConfig {
+                cluster_id: 7,
+                mode: Mode::Strict,
+                window: WINDOW_DEFAULT,
+            }),
+            members: vec![Member::voter(DiskId(1), "n1".parse().unwrap(), "n1:1".into())],
+            ..Membership::default()
+        };
+        let mut config = tidemark_log::Config::new(data_dir.join("log"), &runtime_dir);
+        config.segment_size = 1 << 20;
+        let meta = Meta { term: Term(1), vote: None, host: identity.encode() };
+        let log = LogFiles(config).examine().unwrap().open(meta).unwrap();
+        log.append(history(20, 20)).unwrap();
+        log.close().unwrap();
+        Recovery::open(&data_dir, &runtime_dir).unwrap().preview(|_| {}).unwrap()
+    }
+
+    #[test]
+    fn only_the_sole_voter_itself_keeps_the_revisions_of_its_last_writes() {
+        assert_eq!(preview_of(DiskId(1)).contested, None);
+        assert_eq!(preview_of(DiskId(2)).contested, Some(Index(1)));
     }
 }

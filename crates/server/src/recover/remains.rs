@@ -22,7 +22,7 @@ use tidemark_kv::{Effects, kind};
 use tidemark_log::{
     Config, Index, Inspection, Log, Mode, Position, Reader, RealDisk, Salvage, Term, Terms,
 };
-use tidemark_replica::{ClusterConfig, Membership, WINDOW_DEFAULT};
+use tidemark_replica::{ClusterConfig, Halt, Identity, Membership, WINDOW_DEFAULT};
 use tidemark_store::{
     KeySpan, LostValue, ReadableState, Store, StoreConfig, StoreError, replace_state,
     set_damaged_state_aside,
@@ -49,8 +49,8 @@ pub(super) struct Remains {
     pub kept: Position,
     /// The terms of the entries from `applied` through `kept`.
     pub terms: Terms,
-    /// Whether the cluster may have had several voters, at `applied` or since.
-    pub had_other_voters: bool,
+    /// The memberships from `applied` through `kept`. `None` stands for one that cannot be read.
+    memberships: Vec<Option<Membership>>,
     /// How far a sequel's log had been synced, which may be further than it can be read.
     pub claimed: Position,
     /// Why the log cannot be read beyond that.
@@ -127,10 +127,10 @@ impl Remains {
         let applied = state.as_ref().map(|state| state.progress().position).unwrap_or_default();
         let lost_values = state.as_ref().map_or(&[][..], ReadableState::lost_values).to_vec();
         let membership = state.as_ref().map(membership_of).transpose()?.flatten();
-        let had_other_voters = applied.index.0 > 0 && !has_one_voter(membership);
+        let memberships = (applied.index.0 > 0).then_some(membership).into_iter().collect();
         let mut remains = Self {
             state,
-            had_other_voters,
+            memberships,
             is_usable_as_it_is: false,
             faults: Vec::new(),
             applied,
@@ -165,8 +165,9 @@ impl Remains {
                     }
                     for entry in &entries {
                         self.terms.push(entry.position());
-                        self.had_other_voters |= entry.kind == kind::MEMBERSHIP
-                            && !has_one_voter(Membership::decode(&entry.payload).ok());
+                        if entry.kind == kind::MEMBERSHIP {
+                            self.memberships.push(Membership::decode(&entry.payload).ok());
+                        }
                     }
                     self.kept = self.terms.last();
                     self.log_damage = None;
@@ -268,6 +269,20 @@ impl Remains {
         Ok(())
     }
 
+    /// Whether another write may have been acknowledged at the index of a kept entry that is not known to have
+    /// committed. It cannot if this disk was the only voter throughout, unless it was rolled back.
+    ///
+    /// A learner has a rival even if there is one voter. That may send it an entry, lose power before it has
+    /// synced its own copy, and then acknowledge another write at that index.
+    pub fn may_have_a_rival(&self, identity: &Identity) -> bool {
+        let is_own =
+            |disk| disk == identity.disk || identity.former.is_some_and(|it| it.disk == disk);
+        let is_alone = |it: &Membership| it.voters().all(|voter| is_own(voter.disk));
+        let was_alone = self.memberships.iter().all(|it| it.as_ref().is_some_and(is_alone));
+        let is_contradicted = matches!(identity.halt, Some(Halt::Contradicted(_)));
+        is_contradicted || !was_alone || !is_alone(&identity.membership)
+    }
+
     /// The spans of keys in which rows could not be read.
     pub fn missing_spans(&self) -> Vec<KeySpan> {
         self.state.as_ref().map(ReadableState::missing_spans).unwrap_or_default()
@@ -277,10 +292,6 @@ impl Remains {
 /// The last membership that a state has applied, if that can be read.
 pub(super) fn membership_of(state: &ReadableState) -> Result<Option<Membership>, StoreError> {
     Ok(state.membership()?.and_then(|it| Membership::decode(&it.payload).ok()))
-}
-
-fn has_one_voter(membership: Option<Membership>) -> bool {
-    membership.is_some_and(|it| it.majority() == 1)
 }
 
 /// What stands in for a membership that was in a bad block. No old node takes a cluster that is made from

@@ -264,6 +264,17 @@ fn contested_writes_get_new_revisions_which_a_restart_and_a_rescue_keep() {
     let readable = crate::ReadableState::read(&live.unwrap(), &[], &mut |_| {}).unwrap();
     crate::replace_state(dir.path(), Some(&readable)).unwrap();
     assert!(contents(&open(dir.path()).view()).unwrap() == expected);
+
+    let [live, _] = crate::ReadableState::databases_in(dir.path()).unwrap();
+    let live = live.unwrap();
+    for file in super::files_named(&live, ".values") {
+        std::fs::remove_file(file).unwrap();
+    }
+    let readable = crate::ReadableState::read(&live, &[], &mut |_| {}).unwrap();
+    let lost: Vec<_> =
+        readable.lost_values().iter().map(|it| it.revision.0.cast_signed()).collect();
+    expected.retain(|kv| kv.value.len() > 128);
+    assert_eq!(lost, expected.iter().map(|kv| kv.mod_revision).collect::<Vec<_>>());
 }
 
 #[test]
