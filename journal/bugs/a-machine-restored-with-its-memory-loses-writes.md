@@ -1,13 +1,34 @@
-# One virtual machine that is restored with its memory can lose acknowledged writes
+# One virtual machine that was restored with its memory lost acknowledged writes
 
-**This is open, and no fix has been tried yet.**
+**Cases.** The simulator's `one_machine_that_is_restored_with_its_memory_loses_no_write`.
 
 **How it showed.** A reviewer of [the rule for rebooted disks](one-rolled-back-disk-loses-writes.md) built it in the simulator. A, B and C acknowledge writes while D and E are cut off.
-A and B go down, and C resumes from a snapshot with its memory. C, D and E elect a leader without those writes, in 12 seeds of 12.
+A and B go down, and C resumes from a snapshot with its memory. C, D and E elected a leader without those writes, in 12 seeds of 12.
+A restored leader was worse: it gave a second write the term and index of the first.
 
-**Cause.** Only a start makes a node unconfirmed, and C never starts.
+**Cause.** Only a start made a node unconfirmed, and C never starts.
 
-**A fix to try.** C notices that it has stood still whenever its clock is set right after the restore. It could then become unconfirmed, as after a reboot. A bare majority would then wait
-after any long pause. If the clocks are restored too, nothing on C shows that anything happened.
+**Fix.** [Rule 12](../../docs/doubt.md#12-a-machine-that-has-lost-time-counts-as-rebooted). A restored machine's monotonic clock is behind the other members' by the time that it has
+lost, and a paused process's is not. A node that finds this removes its own uncommitted proposals, and starts again as after a reboot. Until it has had the chance to notice, the others ignore it.
 
-**Tests.** `one_machine_that_is_restored_with_its_memory_loses_no_write` is expected to fail.
+Two other signs lost. The time of day jumps only when NTP or the hypervisor sets it, which can be long after the election. To take every pause for a
+reboot would stop a bare majority for good after one `SIGSTOP`, or one stall of 1.5 s.
+
+**Tests.** `one_machine_that_is_restored_with_its_memory_loses_no_write` and `a_leader_that_is_restored_with_its_memory_gives_no_index_to_a_second_write`, which were seen to fail with each of the three rules
+switched off by its mutant. `a_bare_majority_serves_again_after_a_long_pause_or_partition` and `a_machine_that_was_suspended_counts_as_rebooted_and_keeps_its_id` check the cost,
+and random runs now suspend machines. No real virtual machine was restored. The model has no clocks: to it, a restore that is noticed is an old copy that reboots.
+
+**Cost.** A machine that is suspended for over 1 s restarts its node, and counts as rebooted. So does every other member if one machine's monotonic clock leaps ahead. If only a
+bare majority is up, the cluster then waits for one more voter or for `recover --adopt`. After a silence of 1.5 s, a member is heard up to 100 ms later than before.
+Every message between replicas is about 15 bytes longer, and the identity record has a new field.
+
+## What no rule can fix
+
+Suppose that the hypervisor moves C's monotonic clock on by the time that was lost, and compare two runs.
+
+1. D and E are cut off. C's snapshot is taken, A, B and C acknowledge a write, A and B fail, C is restored, and the cut heals.
+2. D and E are cut off. C is paused at the moment of that snapshot, nothing is written, A and B fail, C wakes, and the cut heals.
+
+C has the same memory, disk and clocks in both. D and E receive the same messages in both. So the three do the same in both. In the second run they are a
+sound majority that has not rebooted, and must serve. So they serve in the first too, and lose the write. Only the hypervisor knows the difference. Some offer a generation id
+for this purpose, which Tidemark does not read. `a_restore_that_looks_exactly_like_a_pause_loses_no_write` is the first run, and is expected to fail.

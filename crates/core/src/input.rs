@@ -43,8 +43,8 @@ pub enum Input<'a, C> {
     },
     /// The disk can afford to retain this much more log than is configured.
     ExtraLogBytes(u64),
-    /// The time since the host started, as of the inputs that follow. It serves only to notice a
-    /// slow leader or an overload, and no answer's correctness depends on it.
+    /// The machine's monotonic clock, as of the inputs that follow. It goes on through a restart of the
+    /// process, and serves to notice a slow leader, an overload, or a restore of the machine.
     Clock(Duration),
     /// The time since 1970, which the host gives before each tick. Only a recovery uses it.
     TimeOfDay(Duration),

@@ -116,6 +116,7 @@ pub fn replica_config(seed: u64) -> Config {
         join: false,
         has_data_set_aside: false,
         listen_ticks: 0,
+        silence_max: std::time::Duration::MAX,
         window: 64,
         retain_bytes: 1 << 20,
         pin_bytes_max: 1 << 20,

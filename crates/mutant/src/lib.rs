@@ -190,6 +190,12 @@ declare_mutants! {
     ServeBeforeDialling,
     /// A node that has stood still goes on at once.
     ServeOnWaking,
+    /// A node whose machine has lost time goes on as it was.
+    IgnoreLostTime,
+    /// Such a node keeps the uncommitted entries that it has proposed.
+    KeepProposalsAfterLostTime,
+    /// A member is heard after a long silence, before it has seen the listener's clock.
+    HearAfterSilence,
     /// An empty disk comes back under the id of the one that it replaces.
     ReuseDiskId,
     /// A leader evaluates requests before it has applied its own first entry.

@@ -12,7 +12,7 @@
 //! | Has a clean or torn log | the same | no |
 //!
 //! Whatever the row, a disk that neither its runtime directory nor the operator vouches for is
-//! [unconfirmed](crate::quorum).
+//! [unconfirmed](crate::quorum). So is one whose machine has [lost time](crate::lost_time).
 
 use bytes::Bytes;
 use tidemark_log::{Copied, Found, Meta, Mode, Position, Term, Verdict};
@@ -129,8 +129,10 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
     }
     note_verdict(config, found, &mut identity);
     rollback::note_start(&mut identity, process, (term, vote.is_some()), found.terms.last().index);
+    let has_lost_time = rejoin == Some(Rejoin::Unconfirmed);
+    identity.clocks.note_start(found.boot_id, has_lost_time || rejoin == Some(Rejoin::NewId));
     let is_adopted = identity.adopted_in_boot.take() == Some(found.boot_id);
-    if !host.is_empty() && !found.is_vouched_for && !is_adopted {
+    if (has_lost_time || (!host.is_empty() && !found.is_vouched_for)) && !is_adopted {
         identity.doubt.note_reboot();
     }
     let is_outdated = is_known_to_be_old(rejoin, copied);

@@ -1,6 +1,7 @@
 //! The replica's settings, and the periods of its timers.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tidemark_log::Mode;
 
@@ -35,6 +36,9 @@ pub struct Config {
     /// How long an empty disk listens for a cluster that counts on it, before `init` may use it.
     /// A node that has rebooted listens as long for members that it has forgotten.
     pub listen_ticks: u64,
+    /// After so long a silence, a member must show that it has seen this node's clock. Restoring a
+    /// machine from a snapshot must take longer.
+    pub silence_max: Duration,
     /// The [ack window](crate::ClusterConfig::window), if this node creates the cluster.
     pub window: u64,
     /// How much log is kept behind the state's last snapshot.

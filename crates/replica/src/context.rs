@@ -12,6 +12,7 @@ use crate::identity::Identity;
 use crate::ids::DiskId;
 use crate::log_view::LogView;
 use crate::loss::Losses;
+use crate::lost_time::{self, Reading};
 use crate::membership::{Member, Membership};
 use crate::message::{Body, Content, Message};
 use crate::peers::Peers;
@@ -32,6 +33,8 @@ pub(crate) struct Context {
     pub config: Config,
     /// The ticks since this process started.
     pub now: u64,
+    /// The machine's monotonic clock, in milliseconds. It serves only to notice [lost time](crate::lost_time).
+    pub clock: u64,
     /// Microseconds since 1970, as of the last tick. Only a recovery uses it.
     pub time_of_day: u64,
     /// Whoever changes it calls [`Self::request_save`].
@@ -59,6 +62,7 @@ impl Context {
             actions: Vec::new(),
             requested_save: None,
             now: 0,
+            clock: 0,
             time_of_day: 0,
             config,
             identity,
@@ -169,6 +173,17 @@ impl Context {
         self.peers.occupant(name, self.now)
     }
 
+    /// What this node tells its peers of its machine's monotonic clock.
+    pub fn reading(&self) -> Reading {
+        Reading { boot: self.identity.clocks.boot(), millis: self.clock }
+    }
+
+    /// Whether this node takes more than statuses from that member.
+    pub fn is_in_touch_with(&self, member: DiskId) -> bool {
+        let silence_max = self.config.silence_max.as_millis() as u64;
+        lost_time::is_in_touch(self.peers.heard_at(member), self.clock, silence_max)
+    }
+
     /// Whether a member is this node, or answers now.
     pub fn is_up(&self, member: &Member) -> bool {
         member.disk == self.disk() || self.status_of(member).is_some()
@@ -179,7 +194,8 @@ impl Context {
         let Some(member) = self.membership().member(to) else { return };
         let (from, opens) = (self.disk(), self.identity.opens);
         let cluster_id = self.membership().cluster_id().expect("only a cluster has members");
-        let message = Message(Body::Addressed { cluster_id, from, opens, to, content });
+        let clock = self.reading();
+        let message = Message(Body::Addressed { cluster_id, from, opens, to, content, clock });
         self.actions.push(Action::Send(member.name.clone(), message));
     }
 

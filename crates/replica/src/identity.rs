@@ -16,6 +16,7 @@ use crate::doubt::Doubt;
 use crate::history::History;
 use crate::ids::{DiskId, Name};
 use crate::loss::Losses;
+use crate::lost_time::Clocks;
 use crate::membership::Membership;
 use crate::progress::DurableProgress;
 use crate::seed::Seed;
@@ -26,6 +27,9 @@ pub enum Rejoin {
     /// Keep the id and the data. The disk has just joined a cluster with a state that it had before,
     /// and only a boot can fit such a state to the log.
     WithState,
+    /// Keep the id and the data, and count as rebooted. The machine may have been restored from a
+    /// snapshot with its memory.
+    Unconfirmed,
     /// Take a new id and keep the data: it is right, but the disk may have forgotten promises.
     NewId,
     /// Set the log and the state aside as well: they hold writes that a relaxed cluster has lost.
@@ -114,6 +118,9 @@ pub struct Identity {
     /// How far along this disk was at each of its latest starts, oldest first.
     #[serde(default)]
     pub(crate) starts: Vec<DurableProgress>,
+    /// How the other members' clocks have stood to this machine's.
+    #[serde(default)]
+    pub(crate) clocks: Clocks,
     /// The terms of the committed entries. Only a strict node keeps them.
     #[serde(default)]
     pub(crate) history: History,
@@ -172,6 +179,7 @@ impl Identity {
             adopted_in_boot: None,
             witnessed: BTreeMap::new(),
             starts: Vec::new(),
+            clocks: Clocks::default(),
             history: History::default(),
             committed: Position::default(),
             losses: Losses::default(),
@@ -304,7 +312,8 @@ mod tests {
             r#""known_names":[],"doubt":{"term":4,"index":18446744073709551615},"#,
             r#""unconfirmed":true,"adopted_in_boot":5,"#,
             r#""witnessed":{"8":{"boot":1,"tick":5,"opens":2,"ballot":[3,true],"settled":4}},"#,
-            r#""starts":[],"history":[{"term":0,"index":0}],"#,
+            r#""starts":[],"clocks":{"boot":1,"members":{"8":{"ours":2,"theirs":{"boot":3,"millis":4}}}},"#,
+            r#""history":[{"term":0,"index":0}],"#,
             r#""committed":{"term":1,"index":1},"losses":[{"from":2,"through":3}],"#,
             r#""seed":{"cluster_id":2,"last":{"term":1,"index":2},"first_lost":2,"root":3,"#,
             r#""earlier_losses":[]},"seed_heard":null,"halt":{"Replaced":"n1"},"renewal":"NewId"}"#,

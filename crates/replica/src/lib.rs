@@ -65,6 +65,7 @@ mod ids;
 mod log_view;
 mod log_writer;
 mod loss;
+mod lost_time;
 mod membership;
 mod message;
 mod outbox;

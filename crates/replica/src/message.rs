@@ -5,6 +5,7 @@ use std::fmt;
 use raft::eraftpb::MessageType;
 use tidemark_log::{Index, Position, Term};
 
+use crate::lost_time::Reading;
 use crate::status::PeerStatus;
 use crate::{DiskId, Doubt};
 
@@ -28,7 +29,14 @@ pub(crate) enum Body {
     ///
     /// It names its cluster, because two runs of `init` can give the same disks a seat in two. A disk
     /// joins one of them, and must not acknowledge the other's entries.
-    Addressed { cluster_id: u64, from: DiskId, opens: u64, to: DiskId, content: Content },
+    Addressed {
+        cluster_id: u64,
+        from: DiskId,
+        opens: u64,
+        to: DiskId,
+        content: Content,
+        clock: Reading,
+    },
 }
 
 #[derive(Clone, Debug)]

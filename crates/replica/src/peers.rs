@@ -15,6 +15,8 @@ const ANSWER_TICKS_MAX: u64 = ELECTION_TICKS + 2 * STATUS_TICKS;
 struct Peer {
     /// From the last status that claimed this name, whoever sent it.
     stamp: Option<Stamp>,
+    /// The monotonic clock in that status.
+    clock: u64,
     /// The latest status that echoed this process, with the tick that it echoed.
     answer: Option<(u64, Box<PeerStatus>)>,
 }
@@ -24,13 +26,22 @@ struct Peer {
 pub(crate) struct Peers {
     by_name: BTreeMap<Name, Peer>,
     opens: BTreeMap<DiskId, u64>,
+    /// When each member was last [in touch](crate::lost_time::is_in_touch), by our monotonic clock.
+    heard_at: BTreeMap<DiskId, u64>,
+    /// When this process began to listen.
+    started_at: Option<u64>,
 }
 
 impl Peers {
-    /// Notes a stamp to echo, and returns whether it is from a process that is new to us.
-    pub fn note_stamp(&mut self, name: &Name, stamp: Stamp) -> bool {
-        let previous = self.by_name.entry(name.clone()).or_default().stamp.replace(stamp);
-        previous.is_none_or(|previous| previous.process != stamp.process)
+    /// Notes a stamp and a clock to echo, and returns whether they are from a process that is new to us.
+    pub fn note_stamp(&mut self, name: &Name, stamp: Stamp, clock: u64) -> bool {
+        let peer = self.by_name.entry(name.clone()).or_default();
+        peer.clock = clock;
+        peer.stamp.replace(stamp).is_none_or(|previous| previous.process != stamp.process)
+    }
+
+    pub fn clock(&self, name: &str) -> u64 {
+        self.by_name.get(name).map_or(0, |peer| peer.clock)
     }
 
     pub fn stamp(&self, name: &str) -> Option<Stamp> {
@@ -43,6 +54,21 @@ impl Peers {
         let ordering = opens.cmp(latest);
         *latest = opens.max(*latest);
         ordering
+    }
+
+    pub fn note_heard(&mut self, member: DiskId, at: u64) {
+        let latest = self.heard_at.entry(member).or_default();
+        *latest = at.max(*latest);
+    }
+
+    pub fn note_clock(&mut self, now: u64) {
+        self.started_at.get_or_insert(now);
+    }
+
+    /// A member's silence is counted from the start of this process at the earliest. Until that has
+    /// heard a majority, it takes no part anyway.
+    pub fn heard_at(&self, member: DiskId) -> u64 {
+        self.heard_at.get(&member).copied().max(self.started_at).unwrap_or_default()
     }
 
     pub fn opens(&self, disk: DiskId) -> Option<u64> {

@@ -10,6 +10,7 @@ use crate::health::Health;
 use crate::history::History;
 use crate::ids::{DiskId, Name};
 use crate::loss::Losses;
+use crate::lost_time::Reading;
 use crate::membership::Membership;
 use crate::progress::DurableProgress;
 use crate::seed::Seed;
@@ -105,6 +106,10 @@ pub(crate) struct PeerStatus {
     pub losses: Losses,
     /// Only from the leader of `term`.
     pub directive: Option<LeaderDirective>,
+    /// Its machine's monotonic clock.
+    pub clock: Reading,
+    /// The addressee's monotonic clock in the status of `echo`, in milliseconds.
+    pub echoed_clock: u64,
 }
 
 impl PeerStatus {
@@ -147,6 +152,8 @@ impl PeerStatus {
             hashes: Vec::new(),
             losses: Losses::default(),
             directive: None,
+            clock: Reading::default(),
+            echoed_clock: 0,
         }
     }
 }

@@ -58,6 +58,7 @@ fn config(mode: Mode, nodes: u64) -> Config {
         join: false,
         has_data_set_aside: false,
         listen_ticks: 5,
+        silence_max: std::time::Duration::MAX,
         window: ACK_WINDOW,
         retain_bytes: 1000,
         pin_bytes_max: 500,

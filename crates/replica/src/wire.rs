@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_log::{Index, Position, Term};
 
 use crate::log_view::{kind_of, raft_entry};
+use crate::lost_time::Reading;
 use crate::message::{Body, Content, RaftMessage};
 use crate::status::PeerStatus;
 use crate::{DiskId, Doubt, Message};
@@ -52,7 +53,14 @@ pub struct WireEntry {
 #[derive(Serialize, Deserialize)]
 enum Header {
     Status(Box<PeerStatus>),
-    Addressed { cluster_id: u64, from: DiskId, opens: u64, to: DiskId, content: ContentHeader },
+    Addressed {
+        cluster_id: u64,
+        from: DiskId,
+        opens: u64,
+        to: DiskId,
+        content: ContentHeader,
+        clock: Reading,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,10 +86,10 @@ struct RaftHeader {
 impl Message {
     /// Everything in this message but its entries.
     pub fn header(&self) -> MessageHeader {
-        let (cluster_id, from, opens, to, content) = match &self.0 {
+        let (cluster_id, from, opens, to, content, clock) = match &self.0 {
             Body::Status(status) => return MessageHeader(Header::Status(status.clone())),
-            Body::Addressed { cluster_id, from, opens, to, content } => {
-                (*cluster_id, *from, *opens, *to, content)
+            Body::Addressed { cluster_id, from, opens, to, content, clock } => {
+                (*cluster_id, *from, *opens, *to, content, *clock)
             }
         };
         let content = match *content {
@@ -91,7 +99,7 @@ impl Message {
                 ContentHeader::Confirmed { term, round, doubt }
             }
         };
-        MessageHeader(Header::Addressed { cluster_id, from, opens, to, content })
+        MessageHeader(Header::Addressed { cluster_id, from, opens, to, content, clock })
     }
 
     /// Passes the term, the kind and the payload of each of this message's entries to `visit`.
@@ -108,10 +116,10 @@ impl Message {
         header: MessageHeader,
         entries: impl Iterator<Item = Result<WireEntry, WireError>>,
     ) -> Result<Self, WireError> {
-        let (cluster_id, from, opens, to, content) = match header.0 {
+        let (cluster_id, from, opens, to, content, clock) = match header.0 {
             Header::Status(status) => return Ok(Self(Body::Status(status))),
-            Header::Addressed { cluster_id, from, opens, to, content } => {
-                (cluster_id, from, opens, to, content)
+            Header::Addressed { cluster_id, from, opens, to, content, clock } => {
+                (cluster_id, from, opens, to, content, clock)
             }
         };
         let content = match content {
@@ -123,7 +131,7 @@ impl Message {
                 Content::Confirmed { term, round, doubt }
             }
         };
-        Ok(Self(Body::Addressed { cluster_id, from, opens, to, content }))
+        Ok(Self(Body::Addressed { cluster_id, from, opens, to, content, clock }))
     }
 }
 

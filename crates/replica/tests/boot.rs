@@ -26,6 +26,7 @@ fn config(mode: Mode) -> Config {
         join: false,
         has_data_set_aside: false,
         listen_ticks: 0,
+        silence_max: std::time::Duration::MAX,
         window: 8,
         retain_bytes: 0,
         pin_bytes_max: 0,

@@ -81,6 +81,16 @@ fn time_between(earlier: (Instant, SystemTime), later: (Instant, SystemTime)) ->
     (later.0 - earlier.0).max(later.1.duration_since(earlier.1).unwrap_or_default())
 }
 
+/// The machine's monotonic clock. Where it can, this reads the one whose rate NTP does not adjust.
+fn machine_clock() -> Duration {
+    #[cfg(target_os = "linux")]
+    let clock = rustix::time::ClockId::MonotonicRaw;
+    #[cfg(not(target_os = "linux"))]
+    let clock = rustix::time::ClockId::Monotonic;
+    let now = rustix::time::clock_gettime(clock);
+    Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
+}
+
 impl Driver {
     pub async fn run(
         mut self,
@@ -90,7 +100,7 @@ impl Driver {
         let mut ticks = tokio::time::interval(tick);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut events = Vec::new();
-        let (started, mut cpu) = (Instant::now(), ThreadCpu::of_this_thread());
+        let mut cpu = ThreadCpu::of_this_thread();
         let mut last_round = (Instant::now(), SystemTime::now());
         loop {
             let ticked = tokio::select! {
@@ -103,7 +113,7 @@ impl Driver {
             if time_between(std::mem::replace(&mut last_round, round), round) > STANDSTILL + tick {
                 self.core.handle(Input::StoodStill);
             }
-            self.core.handle(Input::Clock(round.0 - started));
+            self.core.handle(Input::Clock(machine_clock()));
             if ticked {
                 let time_of_day = round.1.duration_since(SystemTime::UNIX_EPOCH);
                 self.core.handle(Input::TimeOfDay(time_of_day.unwrap_or_default()));

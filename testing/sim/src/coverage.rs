@@ -62,6 +62,7 @@ coverage_marks! {
     MembershipAppended: "membership entries appended",
     MembershipChanged: "changes of membership by an operator",
     CopyConfirmed: "old copies that no witness revealed, and that caught up under their own id",
+    LostTime: "nodes that noticed that their machine had lost time",
     Adopted: "rebooted disks that the operator vouched for",
     UndetectableCopy: "left out: unwitnessed rollbacks among too many other faults",
     UndetectableDivergence: "runs cut short: a majority's states had diverged",

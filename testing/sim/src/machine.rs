@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tidemark_core::CpuShares;
+use tidemark_log::Index;
 use tidemark_replica::{Name, Space};
 
 use crate::agenda::Time;
@@ -44,6 +45,12 @@ pub struct Machine {
     pub cpu: CpuShares,
     /// What its clock says. It stands still, and the operator's request has the real time.
     pub time_of_day: Duration,
+    /// How far its monotonic clock is behind, because the whole machine was stopped or restored.
+    pub lost_time: Time,
+    /// Since when that clock has stood still, if it does.
+    pub suspended_at: Option<Time>,
+    /// From here on, its log has entries that a restored leader gave the positions of others.
+    pub fork: Option<Index>,
 }
 
 impl Machine {
@@ -59,7 +66,16 @@ impl Machine {
             will_be_misconfigured: false,
             cpu: AMPLE_CPU,
             time_of_day: Duration::ZERO,
+            lost_time: 0,
+            suspended_at: None,
+            fork: None,
         }
+    }
+
+    /// Reads its monotonic clock, for a process that runs.
+    pub fn read_clock(&mut self, now: Time) -> Time {
+        self.lost_time += self.suspended_at.take().map_or(0, |since| now - since);
+        now - self.lost_time
     }
 
     /// False for a spare that the operator has not started yet.

@@ -91,6 +91,7 @@ impl<C: Client> Core<C> {
             }
             Input::ExtraLogBytes(bytes) => replica.set_extra_log_bytes(bytes),
             Input::Clock(now) => {
+                replica.set_clock(now);
                 policy.set_clock(now);
                 admission.set_clock(now);
             }

@@ -10,6 +10,7 @@ use super::Replica;
 use crate::consensus::RaftRole;
 use crate::context::{Context, Urgency};
 use crate::doubt::{CatchUpTarget, Doubt};
+use crate::lost_time::{Finding, Reading};
 use crate::message::{Body, Content, RaftMessage, position};
 use crate::status::{LeaderDirective, PeerStatus, Stamp};
 use crate::term_check::{Answer, Round, may_confirm};
@@ -27,10 +28,18 @@ impl Replica {
         }
         match message.0 {
             Body::Status(status) => self.handle_status(from, status),
-            Body::Addressed { cluster_id, from, opens, to, content } => {
+            Body::Addressed { cluster_id, from, opens, to, content, clock } => {
                 let is_for_us =
                     (Some(cluster_id), to) == (self.cx.membership().cluster_id(), self.cx.disk());
-                if is_for_us && self.takes_part() && self.note_opens(from, opens) {
+                if is_for_us && let Some(millis) = self.compare_clocks(from, clock, None) {
+                    self.handle_lost_time(millis);
+                }
+                if is_for_us
+                    && self.takes_part()
+                    && self.note_opens(from, opens)
+                    && self.cx.is_in_touch_with(from)
+                {
+                    self.cx.peers.note_heard(from, self.cx.clock);
                     self.handle_addressed(from, content);
                 }
             }
@@ -231,6 +240,8 @@ impl Replica {
             losses: cx.identity.losses.clone(),
             directive: echo
                 .and_then(|echo| leadership.as_mut()?.directive_for(cx, state, echo.disk)),
+            clock: cx.reading(),
+            echoed_clock: cx.peers.clock(to),
         };
         cx.actions.push(Action::Send(to.clone(), Message(Body::Status(Box::new(status)))));
     }
@@ -242,7 +253,7 @@ impl Replica {
         {
             return;
         }
-        let mut replies_at_once = self.cx.peers.note_stamp(from, status.stamp);
+        let mut replies_at_once = self.cx.peers.note_stamp(from, status.stamp, status.clock.millis);
         if replies_at_once {
             self.forget_earlier_process(status.stamp.disk);
         }
@@ -257,11 +268,7 @@ impl Replica {
         if trust::believes(&self.cx, from)
             || (echoed.is_some() && trust::may_be_claimed_by(&self.cx, from, &status))
         {
-            let is_old_copy = |witnessed| self.rollback.is_old_copy(&self.cx, witnessed);
-            if echoed.is_some() && status.witnessed.is_some_and(is_old_copy) {
-                let why = format!("this disk is an old copy: {from} remembers it further along");
-                self.rejoin(Rejoin::NewId, &why);
-            }
+            self.rejoin_if_rolled_back(from, &status, echoed.is_some());
             if !self.cx.has_withdrawn() && !status.has_halted {
                 self.learn_from_status(&status, echoed.is_some());
             }
@@ -274,6 +281,50 @@ impl Replica {
         if replies_at_once {
             self.send_status(from, None);
         }
+    }
+
+    /// A disk that a witness exposes takes a new id. A node that has only lost time counts as rebooted.
+    fn rejoin_if_rolled_back(&mut self, from: &Name, status: &PeerStatus, is_answer: bool) {
+        let echoed = is_answer.then_some(status.echoed_clock);
+        let lost_millis = self.compare_clocks(status.stamp.disk, status.clock, echoed);
+        let testimony = status.witnessed.filter(|_| is_answer);
+        if let Some(witnessed) = testimony.filter(|it| self.rollback.is_old_copy(&self.cx, *it)) {
+            if lost_millis.is_some() || witnessed.process == self.rollback.process() {
+                self.give_up_own_proposals();
+            }
+            let why = format!("this disk is an old copy: {from} remembers it further along");
+            self.rejoin(Rejoin::NewId, &why);
+        } else if let Some(millis) = lost_millis {
+            self.handle_lost_time(millis);
+        }
+    }
+
+    fn handle_lost_time(&mut self, millis: u64) {
+        self.give_up_own_proposals();
+        let why = format!(
+            "this machine has lost {millis} ms against another member's clock, so it was suspended, \
+             or restored from a snapshot"
+        );
+        self.rejoin(Rejoin::Unconfirmed, &why);
+    }
+
+    /// Returns how many milliseconds this machine has lost against a member's clock, if too many.
+    fn compare_clocks(
+        &mut self,
+        member: DiskId,
+        theirs: Reading,
+        echoed: Option<u64>,
+    ) -> Option<u64> {
+        let cx = &mut self.cx;
+        if cx.has_withdrawn() || cx.membership().member(member).is_none() {
+            return None;
+        }
+        match cx.identity.clocks.compare(member, theirs, echoed, cx.clock) {
+            Finding::InStep => {}
+            Finding::FirstComparison => cx.request_save(Urgency::Lazy),
+            Finding::LostTime(millis) => return Some(millis),
+        }
+        None
     }
 
     /// A disk that is rolled back repeats its count of opens, so only its stamp shows the restart.
@@ -291,6 +342,9 @@ impl Replica {
     /// Takes a status that echoes our tick `echoed`. Returns whether it is that process's first.
     fn note_answer(&mut self, from: &Name, echoed: u64, status: Box<PeerStatus>) -> bool {
         let init_request = status.init_request;
+        if self.cx.membership().member(status.stamp.disk).is_some() {
+            self.cx.peers.note_heard(status.stamp.disk, status.echoed_clock);
+        }
         let is_first = self.cx.peers.note_answer(from, echoed, status);
         // The member that passed the request on learns the outcome from our status.
         if let Some(request) = init_request.filter(|_| !self.cx.has_cluster()) {

@@ -8,6 +8,7 @@ mod messages;
 mod storage;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
@@ -49,6 +50,8 @@ pub struct Replica {
     election: Election,
     /// Present while this node leads.
     leadership: Option<Leadership>,
+    /// The last term that this process has led.
+    led_term: Option<Term>,
     /// The last target that a leader has named for this process.
     target: Option<CatchUpTarget>,
     term_checks: FollowerChecks,
@@ -77,6 +80,7 @@ impl Replica {
             outbox: Outbox::default(),
             election,
             leadership: None,
+            led_term: None,
             target: None,
             term_checks: FollowerChecks::new(rollback.process()),
             exchange: StatusExchange::default(),
@@ -138,6 +142,13 @@ impl Replica {
         }
     }
 
+    /// Takes the machine's monotonic clock, as read after whatever is passed on next has arrived. It
+    /// must go on through a pause or a restart of the process.
+    pub fn set_clock(&mut self, now: Duration) {
+        self.cx.clock = now.as_millis() as u64;
+        self.cx.peers.note_clock(self.cx.clock);
+    }
+
     /// Takes the time of day, in microseconds since 1970.
     pub fn set_time_of_day(&mut self, micros: u64) {
         self.cx.time_of_day = micros;
@@ -192,6 +203,7 @@ impl Replica {
             let opening = Position { term, index: leadership.opening() };
             self.target = Some(CatchUpTarget::new(term, opening));
             self.leadership = Some(leadership);
+            self.led_term = Some(term);
         }
     }
 
@@ -246,6 +258,7 @@ impl Replica {
         }
         match rejoin {
             Rejoin::WithState => tracing::info!("{why}; starting again"),
+            Rejoin::Unconfirmed => tracing::warn!("{why}; starting again, as after a reboot"),
             Rejoin::NewId => tracing::warn!("{why}; rejoining as a learner under a new id"),
             Rejoin::Wipe => tracing::error!("{why}; setting the log and state aside to rejoin"),
         }

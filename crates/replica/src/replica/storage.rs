@@ -74,12 +74,39 @@ impl Replica {
     /// Stops leading, and removes the entries from a corrupt one on. The doubt is saved first.
     pub(super) fn truncate_corrupt_tail(&mut self, from: Index) {
         tracing::error!("in doubt: entry {from} is damaged, and too few other members have it");
-        let last = self.cx.last();
-        self.step_down();
-        self.target = None;
         self.state.note_corruption_removed(from);
+        self.doubt_tail();
+        self.truncate_tail(from);
+    }
+
+    /// A node that may have been restored keeps none of the uncommitted entries that it has proposed.
+    ///
+    /// A leads, commits a sale as entry 10, and is restored to before it. A gives index 10 to another
+    /// sale before it notices. Both have the same term, so no later leader would replace A's entry.
+    pub(super) fn give_up_own_proposals(&mut self) {
+        mutant!(KeepProposalsAfterLostTime => return);
+        self.reconcile();
+        let (cx, first_uncommitted) = (&self.cx, self.cx.raft.commit_index() + 1);
+        let has_led_term = cx.raft.vote() == Some(cx.disk().0) && cx.last().term == cx.raft.term();
+        if cx.has_withdrawn() || !has_led_term || first_uncommitted > cx.last().index {
+            return;
+        }
+        // Only the process that led knows exactly how far it has committed.
+        if self.led_term != Some(self.term()) {
+            self.doubt_tail();
+        }
+        self.truncate_tail(first_uncommitted);
+    }
+
+    fn doubt_tail(&mut self) {
+        let last = self.cx.last();
         self.cx.identity.doubt.enter_for_corruption(last);
         self.cx.request_save(Urgency::Binding);
+    }
+
+    fn truncate_tail(&mut self, from: Index) {
+        self.step_down();
+        self.target = None;
         self.reconcile();
         self.cx.durability.truncate_suffix(from, &mut self.cx.actions);
         self.cx.raft.truncate_suffix(from);

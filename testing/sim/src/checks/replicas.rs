@@ -172,6 +172,12 @@ impl ReplicaChecker<'_> {
             self.coverage.hit(machine, CoverageMark::JoinedWithState);
             return Ok(());
         }
+        if rejoin == Rejoin::Unconfirmed {
+            let has_cause = self.machines[machine].lost_time > 0;
+            require!(has_cause, NoFalseAlarm, "n{machine} says that it has lost time");
+            self.coverage.hit(machine, CoverageMark::LostTime);
+            return Ok(());
+        }
         let gives_up_data = (self.mode, rejoin) == (Mode::Strict, Rejoin::Wipe);
         require!(
             !gives_up_data,

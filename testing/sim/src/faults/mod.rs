@@ -51,6 +51,8 @@ pub enum Fault {
     CrashAfter { machine: usize, changes: u64 },
     /// The process is frozen.
     Pause { machine: usize, lasts: Time },
+    /// The whole machine is frozen, and its clocks with it.
+    Suspend { machine: usize, lasts: Time },
 
     /// Messages are lost in one direction.
     Cut { from: MachineSet, to: MachineSet, lasts: Time },
@@ -111,6 +113,7 @@ impl Fault {
     }
 
     /// Makes the fault happen now.
+    #[expect(clippy::too_many_lines, reason = "it is a table")]
     pub fn apply(self, world: &mut World) -> Checked {
         note!("FAULT {self:?}");
         let now = world.now();
@@ -136,6 +139,13 @@ impl Fault {
                 it.paused_until = if it.process.is_some() { now + lasts } else { 0 };
                 if let Some(process) = &mut it.process {
                     process.has_stood_still |= lasts > STANDSTILL;
+                }
+            }
+            Self::Suspend { machine, lasts } => {
+                let it = &mut world.machines[machine];
+                if it.process.is_some() {
+                    it.paused_until = now + lasts;
+                    it.suspended_at.get_or_insert(now);
                 }
             }
 

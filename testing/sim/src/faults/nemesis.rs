@@ -281,7 +281,12 @@ impl Nemesis {
     }
 
     fn pause(&mut self, world: &mut World) {
-        let fault = Fault::Pause { machine: self.victim(world), lasts: self.draw_duration() };
+        let (machine, lasts) = (self.victim(world), self.draw_duration());
+        let fault = if lasts.is_multiple_of(2) {
+            Fault::Pause { machine, lasts }
+        } else {
+            Fault::Suspend { machine, lasts }
+        };
         world.inject_after(0, fault);
     }
 

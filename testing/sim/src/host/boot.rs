@@ -105,6 +105,9 @@ impl World {
 
     pub fn boot(&mut self, machine: usize) -> Checked {
         self.machines[machine].boot_at = None;
+        if let Some(fork) = self.machines[machine].fork {
+            return broken!(OneHistory, "n{machine} starts with a second entry {fork} of one term");
+        }
         let now = self.now();
         if self.disks.apply_pending(machine, now, &self.plan, &mut self.rng) {
             self.history.note_possible_loss(machine, now);
@@ -225,6 +228,7 @@ impl World {
             join,
             has_data_set_aside: false,
             listen_ticks: LISTEN_TICKS,
+            silence_max: crate::agenda::as_duration(crate::faults::STANDSTILL),
             window: plan.window,
             retain_bytes: plan.retain_bytes,
             pin_bytes_max: plan.pin_bytes_max,

@@ -43,7 +43,13 @@ impl World {
         match &op {
             Op::Append(entries) => {
                 for entry in entries {
-                    self.history.note_entry(process.last, entry, self.now())?;
+                    let noted = self.history.note_entry(process.last, entry, self.now());
+                    if noted.is_err() && process.is_restored && process.core.replica().is_leader() {
+                        // It cannot know better. But no other log, and no later process, may have this.
+                        self.machines[machine].fork.get_or_insert(entry.index);
+                    } else {
+                        noted?;
+                    }
                     process.last = entry.position();
                     if entry.kind == Kind::Membership as u8 {
                         check_proposer(process, entry.position())?;
@@ -55,6 +61,7 @@ impl World {
             }
             Op::TruncateSuffix { from } => {
                 note!("truncates its log from {from} on; it ended at {}", At(process.last));
+                self.machines[machine].fork.take_if(|fork| *fork >= *from);
                 process.last = self.history.ancestor(process.last, *from - 1);
                 self.coverage.hit(machine, CoverageMark::SuffixTruncated);
             }

@@ -94,6 +94,7 @@ impl Lanes {
 }
 
 /// One run of a node, from its boot to its stop.
+#[expect(clippy::struct_excessive_bools, reason = "they are independent facts")]
 pub struct Process {
     pub machine: usize,
     pub core: RecordingCore,
@@ -110,6 +111,8 @@ pub struct Process {
     pub is_misconfigured: bool,
     /// It has been paused for a long time, and has yet to be told.
     pub has_stood_still: bool,
+    /// It goes on from an image of its machine.
+    pub is_restored: bool,
     lanes: Lanes,
     /// Whether a [`Work::Poll`] is on the agenda.
     polling: bool,
@@ -135,6 +138,7 @@ impl Process {
             log_threads: LogThreads::default(),
             is_misconfigured: false,
             has_stood_still: false,
+            is_restored: false,
             lanes: Lanes::new(),
             polling: false,
             links: MachineSet::NONE,
@@ -201,7 +205,9 @@ impl World {
         if std::mem::take(&mut process.has_stood_still) {
             process.core.handle(Input::StoodStill);
         }
-        process.core.handle(Input::Clock(as_duration(self.now())));
+        let now = self.now();
+        let clock = self.machines[machine].read_clock(now);
+        process.core.handle(Input::Clock(as_duration(clock)));
         match work {
             Work::Poll => {
                 process.polling = false;

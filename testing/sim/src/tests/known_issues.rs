@@ -14,7 +14,7 @@ use crate::world::World;
 
 #[test]
 #[should_panic(expected = "loses the committed entries")]
-fn one_machine_that_is_restored_with_its_memory_loses_no_write() {
+fn a_restore_that_looks_exactly_like_a_pause_loses_no_write() {
     let run = |seed| -> Checked {
         // The second world goes the same way as the first, and stops at the moment of the snapshot.
         let [mut world, mut then] =

@@ -8,8 +8,8 @@ use tidemark_mutant::Mutant;
 use super::scenario::CAUGHT;
 use super::seeds::threads;
 use super::{
-    doubt, fetch, health, membership, outcomes, overload, reads, reboots, recovery, senders,
-    slow_leader,
+    doubt, fetch, health, membership, outcomes, overload, reads, reboots, recovery, restores,
+    senders, slow_leader,
 };
 use crate::soak::Soak;
 
@@ -117,6 +117,8 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
             membership::a_voter_that_holds_two_changes_does_not_campaign_among_the_voters_from_before_both
         }
         Mutant::EndDoubtBeforeDurable => doubt::a_doubt_lasts_until_the_entries_that_end_it_are_durable,
+        Mutant::IgnoreLostTime => restores::one_machine_that_is_restored_with_its_memory_loses_no_write,
+        Mutant::HearAfterSilence | Mutant::KeepProposalsAfterLostTime => restores::a_leader_that_is_restored_with_its_memory_gives_no_index_to_a_second_write,
         Mutant::NoFence => {
             recovery::an_old_majority_that_returns_finds_its_successor_and_sells_nothing
         }

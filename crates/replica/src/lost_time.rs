@@ -1,0 +1,169 @@
+//! Notices that this machine may have been restored from a snapshot with its memory.
+//!
+//! Such a process goes on as if nothing had happened, and has forgotten all that it did after the
+//! snapshot. But its machine's monotonic clock goes on from the snapshot too, so it has *lost time*
+//! against the clock of every other machine. A process that was paused or cut off has lost none.
+//!
+//! Two rules make use of that. A node that [has lost time](Clocks::compare) starts again, as it would
+//! after a reboot. And until it has had the chance to notice, the others [ignore it](is_in_touch).
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tidemark_mutant::mutant;
+
+use crate::ids::DiskId;
+use crate::membership::Membership;
+
+/// No machine is restored in less time than this. Taking a snapshot usually stops it for less.
+const LOST_MILLIS_MAX: u64 = 1000;
+/// The rates of two sound clocks differ by less than one part in this many.
+const DRIFT_DIVISOR: u64 = 1000;
+
+/// A reading of a machine's monotonic clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Reading {
+    /// The boot of that machine. Readings of different boots cannot be compared.
+    pub boot: u64,
+    pub millis: u64,
+}
+
+/// A peer's clock showed `theirs` no earlier than this machine's showed `ours`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Comparison {
+    ours: u64,
+    theirs: Reading,
+}
+
+impl Comparison {
+    /// The most that the peer's clock can show when ours shows `now`.
+    fn limit_at(self, now: u64) -> u64 {
+        let elapsed = now.saturating_sub(self.ours);
+        self.theirs.millis.saturating_add(elapsed + elapsed / DRIFT_DIVISOR)
+    }
+}
+
+/// What a member's clock says about this machine's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Finding {
+    /// Nothing is amiss.
+    InStep,
+    /// The two have been compared for the first time since either machine booted.
+    FirstComparison,
+    /// This machine's clock has lost at least so many milliseconds.
+    LostTime(u64),
+}
+
+/// How each member's clock has stood to this machine's. It is saved, because the process may restart
+/// between a restore and the first status that would show it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Clocks {
+    boot: u64,
+    members: BTreeMap<DiskId, Comparison>,
+}
+
+impl Clocks {
+    pub fn boot(&self) -> u64 {
+        self.boot
+    }
+
+    /// Forgets the comparisons if they were made in another boot, or have shown lost time already.
+    pub fn note_start(&mut self, boot: u64, was_rolled_back: bool) {
+        if boot != self.boot || was_rolled_back {
+            *self = Self { boot, members: BTreeMap::new() };
+        }
+    }
+
+    pub fn keep_only(&mut self, membership: &Membership) {
+        self.members.retain(|disk, _| membership.member(*disk).is_some());
+    }
+
+    /// Takes a member's reading, which arrives when our clock shows `now`. It may answer a status that
+    /// we sent at `echoed`. No delay of any message can make this find lost time.
+    ///
+    /// A, B and C commit entry 10, and C is then restored to before it. If C still counted in full, it
+    /// would elect a leader with D and E, and none of the three has entry 10.
+    pub fn compare(
+        &mut self,
+        member: DiskId,
+        theirs: Reading,
+        echoed: Option<u64>,
+        now: u64,
+    ) -> Finding {
+        let known = self.members.get(&member).filter(|it| it.theirs.boot == theirs.boot);
+        let limit = known.map(|known| known.limit_at(now));
+        let lost = limit.map_or(0, |limit| theirs.millis.saturating_sub(limit));
+        mutant!(IgnoreLostTime => if lost > LOST_MILLIS_MAX { return Finding::InStep });
+        if lost > LOST_MILLIS_MAX {
+            return Finding::LostTime(lost);
+        }
+        let Some(new) = echoed.map(|ours| Comparison { ours, theirs }) else {
+            return Finding::InStep;
+        };
+        if limit.is_none_or(|limit| new.limit_at(now) <= limit) {
+            self.members.insert(member, new);
+        }
+        if limit.is_none() { Finding::FirstComparison } else { Finding::InStep }
+    }
+}
+
+/// After a long silence, a node takes only statuses from a member, until that member has echoed a
+/// recent one. `heard_at` is when it was last heard while in touch, or when we sent what it echoed.
+///
+/// A leads, commits a sale as entry 10 with B and C, and is restored to before it. A gives index 10 to
+/// another sale. If D and E stored that before A had seen their clocks, two different entries would have
+/// the same term and index, and Raft would take them for one.
+pub(crate) fn is_in_touch(heard_at: u64, now: u64, silence_millis_max: u64) -> bool {
+    mutant!(HearAfterSilence => return true);
+    now.saturating_sub(heard_at) <= silence_millis_max
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PEER: DiskId = DiskId(1);
+
+    /// The peer's clock is 5 s ahead of ours, and was compared when ours showed 100 ms.
+    fn compared() -> Clocks {
+        let mut clocks = Clocks::default();
+        assert_eq!(clocks.compare(PEER, at(5100), Some(100), 100), Finding::FirstComparison);
+        clocks
+    }
+
+    fn at(millis: u64) -> Reading {
+        Reading { boot: 7, millis }
+    }
+
+    #[test]
+    fn time_is_lost_only_if_the_peers_clock_has_run_further_than_ours() {
+        assert_eq!(compared().compare(PEER, at(65_000), None, 60_000), Finding::InStep);
+        assert_eq!(compared().compare(PEER, at(65_000), None, 200), Finding::LostTime(59_800));
+    }
+
+    #[test]
+    fn neither_a_late_status_nor_drift_nor_a_reboot_looks_like_lost_time() {
+        let mut clocks = Clocks::default();
+        clocks.compare(PEER, at(5100), Some(100), 30_000);
+        assert_eq!(clocks.compare(PEER, at(35_100), None, 30_100), Finding::InStep);
+
+        let day = 86_400_000;
+        assert_eq!(
+            compared().compare(PEER, at(5000 + day + day / 2000), None, day),
+            Finding::InStep
+        );
+
+        let moved = Reading { boot: 8, millis: day };
+        assert_eq!(compared().compare(PEER, moved, Some(200), 200), Finding::FirstComparison);
+        let mut rebooted = compared();
+        rebooted.note_start(1, false);
+        assert_eq!(rebooted.compare(PEER, at(day), None, 0), Finding::InStep);
+    }
+
+    #[test]
+    fn a_stale_echo_does_not_hide_lost_time() {
+        let mut clocks = compared();
+        clocks.compare(PEER, at(65_000), Some(100), 60_000);
+        assert!(matches!(clocks.compare(PEER, at(70_000), None, 60_000), Finding::LostTime(_)));
+    }
+}

@@ -1,0 +1,131 @@
+//! One machine is restored from a snapshot with its memory, and nobody who is up can expose it.
+
+use tidemark_log::Mode::{Relaxed, Strict};
+use tidemark_mutant::Mutant;
+
+use super::doubt::catches;
+use super::scenario::{A_WHILE, Scenario, breaks, heals};
+use crate::agenda::TICK;
+use crate::clients::RequestKind;
+use crate::coverage::CoverageMark;
+use crate::faults::{Fault, STANDSTILL, Stop};
+use crate::plan::Plan;
+use crate::violation::{Checked, Promise, require};
+use crate::world::World;
+
+impl World {
+    /// Lets five machines come to rest. Returns them, the leader first, with an image of them all.
+    ///
+    /// The same seed gives the same run, so a second world that stops here holds exact images.
+    pub fn rest_and_take_images(&mut self) -> Checked<([usize; 5], Self)> {
+        let mut images = Self::new(self.plan.clone());
+        images.clients.stop();
+        while images.steps() < self.steps() {
+            images.step()?;
+        }
+        for world in [&mut *self, &mut images] {
+            world.come_to_rest::<5>()?;
+            world.run_for(A_WHILE)?;
+        }
+        Ok((self.leader_first(), images))
+    }
+
+    /// The machine is gone for a while, and then goes on from its image, with the clock that it had.
+    fn restore(&mut self, machine: usize, images: &mut Self) -> Checked {
+        self.switch_off(&[machine])?;
+        self.run_for(STANDSTILL)?;
+        let images_at = images.now();
+        self.take_machines(images, &[machine]);
+        self.machines[machine].lost_time = self.now() - images_at;
+        self.machines[machine].process.as_mut().expect("the image runs").is_restored = true;
+        Ok(())
+    }
+}
+
+fn follower_meets_two_behind(world: &mut World, restarts: bool) -> Checked {
+    let ([leader, holder, restored, behind @ ..], mut images) = world.rest_and_take_images()?;
+    world.isolate(&behind);
+    world.write(leader, 3)?;
+    world.switch_off(&[leader, holder])?;
+    world.restore(restored, &mut images)?;
+    if restarts {
+        world.restart(&[restored], Stop::Kill, &[])?;
+    }
+    world.isolate_only(&[]);
+    world.run_for(3 * A_WHILE)?;
+    bring_back(world, holder)
+}
+
+/// Otherwise the operator would vouch for the restored machine, so that a bare majority can serve.
+fn bring_back(world: &mut World, holder: usize) -> Checked {
+    world.restart(&[holder], Stop::PowerLoss, &[])?;
+    world.run_for(2 * A_WHILE)
+}
+
+#[test]
+pub fn one_machine_that_is_restored_with_its_memory_loses_no_write() {
+    let scenarios: [Scenario; 2] = [
+        |world| follower_meets_two_behind(world, false),
+        |world| follower_meets_two_behind(world, true),
+    ];
+    for scenario in scenarios {
+        catches(Mutant::IgnoreLostTime, Promise::Durability, &Plan::plain(Strict, 5), scenario);
+    }
+}
+
+#[test]
+pub fn a_leader_that_is_restored_with_its_memory_gives_no_index_to_a_second_write() {
+    let scenario: Scenario = |world| {
+        let ([leader, first, second, behind @ ..], mut images) = world.rest_and_take_images()?;
+        world.isolate(&behind);
+        world.write(leader, 3)?;
+        world.switch_off(&[first, second])?;
+        world.restore(leader, &mut images)?;
+        world.network.drop_if(move |_, to, _| to == leader);
+        world.isolate_only(&[]);
+        for _ in 0..5 {
+            world.request(leader, RequestKind::Put);
+        }
+        world.run_for(4 * TICK)?;
+        world.network.remove_filter();
+        world.run_for(A_WHILE)?;
+        bring_back(world, first)
+    };
+    let plan = Plan::plain(Strict, 5);
+    catches(Mutant::HearAfterSilence, Promise::OneHistory, &plan, scenario);
+    breaks(Promise::OneHistory, Mutant::KeepProposalsAfterLostTime, &plan, scenario);
+}
+
+#[test]
+fn a_bare_majority_serves_again_after_a_long_pause_or_partition() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let [leader, follower, other, absent @ ..] = world.come_to_rest::<5>()?;
+        world.switch_off(&absent)?;
+        for machine in [leader, follower] {
+            world.inject(Fault::Pause { machine, lasts: 2 * A_WHILE })?;
+            world.run_for(3 * A_WHILE)?;
+            world.write(other, 1)?;
+        }
+        world.isolate(&[follower]);
+        world.run_for(2 * A_WHILE)?;
+        world.isolate_only(&[]);
+        world.run_for(A_WHILE)?;
+        world.write(follower, 1)
+    });
+}
+
+#[test]
+fn a_machine_that_was_suspended_counts_as_rebooted_and_keeps_its_id() {
+    for mode in [Strict, Relaxed] {
+        heals(&Plan::plain(mode, 3), |world| {
+            let [machine, ..] = world.come_to_rest::<3>()?;
+            let id = world.node(machine).identity().disk;
+            world.inject(Fault::Suspend { machine, lasts: A_WHILE })?;
+            world.run_for(3 * A_WHILE)?;
+            let has_noticed = world.coverage.count(CoverageMark::LostTime) == 1;
+            require!(has_noticed, OldDisk, "it did not notice exactly once");
+            require!(world.node(machine).identity().disk == id, NoFalseAlarm, "it has a new id");
+            world.write(machine, 1)
+        });
+    }
+}
