@@ -15,6 +15,7 @@ pub const NEXT_STEPS: &str = "Start its node, start every other member in --init
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("directory").required(true)))]
+#[expect(clippy::struct_excessive_bools, reason = "they are flags")]
 pub struct Args {
     /// The data directory of a stopped node
     #[arg(group = "directory")]
@@ -40,6 +41,9 @@ pub struct Args {
     /// Set this node's data aside, after which it counts as empty
     #[arg(long, conflicts_with_all = ["adopt", "accept_loss"])]
     rejoin: bool,
+    /// Lift a halt for a recovered cluster that was only a rehearsal, and has been stopped
+    #[arg(long, conflicts_with_all = ["adopt", "accept_loss", "rejoin"])]
+    resume: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -52,6 +56,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return Ok(());
     }
     let recovery = Recovery::open(&dir, &runtime_dir)?;
+    if args.resume {
+        recovery.resume()?;
+        println!(
+            "Start the node as usual. It halts again if it finds a recovered cluster at a member's address."
+        );
+        return Ok(());
+    }
     if args.adopt {
         println!("Adopted as member {}. Start the node as usual.", recovery.adopt()?);
         return Ok(());

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_kv::{Draft, Prefetched, Progress};
 use tidemark_log::{Entry, Index, Notice, Position};
-use tidemark_replica::{Lineage, Name, Space, Stall};
+use tidemark_replica::{Name, SeededNode, Space, Stall};
 
 use crate::admission::NewCall;
 use crate::call::{Answer, Origin};
@@ -22,9 +22,11 @@ pub enum Input<'a, C> {
 
     /// A message has arrived from the node that calls itself by this name.
     Message(&'a Name, PeerMessage),
-    /// An attempt to connect to this node's address has ended. If a node of a cluster answered, this
-    /// has that cluster's lineage. The host dials again if that lineage may have changed.
-    Dialled(&'a Name, Option<Lineage>),
+    /// An attempt to connect to this node, at that address, has ended. If a node of a cluster that was
+    /// made from a seed answered, this has it. The host dials again if its lineage may have changed.
+    Dialled(&'a Name, &'a str, Option<SeededNode>),
+    /// The host has refused a caller of this name, whose cluster has this id and a leader.
+    Refused(&'a Name, u64),
     /// Messages to this node will now be delivered.
     Connected(&'a Name),
     /// Messages to this node may have been lost, and later ones would be.

@@ -190,6 +190,12 @@ declare_mutants! {
     ServeBeforeDialling,
     /// A node that has stood still goes on at once.
     ServeOnWaking,
+    /// A successor that answered under a member's name counts, whatever address was dialled.
+    FenceByNameAlone,
+    /// Any later membership lifts a halt for a successor.
+    LiftHaltOnAnyChange,
+    /// `init` overlooks a live cluster whose calls are refused.
+    IgnoreRefusedCallers,
     /// A node whose machine has lost time goes on as it was.
     IgnoreLostTime,
     /// Such a node keeps the uncommitted entries that it has proposed.

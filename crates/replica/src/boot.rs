@@ -18,7 +18,7 @@ use bytes::Bytes;
 use tidemark_log::{Copied, Found, Meta, Mode, Position, Term, Verdict};
 use tidemark_mutant::mutant;
 
-use crate::{Config, DiskId, Doubt, Identity, Membership, Name, Rejoin, rollback};
+use crate::{Config, DiskId, Doubt, Halt, Identity, Membership, Name, Rejoin, rollback};
 
 /// What the host found in the state directory.
 #[derive(Clone, Debug, Default)]
@@ -99,6 +99,7 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
     if let Some(mode) = identity.mode().filter(|mode| *mode != config.mode) {
         return Err(BootError::OtherMode(mode));
     }
+    identity.halt.take_if(|halt| matches!(halt, Halt::MaybeReplaced(_)));
     let rejoin = identity.rejoin.take();
     if rejoin == Some(Rejoin::Wipe) {
         return Ok(Boot::Wipe);
@@ -127,7 +128,7 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
     if let Some(why) = copied {
         tracing::warn!("this disk may be an old copy ({why}); rejoining under a new id");
     }
-    note_verdict(config, found, &mut identity);
+    note_verdict(config.mode, found, &mut identity);
     rollback::note_start(&mut identity, process, (term, vote.is_some()), found.terms.last().index);
     let has_lost_time = rejoin == Some(Rejoin::Unconfirmed);
     identity.clocks.note_start(found.boot_id, has_lost_time || rejoin == Some(Rejoin::NewId));
@@ -187,6 +188,38 @@ pub fn adopt(found: &Found, mut identity: Identity) -> Result<(DiskId, Meta), Ad
     Ok((identity.disk, Meta { term, vote, host: identity.encode() }))
 }
 
+/// Why a halt cannot be lifted. Nothing has been changed.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum ResumeError {
+    #[error(
+        "this node has not halted for a recovered cluster: see \"A node has halted\" in the runbook"
+    )]
+    NotReplaced,
+    #[error("this directory is a copy: start its node once, stop it, and run this command again")]
+    Copy,
+}
+
+/// The operator says that the successor for which this node has halted was only a rehearsal, and is
+/// gone. Returns what to accept its log with.
+///
+/// That vouches for nothing else. The node halts again if it finds a successor at its next start.
+pub fn resume(found: &Found, mut identity: Identity) -> Result<Meta, ResumeError> {
+    let is_replaced = |halt: &mut Halt| matches!(halt, Halt::Replaced(_) | Halt::MaybeReplaced(_));
+    let mode = identity.halt.take_if(is_replaced).and(identity.mode());
+    let mode = mode.ok_or(ResumeError::NotReplaced)?;
+    // Opening the log hides the signs of a copy, of a reboot and of damage from the next start.
+    if found.copied.is_some() {
+        return Err(ResumeError::Copy);
+    }
+    if !found.is_vouched_for {
+        identity.doubt.note_reboot();
+    }
+    note_verdict(mode, found, &mut identity);
+    identity.seed_heard = None;
+    Ok(Meta { host: identity.encode(), ..found.meta.clone() })
+}
+
 /// Files that were copied may be the latest all the same. A witness or the runtime directory knows better.
 fn is_known_to_be_old(rejoin: Option<Rejoin>, copied: Option<&Copied>) -> bool {
     rejoin == Some(Rejoin::NewId) || copied == Some(&Copied::RuntimeIsAhead)
@@ -210,7 +243,7 @@ fn belongs_elsewhere(state: &StateFound, ours: &Membership) -> bool {
 }
 
 /// Records what the log may have lost.
-fn note_verdict(config: &Config, found: &Found, identity: &mut Identity) {
+fn note_verdict(mode: Mode, found: &Found, identity: &mut Identity) {
     match &found.verdict {
         Verdict::Clean => {}
         Verdict::Torn { path, offset } => {
@@ -220,7 +253,7 @@ fn note_verdict(config: &Config, found: &Found, identity: &mut Identity) {
             tracing::warn!("in doubt: {reason}. This node's vote is limited until it catches up");
         }
     }
-    let ack_mark = Doubt::ack_mark_for(found, config.mode);
+    let ack_mark = Doubt::ack_mark_for(found, mode);
     identity.doubt = identity.doubt.after_restart();
     // An id that has never been a member has acknowledged nothing, but the one before it may have.
     if identity.has_joined {

@@ -7,26 +7,63 @@
 //! Only a node's own dialling counts, and only at the address of a member. So a copy that is served
 //! on other ports, for a rehearsal, stops nobody. If the old nodes cannot reach any node of the new
 //! cluster, nothing stops them but the operator.
+//!
+//! A rehearsal is a successor too, and may come to answer at a member's address by mistake. A node
+//! then stops all the same, but not for good:
+//!
+//! | The successor | The halt ends |
+//! |---|---|
+//! | Has another address on record for the node that answered | At the next start |
+//! | Is at the address of a member that [has been removed since](is_lifted_by) | When a member says so |
+//! | Is any other | With [`recover --resume`](crate::resume) |
+//!
+//! Each of these leads to a start, at which the node dials every member again.
 
 use std::collections::BTreeMap;
 
 use tidemark_mutant::mutant;
 
 use crate::context::Context;
+use crate::identity::Halt;
 use crate::ids::Name;
-use crate::membership::{Lineage, Member};
+use crate::membership::{Lineage, Member, Membership};
+
+/// A node of a cluster that was made from a seed, as it introduces itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SeededNode {
+    /// Its cluster's lineage.
+    pub lineage: Lineage,
+    /// The peer address that its cluster has on record for it, if any.
+    pub seat: Option<String>,
+}
+
+/// The last attempt to connect to a name.
+struct Dialled {
+    address: String,
+    found: Option<SeededNode>,
+}
 
 #[derive(Default)]
 pub(crate) struct Fence {
-    /// The names that this process has dialled, each with the cluster that answered last, if any.
-    dialled: BTreeMap<Name, Option<Lineage>>,
+    dialled: BTreeMap<Name, Dialled>,
     /// The tick at which this process last woke from standing still.
     woke_at: Option<u64>,
 }
 
 impl Fence {
-    pub fn note_dialled(&mut self, name: &Name, found: Option<Lineage>) {
-        self.dialled.insert(name.clone(), found);
+    pub fn note_dialled(&mut self, name: &Name, address: &str, found: Option<SeededNode>) {
+        self.dialled.insert(name.clone(), Dialled { address: address.to_owned(), found });
+    }
+
+    /// What was found under a member's name counts only if it was found at that member's address.
+    ///
+    /// A removed machine calls as "F", and says that it is a successor when it is called back. The real
+    /// F is then added on another host. If the name were enough, every member would halt.
+    fn dialled_at(&self, cx: &Context, member: &Member) -> Option<&Dialled> {
+        let dialled = self.dialled.get(&member.name)?;
+        mutant!(FenceByNameAlone => return Some(dialled));
+        let address = cx.config.initial_cluster.get(&member.name).unwrap_or(&member.peer_address);
+        (dialled.address == *address).then_some(dialled)
     }
 
     /// A starting node dials every member once before it takes part.
@@ -37,7 +74,7 @@ impl Fence {
         mutant!(ServeBeforeDialling => return true);
         let needs_dialling = |it: &&Member| it.name != cx.config.name;
         let mut members = cx.membership().members.iter().filter(needs_dialling);
-        members.all(|member| self.dialled.contains_key(&member.name))
+        members.all(|member| self.dialled_at(cx, member).is_some())
     }
 
     pub fn note_standstill(&mut self, now: u64) {
@@ -57,16 +94,36 @@ impl Fence {
         })
     }
 
-    /// A node stops for good if a successor of its cluster answers at the address of a member.
+    /// A node stops if a successor of its cluster answers at the address of a member.
     ///
     /// This is asked again whenever the membership changes, because a connection outlasts that.
-    pub fn successor(&self, cx: &Context) -> Option<(Name, Lineage)> {
+    pub fn successor(&self, cx: &Context) -> Option<(Halt, Lineage)> {
         mutant!(NoFence => return None);
         let ours = cx.membership().lineage()?;
-        let at_members = self.dialled.iter().filter(|(name, _)| cx.membership().has_name(name));
-        let mut found = at_members.filter_map(|(name, found)| Some((name.clone(), (*found)?)));
-        found.find(|(_, found)| found.succeeds(ours))
+        let successors = cx.membership().members.iter().filter_map(|member| {
+            let Dialled { address, found } = self.dialled_at(cx, member)?;
+            let SeededNode { lineage, seat } =
+                found.as_ref().filter(|it| it.lineage.succeeds(ours))?;
+            let is_at_home =
+                seat.as_ref().is_none_or(|it| [address, &member.peer_address].contains(&it));
+            let halt = if is_at_home { Halt::Replaced } else { Halt::MaybeReplaced };
+            Some((halt(member.name.clone()), *lineage))
+        });
+        successors.max_by_key(|(halt, _)| matches!(halt, Halt::Replaced(_)))
     }
+}
+
+/// A halt was a mistake if the cluster has removed the member at whose address the successor answered.
+///
+/// C is away while E is removed, and E's machine is then used for a rehearsal. C returns, and dials E
+/// before it has heard of that. Any other change shows nothing: an old majority that has not reached
+/// its successor changes its membership too.
+pub(crate) fn is_lifted_by(cx: &Context, later: &Membership) -> bool {
+    let Some(Halt::Replaced(name) | Halt::MaybeReplaced(name)) = &cx.identity.halt else {
+        return false;
+    };
+    mutant!(LiftHaltOnAnyChange => return later.supersedes(cx.membership()));
+    later.supersedes(cx.membership()) && !later.has_name(name)
 }
 
 #[cfg(test)]
@@ -80,9 +137,13 @@ mod tests {
     fn only_a_later_cluster_of_the_same_root_at_a_members_address_stops_a_node() {
         let cx = context(Mode::Strict, 3);
         let ours = cx.membership().lineage().unwrap();
-        let is_replaced_by = |name: &Name, found| {
+        let is_replaced_by = |name: &Name, lineage| {
             let mut fence = Fence::default();
-            fence.note_dialled(name, Some(found));
+            fence.note_dialled(
+                name,
+                &format!("{name}:1"),
+                Some(SeededNode { lineage, seat: None }),
+            );
             fence.successor(&cx).is_some()
         };
         let successor = Lineage { first_index: Index(100), ..ours };
@@ -93,11 +154,29 @@ mod tests {
     }
 
     #[test]
+    fn a_successor_stops_a_node_for_good_only_from_its_own_seat_at_the_members_address() {
+        let cx = context(Mode::Strict, 3);
+        let lineage = Lineage { first_index: Index(100), ..cx.membership().lineage().unwrap() };
+        let halt = |dialled, seat: &str| {
+            let mut fence = Fence::default();
+            fence.note_dialled(
+                &name(1),
+                dialled,
+                Some(SeededNode { lineage, seat: Some(seat.into()) }),
+            );
+            fence.successor(&cx).map(|(halt, _)| halt)
+        };
+        assert_eq!(halt("n1:1", "n1:1"), Some(Halt::Replaced(name(1))));
+        assert_eq!(halt("n1:1", "rehearsal:1"), Some(Halt::MaybeReplaced(name(1))));
+        assert_eq!(halt("squatter:1", "n1:1"), None);
+    }
+
+    #[test]
     fn every_other_member_has_to_be_dialled() {
         let (cx, mut fence) = (context(Mode::Strict, 3), Fence::default());
-        fence.note_dialled(&name(1), None);
+        fence.note_dialled(&name(1), "n1:1", None);
         assert!(!fence.has_dialled_all(&cx));
-        fence.note_dialled(&name(2), None);
+        fence.note_dialled(&name(2), "n2:1", None);
         assert!(fence.has_dialled_all(&cx));
     }
 }

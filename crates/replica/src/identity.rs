@@ -25,7 +25,7 @@ use crate::seed::Seed;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Rejoin {
     /// Keep the id and the data. The disk has just joined a cluster with a state that it had before,
-    /// and only a boot can fit such a state to the log.
+    /// or has ended a halt, and only a boot can fit such a state to the log.
     WithState,
     /// Keep the id and the data, and count as rebooted. The machine may have been restored from a
     /// snapshot with its memory.
@@ -36,13 +36,16 @@ pub enum Rejoin {
     Wipe,
 }
 
-/// Why a node has stopped serving for good. It keeps its data until the operator decides.
+/// Why a node has stopped serving. It keeps its data until the operator decides.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Halt {
     /// A successor of its cluster answered at the address of this member.
     Replaced(Name),
     /// What it holds as committed is contradicted, in this way.
     Contradicted(String),
+    /// A successor answered at the address of this member, but belongs at another. This lasts only
+    /// until the next start.
+    MaybeReplaced(Name),
 }
 
 impl fmt::Display for Halt {
@@ -53,7 +56,14 @@ impl fmt::Display for Halt {
                 f,
                 "its cluster has been replaced by a recovered one, which answers at {name}'s \
                  address. To join that cluster, stop this node and run `tidemark recover --rejoin` \
-                 on its data directory"
+                 on its data directory. If that is only a rehearsal, see \"A node has halted\" in the \
+                 runbook"
+            ),
+            Self::MaybeReplaced(name) => write!(
+                f,
+                "its cluster may have been replaced by a recovered one, which answers at {name}'s \
+                 address but was made for another. If that is a rehearsal or the wrong volume, stop \
+                 it and restart this node. Otherwise see \"A node has halted\" in the runbook"
             ),
             Self::Contradicted(how) => write!(
                 f,

@@ -89,10 +89,11 @@ mod watch_limit;
 mod wire;
 
 pub use action::Action;
-pub use boot::{AdoptError, Boot, BootError, Start, StateFound, adopt, boot};
+pub use boot::{AdoptError, Boot, BootError, ResumeError, Start, StateFound, adopt, boot, resume};
 pub use bootstrap::InitError;
 pub use config::{Config, ELECTION_TICKS, WINDOW_DEFAULT};
 pub use doubt::Doubt;
+pub use fence::SeededNode;
 pub use health::{Space, Stall};
 pub use identity::{FormerIdentity, Halt, Identity, Rejoin};
 pub use ids::{DiskId, EmptyName, Name};

@@ -6,6 +6,8 @@
 
 use std::collections::BTreeMap;
 
+use tidemark_mutant::mutant;
+
 use crate::action::Action;
 use crate::config::ELECTION_TICKS;
 use crate::context::Context;
@@ -96,6 +98,22 @@ impl StatusExchange {
             let had_leader_at = status.has_leader.then_some(cx.now).or(earlier);
             let claimant = Claimant { cluster_id, with_our_seat, heard_at: cx.now, had_leader_at };
             self.claimants.insert(from.clone(), claimant);
+        }
+    }
+
+    /// A live cluster holds up `init` even if its calls cannot be heard.
+    ///
+    /// A backup is restored on A, beside new machines that are called B and C. The real B and C still
+    /// serve, and call A, which takes them for copies. `init` would make a successor, and halt them.
+    pub fn note_refused(&mut self, cx: &Context, caller: &Name, cluster_id: u64) {
+        mutant!(IgnoreRefusedCallers => return);
+        if !cx.has_cluster() {
+            let why = format!(
+                "cluster {cluster_id:x} is alive: it has a leader, and calls {} under the name {caller}, \
+                 which belongs to another machine here. Check --initial-cluster, or stop that cluster",
+                cx.config.name
+            );
+            self.stranger = Some((why, cx.now));
         }
     }
 

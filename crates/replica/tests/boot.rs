@@ -6,8 +6,8 @@ use tidemark_log::{
     Copied, FaultDisk, Found, Index, Log, Loss, Meta, Mode, Position, Term, Verdict,
 };
 use tidemark_replica::{
-    AdoptError, Boot, BootError, ClusterConfig, Config, DiskId, Identity, Lineage, Member,
-    Membership, Rejoin, Replica, Role, Seed, Start, StateFound, adopt, boot,
+    AdoptError, Boot, BootError, ClusterConfig, Config, DiskId, Halt, Identity, Lineage, Member,
+    Membership, Rejoin, Replica, ResumeError, Role, Seed, Start, StateFound, adopt, boot, resume,
 };
 
 const ID: DiskId = DiskId(7);
@@ -258,4 +258,21 @@ fn a_former_member_that_starts_with_a_seat_to_take_gives_up_its_id() {
     let start = start(Mode::Strict, &found, StateFound::default());
     let replica = Replica::new(config(Mode::Strict), start, found.terms.clone());
     assert_eq!(replica.identity().rejoin, Some(Rejoin::NewId));
+}
+
+#[test]
+fn resuming_lifts_only_a_halt_for_a_successor_and_vouches_for_nothing() {
+    let halted = |halt| member(Mode::Strict, |identity| identity.halt = Some(halt));
+    let resumed = |found: &Found| {
+        let meta = resume(found, Identity::decode(&found.meta.host).unwrap())?;
+        Ok(Identity::decode(&meta.host).unwrap())
+    };
+    assert_eq!(resumed(&halted(Halt::Contradicted(String::new()))), Err(ResumeError::NotReplaced));
+
+    let mut found = halted(Halt::Replaced("n1".into()));
+    found.verdict = lost(Some(at(4, 30)), true);
+    let Identity { halt, doubt, .. } = resumed(&found).unwrap();
+    assert_eq!((halt, doubt.ack_mark(), doubt.is_confirmed()), (None, Some(at(4, 30)), false));
+    found.copied = Some(Copied::OtherFiles);
+    assert_eq!(resumed(&found), Err(ResumeError::Copy));
 }

@@ -281,7 +281,12 @@ impl Driver {
                     self.core.handle(Input::Message(&from.name, message));
                 }
             }
-            PeerEvent::Dialled(name, found) => self.core.handle(Input::Dialled(&name, found)),
+            PeerEvent::Dialled(name, address, found) => {
+                self.core.handle(Input::Dialled(&name, &address, found));
+            }
+            PeerEvent::Refused(name, cluster_id) => {
+                self.core.handle(Input::Refused(&name, cluster_id))
+            }
             PeerEvent::Up(name) => self.core.handle(Input::Connected(&name)),
             PeerEvent::Down(name) => self.core.handle(Input::Disconnected(&name)),
             PeerEvent::InboundOpened(name) => self.links.hurry(&name),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use tidemark_core::CpuShares;
 use tidemark_log::Index;
-use tidemark_replica::{Name, Space};
+use tidemark_replica::{Name, SeededNode, Space};
 
 use crate::agenda::Time;
 use crate::host::process::Process;
@@ -51,6 +51,8 @@ pub struct Machine {
     pub suspended_at: Option<Time>,
     /// From here on, its log has entries that a restored leader gave the positions of others.
     pub fork: Option<Index>,
+    /// While the machine is down, a rehearsal answers at its address.
+    pub rehearsal: Option<SeededNode>,
 }
 
 impl Machine {
@@ -69,6 +71,7 @@ impl Machine {
             lost_time: 0,
             suspended_at: None,
             fork: None,
+            rehearsal: None,
         }
     }
 

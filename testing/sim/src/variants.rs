@@ -35,7 +35,7 @@ macro_rules! variants {
 
 variants! {
     Input<'_, Caller> {
-        Call, Message, Dialled, Connected, Disconnected, MessagesLost,
+        Call, Message, Dialled, Refused, Connected, Disconnected, MessagesLost,
         Health, ExtraLogBytes, Clock, TimeOfDay, CpuTime, Tick, StoodStill, StepDown,
         Log, LogRead, LogCorrupt,
         Applied, Hash, ApplyBlocked, SnapshotBlocked, SnapshotSaved, CompactionPressure, StateCorrupt,

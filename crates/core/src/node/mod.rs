@@ -70,7 +70,8 @@ impl<C: Client> Core<C> {
                 policy.handle_message(replica, router.outbox(), from, message);
             }
             Input::Message(from, message) => router.handle_message(replica, from, message),
-            Input::Dialled(peer, found) => replica.handle_dialled(peer, found),
+            Input::Dialled(peer, address, found) => replica.handle_dialled(peer, address, found),
+            Input::Refused(caller, cluster_id) => replica.handle_refused(caller, cluster_id),
             Input::Connected(peer) => {
                 replica.handle_link_up(peer);
                 router.handle_connected(replica, peer);

@@ -237,6 +237,16 @@ impl Found {
         Log::start(engine, writer, lock, on_notice)
     }
 
+    /// Makes this a log of its own once it is accepted. It then shares no file in the runtime
+    /// directory with the log that it was copied from.
+    #[must_use]
+    pub fn under_new_id(mut self) -> Self {
+        if let Some(record) = &mut self.plan.record {
+            record.log_id = self.plan.disk.nonce();
+        }
+        self
+    }
+
     /// As [`accept`](Self::accept), for a host that waits for its tickets and needs no notices.
     pub fn open(self, meta: Meta) -> Result<Log> {
         self.accept(meta, drop)

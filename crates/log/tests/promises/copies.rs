@@ -136,3 +136,17 @@ fn on_real_files_a_copy_is_noticed_and_a_rename_is_not() {
     assert_eq!(examine("moved").copied, None);
     assert_eq!(examine("copy").copied, Some(Copied::OtherFiles));
 }
+
+#[test]
+fn a_copy_under_a_new_id_leaves_the_runtime_file_of_its_original_alone() {
+    for has_new_id in [false, true] {
+        let rig = Rig::killed_at(10);
+        let original = rig.disk.copy_dir(&rig.config.dir).unwrap();
+        let copy = rig.examine().unwrap();
+        let copy = if has_new_id { copy.under_new_id() } else { copy };
+        drop(copy.accept_stepped(vote(11)).unwrap());
+        rig.disk.crash();
+        rig.disk.restore_dir(&rig.config.dir, &original, Restore::InPlace).unwrap();
+        assert_eq!(rig.examine().unwrap().copied.is_none(), has_new_id);
+    }
+}

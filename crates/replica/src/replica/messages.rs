@@ -15,8 +15,8 @@ use crate::message::{Body, Content, RaftMessage, position};
 use crate::status::{LeaderDirective, PeerStatus, Stamp};
 use crate::term_check::{Answer, Round, may_confirm};
 use crate::{
-    Action, DiskId, Halt, InitRequest, Lineage, Membership, Message, Name, Rejoin, adoption,
-    bootstrap, rollback, trust,
+    Action, DiskId, Halt, InitRequest, Membership, Message, Name, Rejoin, SeededNode, adoption,
+    bootstrap, fence, rollback, trust,
 };
 
 /// Connections and Raft messages.
@@ -47,19 +47,39 @@ impl Replica {
         self.reconcile();
     }
 
-    /// Tells the replica that an attempt to connect to this name's address has ended. If a node of a
-    /// cluster answered, `found` is that cluster's lineage, whether or not the node let us in.
-    pub fn handle_dialled(&mut self, name: &Name, found: Option<Lineage>) {
-        self.fence.note_dialled(name, found);
+    /// Tells the replica that an attempt to connect to this name, at that address, has ended. If a node
+    /// of a cluster that was made from a seed answered, it is `found`, whether or not it let us in.
+    pub fn handle_dialled(&mut self, name: &Name, address: &str, found: Option<SeededNode>) {
+        self.fence.note_dialled(name, address, found);
         self.halt_if_replaced();
         self.verify();
         self.reconcile();
     }
 
+    /// Tells the replica that the host has refused a caller, whose cluster has a leader.
+    pub fn handle_refused(&mut self, caller: &Name, cluster_id: u64) {
+        self.exchange.note_refused(&self.cx, caller, cluster_id);
+    }
+
     fn halt_if_replaced(&mut self) {
-        if let Some((name, successor)) = self.fence.successor(&self.cx) {
+        if let Some((halt, successor)) = self.fence.successor(&self.cx) {
             self.note_seed(successor.seed_last);
-            self.halt(Halt::Replaced(name));
+            if matches!(halt, Halt::Replaced(_)) && !self.cx.is_rejoining() {
+                self.cx.identity.halt.take_if(|it| matches!(it, Halt::MaybeReplaced(_)));
+            }
+            self.halt(halt);
+        }
+    }
+
+    fn resume_if_halt_was_mistaken(&mut self, status: &PeerStatus) {
+        let is_members_word = self.cx.membership().member(status.stamp.disk).is_some();
+        if is_members_word && fence::is_lifted_by(&self.cx, &status.membership) {
+            self.cx.identity.halt = None;
+            self.cx.identity.seed_heard = None;
+            self.adopt(status.membership.clone());
+            let why =
+                "the recovered cluster that this node found is at no member's address any more";
+            self.rejoin(Rejoin::WithState, why);
         }
     }
 
@@ -269,6 +289,7 @@ impl Replica {
             || (echoed.is_some() && trust::may_be_claimed_by(&self.cx, from, &status))
         {
             self.rejoin_if_rolled_back(from, &status, echoed.is_some());
+            self.resume_if_halt_was_mistaken(&status);
             if !self.cx.has_withdrawn() && !status.has_halted {
                 self.learn_from_status(&status, echoed.is_some());
             }

@@ -267,7 +267,7 @@ impl Replica {
         self.log_writer.save_and_restart(&mut self.cx);
     }
 
-    /// Stops taking part for good, and leaves the log and the state as they are.
+    /// Stops taking part, and leaves the log and the state as they are.
     fn halt(&mut self, halt: Halt) {
         if self.cx.has_withdrawn() {
             return;

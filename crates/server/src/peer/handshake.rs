@@ -11,7 +11,7 @@ use bytes::{BufMut, BytesMut};
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_formats::Announcement;
-use tidemark_replica::{DiskId, Identity, Lineage, Name};
+use tidemark_replica::{DiskId, Identity, Lineage, Name, SeededNode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -54,6 +54,12 @@ pub(crate) struct Hello {
     /// it replaced must learn this even if it is refused.
     #[serde(default)]
     seeded: Option<Lineage>,
+    /// The peer address that the sender's cluster has on record for it.
+    #[serde(default)]
+    seat: Option<String>,
+    /// The id of the sender's cluster, if that has a leader.
+    #[serde(default)]
+    live_cluster: Option<u64>,
     /// Why the sender is about to close a connection that it has accepted, if it is.
     #[serde(default)]
     refusal: Option<String>,
@@ -84,13 +90,13 @@ impl Handshake {
     }
 
     /// Connects to `name` at `address`, and returns the hello of whoever answers there. If that
-    /// node's cluster was made from a seed, `found` is set to its lineage, even if this then fails.
+    /// node's cluster was made from a seed, `found` is set, even if this then fails.
     pub async fn dial(
         &self,
         name: &Name,
         address: &str,
         purpose: Purpose,
-        found: &mut Option<Lineage>,
+        found: &mut Option<SeededNode>,
     ) -> io::Result<(Stream, Hello)> {
         let address: Address = address.parse().map_err(invalid)?;
         self.with_timeout(async {
@@ -100,7 +106,7 @@ impl Handshake {
             let mut stream = self.tls.connect(&address.host, socket).await?;
             self.send_hello(&mut stream, None).await?;
             let hello = receive_hello(&mut stream).await?;
-            *found = hello.seeded;
+            *found = hello.seeded.map(|lineage| SeededNode { lineage, seat: hello.seat.clone() });
             hello.formats.check_compatible().map_err(invalid)?;
             if let Some(refusal) = hello.refusal {
                 return Err(invalid(format!("it refuses this node: {refusal}")));
@@ -135,11 +141,17 @@ impl Handshake {
         Ok(purpose)
     }
 
-    /// Finishes the handshake of an accepted connection.
-    pub async fn accept(&self, socket: TcpStream) -> io::Result<(Stream, Peer)> {
+    /// Finishes the handshake of an accepted connection. If the caller's cluster has a leader, `live` is
+    /// set to the caller's name and that cluster's id, even if this then fails.
+    pub async fn accept(
+        &self,
+        socket: TcpStream,
+        live: &mut Option<(Name, u64)>,
+    ) -> io::Result<(Stream, Peer)> {
         self.with_timeout(async {
             let mut stream = self.tls.accept(socket).await?;
             let hello = receive_hello(&mut stream).await?;
+            *live = hello.live_cluster.map(|cluster_id| (hello.name.clone(), cluster_id));
             let admitted = self.occupants.admit(&hello.name, hello.process);
             // Even a peer that we refuse gets our hello, so that it too can say what is wrong.
             self.send_hello(&mut stream, admitted.as_ref().err()).await?;
@@ -185,12 +197,15 @@ impl Handshake {
     }
 
     async fn send_hello(&self, stream: &mut Stream, refusal: Option<&io::Error>) -> io::Result<()> {
+        let roster = self.roster.borrow().clone();
         let hello = Hello {
             name: self.name.clone(),
             disk: self.disk,
             process: self.occupants.own(),
             formats: Announcement::ours(),
-            seeded: self.roster.borrow().seeded,
+            seeded: roster.seeded,
+            seat: roster.seat.clone(),
+            live_cluster: roster.live_cluster,
             refusal: refusal.map(ToString::to_string),
         };
         let mut bytes = BytesMut::new();

@@ -89,8 +89,13 @@ impl PeerListener {
             TcpStream::from_std(socket.into_std()?)?
         };
         let seeded = self.handshake.roster.borrow().seeded;
-        let handshake = Box::pin(self.handshake.accept(socket));
-        let (stream, peer) = hold(&self.handshaking, from.ip(), handshake).await?;
+        let mut live = None;
+        let handshake = Box::pin(self.handshake.accept(socket, &mut live));
+        let accepted = hold(&self.handshaking, from.ip(), handshake).await;
+        if let Some((name, cluster_id)) = live.filter(|_| accepted.is_err()) {
+            self.events.post(PeerEvent::Refused(name, cluster_id));
+        }
+        let (stream, peer) = accepted?;
         let this = self.clone();
         runtime.spawn(async move {
             if let Err(error) = this.serve(stream, Arc::new(peer), purpose, seeded).await {

@@ -25,7 +25,7 @@ pub(crate) mod values;
 use std::sync::Arc;
 
 use tidemark_core::PeerMessage;
-use tidemark_replica::{Lineage, Name};
+use tidemark_replica::{Name, SeededNode};
 
 pub(crate) use self::handshake::{Handshake, Purpose};
 pub(crate) use self::inbound::PeerListener;
@@ -37,8 +37,10 @@ pub(crate) use self::roster::{Peer, RosterPublisher};
 pub(crate) enum PeerEvent {
     /// Messages have arrived from this peer, in the order in which it sent them.
     Messages(Arc<Peer>, Vec<PeerMessage>),
-    /// An attempt to connect to that name has ended, with the lineage of any cluster found there.
-    Dialled(Name, Option<Lineage>),
+    /// An attempt to connect to that name, at that address, has ended.
+    Dialled(Name, String, Option<SeededNode>),
+    /// A caller of that name was refused, and its cluster, which has that id, has a leader.
+    Refused(Name, u64),
     /// Both of our connections to that name are up.
     Up(Name),
     /// One of our connections to that name has ended, so messages to it may have been lost.

@@ -226,7 +226,7 @@ impl Dialler {
         let Self { handshake, name, address, .. } = self;
         let mut found = None;
         let dialled = handshake.dial(name, address, Purpose::Control, &mut found).await;
-        self.events.post(PeerEvent::Dialled(name.clone(), found));
+        self.events.post(PeerEvent::Dialled(name.clone(), address.clone(), found));
         let (control, hello) = dialled?;
         self.occupancy.set(Some(hello.process));
         let (bulk, _) = handshake.dial(name, address, Purpose::Bulk, &mut None).await?;

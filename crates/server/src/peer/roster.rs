@@ -54,14 +54,25 @@ pub(crate) struct Roster {
     members: BTreeMap<DiskId, Name>,
     /// The lineage of this node's cluster, if that was made from a seed.
     pub seeded: Option<Lineage>,
+    /// The peer address that the membership has for this node's name.
+    pub seat: Option<String>,
+    /// The id of this node's cluster, while that has a leader.
+    pub live_cluster: Option<u64>,
     is_halted: bool,
 }
 
 impl Roster {
     fn of(replica: &Replica, version: u64) -> Self {
         let members = replica.identity().membership.members.iter();
+        let seat = members.clone().find(|member| member.name == replica.identity().name);
         Self {
             version,
+            seat: seat.map(|member| member.peer_address.clone()),
+            live_cluster: replica
+                .identity()
+                .membership
+                .cluster_id()
+                .filter(|_| replica.leader().is_some()),
             addresses: replica.listed_addresses(),
             known_names: replica.known_names(),
             members: members.map(|member| (member.disk, member.name.clone())).collect(),
@@ -144,8 +155,9 @@ pub(crate) type SharedRoster = watch::Receiver<Arc<Roster>>;
 /// The driver's side of the roster.
 pub(crate) struct RosterPublisher {
     current: Arc<Roster>,
-    /// Identifies the membership that `current` was made from, and whether the node had halted.
-    made_from: (Option<ClusterConfig>, Position, bool),
+    /// Identifies the membership that `current` was made from, whether the node had halted, and
+    /// whether it had a leader.
+    made_from: (Option<ClusterConfig>, Position, bool, bool),
     shared: watch::Sender<Arc<Roster>>,
 }
 
@@ -171,9 +183,14 @@ impl RosterPublisher {
     }
 }
 
-fn membership_id(replica: &Replica) -> (Option<ClusterConfig>, Position, bool) {
+fn membership_id(replica: &Replica) -> (Option<ClusterConfig>, Position, bool, bool) {
     let membership = &replica.identity().membership;
-    (membership.cluster, membership.position, replica.identity().halt.is_some())
+    (
+        membership.cluster,
+        membership.position,
+        replica.identity().halt.is_some(),
+        replica.leader().is_some(),
+    )
 }
 
 #[cfg(test)]
@@ -199,8 +216,7 @@ mod tests {
             addresses: seats.map(|(name, address)| (name.into(), address.to_owned())).into(),
             known_names: ["n1", "n2", "n3", "n4"].map(Name::from).into(),
             members: (1..).map(DiskId).zip(seats.map(|(name, _)| name.into())).collect(),
-            seeded: None,
-            is_halted: false,
+            ..Roster::default()
         }
     }
 

@@ -102,6 +102,18 @@ impl Recovery {
         Ok(disk)
     }
 
+    /// Lifts a halt for a recovered cluster that was only a rehearsal.
+    pub fn resume(self) -> Result<(), NodeError> {
+        let Self { found: Some(found), identity, .. } = self else {
+            return Err(refused(
+                "this directory has no identity: check that its volume is mounted",
+            ));
+        };
+        let meta =
+            tidemark_replica::resume(&found, identity).map_err(|why| refused(&why.to_string()))?;
+        Ok(found.open(meta)?.close()?)
+    }
+
     /// Reads the whole state and the log that follows it, and changes nothing. `on_bytes` is called
     /// with the size of each piece.
     pub fn preview(mut self, mut on_bytes: impl FnMut(usize)) -> Result<Preview, NodeError> {
@@ -400,7 +412,8 @@ fn identity_in(found: &Found) -> Result<Option<Identity>, BootError> {
 fn open_as_seed(found: Found, name: Name, seed: Seed) -> Result<Log, NodeError> {
     let identity = Identity::of_seed(name, DiskId::random(&mut fastrand::Rng::new()), seed);
     let meta = Meta { term: found.meta.term, vote: None, host: identity.encode() };
-    Ok(found.open(meta)?)
+    // The seed may be a copy, whose original goes on with the same runtime directory.
+    Ok(found.under_new_id().open(meta)?)
 }
 
 /// The log that this configuration names, on the real disk.

@@ -12,7 +12,7 @@ use crate::cluster::Cluster;
 use crate::coverage::{Coverage, CoverageMark};
 use crate::disks::Disks;
 use crate::host::process::Process;
-use crate::machine::Machine;
+use crate::machine::{Machine, number_of};
 use crate::trace::{At, detail, note};
 use crate::violation::{Checked, require};
 
@@ -218,7 +218,10 @@ impl ReplicaChecker<'_> {
             (process.machine, &process.core.replica().identity().membership);
         let diverged_states = self.disks.iter().filter(|it| it.state_ever_diverged()).count();
         let (has_cause, mark) = match halt {
-            Halt::Replaced(_) => (self.history.is_replaced(membership), CoverageMark::Fenced),
+            Halt::Replaced(name) | Halt::MaybeReplaced(name) => {
+                let has_met_rehearsal = self.machines[number_of(name)].rehearsal.is_some();
+                (self.history.is_replaced(membership) || has_met_rehearsal, CoverageMark::Fenced)
+            }
             Halt::Contradicted(_) => (
                 self.disks[machine].state_ever_diverged()
                     || diverged_states >= membership.majority()

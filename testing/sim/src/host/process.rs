@@ -12,7 +12,7 @@ use tidemark_core::{
 };
 use tidemark_kv::Cost;
 use tidemark_log::{Index, Position, Step, SteppedLog};
-use tidemark_replica::{Pledge, Space, Stall};
+use tidemark_replica::{Pledge, SeededNode, Space, Stall};
 
 use crate::agenda::{TICK, Time, as_duration};
 use crate::checks::replicas::ReplicaSummary;
@@ -23,7 +23,7 @@ use crate::faults::Stop;
 use crate::host::log::LogThreads;
 use crate::host::state::{Applier, StateWork};
 use crate::latency::Latency;
-use crate::machine::{Io, MachineSet, number_of};
+use crate::machine::{Io, MachineSet, address_of, number_of};
 use crate::trace::{detail, note};
 use crate::variants::RecordingCore;
 use crate::violation::{Checked, require};
@@ -356,8 +356,20 @@ impl World {
             let answers =
                 up && !is_frozen && !self.network.is_cut(peer, process.machine, self.now());
             let found = other.process.as_ref().filter(|_| answers);
-            let found = found.and_then(|it| it.core.replica().identity().membership.seeded);
-            process.core.handle(Input::Dialled(&other.name, found));
+            let address = address_of(peer);
+            let lineage = found.and_then(|it| it.core.replica().identity().membership.seeded);
+            let found = lineage.map(|lineage| SeededNode { lineage, seat: Some(address.clone()) });
+            let found = found.or_else(|| other.rehearsal.clone());
+            process.core.handle(Input::Dialled(&other.name, &address, found));
+        }
+        // The server refuses a caller until it has dialled that name itself.
+        let caller = other.process.as_ref().map(|it| it.core.replica());
+        if let Some(caller) = caller.filter(|it| !up && it.is_leader())
+            && !self.network.is_cut(peer, process.machine, self.now())
+            && caller.addresses().contains_key(&self.machines[process.machine].name)
+            && let Some(cluster_id) = caller.identity().membership.cluster_id()
+        {
+            process.core.handle(Input::Refused(&other.name, cluster_id));
         }
         if !up {
             self.lose_link(process, peer);

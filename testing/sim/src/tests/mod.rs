@@ -17,6 +17,7 @@ mod reads;
 mod reboots;
 mod recovery;
 mod regressions;
+mod rehearsals;
 mod restores;
 mod scenario;
 mod seeds;

@@ -8,8 +8,8 @@ use tidemark_mutant::Mutant;
 use super::scenario::CAUGHT;
 use super::seeds::threads;
 use super::{
-    doubt, fetch, health, membership, outcomes, overload, reads, reboots, recovery, restores,
-    senders, slow_leader,
+    doubt, fetch, health, membership, outcomes, overload, reads, reboots, recovery, rehearsals,
+    restores, senders, slow_leader,
 };
 use crate::soak::Soak;
 
@@ -119,6 +119,9 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::EndDoubtBeforeDurable => doubt::a_doubt_lasts_until_the_entries_that_end_it_are_durable,
         Mutant::IgnoreLostTime => restores::one_machine_that_is_restored_with_its_memory_loses_no_write,
         Mutant::HearAfterSilence | Mutant::KeepProposalsAfterLostTime => restores::a_leader_that_is_restored_with_its_memory_gives_no_index_to_a_second_write,
+        Mutant::FenceByNameAlone => rehearsals::a_successor_that_was_found_under_a_future_members_name_halts_nobody,
+        Mutant::LiftHaltOnAnyChange => rehearsals::a_halt_ends_when_that_member_turns_out_to_be_removed_and_after_no_other_change,
+        Mutant::IgnoreRefusedCallers => recovery::no_cluster_is_made_from_a_seed_beside_a_live_one_whose_calls_it_refuses,
         Mutant::NoFence => {
             recovery::an_old_majority_that_returns_finds_its_successor_and_sells_nothing
         }

@@ -14,6 +14,7 @@ use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
 use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
+use crate::machine::MachineSet;
 use crate::plan::Plan;
 use crate::recovery::{accept_loss, rejoin};
 use crate::violation::{Checked, Promise, require};
@@ -116,6 +117,22 @@ pub fn no_cluster_is_made_from_a_seed_beside_a_live_one() {
         let has_cluster = world.replica(recovered).is_none_or(|it| it.identity().mode().is_some());
         require!(!has_cluster, OneHistory, "a second cluster was made beside the first");
         world.write(leader, 3)?;
+        switch_off(world, &[recovered])?;
+        rejoin(world, recovered)?;
+        world.boot(recovered)
+    });
+}
+
+#[test]
+pub fn no_cluster_is_made_from_a_seed_beside_a_live_one_whose_calls_it_refuses() {
+    catches(Mutant::IgnoreRefusedCallers, Promise::OneHistory, &Plan::plain(Strict, 3), |world| {
+        let [leader, recovered, _] = world.leader_first();
+        world.write(leader, 3)?;
+        world.network.cut(MachineSet::of([recovered]), MachineSet::ALL, LONG);
+        world.network.drop_if(move |_, to, _| to == recovered);
+        try_new_cluster(world, &[recovered])?;
+        let has_cluster = world.replica(recovered).is_none_or(|it| it.identity().mode().is_some());
+        require!(!has_cluster, OneHistory, "a second cluster was made beside the first");
         switch_off(world, &[recovered])?;
         rejoin(world, recovered)?;
         world.boot(recovered)

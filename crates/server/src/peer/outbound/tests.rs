@@ -75,11 +75,11 @@ impl Pair {
             let (peer, (mut socket, _)) =
                 (handshake("peer"), self.listener.accept().await.unwrap());
             assert_eq!(peer.read_purpose(&mut socket).await.unwrap(), purpose);
-            peer.accept(socket).await.unwrap().0
+            peer.accept(socket, &mut None).await.unwrap().0
         };
         let control = soon(accept(Purpose::Control)).await;
         let bulk = soon(accept(Purpose::Bulk)).await;
-        assert!(matches!(soon(self.events.recv()).await, Some(PeerEvent::Dialled(_, None))));
+        assert!(matches!(soon(self.events.recv()).await, Some(PeerEvent::Dialled(_, _, None))));
         assert!(matches!(soon(self.events.recv()).await, Some(PeerEvent::Up(_))));
         Peer { control, bulk, frames: Frames::new(MESSAGE_BYTES_MAX), next: self.sent.len() }
     }
