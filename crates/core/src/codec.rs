@@ -126,7 +126,17 @@ impl PeerMessage {
     }
 
     /// Reads one message, which must fill `bytes`.
-    pub fn decode(mut bytes: Bytes) -> Result<Self, WireError> {
+    pub fn decode(bytes: Bytes) -> Result<Self, WireError> {
+        Self::decode_as(bytes, true)
+    }
+
+    /// Like [`Self::decode`], for a sender that is no member. Its request is not read, because that can
+    /// take 60 times its size in memory. What is left is addressed to no disk, and so is sent back.
+    pub fn decode_from_outsider(bytes: Bytes) -> Result<Self, WireError> {
+        Self::decode_as(bytes, false)
+    }
+
+    fn decode_as(mut bytes: Bytes, is_from_member: bool) -> Result<Self, WireError> {
         let (header, rest) =
             postcard::take_from_bytes(&bytes).map_err(|_| WireError("bad header"))?;
         bytes.advance(bytes.len() - rest.len());
@@ -138,6 +148,16 @@ impl PeerMessage {
                         .then(|| take_entry(&mut bytes).ok_or(WireError("short entry")))
                 };
                 Self::Replica(Message::from_parts(header, std::iter::from_fn(next_entry))?)
+            }
+            Header::Request { id, term, allowance, .. } if !is_from_member => {
+                let nobody = DiskId(0);
+                Self::Forward {
+                    id,
+                    to: nobody,
+                    term,
+                    operation: Operation::MoveLeader(nobody),
+                    allowance,
+                }
             }
             Header::Request { id, to, term, allowance } => match Request::decode(bytes) {
                 Ok(request) if request.validate_parts().is_ok() => Self::Forward {
@@ -287,6 +307,14 @@ mod tests {
         for length in 20..append().len() {
             assert!(PeerMessage::decode(append()[..length].to_vec().into()).is_err());
         }
+    }
+
+    #[test]
+    fn an_outsiders_request_is_not_read() {
+        let mut bytes = encoded(&PeerMessage::Unreadable { id: 5 });
+        bytes.push(0xff);
+        let message = PeerMessage::decode_from_outsider(bytes.into());
+        assert!(matches!(message, Ok(PeerMessage::Forward { id: 5, to: DiskId(0), .. })));
     }
 
     #[test]

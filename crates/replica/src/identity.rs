@@ -318,7 +318,7 @@ mod tests {
             r#""is_outdated":true},"#,
             r#""opens":3,"used":true,"seated":true,"membership":{"charter":{"cluster_id":1,"#,
             r#""tier":"strict","window":8},"position":{"term":0,"index":0},"seeded":null,"#,
-            r#""losses":[],"voters_min":0,"members":[]},"pending":[],"#,
+            r#""losses":[],"voters_min":0,"members":[],"former_names":[]},"pending":[],"#,
             r#""known_names":[],"doubt":{"term":4,"index":18446744073709551615},"#,
             r#""unconfirmed":true,"adopted_in_boot":5,"#,
             r#""witnessed":{"8":{"boot":1,"tick":5,"opens":2,"ballot":[3,true],"settled":4}},"#,

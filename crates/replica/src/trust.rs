@@ -22,7 +22,8 @@ pub(crate) fn listed_addresses(cx: &Context) -> BTreeMap<Name, String> {
 
 /// Every name that this disk has known, including those of members that were removed.
 pub(crate) fn known_names(cx: &Context) -> BTreeSet<Name> {
-    listed_addresses(cx).into_keys().chain(cx.identity.known_names.iter().cloned()).collect()
+    let former = cx.identity.known_names.iter().chain(&cx.membership().former_names);
+    listed_addresses(cx).into_keys().chain(former.cloned()).collect()
 }
 
 /// A disk that is a member speaks only under that member's name.

@@ -119,9 +119,29 @@ pub struct Membership {
     pub members: Vec<Member>,
     /// The seats that wait for their first disk.
     pub vacancies: Vec<Vacancy>,
+    /// The names of former members, the latest first.
+    pub former_names: Vec<Name>,
 }
 
+/// Every status carries the former names, so the oldest are dropped beyond this size.
+const FORMER_NAMES_BYTES_MAX: usize = 8 << 10;
+
 impl Membership {
+    /// Records which of these names, the latest first, are no member's any more.
+    ///
+    /// C is removed, and D is added. C's certificate is valid for every host, and carries C's name. If D
+    /// had never heard of that name, it would let C call as A, and give it the values that A may read.
+    pub(crate) fn note_former_names(&mut self, names: impl Iterator<Item = Name>) {
+        let (mut former, mut bytes) = (Vec::new(), 0);
+        for name in names.filter(|name| !self.has_name(name)) {
+            if !former.contains(&name) && bytes + name.len() < FORMER_NAMES_BYTES_MAX {
+                bytes += name.len() + 1;
+                former.push(name);
+            }
+        }
+        self.former_names = former;
+    }
+
     /// The member with this disk.
     pub fn member(&self, disk: DiskId) -> Option<&Member> {
         self.members.iter().find(|member| member.disk == disk)

@@ -5,7 +5,7 @@ use tidemark_log::Position;
 
 use super::{ClusterConfig, Lineage, Member, Membership, Role, Vacancy};
 use crate::Losses;
-use crate::ids::{DiskId, EmptyName};
+use crate::ids::{DiskId, EmptyName, Name};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct StoredMembership {
@@ -18,6 +18,8 @@ pub(super) struct StoredMembership {
     losses: Losses,
     voters_min: usize,
     members: Vec<Seat>,
+    #[serde(default)]
+    former_names: Vec<Name>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,11 +60,19 @@ impl From<Vacancy> for Seat {
 
 impl From<Membership> for StoredMembership {
     fn from(membership: Membership) -> Self {
-        let Membership { cluster, position, seeded, losses, voters_min, members, vacancies } =
-            membership;
+        let Membership {
+            cluster,
+            position,
+            seeded,
+            losses,
+            voters_min,
+            members,
+            vacancies,
+            former_names,
+        } = membership;
         let members = members.into_iter().map(Seat::from);
         let members = members.chain(vacancies.into_iter().map(Seat::from)).collect();
-        Self { cluster, position, seeded, losses, voters_min, members }
+        Self { cluster, position, seeded, losses, voters_min, members, former_names }
     }
 }
 
@@ -70,8 +80,15 @@ impl TryFrom<StoredMembership> for Membership {
     type Error = EmptyName;
 
     fn try_from(stored: StoredMembership) -> Result<Self, EmptyName> {
-        let StoredMembership { cluster, position, seeded, losses, voters_min, members: seats } =
-            stored;
+        let StoredMembership {
+            cluster,
+            position,
+            seeded,
+            losses,
+            voters_min,
+            members: seats,
+            former_names,
+        } = stored;
         let (mut members, mut vacancies) = (Vec::new(), Vec::new());
         for Seat { disk, alias, name, peer_address, client_address, role, promote } in seats {
             let role = match role {
@@ -85,7 +102,7 @@ impl TryFrom<StoredMembership> for Membership {
             let name = name.parse()?;
             members.push(Member { disk, alias, name, peer_address, client_address, role, promote });
         }
-        Ok(Self { cluster, position, seeded, losses, voters_min, members, vacancies })
+        Ok(Self { cluster, position, seeded, losses, voters_min, members, vacancies, former_names })
     }
 }
 
@@ -99,7 +116,7 @@ mod tests {
         r#"{"disk":1,"alias":null,"name":"n1","peer_address":"a:1","client_address":"a:2","#,
         r#""role":"Voter","promote":false},"#,
         r#"{"disk":2,"alias":null,"name":"","peer_address":"b:1","client_address":"","#,
-        r#""role":"Vacant","promote":true}]}"#,
+        r#""role":"Vacant","promote":true}],"former_names":["n0"]}"#,
     );
 
     #[test]
@@ -108,6 +125,12 @@ mod tests {
         assert_eq!(membership.member(DiskId(2)), None);
         assert!(membership.has_seat_for("n2", "b:1"));
         assert_eq!(membership.encode(), WITH_A_VACANCY);
+    }
+
+    #[test]
+    fn a_membership_from_before_there_were_former_names_has_none() {
+        let earlier = WITH_A_VACANCY.replace(r#","former_names":["n0"]"#, "");
+        assert_eq!(Membership::decode(earlier.as_bytes()).unwrap().former_names, []);
     }
 
     #[test]

@@ -440,6 +440,8 @@ impl Replica {
         let changed_voters = next.voters().filter(|it| !current.is_voter(it.disk)).count()
             + current.voters().filter(|it| !next.is_voter(it.disk)).count();
         assert!(changed_voters <= 1, "the majorities of successive memberships must overlap");
+        let names = current.members.iter().map(|it| &it.name).chain(&current.former_names);
+        next.note_former_names(names.chain(&self.cx.identity.known_names).cloned());
         next.losses.merge(&self.cx.identity.losses);
         next.position = Position { term: self.term(), index: self.next_index() };
         let leadership = self.leadership.as_mut().expect("only a leader proposes");

@@ -33,11 +33,13 @@ pub(super) struct Frames {
     /// The size of the next read. It grows with the traffic, so that a quiet connection holds
     /// little memory.
     read_bytes: usize,
+    /// How much of a frame that is being skipped has yet to be dropped.
+    skip_bytes: usize,
 }
 
 impl Frames {
     pub fn new(body_bytes_max: usize) -> Self {
-        Self { buffer: BytesMut::new(), body_bytes_max, read_bytes: READ_BYTES_MIN }
+        Self { buffer: BytesMut::new(), body_bytes_max, read_bytes: READ_BYTES_MIN, skip_bytes: 0 }
     }
 
     /// Waits for more bytes. The end of the stream is an error.
@@ -52,21 +54,41 @@ impl Frames {
         Ok(())
     }
 
-    /// Returns the body of the next frame, if all of it has arrived.
-    pub fn take(&mut self) -> io::Result<Option<Bytes>> {
+    /// Like [`Self::take`], but any body that is longer than `bytes_max` is dropped as it arrives.
+    pub fn take_at_most(&mut self, bytes_max: usize) -> io::Result<Option<Bytes>> {
+        while let Some((length, _)) = self.next_header()? {
+            if length <= bytes_max {
+                return self.take();
+            }
+            self.skip_bytes = HEADER_BYTES + length;
+        }
+        Ok(None)
+    }
+
+    /// Returns the length and the checksum of the next frame's body, once they have arrived.
+    fn next_header(&mut self) -> io::Result<Option<(usize, u32)>> {
+        let skipped = self.skip_bytes.min(self.buffer.len());
+        self.buffer.advance(skipped);
+        self.skip_bytes -= skipped;
         let Some(mut header) = self.buffer.get(..HEADER_BYTES) else { return Ok(None) };
         let (length, complement, checksum) =
             (header.get_u32_le(), header.get_u32_le(), header.get_u32_le());
         if length != !complement || length as usize > self.body_bytes_max {
             return Err(invalid("not a frame of Tidemark's peer protocol"));
         }
-        let total = HEADER_BYTES + length as usize;
+        Ok(Some((length as usize, checksum)))
+    }
+
+    /// Returns the body of the next frame, if all of it has arrived.
+    pub fn take(&mut self) -> io::Result<Option<Bytes>> {
+        let Some((length, checksum)) = self.next_header()? else { return Ok(None) };
+        let total = HEADER_BYTES + length;
         if self.buffer.len() < total {
             self.buffer.reserve(total - self.buffer.len());
             return Ok(None);
         }
         self.buffer.advance(HEADER_BYTES);
-        let body = self.buffer.split_to(length as usize).freeze();
+        let body = self.buffer.split_to(length).freeze();
         if crc_fast::crc32_iscsi(&body) != checksum {
             return Err(invalid("a frame failed its checksum"));
         }
@@ -77,4 +99,26 @@ impl Frames {
 /// Returns the error for a peer that breaks the protocol or is refused.
 pub(super) fn invalid(why: impl std::fmt::Display) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_frame_that_is_too_long_for_its_sender_is_skipped_without_being_held() {
+        let mut sent = BytesMut::new();
+        for bytes in [1, 8 << 20, 2] {
+            put(&mut sent, |out| out.put_bytes(7, bytes));
+        }
+        let (mut stream, mut frames) = (&sent[..], Frames::new(MESSAGE_BYTES_MAX));
+        let mut lengths = Vec::new();
+        while frames.fill(&mut stream).await.is_ok() {
+            while let Some(body) = frames.take_at_most(1000).unwrap() {
+                lengths.push(body.len());
+            }
+            assert!(frames.buffer.capacity() <= 4 * READ_BYTES_MAX);
+        }
+        assert_eq!(lengths, [1, 2]);
+    }
 }

@@ -26,6 +26,8 @@ use crate::peer::catch_up::CatchUp;
 
 /// The size of each pool. The largest cluster needs 30 connections, and 6 for each transfer.
 const CONNECTIONS_MAX: usize = 256;
+/// Of what a name that is no member sends, only its status counts, which is smaller than this.
+const OUTSIDER_BYTES_MAX: usize = 64 << 10;
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Accepts the connections of peers, and serves them for as long as they are trusted.
@@ -149,8 +151,12 @@ impl PeerListener {
             frames.fill(&mut stream).await?;
             caller.admit(self.handshake.timeout).await?;
             let mut messages = Vec::new();
-            while let Some(body) = frames.take()? {
-                let message = PeerMessage::decode(body).map_err(invalid)?;
+            let is_member = self.handshake.roster.borrow().is_member(&peer.name);
+            let bytes_max = if is_member { MESSAGE_BYTES_MAX } else { OUTSIDER_BYTES_MAX };
+            let decode =
+                if is_member { PeerMessage::decode } else { PeerMessage::decode_from_outsider };
+            while let Some(body) = frames.take_at_most(bytes_max)? {
+                let message = decode(body).map_err(invalid)?;
                 if let PeerMessage::Replica(message) = &message
                     && let Some(address) = message.claimed_address()
                 {
@@ -160,6 +166,10 @@ impl PeerListener {
             }
             if !messages.is_empty() {
                 self.events.post(PeerEvent::Messages(peer.clone(), messages));
+            }
+            if !is_member {
+                // The driver runs on this thread, and drops those messages before more are read.
+                tokio::task::yield_now().await;
             }
         }
     }

@@ -86,6 +86,10 @@ impl Roster {
         self.addresses.contains_key(name)
     }
 
+    pub fn is_member(&self, name: &Name) -> bool {
+        self.members.values().any(|member| member == name)
+    }
+
     /// The members with which this node, whose disk is `own`, exchanges values: their disks, names and
     /// addresses. It exchanges none if it has halted, or is no member.
     ///
@@ -129,7 +133,7 @@ impl Roster {
     /// this rule, a removed member could claim that seat before its owner does.
     pub fn check_claimed_address(&self, peer: &Peer, address: &str) -> io::Result<()> {
         match &peer.certificate {
-            Some(certificate) if !self.members.values().any(|name| *name == peer.name) => {
+            Some(certificate) if !self.is_member(&peer.name) => {
                 check_host(&peer.name, certificate, address)
             }
             _ => Ok(()),

@@ -196,3 +196,15 @@ fn a_removed_members_word_about_a_seed_is_not_recorded() {
         Ok(())
     });
 }
+
+#[test]
+fn a_new_member_knows_the_name_of_one_that_was_removed_before_it_came() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        super::recovery::repeat_until_voters(world, Fault::Remove { machine: 2 }, 2)?;
+        world.switch_off(&[2])?;
+        world.run_for(A_WHILE)?;
+        let newcomer = world.add_learner()?;
+        assert!(world.node(newcomer).known_names().contains("n2"));
+        Ok(())
+    });
+}
