@@ -1,7 +1,9 @@
 //! The operator's requests: creating the cluster, and changing its members or its leader.
 
 use tidemark_log::Position;
-use tidemark_replica::{Change, ChangeError, DiskId, InitRequest, Membership, Replica};
+use tidemark_replica::{
+    Change, ChangeError, CommitStatus, DiskId, InitRequest, Membership, Replica,
+};
 
 use crate::call::{Answer, Call, Origin, Reply};
 use crate::failure::Failure;
@@ -17,7 +19,7 @@ pub(crate) fn init(replica: &mut Replica, request: InitRequest) -> Answer {
 
 /// What became of a request to change the membership.
 pub(crate) enum ChangeOutcome {
-    /// The reply holds once the entry at this position commits.
+    /// The reply holds once the entry at this position has committed, and a majority knows that.
     Proposed(Position, Reply),
     /// The leader cannot take a change yet, so the call should wait.
     Busy,
@@ -31,6 +33,12 @@ pub(crate) fn change_membership(leader: &mut Replica, change: Change) -> ChangeO
         Err(ChangeError::NotFound) => ChangeOutcome::Failed(Failure::NoSuchMember),
         Err(error) => ChangeOutcome::Failed(Failure::Rejected(error.to_string())),
     }
+}
+
+/// Whether the change at `position` has committed, and too few voters know that for it to be answered.
+pub(crate) fn awaits_adoption(replica: &Replica, position: Position) -> bool {
+    replica.commit_status(position) == CommitStatus::Committed
+        && !replica.is_adopted_by_majority(position)
 }
 
 /// Begins a transfer of leadership to the member with this public id.

@@ -464,8 +464,9 @@ impl Router {
 
     fn poll_writes(&mut self, replica: &mut Replica) {
         let committed = replica.committed();
-        while let Some(decided) =
-            self.proposals.pop_decided(committed.index, |it| replica.commit_status(it))
+        while !self.proposals.first_change().is_some_and(|it| admin::awaits_adoption(replica, it))
+            && let Some(decided) =
+                self.proposals.pop_decided(committed.index, |it| replica.commit_status(it))
         {
             match decided {
                 Decided::Answer(origin, answer) => self.answer(origin, answer),

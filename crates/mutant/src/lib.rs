@@ -190,6 +190,8 @@ declare_mutants! {
     ServeBeforeDialling,
     /// A node that has stood still goes on at once.
     ServeOnWaking,
+    /// A change of membership is acknowledged while only the leader knows that it has committed.
+    AnswerChangeAtCommit,
     /// A successor that answered under a member's name counts, whatever address was dialled.
     FenceByNameAlone,
     /// Any later membership lifts a halt for a successor.

@@ -1,10 +1,10 @@
 //! Puts a committed membership into effect on this node, which is called *adopting* it.
 
-use tidemark_log::Mode;
+use tidemark_log::{Mode, Position};
 use tidemark_mutant::mutant;
 
 use crate::context::{Context, Urgency};
-use crate::membership::Membership;
+use crate::membership::{Member, Membership};
 use crate::trust;
 
 /// Puts the saved membership into effect on a node that has just started.
@@ -33,6 +33,24 @@ pub(crate) fn adopt(cx: &mut Context, membership: Membership) {
     }
     cx.request_save(Urgency::Binding);
     configure(cx, &previous);
+}
+
+/// Whether a majority of the voters has adopted the membership at `position`, or a later one. Only
+/// then is the operator told of a change.
+///
+/// A removes the dead D from four voters, says so, and dies before B and C have learnt of the commit.
+/// They still count four voters, and wait for an operator although they are two of three.
+pub(crate) fn is_adopted_by_majority(cx: &Context, position: Position) -> bool {
+    mutant!(AnswerChangeAtCommit => return true);
+    let adopted = |voter: &Member| {
+        let theirs = if voter.disk == cx.disk() {
+            cx.membership()
+        } else {
+            &cx.peers.latest(voter)?.membership
+        };
+        Some(theirs.position.index)
+    };
+    cx.membership().majority_reached(adopted) >= Some(position.index)
 }
 
 fn configure(cx: &mut Context, previous: &Membership) {

@@ -74,6 +74,12 @@ impl Proposals {
         self.waiting.front().map(|proposal| proposal.deadline)
     }
 
+    /// The position of the oldest proposal, if that is a change of membership.
+    pub fn first_change(&self) -> Option<Position> {
+        let first = self.waiting.front()?;
+        matches!(first.proposer, Proposer::Operator(_)).then_some(first.position)
+    }
+
     /// The call comes back as a call only if its entry is overwritten.
     pub fn push(&mut self, position: Position, call: Call, reply: Reply) {
         let (deadline, proposer) = (call.deadline, Proposer::of(call));

@@ -351,6 +351,11 @@ impl Replica {
         self.cx.raft.commit_status(position)
     }
 
+    /// Whether the change of membership at `position`, which is committed, outlasts this node.
+    pub fn is_adopted_by_majority(&self, position: Position) -> bool {
+        adoption::is_adopted_by_majority(&self.cx, position)
+    }
+
     /// The round that a read must wait for. It must then see the commit index of that moment. `None`
     /// unless this node leads and has committed in its term.
     pub fn round_for_read(&mut self) -> Option<Round> {

@@ -188,3 +188,21 @@ fn a_new_member_with_the_wrong_durability_is_told_so() {
         world.add_learner().map(drop)
     });
 }
+
+#[test]
+pub fn a_removal_that_was_acknowledged_outlasts_the_leader() {
+    catches(Mutant::AnswerChangeAtCommit, Promise::Liveness, &Plan::plain(Strict, 4), |world| {
+        let [leader, survivor, _, dead] = world.come_to_rest()?;
+        let disk = world.node(dead).identity().disk;
+        world.switch_off(&[dead])?;
+        let call = world.call(leader, Operation::Change(Change::Remove(disk)));
+        world.answer_to(call)?.expect("it is removed");
+        world.switch_off(&[leader])?;
+        for machine in 0..4 {
+            let now = world.now();
+            world.network.reset(leader, machine, now + 1);
+        }
+        world.run_for(A_WHILE)?;
+        world.write(survivor, 1)
+    });
+}

@@ -122,6 +122,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::FenceByNameAlone => rehearsals::a_successor_that_was_found_under_a_future_members_name_halts_nobody,
         Mutant::LiftHaltOnAnyChange => rehearsals::a_halt_ends_when_that_member_turns_out_to_be_removed_and_after_no_other_change,
         Mutant::IgnoreRefusedCallers => recovery::no_cluster_is_made_from_a_seed_beside_a_live_one_whose_calls_it_refuses,
+        Mutant::AnswerChangeAtCommit => membership::a_removal_that_was_acknowledged_outlasts_the_leader,
         Mutant::NoFence => {
             recovery::an_old_majority_that_returns_finds_its_successor_and_sells_nothing
         }
