@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_replica::Name;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use super::frame::invalid;
@@ -33,6 +33,7 @@ struct Dialled {
     /// Which [`Occupancy`] this belongs to.
     link: u64,
     occupant: Option<ProcessId>,
+    challenged: Arc<Notify>,
 }
 
 /// The record of one address that this node dials. It lasts as long as the link to that address.
@@ -40,6 +41,7 @@ pub(crate) struct Occupancy {
     occupants: Occupants,
     name: Name,
     link: u64,
+    challenged: Arc<Notify>,
 }
 
 /// The check of one inbound connection.
@@ -61,16 +63,22 @@ impl Occupants {
 
     /// Notes that this node has an address for `name`, at which nobody has answered yet.
     pub fn start_dialling(&self, name: &Name) -> Occupancy {
-        let link = fastrand::u64(..);
+        let (link, challenged) = (fastrand::u64(..), Arc::<Notify>::default());
         self.by_name.send_modify(|by_name| {
-            by_name.insert(name.clone(), Dialled { link, occupant: None });
+            by_name.insert(
+                name.clone(),
+                Dialled { link, occupant: None, challenged: challenged.clone() },
+            );
         });
-        Occupancy { occupants: self.clone(), name: name.clone(), link }
+        Occupancy { occupants: self.clone(), name: name.clone(), link, challenged }
     }
 
     /// Fails if a process other than `process` answers at the address of `name`.
     pub fn admit(&self, name: &Name, process: ProcessId) -> io::Result<()> {
-        if self.occupant(name).is_some_and(|occupant| occupant != process) {
+        let by_name = self.by_name.borrow();
+        let is_another = |it: &&Dialled| it.occupant.is_some_and(|occupant| occupant != process);
+        if let Some(dialled) = by_name.get(name).filter(is_another) {
+            dialled.challenged.notify_one();
             return Err(invalid(format!(
                 "another process answers as {name} at {name}'s address. If this is a copy of its \
                  data directory, stop it or give it an --initial-cluster of its own"
@@ -82,10 +90,6 @@ impl Occupants {
     /// Starts to check a connection from `process`, which calls itself `name`.
     pub fn check(&self, name: &Name, process: ProcessId) -> CallerCheck {
         CallerCheck { occupants: self.clone(), name: name.clone(), process, was_occupant: false }
-    }
-
-    fn occupant(&self, name: &Name) -> Option<ProcessId> {
-        self.by_name.borrow().get(name)?.occupant
     }
 }
 
@@ -117,6 +121,11 @@ impl CallerCheck {
 }
 
 impl Occupancy {
+    /// Completes once a caller has been refused because it is not the occupant.
+    pub async fn challenged(&self) {
+        self.challenged.notified().await;
+    }
+
     /// Records who answers at the address now.
     pub fn set(&self, occupant: Option<ProcessId>) {
         self.occupants.by_name.send_modify(|by_name| {

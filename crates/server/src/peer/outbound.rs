@@ -23,7 +23,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
-use super::occupants::Occupancy;
+use super::occupants::{Occupancy, ProcessId};
 use super::{Handshake, PeerEvent, Purpose, frame};
 use crate::mailbox::Mailbox;
 use crate::net::tls::Stream;
@@ -31,6 +31,8 @@ use crate::runtime_thread::RuntimeThread;
 
 const REDIAL_MIN: Duration = Duration::from_millis(10);
 const REDIAL_MAX: Duration = Duration::from_millis(200);
+/// A copy that keeps calling costs one look at its original's address in this time.
+const RECHECK_GAP: Duration = Duration::from_secs(1);
 /// A buffer that a burst made larger than this is given back.
 const KEPT_BYTES_MAX: usize = 2 << 20;
 /// The sender thread writes the messages of a round that are larger than this in all.
@@ -204,11 +206,11 @@ impl Dialler {
         loop {
             let error = match self.dial().await {
                 Err(error) => error,
-                Ok((control, bulk)) => {
+                Ok((control, bulk, occupant)) => {
                     tracing::info!("connected to {name} at {address}");
                     pause = REDIAL_MIN;
                     last_error.clear();
-                    self.write_until_broken(control, bulk).await
+                    self.write_until_broken(control, bulk, occupant).await
                 }
             };
             self.occupancy.set(None);
@@ -222,7 +224,7 @@ impl Dialler {
     }
 
     /// Opens the control connection, and then the bulk connection.
-    async fn dial(&self) -> io::Result<(Stream, Stream)> {
+    async fn dial(&self) -> io::Result<(Stream, Stream, ProcessId)> {
         let Self { handshake, name, address, .. } = self;
         let mut found = None;
         let dialled = handshake.dial(name, address, Purpose::Control, &mut found).await;
@@ -230,26 +232,52 @@ impl Dialler {
         let (control, hello) = dialled?;
         self.occupancy.set(Some(hello.process));
         let (bulk, _) = handshake.dial(name, address, Purpose::Bulk, &mut None).await?;
-        Ok((control, bulk))
+        Ok((control, bulk, hello.process))
+    }
+
+    /// Completes once another process than `occupant` answers at the address. It looks whenever a caller
+    /// has been refused as a copy.
+    ///
+    /// A member freezes, and its host name is given to a new machine. The old machine's kernel keeps our
+    /// connections open, so its successor would be refused for ever.
+    async fn superseded(&self, occupant: ProcessId) -> io::Error {
+        let Self { handshake, name, address, .. } = self;
+        loop {
+            self.occupancy.challenged().await;
+            // The end of a connection with this purpose does not look like our failure.
+            let answer = handshake.dial(name, address, Purpose::Values, &mut None).await;
+            if answer.is_ok_and(|(_, hello)| hello.process != occupant) {
+                return io::Error::other("another process answers there now");
+            }
+            tokio::time::sleep(RECHECK_GAP).await;
+        }
     }
 
     /// Writes both queues to their connections until either fails, and returns that failure.
-    async fn write_until_broken(&self, control: Stream, bulk: Stream) -> io::Error {
+    async fn write_until_broken(
+        &self,
+        control: Stream,
+        bulk: Stream,
+        occupant: ProcessId,
+    ) -> io::Error {
         let task = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
         let (control, bulk) = (Connection::new(control), Connection::new(bulk));
         *self.shared.connections.lock() = Some(Connections { control, bulk, failure: None });
         *self.shared.queues.lock() =
             Some(Queues { control: Queue::default(), bulk: Queue::default(), task });
         self.events.post(PeerEvent::Up(self.name.clone()));
-        let error = poll_fn(|cx| {
+        let broken = poll_fn(|cx| {
             let mut guard = self.shared.connections.lock();
             let connections = guard.as_mut().expect("only this task closes them");
             connections.write(&self.shared, cx.waker());
             let closed =
                 || connections.control.check_open(cx).and(connections.bulk.check_open(cx)).err();
             connections.failure.take().or_else(closed).map_or(Poll::Pending, Poll::Ready)
-        })
-        .await;
+        });
+        let error = tokio::select! {
+            error = broken => error,
+            error = Box::pin(self.superseded(occupant)) => error,
+        };
         *self.shared.queues.lock() = None;
         *self.shared.connections.lock() = None;
         self.events.post(PeerEvent::Down(self.name.clone()));

@@ -240,3 +240,15 @@ async fn a_removed_member_leaves_nothing_on_the_senders_thread() {
     pair.until(|it| it.links.sender.handle().metrics().num_alive_tasks() == 0).await;
     peer.read_to_end(&pair).await;
 }
+
+#[tokio::test]
+async fn a_silent_occupant_is_given_up_once_a_refused_caller_answers_at_its_address() {
+    let mut pair = Pair::new(usize::MAX);
+    let _frozen = pair.accept().await;
+    let successor = handshake("peer");
+    pair.links.handshake.occupants.admit(&successor.name, successor.occupants.own()).unwrap_err();
+    let (mut socket, _) = soon(pair.listener.accept()).await.unwrap();
+    successor.read_purpose(&mut socket).await.unwrap();
+    let _look = successor.accept(socket, &mut None).await.unwrap();
+    pair.hear_down().await;
+}
