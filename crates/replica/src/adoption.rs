@@ -27,8 +27,10 @@ pub(crate) fn adopt(cx: &mut Context, membership: Membership) {
     let previous = std::mem::replace(&mut cx.identity.membership, membership);
     cx.identity.known_names = trust::known_names(cx);
     cx.identity.ever_used = true;
+    cx.membership_since = cx.now + 1;
     if cx.me().is_some() {
         cx.identity.has_joined = true;
+        cx.identity.replaces = cx.identity.former_voter();
         cx.identity.former = None;
     }
     cx.request_save(Urgency::Binding);

@@ -33,6 +33,8 @@ pub(crate) struct Context {
     pub config: Config,
     /// The ticks since this process started.
     pub now: u64,
+    /// Every status from this tick on has carried the present membership.
+    pub membership_since: u64,
     /// The machine's monotonic clock, in milliseconds. It serves only to notice [lost time](crate::lost_time).
     pub clock: u64,
     /// Microseconds since 1970, as of the last tick. Only a recovery uses it.
@@ -62,6 +64,7 @@ impl Context {
             actions: Vec::new(),
             requested_save: None,
             now: 0,
+            membership_since: 0,
             clock: 0,
             time_of_day: 0,
             config,

@@ -221,7 +221,9 @@ impl<'a> ChangePlanner<'a> {
             // That disk has a seat already.
             return Some(next);
         }
-        if !status.wants_to_join || next.has_name(name) {
+        // An older status may be from before that disk joined and was removed. An id joins only once.
+        let is_current = self.cx.peers.has_echoed(name, self.cx.membership_since);
+        if !is_current || !status.wants_to_join || next.has_name(name) {
             return None;
         }
         let (alias, promote) = (Some(vacancy.id), vacancy.promote);
@@ -317,6 +319,24 @@ mod tests {
         let remove = |node| planner.apply(Change::Remove(disk(node)), &state, &mut Rng::new());
         assert_eq!(remove(1), Err(ChangeError::WouldLoseMajority));
         assert_eq!(remove(2).map(|next| next.members.len()), Ok(2));
+    }
+
+    #[test]
+    fn a_vacancy_is_not_filled_on_a_status_from_before_it_was_made() {
+        let mut cx = committed_context();
+        let offer = |cx: &mut Context| hear(cx, 3, |status| status.wants_to_join = true);
+        let admits = |cx: &Context| {
+            let next = ChangePlanner::new(cx, Index(8)).unwrap().next_automatic_change();
+            next.is_some_and(|next| next.member(disk(3)).is_some())
+        };
+        offer(&mut cx);
+        let mut next = Membership { position: at(1, 8), ..cx.membership().clone() };
+        next.vacancies.push(Vacancy { id: disk(9), peer_address: "n3:1".into(), promote: false });
+        crate::adoption::adopt(&mut cx, next);
+        cx.now += 1;
+        assert!(!admits(&cx));
+        offer(&mut cx);
+        assert!(admits(&cx));
     }
 
     #[test]

@@ -83,10 +83,15 @@ impl Operator {
         let has_no_cluster = committed.is_none()
             && (0..self.initial_members)
                 .all(|it| cluster.replica(it).is_some() && config_of(it).is_none());
+        // Until a cluster has committed, the operator keeps the one that most of the members are in.
+        let configs = || (0..self.initial_members).filter_map(config_of);
+        let largest = configs().max_by_key(|ours| configs().filter(|it| it == ours).count());
+        let kept = committed.map_or(largest, |it| it.cluster);
         let blocks = |machine: &usize| match cluster.replica(*machine).and_then(Replica::waiting) {
             Some(Waiting::Orphaned) => has_no_cluster,
-            Some(Waiting::Stranger(_)) => (committed.zip(config_of(*machine)))
-                .is_some_and(|(ours, theirs)| ours.cluster != Some(theirs)),
+            Some(Waiting::Stranger(_)) => {
+                kept.zip(config_of(*machine)).is_some_and(|(ours, theirs)| ours != theirs)
+            }
             _ => false,
         };
         (0..self.initial_members).filter(|it| cluster.disks[*it].is_damaged()).find(blocks)

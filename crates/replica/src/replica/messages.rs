@@ -250,7 +250,7 @@ impl Replica {
             ack_mark: cx.identity.doubt.ack_mark(),
             is_confirmed: cx.identity.doubt.is_confirmed(),
             is_log_stuck: cx.durability.is_stuck(),
-            former_disk: cx.identity.former.map(|former| former.disk),
+            former_disk: cx.identity.former_voter(),
             has_data_set_aside: cx.config.has_data_set_aside,
             time_of_day: cx.time_of_day,
             applied: state.offered(),

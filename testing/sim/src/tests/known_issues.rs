@@ -5,11 +5,9 @@
 use tidemark_log::Index;
 use tidemark_log::Mode::Strict;
 
-use super::scenario::{A_WHILE, heals};
-use crate::faults::{Fault, Stop};
+use super::scenario::A_WHILE;
 use crate::plan::Plan;
-use crate::run::simulate;
-use crate::violation::{Checked, require};
+use crate::violation::Checked;
 use crate::world::World;
 
 #[test]
@@ -35,31 +33,4 @@ fn a_restore_that_looks_exactly_like_a_pause_loses_no_write() {
         world.run_for(3 * A_WHILE)
     };
     (0..12).try_for_each(run).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "although every machine is up")]
-fn one_reboot_while_an_old_copy_catches_up_needs_no_operator() {
-    heals(&Plan::plain(Strict, 3), |world| {
-        let [leader, old, other] = world.come_to_rest::<3>()?;
-        world.inject(Fault::Backup { machine: old })?;
-        world.write(leader, 3)?;
-        world.run_for(A_WHILE)?;
-        world.hang_states(&[old], 3 * A_WHILE)?;
-        world.roll_back(&[old])?;
-        world.until("the copy is a learner", |it| {
-            it.replica(old).is_some_and(|it| it.identity().membership.members.len() == 4)
-        })?;
-        world.restart(&[other], Stop::PowerLoss, &[])?;
-        world.run_for(6 * A_WHILE)?;
-        let serves = world.replica(other).is_some_and(|it| it.waiting().is_none());
-        require!(serves, Liveness, "it waits for an operator, although every machine is up");
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic(expected = "NoFalseAlarm")]
-fn a_learner_that_is_removed_and_added_again_at_once_keeps_its_id() {
-    assert_eq!(simulate(900_054_654, None).violation, None);
 }

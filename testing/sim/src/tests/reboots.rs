@@ -320,3 +320,23 @@ fn neither_a_rolling_reboot_nor_a_restart_of_a_bare_majority_needs_another_voter
         world.await_service(0)
     });
 }
+
+#[test]
+fn one_reboot_while_an_old_copy_catches_up_needs_no_operator() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [leader, old, other] = world.come_to_rest::<3>()?;
+        world.inject(Fault::Backup { machine: old })?;
+        world.write(leader, 3)?;
+        world.run_for(A_WHILE)?;
+        world.hang_states(&[old], 3 * A_WHILE)?;
+        world.roll_back(&[old])?;
+        world.until("the copy is a learner", |it| {
+            it.replica(old).is_some_and(|it| it.identity().membership.members.len() == 4)
+        })?;
+        world.restart(&[other], Stop::PowerLoss, &[])?;
+        world.run_for(6 * A_WHILE)?;
+        let serves = world.replica(other).is_some_and(|it| it.waiting().is_none());
+        require!(serves, Liveness, "it waits for an operator, although every machine is up");
+        Ok(())
+    });
+}
