@@ -8,6 +8,7 @@
 
 **Fix.** A vacancy is filled only on a status that was written after its sender had been sent the present membership.
 
-**Tests.** `a_vacancy_is_not_filled_on_a_status_from_before_it_was_made`, which was not run without the fix. `rare_seeds_that_once_failed_pass` has the seed, which failed before it.
+**Tests.** `a_vacancy_is_not_filled_on_a_status_from_before_it_was_made`, which was not run without the fix. The seed failed before the fix and passed after it. Any change to the
+simulator gives a seed another course, so no test rests on it.
 
 **Cost.** A new member is admitted up to 200 ms later.

@@ -61,9 +61,9 @@ impl fmt::Display for Halt {
             ),
             Self::MaybeReplaced(name) => write!(
                 f,
-                "its cluster may have been replaced by a recovered one, which answers at {name}'s \
-                 address but was made for another. If that is a rehearsal or the wrong volume, stop \
-                 it and restart this node. Otherwise see \"A node has halted\" in the runbook"
+                "its cluster has been replaced, unless the recovered one at {name}'s address is a \
+                 rehearsal or the wrong volume: it was made for another address. If so, stop it and \
+                 restart this node. Otherwise see \"A node has halted\" in the runbook"
             ),
             Self::Contradicted(how) => write!(
                 f,

@@ -285,7 +285,7 @@ impl Driver {
                 self.core.handle(Input::Dialled(&name, &address, found));
             }
             PeerEvent::Refused(name, cluster_id) => {
-                self.core.handle(Input::Refused(&name, cluster_id))
+                self.core.handle(Input::Refused(&name, cluster_id));
             }
             PeerEvent::Up(name) => self.core.handle(Input::Connected(&name)),
             PeerEvent::Down(name) => self.core.handle(Input::Disconnected(&name)),

@@ -50,8 +50,8 @@ pub struct Replica {
     election: Election,
     /// Present while this node leads.
     leadership: Option<Leadership>,
-    /// The last term that this process has led.
-    led_term: Option<Term>,
+    /// The last of the entries that opened the last term which this process has led.
+    last_opening: Option<Position>,
     /// The last target that a leader has named for this process.
     target: Option<CatchUpTarget>,
     term_checks: FollowerChecks,
@@ -80,7 +80,7 @@ impl Replica {
             outbox: Outbox::default(),
             election,
             leadership: None,
-            led_term: None,
+            last_opening: None,
             target: None,
             term_checks: FollowerChecks::new(rollback.process()),
             exchange: StatusExchange::default(),
@@ -203,7 +203,7 @@ impl Replica {
             let opening = Position { term, index: leadership.opening() };
             self.target = Some(CatchUpTarget::new(term, opening));
             self.leadership = Some(leadership);
-            self.led_term = Some(term);
+            self.last_opening = Some(opening);
         }
     }
 

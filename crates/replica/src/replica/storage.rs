@@ -75,33 +75,27 @@ impl Replica {
     pub(super) fn truncate_corrupt_tail(&mut self, from: Index) {
         tracing::error!("in doubt: entry {from} is damaged, and too few other members have it");
         self.state.note_corruption_removed(from);
-        self.doubt_tail();
-        self.truncate_tail(from);
-    }
-
-    /// A node that may have been restored keeps none of the uncommitted entries that it has proposed.
-    ///
-    /// A leads, commits a sale as entry 10, and is restored to before it. A gives index 10 to another
-    /// sale before it notices. Both have the same term, so no later leader would replace A's entry.
-    pub(super) fn give_up_own_proposals(&mut self) {
-        mutant!(KeepProposalsAfterLostTime => return);
-        self.reconcile();
-        let (cx, first_uncommitted) = (&self.cx, self.cx.raft.commit_index() + 1);
-        let has_led_term = cx.raft.vote() == Some(cx.disk().0) && cx.last().term == cx.raft.term();
-        if cx.has_withdrawn() || !has_led_term || first_uncommitted > cx.last().index {
-            return;
-        }
-        // Only the process that led knows exactly how far it has committed.
-        if self.led_term != Some(self.term()) {
-            self.doubt_tail();
-        }
-        self.truncate_tail(first_uncommitted);
-    }
-
-    fn doubt_tail(&mut self) {
         let last = self.cx.last();
         self.cx.identity.doubt.enter_for_corruption(last);
         self.cx.request_save(Urgency::Binding);
+        self.truncate_tail(from);
+    }
+
+    /// A process that may have been restored keeps none of the uncommitted entries that it has proposed.
+    ///
+    /// A leads, commits a sale as entry 10, and is restored to before it. A gives index 10 to another
+    /// sale before it notices. Both have the same term, so no later leader would replace A's entry.
+    ///
+    /// Any other entry stays, because this node may have acknowledged it. Only the process that has led
+    /// the present term knows that nobody has counted its copy of these.
+    pub(super) fn give_up_own_proposals(&mut self) {
+        mutant!(KeepProposalsAfterLostTime => return);
+        self.reconcile();
+        let Some(opening) = self.last_opening.filter(|it| it.term == self.term()) else { return };
+        let from = opening.index.max(self.cx.raft.commit_index()) + 1;
+        if from <= self.cx.last().index && !self.cx.has_withdrawn() {
+            self.truncate_tail(from);
+        }
     }
 
     fn truncate_tail(&mut self, from: Index) {

@@ -145,8 +145,6 @@ fn majority_may_wait(
         || pairs_to_come(cluster)
             .any(|it| it.voters().any(|it| !present.contains(&number_of(&it.name))))
         || (mode == Mode::Relaxed && present.iter().any(is_in_doubt))
-        // A former leader that has restarted and then lost time is in doubt about its own proposals.
-        || present.iter().any(|it| cluster.machines[*it].lost_time > 0 && is_in_doubt(it))
 }
 
 /// Reads from every machine, and maybe writes, until `done`. Returns the mark of an excuse if the

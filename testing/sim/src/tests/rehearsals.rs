@@ -4,7 +4,7 @@ use tidemark_core::Input;
 use tidemark_log::Index;
 use tidemark_log::Mode::Strict;
 use tidemark_mutant::Mutant;
-use tidemark_replica::{Lineage, SeededNode};
+use tidemark_replica::{Lineage, Membership, SeededNode};
 
 use super::doubt::catches;
 use super::recovery::repeat_until_voters;
@@ -18,7 +18,7 @@ use crate::world::World;
 
 /// A node of a later cluster with the same root, whose seat has that address.
 fn successor(world: &World, seat: String) -> SeededNode {
-    let ours = world.history.membership().and_then(|it| it.lineage()).expect("it has a cluster");
+    let ours = world.history.membership().and_then(Membership::lineage).expect("it has a cluster");
     SeededNode { lineage: Lineage { first_index: Index(1 << 40), ..ours }, seat: Some(seat) }
 }
 

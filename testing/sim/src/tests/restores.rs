@@ -1,10 +1,11 @@
 //! One machine is restored from a snapshot with its memory, and nobody who is up can expose it.
 
 use tidemark_log::Mode::{Relaxed, Strict};
+use tidemark_log::Position;
 use tidemark_mutant::Mutant;
 
 use super::doubt::catches;
-use super::scenario::{A_WHILE, Scenario, breaks, heals};
+use super::scenario::{A_WHILE, Scenario, breaks, heals, is_append};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
@@ -128,4 +129,45 @@ fn a_machine_that_was_suspended_counts_as_rebooted_and_keeps_its_id() {
             world.write(machine, 1)
         });
     }
+}
+
+fn require_holds(world: &World, machine: usize, sold: Position) -> Checked {
+    let holds = world.last(machine).index >= sold.index;
+    require!(holds, Durability, "n{machine} has dropped a write that it acknowledged");
+    Ok(())
+}
+
+#[test]
+fn a_suspended_leader_keeps_the_write_of_its_predecessor() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [leader, holder, behind] = world.come_to_rest::<3>()?;
+        world.run_for(A_WHILE)?;
+        world.network.drop_if(move |_, to, it| to == behind && is_append(it));
+        world.write(leader, 1)?;
+        let sold = world.last(leader);
+        world.isolate(&[leader]);
+        world.switch_off(&[leader])?;
+        world.until("the holder leads", |it| it.node(holder).is_leader())?;
+        world.run_for(2 * TICK)?;
+        world.inject(Fault::Suspend { machine: holder, lasts: A_WHILE })?;
+        world.run_for(2 * A_WHILE)?;
+        require_holds(world, holder, sold)
+    });
+}
+
+#[test]
+fn a_leader_whose_machine_lost_time_while_it_was_stopped_keeps_its_writes() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [leader, holder, behind] = world.come_to_rest::<3>()?;
+        world.run_for(A_WHILE)?;
+        world.network.drop_if(move |_, to, it| to == behind && is_append(it));
+        world.write(leader, 5)?;
+        let sold = world.last(leader);
+        world.switch_off(&[holder])?;
+        world.inject(Fault::Stop { machine: leader, how: Stop::Kill, down: A_WHILE })?;
+        world.run_for(A_WHILE - TICK)?;
+        world.machines[leader].lost_time += A_WHILE - 2 * TICK;
+        world.run_for(2 * A_WHILE)?;
+        require_holds(world, leader, sold)
+    });
 }

@@ -30,11 +30,3 @@ fn a_seed_replays_exactly_on_any_thread_whether_traced_or_not() {
         assert_ne!(traced.fingerprint, simulate(seed + 1, None).fingerprint);
     }
 }
-
-/// These once readmitted a removed id, and left the operator idle beside two clusters that had yet to commit.
-#[test]
-fn rare_seeds_that_once_failed_pass() {
-    for seed in [900_054_654, 800_029_104] {
-        assert_eq!(simulate(seed, None).violation, None, "seed {seed}");
-    }
-}
