@@ -24,6 +24,8 @@ use crate::workers::throttle::IoThrottle;
 /// A request whose connection breaks is repeated for this long, with this pause.
 const RETRY_TIME_MAX: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// A further donor that takes longer than this to give some values is left out, since the first has them too.
+const HELPER_TIME_MAX: Duration = Duration::from_secs(10);
 /// Each try costs the donor a snapshot, and perhaps all of its lists. So a node that has no room waits
 /// for as long as its last try took, within these bounds.
 const NO_ROOM_PAUSE_MIN: Duration = Duration::from_secs(3);
@@ -262,12 +264,15 @@ struct Members<E> {
 
 impl<E> Members<E> {
     /// It fails at once if the node stops, since the runtime then drops the call.
-    fn call(&self, link: &Arc<Link>, request: &StateRequest) -> io::Result<(StateReply, usize)> {
-        let (link, request) = (link.clone(), framed(&request.encode()));
+    fn call(&self, donor: usize, request: &StateRequest) -> io::Result<(StateReply, usize)> {
+        let is_optional = donor > 0 && matches!(request, StateRequest::Values(..));
+        let time_max = if is_optional { HELPER_TIME_MAX } else { Duration::MAX };
+        let (link, request) = (self.links[donor].clone(), framed(&request.encode()));
         let (handshake, (sender, outcome)) = (self.transfer.handshake.clone(), mpsc::channel());
-        self.transfer
-            .runtime
-            .spawn(async move { sender.send(link.call(&handshake, &request).await) });
+        self.transfer.runtime.spawn(async move {
+            let reply = tokio::time::timeout(time_max, link.call(&handshake, &request)).await;
+            sender.send(reply.unwrap_or_else(|elapsed| Err(elapsed.into())))
+        });
         outcome.recv().unwrap_or(Err(io::ErrorKind::Interrupted.into()))
     }
 }
@@ -280,7 +285,7 @@ impl<E: Fn(Index) + Sync> Donors for Members<E> {
     fn ask(&self, donor: usize, request: &StateRequest) -> Result<StateReply, String> {
         let (transfer, link, began) = (&self.transfer, &self.links[donor], Instant::now());
         let (reply, bytes) = loop {
-            match self.call(link, request) {
+            match self.call(donor, request) {
                 Err(error)
                     if error.kind() != io::ErrorKind::Interrupted
                         && began.elapsed() < RETRY_TIME_MAX =>
