@@ -252,6 +252,18 @@ impl StateDirectory {
         })
     }
 
+    /// The databases in the `aside` directories, as far as those can be listed.
+    pub fn databases_aside(&self) -> Vec<PathBuf> {
+        let is_aside = |path: &PathBuf| path.file_stem().is_some_and(|stem| stem == "aside");
+        let names = durable::list(&*self.disk, &self.root).unwrap_or_default();
+        let mut databases = Vec::new();
+        for aside in names.into_iter().filter(is_aside).map(|it| Self::on(self.disk.clone(), &it)) {
+            databases.extend(aside.generations().into_iter().flatten().map(|it| it.path));
+            databases.push(aside.damaged());
+        }
+        databases
+    }
+
     /// Makes the first `aside` directory that has no database, and calls `prepare` on it.
     fn new_aside(
         &self,

@@ -507,7 +507,7 @@ impl Store {
             list.and_then(|list| BlobStore::open_listed(&path, list, self.factory.context.clone()));
         let damaged = damaged.ok().filter(|it| it.flushed_through() > live.flushed_through());
         let held = (Some(damaged.as_ref().unwrap_or(&live)), None);
-        snapshot::fetch(&self.receiver, donors, plan, held, &self.factory)
+        snapshot::fetch(&self.receiver, (donors, Some(self)), plan, held, &self.factory)
     }
 
     /// Whether the live database has failed because its files are damaged.
@@ -562,8 +562,13 @@ impl Store {
         let store = Self::open(work, StoreConfig::default(), Arc::new(|_| true))?;
         let open = |base: &Backup| BlobStore::of_backup(base.path(), store.factory.context.clone());
         let held = base.map(open).transpose()?;
-        let staged =
-            snapshot::fetch(&store.receiver, donors, plan, (held.as_ref(), base), &store.factory)?;
+        let staged = snapshot::fetch(
+            &store.receiver,
+            (donors, None),
+            plan,
+            (held.as_ref(), base),
+            &store.factory,
+        )?;
         Backup::of_database(&staged.files, staged.listing)
     }
 

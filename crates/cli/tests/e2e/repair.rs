@@ -357,6 +357,62 @@ async fn a_value_whose_last_copy_is_in_the_log_of_a_node_that_falls_behind_is_no
     assert!(!kept.exists(), "the values of the old log outlast the installation");
 }
 
+/// Has the third node run on an empty disk, while the other two have key 3 damaged by `damage`.
+async fn last_copy_on_an_unmounted_volume(damage: impl Fn(&Cluster, usize)) -> Cluster {
+    let mut cluster = Cluster::start(3, &format!("{SHORT_LOG} --scrub-rate 0")).await;
+    cluster.fill_and_stop().await;
+    cluster.nodes[2].unmount();
+    for node in [0, 1] {
+        damage(&cluster, node);
+        cluster.nodes[node].start();
+    }
+    let last = cluster.nodes[cluster.leader().await].status().await.written_index;
+    trim_past(&mut cluster, last + 20).await;
+    cluster.nodes[2].start();
+    cluster
+}
+
+/// Brings that volume back, and waits until every node serves key 3.
+async fn assert_the_volume_heals_all(cluster: &mut Cluster) {
+    cluster.nodes[2].mount();
+    cluster.start_all().await;
+    for node in 0..3 {
+        let value = eventually("the value", async || cluster.get_once(node, &key(3)).await).await;
+        assert_eq!(value, cluster.acknowledged[&key(3)].1);
+    }
+    cluster.assert_nothing_is_lost().await;
+}
+
+/// Without a slot, nothing could vouch for a copy that turned up later. So the new disk has to wait.
+#[tokio::test]
+async fn a_slot_is_not_given_up_while_its_last_copy_is_on_a_volume_that_is_not_mounted() {
+    let mut cluster = last_copy_on_an_unmounted_volume(|cluster, node| {
+        let (revision, value) = &cluster.acknowledged[&key(3)];
+        let slots = locate(&cluster.nodes[node], value).unwrap().0.with_extension("slots");
+        // A slot has 28 bytes. It begins with its revision, and ends with its hash.
+        let is_it = |slot: &[u8]| slot.starts_with(&revision.to_le_bytes());
+        let number = fs::read(&slots).unwrap().chunks(28).position(is_it).unwrap();
+        flip_a_bit(&slots, number as u64 * 28 + 21);
+    })
+    .await;
+    cluster.nodes[2].await_message("it cannot list its values").await;
+    for node in [0, 1] {
+        assert_says(&cluster.get_once(node, &key(3)).await.unwrap_err(), "Try again");
+    }
+    assert_the_volume_heals_all(&mut cluster).await;
+}
+
+#[tokio::test]
+async fn a_new_disk_joins_without_a_value_that_only_the_old_one_has_and_that_still_supplies_it() {
+    let mut cluster =
+        last_copy_on_an_unmounted_volume(|cluster, node| cluster.corrupt(node, &key(3))).await;
+    cluster.leader().await;
+    for node in &cluster.nodes {
+        node.await_status("the loss", |it| it.lost_values == 1).await;
+    }
+    assert_the_volume_heals_all(&mut cluster).await;
+}
+
 /// Each node has lost another block, so no node has a whole state to give.
 #[tokio::test]
 async fn a_flipped_bit_in_a_table_on_every_node_heals_unaided() {

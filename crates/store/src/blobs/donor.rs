@@ -1,7 +1,7 @@
 //! Answers another member's request for values. Whatever is sent has been verified here.
 
 use std::cell::LazyCell;
-use std::ops::RangeInclusive;
+use std::ops::{Deref, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Acquire;
 
@@ -52,7 +52,7 @@ impl<T: BlobTombstones> Donor<'_, T> {
                 }
                 Some(Location::InFile(file)) => {
                     let count = wanted.iter().take_while(|(id, _)| file.ids().contains(id)).count();
-                    values.extend(self.values_in(&file, &wanted[..count])?);
+                    values.extend(self.values_in(&file, &wanted[..count], &kept)?);
                     wanted = &wanted[count..];
                     continue;
                 }
@@ -85,6 +85,7 @@ impl<T: BlobTombstones> Donor<'_, T> {
         &self,
         file: &BlobFile,
         wanted: &[(ValueId, u32)],
+        kept: &impl Deref<Target = KeptValues>,
     ) -> Result<Vec<Holding<Bytes>>, StoreError> {
         let mut values = vec![Bytes::new(); wanted.len()];
         let mut reads = Vec::new();
@@ -103,7 +104,12 @@ impl<T: BlobTombstones> Donor<'_, T> {
         let holding = |&(id, len): &(ValueId, u32)| match table.find(id) {
             Some(slot) if slot.len == len => Ok(match salvage.own_copy(slot)? {
                 OwnCopy::Intact(value) => Holding::Intact(value),
-                OwnCopy::Corrupt(_) | OwnCopy::Absent => self.lacking(id),
+                OwnCopy::Corrupt(_) | OwnCopy::Absent => match kept.get(id, len) {
+                    Holding::Unconfirmed(value) if slot.has_hash() && slot.matches(&value) => {
+                        Holding::Intact(value)
+                    }
+                    _ => self.lacking(id),
+                },
                 OwnCopy::Unreadable => Holding::Unreadable,
             }),
             None if table.is_sound => Ok(Holding::Collected),
@@ -195,17 +201,24 @@ impl<T: BlobTombstones> Donor<'_, T> {
     }
 }
 
-/// The blob files in `logged/` and in `damaged/`.
+/// The blob files in `logged/`, in `damaged/` and in the states that were set aside.
+///
+/// C runs without its volume, and its empty disk is given its seat. A value has rotted on A and B. When the
+/// volume returns, C sets its state aside and joins again. That state has the only good copy.
 struct KeptValues {
     files: Vec<Arc<BlobFile>>,
+    /// Nothing deletes these, so one that cannot be read need not keep a value from being called lost.
+    files_aside: Vec<Arc<BlobFile>>,
     /// Whether a list of them could not be read for now.
     may_have_more: bool,
 }
 
 impl KeptValues {
     fn open(catalog: &BlobCatalog) -> Self {
-        let (context, mut kept) =
-            (catalog.context(), Self { files: Vec::new(), may_have_more: false });
+        let (context, mut kept) = (
+            catalog.context(),
+            Self { files: Vec::new(), files_aside: Vec::new(), may_have_more: false },
+        );
         for path in [context.directory.logged(), context.directory.damaged()] {
             let open = |record| BlobFile::new(context.disk().clone(), &path, record);
             match BlobList::read(&**context.disk(), &path) {
@@ -213,20 +226,33 @@ impl KeptValues {
                 Err(error) => kept.may_have_more |= may_pass(&error),
             }
         }
+        for path in context.directory.databases_aside() {
+            let list = BlobList::read(&**context.disk(), &path).unwrap_or_default();
+            let open = |record| BlobFile::new(context.disk().clone(), &path, record);
+            kept.files_aside.extend(list.records.into_iter().map(open));
+        }
         kept
     }
 
     /// Gives a value that matches the slot with which it was kept.
     fn get(&self, id: ValueId, len: u32) -> Holding<Bytes> {
-        let mut may_have_it = self.may_have_more;
-        for file in self.files.iter().filter(|file| file.ids().contains(&id)) {
+        let read = |file: &Arc<BlobFile>| {
             let mut value = Bytes::new();
-            match file.read(&mut [BlobRead { id, len: len as usize, value: &mut value }]) {
-                Ok(()) => return Holding::Unconfirmed(value),
+            let wanted = BlobRead { id, len: len as usize, value: &mut value };
+            file.ids().contains(&id).then(|| file.read(&mut [wanted])).map(|it| it.map(|()| value))
+        };
+        let mut may_have_it = self.may_have_more;
+        for outcome in self.files.iter().filter_map(read) {
+            match outcome {
+                Ok(value) => return Holding::Unconfirmed(value),
                 Err(error) => may_have_it |= may_pass(&error),
             }
         }
-        if may_have_it { Holding::Unreadable } else { Holding::Lacking }
+        if may_have_it {
+            return Holding::Unreadable;
+        }
+        let mut aside = self.files_aside.iter().filter_map(read).flatten();
+        aside.next().map_or(Holding::Lacking, Holding::Unconfirmed)
     }
 }
 

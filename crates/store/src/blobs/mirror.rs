@@ -34,7 +34,7 @@ use super::writer::BlobWriter;
 use crate::durable;
 use crate::error::{At, StoreError};
 
-/// Takes each fetched value. That is intact, collected or lost.
+/// Takes each fetched value. That is intact, collected, lost, or lacking for now.
 pub(crate) type TakeValue<'a> = &'a mut dyn FnMut(Slot, Holding<Bytes>) -> Result<(), StoreError>;
 
 /// Where values come from.
@@ -177,15 +177,16 @@ impl Mirror {
                     arrived.push(slot.id);
                     writer.copy_as(slot, &value)
                 }
+                Holding::Collected => Ok(()),
                 // Zeroes fail its checksum, so a read of it fails here as it does on the donor.
-                Holding::Lost
-                    if catalog.damage().note_missing(slot.id, slot.len, Fate::Lost)
-                        == Fate::Lost =>
-                {
+                missing => {
+                    let fate = if missing == Holding::Lost { Fate::Lost } else { Fate::Pending };
+                    catalog.damage().note_missing(slot.id, slot.len, fate);
+                    if catalog.damage().fate(slot.id).is_none() {
+                        return Err(StoreError::donor("too many values are lost"));
+                    }
                     writer.copy_as(slot, &vec![0; slot.len as usize])
                 }
-                Holding::Collected => Ok(()),
-                _ => Err(StoreError::donor("too many values are lost")),
             })
         })?;
         let Some(record) = record else { return Ok(None) };

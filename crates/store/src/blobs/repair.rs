@@ -362,7 +362,8 @@ impl Repair<'_> {
         let directory = &self.catalog.context().directory;
         let aside = directory.link_files_aside(&[file.values_path(), file.slots_path()])?;
         tracing::error!(
-            "no member has some slots of a blob file; it is kept in {}",
+            "no member can list some slots of a blob file, so its values are sought without them; the file \
+             is kept in {}",
             aside.display()
         );
         let mut list = |ids: &RangeInclusive<ValueId>| {

@@ -51,6 +51,8 @@ pub trait Donors: Sync {
 /// The donors of one fetch.
 pub(super) struct Session<'a> {
     pub donors: &'a dyn Donors,
+    /// The receiver's own store, unless the fetch makes a backup.
+    own: Option<&'a dyn Donors>,
     /// The name of this fetch's checkpoint.
     checkpoint: u64,
     /// When each donor last failed to reply, and why.
@@ -62,10 +64,15 @@ pub(super) struct Session<'a> {
 }
 
 impl<'a> Session<'a> {
-    pub fn new(donors: &'a dyn Donors, takes_what_there_is: bool) -> Self {
+    pub fn new(
+        donors: &'a dyn Donors,
+        own: Option<&'a dyn Donors>,
+        takes_what_there_is: bool,
+    ) -> Self {
         let failures = Mutex::new(vec![None; donors.count()]);
         Self {
             donors,
+            own,
             checkpoint: fastrand::u64(1..),
             failures,
             turns: 0.into(),
@@ -199,7 +206,40 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
+    /// Looks on the receiver's own disk for the `values` that the donors have not given. Returns whether it
+    /// has none of those that are still lacking, not even one that it cannot read for now.
+    fn fetch_from_own_disk(&self, slots: &[Slot], values: &mut [Holding<Bytes>]) -> bool {
+        let is_wanted = |value: &Holding<_>| matches!(value, Holding::Lacking | Holding::Lost);
+        let wanted: Vec<_> = slots.iter().zip(values).filter(|(_, it)| is_wanted(it)).collect();
+        let Some(own) = self.own.filter(|_| !wanted.is_empty()) else { return false };
+        let request = ValueRequest::Values(wanted.iter().map(|(it, _)| (it.id, it.len)).collect());
+        let Ok(StateReply::Values(ValueReply::Values(holdings))) =
+            own.ask(0, &StateRequest::Values(0, request))
+        else {
+            return false;
+        };
+        let mut has_none = true;
+        for ((slot, value), holding) in wanted.into_iter().zip(holdings) {
+            match holding {
+                Holding::Intact(bytes) | Holding::Unconfirmed(bytes) if slot.has_hash() => {
+                    if slot.matches(&bytes) {
+                        *value = Holding::Intact(bytes);
+                    }
+                }
+                Holding::Intact(_) | Holding::Unconfirmed(_) | Holding::Unreadable => {
+                    has_none = false
+                }
+                Holding::Lacking | Holding::Lost | Holding::Collected => {}
+            }
+        }
+        has_none
+    }
+
     /// Fetches values that fit in one request, from the donor whose turn it is if it has them.
+    ///
+    /// A node goes on without a value that no donor has repaired in time, and looks for it later as the donors
+    /// do. The member that is awaited may be the very disk that this node replaces. But it never goes on while
+    /// its own disk may have the value, since the installation deletes that copy.
     fn fetch_batch(&self, slots: &[Slot]) -> Result<Vec<Holding<Bytes>>, StoreError> {
         let mut values = vec![Holding::Lacking; slots.len()];
         let (count, turn) = (self.donors.count(), self.turns.fetch_add(1, Relaxed));
@@ -210,7 +250,8 @@ impl<'a> Session<'a> {
                     fetched => fetched?,
                 }
             }
-            if !values.contains(&Holding::Lacking) {
+            let has_none = self.fetch_from_own_disk(slots, &mut values);
+            if !values.contains(&Holding::Lacking) || (has_none && tries == REPAIR_TRIES) {
                 return Ok(values);
             }
             if self.takes_what_there_is && tries >= HASTY_REPAIR_TRIES {

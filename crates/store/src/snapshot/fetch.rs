@@ -40,21 +40,22 @@ pub struct FetchPlan {
     pub history: u64,
     /// The disk's reserve. The fetch leaves a quarter of it free, so that the node can follow the log.
     pub reserve_bytes: u64,
-    /// Whether a value that the donors cannot give is recorded as lost. Otherwise the fetch fails, unless
-    /// every member lacks that value.
+    /// Whether a value that the donors cannot give is recorded as lost. Otherwise a node records it as
+    /// missing and a backup fails, unless every member lacks that value.
     pub takes_what_there_is: bool,
 }
 
 /// Fetches a state from `donors`. It uses the `held` values, and the tables of `base`, where it can.
+/// A node also passes its `own` store.
 pub(crate) fn fetch(
     receiver: &StateReceiver,
-    donors: &dyn Donors,
+    (donors, own): (&dyn Donors, Option<&dyn Donors>),
     plan: FetchPlan,
     (held, base): (Option<&BlobStore>, Option<&Backup>),
     factory: &DatabaseFactory,
 ) -> Result<StagedCheckpoint, StoreError> {
     let place = receiver.begin_fetch(plan.history)?;
-    let session = Session::new(donors, plan.takes_what_there_is);
+    let session = Session::new(donors, own, plan.takes_what_there_is);
     let mirror = Mirror::open(&place.values, &factory.context)?;
     let fetch = Fetch { session, plan, factory, mirror, held, kept_bytes: receiver.kept_bytes() };
     fetch.copy_values()?;

@@ -198,6 +198,37 @@ fn no_value_is_given_up_that_its_only_donor_cannot_repair_yet() {
 }
 
 #[test]
+fn a_transfer_goes_on_without_a_value_that_a_silent_member_may_have_and_finds_it_later() {
+    let cluster = Cluster::with_keys(20, 1..NODES);
+    cluster.stop(3);
+    cluster.nodes[1..3].iter().for_each(|node| node.corrupt(&cluster.value_of(7)));
+    let store = cluster.nodes[0].store();
+    assert_eq!(store.install(cluster.fetch(0, &cluster.wire(&[1, 2])).unwrap()), Ok(true));
+    let damage = store.damage();
+    assert_eq!((damage.missing_values, damage.lost_values), (1, 0));
+    assert_eq!(cluster.unreadable(0).len(), 1);
+
+    cluster.start(3);
+    eventually("the repair", || {
+        store.poll().unwrap();
+        store.damage().warning().is_none()
+    });
+    assert_eq!(cluster.unreadable(0), []);
+}
+
+/// Its file has to be fetched again for its short end, and the donor cannot reach it.
+#[test]
+fn a_transfer_keeps_the_receivers_own_copy_of_a_value_that_the_donor_lacks() {
+    let cluster = Cluster::with_keys(20, 0..2);
+    cluster.put(20..21, 1..2);
+    cluster.nodes[..2].iter().for_each(|node| node.is_cut_off.store(true, SeqCst));
+    cluster.nodes[1].corrupt(&cluster.value_of(7));
+    let file = fs::File::options().write(true).open(&cluster.nodes[0].files("/db-", ".values")[0]);
+    file.unwrap().set_len(15 * VALUE_BYTES).unwrap();
+    cluster.install(0, &cluster.wire(&[1]));
+}
+
+#[test]
 fn a_value_that_every_node_has_lost_fails_alone_and_stays_on_record() {
     let cluster = Cluster::with_keys(KEYS, 1..NODES);
     cluster.nodes.iter().for_each(|node| node.corrupt(&cluster.value_of(7)));
