@@ -100,11 +100,25 @@ impl Error {
             _ => false,
         }
     }
+
+    /// Whether a read failed because the system did not give the bytes, and not because they are wrong
+    /// or gone. A later read may then succeed.
+    pub fn is_read_error(&self) -> bool {
+        match self {
+            Self::Damaged { cause, .. } => {
+                cause.contains("(os error ")
+                    && *cause != io::Error::from_raw_os_error(ENOENT).to_string()
+            }
+            _ => matches!(self, Self::Io { .. }),
+        }
+    }
 }
 
 /// The system, or the process, has too many open files. The numbers are the same on every Unix.
 const ENFILE: i32 = 23;
 const EMFILE: i32 = 24;
+/// There is no such file.
+const ENOENT: i32 = 2;
 
 /// Turns a shortage into `None`, for work that can be left undone or done later.
 pub(crate) fn unless_shortage<T>(outcome: Result<T>) -> Result<Option<T>> {

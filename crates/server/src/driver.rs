@@ -62,7 +62,7 @@ pub(crate) struct Driver {
     pub outputs: Vec<Output>,
     /// A checkpoint that has arrived, until the core says whether to install it.
     pub fetched: Option<StagedCheckpoint>,
-    /// A reset of the log and the operations after it, while the values in the log are being kept.
+    /// A reset of the log and the operations after it, while the log's entries are being kept.
     pub held_ops: Vec<(Op, Ticket)>,
     /// The calls that have arrived, and that the core has yet to be given.
     pub new_calls: VecDeque<NewCall<Caller>>,
@@ -234,7 +234,11 @@ impl Driver {
             Event::CatchUp(CatchUpEvent::Expected(index)) => {
                 self.core.handle(Input::CheckpointExpected(index));
             }
-            Event::CatchUp(CatchUpEvent::LoggedValuesKept) => {
+            Event::CatchUp(CatchUpEvent::EntriesNotKept(why)) => {
+                self.reporter.set_unkept(Some(why))
+            }
+            Event::CatchUp(CatchUpEvent::EntriesKept) => {
+                self.reporter.set_unkept(None);
                 for (op, ticket) in std::mem::take(&mut self.held_ops) {
                     self.submit(op, ticket, now)?;
                 }
@@ -363,7 +367,7 @@ impl Driver {
 
             Output::Log { op, ticket } => {
                 let is_reset = matches!(op, Op::Reset(_));
-                if !self.held_ops.is_empty() || (is_reset && self.catch_up.keep_logged_values()) {
+                if !self.held_ops.is_empty() || (is_reset && self.catch_up.keep_entries()) {
                     self.held_ops.push((op, ticket));
                 } else {
                     self.submit(op, ticket, now)?;

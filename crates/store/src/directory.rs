@@ -7,7 +7,6 @@
 //! incoming/                   a state that is being received
 //! outgoing/<id>/              checkpoints that are being sent
 //! damaged/                    a database that failed to open, kept and tried again until it is replaced
-//! logged/                     the values of a log that was emptied, kept until the state is replaced
 //! aside/, aside.2/, ...       states that the node gave up. Only an operator deletes them
 //! held/                       a second link to each of the live database's large tables
 //! spent/                      a few unused blob files, which the log recycles as segments
@@ -103,10 +102,6 @@ impl StateDirectory {
         self.root.join("damaged")
     }
 
-    pub fn logged(&self) -> PathBuf {
-        self.root.join("logged")
-    }
-
     pub fn held(&self) -> PathBuf {
         self.root.join("held")
     }
@@ -121,9 +116,7 @@ impl StateDirectory {
 
     /// Whether this is one of the names in the layout above, apart from what only an operator deletes.
     pub fn is_own_name(name: &str) -> bool {
-        let fixed = [
-            "FORMAT", "new", "incoming", "outgoing", "damaged", "logged", "held", "spent", "trash",
-        ];
+        let fixed = ["FORMAT", "new", "incoming", "outgoing", "damaged", "held", "spent", "trash"];
         fixed.contains(&name) || Generation::at(name.into()).is_some()
     }
 

@@ -10,9 +10,7 @@ use parking_lot::{Mutex, RwLock};
 use tidemark_kv::{Effects, Membership, Progress, View, kind};
 use tidemark_log::{Entry, Index, Position, Reader};
 
-use crate::blobs::{
-    BlobBuffer, BlobContext, BlobList, BlobStore, DamageReport, Peers, keep_logged_values,
-};
+use crate::blobs::{BlobBuffer, BlobContext, BlobList, BlobStore, DamageReport, Peers};
 use crate::config::StoreConfig;
 use crate::database::{Database, DatabaseFactory, ReadOnlyDatabase, SnapshotGuard, create_empty};
 use crate::deleter::FileDeleter;
@@ -609,7 +607,6 @@ impl Store {
             let aside = self.directory.move_aside(&self.directory.damaged(), write_format_file)?;
             tracing::warn!("the damaged state may hold more, and is kept in {}", aside.display());
         }
-        self.deleter.delete(&self.directory.logged())?;
         self.delete_emptied_logs();
         self.abandon_transfer()
     }
@@ -640,7 +637,6 @@ impl Store {
         if is_accepted {
             self.replace(self.directory.commit(&staged.files))?;
             self.delete_damaged_if_replaced()?;
-            self.deleter.delete(&self.directory.logged())?;
             self.delete_emptied_logs();
         }
         self.deleter.delete(&self.directory.incoming())?;
@@ -697,16 +693,6 @@ impl Store {
     #[cfg(test)]
     pub(crate) fn collect_garbage_now(&self) -> Result<(), StoreError> {
         self.database().collect_garbage()
-    }
-
-    /// Keeps the entries that only the log has, until the state is replaced, and offers their values to the peers.
-    /// Call it before the log is emptied. It reads all of the log that no snapshot covers.
-    pub fn keep_logged_values(&self) -> Result<(), StoreError> {
-        let (context, snapshot) = (&self.factory.context, self.snapshot_position().index);
-        let log = context.log.get().expect("only a store with a log is asked");
-        let entries =
-            log.keep_emptied(snapshot).map_err(io::Error::other).at(self.directory.root());
-        keep_logged_values(context, snapshot).and(entries)
     }
 
     /// Says how far the log is committed. Peers may then be given its values before they are applied.

@@ -124,7 +124,7 @@ def one_slow_base_file(rig):
 @case("no-room-for-last-copy")
 def no_room_for_last_copy(rig):
     """C has a value in its log's last segment only, and the value rots on the other two. C returns, but for 10 s it has no room
-    to copy that segment's values. Within 20 s more, every node must serve the value."""
+    to keep that segment. Within 20 s more, every node must serve the value."""
     a, b, c = nodes = left_behind_with_row(rig.cluster(3))
     key, value = row(0)
     stop([a, b], signal.SIGTERM)
@@ -134,9 +134,9 @@ def no_room_for_last_copy(rig):
         control(not n.etcd.get(key), f"{n} can still read the value")
     time.sleep(1.5)
     c.shimmed = True
-    c.fault(f"room:{c.dir}/state/logged" if rig.armed else "room:/nowhere")
+    c.fault(f"room:{c.dir}/log/emptied" if rig.armed else "room:/nowhere")
     c.start()
-    control(not rig.armed or until(c.fault_met.exists, 30), "C never wrote to state/logged")
+    control(until(lambda: "behind the leader's log" in c.log.read_text(), 30), "C was not told to skip its log")
     time.sleep(10)
     c.fault_link.unlink()
     def served():

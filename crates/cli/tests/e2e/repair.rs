@@ -328,9 +328,9 @@ async fn a_bad_sector_in_the_manifest_or_another_small_file_keeps_no_node_down()
     }
 }
 
-/// Nothing has read the bad copies, so the others let the returning node skip its log.
-#[tokio::test]
-async fn a_value_whose_last_copy_is_in_the_log_of_a_node_that_falls_behind_is_not_lost() {
+/// Returns a stopped node that has fallen behind, and has the only good copy of key 9 in its log. Nothing has
+/// read the bad copies, so the others will let it skip that log.
+async fn last_copy_in_a_log() -> (Cluster, usize) {
     let mut cluster = Cluster::start(3, &format!("{SHORT_LOG} --scrub-rate 0")).await;
     let away = cluster.follower().await;
     cluster.write(10, 1000).await;
@@ -347,14 +347,36 @@ async fn a_value_whose_last_copy_is_in_the_log_of_a_node_that_falls_behind_is_no
         cluster.nodes[node].start();
     }
     cluster.leader().await;
+    (cluster, away)
+}
+
+#[tokio::test]
+async fn a_value_whose_last_copy_is_in_the_log_of_a_node_that_falls_behind_is_not_lost() {
+    let (mut cluster, away) = last_copy_in_a_log().await;
     cluster.nodes[away].start();
     cluster.nodes[away].await_message("installed a checkpoint").await;
     cluster.leader().await;
     for node in 0..3 {
         cluster.assert_reads(node, &key(9)).await;
     }
-    let kept = cluster.nodes[away].data_dir.join("state/logged");
-    assert!(!kept.exists(), "the values of the old log outlast the installation");
+    let kept = fs::read_dir(cluster.nodes[away].data_dir.join("log/emptied")).unwrap();
+    assert_eq!(kept.count(), 0, "the old log outlasts the installation");
+}
+
+#[tokio::test]
+async fn a_log_is_not_emptied_while_its_entries_cannot_be_kept() {
+    let (mut cluster, away) = last_copy_in_a_log().await;
+    let obstacle = cluster.nodes[away].data_dir.join("log/emptied");
+    fs::write(&obstacle, "a file, where a directory is needed").unwrap();
+    cluster.nodes[away].start();
+    cluster.nodes[away].await_message("cannot keep the old log's").await;
+    let (other, expected) = ((away + 1) % 3, &cluster.acknowledged[&key(9)].1);
+    let value = eventually("the value", async || cluster.get_once(other, &key(9)).await).await;
+    assert_eq!(value, *expected);
+
+    fs::remove_file(obstacle).unwrap();
+    cluster.leader().await;
+    cluster.assert_nothing_is_lost().await;
 }
 
 /// Has the third node run on an empty disk, while the other two have key 3 damaged by `damage`.

@@ -34,6 +34,8 @@ pub(crate) struct StatusReporter {
     waiting_ticks: u64,
     /// The state's id, and how many of its damaged files have been counted as corruptions.
     counted_damage: (u64, u64),
+    /// Why the log's entries could not be kept, while a reset of the log waits for that.
+    unkept: Option<String>,
 }
 
 /// The parts of a node, apart from the replica, that its status describes.
@@ -62,7 +64,15 @@ impl StatusReporter {
             waiting: None,
             waiting_ticks: 0,
             counted_damage: (0, 0),
+            unkept: None,
         }
+    }
+
+    pub fn set_unkept(&mut self, why: Option<String>) {
+        if let Some(why) = why.as_ref().filter(|_| self.unkept.is_none()) {
+            tracing::warn!("cannot keep the old log's entries, so it is not emptied yet: {why}");
+        }
+        self.unkept = why;
     }
 
     /// Counts elections. If the leader has changed it publishes the status at once, because a
@@ -159,6 +169,12 @@ impl StatusReporter {
             let need =
                 format!(". It keeps its data, and needs {needed_bytes} more bytes of free space");
             status.waiting = Some(why + if is_known { &need } else { "" });
+        }
+
+        if let Some(why) = &self.unkept {
+            status.warnings.push(format!(
+                "it takes no entries until it has kept those of its old log, and tries that each second: {why}"
+            ));
         }
 
         let waiting = status.waiting.clone();

@@ -21,8 +21,8 @@ use crate::workers::throttle::IoThrottle;
 /// The most that is read for one append. New entries wait behind it, on the sender thread and on
 /// the disk.
 const READ_BYTES_MAX: usize = 128 << 10;
-/// The log waits no longer than this for its values to be kept, since the state's disk may hang.
-const KEEPING_TIME_MAX: Duration = Duration::from_mins(1);
+/// The pause before another try to keep the entries of a log that is to be emptied.
+const KEEPING_PAUSE: Duration = Duration::from_secs(1);
 
 /// The results of [`CatchUp`]'s work.
 pub(crate) enum CatchUpEvent {
@@ -36,8 +36,10 @@ pub(crate) enum CatchUpEvent {
     FetchFailed,
     /// The checkpoint that is being fetched will have applied at least this index.
     Expected(Index),
-    /// [`CatchUp::keep_logged_values`] has ended, so the log may be emptied.
-    LoggedValuesKept,
+    /// [`CatchUp::keep_entries`] has succeeded, so the log may be emptied.
+    EntriesKept,
+    /// It has failed for this reason, and is tried again.
+    EntriesNotKept(String),
     /// The state failed for an I/O error that has passed, so a restart brings it back.
     StateIsReadable,
     /// The damaged state has been replaced by a sound one, which a restart takes up.
@@ -112,21 +114,28 @@ impl CatchUp {
         });
     }
 
-    /// Starts to keep the values that only the log has, if there may be any. Returns whether it did.
-    pub fn keep_logged_values(&self) -> bool {
-        let (store, events) = (self.state_server.store.clone(), self.events.clone());
-        let terms = self.log.terms();
+    /// Starts to [keep](Reader::keep_emptied) the entries that only the log has, if there are any.
+    /// Returns whether it did.
+    ///
+    /// It never gives up. A value may have rotted on every other member without anyone having read it. A
+    /// node that emptied its log for want of a few blocks would then delete the last copy.
+    pub fn keep_entries(&self) -> bool {
+        let (log, store) = (self.log.clone(), self.state_server.store.clone());
+        let (terms, events) = (log.terms(), self.events.clone());
         if terms.last().index <= store.snapshot_position().index.max(terms.base().index) {
             return false;
         }
-        let kept = self.runtime.spawn_blocking(move || store.keep_logged_values());
         self.runtime.spawn(async move {
-            match tokio::time::timeout(KEEPING_TIME_MAX, kept).await {
-                Ok(Ok(Ok(()))) => {}
-                Ok(Ok(Err(error))) => tracing::warn!("cannot keep the old log's values: {error}"),
-                Ok(Err(_)) | Err(_) => tracing::warn!("cannot keep the old log's values in time"),
+            loop {
+                let (log, snapshot) = (log.clone(), store.snapshot_position().index);
+                let keep = move || log.keep_emptied(snapshot).map_err(|error| error.to_string());
+                let kept = tokio::task::spawn_blocking(keep).await;
+                match kept.unwrap_or_else(|error| Err(error.to_string())) {
+                    Ok(()) => return events.post(CatchUpEvent::EntriesKept),
+                    Err(why) => events.post(CatchUpEvent::EntriesNotKept(why)),
+                }
+                tokio::time::sleep(KEEPING_PAUSE).await;
             }
-            events.post(CatchUpEvent::LoggedValuesKept);
         });
         true
     }

@@ -12,7 +12,7 @@ use tidemark_log::Index;
 use super::catalog::{BlobCatalog, Location};
 use super::damage::Fate;
 use super::file::{BlobFile, BlobRead};
-use super::list::BlobList;
+use super::kept::{KeptValues, value_in};
 use super::peers::{Holding, SLOTS_MAX, SlotList, ValueReply, ValueRequest};
 use super::salvage::{OwnCopy, Salvage, SalvagedSlots};
 use super::slot::Slot;
@@ -44,7 +44,8 @@ impl<T: BlobTombstones> Donor<'_, T> {
 
     /// It reads no rows, so a node whose tables are damaged still gives its values.
     fn values(&self, mut wanted: &[(ValueId, u32)]) -> Result<Vec<Holding<Bytes>>, StoreError> {
-        let (mut values, kept) = (Vec::new(), LazyCell::new(|| KeptValues::open(self.catalog)));
+        let (mut values, kept) =
+            (Vec::new(), LazyCell::new(|| KeptValues::open(self.catalog.context())));
         while let Some(&(id, _)) = wanted.first() {
             match self.catalog.locate(id) {
                 Some(Location::Buffered(value)) if value.len() == wanted[0].1 as usize => {
@@ -66,7 +67,7 @@ impl<T: BlobTombstones> Donor<'_, T> {
     }
 
     /// A node that has not applied a value does not say that it lacks it while its log may have it, or
-    /// what it has [kept](super::kept).
+    /// what it has [kept](KeptValues).
     ///
     /// A and B have a value corrupt. C waits for their state, and has the only good copy in its log. If A
     /// took the value for lost, C would install A's state without it, and then drop its log.
@@ -74,10 +75,10 @@ impl<T: BlobTombstones> Donor<'_, T> {
         let context = self.catalog.context();
         // This is read first, since an entry that is not committed may be replaced at any moment.
         let is_committed = id.index.0 <= context.committed.load(Acquire);
-        match context.read_from_log(id).filter(|value| value.len() == len as usize) {
-            Some(value) if is_committed => Holding::Intact(value),
-            Some(value) => Holding::Unconfirmed(value),
-            None => kept.get(id, len),
+        match context.log.get().map_or(Holding::Lacking, |log| value_in(log, id, len)) {
+            Holding::Unconfirmed(value) if is_committed => Holding::Intact(value),
+            Holding::Lacking => kept.get(id, len),
+            holding => holding,
         }
     }
 
@@ -199,66 +200,6 @@ impl<T: BlobTombstones> Donor<'_, T> {
         let slots = wanted.iter().take(SLOTS_MAX).map(|slot| (slot.id, slot.len, slot.check()));
         Ok(Holding::Intact(SlotList { through, slots: slots.collect() }))
     }
-}
-
-/// The blob files in `logged/`, in `damaged/` and in the states that were set aside.
-///
-/// C runs without its volume, and its empty disk is given its seat. A value has rotted on A and B. When the
-/// volume returns, C sets its state aside and joins again. That state has the only good copy.
-struct KeptValues {
-    files: Vec<Arc<BlobFile>>,
-    /// Nothing deletes these, so one that cannot be read need not keep a value from being called lost.
-    files_aside: Vec<Arc<BlobFile>>,
-    /// Whether a list of them could not be read for now.
-    may_have_more: bool,
-}
-
-impl KeptValues {
-    fn open(catalog: &BlobCatalog) -> Self {
-        let (context, mut kept) = (
-            catalog.context(),
-            Self { files: Vec::new(), files_aside: Vec::new(), may_have_more: false },
-        );
-        for path in [context.directory.logged(), context.directory.damaged()] {
-            let open = |record| BlobFile::new(context.disk().clone(), &path, record);
-            match BlobList::read(&**context.disk(), &path) {
-                Ok(list) => kept.files.extend(list.records.into_iter().map(open)),
-                Err(error) => kept.may_have_more |= may_pass(&error),
-            }
-        }
-        for path in context.directory.databases_aside() {
-            let list = BlobList::read(&**context.disk(), &path).unwrap_or_default();
-            let open = |record| BlobFile::new(context.disk().clone(), &path, record);
-            kept.files_aside.extend(list.records.into_iter().map(open));
-        }
-        kept
-    }
-
-    /// Gives a value that matches the slot with which it was kept.
-    fn get(&self, id: ValueId, len: u32) -> Holding<Bytes> {
-        let read = |file: &Arc<BlobFile>| {
-            let mut value = Bytes::new();
-            let wanted = BlobRead { id, len: len as usize, value: &mut value };
-            file.ids().contains(&id).then(|| file.read(&mut [wanted])).map(|it| it.map(|()| value))
-        };
-        let mut may_have_it = self.may_have_more;
-        for outcome in self.files.iter().filter_map(read) {
-            match outcome {
-                Ok(value) => return Holding::Unconfirmed(value),
-                Err(error) => may_have_it |= may_pass(&error),
-            }
-        }
-        if may_have_it {
-            return Holding::Unreadable;
-        }
-        let mut aside = self.files_aside.iter().filter_map(read).flatten();
-        aside.next().map_or(Holding::Lacking, Holding::Unconfirmed)
-    }
-}
-
-/// Whether a read failed for another reason than bytes that are wrong or gone.
-fn may_pass(error: &StoreError) -> bool {
-    !matches!(error, StoreError::Damaged { .. })
 }
 
 fn overlap(one: &RangeInclusive<ValueId>, other: &RangeInclusive<ValueId>) -> bool {

@@ -1,63 +1,105 @@
-//! Values that a node keeps beside its state while it waits for another, since they may be the last copies.
+//! Values that a node has outside its state, and offers to its peers since they may be the last copies.
 //!
-//! C has a value in its log alone, and falls behind. The value rots on A and B. C must then empty its log to
-//! follow the leader's. If it kept nothing, it would delete the only good copy before anyone had asked for it.
+//! | Where they are | How the last copy gets there |
+//! |---|---|
+//! | An [emptied log](Reader::keep_emptied) | C has a value in its log alone, and falls behind. It empties that log to follow the leader's |
+//! | `damaged/` | C's state does not open, but its blob files are sound |
+//! | A state that was set aside | C runs without its volume, and the empty disk gets its seat. When the volume returns, C joins again |
 //!
-//! So the values of that log go to blob files in `logged/`. Those, and the ones in `damaged/`, are offered
-//! to the peers. Nobody knows whether their entries were committed, so a peer checks each against its own hash.
+//! Nobody knows whether their entries were committed, so a peer checks each value against its own hash.
 
+use std::path::Path;
 use std::sync::Arc;
 
-use tidemark_kv::Effects;
-use tidemark_log::{Error, Index};
+use bytes::Bytes;
+use tidemark_kv::{Effects, ValueId};
+use tidemark_log::{Entry, Reader};
 
-use super::buffer::BlobBuffer;
 use super::context::BlobContext;
+use super::file::{BlobFile, BlobRead};
 use super::list::BlobList;
-use super::store::BlobStore;
-use crate::durable;
-use crate::error::{At, StoreError};
+use super::peers::Holding;
+use crate::error::StoreError;
 
-const READ_BYTES_MAX: usize = 1 << 20;
+/// What a node has kept, as of one request.
+#[derive(Default)]
+pub(super) struct KeptValues {
+    logs: Vec<Reader>,
+    damaged_files: Vec<Arc<BlobFile>>,
+    /// Nothing deletes these, so one that cannot be read need not keep a value from being called lost.
+    files_aside: Vec<Arc<BlobFile>>,
+    /// Whether a list of segments or of damaged files could not be read for now.
+    may_have_more: bool,
+}
 
-/// Adds the values of the log's entries after `snapshot` to `logged/`. Sealed segments are linked, as the
-/// state links them, so that usually only the last one is copied.
-pub(crate) fn keep_logged_values(
-    context: &Arc<BlobContext>,
-    snapshot: Index,
-) -> Result<(), StoreError> {
-    let (disk, path) = (&**context.disk(), context.directory.logged());
-    disk.create_dir_all(&path).at(&path)?;
-    durable::sync_dir(disk, context.directory.root())?;
-    let log = context.log.get().expect("only a store with a log is asked").bulk();
-    let (mut list, terms) = (BlobList::read(disk, &path).unwrap_or_default(), log.terms());
-    list.through = list.through.max(snapshot).max(terms.base().index);
-    let (mut next, last) = (list.through + 1, terms.last().index);
-    let blobs = BlobStore::open_listed(&path, list, context.clone())?;
-    let mut add_entries = || {
-        while next <= last {
-            let entries = match log.entries(next, last, READ_BYTES_MAX) {
-                Err(Error::Damaged { through, .. }) => {
-                    next = next.max(through) + 1;
-                    continue;
-                }
-                entries => entries.map_err(|error| StoreError::damaged(&path, error))?,
-            };
-            let mut buffer = BlobBuffer::default();
-            for entry in &entries {
-                Effects::of(entry).flatten().for_each(|effect| buffer.add_effect(entry, &effect));
-                buffer.add_entry(entry);
+impl KeptValues {
+    pub fn open(context: &BlobContext) -> Self {
+        let mut kept = Self::default();
+        match context.log.get().map_or(Ok(Vec::new()), Reader::emptied) {
+            Ok(logs) => {
+                kept.may_have_more = logs.iter().any(|log| log.segments == 0);
+                kept.logs = logs.into_iter().map(|log| log.reader).collect();
             }
-            let bytes = blobs.buffered_bytes() + buffer.bytes as u64;
-            if !context.free_space.fits(bytes) {
-                return Err(StoreError::NoRoom { bytes });
-            }
-            next = buffer.last + 1;
-            if blobs.add(buffer)? {
-                blobs.flush_due()?;
-            }
+            Err(_) => kept.may_have_more = true,
         }
-        Ok(())
-    };
-    add_entries().and(blobs.prepare_snapshot())
+        match files_of(context, &context.directory.damaged()) {
+            Ok(files) => kept.damaged_files = files,
+            Err(error) => kept.may_have_more |= may_pass(&error),
+        }
+        for path in context.directory.databases_aside() {
+            kept.files_aside.extend(files_of(context, &path).unwrap_or_default());
+        }
+        kept
+    }
+
+    /// Gives a value that passes the checksum with which it was kept.
+    pub fn get(&self, id: ValueId, len: u32) -> Holding<Bytes> {
+        let in_logs = self.logs.iter().map(|log| value_in(log, id, len));
+        let in_file = |file: &Arc<BlobFile>| value_in_file(file, id, len);
+        let aside = self.files_aside.iter().map(in_file).filter(|it| *it != Holding::Unreadable);
+        let mut may_have_it = self.may_have_more;
+        for holding in in_logs.chain(self.damaged_files.iter().map(in_file)).chain(aside) {
+            if let Holding::Unconfirmed(_) = holding {
+                return holding;
+            }
+            may_have_it |= holding == Holding::Unreadable;
+        }
+        if may_have_it { Holding::Unreadable } else { Holding::Lacking }
+    }
+}
+
+/// What `log` has of the value with this id and length. Its entry may not be committed.
+pub(super) fn value_in(log: &Reader, id: ValueId, len: u32) -> Holding<Bytes> {
+    let value_of =
+        |entry: Entry| Some(Effects::of(&entry).nth(id.ordinal as usize)?.ok()?.content?.1);
+    match log.entries(id.index, id.index, 0) {
+        Ok(mut entries) => {
+            let value = entries.pop().and_then(value_of).filter(|it| it.len() == len as usize);
+            value.map_or(Holding::Lacking, Holding::Unconfirmed)
+        }
+        Err(error) if error.is_read_error() => Holding::Unreadable,
+        Err(_) => Holding::Lacking,
+    }
+}
+
+fn value_in_file(file: &BlobFile, id: ValueId, len: u32) -> Holding<Bytes> {
+    if !file.ids().contains(&id) {
+        return Holding::Lacking;
+    }
+    let mut value = Bytes::new();
+    match file.read(&mut [BlobRead { id, len: len as usize, value: &mut value }]) {
+        Ok(()) => Holding::Unconfirmed(value),
+        Err(error) if may_pass(&error) => Holding::Unreadable,
+        Err(_) => Holding::Lacking,
+    }
+}
+
+fn files_of(context: &BlobContext, database: &Path) -> Result<Vec<Arc<BlobFile>>, StoreError> {
+    let records = BlobList::read(&**context.disk(), database)?.records.into_iter();
+    Ok(records.map(|record| BlobFile::new(context.disk().clone(), database, record)).collect())
+}
+
+/// Whether a read failed for another reason than bytes that are wrong or gone.
+fn may_pass(error: &StoreError) -> bool {
+    !matches!(error, StoreError::Damaged { .. })
 }

@@ -64,7 +64,6 @@ pub(crate) use self::context::BlobContext;
 pub(crate) use self::damage::DAMAGE_FILE;
 pub use self::damage::DamageReport;
 pub(crate) use self::file::BlobRead;
-pub(crate) use self::kept::keep_logged_values;
 pub(crate) use self::list::{BlobList, LIST_FILE};
 pub(crate) use self::mirror::{Mirror, TakeValue, ValueSource};
 pub(crate) use self::peers::fitting;

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fastrand::Rng;
 use parking_lot::Mutex;
-use tidemark_disk::{Fault, FaultDisk};
+use tidemark_disk::{Disk, Fault, FaultDisk};
 use tidemark_kv::testing::{Serial, put};
 use tidemark_kv::{MemoryState, Meta, ValueId, View};
-use tidemark_log::{Entry, Index};
+use tidemark_log::{Entry, Index, Op, SteppedLog};
 
 use super::{
     DATABASE, MemoryTombstones, apply, blobs_of, create_database, open_blobs_in, write_log,
@@ -521,19 +521,26 @@ fn a_value_whose_only_good_copy_is_in_the_log_of_a_lagging_member_is_not_lost() 
     cluster.assert_repairs(0);
 }
 
+/// Gives node 2 a log that had these entries, and has been emptied. Returns the directory where they are kept.
+fn empty_a_log(cluster: &Cluster, entries: &[Entry], snapshot: Index) -> (SteppedLog, PathBuf) {
+    let lagging = cluster.node(2);
+    let mut log = write_log(&lagging.disk, entries, 64 << 10);
+    log.reader().keep_emptied(snapshot).unwrap();
+    let base = tidemark_log::Position { index: Index(1000), ..log.reader().terms().last() };
+    log.submit(Op::Reset(base)).unwrap();
+    log.run_until_idle();
+    lagging.blobs.context().log.get_or_init(|| log.reader());
+    let emptied = Path::new("/log/emptied");
+    (log, emptied.join(&lagging.disk.list(emptied).unwrap()[0]))
+}
+
 #[test]
 fn the_values_of_a_log_that_was_emptied_are_given_only_for_the_hashes_that_they_match() {
     for is_committed in [true, false] {
         let (mut cluster, mut other) = (Cluster::filled(), Cluster::filled());
         cluster.model.run(&put("20", vec![1; 300])).unwrap();
         other.model.run(&put("20", vec![if is_committed { 1 } else { 2 }; 300])).unwrap();
-        let lagging = cluster.node(2);
-        let log = write_log(&lagging.disk, &other.model.log, 64 << 10);
-        lagging.blobs.context().log.get_or_init(|| log.reader());
-        crate::blobs::keep_logged_values(lagging.blobs.catalog().context(), Index(10)).unwrap();
-        drop(lagging);
-        // It starts again without that log.
-        cluster.restart(2);
+        let _log = empty_a_log(&cluster, &other.model.log, Index(10));
         for mut node in [0, 1].map(|node| cluster.node(node)) {
             node.apply_up_to(&cluster.model.log, usize::MAX);
             node.take_snapshot();
@@ -546,16 +553,17 @@ fn the_values_of_a_log_that_was_emptied_are_given_only_for_the_hashes_that_they_
 
 #[test]
 fn a_kept_value_that_cannot_be_read_for_now_is_not_lost() {
-    for name in ["VALUES", "000000.values", "000000.slots"] {
+    for name in ["list.", ".seg"] {
         let mut cluster = Cluster::filled();
         cluster.put(20);
-        let lagging = cluster.node(2);
-        let log = write_log(&lagging.disk, &cluster.model.log, 64 << 10);
-        lagging.blobs.context().log.get_or_init(|| log.reader());
-        crate::blobs::keep_logged_values(lagging.blobs.catalog().context(), Index(20)).unwrap();
-        drop(lagging);
-        cluster.restart(2);
-        cluster.node(2).disk.spoil_sector(&Path::new("/state/logged").join(name), 0).unwrap();
+        let (_log, kept) = empty_a_log(&cluster, &cluster.model.log, Index(20));
+        let disk = cluster.node(2).disk.clone();
+        for file in disk.list(&kept).unwrap().iter().filter(|file| file.contains(name)) {
+            let path = kept.join(file);
+            for offset in (0..disk.stat(&path).unwrap().len).step_by(512) {
+                disk.spoil_sector(&path, offset).unwrap();
+            }
+        }
         for mut node in [0, 1].map(|node| cluster.node(node)) {
             node.apply_up_to(&cluster.model.log, usize::MAX);
             node.take_snapshot();
