@@ -48,6 +48,8 @@ pub struct Status {
     pub state_flush_ms: u64,
     /// The size of its state on disk.
     pub state_bytes: u64,
+    /// About how much of its state is only in memory and in the log, until the next snapshot.
+    pub state_unwritten_bytes: u64,
     /// How far the collection of its state's garbage has fallen behind the writes.
     pub collection_debt_bytes: u64,
     /// What it has received in state transfers since it started.

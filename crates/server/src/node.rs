@@ -62,6 +62,7 @@ impl Node {
         let Storage { log, applier, barrier, .. } = &storage;
         let space = SpaceMonitor::start(config, log, &store, inbox.mailbox(Event::Space))?;
         let metrics = Arc::new(Metrics::new(Arc::downgrade(log)));
+        metrics.corruptions.inc_by(storage.corruptions);
 
         let (applied, applied_watch) = watch::channel(replica.applied().0);
         let (watch_limit, watched_limit) = watch::channel(replica.watch_limit());

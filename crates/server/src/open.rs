@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidemark_core::{Core, LogDirectory, Storage};
 use tidemark_kv::Progress;
-use tidemark_log::{Found, Log, Position};
+use tidemark_log::{Found, Log, Loss, Position, Verdict};
 use tidemark_replica::Start;
 use tidemark_store::{SnapshotGuard, Store};
 
@@ -19,6 +19,8 @@ pub(crate) struct Opened {
     pub core: Core<Caller>,
     pub log: Log,
     pub store: Arc<Store>,
+    /// How often the log or the state was found damaged on the way.
+    pub corruptions: u64,
 }
 
 /// Boots the core on the data directory. The log's notices go to `inbox`.
@@ -29,11 +31,12 @@ pub(crate) fn open(
 ) -> Result<Opened, NodeError> {
     crate::recover::restore::refuse_if_unfinished(&config.data_dir)?;
     let log = LogFiles(config.for_log());
-    let mut directory = DataDirectory { config, snapshot_guard, inbox, log, store: None };
+    let mut directory =
+        DataDirectory { config, snapshot_guard, inbox, log, store: None, corruptions: 0 };
     let replica_config = config.for_replica(fastrand::u64(..));
     let (core, log) = Core::boot(&mut directory, replica_config, config.for_core())?;
     let store = directory.store.expect("the core has examined the state");
-    Ok(Opened { core, log, store: Arc::new(store) })
+    Ok(Opened { core, log, store: Arc::new(store), corruptions: directory.corruptions })
 }
 
 struct DataDirectory<'a> {
@@ -43,6 +46,7 @@ struct DataDirectory<'a> {
     log: LogFiles,
     /// The state, once it is open.
     store: Option<Store>,
+    corruptions: u64,
 }
 
 impl DataDirectory<'_> {
@@ -55,14 +59,31 @@ impl DataDirectory<'_> {
         let (store, damage) = Store::open_or_discard(&dir, self.config.for_store(), guard)?;
         if let Some(damage) = damage {
             tracing::error!("{damage}");
+            self.corruptions += 1;
         }
         Ok(self.store.insert(store))
     }
 }
 
+/// Whether the log has lost what its disk had synced. A power cut may tear a write, or empty a relaxed log's cache.
+fn shows_damage(found: &Result<Found, tidemark_log::Error>) -> bool {
+    let found = match found {
+        Ok(found) => found,
+        Err(error) => return matches!(error, tidemark_log::Error::MetaLost { .. }),
+    };
+    let has_lost_entries = matches!(
+        found.verdict,
+        Verdict::PossiblyLost { ended_below_synced_mark: true, .. }
+            | Verdict::PossiblyLost { reason: Loss::ListLost, .. }
+    );
+    has_lost_entries || !found.bad_blocks.is_empty()
+}
+
 impl LogDirectory for DataDirectory<'_> {
     fn examine(&mut self) -> Result<Found, tidemark_log::Error> {
-        let mut found = self.log.examine()?;
+        let found = self.log.examine();
+        self.corruptions += u64::from(shows_damage(&found));
+        let mut found = found?;
         name_unnamed_seed(&mut found, self.config.for_replica(0).name);
         Ok(found)
     }

@@ -30,6 +30,8 @@ pub(crate) struct Storage {
     pub log: Arc<Log>,
     pub applier: Arc<Applier>,
     pub barrier: Arc<SnapshotBarrier>,
+    /// How often the log or the state was found damaged as it was opened.
+    pub corruptions: u64,
     /// This is `None` with `--scrub-rate 0`.
     scrubber: Option<Scrubber>,
 }
@@ -55,7 +57,7 @@ impl Storage {
             let barrier = barrier.clone();
             Arc::new(move |index| barrier.wait_until_durable(index))
         };
-        let Opened { log, store, core } = open(config, &guard, inbox)?;
+        let Opened { log, store, core, corruptions } = open(config, &guard, inbox)?;
 
         let reports = inbox.mailbox(Event::State);
         let applier = Applier::start(
@@ -77,6 +79,7 @@ impl Storage {
             log: Arc::new(log),
             applier: Arc::new(applier),
             barrier,
+            corruptions,
             scrubber,
         };
         Ok((storage, store, core))

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_log::Position;
+use tidemark_log::{Index, Position};
 
 use crate::config::Backlog;
 use crate::database::Database;
@@ -39,6 +39,8 @@ pub struct StoreStats {
     pub compaction_space_bytes: u64,
     /// Whether RocksDB will soon take a snapshot by itself, at a moment when that may cost more.
     pub memtable_filling: bool,
+    /// The blobs of the entries up to this index are in files.
+    pub flushed_blobs: Index,
 }
 
 impl StoreStats {
@@ -70,10 +72,14 @@ impl StoreStats {
             replaced_bytes: blobs.replaced_bytes(),
             snapshot_space_bytes: backlog.buffered_bytes + backlog.memtable_bytes,
             memtable_filling: active_bytes > config.memtable_bytes() as u64 / 2,
+            flushed_blobs: blobs.flushed_through(),
             ..self
         };
         // Adding up the files takes time in proportion to the state, so it is not done every time.
-        if stats.have_files_changed_since(&self) || self.disk_bytes == 0 {
+        if stats.have_files_changed_since(&self)
+            || stats.flushed_blobs != self.flushed_blobs
+            || self.disk_bytes == 0
+        {
             let table_bytes = rocks.property("rocksdb.live-sst-files-size");
             stats.disk_bytes = table_bytes + blobs.disk_bytes();
             stats.compaction_space_bytes = config.compaction_space_bytes(table_bytes);

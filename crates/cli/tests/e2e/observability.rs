@@ -6,8 +6,10 @@ use serde_json::Value;
 use tidemark_server::config::{Config, Settings};
 
 use crate::cluster::Cluster;
-use crate::program::{command, eventually, repository, run};
+use crate::program::{command, eventually, repository, run, tidemark};
+use crate::repair::state_files;
 use crate::tls::Certificates;
+use crate::tools::flip_a_bit;
 
 fn value(metrics: &str, series: &str) -> f64 {
     let line = metrics.lines().find(|line| line.starts_with(&format!("tidemark_{series}")));
@@ -84,4 +86,42 @@ async fn messages_can_be_json() {
             "{line}"
         );
     }
+}
+
+#[tokio::test]
+async fn damage_that_is_found_at_a_start_is_counted() {
+    let mut cluster = Cluster::start(3, "").await;
+    for (is_state_damaged, is_log_damaged) in [(false, false), (true, false), (false, true)] {
+        cluster.write(3, 1000).await;
+        cluster.assert_nothing_is_lost().await;
+        let node = &mut cluster.nodes[0];
+        node.stop().await;
+        if is_state_damaged {
+            flip_a_bit(&state_files(node, "sst")[0].with_file_name("VALUES"), 2);
+        }
+        if is_log_damaged {
+            let log = tidemark(&format!("inspect {} --json", node.data_dir.display())).await;
+            let tail = &serde_json::from_str::<Value>(&log.unwrap()).unwrap()["tail"];
+            flip_a_bit(
+                tail["path"].as_str().unwrap().as_ref(),
+                tail["end_offset"].as_u64().unwrap() - 3,
+            );
+        }
+        cluster.start_all().await;
+        let (_, metrics) = cluster.nodes[0].get("/metrics").await.unwrap();
+        let is_counted = value(&metrics, "corruptions_total") > 0.0;
+        assert_eq!(is_counted, is_state_damaged || is_log_damaged);
+    }
+}
+
+#[tokio::test]
+async fn the_size_of_the_database_includes_what_no_snapshot_has_written_yet() {
+    let mut cluster = Cluster::start(1, "").await;
+    cluster.write(10, 100_000).await;
+    let client = cluster.nodes[0].connect().await;
+    eventually("the size", async || {
+        let size = client.maintenance_client().status().await.unwrap().db_size();
+        if size >= 1_000_000 { Ok(()) } else { Err(size) }
+    })
+    .await;
 }

@@ -115,8 +115,8 @@ impl Service {
         pb::StatusResponse {
             header: Some(header(&status)),
             version: API_VERSION.to_owned(),
-            db_size: status.state_bytes.cast_signed(),
-            db_size_in_use: status.state_bytes.cast_signed(),
+            db_size: (status.state_bytes + status.state_unwritten_bytes).cast_signed(),
+            db_size_in_use: (status.state_bytes + status.state_unwritten_bytes).cast_signed(),
             leader: status.leader.unwrap_or(0),
             raft_index: status.committed_index,
             raft_term: status.term,

@@ -125,6 +125,7 @@ impl StatusReporter {
         let state = self.sources.store.stats();
         status.state_flush_ms = state.snapshot_time.as_millis() as u64;
         status.state_bytes = state.disk_bytes;
+        status.state_unwritten_bytes = state.snapshot_space_bytes;
         status.collection_debt_bytes = state.collection_debt_bytes;
         status.state_id = self.sources.store.source();
         let transfer = self.sources.transfer.progress();
