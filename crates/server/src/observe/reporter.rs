@@ -11,7 +11,7 @@ use crate::config::{Config, Durability};
 use crate::observe::metrics::Metrics;
 use crate::observe::set_aside::SetAside;
 use crate::observe::shared_status::SharedStatus;
-use crate::peer::transfer::Transfer;
+use crate::peer::transfer::{OUTPACED, Transfer};
 use crate::workers::space::SpaceMonitor;
 
 /// A wait is logged once it has outlasted an election, and then about every 30 seconds.
@@ -132,13 +132,15 @@ impl StatusReporter {
         status.fetched_bytes = transfer.received_bytes;
         status.transfer = transfer.fetching.map(|fetching| {
             let donor = replica.identity().membership.member(fetching.donor);
+            let time_left = fetching.time_left().filter(|_| !transfer.is_outpaced);
             TransferStatus {
                 from: donor.map_or(fetching.donor.0, |member| member.public_id().0),
                 bytes_done: fetching.done_bytes,
                 bytes_total: fetching.done_bytes + fetching.left_bytes,
-                seconds_left: fetching.time_left().map(|left| left.as_secs()),
+                seconds_left: time_left.map(|left| left.as_secs()),
             }
         });
+        status.warnings.extend(transfer.is_outpaced.then(|| OUTPACED.to_owned()));
 
         let damage = self.sources.store.damage();
         status.damaged_files = damage.damaged_files;

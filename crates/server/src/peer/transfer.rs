@@ -46,9 +46,15 @@ pub(crate) struct TransferProgress {
     pub unfit_bytes: Option<u64>,
     /// About how much room it takes to catch up, once the leader has [said](Transfer::ask_what_is_missed).
     pub missed_bytes: Option<u64>,
+    /// Whether a fetch was last found to gain little or nothing on the cluster's writes.
+    pub is_outpaced: bool,
     /// What all fetches have received since the node started.
     pub received_bytes: u64,
 }
+
+/// What to tell the operator of a fetch that is [outpaced](TransferProgress::is_outpaced).
+pub(crate) const OUTPACED: &str = "its state transfer hardly gains on the cluster's writes, so it may end only if \
+    its donor has room for all the garbage made meanwhile. Raise --background-rate on it and on the followers, or write less";
 
 /// How far a fetch has come.
 #[derive(Clone, Copy, Debug)]
@@ -117,6 +123,7 @@ impl Transfer {
     pub fn update(&self, reserve_bytes: u64, is_needless: bool) {
         self.reserve_bytes.store(reserve_bytes, Relaxed);
         self.is_needless.store(is_needless, Relaxed);
+        self.progress.lock().is_outpaced &= !is_needless;
     }
 
     /// Says whether the node needs a state that no voter has to give.
@@ -310,6 +317,14 @@ impl<E: Fn(Index) + Sync> Donors for Members<E> {
             fetching.left_bytes = fetching.left_bytes.saturating_sub(bytes as u64);
         }
         Ok(reply)
+    }
+
+    fn note_gaining(&self, is_gaining: bool) {
+        let was_outpaced =
+            std::mem::replace(&mut self.transfer.progress.lock().is_outpaced, !is_gaining);
+        if !(is_gaining || was_outpaced) {
+            tracing::warn!("{OUTPACED}");
+        }
     }
 
     fn note_progress(&self, index: Index, left_bytes: u64) {

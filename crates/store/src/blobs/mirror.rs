@@ -46,8 +46,8 @@ pub(crate) trait ValueSource {
     fn fetch(&self, slots: &[Slot], take: TakeValue<'_>) -> Result<(), StoreError>;
 }
 
-/// Is called before each file is fetched, with its first entry.
-pub(crate) type BeforeFile<'a> = &'a mut dyn FnMut(Index) -> Result<(), StoreError>;
+/// Is called before each file is fetched, with its first entry and its size.
+pub(crate) type BeforeFile<'a> = &'a mut dyn FnMut(Index, u64) -> Result<(), StoreError>;
 
 /// The values that have been fetched so far.
 pub(crate) struct Mirror(BlobStore);
@@ -77,7 +77,7 @@ impl Mirror {
         let mut bytes = 0;
         // One that has been collected since it was listed is garbage in every later checkpoint.
         while let Some(slots) = lister.take_file(*entries.end(), self.file_bytes_max())? {
-            before_file(slots[0].id.index)?;
+            before_file(slots[0].id.index, bytes_of(&slots))?;
             self.fetch_file(source, &slots)?;
             bytes += bytes_of(&slots);
         }

@@ -46,6 +46,9 @@ pub trait Donors: Sync {
     /// Is told from time to time that the checkpoint will have applied at least `index`, and about how
     /// many bytes are still to come.
     fn note_progress(&self, _index: Index, _left_bytes: u64) {}
+
+    /// Is told from time to time whether the copy of the values gains on the writes.
+    fn note_gaining(&self, _is_gaining: bool) {}
 }
 
 /// The donors of one fetch.

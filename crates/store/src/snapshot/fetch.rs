@@ -105,15 +105,24 @@ impl Fetch<'_> {
     /// Step 1. If the copy is slower than the writes, step 2 has to do the rest.
     fn copy_values(&self) -> Result<(), StoreError> {
         let source = LiveValues { session: &self.session, at: None };
-        let few_bytes = LAST_ROUND_FILES_MAX * self.factory.context.config.blob_file_bytes_max();
+        let config = &self.factory.context.config;
+        let few_bytes = LAST_ROUND_FILES_MAX * config.blob_file_bytes_max();
+        // A donor's summary lacks the values in its buffers, so a stretch has to be much larger than those.
+        let stretch_bytes = few_bytes.max(4 * config.blob_buffer_bytes_max() as u64);
+        let mut pace = Pace { stretch_bytes, ..Pace::default() };
         let mut through =
             self.held.map_or(Index(0), BlobStore::flushed_through).max(self.mirror.last());
         let mut bytes_before = u64::MAX;
         loop {
             let summary = self.session.summary(through, Some(self.plan.at_least))?;
             self.begin_values(summary)?;
-            let mut before_file =
-                |first: Index| self.begin_values(self.session.summary(first - 1, None)?);
+            let mut before_file = |first: Index, file_bytes: u64| {
+                let summary = self.session.summary(first - 1, None)?;
+                if let Some(is_gaining) = pace.note_file(file_bytes, summary.later_bytes) {
+                    self.session.donors.note_gaining(is_gaining);
+                }
+                self.begin_values(summary)
+            };
             let bytes =
                 self.mirror.extend(&source, through + 1..=summary.snapshot, &mut before_file)?;
             through = through.max(summary.snapshot);
@@ -192,6 +201,30 @@ impl Fetch<'_> {
         let space = &self.factory.context.free_space;
         let fits = space.fits(bytes.saturating_add(self.plan.reserve_bytes / 4));
         if fits { Ok(()) } else { Err(StoreError::NoRoom { bytes }) }
+    }
+}
+
+/// Judges whether step 1 gains on the writes, each time that it has copied `stretch_bytes`.
+#[derive(Default)]
+struct Pace {
+    stretch_bytes: u64,
+    /// What has been copied in this stretch, and what was left as it began.
+    copied_bytes: u64,
+    left_bytes: Option<u64>,
+}
+
+impl Pace {
+    /// Call it before each file. At the end of a stretch, it returns whether what is left has shrunk by at
+    /// least a quarter of what was copied.
+    fn note_file(&mut self, file_bytes: u64, left_bytes: u64) -> Option<bool> {
+        let left_before = *self.left_bytes.get_or_insert(left_bytes);
+        if self.copied_bytes < self.stretch_bytes {
+            self.copied_bytes += file_bytes;
+            return None;
+        }
+        let is_gaining = left_before.saturating_sub(left_bytes) >= self.copied_bytes / 4;
+        (self.copied_bytes, self.left_bytes) = (file_bytes, Some(left_bytes));
+        Some(is_gaining)
     }
 }
 

@@ -341,6 +341,8 @@ struct Traffic {
     /// The size of the values from each node.
     value_bytes_from: [u64; NODES],
     lost_values: usize,
+    /// Each time that it said whether it gains on the writes.
+    is_gaining: Vec<bool>,
 }
 
 impl Traffic {
@@ -409,6 +411,10 @@ fn silence() -> String {
 impl Donors for Wire<'_> {
     fn count(&self) -> usize {
         self.donors.len()
+    }
+
+    fn note_gaining(&self, is_gaining: bool) {
+        self.traffic.lock().is_gaining.push(is_gaining);
     }
 
     fn ask(&self, donor: usize, request: &StateRequest) -> Result<StateReply, String> {

@@ -129,6 +129,23 @@ fn a_copy_that_is_slower_than_the_writes_still_ends() {
 }
 
 #[test]
+fn a_copy_says_whether_it_gains_on_the_writes() {
+    const STRETCH_KEYS: usize = 6500;
+    for is_gaining in [true, false] {
+        let cluster = Cluster::with_keys(STRETCH_KEYS, 1..2);
+        let wire = cluster.wire(&[1]).before(|_, request, sent| {
+            if let StateRequest::Values(_, ValueRequest::Values(wanted)) = request {
+                let count = if is_gaining { wanted.len() / 4 } else { wanted.len() };
+                cluster.put(cluster.last()..cluster.last() + count, 1..2);
+            }
+            if sent.is_gaining.is_empty() { Ok(()) } else { Err(silence()) }
+        });
+        cluster.fetch(0, &wire).unwrap_err();
+        assert_eq!(wire.traffic().is_gaining, [is_gaining]);
+    }
+}
+
+#[test]
 fn more_values_than_one_list_holds_arrive_whole() {
     let cluster = Cluster::new(1);
     let write = |keys: Range<usize>, step| {
