@@ -40,8 +40,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // Asked now, because once an upgrade has replaced the file, the answer names a deleted one.
     let program = std::env::current_exe().context("cannot find this program's own path")?;
 
-    let _purger =
-        crate::machine::watch_memory(config.memory_limit_bytes).context("cannot start a thread")?;
+    let _purger = crate::machine::watch_memory(config.memory_limit_bytes)?;
+    // The library behind the messages panics if it is refused its thread.
+    tidemark_task::require_threads(1)?;
     let logging = start_logging(&config);
     // The node checks this too, but a directory that it will refuse must keep even its permissions.
     formats::check_data_dir(&config.data_dir, Entries::Newest)?;

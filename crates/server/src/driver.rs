@@ -235,7 +235,7 @@ impl Driver {
                 self.core.handle(Input::CheckpointExpected(index));
             }
             Event::CatchUp(CatchUpEvent::EntriesNotKept(why)) => {
-                self.reporter.set_unkept(Some(why))
+                self.reporter.set_unkept(Some(why));
             }
             Event::CatchUp(CatchUpEvent::EntriesKept) => {
                 self.reporter.set_unkept(None);

@@ -36,7 +36,7 @@ pub enum NodeError {
     Boot(#[from] BootError),
     #[error("{0}")]
     Refused(String),
-    #[error("the system refused a thread or a socket ({0}): check its limits")]
+    #[error("the node cannot get a thread or a socket ({0}): check the system's limits")]
     System(#[from] io::Error),
 }
 

@@ -15,6 +15,7 @@
 //! - [`recover`] and [`formats`] work on the directory of a stopped node.
 
 pub mod api;
+mod blocking;
 pub mod config;
 mod cpu_time;
 mod driver;

@@ -62,9 +62,13 @@ impl DatabaseFactory {
         // The node does not vote until both are done, and at 2 TB each takes some tenths of a second.
         let disk = &**self.context.disk();
         let (rocks, incomplete) = std::thread::scope(|scope| {
-            let checker = scope.spawn(|| BlobList::read(disk, path)?.incomplete_files(disk, path));
+            let check = || BlobList::read(disk, path)?.incomplete_files(disk, path);
+            let checker = std::thread::Builder::new().spawn_scoped(scope, check);
             let rocks = Rocks::open(path, options, Box::new(before_flush));
-            (rocks, checker.join().expect("checking sizes does not panic"))
+            (
+                rocks,
+                checker.map_or_else(|_| check(), |it| it.join().expect("a check does not panic")),
+            )
         });
         let (rocks, incomplete) = (rocks?, incomplete?);
         let list = BlobList::load(disk, path, rocks.snapshot_progress()?.position.index)?;
@@ -123,6 +127,7 @@ pub(crate) fn open_rows(
     config: &StoreConfig,
     cache: &Cache,
 ) -> Result<DB, StoreError> {
+    options::require_threads(path)?;
     let db = DB::open_for_read_only(&options::read_options(config, cache), path, false).at(path)?;
     check_tables(&db, path).map(|()| db)
 }
@@ -165,6 +170,7 @@ pub(crate) fn create_rows(
 ) -> Result<(), StoreError> {
     let mut options = options::write_options(config, cache).at(path)?;
     options.create_if_missing(true);
+    options::require_threads(path)?;
     DB::open(&options, path).at(path).map(drop)
 }
 

@@ -43,6 +43,9 @@ pub enum StoreError {
     /// The disk or the system refused. Discarding the state would not help.
     #[error("the state in {path} cannot be read or written ({detail}); check the disk and restart")]
     Io { path: PathBuf, detail: String },
+    /// The system refused a thread. Nothing is wrong with the state.
+    #[error("{detail}")]
+    NoThread { detail: String },
     /// Another process has the state open, or another transfer is filling it.
     #[error("the state in {path} is in use by something else; stop that first")]
     Busy { path: PathBuf },
@@ -116,6 +119,7 @@ impl StoreError {
         match error.kind() {
             NotFound | NotADirectory | UnexpectedEof => Self::Damaged { path, detail },
             StorageFull | QuotaExceeded => Self::Full { path, detail },
+            _ if tidemark_task::is_refusal(error) => Self::NoThread { detail },
             _ => Self::Io { path, detail },
         }
     }

@@ -18,6 +18,7 @@
 //! ```
 
 mod affinity;
+mod limit;
 mod time_slice;
 
 use std::collections::VecDeque;
@@ -29,6 +30,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 
 pub use self::affinity::keep_off_disk_interrupts;
+pub use self::limit::{is_refusal, refusal, require_threads};
 pub use self::time_slice::prefer_short_time_slices;
 
 /// The owner's handle on a background thread that takes messages of type `M`.
@@ -65,7 +67,8 @@ impl<M: Send + 'static> BackgroundTask<M> {
         let state = Mutex::new(State { messages: VecDeque::new(), is_stopped: false });
         let shared = Arc::new(Shared { state, changed: Condvar::new() });
         let queue = TaskQueue(shared.clone());
-        let thread = thread::Builder::new().name(name.to_owned()).spawn(move || body(queue))?;
+        let thread = thread::Builder::new().name(name.to_owned()).spawn(move || body(queue));
+        let thread = thread.map_err(|error| refusal(&error))?;
         Ok(Self { shared, thread: Some(thread) })
     }
 }

@@ -39,6 +39,7 @@ mod slow_leader;
 mod slow_links;
 mod stale_recovery;
 mod stopping;
+mod threads;
 mod tls;
 mod tools;
 mod trust;

@@ -93,6 +93,12 @@ impl Cluster {
         Ok(got.await.map_err(|error| error.to_string())?.kvs()[0].value().to_vec())
     }
 
+    async fn await_value(&self, node: usize, key: &str) {
+        let value =
+            eventually("the value", async || Box::pin(self.get_once(node, key)).await).await;
+        assert_eq!(value, self.acknowledged[key].1);
+    }
+
     async fn assert_reads(&self, node: usize, key: &str) {
         assert_eq!(self.get_once(node, key).await.as_ref(), Ok(&self.acknowledged[key].1));
     }
@@ -370,9 +376,7 @@ async fn a_log_is_not_emptied_while_its_entries_cannot_be_kept() {
     fs::write(&obstacle, "a file, where a directory is needed").unwrap();
     cluster.nodes[away].start();
     cluster.nodes[away].await_message("cannot keep the old log's").await;
-    let (other, expected) = ((away + 1) % 3, &cluster.acknowledged[&key(9)].1);
-    let value = eventually("the value", async || cluster.get_once(other, &key(9)).await).await;
-    assert_eq!(value, *expected);
+    cluster.await_value((away + 1) % 3, &key(9)).await;
 
     fs::remove_file(obstacle).unwrap();
     cluster.leader().await;
@@ -399,8 +403,7 @@ async fn assert_the_volume_heals_all(cluster: &mut Cluster) {
     cluster.nodes[2].mount();
     cluster.start_all().await;
     for node in 0..3 {
-        let value = eventually("the value", async || cluster.get_once(node, &key(3)).await).await;
-        assert_eq!(value, cluster.acknowledged[&key(3)].1);
+        cluster.await_value(node, &key(3)).await;
     }
     cluster.assert_nothing_is_lost().await;
 }

@@ -15,6 +15,7 @@ use super::decode;
 use super::own::{BackupReply, BackupRequest};
 use super::service::Service;
 use crate::api::backend::Backend;
+use crate::blocking;
 
 /// How long this node may take to apply what was acknowledged before the backup was asked for.
 const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(30);
@@ -71,8 +72,8 @@ async fn answer(
         timeout(CATCH_UP_TIME_MAX, applied.wait_for(|applied| *applied >= acknowledged));
     let _ = caught_up.await.map(drop);
     let store = Arc::clone(&backend.store);
-    let reply = tokio::task::spawn_blocking(move || store.answer(&request).encode()).await;
-    let reply = reply.map_err(|panic| Failure::Unavailable(panic.to_string()))?;
+    let reply = blocking::run(move || store.answer(&request).encode()).await;
+    let reply = reply.map_err(|error| Failure::Unavailable(error.to_string()))?;
     backend.throttle.take_async(reply.len()).await;
     let batch_permit = replies.batch_permit().await;
     replies.send_batch(grpc::encode(&BackupReply { reply: reply.into() }), batch_permit)

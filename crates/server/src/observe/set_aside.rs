@@ -17,6 +17,7 @@ use bytesize::ByteSize;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+use crate::blocking;
 use crate::config::Config;
 
 /// How soon a node notices that an operator has deleted what it set aside.
@@ -48,8 +49,8 @@ impl SetAside {
             while !sender.borrow().is_empty() {
                 tokio::time::sleep(RECOUNT_PERIOD).await;
                 let parents = parents.clone();
-                let count = tokio::task::spawn_blocking(move || Inventory::count(&parents));
-                let Ok(inventory) = count.await else { return };
+                let count = blocking::run(move || Inventory::count(&parents));
+                let Ok(inventory) = count.await else { continue };
                 sender.send_replace(Arc::new(inventory));
             }
         });

@@ -10,6 +10,7 @@ use tidemark_replica::DiskId;
 use tidemark_store::{StagedCheckpoint, Store};
 use tokio::runtime::Handle;
 
+use crate::blocking;
 use crate::config::Config;
 use crate::mailbox::Mailbox;
 use crate::peer::Handshake;
@@ -21,8 +22,8 @@ use crate::workers::throttle::IoThrottle;
 /// The most that is read for one append. New entries wait behind it, on the sender thread and on
 /// the disk.
 const READ_BYTES_MAX: usize = 128 << 10;
-/// The pause before another try to keep the entries of a log that is to be emptied.
-const KEEPING_PAUSE: Duration = Duration::from_secs(1);
+/// The pause after the log's entries could not be read or kept.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// The results of [`CatchUp`]'s work.
 pub(crate) enum CatchUpEvent {
@@ -99,7 +100,7 @@ impl CatchUp {
     /// append.
     pub fn read_log(&self, from: Index, through: Index) {
         let (log, throttle, events) = (self.log.bulk(), self.throttle.clone(), self.events.clone());
-        self.runtime.spawn_blocking(move || {
+        let read = move || {
             // Many tiny entries are bounded by their number, as an append is.
             let through = through.min(from + READ_BYTES_MAX as u64 / 64);
             let entries = log.entries(from, through, READ_BYTES_MAX).unwrap_or_else(|error| {
@@ -110,7 +111,16 @@ impl CatchUp {
                 Vec::new()
             });
             throttle.take(entries.iter().map(|entry| entry.payload.len()).sum());
-            events.post(CatchUpEvent::LogRead(from, entries));
+            entries
+        };
+        let events = self.events.clone();
+        self.runtime.spawn(async move {
+            let entries = blocking::run(read).await;
+            if let Err(error) = &entries {
+                tracing::warn!("cannot read the log for a follower: {error}");
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+            events.post(CatchUpEvent::LogRead(from, entries.unwrap_or_default()));
         });
     }
 
@@ -129,12 +139,12 @@ impl CatchUp {
             loop {
                 let (log, snapshot) = (log.clone(), store.snapshot_position().index);
                 let keep = move || log.keep_emptied(snapshot).map_err(|error| error.to_string());
-                let kept = tokio::task::spawn_blocking(keep).await;
+                let kept = blocking::run(keep).await;
                 match kept.unwrap_or_else(|error| Err(error.to_string())) {
                     Ok(()) => return events.post(CatchUpEvent::EntriesKept),
                     Err(why) => events.post(CatchUpEvent::EntriesNotKept(why)),
                 }
-                tokio::time::sleep(KEEPING_PAUSE).await;
+                tokio::time::sleep(RETRY_PAUSE).await;
             }
         });
         true

@@ -100,7 +100,8 @@ impl Handshake {
     ) -> io::Result<(Stream, Hello)> {
         let address: Address = address.parse().map_err(invalid)?;
         self.with_timeout(async {
-            let mut socket = TcpStream::connect((address.host.as_str(), address.port)).await?;
+            let addresses = crate::blocking::resolve(&address.host, address.port).await?;
+            let mut socket = TcpStream::connect(&addresses[..]).await?;
             self.configure_socket(&socket, purpose)?;
             socket.write_all(&[&MAGIC[..], &[purpose as u8]].concat()).await?;
             let mut stream = self.tls.connect(&address.host, socket).await?;

@@ -3,7 +3,7 @@
 //!
 //! A connection carries one request at a time, and each request and reply is one frame. A member that
 //! is still working on its reply sends empty frames, so that a slow disk is not taken for a crash. Both
-//! ends run on the background runtime, and the disk is read on its blocking threads.
+//! ends run on the background runtime, and the disk is read on other threads.
 
 use std::io;
 use std::pin::pin;
@@ -20,6 +20,7 @@ use tokio::time::timeout;
 use super::frame::{self, Frames, MESSAGE_BYTES_MAX, invalid};
 use super::handshake::{Handshake, Purpose};
 use super::roster::Peer;
+use crate::blocking;
 use crate::net::tls::Stream;
 use crate::workers::throttle::IoThrottle;
 
@@ -120,8 +121,7 @@ impl StateServer {
 
     async fn answer(&self, request: StateRequest, purpose: Purpose) -> io::Result<Bytes> {
         let store = self.store.clone();
-        let reply =
-            tokio::task::spawn_blocking(move || framed(&store.answer(&request).encode())).await?;
+        let reply = blocking::run(move || framed(&store.answer(&request).encode())).await?;
         if purpose == Purpose::Transfer {
             self.throttle.take_async(reply.len()).await;
         } else {

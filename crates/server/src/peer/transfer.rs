@@ -19,6 +19,7 @@ use tokio::runtime::Handle;
 
 use super::handshake::{Handshake, Purpose};
 use super::state_call::{Link, framed};
+use crate::blocking;
 use crate::workers::throttle::IoThrottle;
 
 /// A request whose connection breaks is repeated for this long, with this pause.
@@ -152,7 +153,7 @@ impl Transfer {
                 let Transfer { store, lacks_donor, .. } = &*members.transfer;
                 store.mend(&members, &|| lacks_donor.load(Relaxed))
             };
-            match tokio::task::spawn_blocking(mend).await {
+            match blocking::run(mend).await {
                 Ok(Ok(())) => return,
                 Ok(Err(error)) if reported.replace(error.clone()).as_ref() != Some(&error) => {
                     tracing::warn!(
@@ -211,9 +212,9 @@ impl Transfer {
         let plan = FetchPlan { at_least, history, reserve_bytes, takes_what_there_is: false };
         let began = Instant::now();
         let members = Members { transfer: self.clone(), links, expect, began };
-        let fetched =
-            tokio::task::spawn_blocking(move || members.transfer.store.fetch(&members, plan))
-                .await?;
+        let fetched = blocking::run(move || members.transfer.store.fetch(&members, plan))
+            .await
+            .map_err(|error| io::Error::other(format!("from {name}: {error}")))?;
 
         let unfit_bytes = match fetched {
             Err(StoreError::NoRoom { bytes }) => Some(bytes),
@@ -240,7 +241,7 @@ impl Transfer {
             idle_rounds = if self.progress().fetching.is_some() { 0 } else { idle_rounds + 1 };
             let store = self.store.clone();
             let is_readable = move || store.is_readable_again();
-            if idle_rounds >= 2 && tokio::task::spawn_blocking(is_readable).await.unwrap_or(false) {
+            if idle_rounds >= 2 && blocking::run(is_readable).await.unwrap_or(false) {
                 return;
             }
         }
@@ -253,7 +254,7 @@ impl Transfer {
                 continue;
             }
             let store = self.store.clone();
-            match tokio::task::spawn_blocking(move || store.delete_leftovers()).await {
+            match blocking::run(move || store.delete_leftovers()).await {
                 Ok(Ok(()) | Err(StoreError::Busy { .. })) | Err(_) => {}
                 Ok(Err(error)) => tracing::warn!(%error, "cannot clear away an abandoned transfer"),
             }

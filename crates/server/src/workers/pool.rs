@@ -37,6 +37,10 @@ pub(crate) trait Work: Send + Sync + 'static {
 pub(crate) struct Pool<W: Work> {
     shared: Arc<Shared<W>>,
     unsubmitted: Vec<W::Job>,
+    /// Jobs are waiting, and the system has refused the pool its first thread.
+    is_refused: bool,
+    /// The watchdog sees that as a read which hangs, so the node passes its work to others.
+    refusal_lane: Lane,
 }
 
 struct Shared<W: Work> {
@@ -84,7 +88,8 @@ impl<W: Work> Pool<W> {
             job_ticks_max,
             state: Mutex::new(state),
         });
-        Self { shared, unsubmitted: Vec::new() }
+        let refusal_lane = watchdog.lane(Stall::Reading, job_ticks_max);
+        Self { shared, unsubmitted: Vec::new(), is_refused: false, refusal_lane }
     }
 
     /// Keeps a job for the next `submit`. The caller bounds how many it has outstanding.
@@ -101,16 +106,33 @@ impl<W: Work> Pool<W> {
 
     /// Hands the pushed jobs to the threads, with one lock and at most one wake-up.
     pub fn submit(&mut self, now: Instant) {
-        if self.unsubmitted.is_empty() {
+        if self.unsubmitted.is_empty() && !self.is_refused {
             return;
         }
         let mut state = self.shared.state.lock();
         state.jobs.extend(self.unsubmitted.drain(..).map(|job| (now, job)));
         let is_being_served = state.idle.len() < state.threads && state.last_activity + SLOW > now;
+        let had_threads = state.threads > 0;
         drop(state);
         if !is_being_served {
             self.shared.wake_one();
         }
+        if !had_threads {
+            self.note_whether_refused();
+        }
+    }
+
+    fn note_whether_refused(&mut self) {
+        let state = self.shared.state.lock();
+        let is_refused = state.threads == 0 && !state.jobs.is_empty();
+        drop(state);
+        if is_refused && !self.is_refused {
+            tracing::warn!(
+                "the system refused a thread to read the state: raise its limit on threads"
+            );
+        }
+        self.is_refused = is_refused;
+        self.refusal_lane.set_busy(is_refused);
     }
 }
 

@@ -145,11 +145,16 @@ impl BlobList {
     ) -> Result<Vec<(u64, StoreError)>, StoreError> {
         let share = self.records.len().div_ceil(CHECKING_THREADS_MAX).max(CHECKED_RECORDS_MIN);
         std::thread::scope(|scope| {
-            let check = |records| scope.spawn(move || incomplete_among(records, disk, directory));
-            let threads: Vec<_> = self.records.chunks(share).map(check).collect();
+            let check = |records| incomplete_among(records, disk, directory);
+            let start =
+                |records| std::thread::Builder::new().spawn_scoped(scope, move || check(records));
+            let threads: Vec<_> = self.records.chunks(share).map(start).collect();
             let mut incomplete = Vec::new();
-            for thread in threads {
-                incomplete.extend(thread.join().expect("checking sizes does not panic")?);
+            for (thread, records) in threads.into_iter().zip(self.records.chunks(share)) {
+                incomplete.extend(match thread {
+                    Ok(thread) => thread.join().expect("checking sizes does not panic")?,
+                    Err(_refused) => check(records)?,
+                });
             }
             Ok(incomplete)
         })

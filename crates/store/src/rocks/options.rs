@@ -1,11 +1,15 @@
 //! Turns a [`StoreConfig`] into RocksDB's options.
 
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use rust_rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, Env, FileChecksumGenFactory,
     LogLevel, Options,
 };
 
 use crate::config::{COMPACTION_DEBT_BYTES, KIB, LEVEL_0_FILES, MEMTABLES_MAX, MIB, StoreConfig};
+use crate::error::{At, StoreError};
 
 /// RocksDB writes and syncs its files in pieces of this size.
 const WRITE_PIECE_BYTES: u64 = 64 << 10;
@@ -18,6 +22,19 @@ pub(crate) fn block_cache(config: &StoreConfig) -> Cache {
     let others =
         config.memtable_bytes() * usize::from(MEMTABLES_MAX) + config.blob_buffer_bytes_max();
     Cache::new_lru_cache((config.memory_bytes / 5 * 4).saturating_sub(others).max(2 * MIB))
+}
+
+/// Call this before each open. The first one in a process starts RocksDB's threads, and RocksDB aborts the
+/// process if it is refused one.
+pub(crate) fn require_threads(path: &Path) -> Result<(), StoreError> {
+    /// RocksDB takes up to 6, and the check of the blob files runs beside it.
+    const THREADS: usize = 16;
+    static WERE_GRANTED: AtomicBool = AtomicBool::new(false);
+    if !WERE_GRANTED.load(Relaxed) {
+        tidemark_task::require_threads(THREADS).at(path)?;
+        WERE_GRANTED.store(true, Relaxed);
+    }
+    Ok(())
 }
 
 /// The options that are needed to read a database.
@@ -38,7 +55,8 @@ pub(crate) fn read_options(config: &StoreConfig, cache: &Cache) -> Options {
     options.set_paranoid_checks(true);
     options.set_max_open_files(int(config.open_files_max / 2));
     options.set_table_cache_num_shard_bits(if config.open_files_max < 1024 { 0 } else { 4 });
-    options.set_max_file_opening_threads(int(config.compaction_threads));
+    // More would be started at each open, and RocksDB aborts the process if it is refused one.
+    options.set_max_file_opening_threads(1);
     options.set_skip_stats_update_on_db_open(true);
     options.set_log_level(LogLevel::Warn);
     options.set_max_log_file_size(MIB);

@@ -127,7 +127,7 @@ impl<'a> Session<'a> {
                 }
             };
             let thread = thread::Builder::new().name("keep-alive".into());
-            thread.spawn_scoped(scope, keep_alive).map_err(StoreError::donor)?;
+            thread.spawn_scoped(scope, keep_alive).map_err(|error| no_thread(&error))?;
             task()
         })
     }
@@ -230,7 +230,7 @@ impl<'a> Session<'a> {
                     }
                 }
                 Holding::Intact(_) | Holding::Unconfirmed(_) | Holding::Unreadable => {
-                    has_none = false
+                    has_none = false;
                 }
                 Holding::Lacking | Holding::Lost | Holding::Collected => {}
             }
@@ -325,7 +325,7 @@ pub(super) fn in_order<J: Sync, T: Send>(
             let mut own = jobs.iter().skip(first).step_by(REQUESTS_MAX);
             let work = move || own.all(|job| sender.send(request(job)).is_ok());
             let spawned = thread::Builder::new().name("transfer".into()).spawn_scoped(scope, work);
-            spawned.map_err(StoreError::donor)?;
+            spawned.map_err(|error| no_thread(&error))?;
             results.push(receiver);
         }
         for (job, result) in jobs.iter().zip(results.iter().cycle()) {
@@ -333,6 +333,10 @@ pub(super) fn in_order<J: Sync, T: Send>(
         }
         Ok(())
     })
+}
+
+fn no_thread(error: &std::io::Error) -> StoreError {
+    StoreError::NoThread { detail: tidemark_task::refusal(error).to_string() }
 }
 
 fn unexpected() -> StoreError {

@@ -206,6 +206,7 @@ impl Fetch<'_> {
 
 /// Judges whether step 1 gains on the writes, each time that it has copied `stretch_bytes`.
 #[derive(Default)]
+#[expect(clippy::struct_field_names, reason = "every size names its unit")]
 struct Pace {
     stretch_bytes: u64,
     /// What has been copied in this stretch, and what was left as it began.

@@ -7,11 +7,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
+use parking_lot::Mutex;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::signal::unix::Signal;
 
 use super::{ClientTls, Credentials, PeerTls, SharedCredentials, TlsError};
+use crate::blocking;
 use crate::config::TlsFiles;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -52,23 +54,24 @@ impl Reloader {
     }
 
     /// Looks at the files every second, and reloads them at once on each `hangup`.
-    pub async fn run(mut self, mut hangup: Signal) {
+    pub async fn run(self, mut hangup: Signal) {
+        let has_files = !self.watched.is_empty();
+        let (reloader, mut is_forced) = (Arc::new(Mutex::new(self)), false);
         loop {
-            let is_forced = tokio::time::timeout(POLL_INTERVAL, hangup.recv()).await.is_ok();
-            if is_forced {
+            if tokio::time::timeout(POLL_INTERVAL, hangup.recv()).await.is_ok() {
                 tracing::info!("SIGHUP: reading the certificates again, if there are any");
+                is_forced = true;
             }
-            if self.watched.is_empty() {
-                continue;
-            }
+            let reloader = reloader.clone();
+            let poll = move || {
+                let mut reloader = reloader.lock();
+                reloader.watched.iter_mut().for_each(|watched| watched.poll(is_forced));
+                reloader.report();
+            };
             // The files may be on a disk that hangs.
-            let polled = tokio::task::spawn_blocking(move || {
-                self.watched.iter_mut().for_each(|watched| watched.poll(is_forced));
-                self.report();
-                self
-            });
-            let Ok(this) = polled.await else { return };
-            self = this;
+            if has_files && blocking::run(poll).await.is_ok() {
+                is_forced = false;
+            }
         }
     }
 
