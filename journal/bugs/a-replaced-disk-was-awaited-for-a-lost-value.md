@@ -16,7 +16,10 @@ It first looks on its own disk, and does not go on while a copy there cannot be 
 The new disk then takes the old one's seat, and the value becomes lost. A lost value is still sought, so a node now also offers the values of the states that it
 has set aside. If the old volume returns, its node joins again and supplies the value, which the others check against their hash.
 
-**Tests** `a_transfer_goes_on_without_a_value_that_a_silent_member_may_have_and_finds_it_later` and `a_transfer_keeps_the_receivers_own_copy_of_a_value_that_the_donor_lacks`
+A rebuild also waited if each of the two others had lost a *different* slot, since neither believed the other's list until the old disk had answered. They now do not
+await a replaced disk for that. It still keeps a value from being called lost.
+
+**Tests** `a_disk_is_replaced_although_each_other_member_has_lost_a_different_slot` was seen to fail without that. `a_transfer_goes_on_without_a_value_that_a_silent_member_may_have_and_finds_it_later` and `a_transfer_keeps_the_receivers_own_copy_of_a_value_that_the_donor_lacks`
 in the store, and `a_new_disk_joins_without_a_value_that_only_the_old_one_has_and_that_still_supplies_it` in `cli/tests/e2e/repair.rs`, were seen to fail without the fix.
 `a_slot_is_not_given_up_while_its_last_copy_is_on_a_volume_that_is_not_mounted` passes either way. It is there for the fix that was undone.
 

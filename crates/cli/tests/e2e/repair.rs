@@ -60,6 +60,15 @@ impl Cluster {
         flip_a_bit(&file, offset + 500);
     }
 
+    fn corrupt_slot(&self, node: usize, key: &str) {
+        let (revision, value) = &self.acknowledged[key];
+        let slots = locate(&self.nodes[node], value).unwrap().0.with_extension("slots");
+        // A slot has 28 bytes. It begins with its revision, and ends with its hash.
+        let is_it = |slot: &[u8]| slot.starts_with(&revision.to_le_bytes());
+        let number = fs::read(&slots).unwrap().chunks(28).position(is_it).unwrap();
+        flip_a_bit(&slots, number as u64 * 28 + 21);
+    }
+
     /// Waits until the node has the value in a blob file again, and knows of no damage.
     async fn await_repair(&self, node: usize, key: &str) {
         let (node, value) = (&self.nodes[node], &self.acknowledged[key].1);
@@ -411,15 +420,8 @@ async fn assert_the_volume_heals_all(cluster: &mut Cluster) {
 /// Without a slot, nothing could vouch for a copy that turned up later. So the new disk has to wait.
 #[tokio::test]
 async fn a_slot_is_not_given_up_while_its_last_copy_is_on_a_volume_that_is_not_mounted() {
-    let mut cluster = last_copy_on_an_unmounted_volume(|cluster, node| {
-        let (revision, value) = &cluster.acknowledged[&key(3)];
-        let slots = locate(&cluster.nodes[node], value).unwrap().0.with_extension("slots");
-        // A slot has 28 bytes. It begins with its revision, and ends with its hash.
-        let is_it = |slot: &[u8]| slot.starts_with(&revision.to_le_bytes());
-        let number = fs::read(&slots).unwrap().chunks(28).position(is_it).unwrap();
-        flip_a_bit(&slots, number as u64 * 28 + 21);
-    })
-    .await;
+    let mut cluster =
+        last_copy_on_an_unmounted_volume(|cluster, node| cluster.corrupt_slot(node, &key(3))).await;
     cluster.nodes[2].await_message("it cannot list its values").await;
     for node in [0, 1] {
         assert_says(&cluster.get_once(node, &key(3)).await.unwrap_err(), "Try again");
@@ -436,6 +438,16 @@ async fn a_new_disk_joins_without_a_value_that_only_the_old_one_has_and_that_sti
         node.await_status("the loss", |it| it.lost_values == 1).await;
     }
     assert_the_volume_heals_all(&mut cluster).await;
+}
+
+#[tokio::test]
+async fn a_disk_is_replaced_although_each_other_member_has_lost_a_different_slot() {
+    let mut cluster = Cluster::start(3, &format!("{SHORT_LOG} --scrub-rate 0")).await;
+    cluster.fill_and_stop().await;
+    (0..2).for_each(|node| cluster.corrupt_slot(node, &key(2 + 5 * node)));
+    cluster.nodes[2].wipe();
+    cluster.start_all().await;
+    cluster.assert_nothing_is_lost().await;
 }
 
 /// Each node has lost another block, so no node has a whole state to give.

@@ -71,9 +71,14 @@ impl Link {
     async fn dial(&self, handshake: &Handshake) -> io::Result<Stream> {
         let (stream, found) =
             handshake.dial(&self.name, &self.address, self.purpose, &mut None).await?;
-        if found.disk == self.disk { Ok(stream) } else { Err(invalid("it has another disk now")) }
+        if found.disk == self.disk { Ok(stream) } else { Err(io::Error::other(DiskReplaced)) }
     }
 }
+
+/// The member answers at its address, but with another disk.
+#[derive(Debug, thiserror::Error)]
+#[error("it has another disk now")]
+pub(super) struct DiskReplaced;
 
 async fn exchange(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),

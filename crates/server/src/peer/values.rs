@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 use super::frame::invalid;
 use super::handshake::{Handshake, Purpose};
-use super::state_call::{self, framed};
+use super::state_call::{self, DiskReplaced, framed};
 use crate::config::Config;
 
 /// If a member has not replied by then, the next one is asked as well.
@@ -80,12 +80,27 @@ impl ValueClient {
             {
                 tracing::warn!("cannot fetch values from {}: {error}", link.member.name);
             }
-            let _ = outcomes.send((link.member.disk, reply.ok()));
+            let is_replaced = |error: &std::io::Error| {
+                error.get_ref().is_some_and(|cause| cause.downcast_ref::<DiskReplaced>().is_some())
+            };
+            let outcome = match reply {
+                Ok(reply) => Outcome::Reply(reply),
+                Err(error) if is_replaced(&error) => Outcome::DiskReplaced,
+                Err(_) => Outcome::Silence,
+            };
+            let _ = outcomes.send((link.member.disk, outcome));
         });
     }
 }
 
-type Outcomes = mpsc::Sender<(DiskId, Option<ValueReply>)>;
+type Outcomes = mpsc::Sender<(DiskId, Outcome)>;
+
+/// How a call has ended.
+enum Outcome {
+    Reply(ValueReply),
+    DiskReplaced,
+    Silence,
+}
 
 impl Peers for ValueClient {
     fn ask(
@@ -102,7 +117,7 @@ impl Peers for ValueClient {
         let mut sender = Some(sender);
         let mut unasked = links.iter();
         let mut awaited = Vec::new();
-        let mut replies = 0;
+        let (mut replies, mut replaced) = (0, 0);
         loop {
             if let (Some(link), Some(sender)) = (unasked.next(), &sender) {
                 self.start(link, &request, sender);
@@ -116,22 +131,31 @@ impl Peers for ValueClient {
             } else {
                 NEXT_MEMBER_AFTER
             };
-            let Ok((disk, reply)) = outcomes.recv_timeout(wait) else {
+            let Ok((disk, outcome)) = outcomes.recv_timeout(wait) else {
                 if is_all_asked {
                     break;
                 }
                 continue;
             };
             awaited.retain(|link| link.member.disk != disk);
-            replies += usize::from(reply.is_some());
-            if reply.is_some_and(|reply| take(reply).is_break()) {
+            replies += usize::from(matches!(outcome, Outcome::Reply(_)));
+            replaced += usize::from(matches!(outcome, Outcome::DiskReplaced));
+            if let Outcome::Reply(reply) = outcome
+                && take(reply).is_break()
+            {
                 return Answered::NotByAll;
             }
         }
         for link in awaited {
             link.is_silent.store(true, Relaxed);
         }
-        if replies == links.len() { Answered::ByAll } else { Answered::NotByAll }
+        if replies + replaced < links.len() {
+            Answered::NotByAll
+        } else if replaced > 0 {
+            Answered::ByAllButReplaced
+        } else {
+            Answered::ByAll
+        }
     }
 }
 

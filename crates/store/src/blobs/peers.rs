@@ -52,6 +52,9 @@ pub enum Waiter {
 pub enum Answered {
     /// Every other member has.
     ByAll,
+    /// So has each one that still has its disk, and the others' nodes answer with another. Such a disk may
+    /// only be unmounted, so this is no proof that a value is lost.
+    ByAllButReplaced,
     /// Some member was not asked, or has not replied.
     NotByAll,
 }

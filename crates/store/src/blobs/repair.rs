@@ -108,8 +108,9 @@ impl<T> Claims<T> {
         None
     }
 
+    /// A replaced disk is not awaited, since its successor may be waiting for this very repair.
     fn sole(mut self, answered: Answered) -> Option<T> {
-        self.0.pop().filter(|_| self.0.is_empty() && answered == Answered::ByAll)
+        self.0.pop().filter(|_| self.0.is_empty() && answered != Answered::NotByAll)
     }
 }
 
