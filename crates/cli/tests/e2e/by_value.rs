@@ -72,8 +72,13 @@ async fn a_lagging_node_whose_disk_is_85_percent_full_asks_once_for_room_for_wha
     cluster.start_new("").await;
     let (leader, away) = (cluster.leader().await, cluster.follower().await);
     put_all(&cluster.nodes[leader], 0..KEYS, 1).await;
-    let applied = cluster.nodes[leader].status().await.applied_index;
-    cluster.nodes[away].await_status("the puts", |it| it.applied_index >= applied).await;
+    let client = cluster.nodes[leader].connect().await;
+    let last = eventually("a get", async || client.kv_client().get("any", None).await).await;
+    let applied = last.header().unwrap().revision().cast_unsigned();
+    // The other follower may have fallen behind too, and would then have no room for the overwrites either.
+    for node in &cluster.nodes {
+        node.await_status("the puts", |it| it.applied_index >= applied).await;
+    }
     cluster.nodes[away].stop().await;
     // Each of its files loses half of its values, so none can simply be deleted.
     put_all(&cluster.nodes[leader], (0..KEYS).step_by(2), 2).await;
