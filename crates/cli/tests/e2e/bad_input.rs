@@ -221,6 +221,35 @@ async fn a_client_that_never_reads_fills_neither_memory_nor_the_admission_limit(
     eventually("a large read", async || modest.get("key/000000", None).await).await;
 }
 
+/// Each small frame of data is followed by one that HTTP/2 ignores, and that fills the read buffer.
+async fn send_padded(node: &Node, opening: Vec<u8>, frames: impl Iterator<Item = Vec<u8>>) {
+    let socket = TcpStream::connect(&node.client).await.unwrap();
+    let (mut reader, mut writer) = socket.into_split();
+    tokio::spawn(async move { tokio::io::copy(&mut reader, &mut tokio::io::sink()).await });
+    let padding = frame(0x55, 0, 0, &[0; 16_000]);
+    let padded = frames.map(|frame| [frame, padding.clone()].concat());
+    for bytes in [PREFACE.to_vec(), opening].into_iter().chain(padded) {
+        if writer.write_all(&bytes).await.is_err() {
+            return;
+        }
+    }
+}
+
+/// The node has no majority, so the stream's first request keeps it from serving any other.
+#[tokio::test]
+async fn watch_requests_that_wait_for_their_turn_stay_within_the_memory_limit() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(3, 10).await;
+    cluster.nodes[1].kill();
+    cluster.nodes[2].kill();
+    let create = pb::WatchCreateRequest { key: "a".into(), ..Default::default() };
+    let request_union = Some(pb::watch_request::RequestUnion::CreateRequest(create));
+    let request = frame(0, 0, 1, &grpc::encode(&pb::WatchRequest { request_union }));
+    let (node, opening) = (&cluster.nodes[0], frame(1, 4, 1, &headers(method::WATCH)));
+    send_padded(node, opening, std::iter::repeat_n(request, 12_000)).await;
+    assert_within_memory_limit(node);
+}
+
 #[tokio::test]
 async fn refusals_that_nobody_reads_do_not_pile_up() {
     let mut cluster = Cluster::start(1, "").await;

@@ -22,6 +22,7 @@ use tidemark_kv::EncodedResponse;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::budget::{Account, Charge};
+use super::inbox::{self, Inbox};
 use crate::observe::metrics::{Cause, Metrics};
 
 /// What a call costs before its messages: its future, its HTTP/2 state and a small reply.
@@ -131,8 +132,20 @@ impl Call {
             respond.fail(why);
         };
         let charge = account.charge(CALL_BYTES).inspect_err(refuse).ok()?;
-        let requests = Requests { body, deframer: Deframer::new(super::REQUEST_BYTES_MAX) };
+        let deframer = Deframer::new(super::REQUEST_BYTES_MAX);
+        let requests = Requests { body: Body::Direct(body), deframer };
         Some(Self { requests, first: None, responder: Responder { respond, charge } })
+    }
+
+    /// Prepares a call that nothing has read yet for another thread. Also returns the work that fills
+    /// its [`Inbox`].
+    pub(super) fn detach(mut self) -> (Self, impl Future<Output = ()> + use<>) {
+        let Body::Direct(body) = self.requests.body else {
+            unreachable!("a call is detached once")
+        };
+        let (inbox, fill) = Inbox::new(body, self.responder.charge.account());
+        self.requests.body = Body::Detached(inbox);
+        (self, fill)
     }
 
     /// Receives the call's only request. No work is done until the client has finished sending it. It
@@ -228,8 +241,14 @@ impl Responder {
 
 /// The messages that a client sends in one call.
 pub(super) struct Requests {
-    body: RecvStream,
+    body: Body,
     deframer: Deframer,
+}
+
+enum Body {
+    /// The connection's own task reads it after each turn.
+    Direct(RecvStream),
+    Detached(Inbox),
 }
 
 impl Requests {
@@ -246,13 +265,17 @@ impl Requests {
                 }
                 Err(status) => return Err(Failure::NotServed(status.message)),
             }
-            let Some(chunk) = self.body.data().await else {
+            let chunk = match &mut self.body {
+                Body::Direct(body) => inbox::next_chunk(body).await?,
+                Body::Detached(inbox) => inbox.next_chunk().await?,
+            };
+            let Some(chunk) = chunk else {
                 return if self.deframer.is_empty() { Ok(None) } else { Err(cut_short()) };
             };
-            let chunk = chunk.map_err(|_| Failure::Abandoned)?;
-            let _ = self.body.flow_control().release_capacity(chunk.len());
             charge.grow(chunk.len())?;
-            self.deframer.push(chunk);
+            // The deframer keeps a first chunk as it is, which would keep a whole read buffer alive.
+            let is_first = self.deframer.is_empty();
+            self.deframer.push(if is_first { Bytes::copy_from_slice(&chunk) } else { chunk });
         }
     }
 }

@@ -236,7 +236,11 @@ impl Turns {
             Method::Other(method) if method.is_for_operators() && !self.is_operator => {
                 return call.fail(&Failure::NotAnOperator(OPERATOR), &self.service.metrics);
             }
-            Method::Other(method) => return method.serve(&self.service, call),
+            Method::Other(method) => {
+                let (call, fill_inbox) = call.detach();
+                receiving.push(Box::pin(fill_inbox));
+                return method.serve(&self.service, call);
+            }
         };
         let polled = pin!(call.request()).poll(&mut Context::from_waker(Waker::noop()));
         if let Poll::Ready(request) = polled {

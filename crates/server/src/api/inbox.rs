@@ -1,0 +1,100 @@
+//! Takes a call's bytes out of h2 as soon as they arrive, for a call that is served on another thread.
+//!
+//! h2 keeps whatever a stream has not read, up to the flow-control window, and nothing is charged for
+//! that. Each small frame also keeps a whole read buffer alive. Eight clients that sent a watch stream
+//! requests faster than it served them took a node to four times its memory limit.
+//!
+//! So the connection's own task copies the bytes here after each of its turns, and charges them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use h2::RecvStream;
+use parking_lot::Mutex;
+use tidemark_core::Failure;
+use tokio::sync::watch;
+
+use super::budget::{Account, Charge};
+
+/// The most that the reader takes at once, since it is charged only for the message that it reads.
+const CHUNK_BYTES_MAX: usize = 1 << 10;
+
+/// The reading end of a call's bytes.
+pub(super) struct Inbox {
+    unread: Arc<Mutex<Unread>>,
+    arrivals: watch::Receiver<()>,
+}
+
+struct Unread {
+    bytes: VecDeque<u8>,
+    /// It covers all that has arrived since `bytes` was last empty.
+    charge: Charge,
+    /// How the client's side of the stream has ended, if it has.
+    end: Option<Result<(), Failure>>,
+}
+
+impl Inbox {
+    /// Returns an inbox and the work that fills it, which the connection must poll after each turn.
+    pub fn new(
+        mut body: RecvStream,
+        account: &Arc<Account>,
+    ) -> (Self, impl Future<Output = ()> + use<>) {
+        let unread = Unread { bytes: VecDeque::new(), charge: account.overdraw(0), end: None };
+        let (unread, (arrived, arrivals)) = (Arc::new(Mutex::new(unread)), watch::channel(()));
+        let inbox = Self { unread: Arc::clone(&unread), arrivals };
+        let fill = async move {
+            let copy = async {
+                while let Some(chunk) = next_chunk(&mut body).await? {
+                    let mut unread = unread.lock();
+                    unread.charge.grow(chunk.len())?;
+                    unread.bytes.extend(&chunk[..]);
+                    arrived.send_replace(());
+                }
+                Ok(())
+            };
+            tokio::select! {
+                end = copy => unread.lock().end = Some(end),
+                () = arrived.closed() => {}
+            }
+        };
+        (inbox, fill)
+    }
+
+    /// The next bytes, or `None` after the last. It is safe to cancel this and call it again.
+    pub async fn next_chunk(&mut self) -> Result<Option<Bytes>, Failure> {
+        let mut is_filling = true;
+        loop {
+            if let Some(next) = self.unread.lock().take() {
+                return next;
+            }
+            if !is_filling {
+                return Err(Failure::Abandoned);
+            }
+            is_filling = self.arrivals.changed().await.is_ok();
+        }
+    }
+}
+
+impl Unread {
+    /// Returns `None` if the reader has to wait. A failure comes before any bytes that are left.
+    fn take(&mut self) -> Option<Result<Option<Bytes>, Failure>> {
+        if self.bytes.is_empty() || matches!(self.end, Some(Err(_))) {
+            return Some(self.end.clone()?.map(|()| None));
+        }
+        let chunk: Vec<u8> = self.bytes.drain(..self.bytes.len().min(CHUNK_BYTES_MAX)).collect();
+        if self.bytes.is_empty() {
+            self.bytes = VecDeque::new();
+            self.charge = self.charge.account().overdraw(0);
+        }
+        Some(Ok(Some(chunk.into())))
+    }
+}
+
+/// The next bytes of a stream, or `None` after the last. They are part of h2's read buffer.
+pub(super) async fn next_chunk(body: &mut RecvStream) -> Result<Option<Bytes>, Failure> {
+    let Some(chunk) = body.data().await else { return Ok(None) };
+    let chunk = chunk.map_err(|_| Failure::Abandoned)?;
+    let _ = body.flow_control().release_capacity(chunk.len());
+    Ok(Some(chunk))
+}
