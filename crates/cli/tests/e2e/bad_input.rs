@@ -41,7 +41,7 @@ pub fn headers(path: &str) -> Vec<u8> {
 fn assert_within_memory_limit(node: &Node) {
     let status = std::fs::read_to_string(format!("/proc/{}/status", node.pid())).unwrap();
     let peak = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
-    assert!(peak.parse::<u64>().unwrap() < 128 << 10, "{peak} KiB is over --memory-limit");
+    assert!(peak.parse::<u64>().unwrap() < 128 << 10, "{peak} KiB is over --buffer-memory");
 }
 
 async fn assert_goes_on(cluster: &mut Cluster) {

@@ -16,7 +16,7 @@ use crate::program::{TIDEMARK, eventually, tidemark};
 /// These flags give small files and few threads, and prevent elections that only a busy machine
 /// would cause.
 const SMALL: &str =
-    "--segment-size 4MiB --log-retain 16MiB --memory-limit 128MiB --election-timeout 1s";
+    "--segment-size 4MiB --log-retain 16MiB --buffer-memory 128MiB --election-timeout 1s";
 
 /// A node, running or not. It dereferences to its [`NodeSpec`], which has its name, addresses and
 /// paths.

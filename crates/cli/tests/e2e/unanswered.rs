@@ -24,7 +24,7 @@ const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const END_HEADERS: u8 = 4;
 const PREFACE_BYTES: usize = 24;
-/// The calls that a node with the tests' `--memory-limit` lets one connection have open.
+/// The calls that a node with the tests' `--buffer-memory` lets one connection have open.
 const STREAMS_MAX: u32 = 1024;
 /// The word by which a tap recognises the write in a request.
 const MARK: &str = "only-once";

@@ -25,7 +25,10 @@ pub use settings::Settings;
 /// The largest request must fit in one segment, with its framing.
 const SEGMENT_BYTES_MIN: u64 = 2 * MIB;
 const SEGMENT_BYTES_MAX: u64 = GIB;
-const MEMORY_BYTES_MIN: u64 = 16 * MIB;
+/// The program, its threads and the smallest queues take about 100 MiB whatever the limit. Under load, a
+/// node took 231% of a limit of 64 MiB, 120% of 128 MiB, and under 90% of this one.
+const MEMORY_LIMIT_BYTES_MIN: u64 = 256 * MIB;
+const BUFFER_BYTES_MIN: u64 = 16 * MIB;
 const ELECTION_TIMEOUT_MIN: Duration = Duration::from_millis(50);
 const ELECTION_TIMEOUT_MAX: Duration = Duration::from_mins(1);
 
@@ -175,7 +178,16 @@ impl Config {
             Address { host: source.host.clone(), port: listen_client.port }
         });
         let bytes = |size: Option<ByteSize>, default| size.map_or(default, |size| size.as_u64());
-        let memory_limit_bytes = bytes(given.memory_limit, 2 * GIB);
+        let limit_bytes = bytes(given.memory_limit, 2 * GIB);
+        require!(
+            limit_bytes >= MEMORY_LIMIT_BYTES_MIN,
+            "--memory-limit must be at least 256MiB, because a node cannot keep a smaller one"
+        );
+        let memory_limit_bytes = bytes(given.buffer_memory, limit_bytes);
+        require!(
+            given.memory_limit.is_none() || memory_limit_bytes <= limit_bytes,
+            "--buffer-memory is larger than --memory-limit: give only one of them"
+        );
         // The state holds a segment's values until it is sealed, or else writes them a second time.
         let segment_bytes =
             (memory_limit_bytes / 32 / MIB * MIB).clamp(SEGMENT_BYTES_MIN, 64 * MIB);
@@ -246,8 +258,8 @@ impl Config {
             "--segment-size must be a multiple of 4KiB from 2MiB to 1GiB, such as 64MiB"
         );
         require!(
-            self.memory_limit_bytes >= MEMORY_BYTES_MIN,
-            "--memory-limit must be at least 16MiB"
+            self.memory_limit_bytes >= BUFFER_BYTES_MIN,
+            "--buffer-memory must be at least 16MiB"
         );
         require!(
             (ELECTION_TIMEOUT_MIN..=ELECTION_TIMEOUT_MAX).contains(&self.election_timeout),

@@ -58,9 +58,13 @@ pub struct Settings {
     /// [default: 12 segments, or 1/8 to 1/4 of a small disk]
     #[arg(long, env = "TIDEMARK_DISK_RESERVE", value_name = "SIZE")]
     pub disk_reserve: Option<ByteSize>,
-    /// The memory to share among caches and queues; a small one means few threads [default: 2GiB]
+    /// The most memory that the node takes, from 256MiB; a small one means few threads [default: 2GiB]
     #[arg(long, env = "TIDEMARK_MEMORY_LIMIT", value_name = "SIZE")]
     pub memory_limit: Option<ByteSize>,
+    /// For tests, in place of --memory-limit: the memory to share among caches and queues, from 16MiB.
+    /// It is no limit, since the program and its threads take about 100MiB more
+    #[arg(long, value_name = "SIZE", overrides_with = "memory_limit", hide_short_help = true)]
+    pub buffer_memory: Option<ByteSize>,
     /// How long a leader may be silent before it is replaced [default: 300ms]
     #[arg(long, env = "TIDEMARK_ELECTION_TIMEOUT", value_name = "TIME")]
     pub election_timeout: Option<humantime::Duration>,
@@ -124,6 +128,7 @@ impl Settings {
             initial_cluster join durability segment_size log_retain memory_limit election_timeout
             background_rate scrub_rate range_count cert_file key_file client_ca_file peer_cert_file
             peer_key_file peer_ca_file log_format log_level trace_writes disk_reserve
+            buffer_memory
         ))
     }
 

@@ -32,8 +32,9 @@ fn a_default_segment_fits_twice_in_what_the_state_can_hold() {
     let segment = |more| config(more).unwrap().segment_bytes / MIB;
     assert_eq!(segment("--memory-limit 64GiB"), 64);
     assert_eq!(segment("--memory-limit 500MB"), 14);
-    assert_eq!(segment("--memory-limit 64MiB"), 2);
-    assert_eq!(segment("--memory-limit 64MiB --segment-size 8MiB"), 8);
+    assert_eq!(segment("--buffer-memory 64MiB --memory-limit 256MiB"), 8);
+    assert_eq!(segment("--buffer-memory 64MiB"), 2);
+    assert_eq!(segment("--buffer-memory 64MiB --segment-size 8MiB"), 8);
 }
 
 #[test]
@@ -55,6 +56,8 @@ fn a_contradiction_is_one_line_that_names_the_flag() {
         ("--runtime-dir /d/run", "--runtime-dir"),
         ("--segment-size 1KiB", "--segment-size"),
         ("--memory-limit 1MiB", "--memory-limit"),
+        ("--memory-limit 255MiB", "--memory-limit"),
+        ("--buffer-memory 1MiB", "--buffer-memory"),
         ("--election-timeout 1ms", "--election-timeout"),
         ("--join --initial-cluster b=h:1", "--join"),
         ("--cert-file c", "--key-file"),

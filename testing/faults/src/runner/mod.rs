@@ -95,7 +95,7 @@ pub fn node_arguments(rate: u32) -> Vec<String> {
         2000..20_000 => ("2MiB", "4MiB", "128MiB"),
         _ => ("4MiB", "16MiB", "512MiB"),
     };
-    let flags = [("segment-size", segment), ("log-retain", retain), ("memory-limit", memory)];
+    let flags = [("segment-size", segment), ("log-retain", retain), ("buffer-memory", memory)];
     flags.map(|(flag, value)| format!("--{flag}={value}")).into()
 }
 

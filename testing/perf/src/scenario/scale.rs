@@ -158,7 +158,7 @@ pub(super) fn large_state(harness: &mut Harness) -> Result<()> {
     // The other half of the memory is for the page cache. Segments must be small enough for the
     // state to link them as blob files.
     let (retention, segment) = (harness.retaining(RETAIN_S), (memory / 64).min(64 << 20));
-    let flags = format!("{retention} --memory-limit {} --segment-size {segment}", memory / 2);
+    let flags = format!("{retention} --buffer-memory {} --segment-size {segment}", memory / 2);
     let mut nodes = harness.cluster(&flags)?;
     (0..NODES).try_for_each(|node| start_limited(&mut nodes, node))?;
     nodes.cluster.bootstrap("")?;
