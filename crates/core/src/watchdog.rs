@@ -23,24 +23,32 @@ pub struct Watchdog {
 }
 
 struct Watched {
-    steps: Arc<AtomicU64>,
+    work: Arc<Work>,
     stall: Stall,
     limit_ticks: u64,
     steps_at_last_tick: u64,
     unchanged_ticks: u64,
 }
 
-/// One thread's record of its operations. The count is odd while one is under way.
+/// One thread's record of its operations.
 pub struct Lane {
-    steps: Arc<AtomicU64>,
+    work: Arc<Work>,
+}
+
+#[derive(Default)]
+struct Work {
+    /// It is odd while an operation is under way.
+    steps: AtomicU64,
+    /// By how many times the lane's limit the present step may exceed it.
+    extra_limits: AtomicU64,
 }
 
 impl Watchdog {
     /// A new lane, on which an operation that lasts for `limit_ticks` is reported as `stall`.
     pub fn lane(&self, stall: Stall, limit_ticks: u64) -> Lane {
-        let lane = Lane { steps: Arc::default() };
+        let lane = Lane { work: Arc::default() };
         self.watched.lock().push(Watched {
-            steps: lane.steps.clone(),
+            work: lane.work.clone(),
             stall,
             limit_ticks,
             steps_at_last_tick: 0,
@@ -53,13 +61,14 @@ impl Watchdog {
     pub fn tick(&self) -> Option<Stall> {
         let mut overdue = None;
         let mut lanes = self.watched.lock();
-        lanes.retain(|lane| Arc::strong_count(&lane.steps) > 1);
+        lanes.retain(|lane| Arc::strong_count(&lane.work) > 1);
         for lane in lanes.iter_mut() {
-            let steps = lane.steps.load(Relaxed);
+            let steps = lane.work.steps.load(Relaxed);
             let is_same_operation = steps % 2 == 1 && steps == lane.steps_at_last_tick;
             lane.steps_at_last_tick = steps;
             lane.unchanged_ticks = if is_same_operation { lane.unchanged_ticks + 1 } else { 0 };
-            if lane.unchanged_ticks >= lane.limit_ticks {
+            let extra_limits = lane.work.extra_limits.load(Relaxed);
+            if lane.unchanged_ticks >= lane.limit_ticks.saturating_mul(1 + extra_limits) {
                 overdue = overdue.or(Some(lane.stall));
             }
         }
@@ -73,6 +82,7 @@ impl Lane {
         self.set_busy(true);
         let result = operation();
         self.set_busy(false);
+        self.work.extra_limits.store(0, Relaxed);
         result
     }
 
@@ -80,18 +90,19 @@ impl Lane {
     ///
     /// A client chooses how long its scan is. If length alone counted as a stall, any client could
     /// make the leader step down. For the same reason a step over a huge run of tombstones, which
-    /// cannot be divided, is not watched.
+    /// cannot be divided, has time in proportion to its rows.
     pub fn note_progress(&self, rows: usize) {
-        const WATCHED_ROWS_MAX: usize = 250_000;
+        const ROWS_PER_LIMIT: usize = 250_000;
         self.set_busy(false);
-        self.set_busy(rows <= WATCHED_ROWS_MAX);
+        self.work.extra_limits.store((rows / ROWS_PER_LIMIT) as u64, Relaxed);
+        self.set_busy(true);
     }
 
     /// Says whether an operation is under way. Saying the same again changes nothing.
     pub fn set_busy(&self, busy: bool) {
-        let steps = self.steps.load(Relaxed);
+        let steps = self.work.steps.load(Relaxed);
         if (steps % 2 == 1) != busy {
-            self.steps.store(steps + 1, Relaxed);
+            self.work.steps.store(steps + 1, Relaxed);
         }
     }
 }
@@ -111,6 +122,18 @@ mod tests {
             }
             assert_eq!([(); 2].map(|()| watchdog.tick()), [None, Some(Stall::Reading)]);
         });
+    }
+
+    #[test]
+    fn a_step_over_very_many_rows_has_more_time_but_can_stall_too() {
+        let watchdog = Watchdog::default();
+        let lane = watchdog.lane(Stall::Reading, 2);
+        let ticks_until_stall = || (0..100).position(|_| watchdog.tick().is_some());
+        lane.watch(|| {
+            lane.note_progress(1_000_000);
+            assert_eq!(ticks_until_stall(), Some(10));
+        });
+        assert_eq!(lane.watch(ticks_until_stall), Some(2));
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //!
 //! - The state's caches and memtables get 1/2.
 //! - The requests and replies in the API server get 1/8.
+//! - The buffers of the clients' connections get 1/8.
 //! - Admitted calls get 1/16, of which their requests may take 3/8.
 //! - The leader's queue, and the queue of each peer connection, get 1/32 each.
 //! - The log's recent entries, its backlog, the overlay and the applier's queue get 1/64 each.
@@ -30,6 +31,9 @@ const MIB: usize = 1 << 20;
 /// Doubled during a change of leader, this lasts for 600 ms at 10,000 writes/s through one node.
 const OPEN_WRITES_MAX: usize = 3072;
 
+/// A client's connection idles at about 22 KiB. A busy one has grown its buffers to nearly this.
+const CONNECTION_BYTES: usize = 64 << 10;
+
 /// The largest log entry, which holds the effects of the largest request and their framing. It is
 /// the same on every node, and fits in the smallest segment that a node may have.
 const ENTRY_BYTES_MAX: usize = 2 * MIB - (64 << 10);
@@ -47,6 +51,11 @@ impl Config {
     /// One queue's share of the memory limit. The largest entry must fit.
     pub(crate) fn queue_bytes_max(&self) -> usize {
         (self.memory_limit_bytes as usize / 64).max(2 * MIB)
+    }
+
+    /// How many clients may be connected, if every one of them is busy.
+    pub(crate) fn connections_max(&self) -> usize {
+        self.memory_limit_bytes as usize / 8 / CONNECTION_BYTES
     }
 
     pub(crate) fn tick(&self) -> Duration {

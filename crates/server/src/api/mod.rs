@@ -51,8 +51,6 @@ use crate::runtime_thread::RuntimeThread;
 /// etcd's default `--max-request-bytes`.
 pub const REQUEST_BYTES_MAX: usize = 3 << 19;
 
-/// How much of the memory limit it takes to allow one more connection, which idles at about 22 KiB.
-const MEMORY_BYTES_PER_CONNECTION: u64 = 128 << 10;
 /// How long open calls may take to finish when the server stops.
 const DRAIN_TIME_MAX: Duration = Duration::from_millis(500);
 /// TCP looks for a client that vanished once its connection has been idle for this long.
@@ -137,7 +135,7 @@ impl ApiServer {
 /// Clients get no more than three quarters of the file descriptors: the log must never lack one.
 fn connections_max(config: &Config) -> usize {
     let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    (config.memory_limit_bytes / MEMORY_BYTES_PER_CONNECTION).min(descriptors / 4 * 3) as usize
+    config.connections_max().min((descriptors / 4 * 3) as usize)
 }
 
 /// Accepts clients, does their TLS handshakes, and hands them to the thread that will serve them.

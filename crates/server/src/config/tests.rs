@@ -38,6 +38,11 @@ fn a_default_segment_fits_twice_in_what_the_state_can_hold() {
 }
 
 #[test]
+fn the_buffers_of_as_many_busy_connections_as_may_be_open_take_an_eighth_of_the_memory_limit() {
+    assert_eq!(config("--memory-limit 256MiB").unwrap().connections_max() << 16, 32 << 20);
+}
+
+#[test]
 fn each_data_directory_has_a_runtime_directory_of_its_own() {
     let of = |dir| config(&format!("--data-dir {dir}")).unwrap().runtime_dir;
     assert_eq!(of("/a/n1"), of("/a/./n1/"));
