@@ -372,8 +372,8 @@ impl Router {
                 // These states last long, and the client has other members to try.
                 (
                     Origin::Client(_),
-                    Some(why @ (Waiting::Joining | Waiting::Removed | Waiting::Fetching { .. })),
-                ) => self.answer(call.origin, Err(Failure::Unavailable(why.to_string()))),
+                    Some(Waiting::Joining | Waiting::Removed | Waiting::Fetching { .. }),
+                ) => self.answer(call.origin, Err(unavailable(replica))),
                 _ => self.park(call),
             };
         }
@@ -690,8 +690,8 @@ fn accepts_requests(replica: &Replica, from: &Name, to: DiskId) -> bool {
     to == replica.identity().disk && replica.is_member(from)
 }
 
-/// The failure of a call that ran out of time before it was written.
+/// The failure of a call that was given up before it was written.
 fn unavailable(replica: &Replica) -> Failure {
-    let why = replica.waiting().map(|waiting| waiting.to_string());
+    let why = replica.explain_waiting();
     Failure::Unavailable(why.unwrap_or_else(|| "the request timed out".to_owned()))
 }

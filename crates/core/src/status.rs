@@ -105,7 +105,7 @@ impl Status {
         let (identity, progress) = (replica.identity(), replica.progress());
         let membership = &identity.membership;
         let me = membership.member(identity.disk);
-        let waiting = replica.waiting().map(|waiting| waiting.to_string());
+        let waiting = replica.explain_waiting();
         let mut members = MemberStatus::list(membership);
         for (status, member) in members.iter_mut().zip(&membership.members) {
             status.lag_entries = replica.lag(member);

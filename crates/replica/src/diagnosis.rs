@@ -6,6 +6,7 @@ use crate::context::Context;
 use crate::election::{Forecast, awaiting_more_voters};
 use crate::fetch::Fetch;
 use crate::fitness::Fitness;
+use crate::headway::Headway;
 use crate::quorum;
 use crate::status_exchange::StatusExchange;
 use crate::waiting::Waiting;
@@ -14,7 +15,7 @@ use crate::waiting::Waiting;
 pub(crate) fn waiting(
     cx: &Context,
     (state, fetch): (&StateTracker, &Fetch),
-    fitness: &Fitness,
+    (fitness, headway): (&Fitness, &Headway),
     exchange: &StatusExchange,
     may_answer: bool,
 ) -> Option<Waiting> {
@@ -39,6 +40,9 @@ pub(crate) fn waiting(
     }
     if fitness.is_sitting_out(cx) {
         return Some(Waiting::DiskFull);
+    }
+    if Headway::has_hung_log(cx) {
+        return Some(Waiting::LogHangs);
     }
     if cx.leader().is_none() {
         return Some(match Forecast::new(cx).why_no_leader(cx) {
@@ -68,7 +72,10 @@ pub(crate) fn waiting(
     if !cx.identity.doubt.is_confirmed() {
         return Some(Waiting::Confirming);
     }
-    (!cx.membership().is_established()).then_some(Waiting::Election)
+    if !cx.membership().is_established() {
+        return Some(Waiting::Election);
+    }
+    headway.why_stuck(cx)
 }
 
 /// Nothing commits while three voters shrink to two, unless both of those answer.

@@ -86,6 +86,25 @@ pub enum Waiting {
     Stalled(Stall),
     /// Its disk is nearly full, and the others go on without it.
     DiskFull,
+    /// Its log has finished no fsync for seconds.
+    LogHangs,
+    /// It hears the leader, which has not answered it for seconds.
+    Unheard {
+        /// That leader.
+        leader: Name,
+    },
+    /// It has a leader, but has seen none of the waiting entries commit for seconds.
+    NoCommits {
+        /// That leader, which may be this node.
+        leader: Name,
+    },
+}
+
+impl Waiting {
+    /// Whether it is a step of the normal course of things, which asks nothing of an operator.
+    pub(crate) fn should_end_by_itself(&self) -> bool {
+        matches!(self, Self::Election | Self::Joining | Self::Rejoining)
+    }
 }
 
 /// No node says which disk to recover, because none can know what the silent ones hold.
@@ -181,10 +200,9 @@ impl fmt::Display for Waiting {
                 "an acknowledged write may exist on no disk any more, so no leader can be \
                  elected. To go on without it, {IF_LOST}"
             ),
-            Self::Election => f.write_str("a leader is being elected; no action is needed"),
+            Self::Election => f.write_str("a leader is being elected"),
             Self::Joining => f.write_str(
-                "this disk is new to the cluster and is catching up before it votes or answers; \
-                 no action is needed",
+                "this disk is new to the cluster and is catching up before it votes or answers",
             ),
             Self::Fetching { at_least, donor: Some(donor) } => write!(
                 f,
@@ -206,7 +224,21 @@ impl fmt::Display for Waiting {
                 "this node's disk is nearly full, so it takes no new entries while the others \
                  have room. Make room, and it catches up by itself",
             ),
-            Self::Rejoining => f.write_str("this node is starting again; no action is needed"),
+            Self::Rejoining => f.write_str("this node is starting again"),
+            Self::LogHangs => f.write_str(
+                "this node's log hangs: an fsync has not returned for seconds. Check its disk",
+            ),
+            Self::Unheard { leader } => write!(
+                f,
+                "this node hears its leader, {leader}, but nothing that it sends there is answered. \
+                 Check that it can connect to {leader}'s peer address"
+            ),
+            Self::NoCommits { leader } => write!(
+                f,
+                "entries are waiting, but this node has seen none commit for seconds. Look in \
+                 `tidemark status` for members whose logs hang, and check the links from the \
+                 leader, {leader}"
+            ),
         }
     }
 }

@@ -27,6 +27,7 @@ use crate::election::Election;
 use crate::fence::Fence;
 use crate::fetch::Fetch;
 use crate::fitness::Fitness;
+use crate::headway::Headway;
 use crate::log_writer::{LogWriter, NewEntries};
 use crate::outbox::Outbox;
 use crate::replication::{self, Leadership};
@@ -63,6 +64,7 @@ pub struct Replica {
     fetch: Fetch,
     audit: Audit,
     fitness: Fitness,
+    headway: Headway,
 }
 
 /// The life cycle.
@@ -91,6 +93,7 @@ impl Replica {
             fetch: Fetch::default(),
             audit: Audit::default(),
             fitness: Fitness::default(),
+            headway: Headway::default(),
             rng,
             cx,
         };
@@ -140,6 +143,8 @@ impl Replica {
             self.tick_status_exchange();
             self.tick_state();
         }
+        let waiting = self.waiting();
+        self.headway.tick(&self.cx, waiting.as_ref());
     }
 
     /// Takes the machine's monotonic clock, as read after whatever is passed on next has arrived. It
@@ -596,8 +601,19 @@ impl Replica {
 
     /// What stands between this node and serving from its own state, if anything.
     pub fn waiting(&self) -> Option<Waiting> {
-        let Self { cx, state, fitness, exchange, .. } = self;
-        diagnosis::waiting(cx, (state, &self.fetch), fitness, exchange, self.may_answer())
+        let Self { cx, state, fitness, headway, exchange, .. } = self;
+        diagnosis::waiting(
+            cx,
+            (state, &self.fetch),
+            (fitness, headway),
+            exchange,
+            self.may_answer(),
+        )
+    }
+
+    /// The same in words, with what an operator should do by now.
+    pub fn explain_waiting(&self) -> Option<String> {
+        self.waiting().map(|waiting| self.headway.explain(&waiting))
     }
 
     /// How far watchers may read the log now, or why they may not. The host passes this on to its

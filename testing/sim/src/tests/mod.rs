@@ -13,6 +13,7 @@ mod mutants;
 mod outcomes;
 mod overload;
 mod raft_rs;
+mod readiness;
 mod reads;
 mod reboots;
 mod recovery;

@@ -1,0 +1,71 @@
+//! A node through which no write can succeed says so, and one that is only idle or slow stays ready.
+
+use tidemark_core::CALL_TICKS_MAX;
+use tidemark_core::status::Status;
+use tidemark_log::Mode::Strict;
+
+use super::scenario::heals;
+use crate::agenda::{TICK, Time};
+use crate::clients::RequestKind;
+use crate::network::Uplink;
+use crate::plan::Plan;
+use crate::violation::{Checked, require};
+use crate::world::World;
+
+/// A call that was sent at the start of this time has timed out by its end.
+const CALL_TIME: Time = (CALL_TICKS_MAX + 4) * TICK;
+
+fn expect_words(world: &World, machine: usize, words: &str) -> Checked {
+    let Status { ready, waiting, .. } = Status::of(world.node(machine));
+    let says_so = waiting.as_ref().is_some_and(|why| why.contains(words));
+    require!(!ready && says_so, Liveness, "n{machine} says {waiting:?}, and not {words:?}");
+    Ok(())
+}
+
+#[test]
+fn no_node_is_ready_while_the_logs_of_a_majority_hang() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let [leader, sound, a, b, c] = world.leader_first();
+        world.hang_syncs(&[a, b, c], 2 * CALL_TIME)?;
+        world.request(leader, RequestKind::Put);
+        world.run_for(CALL_TIME)?;
+        expect_words(world, leader, "none commit")?;
+        expect_words(world, sound, "none commit")?;
+        expect_words(world, a, "log hangs")
+    });
+}
+
+#[test]
+fn a_follower_whose_own_messages_are_lost_is_not_ready() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [_, mute, _] = world.leader_first();
+        world.network.drop_if(move |from, _, _| from == mute);
+        world.run_for(CALL_TIME)?;
+        expect_words(world, mute, "nothing that it sends there is answered")
+    });
+}
+
+#[test]
+fn nodes_stay_ready_while_they_are_idle_or_far_away_or_sync_slowly() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [leader, near, far] = world.leader_first();
+        world.write(leader, 1)?;
+        world.catch_up()?;
+        world.network.set_uplink(far, Uplink { delay: 40 * TICK, bytes_per_tick: None });
+        for tick in 0..1200 {
+            if tick > 300 {
+                world.request(leader, RequestKind::Put);
+            }
+            if tick % 200 == 0 {
+                world.hang_syncs(&[near, far], 100 * TICK)?;
+            }
+            world.run_for(TICK)?;
+            for machine in 0..3 {
+                let waiting = world.node(machine).waiting();
+                require!(waiting.is_none(), Liveness, "n{machine} waits for {waiting:?}");
+            }
+        }
+        world.network.set_uplink(far, Uplink::default());
+        Ok(())
+    });
+}
