@@ -250,6 +250,28 @@ async fn watch_requests_that_wait_for_their_turn_stay_within_the_memory_limit() 
     assert_within_memory_limit(node);
 }
 
+/// Each stream begins at another value, so each waits for a read of the log.
+#[tokio::test]
+async fn many_watch_streams_that_nobody_reads_stay_within_the_memory_limit() {
+    let mut cluster = Cluster::start(1, "--log-retain 64MiB").await;
+    cluster.write(12, 1 << 20).await;
+    let mut wire = PREFACE.to_vec();
+    let revisions = cluster.acknowledged.values().map(|(revision, _)| *revision).cycle();
+    for (stream, start_revision) in (1..800).step_by(2).zip(revisions) {
+        let (key, range_end) = ("a".into(), "z".into());
+        let create =
+            pb::WatchCreateRequest { key, range_end, start_revision, ..Default::default() };
+        let request_union = Some(pb::watch_request::RequestUnion::CreateRequest(create));
+        wire.extend(frame(1, 4, stream, &headers(method::WATCH)));
+        wire.extend(frame(0, 0, stream, &grpc::encode(&pb::WatchRequest { request_union })));
+    }
+    let node = &cluster.nodes[0];
+    let mut deaf = TcpStream::connect(&node.client).await.unwrap();
+    deaf.write_all(&wire).await.unwrap();
+    node.await_message("memory is short").await;
+    assert_within_memory_limit(node);
+}
+
 #[tokio::test]
 async fn refusals_that_nobody_reads_do_not_pile_up() {
     let mut cluster = Cluster::start(1, "").await;

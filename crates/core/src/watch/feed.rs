@@ -38,6 +38,8 @@ pub enum Read {
         /// The first entry that is still in the log.
         first: u64,
     },
+    /// The entry asked for is not in memory, and has yet to be read from the log.
+    Uncached,
 }
 
 /// One node's source of events, shared by all its streams.
@@ -52,6 +54,13 @@ impl Feed {
         Self { kept: Mutex::default(), kept_bytes_max }
     }
 
+    /// Returns the changes from the index `from` on if a recent read has them. It never waits for the disk.
+    pub fn read_cached(&self, from: u64) -> Read {
+        let kept = self.kept.lock();
+        let found = kept.iter().rfind(|it| (it.first..=it.last).contains(&from));
+        found.map_or(Read::Uncached, |changes| Read::Changes(Arc::clone(changes)))
+    }
+
     /// Reads from the index `from` on, and may block. What is read far behind `limit` is background work: it
     /// bypasses the page cache, and its size is added to `old_bytes` for the caller to throttle.
     pub fn read(
@@ -63,9 +72,8 @@ impl Feed {
     ) -> Result<Read, Failure> {
         let limit = limit.position().index.0;
         assert!(from <= limit, "the log may hold uncommitted entries beyond the limit");
-        let mut kept = self.kept.lock();
-        if let Some(changes) = kept.iter().rfind(|it| (it.first..=it.last).contains(&from)) {
-            return Ok(Read::Changes(Arc::clone(changes)));
+        if let cached @ Read::Changes(_) = self.read_cached(from) {
+            return Ok(cached);
         }
         let through = limit.min(from + READ_ENTRIES_MAX);
         let is_old = through < limit;
@@ -85,6 +93,7 @@ impl Feed {
         let last = from + entries.len() as u64 - 1;
         let changes = Arc::new(Changes { first: from, last, events, bytes });
 
+        let mut kept = self.kept.lock();
         kept.push_back(Arc::clone(&changes));
         let mut kept_bytes: usize = kept.iter().map(|changes| changes.bytes).sum();
         while kept.len() > KEPT_READS_MAX || (kept.len() > 1 && kept_bytes > self.kept_bytes_max) {

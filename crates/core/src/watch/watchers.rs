@@ -209,7 +209,7 @@ impl<Charge> Watchers<Charge> {
     }
 
     /// Takes one turn: moves watchers towards the index `limit`, and appends their framed
-    /// responses to `frames`.
+    /// responses to `frames`. At a read that is not cached the turn ends, and the next begins with that read.
     pub fn advance(
         &mut self,
         limit: u64,
@@ -240,6 +240,7 @@ impl<Charge> Watchers<Charge> {
                         (!events.is_empty())
                             .then(|| WatchResponse { events, ..at(id, changes.last) })
                     }
+                    Read::Uncached => break,
                     Read::Compacted { first } => {
                         self.by_id.remove(&id);
                         let compact_revision = first.cast_signed();

@@ -18,6 +18,7 @@ pub(crate) mod caller;
 mod connection;
 mod decode;
 mod inbox;
+mod log_reads;
 pub mod own;
 pub(crate) mod placement;
 mod probes;
@@ -126,7 +127,7 @@ impl ApiServer {
         }
     }
 
-    /// Stops serving. Returns the thread that reads files, because dropping that waits for the disk.
+    /// Stops serving. Returns the thread of the watches and backups, whose files may be slow to close.
     pub fn stop(self) -> RuntimeThread {
         self.readers
     }

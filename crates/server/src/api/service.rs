@@ -16,6 +16,7 @@ use tokio::sync::{Semaphore, watch};
 
 use super::call::Call;
 use super::caller::{Caller, encoded};
+use super::log_reads::LogReads;
 use super::own;
 use super::watch_relay::Relay;
 use crate::api::backend::Backend;
@@ -30,11 +31,14 @@ pub(super) struct Service {
     pub(super) backend: Arc<Backend>,
     pub(super) metrics: Arc<Metrics>,
     /// The recent changes, decoded once for all watchers.
-    pub(super) feed: Feed,
+    pub(super) feed: Arc<Feed>,
+    /// Watchers that catch up read the log apart from those that follow its end, and cannot hold them up.
+    pub(super) old_reads: LogReads,
+    pub(super) recent_reads: LogReads,
     pub(super) relay: Relay,
     /// The calls of two backups are served at a time. Each reply takes up to about 3 MiB.
     pub(super) backups: Arc<Semaphore>,
-    /// The thread for watches and backups, which read files, and so may block.
+    /// The thread for watches and backups. They read files on threads that it starts for that.
     pub(super) readers: Handle,
     /// Each connection and stream holds a receiver until it ends.
     pub(super) stopping: watch::Sender<bool>,
@@ -62,7 +66,9 @@ impl Service {
         Self {
             backend,
             metrics,
-            feed: Feed::new(config.memory_limit_bytes as usize / 128),
+            feed: Arc::new(Feed::new(config.memory_limit_bytes as usize / 128)),
+            old_reads: LogReads::default(),
+            recent_reads: LogReads::default(),
             relay: Relay::default(),
             backups: Arc::new(Semaphore::new(2 * tidemark_store::REQUESTS_MAX)),
             readers,

@@ -8,7 +8,8 @@
 //! see [`WatchLimit`]. The feed and the [`Watchers`] use no socket and no clock, so they live in
 //! `tidemark-core`, where the simulator runs them too.
 //!
-//! Every stream runs on one thread, which bounds the CPU and the disk that watchers can take.
+//! Every stream runs on one thread, which bounds the CPU that watchers can take. That thread never
+//! waits for the disk: see `log_reads`.
 
 mod progress;
 
@@ -18,16 +19,18 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use tidemark_core::Failure;
-use tidemark_core::watch::{BATCH_BYTES, Watchers};
+use tidemark_core::watch::{BATCH_BYTES, Read, Watchers};
 use tidemark_etcd::pb;
 use tidemark_etcd::pb::watch_request::RequestUnion;
 use tidemark_replica::WatchLimit;
+use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use self::progress::{Confirmations, Due};
 use super::budget::Charge;
 use super::call::{BatchPermit, Call, Replies, Requests, shutting_down};
 use super::service::{Service, header};
+use super::watch_relay::Access;
 use super::{decode, watch_relay};
 
 /// How often a quiet watcher that asked for it is told how far it has come.
@@ -38,12 +41,13 @@ const TICK: Duration = Duration::from_secs(1);
 /// The pause when memory is short.
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
 
-/// Accepts a `Watch` call, and hands it to the thread that reads files.
+/// Accepts a `Watch` call, and hands it to the thread that runs every stream.
 pub(super) fn start(service: &Arc<Service>, call: Call, needs_leader: bool) {
     let access = watch_relay::access(*service.backend.watch_limit.borrow());
-    if let Err(refusal) = access {
-        return call.fail(&refusal, &service.metrics);
-    }
+    let limit = match access {
+        Ok(limit) => limit,
+        Err(refusal) => return call.fail(&refusal, &service.metrics),
+    };
     let Some((requests, replies)) = call.into_stream() else { return };
     let mut stream = Stream {
         service: Arc::clone(service),
@@ -51,6 +55,7 @@ pub(super) fn start(service: &Arc<Service>, call: Call, needs_leader: bool) {
         watchers: Watchers::default(),
         confirmations: Confirmations::default(),
         starting: None,
+        past_limits: [limit.position().index.0; 2],
         replies,
         needs_leader,
     };
@@ -72,6 +77,8 @@ struct Stream {
     confirmations: Confirmations,
     /// Requests are answered in order, so no other is read while there is one of these.
     starting: Option<StartingNow>,
+    /// The node's watch limit at the last two ticks. Entries beyond the first are recent.
+    past_limits: [u64; 2],
     replies: Replies,
     needs_leader: bool,
 }
@@ -135,7 +142,7 @@ impl Stream {
                 }
                 Some(batch_permit) = work => {
                     let limit = access.borrow().clone()?;
-                    self.deliver(limit, batch_permit).await?;
+                    self.deliver(limit, batch_permit, &mut access).await?;
                 }
                 (due, revision) = self.confirmations.next() => {
                     if due.requested {
@@ -148,6 +155,7 @@ impl Stream {
                 _ = ticks.tick() => {
                     self.header = header(&self.service.backend.status.latest());
                     let limit = access.borrow().clone()?;
+                    self.past_limits = [self.past_limits[1], limit.position().index.0];
                     if limit.has_leader() {
                         leader_seen = Instant::now();
                     } else if self.needs_leader && leader_seen.elapsed() > LEADERLESS_TIME_MAX {
@@ -198,22 +206,80 @@ impl Stream {
         &mut self,
         limit: WatchLimit,
         batch_permit: BatchPermit,
+        access: &mut watch::Receiver<Access>,
     ) -> Result<(), Failure> {
         if !self.replies.account.affords(BATCH_BYTES) {
             sleep(RETRY_PAUSE).await;
             return Ok(());
         }
         let (mut frames, mut old_bytes) = (Vec::new(), 0);
-        let Service { backend, feed, .. } = &*self.service;
-        let read = |from| feed.read(&backend.log, from, limit, &mut old_bytes);
-        self.watchers.advance(limit.position().index.0, self.header, read, &mut frames)?;
+        if let Some(from) = self.advance(limit, None, &mut frames)?
+            && frames.is_empty()
+        {
+            let read;
+            (read, old_bytes) = tokio::select! {
+                read = self.read_log(from, limit) => read?,
+                why = until_refused(access) => return Err(why),
+            };
+            // Other streams may have taken the memory meanwhile.
+            if self.replies.account.affords(BATCH_BYTES) {
+                self.advance(limit, Some((from, read)), &mut frames)?;
+            }
+        }
         if !frames.is_empty() {
             self.replies.send_batch(Bytes::from(frames), batch_permit)?;
         }
         if old_bytes > 0 {
-            backend.throttle.take_async(old_bytes).await;
+            self.service.backend.throttle.take_async(old_bytes).await;
         }
         tokio::task::yield_now().await;
         Ok(())
     }
+
+    /// Reads the log from this index on, if the connection can still afford a batch when its turn comes.
+    /// Also returns how many of the bytes were far behind `limit`.
+    fn read_log(
+        &self,
+        from: u64,
+        limit: WatchLimit,
+    ) -> impl Future<Output = Result<(Read, usize), Failure>> + use<'_> {
+        let (Service { backend, feed, .. }, account) = (&*self.service, &self.replies.account);
+        let instead = move || match feed.read_cached(from) {
+            Read::Uncached if account.affords(BATCH_BYTES) => None,
+            read => Some(Ok((read, 0))),
+        };
+        let (feed, log) = (Arc::clone(feed), backend.log.clone());
+        let read = move || {
+            let mut old_bytes = 0;
+            Ok((feed.read(&log, from, limit, &mut old_bytes)?, old_bytes))
+        };
+        let is_recent = from > self.past_limits[0];
+        let reads = if is_recent { &self.service.recent_reads } else { &self.service.old_reads };
+        async move { reads.run(instead, read).await? }
+    }
+
+    /// Takes a turn with what is in memory, which includes `fresh` and the index that it was read from.
+    /// Returns the index from which the log must be read, if the turn has ended for that.
+    fn advance(
+        &mut self,
+        limit: WatchLimit,
+        mut fresh: Option<(u64, Read)>,
+        frames: &mut Vec<u8>,
+    ) -> Result<Option<u64>, Failure> {
+        let mut uncached = None;
+        let read = |from| {
+            let fresh = fresh.take_if(|(index, _)| *index == from);
+            let read = fresh.map_or_else(|| self.service.feed.read_cached(from), |(_, read)| read);
+            uncached = matches!(read, Read::Uncached).then_some(from);
+            Ok(read)
+        };
+        self.watchers.advance(limit.position().index.0, self.header, read, frames)?;
+        Ok(uncached)
+    }
+}
+
+/// Waits until this node serves no watchers, and returns why.
+async fn until_refused(access: &mut watch::Receiver<Access>) -> Failure {
+    let refusal = access.wait_for(Result::is_err).await.ok();
+    refusal.and_then(|it| it.clone().err()).unwrap_or_else(shutting_down)
 }
