@@ -132,7 +132,10 @@ impl Cluster {
         let last = self.acknowledged.values().map(|(revision, _)| *revision).max().unwrap_or(0);
         for node in self.started() {
             self.assert_shows(node, GetOptions::new()).await;
-            node.await_status("applied", |it| it.applied_index >= last.cast_unsigned()).await;
+            // A follower may apply a committed entry before its own log has it.
+            let holds =
+                |it: &Status| it.applied_index.min(it.durable_index) >= last.cast_unsigned();
+            node.await_status("the last write", holds).await;
             self.assert_shows(node, GetOptions::new().with_serializable()).await;
         }
     }

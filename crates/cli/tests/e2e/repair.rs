@@ -11,6 +11,9 @@ use crate::node::Node;
 use crate::program::{assert_says, etcdctl, eventually, tidemark};
 use crate::tools::flip_a_bit;
 
+/// Marks the end of the set-up in a node's messages. Until then, a slow follower may fetch a state.
+const FILLED: &str = "The test has written its values.\n";
+
 /// The files of a node's live database that have this extension.
 pub fn state_files(node: &Node, extension: &str) -> Vec<PathBuf> {
     let list = |dir: &Path| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
@@ -47,6 +50,9 @@ impl Cluster {
         trim_past(self, self.acknowledged[&key(9)].0.cast_unsigned()).await;
         self.assert_nothing_is_lost().await;
         self.stop_all().await;
+        for node in &self.nodes {
+            fs::write(&node.log_path, node.messages() + FILLED).unwrap();
+        }
     }
 
     pub async fn stop_all(&mut self) {
@@ -78,11 +84,13 @@ impl Cluster {
         node.await_status("no damage", |it| it.warnings.is_empty()).await;
     }
 
-    /// Stops every node, and checks that none has fetched a state, and that each is intact.
+    /// Stops every node, and checks that none has fetched a state since it was filled, and that each is intact.
     async fn assert_repaired_in_place(&mut self) {
         self.stop_all().await;
         for node in &self.nodes {
-            assert!(!node.messages().contains("installed a checkpoint"), "{}", node.messages());
+            let messages = node.messages();
+            let (_, since_filled) = messages.split_once(FILLED).unwrap();
+            assert!(!since_filled.contains("installed a checkpoint"), "{messages}");
             tidemark(&format!("verify {}", node.data_dir.display())).await.unwrap();
         }
     }
