@@ -64,7 +64,7 @@ impl Config {
 
     /// Returns the most threads for a pool of cheap reads, and for a pool of costly ones. The first
     /// is enough to keep a fast disk busy. The second is small, because a long range can hold 40
-    /// MiB. Threads are started only when they are needed.
+    /// MiB. All threads but the first are started only when they are needed.
     pub(crate) fn reader_threads(&self) -> [usize; 2] {
         let one_for_each = |bytes: usize| (self.memory_limit_bytes as usize / bytes).max(1);
         [one_for_each(16 * MIB).min(32), one_for_each(512 * MIB).min(8)]

@@ -52,28 +52,37 @@ impl Limit {
 }
 
 #[tokio::test]
-async fn a_node_that_is_refused_a_thread_as_it_starts_exits_with_advice() {
+async fn a_node_exits_with_advice_unless_it_gets_all_the_threads_that_it_needs_to_serve() {
     let mut cluster = Cluster::start(1, "").await;
     cluster.write(3, 1000).await;
     let (limit, node) = (Limit::build(cluster.dir.path()).await, &mut cluster.nodes[0]);
     node.stop().await;
-    // Every node needs more than these.
-    for threads_max in 1..=20 {
+    for threads_max in 1.. {
         limit.set(threads_max);
+        let before = node.messages().len();
         limit.start(node);
-        assert_eq!(node.exit().await.code(), Some(1), "{threads_max}: {}", node.messages());
-        assert_says(
-            node.messages().lines().rfind(|line| line.starts_with("tidemark: ")).unwrap(),
-            "thread",
-        );
+        let last_words = eventually("its start or its end", async || {
+            let said = node.messages().split_off(before);
+            let last_words = said.lines().find(|line| line.starts_with("tidemark: "));
+            let is_ready = node.try_status().await.is_ok_and(|it| it.ready);
+            if is_ready || last_words.is_some() {
+                Ok(last_words.map(str::to_owned))
+            } else {
+                Err(said)
+            }
+        });
+        let Some(last_words) = last_words.await else { break };
+        assert_eq!(node.exit().await.code(), Some(1), "{threads_max}: {last_words}");
+        assert_says(&node.messages()[before..], "thread");
     }
     assert!(!node.messages().contains("panicked"), "{}", node.messages());
-    cluster.start_all().await;
+    limit.set(0);
+    cluster.write(3, 1000).await;
     cluster.assert_nothing_is_lost().await;
 }
 
 #[tokio::test]
-async fn a_node_that_is_refused_threads_for_a_transfer_and_a_read_goes_on_once_it_gets_them() {
+async fn a_node_that_is_refused_threads_for_a_transfer_goes_on_once_it_gets_them() {
     let mut cluster = Cluster::start(3, SHORT_LOG).await;
     let (limit, behind) = (Limit::build(cluster.dir.path()).await, cluster.follower().await);
     cluster.nodes[behind].kill();
@@ -92,23 +101,6 @@ async fn a_node_that_is_refused_threads_for_a_transfer_and_a_read_goes_on_once_i
     limit.lift();
     cluster.nodes[behind].await_message("installed a checkpoint").await;
     cluster.leader().await;
-
-    // It has yet to read its state, so it has no thread for that.
-    limit.set(0);
-    let node = &cluster.nodes[behind];
-    let client = node.connect().await;
-    let local = Some(etcd_client::GetOptions::new().with_serializable());
-    let refusal = "refused a thread to read";
-    // At first it may pass the read to the leader.
-    let get = eventually("a get", async || {
-        let got = client.kv_client().get("key/000000", local.clone()).await;
-        if got.is_ok() && node.messages().contains(refusal) { Ok(()) } else { Err(got.err()) }
-    });
-    let lift = async {
-        node.await_message(refusal).await;
-        limit.lift();
-    };
-    tokio::join!(get, lift);
-    assert!(!node.messages().contains("panicked"), "{}", node.messages());
+    assert!(!cluster.nodes[behind].messages().contains("panicked"));
     cluster.assert_nothing_is_lost().await;
 }

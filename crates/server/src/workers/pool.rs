@@ -5,6 +5,7 @@
 //! that reads from the disk run in parallel.
 
 use std::collections::VecDeque;
+use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::thread::{self, Thread};
@@ -37,10 +38,6 @@ pub(crate) trait Work: Send + Sync + 'static {
 pub(crate) struct Pool<W: Work> {
     shared: Arc<Shared<W>>,
     unsubmitted: Vec<W::Job>,
-    /// Jobs are waiting, and the system has refused the pool its first thread.
-    is_refused: bool,
-    /// The watchdog sees that as a read which hangs, so the node passes its work to others.
-    refusal_lane: Lane,
 }
 
 struct Shared<W: Work> {
@@ -88,8 +85,12 @@ impl<W: Work> Pool<W> {
             job_ticks_max,
             state: Mutex::new(state),
         });
-        let refusal_lane = watchdog.lane(Stall::Reading, job_ticks_max);
-        Self { shared, unsubmitted: Vec::new(), is_refused: false, refusal_lane }
+        Self { shared, unsubmitted: Vec::new() }
+    }
+
+    /// Starts the first thread, which stays. The pool then does its jobs even if the system grants it no other.
+    pub fn start(&self) -> io::Result<()> {
+        self.shared.add_thread(&mut self.shared.state.lock())
     }
 
     /// Keeps a job for the next `submit`. The caller bounds how many it has outstanding.
@@ -106,33 +107,16 @@ impl<W: Work> Pool<W> {
 
     /// Hands the pushed jobs to the threads, with one lock and at most one wake-up.
     pub fn submit(&mut self, now: Instant) {
-        if self.unsubmitted.is_empty() && !self.is_refused {
+        if self.unsubmitted.is_empty() {
             return;
         }
         let mut state = self.shared.state.lock();
         state.jobs.extend(self.unsubmitted.drain(..).map(|job| (now, job)));
         let is_being_served = state.idle.len() < state.threads && state.last_activity + SLOW > now;
-        let had_threads = state.threads > 0;
         drop(state);
         if !is_being_served {
             self.shared.wake_one();
         }
-        if !had_threads {
-            self.note_whether_refused();
-        }
-    }
-
-    fn note_whether_refused(&mut self) {
-        let state = self.shared.state.lock();
-        let is_refused = state.threads == 0 && !state.jobs.is_empty();
-        drop(state);
-        if is_refused && !self.is_refused {
-            tracing::warn!(
-                "the system refused a thread to read the state: raise its limit on threads"
-            );
-        }
-        self.is_refused = is_refused;
-        self.refusal_lane.set_busy(is_refused);
     }
 }
 
@@ -157,15 +141,17 @@ impl<W: Work> Shared<W> {
             drop(state);
             thread.unpark();
         } else if state.threads < self.threads_max {
-            let shared = self.clone();
-            // The thread is detached, because a read may hang on the disk. It ends with the pool.
-            if let Ok(thread) =
-                BackgroundTask::<()>::spawn(self.name, move |_| shared.serve_or_abort())
-            {
-                thread.detach();
-                state.threads += 1;
-            }
+            // If this is refused, a thread that is busy now takes the job later.
+            let _ = self.add_thread(&mut state);
         }
+    }
+
+    fn add_thread(self: &Arc<Self>, state: &mut State<W::Job>) -> io::Result<()> {
+        let shared = self.clone();
+        // The thread is detached, because a read may hang on the disk. It ends with the pool.
+        BackgroundTask::<()>::spawn(self.name, move |_| shared.serve_or_abort())?.detach();
+        state.threads += 1;
+        Ok(())
     }
 
     /// Aborts the process if a job panics. The lost job would keep its place in the core's window

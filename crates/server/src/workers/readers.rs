@@ -100,6 +100,17 @@ impl Readers {
         }
     }
 
+    /// Starts one thread in each pool. A node that is refused one could never serve that kind of call.
+    pub fn start(&self) -> std::io::Result<()> {
+        self.narrow_prefetchers.start()?;
+        self.wide_prefetchers.start()?;
+        [&self.keys, &self.short_ranges, &self.long_ranges]
+            .into_iter()
+            .try_for_each(Pool::start)?;
+        self.drafters.start()?;
+        self.finishers.start()
+    }
+
     /// Reads the rows that a write depends on. Even a row in memory is read on another thread,
     /// because any read may take RocksDB's mutex, which RocksDB sometimes holds across I/O.
     pub fn prefetch(&mut self, evaluation: Evaluation) {
