@@ -17,5 +17,5 @@ that fails makes a client read again, and one that wrongly succeeds sells a slot
 **Tests** `a_recovery_gives_no_uncommitted_write_the_revision_of_an_acknowledged_one` failed without the fix. `contested_writes_get_new_revisions_which_a_restart_and_a_rescue_keep`
 calls the new code, so it cannot be run without it. Nor can `only_the_sole_voter_itself_keeps_the_revisions_of_its_last_writes`. A review's case with a learner failed with the first fix, and passes now.
 
-**Cost** A node saves what is committed only every few seconds. If the seed was killed under load, the acknowledged writes of those seconds keep their values, but show new revisions. Both
+**Cost** A node saves what is committed every few seconds, and when it is told to stop. If the seed was killed under load, the acknowledged writes of those seconds keep their values, but show new revisions. Both
 revisions lie in `possible_loss`. The state of such a cluster has one more record, which is part of version 3 of its format.

@@ -112,6 +112,15 @@ impl LogWriter {
 
     pub fn tick(&mut self, cx: &mut Context) {
         cx.durability.tick();
+        Self::note_commit(cx);
+        let is_due = cx.now >= self.saved_at + LAZY_SAVE_TICKS && cx.durability.stuck_ticks() < 2;
+        if is_due && cx.requested_save() == Some(Urgency::Lazy) {
+            self.save(cx);
+        }
+    }
+
+    /// Puts how far the log is committed and durable into the identity, to be saved before long.
+    pub fn note_commit(cx: &mut Context) {
         if let Some(committed) = cx.log().position(cx.durable_commit())
             && committed.index > cx.identity.committed.index
         {
@@ -120,10 +129,6 @@ impl LogWriter {
                 cx.identity.history.extend(cx.raft.log().terms(), committed);
             }
             cx.request_save(Urgency::Lazy);
-        }
-        let is_due = cx.now >= self.saved_at + LAZY_SAVE_TICKS && cx.durability.stuck_ticks() < 2;
-        if is_due && cx.requested_save() == Some(Urgency::Lazy) {
-            self.save(cx);
         }
     }
 

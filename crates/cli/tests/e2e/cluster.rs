@@ -141,26 +141,35 @@ impl Cluster {
     }
 
     async fn assert_shows(&self, node: &Node, options: GetOptions) {
-        let client = node.connect().await;
+        let (client, mut revisions) = (node.connect().await, Vec::new());
         for (key, (revision, value)) in &self.acknowledged {
             let get = async || client.kv_client().get(key.as_str(), Some(options.clone())).await;
             let got = eventually("a get", get).await;
-            let found = got.kvs().first().map(|kv| (kv.mod_revision(), kv.value() == value));
-            if let Some((shown, true)) = found.filter(|(shown, _)| shown > revision) {
-                // A recovery has kept it, without knowing that it had committed.
-                let loss = node.await_status("a loss", |it| it.possible_loss.is_some()).await;
-                let covers = |&(first, last): &(u64, u64)| {
-                    first <= revision.cast_unsigned() && shown.cast_unsigned() <= last
-                };
-                let is_renumbered = loss.possible_loss.unwrap().ranges.iter().any(covers);
-                assert!(
-                    is_renumbered,
-                    "{key} on {} has moved from {revision} to {shown}",
-                    node.name
-                );
-                continue;
-            }
-            assert_eq!(found, Some((*revision, true)), "{key} on {}", node.name);
+            let found = got.kvs().first().filter(|kv| kv.value() == value);
+            let found = found.unwrap_or_else(|| panic!("{key} is lost on {}", node.name));
+            revisions.push((*revision, found.mod_revision()));
         }
+        assert_revisions(node, revisions).await;
+    }
+}
+
+/// Each pair has the revision at which a write was acknowledged, and the one that `node` shows for it.
+///
+/// They must be equal, unless a recovery has kept the write without knowing that it had committed. One range of
+/// `possible_loss` then has both, and the writes are still in their order.
+pub async fn assert_revisions(node: &Node, mut revisions: Vec<(i64, i64)>) {
+    revisions.sort_unstable();
+    let is_in_order = revisions.is_sorted_by(|one, next| one.1 < next.1 || one == next);
+    assert!(is_in_order, "{} has reordered {revisions:?}", node.name);
+    revisions.retain(|(acknowledged, shown)| acknowledged != shown);
+    if revisions.is_empty() {
+        return;
+    }
+    let status = node.await_status("a reported loss", |it| it.possible_loss.is_some()).await;
+    let ranges = status.possible_loss.unwrap().ranges;
+    for (acknowledged, shown) in revisions {
+        let (from, to) = (acknowledged.cast_unsigned(), shown.cast_unsigned());
+        let is_reported = ranges.iter().any(|(first, last)| *first <= from && to <= *last);
+        assert!(from < to && is_reported, "{} shows revision {from} as {to}", node.name);
     }
 }

@@ -8,6 +8,7 @@ use etcd_client::{Compare, CompareOp, GetOptions, Txn, TxnOp, TxnResponse, Watch
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::cluster::assert_revisions;
 use crate::node::Node;
 use crate::program::{assert_says, eventually};
 
@@ -92,8 +93,11 @@ impl Sales {
             let got = eventually("the slots", get).await;
             let held: BTreeMap<&str, i64> =
                 got.kvs().iter().map(|kv| (kv.key_str().unwrap(), kv.mod_revision())).collect();
-            let lost = sold.iter().filter(|(slot, at)| held.get(slot.as_str()) != Some(at)).count();
+            let lost = sold.keys().filter(|slot| !held.contains_key(slot.as_str())).count();
             assert_eq!(lost, 0, "{} has lost some of {} sales", node.name, sold.len());
+            let shown =
+                sold.iter().map(|(slot, acknowledged)| (*acknowledged, held[slot.as_str()]));
+            assert_revisions(node, shown.collect()).await;
         }
     }
 }

@@ -137,3 +137,13 @@ fn a_leader_without_a_successor_does_not_keep_its_host_from_stopping() {
     host.run(Input::StepDown);
     assert!(host.has_stepped_down);
 }
+
+/// A recovery gives new revisions to the writes beyond what was saved.
+#[test]
+fn a_node_that_is_told_to_stop_saves_all_that_it_knows_to_be_committed() {
+    let mut host = Host::leader();
+    host.call(write(1).operation);
+    host.run(Input::StepDown);
+    let replica = host.core.replica();
+    assert_eq!(replica.identity().committed, replica.committed());
+}

@@ -119,6 +119,7 @@ impl Replica {
 
     /// The node is about to stop, so it saves what it has witnessed and committed lately.
     pub fn prepare_to_stop(&mut self) {
+        LogWriter::note_commit(&mut self.cx);
         if self.cx.requested_save().is_some() {
             self.cx.request_save(Urgency::Prompt);
         }

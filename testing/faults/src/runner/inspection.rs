@@ -11,6 +11,7 @@ use tidemark_cluster::node_name;
 
 use super::harness::{ALL, Harness, MAJORITY, NODES};
 use crate::check::Promise;
+use crate::run::SERVICE_LIMIT;
 
 /// The part of `inspect --json` that the promises speak of.
 #[derive(Clone, Debug, Deserialize)]
@@ -125,6 +126,26 @@ impl Harness {
         inspect_log.map_err(|error| {
             self.report_violation(Promise::StaysUp, &format!("on {}, {error:#}", node_name(node)))
         })
+    }
+
+    /// Waits until a running node's disk says that every acknowledged write has committed. A recovery from it
+    /// must then keep their revisions, which the checker requires of every write.
+    pub fn await_saved_commit(&mut self, node: usize) -> Result<()> {
+        let revision = self.run.load.progress().revision;
+        let is_saved = |harness: &Self| {
+            let json =
+                inspect(&harness.machines.cluster.spec().binary, harness.data_dir(node), "--json");
+            let summary =
+                json.ok().and_then(|it| serde_json::from_slice::<serde_json::Value>(&it).ok());
+            summary
+                .is_some_and(|it| it["identity"]["committed"]["index"].as_i64() >= Some(revision))
+        };
+        if !self.until(SERVICE_LIMIT, is_saved)? {
+            let description =
+                format!("{} never saves that {revision} has committed", node_name(node));
+            return Err(self.report_violation(Promise::Heals, &description));
+        }
+        Ok(())
     }
 
     /// A stopped node's disk must hold the term that it reported, and any vote that it held.

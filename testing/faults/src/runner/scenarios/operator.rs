@@ -86,6 +86,7 @@ pub(super) fn accept_loss(harness: &mut Harness) -> Result<()> {
     let (emptied, survivor, other) = (&nodes[..MAJORITY], nodes[MAJORITY], nodes[MAJORITY + 1]);
     harness.await_scrub(survivor)?;
     harness.pause_clients()?;
+    harness.await_saved_commit(survivor)?;
     harness.kill(emptied)?;
     emptied
         .iter()
@@ -115,6 +116,7 @@ pub(super) fn old_majority_returns(harness: &mut Harness) -> Result<()> {
     let [survivor, other, majority @ ..] = harness.shuffled_nodes();
     harness.await_scrub(survivor)?;
     harness.pause_clients()?;
+    harness.await_saved_commit(survivor)?;
     // A shutdown leaves no runtime directory, which would show a volume to be an old one.
     ALL.into_iter().try_for_each(|node| harness.terminate(node))?;
     change_volumes(harness, &majority, "old", None)?;
