@@ -8,7 +8,7 @@ recovered from C lacked every write since C's last snapshot, although whole segm
 **Cause** The node kept only the large values of that log, for its peers. Keys, small values and deletes were dropped, and so was the list that makes segments readable.
 
 **Fix** Before the reset, the node links the segments that its snapshot does not cover into `log/emptied`, with a list. It deletes them once a snapshot covers them.
-`recover` continues a state with such a log if the node's own does not, also after the log has lost its identity. What the node knew to be committed in its new log says nothing of
+`recover` continues a state with such a log if the node's own does not, also after the log has lost its identity. It salvages one that has lost its lists. What the node knew to be committed in its new log says nothing of
 the emptied one, so the reported loss then begins at the snapshot.
 
 **Tests** `a_log_that_was_emptied_to_follow_the_leader_still_continues_the_state` failed without the fix.

@@ -15,7 +15,7 @@ use tidemark_disk::{Disk, OpenMode};
 use crate::error::Context;
 use crate::format::list::{self, List};
 use crate::mirrored::MirroredFile;
-use crate::{Error, Index, Inspection, Log, Reader, Result, layout};
+use crate::{Error, Index, Inspection, Log, Position, Reader, Result, Term, layout};
 
 /// The name of an emptied log until it is complete and durable.
 const UNFINISHED: &str = "new";
@@ -39,7 +39,8 @@ impl Reader {
         let list = self.list_after(after);
         let (base, last) = (list.terms.base(), list.terms.last());
         let parent = dir.join(layout::EMPTIED);
-        let finished = parent.join(format!("{}-{}-{}", last.index, last.term, base.index));
+        let finished =
+            parent.join(format!("{}-{}-{}-{}", last.index, last.term, base.index, base.term));
         if base == last {
             return Ok(());
         }
@@ -79,8 +80,8 @@ impl Reader {
     /// Deletes the emptied logs that end no later than `snapshot`, the last entry in the host's snapshot.
     pub fn delete_emptied(&self, snapshot: Index) -> Result<()> {
         let disk = &*self.source.disk;
-        for (last, path) in find(disk, &self.source.dir)? {
-            if last <= snapshot {
+        for Emptied { last, path, .. } in find(disk, &self.source.dir)? {
+            if last.index <= snapshot {
                 disk.remove_all(&path).context("delete", &path)?;
             }
         }
@@ -115,21 +116,32 @@ impl Log {
     /// The [emptied logs](Reader::keep_emptied) in the directory of a log, with the most up to date first.
     /// Nothing says whether their entries were ever committed.
     pub fn emptied(disk: &Arc<dyn Disk>, dir: &Path) -> Result<Vec<Inspection>> {
-        let inspect = |(_, path): (Index, PathBuf)| Self::inspect(disk.clone(), &path);
-        let mut logs = find(&**disk, dir)?.into_iter().map(inspect).collect::<Result<Vec<_>>>()?;
-        logs.sort_by_key(|log| std::cmp::Reverse(log.synced_mark));
-        Ok(logs)
+        find(&**disk, dir)?.iter().map(|log| Self::inspect(disk.clone(), &log.path)).collect()
     }
 }
 
-/// The directory of each finished emptied log, after the index of its last entry.
-fn find(disk: &dyn Disk, dir: &Path) -> Result<Vec<(Index, PathBuf)>> {
+/// A finished emptied log. Its name repeats its extent, in case it loses its list.
+pub(crate) struct Emptied {
+    pub path: PathBuf,
+    pub base: Position,
+    pub last: Position,
+}
+
+/// The emptied logs in the directory of a log, with the most up to date first.
+pub(crate) fn find(disk: &dyn Disk, dir: &Path) -> Result<Vec<Emptied>> {
     let parent = dir.join(layout::EMPTIED);
     let names = match disk.list(&parent) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => Vec::new(),
         names => names.context("list", &parent)?,
     };
-    let parse =
-        |name: &String| Some((Index(name.split_once('-')?.0.parse().ok()?), parent.join(name)));
-    Ok(names.iter().filter_map(parse).collect())
+    let parse = |name: &String| {
+        let mut numbers = name.split('-').map(|number| number.parse().ok());
+        let mut position =
+            || Some(Position { index: Index(numbers.next()??), term: Term(numbers.next()??) });
+        Some(Emptied { path: parent.join(name), last: position()?, base: position()? })
+    };
+    let mut logs: Vec<_> = names.iter().filter_map(parse).collect();
+    logs.retain(|log| !disk.stat(&log.path).is_ok_and(|it| !it.is_dir));
+    logs.sort_by_key(|log| std::cmp::Reverse(log.last));
+    Ok(logs)
 }

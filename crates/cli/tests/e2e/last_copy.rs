@@ -369,6 +369,8 @@ async fn a_log_that_was_set_aside_for_its_lost_identity_still_continues_the_stat
 async fn a_bad_entry_costs_a_missing_span_none_of_the_logs_other_writes() {
     let mut old = killed_survivor(256 << 10).await;
     old.start_all().await;
+    // A node is ready before it has applied its log, and its last snapshot has only what it has applied.
+    old.assert_nothing_is_lost().await;
     old.nodes[0].stop().await;
     let mut new = with_copy_of(&old).await;
     spoil(&new.nodes[0].data_dir.join("log"), &old, "key/000010");
@@ -428,11 +430,13 @@ async fn a_bad_entry_in_the_tail_that_the_state_lacks_is_given_up_only_with_afte
 async fn a_log_that_was_emptied_to_follow_the_leader_still_continues_the_state() {
     let mut old = Cluster::start(3, SHORT_LOG).await;
     // Each state gets a snapshot, which names the cluster.
+    old.write(1, 20).await;
+    old.assert_nothing_is_lost().await;
     old.stop_all().await;
     old.start_all().await;
     let away = old.follower().await;
     old.nodes.rotate_left(away);
-    old.write(10, 20).await;
+    old.write(9, 20).await;
     old.write(10, 256 << 10).await;
     let held = old.acknowledged.clone();
     let last = held["key/000019"].0.cast_unsigned();
@@ -452,13 +456,17 @@ async fn a_log_that_was_emptied_to_follow_the_leader_still_continues_the_state()
     old.nodes.iter_mut().for_each(Node::kill);
     old.acknowledged = held;
 
-    for has_identity in [true, false] {
+    for gone in ["nothing", "log/meta.", "/list."] {
         let mut new = Cluster::plan(3, "127.0.0.1", "");
         new.nodes.rotate_left(away);
-        copy(&old.nodes[0].data_dir, &new.nodes[0].data_dir).await;
-        for name in ["log/meta.a", "log/meta.b"].iter().filter(|_| !has_identity) {
-            fs::remove_file(new.nodes[0].data_dir.join(name)).unwrap();
+        let dir = new.nodes[0].data_dir.clone();
+        copy(&old.nodes[0].data_dir, &dir).await;
+        for (path, _) in contents(&dir.join("log")) {
+            if path.to_str().unwrap().contains(gone) {
+                fs::remove_file(path).unwrap();
+            }
         }
+        fs::write(dir.join("log/emptied/9-9-9-9"), "").unwrap();
         let preview = make_seed(&new.nodes[0]).await;
         assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0], "{preview}");
     }

@@ -12,6 +12,7 @@ use tidemark_disk::{Disk, OpenMode};
 
 use crate::bad_blocks::BadBlocks;
 use crate::cuts::Cuts;
+use crate::emptied::{self, Emptied};
 use crate::error::Context;
 use crate::format::list::{self, List};
 use crate::format::meta::{self, MetaRecord};
@@ -67,11 +68,33 @@ impl Salvage {
         let (_, record) =
             MirroredFile::read(&disk, dir, meta_files, Access::Inspect, MetaRecord::decode)?;
         let record = record.ok_or_else(|| Error::MetaLost { dir: dir.to_owned() })?;
+        Self::scan_through(disk, dir, record, Index(u64::MAX))
+    }
+
+    /// Reads all segments of each [emptied log](crate::Reader::keep_emptied) in `dir`, with the most up to date first.
+    pub fn scan_emptied(disk: &Arc<dyn Disk>, dir: &Path) -> Result<Vec<Self>> {
+        let scan = |Emptied { path, base, last }| {
+            let salvage =
+                Self::scan_through(disk.clone(), &path, MetaRecord::default(), last.index)?;
+            Ok(Self { runs: runs::after(base, salvage.runs), listed_base: Some(base), ..salvage })
+        };
+        emptied::find(&**disk, dir)?.into_iter().map(scan).collect()
+    }
+
+    fn scan_through(
+        disk: Arc<dyn Disk>,
+        dir: &Path,
+        record: MetaRecord,
+        last: Index,
+    ) -> Result<Self> {
         let list_files = (layout::LIST, list::MAGIC);
         let (_, list) = MirroredFile::read(&disk, dir, list_files, Access::Inspect, List::decode)?;
         let list = list.filter(|list| list.epoch >= record.epoch);
 
-        let sources = find_sources(&*disk, dir, list.as_ref())?;
+        let mut sources = find_sources(&*disk, dir, list.as_ref())?;
+        for source in &mut sources {
+            source.indexes = *source.indexes.start()..=last.min(*source.indexes.end());
+        }
         let (mut found, mut corrected) = (Vec::<Run>::new(), Vec::new());
         let mut payload_bytes_max = 0;
         for (number, source) in sources.iter().enumerate() {

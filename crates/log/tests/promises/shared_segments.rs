@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use tidemark_log::{Disk, Index, Op, Position, SteppedLog, Term};
+use tidemark_log::{Disk, Index, Op, Position, Salvage, SteppedLog, Term};
 
 use crate::rig::{Rig, apply, assert_holds, entry, fill};
 
@@ -108,6 +108,18 @@ fn an_emptied_log_outlasts_a_reset_and_a_power_loss_until_a_snapshot_covers_it()
     assert_holds(&emptied.reader, 601..=1020);
     assert_eq!(emptied.terms.last(), entry(1020).position());
     assert!(emptied.terms.base().index > Index(500), "it keeps what the snapshot has");
+
+    let listless = rig.fork();
+    let name = &listless.disk.list(&rig.path("emptied")).unwrap()[0];
+    for list in ["list.a", "list.b"] {
+        listless.disk.delete(&rig.path("emptied").join(name).join(list)).unwrap();
+    }
+    let salvage = Salvage::scan_emptied(&listless.seam(), &rig.config.dir).unwrap().remove(0);
+    let base = emptied.terms.base();
+    assert_eq!(
+        (salvage.base(), salvage.ranges()),
+        (Some(base), vec![base.index + 1..=Index(1020)])
+    );
 
     log.reader().delete_emptied(Index(1020)).unwrap();
     assert!(log.reader().emptied().unwrap().is_empty());

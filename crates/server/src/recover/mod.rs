@@ -131,16 +131,27 @@ impl Recovery {
         let own = identity.membership.cluster.map(|cluster| cluster.cluster_id);
         let clusters: Vec<_> =
             own.into_iter().chain(identity.seed.as_ref().map(|it| it.cluster_id)).collect();
-        let (state_dir, emptied) = (self.data_dir.join("state"), emptied_in(log_dir)?);
+        let (state_dir, emptied) = (self.data_dir.join("state"), emptied_in(log_dir));
+        let (emptied, unread) = emptied.map_or_else(|why| (Vec::new(), Some(why)), |it| (it, None));
         let mut remains = Remains::find(&state_dir, readable, &emptied, &clusters, &mut on_bytes)?;
         if let Some(salvage) = &salvage {
             remains.go_on_with_salvage(salvage, &mut on_bytes)?;
+        }
+        if terms.term(remains.kept.index) != Some(remains.kept.term) && remains.sequel.is_none() {
+            let salvages = Salvage::scan_emptied(&(Arc::new(RealDisk) as _), log_dir);
+            remains.log_damage = remains.log_damage.take().or(unread);
+            match salvages {
+                Ok(all) => {
+                    all.iter().try_for_each(|it| remains.go_on_with_salvage(it, &mut on_bytes))?;
+                }
+                Err(why) => remains.log_damage = Some(why),
+            }
         }
         // A node sets a log aside that has lost its identity, and so does a recovery that is interrupted.
         if let Some(aside) = last_aside(log_dir).filter(|_| terms.base() == terms.last()) {
             let log = Log::inspect(Arc::new(RealDisk), &aside)?;
             if log.meta.is_none() && remains.state.is_some() {
-                for log in [log].into_iter().chain(emptied_in(&aside)?) {
+                for log in [log].into_iter().chain(emptied_in(&aside).unwrap_or_default()) {
                     remains.go_on_with(&log, None, &mut on_bytes)?;
                 }
             }

@@ -67,7 +67,7 @@ pub(super) struct Sequel {
     pub after: Index,
     pub reader: Reader,
     /// Holds the entries, if they had to be salvaged.
-    _copy: Option<TempDir>,
+    copy: Option<TempDir>,
 }
 
 /// The entries of a log that can be relied on, and a way to read them.
@@ -194,8 +194,7 @@ impl Remains {
         if self.sequel.is_none() && log.terms.term(after) == Some(self.kept.term) {
             self.claimed = self.claimed.max(log.terms.last()).max(log.synced_mark);
             self.follow(ReadableLog { terms: &log.terms, reader: &reader }, on_bytes)?;
-            self.sequel =
-                (self.kept.index > after).then_some(Sequel { after, reader, _copy: copy });
+            self.sequel = (self.kept.index > after).then_some(Sequel { after, reader, copy });
         }
         Ok(())
     }
@@ -261,7 +260,7 @@ impl Remains {
 
     /// Takes the sequel from the copy of the log in `aside`, if it is one of that log's emptied ones.
     pub fn read_emptied_from(&mut self, aside: &Path) -> Result<(), NodeError> {
-        if let Some(Sequel { reader, .. }) = &mut self.sequel
+        if let Some(Sequel { reader, copy: None, .. }) = &mut self.sequel
             && let Some(copy) = emptied_in(aside)?.iter().find(|it| it.terms == reader.terms())
         {
             *reader = copy.reader.bulk();
