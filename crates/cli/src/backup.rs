@@ -97,6 +97,8 @@ fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
 
 /// Returns the backup, which is still under `work`, and how many bytes the node has sent.
 fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(Backup, u64)> {
+    // Tokio panics if it is refused its thread.
+    tidemark_task::require_threads(1)?;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let (clients, source) =

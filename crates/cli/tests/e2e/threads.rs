@@ -104,3 +104,18 @@ async fn a_node_that_is_refused_threads_for_a_transfer_goes_on_once_it_gets_them
     assert!(!cluster.nodes[behind].messages().contains("panicked"));
     cluster.assert_nothing_is_lost().await;
 }
+
+#[tokio::test]
+async fn a_backup_that_is_refused_a_thread_says_so() {
+    let cluster = Cluster::start(1, "").await;
+    let limit = Limit::build(cluster.dir.path()).await;
+    limit.set(1);
+    let to = limit.dir.join("backup");
+    let mut backup =
+        command(TIDEMARK, &format!("backup --endpoints {} {}", cluster.endpoints(), to.display()));
+    backup
+        .env("LD_PRELOAD", limit.dir.join("limit.so"))
+        .env("THREADS_MAX", limit.dir.join("limit"));
+    let refusal = run(&mut backup, "").await.unwrap_err();
+    assert!(refusal.contains("thread") && !refusal.contains("panicked"), "{refusal}");
+}
