@@ -228,7 +228,9 @@ async fn send_padded(node: &Node, opening: Vec<u8>, frames: impl Iterator<Item =
     tokio::spawn(async move { tokio::io::copy(&mut reader, &mut tokio::io::sink()).await });
     let padding = frame(0x55, 0, 0, &[0; 16_000]);
     let padded = frames.map(|frame| [frame, padding.clone()].concat());
-    for bytes in [PREFACE.to_vec(), opening].into_iter().chain(padded) {
+    // The node's wide window holds only once its settings are acknowledged.
+    let acknowledgement = frame(4, 1, 0, &[]);
+    for bytes in [PREFACE.to_vec(), acknowledgement, opening].into_iter().chain(padded) {
         if writer.write_all(&bytes).await.is_err() {
             return;
         }
@@ -244,9 +246,11 @@ async fn watch_requests_that_wait_for_their_turn_stay_within_the_memory_limit() 
     cluster.nodes[2].kill();
     let create = pb::WatchCreateRequest { key: "a".into(), ..Default::default() };
     let request_union = Some(pb::watch_request::RequestUnion::CreateRequest(create));
-    let request = frame(0, 0, 1, &grpc::encode(&pb::WatchRequest { request_union }));
+    // h2 itself closes a connection that sends many frames of under 256 bytes.
+    let request = frame(0, 0, 1, &grpc::encode(&pb::WatchRequest { request_union }).repeat(26));
     let (node, opening) = (&cluster.nodes[0], frame(1, 4, 1, &headers(method::WATCH)));
-    send_padded(node, opening, std::iter::repeat_n(request, 12_000)).await;
+    let flood = |_| send_padded(node, opening.clone(), std::iter::repeat_n(request.clone(), 8000));
+    futures_util::future::join_all((0..4).map(flood)).await;
     assert_within_memory_limit(node);
 }
 
