@@ -11,7 +11,7 @@ A pool of readers that was refused its first thread left the read waiting in sil
 member's name. The check of the blob files runs on the caller's thread if it must. Each pool of readers gets its first thread as the node starts.
 Before the two libraries start their threads, the node or the tool checks that it can have them, and otherwise exits with advice.
 
-**Tests** Both tests in `cli/tests/e2e/threads.rs` were seen to fail without the fix.
+**Tests** The tests in `cli/tests/e2e/threads.rs`, of which one is of `backup`, were seen to fail without the fix.
 
 **Cost** An idle node has seven more threads. A thread is started for each request of a transfer and each 128 KiB of a follower's catch-up, which was not measured. RocksDB opens a state's tables on one thread.
 It can still abort if another process takes the last threads just after the check, or if it is refused the one with which it waits out a full disk.
