@@ -26,3 +26,12 @@ We also lifted the limit at every change of leader. On narrow links each success
 given that leader up, and for up to 2.4 s if the leader was slow. An overload begins with the lowest limit, so for about half a second a
 node serves less than it could. In the tests' model of five nodes at twice their capacity of 24,000 writes/s, the slowest write crept from 24 to 259 ms in 40 s, and stayed at 27 ms
 under the old rule. At a capacity of 6,700 writes/s it crept to 184 ms, and to 412 ms under the old rule. Neither was measured on real nodes.
+
+## The fault runner
+
+On a shared machine with 32 cores, the four seeds kept every promise. We then played only `leader-loss`, with the seeds 850302 to 850304 together on one core that other work used too.
+
+| Writes/s offered to each cluster | Median write | Result |
+|---|---|---|
+| 500 | 0.3 s | All 26 losses of the leader passed. |
+| 5,000 | 1.3 to 2.1 s | **Seed 850302 failed,** with 476 writes. It served about 100 writes/s and reached term 82. Its nodes refused writes as overload, and also for lack of room while they had no leader. |
