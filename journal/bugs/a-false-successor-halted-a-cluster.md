@@ -7,12 +7,12 @@ under the name of a future member. In the others, a rehearsal answered at an add
 
 **Cause.** The fence remembered what it had found by name, and not by address. And it took every successor at a member's address for the real one, for ever.
 
-**Fix.** A finding counts only at the member's address. Any successor there still stops a node, because a real one may spell its address differently. But the halt ends at the next start
+**Fix.** A finding counts only at the member's address. Any successor there still stops a node, because a real one may spell its address differently. But the halt ends at a restart of the process without a reboot
 if the successor has another address on record for that node, and by itself if the member turns out to have been removed. `recover --resume` lifts any other. In each case the node starts again, and dials
 every member before it takes part.
 
 **Tests.** The simulator's `rehearsals.rs`, `a_successor_stops_a_node_for_good_only_from_its_own_seat_at_the_members_address`, and `resuming_lifts_only_a_halt_for_a_successor_and_vouches_for_nothing`.
 The four cases failed before the fix, and two of the scenarios were seen to fail with their mutants. The model's disks never change their address, and its seats are never removed, so it cannot express these.
 
-**Cost.** Suppose that a real successor has another address on record than the old nodes dial, such as a host name for an IP address. An old majority that has halted for it, is restarted, and can then reach
+**Cost.** Suppose that a real successor has another address on record than the old nodes dial, because it has moved, or has a host name for an IP address. An old majority that has halted for it, whose processes are restarted, and that can then reach
 none of its nodes, serves again. The hello has a new field, and the identity a new kind of halt.

@@ -14,14 +14,14 @@ lost, and a paused process's is not. A node that finds this removes its own unco
 Two other signs lost. The time of day jumps only when NTP or the hypervisor sets it, which can be long after the election. To take every pause for a
 reboot would stop a bare majority for good after one `SIGSTOP`, or one stall of 1.5 s.
 
-**Tests.** `one_machine_that_is_restored_with_its_memory_loses_no_write` and `a_leader_that_is_restored_with_its_memory_gives_no_index_to_a_second_write`, which were seen to fail with each of the three rules
-switched off by its mutant. `a_bare_majority_serves_again_after_a_long_pause_or_partition` and `a_machine_that_was_suspended_counts_as_rebooted_and_keeps_its_id` check the cost,
+**Tests.** `one_machine_that_is_restored_with_its_memory_loses_no_write` and `a_leader_that_is_restored_with_its_memory_gives_no_index_to_a_second_write`, which were seen to fail with each of the rules
+switched off by its mutant. So were `members_that_have_rebooted_show_a_restored_leader_that_it_has_lost_time` and `a_follower_that_has_just_started_takes_no_entries_from_a_restored_leader`. `a_bare_majority_serves_again_after_a_long_pause_or_partition` and `a_machine_that_was_suspended_counts_as_rebooted_and_keeps_its_id` check the cost,
 and random runs now suspend machines. `a_suspended_leader_keeps_the_write_of_its_predecessor` and `a_leader_whose_machine_lost_time_while_it_was_stopped_keeps_its_writes` come from a reviewer, who saw them fail on a first
 version of the fix that removed too much. A real process noticed when a time namespace set its clock back, and noticed nothing after `SIGSTOP`. No real virtual machine was restored. The model has no clocks: to it, a restore that is noticed is an old copy that reboots.
 
 **Cost.** A machine that is suspended for over 1 s restarts its node, and counts as rebooted. So does every other member if one machine's monotonic clock leaps ahead. If only a
 bare majority is up, the cluster then waits for one more voter or for `recover --adopt`. After a silence of 1.5 s, a member is heard up to 100 ms later than before.
-Every message between replicas is about 15 bytes longer, and the identity record has a new field.
+Every message between replicas is about 20 bytes longer, and the identity record has a new field.
 
 ## What no rule can fix
 

@@ -265,7 +265,7 @@ mod tests {
 
     /// An append from disk 1 to disk 2 in term 3, of one entry after index 4.
     fn append() -> Vec<u8> {
-        let header = [0, 1, 8, 1, 9, 2, 0, 0, 3, 4, 3, 4, 3, 0, 0, 0, 0, 5, 6];
+        let header = [0, 1, 8, 1, 9, 2, 0, 0, 3, 4, 3, 4, 3, 0, 0, 0, 0, 5, 6, 7];
         let entry = [3, 0, 0, 0, 0, 0, 0, 0, 1, 2, 0, 0, 0, b'h', b'i'];
         [&header[..], &entry].concat()
     }
@@ -304,7 +304,7 @@ mod tests {
 
     #[test]
     fn an_append_that_ends_within_an_entry_is_refused() {
-        for length in 20..append().len() {
+        for length in 21..append().len() {
             assert!(PeerMessage::decode(append()[..length].to_vec().into()).is_err());
         }
     }

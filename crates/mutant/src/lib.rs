@@ -204,6 +204,10 @@ declare_mutants! {
     KeepProposalsAfterLostTime,
     /// A member is heard after a long silence, before it has seen the listener's clock.
     HearAfterSilence,
+    /// A new process takes entries from a leader that has yet to see its clock.
+    AppendBeforeAnswer,
+    /// A member that has rebooted never shows that a node has lost time.
+    IgnoreAgeOfProcess,
     /// An empty disk comes back under the id of the one that it replaces.
     ReuseDiskId,
     /// A leader evaluates requests before it has applied its own first entry.

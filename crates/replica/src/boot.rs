@@ -99,7 +99,8 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
     if let Some(mode) = identity.mode().filter(|mode| *mode != config.mode) {
         return Err(BootError::OtherMode(mode));
     }
-    identity.halt.take_if(|halt| matches!(halt, Halt::MaybeReplaced(_)));
+    // Only the operator restarts a process that has halted, but a machine can reboot by itself.
+    identity.halt.take_if(|halt| found.is_vouched_for && matches!(halt, Halt::MaybeReplaced(_)));
     let rejoin = identity.rejoin.take();
     if rejoin == Some(Rejoin::Wipe) {
         return Ok(Boot::Wipe);

@@ -178,7 +178,8 @@ impl Context {
 
     /// What this node tells its peers of its machine's monotonic clock.
     pub fn reading(&self) -> Reading {
-        Reading { boot: self.identity.clocks.boot(), millis: self.clock }
+        let age_millis = self.clock.saturating_sub(self.peers.started_at().unwrap_or(self.clock));
+        Reading { boot: self.identity.clocks.boot(), millis: self.clock, age_millis }
     }
 
     /// Whether this node takes more than statuses from that member.

@@ -13,7 +13,7 @@
 //!
 //! | The successor | The halt ends |
 //! |---|---|
-//! | Has another address on record for the node that answered | At the next start |
+//! | Has another address on record for the node that answered | When the process is restarted without a reboot |
 //! | Is at the address of a member that [has been removed since](is_lifted_by) | When a member says so |
 //! | Is any other | With [`recover --resume`](crate::resume) |
 //!

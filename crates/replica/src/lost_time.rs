@@ -17,15 +17,21 @@ use crate::membership::Membership;
 
 /// No machine is restored in less time than this. Taking a snapshot usually stops it for less.
 const LOST_MILLIS_MAX: u64 = 1000;
+/// A comparison gives way to a less exact one that is this much later. Its own age would otherwise
+/// hide lost time from a peer that has rebooted.
+const REFRESH_MILLIS: u64 = 200;
 /// The rates of two sound clocks differ by less than one part in this many.
 const DRIFT_DIVISOR: u64 = 1000;
 
 /// A reading of a machine's monotonic clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Reading {
-    /// The boot of that machine. Readings of different boots cannot be compared.
+    /// The boot of that machine. Readings of different boots cannot be compared. It is zero if unknown.
     pub boot: u64,
     pub millis: u64,
+    /// For how long the process that took the reading has run.
+    #[serde(default)]
+    pub age_millis: u64,
 }
 
 /// A peer's clock showed `theirs` no earlier than this machine's showed `ours`.
@@ -33,13 +39,35 @@ pub(crate) struct Reading {
 struct Comparison {
     ours: u64,
     theirs: Reading,
+    /// The open of the peer's disk that said so.
+    #[serde(default)]
+    opens: u64,
 }
 
 impl Comparison {
+    /// The most time that can have passed on another clock when ours shows `now`.
+    fn elapsed_max(self, now: u64) -> u64 {
+        let elapsed = now.saturating_sub(self.ours);
+        elapsed + elapsed / DRIFT_DIVISOR
+    }
+
     /// The most that the peer's clock can show when ours shows `now`.
     fn limit_at(self, now: u64) -> u64 {
-        let elapsed = now.saturating_sub(self.ours);
-        self.theirs.millis.saturating_add(elapsed + elapsed / DRIFT_DIVISOR)
+        self.theirs.millis.saturating_add(self.elapsed_max(now))
+    }
+
+    fn is_of_same_clock(self, theirs: Reading, opens: u64) -> bool {
+        self.theirs.boot == theirs.boot && (theirs.boot != 0 || self.opens == opens)
+    }
+
+    /// How much more time has passed for the peer than for us. If it has rebooted or moved, its clock
+    /// says nothing, but its present process cannot have started before the last one answered.
+    fn lost_millis(self, theirs: Reading, opens: u64, now: u64) -> u64 {
+        if self.is_of_same_clock(theirs, opens) {
+            return theirs.millis.saturating_sub(self.limit_at(now));
+        }
+        mutant!(IgnoreAgeOfProcess => return 0);
+        if opens > self.opens { theirs.age_millis.saturating_sub(self.elapsed_max(now)) } else { 0 }
     }
 }
 
@@ -78,29 +106,31 @@ impl Clocks {
         self.members.retain(|disk, _| membership.member(*disk).is_some());
     }
 
-    /// Takes a member's reading, which arrives when our clock shows `now`. It may answer a status that
+    /// Takes a reading from one open of a member's disk, which arrives when our clock shows `now`. It may answer a status that
     /// we sent at `echoed`. No delay of any message can make this find lost time.
     ///
     /// A, B and C commit entry 10, and C is then restored to before it. If C still counted in full, it
     /// would elect a leader with D and E, and none of the three has entry 10.
     pub fn compare(
         &mut self,
-        member: DiskId,
+        (member, opens): (DiskId, u64),
         theirs: Reading,
         echoed: Option<u64>,
         now: u64,
     ) -> Finding {
-        let known = self.members.get(&member).filter(|it| it.theirs.boot == theirs.boot);
-        let limit = known.map(|known| known.limit_at(now));
-        let lost = limit.map_or(0, |limit| theirs.millis.saturating_sub(limit));
+        let known = self.members.get(&member);
+        let lost = known.map_or(0, |known| known.lost_millis(theirs, opens, now));
+        let limit =
+            known.filter(|it| it.is_of_same_clock(theirs, opens)).map(|it| it.limit_at(now));
         mutant!(IgnoreLostTime => if lost > LOST_MILLIS_MAX { return Finding::InStep });
         if lost > LOST_MILLIS_MAX {
             return Finding::LostTime(lost);
         }
-        let Some(new) = echoed.map(|ours| Comparison { ours, theirs }) else {
+        let Some(new) = echoed.map(|ours| Comparison { ours, theirs, opens }) else {
             return Finding::InStep;
         };
-        if limit.is_none_or(|limit| new.limit_at(now) <= limit) {
+        let is_stale = known.is_some_and(|it| new.ours > it.ours + REFRESH_MILLIS);
+        if limit.is_none_or(|limit| new.limit_at(now) <= limit) || is_stale {
             self.members.insert(member, new);
         }
         if limit.is_none() { Finding::FirstComparison } else { Finding::InStep }
@@ -122,7 +152,7 @@ pub(crate) fn is_in_touch(heard_at: u64, now: u64, silence_millis_max: u64) -> b
 mod tests {
     use super::*;
 
-    const PEER: DiskId = DiskId(1);
+    const PEER: (DiskId, u64) = (DiskId(1), 3);
 
     /// The peer's clock is 5 s ahead of ours, and was compared when ours showed 100 ms.
     fn compared() -> Clocks {
@@ -132,7 +162,7 @@ mod tests {
     }
 
     fn at(millis: u64) -> Reading {
-        Reading { boot: 7, millis }
+        Reading { boot: 7, millis, age_millis: 0 }
     }
 
     #[test]
@@ -153,11 +183,21 @@ mod tests {
             Finding::InStep
         );
 
-        let moved = Reading { boot: 8, millis: day };
+        let moved = Reading { boot: 8, ..at(day) };
         assert_eq!(compared().compare(PEER, moved, Some(200), 200), Finding::FirstComparison);
         let mut rebooted = compared();
         rebooted.note_start(1, false);
         assert_eq!(rebooted.compare(PEER, at(day), None, 0), Finding::InStep);
+    }
+
+    #[test]
+    fn a_later_process_on_another_clock_cannot_be_older_than_our_last_comparison() {
+        let finding = |opens, age_millis| {
+            let theirs = Reading { boot: 8, millis: 1 << 40, age_millis };
+            compared().compare((PEER.0, opens), theirs, None, 2100)
+        };
+        assert_eq!([finding(4, 2000), finding(2, 9000)], [Finding::InStep; 2]);
+        assert_eq!(finding(4, 9000), Finding::LostTime(6998));
     }
 
     #[test]

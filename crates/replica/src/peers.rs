@@ -65,6 +65,10 @@ impl Peers {
         self.started_at.get_or_insert(now);
     }
 
+    pub fn started_at(&self) -> Option<u64> {
+        self.started_at
+    }
+
     /// A member's silence is counted from the start of this process at the earliest. Until that has
     /// heard a majority, it takes no part anyway.
     pub fn heard_at(&self, member: DiskId) -> u64 {

@@ -51,6 +51,8 @@ pub struct Machine {
     pub suspended_at: Option<Time>,
     /// From here on, its log has entries that a restored leader gave the positions of others.
     pub fork: Option<Index>,
+    /// It has gone back to an image of itself, so a witness may rightly expose it.
+    pub was_restored: bool,
     /// While the machine is down, a rehearsal answers at its address.
     pub rehearsal: Option<SeededNode>,
 }
@@ -71,6 +73,7 @@ impl Machine {
             lost_time: 0,
             suspended_at: None,
             fork: None,
+            was_restored: false,
             rehearsal: None,
         }
     }

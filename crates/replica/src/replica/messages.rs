@@ -31,7 +31,7 @@ impl Replica {
             Body::Addressed { cluster_id, from, opens, to, content, clock } => {
                 let is_for_us =
                     (Some(cluster_id), to) == (self.cx.membership().cluster_id(), self.cx.disk());
-                if is_for_us && let Some(millis) = self.compare_clocks(from, clock, None) {
+                if is_for_us && let Some(millis) = self.compare_clocks((from, opens), clock, None) {
                     self.handle_lost_time(millis);
                 }
                 if is_for_us
@@ -147,6 +147,7 @@ impl Replica {
             leadership.note_confirmed(DiskId(message.from), doubt.is_confirmed());
         }
         match message.msg_type {
+            MessageType::MsgAppend if !self.has_answered(DiskId(message.from)) => {}
             MessageType::MsgAppend if !message.entries.is_empty() && !self.takes_entries() => {}
             MessageType::MsgAppendResponse => self.handle_append_response(message),
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
@@ -159,6 +160,15 @@ impl Replica {
             _ => self.cx.raft.step(message),
         }
         self.commit_as_leader();
+    }
+
+    /// A process takes no entries from a leader that has yet to see its clock.
+    ///
+    /// A is restored, and gives index 10 to a second write. D has only just started, so it has not
+    /// noticed A's silence, and would store that entry.
+    fn has_answered(&self, leader: DiskId) -> bool {
+        mutant!(AppendBeforeAnswer => return true);
+        self.cx.membership().member(leader).is_some_and(|it| self.cx.peers.latest(it).is_some())
     }
 
     fn takes_entries(&self) -> bool {
@@ -307,7 +317,8 @@ impl Replica {
     /// A disk that a witness exposes takes a new id. A node that has only lost time counts as rebooted.
     fn rejoin_if_rolled_back(&mut self, from: &Name, status: &PeerStatus, is_answer: bool) {
         let echoed = is_answer.then_some(status.echoed_clock);
-        let lost_millis = self.compare_clocks(status.stamp.disk, status.clock, echoed);
+        let lost_millis =
+            self.compare_clocks((status.stamp.disk, status.progress.opens), status.clock, echoed);
         let testimony = status.witnessed.filter(|_| is_answer);
         if let Some(witnessed) = testimony.filter(|it| self.rollback.is_old_copy(&self.cx, *it)) {
             if lost_millis.is_some() || witnessed.process == self.rollback.process() {
@@ -332,7 +343,7 @@ impl Replica {
     /// Returns how many milliseconds this machine has lost against a member's clock, if too many.
     fn compare_clocks(
         &mut self,
-        member: DiskId,
+        sender @ (member, _): (DiskId, u64),
         theirs: Reading,
         echoed: Option<u64>,
     ) -> Option<u64> {
@@ -340,7 +351,7 @@ impl Replica {
         if cx.has_withdrawn() || cx.membership().member(member).is_none() {
             return None;
         }
-        match cx.identity.clocks.compare(member, theirs, echoed, cx.clock) {
+        match cx.identity.clocks.compare(sender, theirs, echoed, cx.clock) {
             Finding::InStep => {}
             Finding::FirstComparison => cx.request_save(Urgency::Lazy),
             Finding::LostTime(millis) => return Some(millis),

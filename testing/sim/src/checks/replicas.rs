@@ -194,6 +194,7 @@ impl ReplicaChecker<'_> {
         let diverged_states = self.disks.iter().filter(|it| it.state_ever_diverged()).count();
         let is_outvoted = diverged_states >= identity.membership.majority();
         let has_cause = self.disks[machine].may_be_taken_for_a_copy()
+            || self.machines[machine].was_restored
             || has_no_seat
             || holds_lost_entries
             || is_outvoted;

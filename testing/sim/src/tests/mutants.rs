@@ -123,6 +123,8 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::LiftHaltOnAnyChange => rehearsals::a_halt_ends_when_that_member_turns_out_to_be_removed_and_after_no_other_change,
         Mutant::IgnoreRefusedCallers => recovery::no_cluster_is_made_from_a_seed_beside_a_live_one_whose_calls_it_refuses,
         Mutant::AnswerChangeAtCommit => membership::a_removal_that_was_acknowledged_outlasts_the_leader,
+        Mutant::IgnoreAgeOfProcess => restores::members_that_have_rebooted_show_a_restored_leader_that_it_has_lost_time,
+        Mutant::AppendBeforeAnswer => restores::a_follower_that_has_just_started_takes_no_entries_from_a_restored_leader,
         Mutant::NoFence => {
             recovery::an_old_majority_that_returns_finds_its_successor_and_sells_nothing
         }

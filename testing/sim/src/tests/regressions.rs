@@ -111,13 +111,17 @@ fn a_disk_that_is_back_and_leads_dismisses_its_own_stand_in() {
         world.until("it is admitted", |it| {
             it.history.membership().is_some_and(|it| it.members.len() == 4)
         })?;
-        // The leader brings the disk up to date without hearing that it is back.
+        // The leader brings the disk up to date without an answer that shows it to be back.
+        world.network.drop_if(move |from, to, _| (from, to) == (leader, seat));
+        world.run_for(TICK)?;
+        world.restart(&[seat], Stop::Kill, &[DiskFault::Remounted])?;
+        world.run_for(5 * TICK)?;
         world.network.drop_if(move |from, to, message| {
             (from, to) == (seat, leader) && pledge(message) == Pledge::Nothing
         });
-        world.restart(&[seat], Stop::Kill, &[DiskFault::Remounted])?;
         world.hang_states(&[seat], 0)?;
         world.until("it is up to date", |it| it.last(seat) == it.last(leader))?;
+        assert_eq!(world.node(leader).identity().membership.members.len(), 4);
         world.isolate(&[leader]);
         world.run_for(A_WHILE)
     });

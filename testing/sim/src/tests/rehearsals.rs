@@ -53,6 +53,10 @@ fn a_rehearsal_that_strays_to_a_members_address_stops_the_others_only_until_they
             world.run_for(10 * TICK)?;
         }
         world.machines[2].rehearsal = None;
+        world.restart(&[2], Stop::PowerLoss, &[])?;
+        world.restart(&[0, 1], Stop::PowerLoss, &[])?;
+        require!(has_halted(world, 0), OneHistory, "a reboot has ended the halt");
+        world.run_for(10 * TICK)?;
         world.restart(&[0, 1], Stop::Kill, &[])?;
         await_service(world, 0)
     });

@@ -37,6 +37,7 @@ impl World {
         self.run_for(STANDSTILL)?;
         let images_at = images.now();
         self.take_machines(images, &[machine]);
+        self.machines[machine].was_restored = true;
         self.machines[machine].lost_time = self.now() - images_at;
         self.machines[machine].process.as_mut().expect("the image runs").is_restored = true;
         Ok(())
@@ -81,12 +82,9 @@ pub fn a_leader_that_is_restored_with_its_memory_gives_no_index_to_a_second_writ
         world.isolate(&behind);
         world.write(leader, 3)?;
         world.switch_off(&[first, second])?;
-        world.restore(leader, &mut images)?;
+        restore_leader_and_write(world, leader, &mut images)?;
         world.network.drop_if(move |_, to, _| to == leader);
         world.isolate_only(&[]);
-        for _ in 0..5 {
-            world.request(leader, RequestKind::Put);
-        }
         world.run_for(4 * TICK)?;
         world.network.remove_filter();
         world.run_for(A_WHILE)?;
@@ -95,6 +93,67 @@ pub fn a_leader_that_is_restored_with_its_memory_gives_no_index_to_a_second_writ
     let plan = Plan::plain(Strict, 5);
     catches(Mutant::HearAfterSilence, Promise::OneHistory, &plan, scenario);
     breaks(Promise::OneHistory, Mutant::KeepProposalsAfterLostTime, &plan, scenario);
+}
+
+fn restore_leader_and_write(world: &mut World, leader: usize, images: &mut World) -> Checked {
+    world.restore(leader, images)?;
+    for _ in 0..5 {
+        world.request(leader, RequestKind::Put);
+    }
+    Ok(())
+}
+
+#[test]
+pub fn members_that_have_rebooted_show_a_restored_leader_that_it_has_lost_time() {
+    let plan = Plan::plain(Strict, 5);
+    catches(Mutant::IgnoreAgeOfProcess, Promise::OneHistory, &plan, |world| {
+        let ([leader, first, second, behind @ ..], mut images) = world.rest_and_take_images()?;
+        world.switch_off(&behind)?;
+        world.write(leader, 3)?;
+        world.switch_off(&[leader, first, second])?;
+        world.restart(&behind, Stop::PowerLoss, &[])?;
+        world.run_for(2 * A_WHILE)?;
+        restore_leader_and_write(world, leader, &mut images)?;
+        world.run_for(A_WHILE)?;
+        bring_back(world, first)
+    });
+    // The first member that it hears has rebooted, and may lead a later term.
+    heals(&plan, |world| {
+        let ([leader, rebooted, ..], mut images) = world.rest_and_take_images()?;
+        world.write(leader, 3)?;
+        world.switch_off(&[leader])?;
+        world.run_for(A_WHILE)?;
+        world.restart(&[rebooted], Stop::PowerLoss, &[])?;
+        world.run_for(A_WHILE)?;
+        world.isolate(&[leader]);
+        restore_leader_and_write(world, leader, &mut images)?;
+        world.run_for(4 * TICK)?;
+        world.network.drop_if(move |from, to, _| to == leader && from != rebooted);
+        world.isolate_only(&[]);
+        world.run_for(4 * TICK)?;
+        world.network.remove_filter();
+        world.run_for(A_WHILE)
+    });
+}
+
+#[test]
+pub fn a_follower_that_has_just_started_takes_no_entries_from_a_restored_leader() {
+    catches(Mutant::AppendBeforeAnswer, Promise::OneHistory, &Plan::plain(Strict, 5), |world| {
+        let ([leader, _, holder, started, behind], mut images) = world.rest_and_take_images()?;
+        world.isolate(&[started, behind]);
+        world.write(leader, 3)?;
+        world.switch_off(&[leader])?;
+        world.run_for(A_WHILE)?;
+        world.isolate(&[leader]);
+        restore_leader_and_write(world, leader, &mut images)?;
+        world.restart(&[started], Stop::Kill, &[])?;
+        world.network.drop_if(move |_, to, _| to == leader);
+        world.isolate_only(&[holder]);
+        world.run_for(6 * TICK)?;
+        world.network.remove_filter();
+        world.isolate_only(&[]);
+        world.run_for(A_WHILE)
+    });
 }
 
 #[test]
