@@ -28,6 +28,8 @@ use crate::peer::catch_up::CatchUp;
 const CONNECTIONS_MAX: usize = 256;
 /// Of what a name that is no member sends, only its status counts, which is smaller than this.
 const OUTSIDER_BYTES_MAX: usize = 64 << 10;
+/// All such names together have about this much decoded in a millisecond.
+const OUTSIDER_BYTES_PER_MILLI: usize = 8 << 10;
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Accepts the connections of peers, and serves them for as long as they are trusted.
@@ -44,6 +46,9 @@ pub(crate) struct PeerListener {
     listed: ConnectionPool<Name>,
     /// Connections from other names, such as that of a member that is being added.
     unlisted: ConnectionPool<Name>,
+    /// Names that are no members take turns. A message can take many times its size in memory, and
+    /// they could otherwise send more than the driver has time to drop.
+    outsiders_turn: tokio::sync::Mutex<()>,
     last_warning: Mutex<Option<Instant>>,
 }
 
@@ -59,6 +64,7 @@ impl PeerListener {
             handshaking: ConnectionPool::small(CONNECTIONS_MAX),
             listed: ConnectionPool::new(CONNECTIONS_MAX / 4),
             unlisted: ConnectionPool::small(CONNECTIONS_MAX / 4),
+            outsiders_turn: tokio::sync::Mutex::new(()),
             last_warning: Mutex::new(None),
         }
     }
@@ -150,12 +156,15 @@ impl PeerListener {
         loop {
             frames.fill(&mut stream).await?;
             caller.admit(self.handshake.timeout).await?;
-            let mut messages = Vec::new();
-            let is_member = self.handshake.roster.borrow().is_member(&peer.name);
+            let is_member = || self.handshake.roster.borrow().is_member(&peer.name);
+            let turn = if is_member() { None } else { Some(self.outsiders_turn.lock().await) };
+            let is_member = turn.is_none() || is_member();
+            let (mut messages, mut bytes) = (Vec::new(), 0);
             let bytes_max = if is_member { MESSAGE_BYTES_MAX } else { OUTSIDER_BYTES_MAX };
             let decode =
                 if is_member { PeerMessage::decode } else { PeerMessage::decode_from_outsider };
             while let Some(body) = frames.take_at_most(bytes_max)? {
+                bytes += body.len();
                 let message = decode(body).map_err(invalid)?;
                 if let PeerMessage::Replica(message) = &message
                     && let Some(address) = message.claimed_address()
@@ -167,9 +176,9 @@ impl PeerListener {
             if !messages.is_empty() {
                 self.events.post(PeerEvent::Messages(peer.clone(), messages));
             }
-            if !is_member {
-                // The driver runs on this thread, and drops those messages before more are read.
-                tokio::task::yield_now().await;
+            if turn.is_some() && bytes > 0 {
+                let millis = bytes.div_ceil(OUTSIDER_BYTES_PER_MILLI) as u64;
+                tokio::time::sleep(Duration::from_millis(millis)).await;
             }
         }
     }
