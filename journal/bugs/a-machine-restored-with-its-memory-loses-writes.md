@@ -23,6 +23,14 @@ version of the fix that removed too much. A real process noticed when a time nam
 bare majority is up, the cluster then waits for one more voter or for `recover --adopt`. After a silence of 1.5 s, a member is heard up to 100 ms later than before.
 Every message between replicas is about 20 bytes longer, and the identity record has a new field.
 
+## What is still open
+
+A member that has rebooted and started after the restore shows no lost time. If all the others have, and none had saved what it witnessed, a restored leader keeps the entries that
+it has proposed meanwhile (`a_leader_that_is_restored_before_the_others_boot_keeps_no_fork`, which is expected to fail).
+
+One fix was tried: a leader that meets a later term removes the proposals that no follower has acknowledged. That was not enough, most likely because their calls still waited, and took the first write at
+that position for their own. A second attempt should also end those calls with an unknown outcome, and should act when the leader steps down for lack of a majority.
+
 ## What no rule can fix
 
 Suppose that the hypervisor moves C's monotonic clock on by the time that was lost, and compare two runs.

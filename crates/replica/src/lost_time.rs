@@ -39,7 +39,7 @@ pub(crate) struct Reading {
 struct Comparison {
     ours: u64,
     theirs: Reading,
-    /// The open of the peer's disk that said so.
+    /// The highest open of the peer's disk that has been compared.
     #[serde(default)]
     opens: u64,
 }
@@ -126,6 +126,8 @@ impl Clocks {
         if lost > LOST_MILLIS_MAX {
             return Finding::LostTime(lost);
         }
+        // A disk that is rolled back counts again, and a late message from before is of no later process.
+        let opens = known.map_or(opens, |known| known.opens.max(opens));
         let Some(new) = echoed.map(|ours| Comparison { ours, theirs, opens }) else {
             return Finding::InStep;
         };
@@ -198,6 +200,14 @@ mod tests {
         };
         assert_eq!([finding(4, 2000), finding(2, 9000)], [Finding::InStep; 2]);
         assert_eq!(finding(4, 9000), Finding::LostTime(6998));
+    }
+
+    #[test]
+    fn a_late_message_from_before_a_peers_rollback_shows_no_lost_time() {
+        let mut clocks = compared();
+        clocks.compare((PEER.0, 2), Reading { boot: 8, ..at(0) }, Some(200), 200);
+        let late = Reading { age_millis: 5000, ..at(5150) };
+        assert_eq!(clocks.compare(PEER, late, None, 300), Finding::InStep);
     }
 
     #[test]

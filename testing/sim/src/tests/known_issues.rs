@@ -5,7 +5,9 @@
 use tidemark_log::Index;
 use tidemark_log::Mode::Strict;
 
-use super::scenario::A_WHILE;
+use super::scenario::{A_WHILE, heals};
+use crate::clients::RequestKind;
+use crate::faults::Stop;
 use crate::plan::Plan;
 use crate::violation::Checked;
 use crate::world::World;
@@ -33,4 +35,22 @@ fn a_restore_that_looks_exactly_like_a_pause_loses_no_write() {
         world.run_for(3 * A_WHILE)
     };
     (0..12).try_for_each(run).unwrap();
+}
+
+/// The power fails before any witness has saved what it saw.
+#[test]
+#[should_panic(expected = "which are not the committed ones")]
+fn a_leader_that_is_restored_before_the_others_boot_keeps_no_fork() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let ([leader, b, c, d, e], mut images) = world.rest_and_take_images()?;
+        world.write(leader, 3)?;
+        world.switch_off(&[leader, b, c, d, e])?;
+        world.restore(leader, &mut images)?;
+        for _ in 0..5 {
+            world.request(leader, RequestKind::Put);
+        }
+        world.run_for(3 * A_WHILE)?;
+        world.restart(&[b, c, d, e], Stop::PowerLoss, &[])?;
+        world.run_for(2 * A_WHILE)
+    });
 }

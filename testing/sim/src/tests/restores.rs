@@ -32,7 +32,7 @@ impl World {
     }
 
     /// The machine is gone for a while, and then goes on from its image, with the clock that it had.
-    fn restore(&mut self, machine: usize, images: &mut Self) -> Checked {
+    pub fn restore(&mut self, machine: usize, images: &mut Self) -> Checked {
         self.switch_off(&[machine])?;
         self.run_for(STANDSTILL)?;
         let images_at = images.now();
