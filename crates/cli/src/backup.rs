@@ -29,6 +29,9 @@ use crate::progress::Progress;
 /// How long the node may be silent. The longest wait is while it catches up and takes a snapshot.
 const SILENCE_MAX: Duration = Duration::from_mins(2);
 
+/// Where a damaged node's files are copied to, beside what earlier tries have fetched.
+const RESCUE: &str = "rescue";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The directory to create
@@ -79,9 +82,18 @@ fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
     };
     let missing_spans = taken.missing_spans()?;
     let revision = taken.listing().progress.position.index;
+    let is_rescued = taken.path().starts_with(work.join(RESCUE));
     fs::rename(taken.path(), backup)?;
     File::open(backup.join(".."))?.sync_all()?;
-    fs::remove_dir_all(work)?;
+    if args.resume && is_rescued && !(lost_values.is_empty() && missing_spans.is_empty()) {
+        fs::remove_dir_all(work.join(RESCUE))?;
+        println!(
+            "{} is kept, since an earlier try may have fetched what is now damaged",
+            work.display()
+        );
+    } else {
+        fs::remove_dir_all(work)?;
+    }
     if args.base.is_some() || args.resume {
         println!("The node sent {sent_bytes} bytes");
     }
@@ -130,8 +142,11 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
                 "{} gives no sound state, so its files are copied as they are",
                 client.address()
             );
-            fs::remove_dir_all(work)?;
-            rescue(&node, Some(history).filter(|id| *id != 0), work).map_err(|why| why.to_string())
+            let work = work.join(RESCUE);
+            if work.exists() {
+                fs::remove_dir_all(&work)?;
+            }
+            rescue(&node, Some(history).filter(|id| *id != 0), &work).map_err(|why| why.to_string())
         }
         other => other.map_err(|why| why.to_string()),
     };

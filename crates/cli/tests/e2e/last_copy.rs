@@ -503,8 +503,10 @@ async fn a_local_backup_of_a_damaged_node_has_all_that_can_be_read_and_names_the
         old.nodes[0].start();
         old.nodes[0].status().await;
         let backup = old.dir.path().join(damaged);
-        let local = format!("backup --local --endpoints {} {}", old.endpoints(), backup.display());
+        let local =
+            format!("backup --local --resume --endpoints {} {}", old.endpoints(), backup.display());
         let said = tidemark(&local).await.unwrap();
+        assert_eq!(backup.with_extension("partial").exists(), damaged != "VALUES", "{said}");
         old.nodes[0].kill();
         fs::remove_dir_all(&dir).unwrap();
         fs::remove_dir_all(dir.with_extension("run")).unwrap();
