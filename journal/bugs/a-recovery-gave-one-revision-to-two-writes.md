@@ -11,6 +11,10 @@ leader. A client that compared `mod_revision` with the revision of its acknowled
 the shift when the cluster begins, in the same atomic write, and adds it to each row that it shows. A disk that was the only voter has no rival, so its writes keep their revisions. A first fix
 also spared that voter's learners, which can hold entries that the voter has lost and replaced.
 
+A first fix wrote the shift once, so one bad block made a second recovery move those revisions back. Every table now gets a copy. If the latest is unreadable all the same, a rescue
+works the last shift out from the cluster's membership. `a_rescue_moves_no_revision_back_although_the_record_of_the_shift_is_bad` covers both, and was not run without them. A shift is lost only if
+every copy is unreadable, and it is not the latest or no membership can be read either.
+
 No recovery can both do this and keep the revision of every acknowledged write. A seed's disk is the same whether its last entries were acknowledged or replaced. A comparison
 that fails makes a client read again, and one that wrongly succeeds sells a slot twice, so the first was chosen.
 

@@ -79,6 +79,7 @@ pub struct ReadableState {
     gaps: Vec<Gap>,
     /// Those of the state that it was rescued from, if it is a seed's.
     earlier_gaps: Vec<Gap>,
+    renumbering: Renumbering,
     blobs: ReadableBlobs,
     /// It has the log, if that holds the entry which was applied last.
     context: Arc<BlobContext>,
@@ -129,22 +130,31 @@ impl ReadableState {
             context.log.get_or_init(|| log);
         }
         let earlier_gaps = recorded_gaps(records.get())?;
+        let renumbering = records.get().find(layout::RENUMBERING_KEY)?;
+        let renumbering = renumbering.as_deref().and_then(Renumbering::decode).unwrap_or_default();
         let lost_values = Vec::new();
-        let state =
-            Self { records, gaps, earlier_gaps, blobs, context, progress, faults, lost_values };
+        let state = Self {
+            records,
+            gaps,
+            earlier_gaps,
+            renumbering,
+            blobs,
+            context,
+            progress,
+            faults,
+            lost_values,
+        };
         Ok(Self { lost_values: state.find_lost_values()?, ..state })
     }
 
     fn find_lost_values(&self) -> Result<Vec<LostValue>, StoreError> {
         let (records, lacking, mut lost) = (self.records(), self.blobs.lacking(), Vec::new());
-        let renumbering = records.find(layout::RENUMBERING_KEY)?;
-        let renumbering = renumbering.as_deref().and_then(Renumbering::decode).unwrap_or_default();
         for record in records.with_prefix(ROW).take_while(|_| !lacking.is_empty()) {
             let record = record?;
             let id = records.row(&record)?.meta.value_id();
             if lacking.get(&id).is_some_and(|len| self.value_in_log(id, *len).is_none()) {
                 let key = Bytes::copy_from_slice(&record.0[1..]);
-                lost.push(LostValue { key, revision: renumbering.revision_of(id.index) });
+                lost.push(LostValue { key, revision: self.renumbering.revision_of(id.index) });
             }
         }
         Ok(lost)
@@ -177,6 +187,17 @@ impl ReadableState {
         }
         let bytes = self.records().find(layout::FIRST_LOST_KEY)?;
         Ok(bytes.as_deref().and_then(layout::decode_index))
+    }
+
+    /// Tells it that its cluster began at `next`, from a seed that ended at `last` and reported a loss from
+    /// `first_lost`. That matters if the record of the revisions which then moved is in a bad block.
+    ///
+    /// An older table may have the seed's mere plan in its place. Taking that would move those revisions back.
+    pub fn note_seed(&mut self, first_lost: Index, last: Index, next: Index) {
+        let covers = |(first, last): &Gap| (&**first..=&**last).contains(&layout::RENUMBERING_KEY);
+        if last < next && self.gaps.iter().any(covers) {
+            self.renumbering.catch_up(first_lost, last, next);
+        }
     }
 
     /// All that is wrong with its files. A value that is on record as lost is no fault.
@@ -230,7 +251,7 @@ impl ReadableState {
             replaced.is_none_or(|(id, _)| !self.blobs.lacking().contains_key(&id))
         };
         let mut batch = Batch::default();
-        let kinds = [BLOB_TOMBSTONE, ROW, layout::MEMBERSHIP_KEY[0], layout::RENUMBERING_KEY[0]];
+        let kinds = [BLOB_TOMBSTONE, ROW, layout::MEMBERSHIP_KEY[0]];
         for (count, record) in (1..).zip(kinds.into_iter().flat_map(|it| records.with_prefix(it))) {
             let (key, bytes) = record?;
             if is_needed(&key, &bytes) {
@@ -247,6 +268,9 @@ impl ReadableState {
         if let Some(first_lost) = self.first_lost()? {
             batch.first_lost(first_lost);
             batch.gaps(&self.all_gaps());
+        }
+        if !self.renumbering.is_empty() {
+            batch.record(layout::RENUMBERING_KEY, &self.renumbering.encode());
         }
         batch.progress(self.progress);
         rocks.write(&batch, index)?;

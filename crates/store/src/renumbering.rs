@@ -43,6 +43,19 @@ impl Renumbering {
         self.0.extend(shift.filter(|shift| shift.by > 0 && shift.first <= last));
     }
 
+    /// Makes up for a record that may be older than the cluster which began at `next`, from a seed that ended
+    /// at `last`. Without that seed's plan, it takes every write from `first` on to have been moved.
+    pub fn catch_up(&mut self, first: Index, last: Index, next: Index) {
+        if !self.0.iter().any(|shift| shift.by > 0 && shift.last >= last) {
+            self.plan(first);
+            self.begin_cluster(last, next);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// A stored row as clients see it. A later put has copied the `create_revision` that was shown to it.
     pub fn show(&self, mut meta: Meta) -> Meta {
         for &Shift { first, last, by } in &self.0 {

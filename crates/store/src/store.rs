@@ -347,9 +347,10 @@ impl Store {
         }
         batch.effects(&effects);
         batch.progress(progress);
-        if let Some(renumbering) =
-            renumbering.as_ref().filter(|it| *it != &**self.view().renumbering())
-        {
+        let renumbering =
+            renumbering.map_or_else(|| self.view.read().renumbering().clone(), Arc::new);
+        // Every table gets a copy, so that one bad block seldom loses it.
+        if !renumbering.is_empty() || !self.view.read().renumbering().is_empty() {
             batch.record(RENUMBERING_KEY, &renumbering.encode());
         }
 
@@ -359,8 +360,6 @@ impl Store {
             self.blob_flusher.request(&database);
         }
         database.rocks.write(batch, progress.position.index)?;
-        let renumbering =
-            renumbering.map_or_else(|| self.view.read().renumbering().clone(), Arc::new);
         self.publish(StoreView::new(database, progress, renumbering));
         Ok(milestones)
     }

@@ -25,8 +25,9 @@ pub fn rescue(
     let (state_dir, reader) = (work.join("state"), log.reader.bulk());
     log.terms.truncate_suffix(committed + 1);
     let readable = ReadableLog { terms: &log.terms, reader: &reader };
-    let remains =
+    let mut remains =
         Remains::find(&state_dir, Some(readable), &[], cluster_id.as_slice(), &mut |_| {})?;
+    remains.note_seed(None);
     if remains.kept.index.0 == 0 {
         return Err(refused("it has no state, and no committed entries to make one from"));
     }

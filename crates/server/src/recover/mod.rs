@@ -156,6 +156,7 @@ impl Recovery {
                 }
             }
         }
+        remains.note_seed(Some(&identity.membership));
         let state = remains.state.as_ref();
         // A disk that has lost its log belongs to the cluster that its state came from.
         let mut is_cluster_known = true;

@@ -282,6 +282,19 @@ impl Remains {
         is_contradicted || !was_alone || !is_alone(&identity.membership)
     }
 
+    /// Tells the state how its cluster was made from a seed, by the `saved` membership or else by its own.
+    pub fn note_seed(&mut self, saved: Option<&Membership>) {
+        let mut known = saved.into_iter().chain(self.memberships.iter().rev().flatten());
+        let seeded = known.find_map(|it| Some((it, it.seeded?)));
+        if let (Some(state), Some((membership, lineage))) = (&mut self.state, seeded)
+            && self.kept.index >= lineage.first_index
+        {
+            let (last, next) = (lineage.seed_last.index, lineage.first_index);
+            let loss = membership.losses.iter().find(|loss| loss.through + 1 >= next);
+            state.note_seed(loss.map_or(last + 1, |loss| loss.from), last, next);
+        }
+    }
+
     /// The spans of keys in which rows could not be read.
     pub fn missing_spans(&self) -> Vec<KeySpan> {
         self.state.as_ref().map(ReadableState::missing_spans).unwrap_or_default()

@@ -308,3 +308,37 @@ fn a_snapshot_that_is_asked_for_while_every_memtable_waits_fails_nothing() {
     });
     assert_eq!(store.snapshot_and_wait().unwrap().index, model.next_index() - 1);
 }
+
+/// The table of the new cluster's first snapshot is bad, so the latest record that can be read is the plan.
+#[test]
+fn a_rescue_moves_no_revision_back_although_the_record_of_the_shift_is_bad() {
+    for has_later_table in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut model, store) = (Serial::default(), open(dir.path()));
+        store.apply(&model.fill(&mut Rng::with_seed(10), 50)).unwrap();
+        store.note_first_lost(Index(31), Index(31)).unwrap();
+        store.snapshot_and_wait().unwrap();
+        let (term, index) = (Term(3), Index(1051));
+        store.skip_to(Position { term, index }, "new members".into()).unwrap();
+        let expected = contents(&store.view()).unwrap();
+        let [live, _] = crate::ReadableState::databases_in(dir.path()).unwrap();
+        let live = live.unwrap();
+        let table = super::files_named(&live, ".sst").pop().unwrap();
+        if has_later_table {
+            let kind = tidemark_kv::kind::MEMBERSHIP;
+            let entry =
+                tidemark_log::Entry { index: index + 1, term, kind, payload: "more".into() };
+            store.apply(&[entry]).unwrap();
+            store.snapshot_and_wait().unwrap();
+        }
+        drop(store);
+        super::flip(&table, 5);
+
+        let mut readable = crate::ReadableState::read(&live, &[], &mut |_| {}).unwrap();
+        if !has_later_table {
+            readable.note_seed(Index(1), Index(50), index);
+        }
+        crate::replace_state(dir.path(), Some(&readable)).unwrap();
+        assert!(contents(&open(dir.path()).view()).unwrap() == expected, "{has_later_table}");
+    }
+}
