@@ -23,5 +23,5 @@ await a replaced disk for that. It still keeps a value from being called lost.
 in the store, and `a_new_disk_joins_without_a_value_that_only_the_old_one_has_and_that_still_supplies_it` in `cli/tests/e2e/repair.rs`, were seen to fail without the fix.
 `a_slot_is_not_given_up_while_its_last_copy_is_on_a_volume_that_is_not_mounted` passes either way. It is there for the fix that was undone.
 
-**Cost** From the change of seats until the old volume returns, a read of that key gives `DATA_LOSS` although the volume has it. It goes on doing so if the volume
-has the value only in a log that `recover --rejoin` has set aside, or in a state whose list of blob files is damaged. Nothing deletes those. A rebuild still waits if the value's *slot* is damaged on both others, since nothing could vouch for a later copy.
+**Cost** From the change of seats until the old volume returns, a read of that key gives `DATA_LOSS` although the volume has it.
+A rebuild still waits if the value's *slot* is damaged on both others, since nothing could vouch for a later copy.

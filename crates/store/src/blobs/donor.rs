@@ -71,7 +71,7 @@ impl<T: BlobTombstones> Donor<'_, T> {
     ///
     /// A and B have a value corrupt. C waits for their state, and has the only good copy in its log. If A
     /// took the value for lost, C would install A's state without it, and then drop its log.
-    fn unapplied_value(&self, (id, len): (ValueId, u32), kept: &KeptValues) -> Holding<Bytes> {
+    fn unapplied_value(&self, (id, len): (ValueId, u32), kept: &KeptValues<'_>) -> Holding<Bytes> {
         let context = self.catalog.context();
         // This is read first, since an entry that is not committed may be replaced at any moment.
         let is_committed = id.index.0 <= context.committed.load(Acquire);
@@ -82,11 +82,11 @@ impl<T: BlobTombstones> Donor<'_, T> {
         }
     }
 
-    fn values_in(
+    fn values_in<'k>(
         &self,
         file: &BlobFile,
         wanted: &[(ValueId, u32)],
-        kept: &impl Deref<Target = KeptValues>,
+        kept: &impl Deref<Target = KeptValues<'k>>,
     ) -> Result<Vec<Holding<Bytes>>, StoreError> {
         let mut values = vec![Bytes::new(); wanted.len()];
         let mut reads = Vec::new();
@@ -105,12 +105,9 @@ impl<T: BlobTombstones> Donor<'_, T> {
         let holding = |&(id, len): &(ValueId, u32)| match table.find(id) {
             Some(slot) if slot.len == len => Ok(match salvage.own_copy(slot)? {
                 OwnCopy::Intact(value) => Holding::Intact(value),
-                OwnCopy::Corrupt(_) | OwnCopy::Absent => match kept.get(id, len) {
-                    Holding::Unconfirmed(value) if slot.has_hash() && slot.matches(&value) => {
-                        Holding::Intact(value)
-                    }
-                    _ => self.lacking(id),
-                },
+                OwnCopy::Corrupt(_) | OwnCopy::Absent => {
+                    kept.matching(slot).map_or_else(|| self.lacking(id), Holding::Intact)
+                }
                 OwnCopy::Unreadable => Holding::Unreadable,
             }),
             None if table.is_sound => Ok(Holding::Collected),

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tidemark_disk::{Disk, Fault, FaultDisk};
 use tidemark_kv::testing::{Serial, put};
 use tidemark_kv::{MemoryState, Meta, ValueId, View};
-use tidemark_log::{Entry, Index, Op, SteppedLog};
+use tidemark_log::{Config, Entry, Index, Log, Op, Position, SteppedLog};
 
 use super::{
     DATABASE, MemoryTombstones, apply, blobs_of, create_database, open_blobs_in, write_log,
@@ -526,7 +526,7 @@ fn empty_a_log(cluster: &Cluster, entries: &[Entry], snapshot: Index) -> (Steppe
     let lagging = cluster.node(2);
     let mut log = write_log(&lagging.disk, entries, 64 << 10);
     log.reader().keep_emptied(snapshot).unwrap();
-    let base = tidemark_log::Position { index: Index(1000), ..log.reader().terms().last() };
+    let base = Position { index: Index(1000), ..log.reader().terms().last() };
     log.submit(Op::Reset(base)).unwrap();
     log.run_until_idle();
     lagging.blobs.context().log.get_or_init(|| log.reader());
@@ -548,6 +548,40 @@ fn the_values_of_a_log_that_was_emptied_are_given_only_for_the_hashes_that_they_
         }
         assert_eq!(cluster.node(0).refused().is_empty(), is_committed);
         assert_eq!(cluster.node(0).collect().lost_values, u64::from(!is_committed));
+    }
+}
+
+/// The log that was set aside last is of another history, and has another value with the same id.
+#[test]
+fn a_lost_value_is_supplied_from_a_log_that_was_set_aside() {
+    for is_emptied in [false, true] {
+        let (mut cluster, mut other) = (Cluster::filled(), Cluster::filled());
+        cluster.model.run(&put("20", vec![1; 300])).unwrap();
+        other.model.run(&put("20", vec![2; 300])).unwrap();
+        cluster.catch_up();
+        (0..NODES).for_each(|node| cluster.node(node).corrupt(value(20)));
+        let disk = cluster.node(2).disk.clone();
+        let set_aside = |entries: &[Entry]| {
+            let mut log = write_log(&disk, entries, 64 << 10);
+            if is_emptied {
+                log.reader().keep_emptied(Index(10)).unwrap();
+                let base = Position { index: Index(1000), ..log.reader().terms().last() };
+                log.submit(Op::Reset(base)).unwrap();
+                log.run_until_idle();
+            }
+            drop(log);
+            Log::set_aside(Arc::new(disk.clone()), Config::new("/log", "/run")).unwrap();
+        };
+        set_aside(&other.model.log);
+        let reader = write_log(&disk, &[], 64 << 10).reader();
+        cluster.node(2).blobs.context().log.get_or_init(|| reader);
+        assert_eq!(cluster.node(0).refused(), [value(20)]);
+        assert_eq!(cluster.node(0).collect().lost_values, 1);
+
+        set_aside(&cluster.model.log);
+        set_aside(&other.model.log);
+        assert_eq!(cluster.node(0).refused(), []);
+        (0..NODES).for_each(|node| cluster.assert_repairs(node));
     }
 }
 

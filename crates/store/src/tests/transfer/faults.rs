@@ -266,7 +266,23 @@ fn the_only_donor_repairs_a_slot_although_the_others_have_failed_and_are_behind(
     cluster.install(0, &cluster.wire(&[1]));
 }
 
-/// Without its list, the values of the damaged state are neither used nor offered.
+#[test]
+fn the_last_copy_of_a_value_is_supplied_from_a_state_whose_list_is_damaged() {
+    for is_set_aside in [false, true] {
+        let cluster = Cluster::with_keys(200, 0..NODES);
+        cluster.nodes[1..].iter().for_each(|node| node.corrupt(&cluster.value_of(107)));
+        let node = &cluster.nodes[0];
+        cluster.stop(0);
+        flip(&node.files("/db-", "VALUES")[0], 0);
+        if is_set_aside {
+            Store::set_aside_unopened(node.dir.path()).unwrap();
+        }
+        cluster.start(0);
+        cluster.install(0, &cluster.wire(&[1]));
+    }
+}
+
+/// Without its slots, the values of the damaged state are neither used nor offered.
 #[test]
 fn a_damaged_state_that_may_have_a_lost_value_is_set_aside_and_not_deleted() {
     let cluster = Cluster::with_keys(20, 0..NODES);
@@ -274,6 +290,7 @@ fn a_damaged_state_that_may_have_a_lost_value_is_set_aside_and_not_deleted() {
     let node = &cluster.nodes[0];
     cluster.stop(0);
     flip(&node.files("/db-", "VALUES")[0], 0);
+    flip(&node.files("/db-", ".slots")[0], 7 * 28 + 20);
     assert!(!cluster.start(0));
     assert_eq!(node.store().install(cluster.fetch(0, &cluster.wire(&[1])).unwrap()), Ok(true));
     node.store().delete_leftovers().unwrap();
