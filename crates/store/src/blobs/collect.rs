@@ -276,7 +276,8 @@ impl<T: BlobTombstones> Collector<'_, T> {
         let estimated_dead_bytes = file.record().dead_bytes;
         let tombstones = self.tombstones.scan(file.first(), file.last())?;
         let repair = Repair { catalog: self.catalog };
-        let mut kept = file.slots().or_else(|_| repair.slots(file, horizon, self.tombstones))?;
+        let relist = |_| repair.slots(file, (horizon, self.horizon.snapshot()), self.tombstones);
+        let mut kept = file.slots().or_else(relist)?;
         let mut kept_dead_bytes = 0;
         kept.retain(|slot| match tombstones.binary_search_by_key(&slot.id, |(id, _)| *id) {
             Ok(at) if tombstones[at].1 <= horizon => false,

@@ -26,15 +26,20 @@ impl Horizon {
     /// Entry 10 replaces a blob while the last snapshot is at entry 8. If the blob were dropped now,
     /// a crash would bring back a row whose value is gone.
     pub fn index(&self) -> Index {
-        let snapshot = Index(self.snapshot.load(Relaxed));
+        let snapshot = self.snapshot();
         self.views.lock().first_key_value().map_or(snapshot, |(oldest, _)| snapshot.min(*oldest))
+    }
+
+    /// The index of the last snapshot.
+    pub fn snapshot(&self) -> Index {
+        Index(self.snapshot.load(Relaxed))
     }
 
     /// [Pins](Self::pin) the last snapshot, and returns its index. The horizon may be older.
     pub fn pin_snapshot(&self) -> Index {
         // The lock keeps the horizon from passing that index before it is pinned.
         let mut views = self.views.lock();
-        let snapshot = Index(self.snapshot.load(Relaxed));
+        let snapshot = self.snapshot();
         *views.entry(snapshot).or_default() += 1;
         snapshot
     }

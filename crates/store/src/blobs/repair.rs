@@ -313,14 +313,17 @@ impl Repair<'_> {
         Ok(values.into_iter().map(to_copy).collect())
     }
 
-    /// The slots of a file whose `.slots` could not be read, for a rewrite at `horizon`.
+    /// The slots of a file whose `.slots` could not be read, for a rewrite at `horizon`. The rows are durable
+    /// up to `snapshot`.
     ///
     /// Under load the peers have always collected beyond our horizon, and so cannot list what is live
     /// there. They then list what is live in our newest rows, and that list waits for the next snapshot.
+    /// It waits for an older view only if it lacks a blob of that view. The view may be the checkpoint of
+    /// a backup that is waiting for these very slots.
     pub fn slots(
         &self,
         file: &BlobFile,
-        horizon: Index,
+        (horizon, snapshot): (Index, Index),
         tombstones: &impl BlobTombstones,
     ) -> Result<Vec<Slot>, StoreError> {
         let (mut relisted, number) = (self.catalog.damage().relisted.lock(), file.record().number);
@@ -340,8 +343,17 @@ impl Repair<'_> {
             });
         }
         let (index, slots) = &relisted[&number];
-        if *index > horizon {
+        if *index > snapshot {
             tombstones.request_snapshot();
+            return Err(unrepaired(file));
+        }
+        // The snapshot has a tombstone for each blob that the list leaves out.
+        let is_needed_and_unlisted = |(id, replaced_by): &(ValueId, Index)| {
+            *replaced_by > horizon && slots.binary_search_by_key(id, |slot| slot.id).is_err()
+        };
+        if *index > horizon
+            && tombstones.scan(file.first(), file.last())?.iter().any(is_needed_and_unlisted)
+        {
             return Err(unrepaired(file));
         }
         Ok(slots.clone())

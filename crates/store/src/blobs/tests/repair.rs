@@ -646,6 +646,27 @@ fn slots_are_rebuilt_although_the_peers_have_always_collected_beyond_our_snapsho
     assert_eq!(cluster.refused_alone(0), []);
 }
 
+/// The view stands for the checkpoint of a backup, which waits for the repair.
+#[test]
+fn an_open_view_holds_up_the_rebuilding_of_slots_only_if_it_needs_one_that_the_peers_have_collected()
+ {
+    for (replaced, damaged_files) in [(0..18, 0), (0..20, 1)] {
+        let mut cluster = Cluster::filled();
+        cluster.node(0).corrupt_slot(value(19), 0);
+        cluster.node(0).scrub();
+        cluster.node(0).blobs.horizon().pin(Index(20));
+        replaced.for_each(|key| cluster.put(key));
+        cluster.catch_up();
+        cluster.node(1).collect();
+        cluster.node(2).collect();
+        cluster.node(0).collect();
+        assert_eq!(cluster.node(0).collect().damaged_files, damaged_files);
+
+        cluster.node(0).blobs.horizon().unpin(Index(20));
+        cluster.assert_repairs(0);
+    }
+}
+
 #[test]
 fn slots_are_not_rebuilt_from_a_peer_that_has_not_applied_them() {
     let mut cluster = Cluster::filled();

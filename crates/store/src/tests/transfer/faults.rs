@@ -253,6 +253,21 @@ fn a_slot_that_every_node_has_lost_holds_up_no_transfer() {
     assert_eq!(cluster.unreadable(0).len(), 1);
 }
 
+#[test]
+fn a_donor_repairs_a_slot_although_its_peers_have_collected_beyond_its_checkpoint() {
+    let cluster = Cluster::with_keys(20, 1..NODES);
+    let (has_checkpoint, has_moved_on) = (AtomicBool::new(false), AtomicBool::new(false));
+    let wire = cluster.wire(&[1]).before(|_, request, _| {
+        if has_checkpoint.load(SeqCst) && !has_moved_on.swap(true, SeqCst) {
+            cluster.put(0..18, 1..NODES);
+            flip(&cluster.nodes[1].files("/db-", ".slots")[0], 19 * 28 + 20);
+        }
+        has_checkpoint.fetch_or(matches!(request, StateRequest::Checkpoint(..)), SeqCst);
+        Ok(())
+    });
+    cluster.install(0, &wire);
+}
+
 /// Those members will apply nothing until they have the donor's state, so it must not wait for their lists.
 #[test]
 fn the_only_donor_repairs_a_slot_although_the_others_have_failed_and_are_behind() {
