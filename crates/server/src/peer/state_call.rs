@@ -225,6 +225,16 @@ mod tests {
         );
     }
 
+    /// A known issue: a transfer puts no other limit on a call to its first donor, even if others could serve.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the transfer stood still for 300 s")]
+    async fn a_first_donor_whose_disk_hangs_holds_up_a_transfer_for_at_most_30_s() {
+        let began = tokio::time::Instant::now();
+        call(Duration::from_hours(1), |_| {}).await.unwrap_err();
+        let seconds = began.elapsed().as_secs();
+        assert!(seconds <= 30, "the transfer stood still for {seconds} s");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_member_that_falls_silent_is_given_up() {
         for sent in [0, 5, 14] {

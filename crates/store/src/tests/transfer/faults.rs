@@ -253,6 +253,18 @@ fn a_slot_that_every_node_has_lost_holds_up_no_transfer() {
     assert_eq!(cluster.unreadable(0).len(), 1);
 }
 
+/// A known issue: the donors await the disk that the receiver replaces.
+#[test]
+#[should_panic(expected = "it cannot list its values")]
+fn a_slot_that_every_other_member_has_lost_holds_up_no_new_disk() {
+    let cluster = Cluster::with_keys(20, 1..NODES);
+    cluster.nodes[0].is_replaced.store(true, SeqCst);
+    for node in &cluster.nodes[1..] {
+        flip(&node.files("/db-", ".slots")[0], 7 * 28 + 20);
+    }
+    cluster.fetch(0, &cluster.wire(&[1, 2, 3])).unwrap();
+}
+
 #[test]
 fn a_donor_repairs_a_slot_although_its_peers_have_collected_beyond_its_checkpoint() {
     let cluster = Cluster::with_keys(20, 1..NODES);

@@ -64,6 +64,8 @@ struct Node {
     store: RwLock<Option<Store>>,
     /// Whether it is kept from repairing its values, so that a read shows what is on its own disk.
     is_cut_off: AtomicBool,
+    /// Whether it has a new disk, while its old one is still the member.
+    is_replaced: AtomicBool,
     /// The size of its disk and of its reserve, while those are limited.
     disk: Mutex<Option<(u64, u64)>>,
     dir: TempDir,
@@ -166,6 +168,12 @@ impl Peers for Others {
         let Some(nodes) = nodes else { return Answered::NotByAll };
         let (request, mut answered) = (StateRequest::Values(0, request.clone()), Answered::ByAll);
         for node in (0..NODES).filter(|node| *node != self.own) {
+            if nodes[node].is_replaced.load(SeqCst) {
+                if answered == Answered::ByAll {
+                    answered = Answered::ByAllButReplaced;
+                }
+                continue;
+            }
             let reply = nodes[node].store.read_recursive().as_ref().map(|it| it.answer(&request));
             let Some(StateReply::Values(reply)) = reply else {
                 answered = Answered::NotByAll;
@@ -198,6 +206,7 @@ impl Cluster {
         let node = |()| Node {
             store: RwLock::default(),
             is_cut_off: false.into(),
+            is_replaced: false.into(),
             disk: Mutex::default(),
             dir: TempDir::with_prefix_in("transfer-", "/dev/shm")
                 .or_else(|_| tempfile::tempdir())
