@@ -1,7 +1,7 @@
 """The last copy of some data: what `recover` and `backup` make of it, and whether a node keeps it."""
 import json, os, re, signal, subprocess, time
 from cases import case
-from cases.repair import database, find_ticket, flip_value, stopped_with_tickets, ticket
+from cases.repair import database, find_ticket, flip_value, issue_tickets, stopped_with_tickets, ticket
 from etcd import *
 from rig import *
 
@@ -143,3 +143,33 @@ def no_room_for_last_copy(rig):
         return all((reply := n.etcd.get(key)) and reply.rows() == {key: value} for n in nodes)
     require(until(served, 20, 1), lambda: f"C has dropped the last good copy: {a.etcd.get(key)}")
     return "every node serves the value"
+
+
+@case("resume-drops-last-copy")
+def resume_drops_last_copy(rig):
+    """A backup with `--resume` is interrupted once it has a value. That value and a table then rot on the node, and the backup
+    is resumed with `--local`. The good copy must still be in the backup, or in its partial directory."""
+    nodes = rig.cluster(3, background_rate="20MiB")
+    a, value = nodes[0], row(5)[1]
+    issue_tickets(a, 2000)
+    fill(a, 160)
+    outrun(nodes)
+    serving(nodes)
+    first = subprocess.Popen([rig.binary, "backup", "--resume", "--endpoints", a.address, rig.root / "b"])
+    until(lambda: any(rig.root.glob("b.partial/incoming/values*/000001.values")), 30)
+    time.sleep(0.5)
+    first.kill()
+    first.wait()
+    def is_kept():
+        return any(f.is_file() and value in f.read_bytes() for f in rig.root.glob("b*/**/*"))
+    control(is_kept(), "the partial backup lacks the value")
+    stop(nodes, signal.SIGTERM)
+    if rig.armed:
+        flip_value(a, value)
+    flip(*find_ticket(a, 500))
+    a.flags["background_rate"] = "0"
+    a.start()
+    control(until(lambda: a.http("/status")[0] == 200, 20), a.says)
+    words = rig.tool("backup", "--local", "--resume", "--endpoints", a.address, rig.root / "b", keep=400)[1]
+    require(is_kept(), f"the last good copy was deleted: {words}")
+    return "the value is still there"
