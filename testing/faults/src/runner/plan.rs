@@ -181,6 +181,8 @@ impl RunPlan {
             // back as empty disks.
             harness.wait(1000..1001)?;
             harness.make_disks_lie();
+            // On a starved machine there may be no leader until the first fault, and so nothing to lose.
+            harness.expect_service()?;
         }
         let mut order_rng = Rng::with_seed(self.settings.seed);
         loop {
