@@ -54,6 +54,11 @@ impl Frames {
         Ok(())
     }
 
+    /// How many bytes have been read and not yet taken.
+    pub fn buffered_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
     /// Like [`Self::take`], but any body that is longer than `bytes_max` is dropped as it arrives.
     pub fn take_at_most(&mut self, bytes_max: usize) -> io::Result<Option<Bytes>> {
         while let Some((length, _)) = self.next_header()? {

@@ -30,6 +30,10 @@ const CONNECTIONS_MAX: usize = 256;
 const OUTSIDER_BYTES_MAX: usize = 64 << 10;
 /// All such names together have about this much decoded in a millisecond.
 const OUTSIDER_BYTES_PER_MILLI: usize = 8 << 10;
+/// A read of up to this size takes no turn, so that a flood does not delay a new member's statuses.
+const SMALL_READ_BYTES_MAX: usize = 16 << 10;
+/// Instead, each connection has about this much of such reads decoded in a millisecond.
+const SMALL_READ_BYTES_PER_MILLI: usize = 256;
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Accepts the connections of peers, and serves them for as long as they are trusted.
@@ -157,8 +161,9 @@ impl PeerListener {
             frames.fill(&mut stream).await?;
             caller.admit(self.handshake.timeout).await?;
             let is_member = || self.handshake.roster.borrow().is_member(&peer.name);
-            let turn = if is_member() { None } else { Some(self.outsiders_turn.lock().await) };
-            let is_member = turn.is_none() || is_member();
+            let takes_turn = !is_member() && frames.buffered_bytes() > SMALL_READ_BYTES_MAX;
+            let _turn = if takes_turn { Some(self.outsiders_turn.lock().await) } else { None };
+            let is_member = is_member();
             let (mut messages, mut bytes) = (Vec::new(), 0);
             let bytes_max = if is_member { MESSAGE_BYTES_MAX } else { OUTSIDER_BYTES_MAX };
             let decode =
@@ -176,9 +181,10 @@ impl PeerListener {
             if !messages.is_empty() {
                 self.events.post(PeerEvent::Messages(peer.clone(), messages));
             }
-            if turn.is_some() && bytes > 0 {
-                let millis = bytes.div_ceil(OUTSIDER_BYTES_PER_MILLI) as u64;
-                tokio::time::sleep(Duration::from_millis(millis)).await;
+            if !is_member && bytes > 0 {
+                let rate =
+                    if takes_turn { OUTSIDER_BYTES_PER_MILLI } else { SMALL_READ_BYTES_PER_MILLI };
+                tokio::time::sleep(Duration::from_millis(bytes.div_ceil(rate) as u64)).await;
             }
         }
     }
