@@ -158,6 +158,8 @@ declare_mutants! {
     RepeatVote,
     /// A member's restart is noticed only by its count of opens, or once it has got further.
     IgnoreNewProcess,
+    /// A late message from before a member's rollback hides all that the member sends afterwards.
+    KeepOutlivedOpen,
     /// A leader stays in office with a majority that is no quorum.
     LeadWithoutQuorum,
     /// A strict node sets its data aside when its committed entries are contradicted.

@@ -3,6 +3,8 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
+use tidemark_mutant::mutant;
+
 use crate::config::{ELECTION_TICKS, STATUS_TICKS};
 use crate::ids::{DiskId, Name};
 use crate::membership::Member;
@@ -25,7 +27,8 @@ struct Peer {
 #[derive(Default)]
 pub(crate) struct Peers {
     by_name: BTreeMap<Name, Peer>,
-    opens: BTreeMap<DiskId, u64>,
+    /// Each with the tick at which a message from that open last arrived.
+    opens: BTreeMap<DiskId, (u64, u64)>,
     /// When each member was last [in touch](crate::lost_time::is_in_touch), by our monotonic clock.
     heard_at: BTreeMap<DiskId, u64>,
     /// When this process began to listen.
@@ -49,11 +52,23 @@ impl Peers {
     }
 
     /// Notes which open of a disk has sent a message, and compares it with the latest one before.
-    pub fn note_opens(&mut self, disk: DiskId, opens: u64) -> Ordering {
+    pub fn note_opens(&mut self, disk: DiskId, opens: u64, now: u64) -> Ordering {
         let latest = self.opens.entry(disk).or_default();
-        let ordering = opens.cmp(latest);
-        *latest = opens.max(*latest);
+        let ordering = opens.cmp(&latest.0);
+        *latest = (opens, now).max(*latest);
         ordering
+    }
+
+    /// Forgets a disk's highest open if a lower one has echoed a tick from after its last message.
+    /// Only a disk that was rolled back can do that, and the lower open is then its latest.
+    ///
+    /// C is rolled back from its seventh open to its second, and a late message from the seventh arrives.
+    /// If that stayed the latest, the leader would ignore C for as long as it leads.
+    pub fn forget_outlived_open(&mut self, disk: DiskId, opens: u64, echoed: u64) {
+        mutant!(KeepOutlivedOpen => return);
+        if self.opens.get(&disk).is_some_and(|&(highest, at)| opens < highest && at < echoed) {
+            self.opens.remove(&disk);
+        }
     }
 
     pub fn note_heard(&mut self, member: DiskId, at: u64) {
@@ -76,7 +91,7 @@ impl Peers {
     }
 
     pub fn opens(&self, disk: DiskId) -> Option<u64> {
-        self.opens.get(&disk).copied()
+        self.opens.get(&disk).map(|(opens, _)| *opens)
     }
 
     /// Keeps a status that echoes our tick `echoed`, unless a later one overtook it. Returns
@@ -147,9 +162,19 @@ mod tests {
     }
 
     #[test]
+    fn a_lower_open_is_the_latest_only_once_it_has_outlived_the_higher() {
+        let mut peers = Peers::default();
+        peers.note_opens(disk(1), 7, 10);
+        peers.forget_outlived_open(disk(1), 2, 10);
+        assert_eq!(peers.note_opens(disk(1), 2, 12), Ordering::Less);
+        peers.forget_outlived_open(disk(1), 2, 11);
+        assert_eq!(peers.note_opens(disk(1), 2, 12), Ordering::Greater);
+    }
+
+    #[test]
     fn an_earlier_open_is_recognised_after_a_later_one() {
         let mut peers = Peers::default();
-        let orderings = [3, 3, 2, 3].map(|opens| peers.note_opens(disk(1), opens));
+        let orderings = [3, 3, 2, 3].map(|opens| peers.note_opens(disk(1), opens, 0));
         assert_eq!(
             orderings,
             [Ordering::Greater, Ordering::Equal, Ordering::Less, Ordering::Equal]

@@ -131,6 +131,6 @@ pub fn status(cx: &Context, node: u64) -> PeerStatus {
 pub fn hear(cx: &mut Context, node: u64, change: impl FnOnce(&mut PeerStatus)) {
     let mut status = status(cx, node);
     change(&mut status);
-    cx.peers.note_opens(status.stamp.disk, status.progress.opens);
+    cx.peers.note_opens(status.stamp.disk, status.progress.opens, cx.now);
     cx.peers.note_answer(&name(node), cx.now, Box::new(status));
 }

@@ -113,7 +113,7 @@ impl Replica {
         if disk == self.cx.disk() || self.cx.membership().member(disk).is_none() {
             return false;
         }
-        let ordering = self.cx.peers.note_opens(disk, opens);
+        let ordering = self.cx.peers.note_opens(disk, opens, self.cx.now);
         if ordering == Ordering::Greater
             && let Some(leadership) = &mut self.leadership
         {
@@ -409,6 +409,11 @@ impl Replica {
 
     fn learn_from_member(&mut self, status: &PeerStatus, echoes_this_process: bool) {
         let disk = status.stamp.disk;
+        if let Some(echo) = status.echo.filter(|_| echoes_this_process)
+            && !rollback::exposes(&self.cx, status)
+        {
+            self.cx.peers.forget_outlived_open(disk, status.progress.opens, echo.tick);
+        }
         if !self.note_opens(disk, status.progress.opens) {
             return;
         }

@@ -16,6 +16,7 @@ use crate::coverage::CoverageMark;
 use crate::disks::{Damage, DiskFault};
 use crate::faults::{Fault, STANDSTILL, Stop};
 use crate::machine::{MachineSet, name_of};
+use crate::network::Uplink;
 use crate::plan::Plan;
 use crate::recovery::adopt_waiting_nodes;
 use crate::violation::{Checked, Promise, require};
@@ -156,6 +157,29 @@ pub fn a_follower_that_repeats_its_count_of_opens_is_not_confirmed_without_a_wri
         world.network.remove_filter();
         world.run_for(2 * A_WHILE)
     });
+}
+
+#[test]
+pub fn a_late_message_from_before_a_rollback_strands_no_member() {
+    for mode in [Strict, Relaxed] {
+        catches(Mutant::KeepOutlivedOpen, Promise::Liveness, &Plan::plain(mode, 3), |world| {
+            let [leader, old, _] = world.come_to_rest::<3>()?;
+            world.run_for(A_WHILE)?;
+            world.inject(Fault::Backup { machine: old })?;
+            // Nobody hears of these two starts until after the rollback.
+            world.network.set_uplink(old, Uplink { delay: A_WHILE, ..Uplink::default() });
+            for _ in 0..2 {
+                world.restart(&[old], Stop::Kill, &[])?;
+                world.run_for(6 * TICK)?;
+            }
+            world.switch_off(&[old])?;
+            world.network.set_uplink(old, Uplink::default());
+            world.roll_back(&[old])?;
+            world.run_for(2 * A_WHILE)?;
+            world.write(leader, 1)?;
+            world.catch_up()
+        });
+    }
 }
 
 /// The power fails before any voter has saved what it witnessed of the first campaign.
