@@ -38,6 +38,15 @@ impl<E> Agenda<E> {
         self.due.insert((self.now + delay, self.scheduled), Box::new(event));
     }
 
+    /// Brings forward each chosen event that is due more than `delay` from now, to that time.
+    pub fn hasten(&mut self, delay: Time, is_chosen: impl Fn(&E) -> bool) {
+        let late = (self.now + delay + 1, 0)..;
+        let events: Vec<_> = self.due.extract_if(late, |_, event| is_chosen(event)).collect();
+        for (_, event) in events {
+            self.after(delay, *event);
+        }
+    }
+
     /// Takes the next event, and moves the clock to its time.
     pub fn pop(&mut self) -> Option<E> {
         let ((time, _), event) = self.due.pop_first()?;

@@ -16,13 +16,13 @@ use crate::clients::RequestKind;
 use crate::cluster::Cluster;
 use crate::coverage::CoverageMark;
 use crate::faults::Stop;
-use crate::host::process::Process;
+use crate::host::process::{Process, Work};
 use crate::latency::LatencyProfile;
 use crate::machine::{Io, IoDelays, MachineSet, number_of};
 use crate::recovery::{adopt_waiting_nodes, rejoin_contradicted_nodes};
 use crate::trace::{self, note};
 use crate::violation::{Checked, broken, require};
-use crate::world::World;
+use crate::world::{Event, World};
 
 /// How long each stage may take: thirty seconds at the server's default tick.
 const HEALING_MAX: Time = 1200 * TICK;
@@ -67,6 +67,10 @@ fn end_faults(world: &mut World) {
     world.network.heal();
     world.clients.stop();
     world.latency = LatencyProfile::HEALTHY;
+    // An operation that began on a slow disk would otherwise keep that fault in force.
+    world.agenda.hasten(world.latency.unsynced_max, |event| {
+        matches!(event, Event::Work { work: Work::Log(_) | Work::SyncTimer, .. })
+    });
     for machine in 0..world.machines.len() {
         let it = &mut world.machines[machine];
         it.io = IoDelays::default();

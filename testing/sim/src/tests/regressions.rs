@@ -394,3 +394,14 @@ fn a_hung_leader_does_not_give_way_for_ever_to_a_successor_that_hung_after_it() 
         world.until("another leads", |it| it.leader().is_some_and(|it| it != leader))
     });
 }
+
+#[test]
+fn healing_ends_an_operation_that_began_on_a_slow_disk() {
+    for mode in [Strict, Relaxed] {
+        heals(&Plan::plain(mode, 3), |world| {
+            let [leader, machine, _] = world.come_to_rest::<3>()?;
+            world.inject(Fault::SlowDisk { machine, step: LONG, lasts: LONG })?;
+            world.write(leader, 1)
+        });
+    }
+}
