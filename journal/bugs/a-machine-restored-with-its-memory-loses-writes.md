@@ -28,8 +28,25 @@ Every message between replicas is about 20 bytes longer, and the identity record
 A member that has rebooted and started after the restore shows no lost time. If all the others have, and none had saved what it witnessed, a restored leader keeps the entries that
 it has proposed meanwhile (`a_leader_that_is_restored_before_the_others_boot_keeps_no_fork`, which is expected to fail).
 
-One fix was tried: a leader that meets a later term removes the proposals that no follower has acknowledged. That was not enough, most likely because their calls still waited, and took the first write at
-that position for their own. A second attempt should also end those calls with an unknown outcome, and should act when the leader steps down for lack of a majority.
+A restored leader that crashes before it has heard any member keeps them too, because the next process does not know which entries the last one proposed
+(`a_restored_leader_that_crashes_before_it_hears_anyone_keeps_no_fork`, also expected to fail).
+
+Three fixes were tried in the simulator. None is in the code, and none helps after a crash.
+
+| The leader removes its uncommitted proposals | Result |
+|---|---|
+| When it meets a later term | It did not fix the first test, most likely because their calls still waited, and took the first write at that position for their own. |
+| When it steps down for lack of a majority, and it ends their calls with an unknown outcome | It fixes the first test, but **loses an acknowledged write** that is otherwise kept: `a_leader_that_is_restored_with_a_write_in_flight_keeps_it` fails. |
+| When it has stepped down, and then hears from a boot of a member that it has never compared clocks with. It also starts again, unconfirmed, as if it had lost time | It fixes the first test, and passes the scenarios in `restores.rs`. It had no random runs. It can remove an entry that was counted, as shown below, and relies on rule 11 to keep that write. A sound leader would also count as rebooted because another member has rebooted. |
+
+No rule that goes only by the leader's own state can remove the fork and never remove an entry that was counted. Compare two runs.
+
+1. A proposes X as entry 10, and its snapshot is taken. A, B and C commit X. A is restored, and hears nobody.
+2. A's snapshot is taken. A, B and C commit Y as entry 10. A is restored, proposes X as entry 10, and hears nobody.
+
+A has the same memory, disk and monotonic clock in both. Its copy of X has been counted in the first, and is a fork in the second. So a removal is safe only if A also stops counting in full,
+as it does in the third attempt and after it has lost time. That attempt is the one to take further. To fix both tests without any such removal, members must compare the entries themselves, for example by a hash
+of the log in appends and in requests for votes. That changes the protocol and the log's format, and has not been tried.
 
 ## What no rule can fix
 

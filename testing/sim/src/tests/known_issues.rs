@@ -6,6 +6,7 @@ use tidemark_log::Index;
 use tidemark_log::Mode::Strict;
 
 use super::scenario::{A_WHILE, heals};
+use crate::agenda::TICK;
 use crate::clients::RequestKind;
 use crate::faults::Stop;
 use crate::plan::Plan;
@@ -51,6 +52,25 @@ fn a_leader_that_is_restored_before_the_others_boot_keeps_no_fork() {
         }
         world.run_for(3 * A_WHILE)?;
         world.restart(&[b, c, d, e], Stop::PowerLoss, &[])?;
+        world.run_for(2 * A_WHILE)
+    });
+}
+
+/// The process that made the fork is gone before anything shows the restore, so nothing removes it.
+#[test]
+#[should_panic(expected = "starts with a second entry")]
+fn a_restored_leader_that_crashes_before_it_hears_anyone_keeps_no_fork() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let ([leader, ..], mut images) = world.rest_and_take_images()?;
+        world.write(leader, 3)?;
+        world.isolate(&[leader]);
+        world.restore(leader, &mut images)?;
+        for _ in 0..5 {
+            world.request(leader, RequestKind::Put);
+        }
+        world.run_for(2 * TICK)?;
+        world.restart(&[leader], Stop::Kill, &[])?;
+        world.isolate_only(&[]);
         world.run_for(2 * A_WHILE)
     });
 }

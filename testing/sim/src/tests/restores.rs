@@ -1,7 +1,7 @@
 //! One machine is restored from a snapshot with its memory, and nobody who is up can expose it.
 
 use tidemark_log::Mode::{Relaxed, Strict};
-use tidemark_log::Position;
+use tidemark_log::{Index, Position};
 use tidemark_mutant::Mutant;
 
 use super::doubt::catches;
@@ -229,4 +229,33 @@ fn a_leader_whose_machine_lost_time_while_it_was_stopped_keeps_its_writes() {
         world.run_for(2 * A_WHILE)?;
         require_holds(world, leader, sold)
     });
+}
+
+/// The image holds the write as uncommitted, and no clock shows the restore. So a leader must not remove
+/// its proposals merely because it has lost its majority.
+#[test]
+fn a_leader_that_is_restored_with_a_write_in_flight_keeps_it() {
+    let run = |seed| -> Checked {
+        let [mut world, mut then] =
+            [(); 2].map(|()| World::new(Plan { seed, ..Plan::plain(Strict, 5) }));
+        let propose = |world: &mut World| -> Checked<_> {
+            world.clients.stop();
+            world.until("the cluster is created", |it| it.cluster().has_caught_up(Index(2)))?;
+            let all @ [leader, first, _, behind @ ..] = world.come_to_rest::<5>()?;
+            world.isolate(&behind);
+            let (before, call) = (world.last(leader), world.request(first, RequestKind::Put));
+            world.until("it is proposed", |it| it.last(leader) > before)?;
+            Ok((all, call))
+        };
+        let ([leader, first, second, ..], call) = propose(&mut world)?;
+        propose(&mut then)?;
+        require!(world.answer_to(call)?.is_ok(), Liveness, "the write failed");
+        world.switch_off(&[leader, first, second])?;
+        world.isolate(&[leader]);
+        world.take_machines(&mut then, &[leader]);
+        world.run_for(A_WHILE)?;
+        world.isolate_only(&[]);
+        world.run_for(3 * A_WHILE)
+    };
+    (0..12).try_for_each(run).unwrap();
 }

@@ -194,6 +194,7 @@ impl World {
             self.disks[machine].mark_damaged();
             self.machines[machine].process = other.machines[machine].process.take();
             self.machines[machine].incarnation += 1;
+            self.machines[machine].boot_at = None;
         }
         let then = other.now();
         while let Some(event) = other.agenda.pop() {
