@@ -585,6 +585,24 @@ fn a_lost_value_is_supplied_from_a_log_that_was_set_aside() {
     }
 }
 
+/// A known issue: only `recover` salvages such a log.
+#[test]
+#[should_panic(expected = "it is called lost")]
+fn a_value_is_supplied_from_a_log_that_was_set_aside_without_its_lists() {
+    let cluster = Cluster::filled();
+    (0..NODES).for_each(|node| cluster.node(node).corrupt(value(3)));
+    let (disk, aside) = (cluster.node(2).disk.clone(), Path::new("/log/aside"));
+    drop(write_log(&disk, &cluster.model.log, 64 << 10));
+    Log::set_aside(Arc::new(disk.clone()), Config::new("/log", "/run")).unwrap();
+    for list in disk.list(aside).unwrap().iter().filter(|name| name.starts_with("list.")) {
+        disk.delete(&aside.join(list)).unwrap();
+    }
+    let reader = write_log(&disk, &[], 64 << 10).reader();
+    cluster.node(2).blobs.context().log.get_or_init(|| reader);
+    cluster.node(0).scrub();
+    assert_eq!(cluster.node(0).collect().lost_values, 0, "it is called lost");
+}
+
 #[test]
 fn a_kept_value_that_cannot_be_read_for_now_is_not_lost() {
     for name in ["list.", ".seg"] {
