@@ -138,6 +138,8 @@ def no_room_for_last_copy(rig):
     c.start()
     control(until(lambda: "behind the leader's log" in c.log.read_text(), 30), "C was not told to skip its log")
     time.sleep(10)
+    # An old build keeps no emptied log, and so cannot meet the fault.
+    control(not rig.armed or c.fault_met.exists() or not (c.dir / "log/emptied").exists(), "C never met the full disk")
     c.fault_link.unlink()
     def served():
         return all((reply := n.etcd.get(key)) and reply.rows() == {key: value} for n in nodes)

@@ -521,14 +521,17 @@ fn a_value_whose_only_good_copy_is_in_the_log_of_a_lagging_member_is_not_lost() 
     cluster.assert_repairs(0);
 }
 
-/// Gives node 2 a log that had these entries, and has been emptied. Returns the directory where they are kept.
+/// Gives node 2 a log that had these entries, and has been emptied. The node then loses power, and starts
+/// again. Returns the directory where the entries are kept.
 fn empty_a_log(cluster: &Cluster, entries: &[Entry], snapshot: Index) -> (SteppedLog, PathBuf) {
-    let lagging = cluster.node(2);
-    let mut log = write_log(&lagging.disk, entries, 64 << 10);
+    let mut log = write_log(&cluster.node(2).disk, entries, 64 << 10);
     log.reader().keep_emptied(snapshot).unwrap();
     let base = Position { index: Index(1000), ..log.reader().terms().last() };
     log.submit(Op::Reset(base)).unwrap();
     log.run_until_idle();
+    cluster.restart(2);
+    let lagging = cluster.node(2);
+    let log = write_log(&lagging.disk, &[], 64 << 10);
     lagging.blobs.context().log.get_or_init(|| log.reader());
     let emptied = Path::new("/log/emptied");
     (log, emptied.join(&lagging.disk.list(emptied).unwrap()[0]))
