@@ -210,6 +210,8 @@ declare_mutants! {
     AppendBeforeAnswer,
     /// A member that has rebooted never shows that a node has lost time.
     IgnoreAgeOfProcess,
+    /// After a reboot, a late message from before a member's rollback is taken for a later process's.
+    ForgetOpensAtReboot,
     /// An empty disk comes back under the id of the one that it replaces.
     ReuseDiskId,
     /// A leader evaluates requests before it has applied its own first entry.

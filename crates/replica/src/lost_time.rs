@@ -39,7 +39,7 @@ pub(crate) struct Reading {
 struct Comparison {
     ours: u64,
     theirs: Reading,
-    /// The highest open of the peer's disk that has been compared.
+    /// The highest open of the peer's disk that has been compared, or witnessed before that.
     #[serde(default)]
     opens: u64,
 }
@@ -104,6 +104,17 @@ impl Clocks {
 
     pub fn keep_only(&mut self, membership: &Membership) {
         self.members.retain(|disk, _| membership.member(*disk).is_some());
+    }
+
+    /// Notes that this open of a member's disk came before the one that has just been compared.
+    ///
+    /// A reboots, and first hears C after C's rollback from its third open to its second. A late message
+    /// from the third would look like a later process that is too old, and so like lost time.
+    pub fn note_earlier_open(&mut self, member: DiskId, opens: u64) {
+        mutant!(ForgetOpensAtReboot => return);
+        if let Some(known) = self.members.get_mut(&member) {
+            known.opens = known.opens.max(opens);
+        }
     }
 
     /// Takes a reading from one open of a member's disk, which arrives when our clock shows `now`. It may answer a status that

@@ -353,7 +353,12 @@ impl Replica {
         }
         match cx.identity.clocks.compare(sender, theirs, echoed, cx.clock) {
             Finding::InStep => {}
-            Finding::FirstComparison => cx.request_save(Urgency::Lazy),
+            Finding::FirstComparison => {
+                if let Some(witnessed) = cx.identity.witnessed.get(&member) {
+                    cx.identity.clocks.note_earlier_open(member, witnessed.opens);
+                }
+                cx.request_save(Urgency::Lazy);
+            }
             Finding::LostTime(millis) => return Some(millis),
         }
         None

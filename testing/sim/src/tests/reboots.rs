@@ -182,6 +182,25 @@ pub fn a_late_message_from_before_a_rollback_strands_no_member() {
     }
 }
 
+#[test]
+pub fn a_late_message_from_before_a_rollback_shows_a_rebooted_node_no_lost_time() {
+    catches(Mutant::ForgetOpensAtReboot, Promise::NoFalseAlarm, &Plan::plain(Strict, 5), |world| {
+        let [_, old, rebooted, ..] = world.come_to_rest::<5>()?;
+        world.inject(Fault::Backup { machine: old })?;
+        for _ in 0..2 {
+            world.restart(&[old], Stop::Kill, &[])?;
+            world.run_for(A_WHILE)?;
+        }
+        world.network.set_uplink(old, Uplink { delay: 10 * TICK, ..Uplink::default() });
+        world.run_for(6 * TICK)?;
+        world.switch_off(&[old])?;
+        world.network.set_uplink(old, Uplink::default());
+        world.restart(&[rebooted], Stop::PowerLoss, &[])?;
+        world.roll_back(&[old])?;
+        world.run_for(A_WHILE)
+    });
+}
+
 /// The power fails before any voter has saved what it witnessed of the first campaign.
 #[test]
 pub fn a_leader_that_is_rolled_back_does_not_lead_its_term_again() {
