@@ -252,8 +252,8 @@ impl Output<'_> {
                 match value {
                     Value::Intact(bytes) => writer.copy(id, &bytes)?,
                     Value::Lost(len) => {
-                        // The slot is made for other bytes, so the zeroes never pass for the value.
-                        let slot = Slot::new(id, 0, &vec![1; len as usize]);
+                        // The hash is of another length, so no bytes at all pass for the value.
+                        let slot = Slot::with_check(id, 0, len, Slot::new(id, 0, &[]).check());
                         writer.copy_as(slot, &vec![0; len as usize])?;
                         self.damage.missing.insert(id, (len, Fate::Lost));
                     }

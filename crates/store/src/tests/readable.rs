@@ -176,6 +176,30 @@ fn a_missing_or_short_file_costs_only_what_is_named() {
     }
 }
 
+/// Otherwise the members of the new cluster would disagree with the operator's list of lost keys.
+#[test]
+fn no_bytes_pass_for_a_value_that_a_rescue_has_named_as_lost() {
+    for byte in [0, 1, 2] {
+        let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+        let store = open(dir.path());
+        model.run(&put(key(0), vec![byte; 200])).unwrap();
+        store.apply(&model.log).unwrap();
+        store.snapshot_and_wait().unwrap();
+        drop(store);
+        let flip_value = |state: &Path| flip(&files_named(&live_database(state), ".values")[0], 0);
+        flip_value(dir.path());
+        let readable = ReadableState::read(&live_database(dir.path()), &[], &mut |_| {}).unwrap();
+        assert_eq!(readable.lost_values().len(), 1);
+        replace_state(dir.path(), Some(&readable)).unwrap();
+        flip_value(&dir.path().join("aside"));
+
+        let other = tempfile::tempdir().unwrap();
+        let other = open(other.path());
+        other.install(fetch(&open(dir.path()), &other)).unwrap();
+        assert_eq!(other.damage().lost_values, 1, "a value whose bytes are {byte}");
+    }
+}
+
 #[test]
 fn a_span_is_named_by_the_keys_around_the_bad_block() {
     let (_, dir) = layered_state();
