@@ -24,4 +24,20 @@ in the store, and `a_new_disk_joins_without_a_value_that_only_the_old_one_has_an
 `a_slot_is_not_given_up_while_its_last_copy_is_on_a_volume_that_is_not_mounted` passes either way. It is there for the fix that was undone.
 
 **Cost** From the change of seats until the old volume returns, a read of that key gives `DATA_LOSS` although the volume has it.
-A rebuild still waits if the value's *slot* is damaged on both others, since nothing could vouch for a later copy.
+
+## A slot that is damaged on both others
+
+**How it showed** The new disk logged `it cannot list its values` until the old disk was back, or its member was removed.
+
+**Cause** The donors list such a value from their rows, without its hash, but did so only once the old disk had answered.
+
+**Fix** For a value without a hash they do not await a replaced disk. That alone is the fix that was undone, so its harm is now removed where it arose.
+A receiver keeps its own copy of a value that the donor lists without a hash, and the donors then fetch it from there. If its copy is outside its state, so that nothing
+vouches for it, it installs nothing. A node that takes such a list from a peer also keeps its old blob file in `state/aside`, as the first one to find the damage did.
+
+**Tests** In the store, `a_slot_that_every_other_member_has_lost_holds_up_no_new_disk` was an expected failure.
+`a_volume_that_returns_keeps_and_supplies_a_value_whose_slot_the_others_have_lost` and `no_state_is_installed_over_a_last_copy_that_no_slot_can_vouch_for` were seen to
+fail with only the donors' half of the fix. `a_slot_is_not_given_up_while_its_last_copy_is_on_a_volume_that_is_not_mounted` required that the new disk waits, and now requires that it joins.
+
+**Cost** That key gives `DATA_LOSS` until the old volume returns, where it gave `UNAVAILABLE`. If that volume has the value only in a log, in a state that does not open or in one that was
+set aside, its node can wait until the key is overwritten or deleted.

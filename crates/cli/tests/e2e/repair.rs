@@ -425,15 +425,17 @@ async fn assert_the_volume_heals_all(cluster: &mut Cluster) {
     cluster.assert_nothing_is_lost().await;
 }
 
-/// Without a slot, nothing could vouch for a copy that turned up later. So the new disk has to wait.
+/// The others go on without the value and its hash. The volume must not take their state for the better one.
 #[tokio::test]
 async fn a_slot_is_not_given_up_while_its_last_copy_is_on_a_volume_that_is_not_mounted() {
     let mut cluster =
         last_copy_on_an_unmounted_volume(|cluster, node| cluster.corrupt_slot(node, &key(3))).await;
-    cluster.nodes[2].await_message("it cannot list its values").await;
-    for node in [0, 1] {
-        assert_says(&cluster.get_once(node, &key(3)).await.unwrap_err(), "Try again");
+    let leader = cluster.leader().await;
+    for node in &cluster.nodes {
+        node.await_status("the loss", |it| it.lost_values == 1).await;
     }
+    let last = cluster.nodes[leader].status().await.written_index;
+    trim_past(&mut cluster, last).await;
     assert_the_volume_heals_all(&mut cluster).await;
 }
 

@@ -42,7 +42,8 @@ pub(crate) trait ValueSource {
     /// Lists the first values among `ids` that are live.
     fn list(&self, ids: &RangeInclusive<ValueId>) -> Result<SlotList, StoreError>;
 
-    /// Fetches the values of `slots`, and passes them to `take` in order. An intact one matches its slot.
+    /// Fetches the values of `slots`, and passes them to `take` in order. An intact one matches its slot,
+    /// if that has a check.
     fn fetch(&self, slots: &[Slot], take: TakeValue<'_>) -> Result<(), StoreError>;
 }
 
@@ -175,7 +176,11 @@ impl Mirror {
             source.fetch(slots, &mut |slot, holding| match holding {
                 Holding::Intact(value) => {
                     arrived.push(slot.id);
-                    writer.copy_as(slot, &value)
+                    if slot.has_check() {
+                        writer.copy_as(slot, &value)
+                    } else {
+                        writer.copy(slot.id, &value)
+                    }
                 }
                 Holding::Collected => Ok(()),
                 // Zeroes fail its checksum, so a read of it fails here as it does on the donor.
@@ -233,12 +238,13 @@ fn write_file(
 }
 
 /// The ids of those of our `own` slots that are not `live` on the donor. Returns `None` if a live value
-/// is not among them, or has another length or checksum.
+/// is not among them, or has another length or checksum. Ours is kept if the donor has lost its checksum.
 fn surplus(own: Vec<Slot>, live: &[Slot]) -> Option<Vec<ValueId>> {
     let (mut live, mut garbage) = (live.iter().peekable(), Vec::new());
     for slot in own {
         match live.next_if(|listed| listed.id == slot.id) {
             Some(listed) if (listed.len, listed.check()) == (slot.len, slot.check()) => {}
+            Some(listed) if listed.len == slot.len && !listed.has_check() => {}
             Some(_) => return None,
             None => garbage.push(slot.id),
         }

@@ -82,6 +82,16 @@ impl Wanted {
         }
     }
 
+    /// Whether enough members have answered to call it lost.
+    ///
+    /// If no member could list it, a replaced disk is not awaited. Its successor can get no list until our file
+    /// is rewritten, and the replaced disk stays a member until then. Should that disk return, it keeps its copy
+    /// and supplies it.
+    fn has_heard_all(&self, answered: Answered) -> bool {
+        let is_unlisted = self.slot.is_some_and(|slot| !slot.has_check());
+        answered == Answered::ByAll || (answered == Answered::ByAllButReplaced && is_unlisted)
+    }
+
     /// The slot that a peer's value must match: ours, unless that is damaged too.
     ///
     /// B's memory is bad, or B has applied another entry at that index. Without this rule, what B
@@ -231,11 +241,11 @@ impl Repair<'_> {
             }
             if values.iter().all(Result::is_ok) { Break(()) } else { Continue(()) }
         });
-        let fate = |fate| if answered == Answered::ByAll { fate } else { Fate::Pending };
-        let settle = |(value, claims): (Result<_, _>, Claims<_>)| {
+        let settle = |((value, claims), wanted): ((Result<_, _>, Claims<_>), &Wanted)| {
+            let fate = |fate| if wanted.has_heard_all(answered) { fate } else { Fate::Pending };
             value.or_else(|so_far| claims.sole(answered).ok_or(fate(so_far)))
         };
-        values.into_iter().zip(claims).map(settle).collect()
+        values.into_iter().zip(claims).zip(wanted).map(settle).collect()
     }
 }
 
@@ -334,13 +344,17 @@ impl Repair<'_> {
                 let listed = fill_gaps(file, &salvaged, &mut |ids| self.list(ids, index));
                 listed.map(|slots| (index, slots))
             };
-            place.insert(match complete(horizon).or_else(|_| complete(newest)) {
+            let (index, slots) = match complete(horizon).or_else(|_| complete(newest)) {
                 Ok(listed) => listed,
                 Err(Fate::Lost) if !salvaged.has_unreadable_part => {
                     self.complete_from_rows(file, &salvaged, tombstones)?
                 }
                 Err(_) => return Err(unrepaired(file)),
-            });
+            };
+            if !slots.iter().all(Slot::has_check) {
+                self.keep_aside(file)?;
+            }
+            place.insert((index, slots));
         }
         let (index, slots) = &relisted[&number];
         if *index > snapshot {
@@ -361,8 +375,6 @@ impl Repair<'_> {
 
     /// No member can list some blobs, so our own rows do, without their checks. Returns the index of those
     /// rows too. Otherwise one slot that is damaged everywhere would stop all transfers and backups for good.
-    ///
-    /// The bytes of those blobs may well be intact, although nothing shows it. So the file is set aside.
     fn complete_from_rows(
         &self,
         file: &BlobFile,
@@ -372,6 +384,16 @@ impl Repair<'_> {
         let referenced = tombstones.referenced(&file.ids())?;
         // This is read afterwards, so that the rows are no later.
         let index = self.catalog.buffered_through();
+        let mut list = |ids: &RangeInclusive<ValueId>| {
+            let blobs = referenced.iter().filter(|(id, _)| ids.contains(id));
+            let slots = blobs.map(|&(id, len)| (id, len, NO_CHECK)).collect();
+            Ok(SlotList { through: *ids.end(), slots })
+        };
+        Ok((index, fill_gaps(file, salvaged, &mut list).map_err(|_| unrepaired(file))?))
+    }
+
+    /// The bytes of a blob that is listed without its check may well be intact, although nothing shows it.
+    fn keep_aside(&self, file: &BlobFile) -> Result<(), StoreError> {
         let directory = &self.catalog.context().directory;
         let aside = directory.link_files_aside(&[file.values_path(), file.slots_path()])?;
         tracing::error!(
@@ -379,12 +401,7 @@ impl Repair<'_> {
              is kept in {}",
             aside.display()
         );
-        let mut list = |ids: &RangeInclusive<ValueId>| {
-            let blobs = referenced.iter().filter(|(id, _)| ids.contains(id));
-            let slots = blobs.map(|&(id, len)| (id, len, NO_CHECK)).collect();
-            Ok(SlotList { through: *ids.end(), slots })
-        };
-        Ok((index, fill_gaps(file, salvaged, &mut list).map_err(|_| unrepaired(file))?))
+        Ok(())
     }
 
     /// Has the peers list the first blobs among `ids` that are live at `horizon` or later.
@@ -407,7 +424,7 @@ impl Repair<'_> {
                 }
                 if list.is_ok() { Break(()) } else { Continue(()) }
             });
-        let fate = |fate| if answered == Answered::ByAll { fate } else { Fate::Pending };
+        let fate = |fate| if answered == Answered::NotByAll { Fate::Pending } else { fate };
         list.or_else(|so_far| claims.sole(answered).ok_or(fate(so_far)))
     }
 }

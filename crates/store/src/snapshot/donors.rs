@@ -229,6 +229,11 @@ impl<'a> Session<'a> {
                         *value = Holding::Intact(bytes);
                     }
                 }
+                // The donors have lost its slot, so this may be the last copy.
+                Holding::Intact(_) if !slot.has_check() => *value = holding,
+                Holding::Unconfirmed(_) | Holding::Unreadable if !slot.has_check() => {
+                    (*value, has_none) = (Holding::Lacking, false);
+                }
                 Holding::Intact(_) | Holding::Unconfirmed(_) | Holding::Unreadable => {
                     has_none = false;
                 }

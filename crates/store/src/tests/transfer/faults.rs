@@ -253,9 +253,7 @@ fn a_slot_that_every_node_has_lost_holds_up_no_transfer() {
     assert_eq!(cluster.unreadable(0).len(), 1);
 }
 
-/// A known issue: the donors await the disk that the receiver replaces.
 #[test]
-#[should_panic(expected = "it cannot list its values")]
 fn a_slot_that_every_other_member_has_lost_holds_up_no_new_disk() {
     let cluster = Cluster::with_keys(20, 1..NODES);
     cluster.nodes[0].is_replaced.store(true, SeqCst);
@@ -263,6 +261,68 @@ fn a_slot_that_every_other_member_has_lost_holds_up_no_new_disk() {
         flip(&node.files("/db-", ".slots")[0], 7 * 28 + 20);
     }
     cluster.fetch(0, &cluster.wire(&[1, 2, 3])).unwrap();
+}
+
+/// Node 0 has keys up to 20. While it seems to have a new disk, the others lose the slot of key 7, and give
+/// that value up. They then go on, and ask nobody for it.
+fn lose_a_slot_beside_an_unmounted_volume() -> Cluster {
+    let cluster = Cluster::with_keys(20, 0..NODES);
+    cluster.nodes[0].is_replaced.store(true, SeqCst);
+    for node in &cluster.nodes[1..] {
+        flip(&node.files("/db-", ".slots")[0], 7 * 28 + 20);
+    }
+    for node in &cluster.nodes[1..] {
+        eventually("the rewrite", || {
+            node.scrub();
+            node.store().collect_garbage_now().unwrap();
+            let damage = node.store().damage();
+            (damage.lost_values, damage.damaged_files) == (1, 0)
+        });
+        assert_eq!(node.files("/aside", ".values").len(), 1, "its bytes are not kept");
+    }
+    cluster.nodes[1..].iter().for_each(|node| node.is_cut_off.store(true, SeqCst));
+    cluster.put(20..21, 1..NODES);
+    cluster
+}
+
+/// Leaves the values of the first 15 keys.
+fn cut_short(values: &std::path::Path) {
+    fs::File::options().write(true).open(values).unwrap().set_len(15 * VALUE_BYTES).unwrap();
+}
+
+#[test]
+fn a_volume_that_returns_keeps_and_supplies_a_value_whose_slot_the_others_have_lost() {
+    for is_fetched_again in [false, true] {
+        let cluster = lose_a_slot_beside_an_unmounted_volume();
+        if is_fetched_again {
+            cut_short(&cluster.nodes[0].files("/db-", ".values")[0]);
+        }
+        cluster.nodes[0].is_cut_off.store(true, SeqCst);
+        cluster.install(0, &cluster.wire(&[1]));
+
+        cluster.nodes[0].is_replaced.store(false, SeqCst);
+        cluster.nodes[1].is_cut_off.store(false, SeqCst);
+        eventually("the repair", || {
+            cluster.nodes[1].store().poll().unwrap();
+            cluster.nodes[1].store().damage().warning().is_none()
+        });
+        assert_eq!(cluster.unreadable(1), []);
+    }
+}
+
+/// The installation would delete `damaged/`, whose file is too short to be linked.
+#[test]
+fn no_state_is_installed_over_a_last_copy_that_no_slot_can_vouch_for() {
+    let cluster = lose_a_slot_beside_an_unmounted_volume();
+    cluster.stop(0);
+    cluster.nodes[0].files("/db-", ".sst").iter().for_each(|it| fs::remove_file(it).unwrap());
+    cut_short(&cluster.nodes[0].files("/db-", ".values")[0]);
+    assert!(!cluster.start(0));
+    let refusal = cluster.fetch(0, &cluster.wire(&[1])).map(drop).unwrap_err().to_string();
+    assert!(refusal.contains("has not been repaired"), "{refusal}");
+
+    cluster.put(7..8, 1..NODES);
+    cluster.install(0, &cluster.wire(&[1]));
 }
 
 #[test]
