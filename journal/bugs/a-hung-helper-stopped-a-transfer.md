@@ -10,4 +10,16 @@
 
 **Tests** `a_transfer_goes_on_without_a_further_donor_whose_reads_hang` in `cli/tests/e2e/hung_state.rs` was seen to fail without the fix.
 
-**Cost** A helper whose `--background-rate` is below about 600 KB/s is left out too. A *first* donor that hangs is still awaited for five minutes before another is tried.
+**Cost** A helper whose `--background-rate` is below about 600 KB/s is left out too.
+
+## The first donor
+
+**How it showed** A first donor whose disk hung was awaited for five minutes, and three times over, before another was tried.
+
+**Fix** If the cluster has another member, the first donor has 20 s for each reply. If it misses that, it is left alone for 20 s, in which the replica puts another first.
+The limit doubles with each miss, up to five minutes, so a transfer also ends if every donor is slow.
+
+**Tests** `a_transfer_turns_from_a_first_donor_whose_reads_hang_to_the_leader` in `cli/tests/e2e/hung_state.rs` was seen to fail without the fix.
+`a_first_donor_whose_disk_hangs_holds_up_a_transfer_for_at_most_30_s` was an expected failure, and `a_transfer_outlasts_donors_that_are_all_slow` tests the doubling.
+
+**Cost** A stall of over 20 s costs a checkpoint and the tables that have arrived from it, but no values. If no other member can give a state, it also costs 20 s of waiting.

@@ -57,3 +57,20 @@ async fn a_transfer_goes_on_without_a_further_donor_whose_reads_hang() {
     cluster.nodes[hung].kill();
     cluster.assert_nothing_is_lost().await;
 }
+
+/// Only the follower is asked at first, since the leader has the least capacity to spare.
+#[tokio::test]
+async fn a_transfer_turns_from_a_first_donor_whose_reads_hang_to_the_leader() {
+    let flags = format!("{SHORT_LOG} --scrub-rate 0 --election-timeout 2s");
+    let mut cluster = Cluster::start(3, &flags).await;
+    let behind = cluster.follower().await;
+    cluster.nodes[behind].kill();
+    cluster.write(40, 512 << 10).await;
+    trim_past(&mut cluster, 40).await;
+    let hung = 3 - behind - cluster.leader().await;
+    hang_reads_of_values(&cluster.nodes[hung]);
+    cluster.nodes[behind].start();
+    cluster.nodes[behind].await_message("installed a checkpoint").await;
+    cluster.nodes[hung].kill();
+    cluster.assert_nothing_is_lost().await;
+}

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tidemark_replica::{DiskId, Name};
 use tidemark_store::{StateReply, StateRequest, Store};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::frame::{self, Frames, MESSAGE_BYTES_MAX, invalid};
 use super::handshake::{Handshake, Purpose};
@@ -72,6 +72,53 @@ impl Link {
         let (stream, found) =
             handshake.dial(&self.name, &self.address, self.purpose, &mut None).await?;
         if found.disk == self.disk { Ok(stream) } else { Err(io::Error::other(DiskReplaced)) }
+    }
+}
+
+/// How long a transfer waits for a reply from its first donor, while other members could take over.
+///
+/// A hung disk and a slow one look the same. So a donor that misses the limit is left alone for a while,
+/// and the limit doubles. If every donor is slow, the transfer therefore still ends.
+pub(super) struct Patience(Mutex<PatienceState>);
+
+struct PatienceState {
+    limit: Duration,
+    /// The last donor that missed the limit, and until when it is left alone.
+    late: Option<(DiskId, Instant)>,
+}
+
+impl Patience {
+    const LIMIT_MIN: Duration = Duration::from_secs(20);
+    const LIMIT_MAX: Duration = Duration::from_mins(5);
+    const REST: Duration = Duration::from_secs(20);
+
+    pub fn new() -> Self {
+        Self(Mutex::new(PatienceState { limit: Self::LIMIT_MIN, late: None }))
+    }
+
+    /// Waits for a `call` to `donor`, unless that takes too long.
+    pub async fn wait_for<T>(
+        &self,
+        donor: DiskId,
+        call: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let limit = self.0.lock().limit;
+        timeout(limit, call).await.unwrap_or_else(|_| {
+            let late = Some((donor, Instant::now() + Self::REST));
+            *self.0.lock() = PatienceState { limit: Self::LIMIT_MAX.min(2 * limit), late };
+            let why = format!("it has worked on one reply for {} s", limit.as_secs());
+            Err(io::Error::new(io::ErrorKind::TimedOut, why))
+        })
+    }
+
+    /// Whether `donor` has missed the limit so lately that another should be asked.
+    pub fn leaves_alone(&self, donor: DiskId) -> bool {
+        self.0.lock().late.is_some_and(|(late, until)| late == donor && Instant::now() < until)
+    }
+
+    /// Starts afresh, for the next transfer.
+    pub fn reset(&self) {
+        *self.0.lock() = Self::new().0.into_inner();
     }
 }
 
@@ -225,14 +272,26 @@ mod tests {
         );
     }
 
-    /// A known issue: a transfer puts no other limit on a call to its first donor, even if others could serve.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the transfer stood still for 300 s")]
     async fn a_first_donor_whose_disk_hangs_holds_up_a_transfer_for_at_most_30_s() {
-        let began = tokio::time::Instant::now();
-        call(Duration::from_hours(1), |_| {}).await.unwrap_err();
+        let (patience, began) = (Patience::new(), Instant::now());
+        patience.wait_for(DiskId(1), call(Duration::from_hours(1), |_| {})).await.unwrap_err();
         let seconds = began.elapsed().as_secs();
         assert!(seconds <= 30, "the transfer stood still for {seconds} s");
+        assert!(patience.leaves_alone(DiskId(1)) && !patience.leaves_alone(DiskId(2)));
+        sleep(Duration::from_mins(1)).await;
+        assert!(!patience.leaves_alone(DiskId(1)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_transfer_outlasts_donors_that_are_all_slow() {
+        let patience = Patience::new();
+        let mut are_answered = Vec::new();
+        for donor in [1, 2, 1, 2, 2].map(DiskId) {
+            let reply = patience.wait_for(donor, call(10 * SILENCE_MAX, |_| {})).await;
+            are_answered.push(reply.is_ok());
+        }
+        assert_eq!(are_answered, [false, false, false, true, true]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -18,7 +18,7 @@ use tidemark_store::{
 use tokio::runtime::Handle;
 
 use super::handshake::{Handshake, Purpose};
-use super::state_call::{Link, framed};
+use super::state_call::{Link, Patience, framed};
 use crate::blocking;
 use crate::workers::throttle::IoThrottle;
 
@@ -90,6 +90,7 @@ pub(crate) struct Transfer {
     lacks_donor: AtomicBool,
     /// The way to the leader. It is locked while [`Self::ask_what_is_missed`] awaits a reply.
     leader: Arc<tokio::sync::Mutex<Option<Link>>>,
+    patience: Patience,
 }
 
 impl Transfer {
@@ -110,6 +111,7 @@ impl Transfer {
             is_needless: false.into(),
             lacks_donor: false.into(),
             leader: Arc::default(),
+            patience: Patience::new(),
         });
         runtime.spawn(transfer.clone().clean());
         transfer
@@ -148,7 +150,8 @@ impl Transfer {
             let mut links: Vec<_> = self.partners().into_iter().map(link).collect();
             fastrand::shuffle(&mut links);
             let began = Instant::now();
-            let members = Members { transfer: self.clone(), links, expect: |_| {}, began };
+            let (transfer, has_choice) = (self.clone(), false);
+            let members = Members { transfer, links, has_choice, expect: |_| {}, began };
             let mend = move || {
                 let Transfer { store, lacks_donor, .. } = &*members.transfer;
                 store.mend(&members, &|| lacks_donor.load(Relaxed))
@@ -202,20 +205,28 @@ impl Transfer {
         let links: Option<Vec<_>> = donors.into_iter().map(link).collect();
         let links =
             links.ok_or_else(|| io::Error::other("from a node that is no longer a member"))?;
-        let links: Vec<_> =
+        let mut links: Vec<_> =
             links.into_iter().map(|it| Arc::new(Link::new(it, Purpose::Transfer))).collect();
         let name = links[0].name.clone();
+        // The replica puts another donor first after a few failures, so those must not each take long.
+        if self.patience.leaves_alone(links[0].disk) {
+            return Err(io::Error::other(format!("from {name}: its disk may hang")));
+        }
+        links.retain(|link| !self.patience.leaves_alone(link.disk));
         tracing::info!("fetching the state from {name}, as of index {at_least} or later");
 
         // A disk that leaves its cluster's history gets a new id.
         let (history, reserve_bytes) = (self.handshake.disk.0, self.reserve_bytes.load(Relaxed));
         let plan = FetchPlan { at_least, history, reserve_bytes, takes_what_there_is: false };
-        let began = Instant::now();
-        let members = Members { transfer: self.clone(), links, expect, began };
+        let (began, has_choice) = (Instant::now(), partners.len() > 1);
+        let members = Members { transfer: self.clone(), links, has_choice, expect, began };
         let fetched = blocking::run(move || members.transfer.store.fetch(&members, plan))
             .await
             .map_err(|error| io::Error::other(format!("from {name}: {error}")))?;
 
+        if fetched.is_ok() {
+            self.patience.reset();
+        }
         let unfit_bytes = match fetched {
             Err(StoreError::NoRoom { bytes }) => Some(bytes),
             Err(StoreError::Full { .. }) => Some(0),
@@ -266,6 +277,8 @@ impl Transfer {
 struct Members<E> {
     transfer: Arc<Transfer>,
     links: Vec<Arc<Link>>,
+    /// Whether another member could take the first one's place.
+    has_choice: bool,
     expect: E,
     began: Instant,
 }
@@ -276,10 +289,16 @@ impl<E> Members<E> {
         let is_optional = donor > 0 && matches!(request, StateRequest::Values(..));
         let time_max = if is_optional { HELPER_TIME_MAX } else { Duration::MAX };
         let (link, request) = (self.links[donor].clone(), framed(&request.encode()));
-        let (handshake, (sender, outcome)) = (self.transfer.handshake.clone(), mpsc::channel());
+        let (transfer, (sender, outcome)) = (self.transfer.clone(), mpsc::channel());
+        let is_replaceable = donor == 0 && self.has_choice;
         self.transfer.runtime.spawn(async move {
-            let reply = tokio::time::timeout(time_max, link.call(&handshake, &request)).await;
-            sender.send(reply.unwrap_or_else(|elapsed| Err(elapsed.into())))
+            let call = link.call(&transfer.handshake, &request);
+            sender.send(if is_replaceable {
+                transfer.patience.wait_for(link.disk, call).await
+            } else {
+                let reply = tokio::time::timeout(time_max, call).await;
+                reply.unwrap_or_else(|elapsed| Err(elapsed.into()))
+            })
         });
         outcome.recv().unwrap_or(Err(io::ErrorKind::Interrupted.into()))
     }
