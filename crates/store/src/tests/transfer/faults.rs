@@ -310,14 +310,28 @@ fn a_volume_that_returns_keeps_and_supplies_a_value_whose_slot_the_others_have_l
     }
 }
 
-/// The installation would delete `damaged/`, whose file is too short to be linked.
-#[test]
-fn no_state_is_installed_over_a_last_copy_that_no_slot_can_vouch_for() {
+/// The same, and node 0's state then goes to `damaged/`, with a blob file that is too short to be linked.
+fn last_copy_that_no_slot_can_vouch_for() -> Cluster {
     let cluster = lose_a_slot_beside_an_unmounted_volume();
     cluster.stop(0);
     cluster.nodes[0].files("/db-", ".sst").iter().for_each(|it| fs::remove_file(it).unwrap());
     cut_short(&cluster.nodes[0].files("/db-", ".values")[0]);
     assert!(!cluster.start(0));
+    cluster
+}
+
+/// A known issue: a copy from outside a state may be of another history, so only a hash could tell.
+#[test]
+#[should_panic(expected = "has not been repaired")]
+fn a_last_copy_outside_a_state_is_used_although_the_others_have_lost_its_slot() {
+    let cluster = last_copy_that_no_slot_can_vouch_for();
+    cluster.install(0, &cluster.wire(&[1]));
+}
+
+/// The installation would delete `damaged/`.
+#[test]
+fn no_state_is_installed_over_a_last_copy_that_no_slot_can_vouch_for() {
+    let cluster = last_copy_that_no_slot_can_vouch_for();
     let refusal = cluster.fetch(0, &cluster.wire(&[1])).map(drop).unwrap_err().to_string();
     assert!(refusal.contains("has not been repaired"), "{refusal}");
 
