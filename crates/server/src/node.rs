@@ -11,7 +11,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 
 use crate::api::backend::Backend;
-use crate::api::placement::Answers;
+use crate::api::placement::{Answers, ClientThreads};
 use crate::api::{ApiServer, Listeners};
 use crate::config::Config;
 use crate::driver::Driver;
@@ -40,8 +40,8 @@ pub(crate) struct Node {
     reloader: Reloader,
     inbox: Inbox,
     driver: JoinHandle<Result<Exit, NodeError>>,
-    /// The driver's thread and the client threads, which serve the clients' connections.
-    serving_threads: Vec<RuntimeThread>,
+    /// The client threads and the driver's thread, which serve the clients' connections.
+    serving_threads: (ClientThreads, RuntimeThread),
     storage: Storage,
     election_timeout: Duration,
 }
@@ -101,15 +101,15 @@ impl Node {
             &inbox.mailbox(Event::Reader),
             &watchdog,
             &core.reply_memory(),
-        );
+        )?;
         let links =
             Links::new(handshake, inbox.mailbox(Event::Peer), 2 * config.queue_bytes_max())?;
         // The threads that read the state are started from this one, and inherit its urgency.
         let driver_thread = RuntimeThread::start_urgent("driver")?;
         let driver_runtime = driver_thread.handle().clone();
-        let (answers, placement, mut serving_threads) =
+        let (answers, placement, client_threads) =
             Answers::start(&driver_runtime, status.clone(), metrics.clone())?;
-        serving_threads.push(driver_thread);
+        let serving_threads = (client_threads, driver_thread);
         let driver = Driver {
             core,
             answers,

@@ -104,8 +104,7 @@ impl Store {
             blob_flusher: DatabaseJob::start("state-blobs", |database| database.blobs.flush_due())
                 .at(path)?,
             collector: DatabaseJob::start("state-collector", Database::collect_garbage).at(path)?,
-            compactor: DatabaseJob::start("state-compactor", Database::compact_deleted_rows)
-                .at(path)?,
+            compactor: DatabaseJob::on_demand("state-compactor", Database::compact_deleted_rows),
             stats: Mutex::new(StoreStats { snapshot: view.applied(), ..StoreStats::default() }),
             view: RwLock::new(view),
             writer: Mutex::default(),

@@ -4,6 +4,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use etcd_client::{DeleteOptions, GetOptions, Txn, TxnOp};
+
 use crate::catch_up::{SHORT_LOG, trim_past};
 use crate::cluster::Cluster;
 use crate::node::Node;
@@ -79,6 +81,51 @@ async fn a_node_exits_with_advice_unless_it_gets_all_the_threads_that_it_needs_t
     limit.set(0);
     cluster.write(3, 1000).await;
     cluster.assert_nothing_is_lost().await;
+}
+
+/// `make fleet` has 32,768 thread ids for 1,000 nodes, and for the 5 threads behind each node's disk.
+#[tokio::test]
+async fn a_small_idle_node_has_at_most_28_threads() {
+    let mut cluster = Cluster::start(1, "").await;
+    let node = &mut cluster.nodes[0];
+    node.stop().await;
+    node.start();
+    node.await_status("readiness", |it| it.ready).await;
+    eventually("few threads", async || {
+        let threads = fs::read_dir(format!("/proc/{}/task", node.pid())).unwrap().flatten();
+        let names: Vec<_> =
+            threads.flat_map(|it| fs::read_to_string(it.path().join("comm"))).collect();
+        if names.len() <= 28 { Ok(()) } else { Err(names) }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn ranges_and_costly_writes_are_served_although_their_pools_are_refused_a_first_thread() {
+    const KEYS: i64 = 10_000;
+    let mut cluster = Cluster::start(1, "").await;
+    let (limit, node) = (Limit::build(cluster.dir.path()).await, &mut cluster.nodes[0]);
+    let client = node.connect().await;
+    for first in (0..KEYS).step_by(100) {
+        let puts: Vec<_> =
+            (first..first + 100).map(|it| TxnOp::put(format!("k{it}"), "", None)).collect();
+        let txn = Txn::new().and_then(puts);
+        eventually("a write", async || client.kv_client().txn(txn.clone()).await).await;
+    }
+    node.stop().await;
+    limit.start(node);
+    node.await_status("readiness", |it| it.ready).await;
+    limit.set(0);
+
+    let client = node.connect().await;
+    let count = async || {
+        let all = async || client.kv_client().get("k", Some(GetOptions::new().with_prefix())).await;
+        eventually("a range", all).await.count()
+    };
+    assert_eq!(count().await, KEYS);
+    let all = DeleteOptions::new().with_prefix().with_prev_key();
+    eventually("a delete", async || client.kv_client().delete("k", Some(all.clone())).await).await;
+    assert_eq!(count().await, 0);
 }
 
 #[tokio::test]

@@ -11,8 +11,9 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -41,11 +42,18 @@ struct Shared {
     /// When the present period of measurement began, and how long connections have run in it.
     since: Mutex<Instant>,
     busy_nanos: AtomicU64,
+    /// The client threads that have been started, in order. Those in use are among them.
+    threads: [OnceLock<Handle>; THREADS_MAX],
 }
 
 impl Shared {
     fn new(now: Instant) -> Arc<Self> {
-        Arc::new(Self { in_use: 0.into(), since: now.into(), busy_nanos: 0.into() })
+        let threads = Default::default();
+        Arc::new(Self { in_use: 0.into(), since: now.into(), busy_nanos: 0.into(), threads })
+    }
+
+    fn thread(&self, number: usize) -> &Handle {
+        self.threads[number].get().expect("a thread is started before it is put to use")
     }
 
     /// Connections that keep the driver's thread busy leave it by themselves, since the driver's next
@@ -96,36 +104,53 @@ impl Demand {
     }
 }
 
+/// Owns the client threads, which must outlive the driver, because they send the answers to the calls that it
+/// leaves behind. They end with the last clone of this.
+#[derive(Clone, Default)]
+pub(crate) struct ClientThreads(Arc<Mutex<Vec<RuntimeThread>>>);
+
 /// The driver's side, which says where the connections belong and passes answers on to them.
 pub(crate) struct Answers {
-    threads: Arc<[Handle]>,
+    threads: ClientThreads,
+    threads_max: usize,
     demand: Demand,
     sink: Arc<(Arc<SharedStatus>, Arc<Metrics>)>,
 }
 
 impl Answers {
-    /// Also returns the connections' side, and the client threads. Those must outlive the driver,
-    /// because they send the answers to the calls that it leaves behind.
+    /// Starts the first client thread, to which connections can move by themselves. Also returns the
+    /// connections' side.
     pub fn start(
         driver: &Handle,
         status: Arc<SharedStatus>,
         metrics: Arc<Metrics>,
-    ) -> io::Result<(Self, Placement, Vec<RuntimeThread>)> {
+    ) -> io::Result<(Self, Placement, ClientThreads)> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let start = |number| RuntimeThread::start_urgent(&format!("clients-{number}"));
-        let started: Vec<_> =
-            (0..(cores / 2).clamp(1, THREADS_MAX)).map(start).collect::<Result<_, _>>()?;
-        let threads: Arc<[Handle]> = started.iter().map(|it| it.handle().clone()).collect();
+        let (threads, threads_max) = (ClientThreads::default(), (cores / 2).clamp(1, THREADS_MAX));
         let (demand, sink) = (Demand::new(Instant::now()), Arc::new((status, metrics)));
-        let shared = demand.shared.clone();
-        let placement = Placement { driver: driver.clone(), threads: threads.clone(), shared };
-        Ok((Self { threads, demand, sink }, placement, started))
+        let placement = Placement { driver: driver.clone(), shared: demand.shared.clone() };
+        let answers = Self { threads: threads.clone(), threads_max, demand, sink };
+        answers.start_threads(1)?;
+        Ok((answers, placement, threads))
     }
 
     /// Moves the connections, if the role or the rate of calls has changed.
     pub fn tick(&mut self, is_leader: bool, now: Instant) {
-        let in_use = self.demand.threads(is_leader, now).min(self.threads.len());
-        self.demand.shared.in_use.store(in_use, Relaxed);
+        let wanted = self.demand.threads(is_leader, now).min(self.threads_max);
+        // If the system refuses a thread, the others do its work, and the next tick asks again.
+        let _ = self.start_threads(wanted);
+        self.demand.shared.in_use.store(wanted.min(self.threads.0.lock().len()), Release);
+    }
+
+    /// Starts client threads until there are `count`.
+    fn start_threads(&self, count: usize) -> io::Result<()> {
+        let mut started = self.threads.0.lock();
+        for number in started.len()..count {
+            let thread = RuntimeThread::start_urgent(&format!("clients-{number}"))?;
+            self.demand.shared.threads[number].get_or_init(|| thread.handle().clone());
+            started.push(thread);
+        }
+        Ok(())
     }
 
     /// Queues the answers of one round on their connections.
@@ -139,8 +164,8 @@ impl Answers {
         for (caller, answer) in answers {
             batches[caller.connection() as usize % in_use].push((caller, answer));
         }
-        for (thread, batch) in self.threads.iter().zip(batches).filter(|it| !it.1.is_empty()) {
-            let sink = self.sink.clone();
+        for (number, batch) in batches.into_iter().enumerate().filter(|it| !it.1.is_empty()) {
+            let (thread, sink) = (self.demand.shared.thread(number), self.sink.clone());
             thread.spawn(async move { answer_all(&sink, batch.into_iter()) });
         }
     }
@@ -158,7 +183,6 @@ fn answer_all(
 #[derive(Clone)]
 pub(crate) struct Placement {
     driver: Handle,
-    threads: Arc<[Handle]>,
     shared: Arc<Shared>,
 }
 
@@ -166,7 +190,7 @@ impl Placement {
     /// Runs a connection until it ends. If it comes to belong elsewhere, it moves when it is next woken.
     pub(super) fn spawn(self, number: u64, mut connection: BoxFuture<'static, ()>) {
         let thread = self.thread_of(number);
-        let runtime = thread.map_or(&self.driver, |at| &self.threads[at]).clone();
+        let runtime = thread.map_or(&self.driver, |at| self.shared.thread(at)).clone();
         runtime.spawn(async move {
             let must_move = poll_fn(|cx| {
                 if self.thread_of(number) == thread {
@@ -185,7 +209,7 @@ impl Placement {
     }
 
     fn thread_of(&self, number: u64) -> Option<usize> {
-        (number as usize).checked_rem(self.shared.in_use.load(Relaxed))
+        (number as usize).checked_rem(self.shared.in_use.load(Acquire))
     }
 }
 
@@ -229,12 +253,30 @@ mod tests {
     }
 
     #[test]
+    fn further_threads_are_started_when_the_calls_need_them() {
+        let driver = RuntimeThread::start("driver").unwrap();
+        let metrics = Arc::new(Metrics::new(std::sync::Weak::new()));
+        let (mut answers, placement, threads) =
+            Answers::start(driver.handle(), Arc::default(), metrics).unwrap();
+        answers.threads_max = THREADS_MAX;
+        let start = *answers.demand.shared.since.lock();
+        let mut offer = |calls, second| {
+            answers.demand.calls = calls;
+            answers.tick(true, start + Duration::from_secs(second));
+            (threads.0.lock().len(), placement.thread_of(2))
+        };
+        assert_eq!([offer(0, 1), offer(40_000, 2)], [(1, Some(0)), (3, Some(2))]);
+    }
+
+    #[test]
     fn a_waiting_connection_goes_on_wherever_it_belongs_when_it_is_woken() {
         let names = ["driver", "first", "second"];
         let runtimes = names.map(|name| RuntimeThread::start(name).unwrap());
         let [driver, threads @ ..] = runtimes.each_ref().map(|it| it.handle().clone());
-        let placement =
-            Placement { driver, threads: threads.into(), shared: Shared::new(Instant::now()) };
+        let placement = Placement { driver, shared: Shared::new(Instant::now()) };
+        for (place, thread) in placement.shared.threads.iter().zip(threads) {
+            place.set(thread).unwrap();
+        }
         let (ask, mut asked) = mpsc::unbounded_channel();
         let (tell, told) = std::sync::mpsc::channel();
         let connection = async move {

@@ -3,11 +3,13 @@
 //! While reads hit the cache, one thread does them all, because waking another costs more than a
 //! read. More threads are woken or started only when a read is slow or jobs have had to wait, so
 //! that reads from the disk run in parallel.
+//!
+//! A pool that has no thread, and is refused one, has its jobs done by the [`Standby`].
 
 use std::collections::VecDeque;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
@@ -34,6 +36,20 @@ pub(crate) trait Work: Send + Sync + 'static {
     fn deliver(&self, since: Instant, outputs: Vec<Self::Output>);
 }
 
+/// The thread that all pools share for when the system refuses them their first. It does one job of each in turn.
+#[derive(Clone)]
+pub(crate) struct Standby(mpsc::Sender<Box<dyn FnOnce() + Send>>);
+
+impl Standby {
+    pub fn start() -> io::Result<Self> {
+        let (sender, turns) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
+        let serve = move |_| abort_on_panic(|| turns.into_iter().for_each(|turn| turn()));
+        // Like the pools' own threads, it may hang on the disk. It ends with the last pool.
+        BackgroundTask::<()>::spawn("read-standby", serve)?.detach();
+        Ok(Self(sender))
+    }
+}
+
 /// The driver's handle on a pool. Dropping it discards the waiting jobs and ends the threads.
 pub(crate) struct Pool<W: Work> {
     shared: Arc<Shared<W>>,
@@ -46,6 +62,7 @@ struct Shared<W: Work> {
     threads_max: usize,
     watchdog: Watchdog,
     job_ticks_max: u64,
+    standby: Standby,
     state: Mutex<State<W::Job>>,
 }
 
@@ -55,6 +72,8 @@ struct State<J> {
     /// The parked threads. The last to park is the first to be woken, because its caches are warm.
     idle: Vec<Thread>,
     threads: usize,
+    /// Whether the standby is doing one of the jobs, or has been asked to.
+    has_standby: bool,
     /// When a job was last taken, or a thread woken to take one.
     last_activity: Instant,
     closed: bool,
@@ -67,13 +86,14 @@ impl<W: Work> Pool<W> {
         name: &'static str,
         threads_max: usize,
         work: W,
-        watchdog: &Watchdog,
+        (watchdog, standby): (&Watchdog, &Standby),
         job_ticks_max: u64,
     ) -> Self {
         let state = State {
             jobs: VecDeque::new(),
             idle: Vec::new(),
             threads: 0,
+            has_standby: false,
             last_activity: Instant::now(),
             closed: false,
         };
@@ -83,12 +103,13 @@ impl<W: Work> Pool<W> {
             threads_max,
             watchdog: watchdog.clone(),
             job_ticks_max,
+            standby: standby.clone(),
             state: Mutex::new(state),
         });
         Self { shared, unsubmitted: Vec::new() }
     }
 
-    /// Starts the first thread, which stays. The pool then does its jobs even if the system grants it no other.
+    /// Starts the first thread, which stays. The pool's jobs then never wait for those of another pool.
     pub fn start(&self) -> io::Result<()> {
         self.shared.add_thread(&mut self.shared.state.lock())
     }
@@ -143,24 +164,33 @@ impl<W: Work> Shared<W> {
         } else if state.threads < self.threads_max {
             // If this is refused, a thread that is busy now takes the job later.
             let _ = self.add_thread(&mut state);
+            if state.threads == 0 && !std::mem::replace(&mut state.has_standby, true) {
+                let shared = self.clone();
+                drop(self.standby.0.send(Box::new(move || shared.serve_one())));
+            }
         }
+    }
+
+    /// The standby's turn at this pool.
+    fn serve_one(self: &Arc<Self>) {
+        let job = self.state.lock().jobs.pop_front();
+        if let Some((since, job)) = job {
+            let lane = self.watchdog.lane(Stall::Reading, self.job_ticks_max);
+            if let Some(output) = lane.watch(|| self.work.run(job, &lane)) {
+                self.work.deliver(since, vec![output]);
+            }
+        }
+        self.state.lock().has_standby = false;
+        self.wake_one();
     }
 
     fn add_thread(self: &Arc<Self>, state: &mut State<W::Job>) -> io::Result<()> {
         let shared = self.clone();
         // The thread is detached, because a read may hang on the disk. It ends with the pool.
-        BackgroundTask::<()>::spawn(self.name, move |_| shared.serve_or_abort())?.detach();
+        BackgroundTask::<()>::spawn(self.name, move |_| abort_on_panic(|| shared.serve()))?
+            .detach();
         state.threads += 1;
         Ok(())
-    }
-
-    /// Aborts the process if a job panics. The lost job would keep its place in the core's window
-    /// for ever, and its client would never be answered.
-    fn serve_or_abort(self: Arc<Self>) {
-        if catch_unwind(AssertUnwindSafe(|| self.serve())).is_err() {
-            eprintln!("tidemark: a thread that reads the state panicked: start the node again");
-            std::process::abort();
-        }
     }
 
     fn serve(self: Arc<Self>) {
@@ -211,6 +241,15 @@ impl<W: Work> Shared<W> {
     }
 }
 
+/// Aborts the process if a job panics. The lost job would keep its place in the core's window
+/// for ever, and its client would never be answered.
+fn abort_on_panic(serve: impl FnOnce()) {
+    if catch_unwind(AssertUnwindSafe(serve)).is_err() {
+        eprintln!("tidemark: a thread that reads the state panicked: start the node again");
+        std::process::abort();
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::os::unix::process::ExitStatusExt;
@@ -239,7 +278,8 @@ mod tests {
         const DOOMED: &str = "TIDEMARK_TEST_DOOMED";
         if std::env::var_os(DOOMED).is_some() {
             setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
-            let mut pool = Pool::new("faulty", 1, Faulty, &Watchdog::default(), 1);
+            let helpers = (&Watchdog::default(), &Standby::start().unwrap());
+            let mut pool = Pool::new("faulty", 1, Faulty, helpers, 1);
             pool.push(());
             pool.submit(Instant::now());
             return thread::sleep(crate::fixture::PATIENCE);

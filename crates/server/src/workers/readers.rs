@@ -19,7 +19,7 @@ use tidemark_kv::{Cost, Draft, Prefetched};
 use tidemark_store::Store;
 
 use crate::mailbox::Mailbox;
-use crate::workers::pool::{Pool, Work};
+use crate::workers::pool::{Pool, Standby, Work};
 
 /// While the state is stalled, a job that has waited this long for a thread is taken back.
 const STALLED_WAIT_MAX: Duration = Duration::from_millis(500);
@@ -59,7 +59,8 @@ impl Readers {
         mailbox: &Mailbox<ReaderEvent>,
         watchdog: &Watchdog,
         replies: &ReplyMemory,
-    ) -> Self {
+    ) -> std::io::Result<Self> {
+        let helpers = (watchdog, &Standby::start()?);
         let prefetcher = || Prefetcher { store: store.clone(), mailbox: mailbox.clone() };
         let servers = |name, threads_max, cost_max, ticks_max| {
             let server = ReadServer {
@@ -68,18 +69,18 @@ impl Readers {
                 replies: replies.clone(),
                 cost_max,
             };
-            Pool::new(name, threads_max, server, watchdog, ticks_max)
+            Pool::new(name, threads_max, server, helpers, ticks_max)
         };
         let [many, few] = threads_max;
-        Self {
+        Ok(Self {
             narrow_prefetchers: Pool::new(
                 "prefetch",
                 many,
                 prefetcher(),
-                watchdog,
+                helpers,
                 SHORT_WORK_TICKS,
             ),
-            wide_prefetchers: Pool::new("prefetch", few, prefetcher(), watchdog, LONG_WORK_TICKS),
+            wide_prefetchers: Pool::new("prefetch", few, prefetcher(), helpers, LONG_WORK_TICKS),
             keys: servers("read", many, KEYS_COST_MAX, SHORT_WORK_TICKS),
             short_ranges: servers("read-short", many, SHORT_RANGE_COST_MAX, LONG_WORK_TICKS),
             long_ranges: servers("read-long", few, Cost::UNLIMITED, LONG_WORK_TICKS),
@@ -87,28 +88,23 @@ impl Readers {
                 "draft",
                 few,
                 Drafter { store: store.clone(), mailbox: mailbox.clone() },
-                watchdog,
+                helpers,
                 LONG_WORK_TICKS,
             ),
             finishers: Pool::new(
                 "finish-draft",
                 few,
                 Finisher { mailbox: mailbox.clone() },
-                watchdog,
+                helpers,
                 LONG_WORK_TICKS,
             ),
-        }
+        })
     }
 
-    /// Starts one thread in each pool. A node that is refused one could never serve that kind of call.
+    /// Starts one thread in each of the two pools that ordinary calls need. The others get theirs with their first job.
     pub fn start(&self) -> std::io::Result<()> {
         self.narrow_prefetchers.start()?;
-        self.wide_prefetchers.start()?;
-        [&self.keys, &self.short_ranges, &self.long_ranges]
-            .into_iter()
-            .try_for_each(Pool::start)?;
-        self.drafters.start()?;
-        self.finishers.start()
+        self.keys.start()
     }
 
     /// Reads the rows that a write depends on. Even a row in memory is read on another thread,
