@@ -14,4 +14,7 @@ peers were dropped. A node that could not finish an election or a join said "no 
 `a_node_says_that_no_action_is_needed_only_for_some_seconds_until_it_has_been_ready` tests new code, and `nodes_stay_ready_while_they_are_idle_or_far_away_or_sync_slowly`
 guards against false alarms.
 
+An [earlier check](../runs/check-of-the-safety-fixes.md) once saw `/readyz` at 200 while no disk had any space and a delete timed out. We could not repeat that: when the first delete
+timed out, every node said that it had run out of space. `no_node_is_ready_once_full_disks_have_stopped_even_the_deletes` in `cli/tests/e2e/full_disk.rs` keeps that so.
+
 **Cost.** While nothing commits, a load balancer takes every node out, although they could still serve reads.

@@ -4,6 +4,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
@@ -591,4 +592,48 @@ async fn values_that_the_state_holds_in_memory_count_against_a_disk_of_its_own()
     cluster.start_new("").await;
     put_bulk(&cluster.nodes[0], 40).await;
     cluster.nodes[0].await_status("less space", |it| it.disk_free_bytes <= 460 << 20).await;
+}
+
+/// The other program also takes the ballast, so no log can begin another segment.
+#[tokio::test]
+async fn no_node_is_ready_once_full_disks_have_stopped_even_the_deletes() {
+    const KEYS: usize = 20_000;
+    let flags = "--segment-size 2MiB --election-timeout 500ms";
+    let Some(Rig { disks, cluster }) = &mut Rig::start_with(3, 256, flags).await else { return };
+    let client = cluster.nodes[0].connect().await;
+    let key = |number: usize| format!("bulk/{number:01000}");
+    for first in (0..KEYS).step_by(100) {
+        let puts: Vec<_> = (first..first + 100).map(|it| TxnOp::put(key(it), "", None)).collect();
+        let txn = Txn::new().and_then(puts);
+        eventually("a write", async || client.kv_client().txn(txn.clone()).await).await;
+    }
+    let keep_full = async {
+        loop {
+            disks.iter().for_each(SmallDisk::fill);
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let delete_or_find_nobody_ready = async |first: usize| {
+        let deletes: Vec<_> = (first..first + 100).map(|it| TxnOp::delete(key(it), None)).collect();
+        let mut client = client.kv_client();
+        let delete = client.txn(Txn::new().and_then(deletes));
+        if let Ok(Ok(_)) = tokio::time::timeout(Duration::from_secs(3), delete).await {
+            return Ok(ControlFlow::Continue(()));
+        }
+        for node in &cluster.nodes {
+            if let Ok((200, _)) = node.get("/readyz").await {
+                return Err(format!("{} is ready", node.name));
+            }
+        }
+        Ok(ControlFlow::Break(()))
+    };
+    let delete_all = async {
+        for first in (0..KEYS).step_by(100) {
+            let attempt = async || delete_or_find_nobody_ready(first).await;
+            if eventually("a delete, or no ready node", attempt).await.is_break() {
+                return;
+            }
+        }
+    };
+    tokio::select! { () = keep_full => {}, () = delete_all => {} }
 }
