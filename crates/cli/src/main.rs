@@ -82,7 +82,7 @@ fn main() {
         // Our reader, `head` perhaps, has seen enough.
         Err(error) if is_broken_pipe(&error) => 0,
         Err(error) => {
-            eprintln!("tidemark: {error:#}");
+            tidemark_task::messages::say(&format!("tidemark: {error:#}"));
             1
         }
     };

@@ -14,9 +14,7 @@ use signal_hook::flag;
 use tidemark_server::Exit;
 use tidemark_server::config::{Config, LogFormat, Settings};
 use tidemark_server::formats::{self, Entries};
-use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
-
-const LOG_LINES_QUEUED_MAX: usize = 2048;
+use tidemark_task::messages;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,28 +29,27 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.die_with_parent {
         rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     }
-    let config = Config::new(args.settings)?;
     // The usual soft limit of 1,024 is too few for a large state or for many clients. Should
     // raising it fail, the node admits fewer of them.
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     crate::machine::reserve_descriptors();
+    messages::start()?;
+    let config = Config::new(args.settings)?;
     // Asked now, because once an upgrade has replaced the file, the answer names a deleted one.
     let program = std::env::current_exe().context("cannot find this program's own path")?;
 
     let _purger = crate::machine::watch_memory(config.memory_limit_bytes)?;
-    // The library behind the messages panics if it is refused its thread.
-    tidemark_task::require_threads(1)?;
-    let logging = start_logging(&config);
+    start_logging(&config);
     // The node checks this too, but a directory that it will refuse must keep even its permissions.
     formats::check_data_dir(&config.data_dir, Entries::Newest)?;
     // Not the data directory itself, which may be a mount point that holds other things.
     crate::private::restrict_directory(&config.log_dir());
     crate::private::restrict_directory(&config.state_dir());
     let stop_request = StopRequest::listen().context("cannot handle signals")?;
-    let exit = tidemark_server::run(&config);
-    drop(logging);
-    match exit? {
+    let exit = tidemark_server::run(&config)?;
+    messages::flush();
+    match exit {
         Exit::Stopped => Ok(()),
         Exit::Restart if stop_request.has_come() => Ok(()),
         Exit::Restart => Err(Command::new(&program).args(std::env::args_os().skip(1)).exec())
@@ -84,15 +81,9 @@ impl StopRequest {
     }
 }
 
-/// Messages go through a thread that drops them when it falls behind: a full pipe or a hung
-/// journal must not stall consensus. Dropping the guard writes out what is queued.
-fn start_logging(config: &Config) -> WorkerGuard {
-    let (writer, guard) = NonBlockingBuilder::default()
-        .buffered_lines_limit(LOG_LINES_QUEUED_MAX)
-        .thread_name("messages")
-        .finish(std::io::stderr());
+fn start_logging(config: &Config) {
     let format = tracing_subscriber::fmt()
-        .with_writer(writer)
+        .with_writer(|| messages::Queue)
         .with_max_level(config.log_level)
         .with_target(false)
         .with_ansi(std::io::stderr().is_terminal());
@@ -100,5 +91,4 @@ fn start_logging(config: &Config) -> WorkerGuard {
         LogFormat::Text => format.init(),
         LogFormat::Json => format.json().flatten_event(true).init(),
     }
-    guard
 }

@@ -19,6 +19,7 @@
 
 mod affinity;
 mod limit;
+pub mod messages;
 mod time_slice;
 
 use std::collections::VecDeque;

@@ -1,9 +1,10 @@
 //! A node that is told to stop says so, and does stop.
 
 use std::fs;
+use std::io::Write;
 
 use etcd_client::WatchOptions;
-use rustix::fs::{CWD, FileType, Mode, mknodat};
+use rustix::fs::{CWD, FileType, Mode, OFlags, mknodat};
 use rustix::process::Signal;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -78,4 +79,36 @@ async fn a_node_stops_although_a_watch_hangs_on_its_log() {
     assert!(stream.message().await.unwrap().unwrap().created());
     node.signal(Signal::TERM);
     node.exit().await;
+}
+
+/// Starts the node with its output on a pipe that is full, and that nobody reads.
+fn start_with_blocked_output(node: &mut Node) -> fs::File {
+    let path = node.log_path.with_extension("pipe");
+    mknodat(CWD, &path, FileType::Fifo, Mode::RUSR | Mode::WUSR, 0).unwrap();
+    let pipe = rustix::fs::open(&path, OFlags::RDWR | OFlags::NONBLOCK, Mode::empty());
+    let mut pipe = fs::File::from(pipe.unwrap());
+    while pipe.write(b"x").is_ok() {}
+    let log_path = std::mem::replace(&mut node.spec.log_path, path);
+    node.start();
+    node.spec.log_path = log_path;
+    pipe
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_go_on_exits_although_nobody_reads_its_messages() {
+    let mut cluster = Cluster::start(1, "").await;
+    let node = &mut cluster.nodes[0];
+    node.stop().await;
+    node.flags += " --durability relaxed";
+    let _pipe = start_with_blocked_output(node);
+    assert_eq!(node.exit().await.code(), Some(1));
+}
+
+#[tokio::test]
+async fn a_node_serves_and_stops_although_nobody_reads_its_messages() {
+    let mut cluster = Cluster::start(1, "").await;
+    cluster.nodes[0].stop().await;
+    let _pipe = start_with_blocked_output(&mut cluster.nodes[0]);
+    cluster.write(3, 10).await;
+    cluster.nodes[0].stop().await;
 }

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidemark_core::watchdog::{Lane, Watchdog};
 use tidemark_replica::Stall;
-use tidemark_task::BackgroundTask;
+use tidemark_task::{BackgroundTask, messages};
 
 /// A job that took longer than this went to the disk, and the next ones probably will.
 const SLOW: Duration = Duration::from_micros(100);
@@ -245,7 +245,7 @@ impl<W: Work> Shared<W> {
 /// for ever, and its client would never be answered.
 fn abort_on_panic(serve: impl FnOnce()) {
     if catch_unwind(AssertUnwindSafe(serve)).is_err() {
-        eprintln!("tidemark: a thread that reads the state panicked: start the node again");
+        messages::say("tidemark: a thread that reads the state panicked: start the node again");
         std::process::abort();
     }
 }
