@@ -11,9 +11,17 @@ first value with the right id and length, which could be of another history.
 **Fix** A node searches every log and state that it has set aside. Without a list, it finds the blob files in their directory. A node that has the value's
 hash goes on until a copy matches.
 
-**Tests** `a_lost_value_is_supplied_from_a_log_that_was_set_aside` and `the_last_copy_of_a_value_is_supplied_from_a_state_whose_list_is_damaged` in the store.
-Both were seen to fail without the fix.
+That first fix did not salvage. It missed a copy in a log that had lost both of its lists, behind a bad record in a log's tail, in `cut-off/`, and in a state that had lost
+`VALUES` and also the first or last slot of that file. A kept log that is not whole is now salvaged, and a kept blob file is searched through all of its slots.
 
-**Cost** A request for a value that a node lacks makes it read the last segment of each log that it has set aside, and two slots of each blob file without a list.
-It does not salvage. So a copy is still not found if its log has lost both of its lists of segments, or if its state has lost `VALUES` and also the first or
-last slot of that file. Nothing deletes those, and `recover` reads them.
+**Tests** In the store, each seen to fail without its fix:
+
+- `a_lost_value_is_supplied_from_a_log_that_was_set_aside`
+- `the_last_copy_of_a_value_is_supplied_from_a_state_whose_list_is_damaged`
+- `a_value_is_supplied_from_a_log_that_was_set_aside_without_its_lists`
+- `a_value_is_supplied_from_behind_damage_in_a_log_that_was_set_aside_or_repaired`
+- `the_last_copy_of_a_value_is_supplied_from_a_state_without_its_list_or_the_ends_of_its_slots`
+
+**Cost** A request for a value that a node lacks makes it read the last segment of each log that it has set aside, and two values of each blob file without a list.
+The first such request after a start also reads all of each damaged log, and of `cut-off/`. The member that asked may give up meanwhile, and then asks again. Later requests read
+only the segment with that entry. A copy is not found if its own slot or record is damaged, or if its segment has lost all three blocks of its head and no list leads to the entry.

@@ -4,8 +4,9 @@
 //! segment may then be truncated away, and its file reused, in the middle of the read. The new salt
 //! makes that look like damage, so a reader that finds damage checks the catalog again.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tidemark_disk::{AlignedBuf, Disk, File, OpenMode};
@@ -38,6 +39,8 @@ pub(crate) struct Source {
     cached_segments_max: usize,
     /// The cached indexes of sealed segments, with the most recently used last.
     indexes: Mutex<VecDeque<(SegmentId, Arc<Points>)>>,
+    /// The entries in each kept segment that has been salvaged, by its path and length. Those never change.
+    pub kept_extents: Mutex<HashMap<(std::path::PathBuf, u64), RangeInclusive<Index>>>,
 }
 
 /// A read in progress.
@@ -63,7 +66,14 @@ impl Reader {
         cached_segments_max: usize,
         catalog: Arc<Mutex<Catalog>>,
     ) -> Self {
-        let source = Source { disk, dir, catalog, cached_segments_max, indexes: Mutex::default() };
+        let source = Source {
+            disk,
+            dir,
+            catalog,
+            cached_segments_max,
+            indexes: Mutex::default(),
+            kept_extents: Mutex::default(),
+        };
         Self { source: Arc::new(source), cached_segments: usize::MAX }
     }
 

@@ -9,24 +9,7 @@ use tidemark_disk::Disk;
 
 use crate::error::Context;
 use crate::layout::{self, ASIDE_UNFINISHED};
-use crate::{Config, Inspection, Log, Reader, Result};
-
-impl Reader {
-    /// The logs that were [set aside](Log::set_aside) beside this one, the latest first, each followed by its
-    /// emptied logs. Those that cannot be inspected are left out.
-    pub fn logs_aside(&self) -> Vec<Inspection> {
-        let (disk, dir) = (&self.source.disk, &self.source.dir);
-        let names = disk.list(dir).unwrap_or_default();
-        let mut numbers: Vec<_> = names.iter().filter_map(|it| layout::aside_number(it)).collect();
-        numbers.sort_unstable();
-        let mut logs = Vec::new();
-        for aside in numbers.into_iter().rev().map(|it| dir.join(layout::aside_name(it))) {
-            logs.extend(Log::inspect(disk.clone(), &aside));
-            logs.extend(Log::emptied(disk, &aside).unwrap_or_default());
-        }
-        logs
-    }
-}
+use crate::{Config, Result};
 
 pub(crate) fn set_aside(disk: &dyn Disk, config: &Config) -> Result<()> {
     let dir = &config.dir;

@@ -1,5 +1,6 @@
 //! Recovers the entries behind damage, for a member that has no peer to ask.
 
+mod kept_log;
 mod runs;
 
 use std::io;
@@ -19,6 +20,7 @@ use crate::format::meta::{self, MetaRecord};
 use crate::format::{BLOCK, Salt, head, record};
 use crate::mirrored::{Access, MirroredFile};
 use crate::{Config, Entry, Error, Index, Log, Meta, Position, Result, layout, record_search};
+pub use kept_log::KeptLog;
 use runs::Run;
 
 /// How much is handed to the new log at a time.

@@ -89,6 +89,10 @@ impl BlobFile {
         slot.end() <= self.record.values.size
     }
 
+    pub fn disk(&self) -> &dyn Disk {
+        &*self.disk
+    }
+
     pub fn slots_path(&self) -> &Path {
         &self.slots_path
     }

@@ -47,6 +47,7 @@ mod policy;
 mod readable;
 mod repair;
 mod salvage;
+mod search;
 mod segment;
 mod slot;
 #[cfg(feature = "sparse")]
@@ -69,6 +70,7 @@ pub(crate) use self::mirror::{Mirror, TakeValue, ValueSource};
 pub(crate) use self::peers::fitting;
 pub use self::peers::{Answered, Holding, Peers, SlotList, ValueReply, ValueRequest, Waiter};
 pub(crate) use self::readable::ReadableBlobs;
+pub(crate) use self::search::Copies;
 pub(crate) use self::slot::{Slot, SlotChecker};
 pub(crate) use self::store::{BlobStore, recorded_damage};
 pub(crate) use self::tombstones::BlobTombstones;

@@ -62,6 +62,31 @@ pub(super) struct SlotTable {
 }
 
 impl SlotTable {
+    pub fn read(file: &BlobFile) -> Result<Self, StoreError> {
+        let (path, sum) = (file.slots_path(), file.record().slots);
+        let mut bytes = vec![0; sum.size as usize];
+        let opened = or_bad(file.disk().open(path, OpenMode::Read), path)?;
+        let mut has_unreadable_part = matches!(opened, Err(Bad::Unreadable));
+        if let Ok(slots) = opened
+            && or_bad(slots.read_at(0, &mut bytes), path)?.is_err()
+        {
+            for (offset, block) in (0..).step_by(BLOCK).zip(bytes.chunks_mut(BLOCK)) {
+                if or_bad(slots.read_at(offset, block), path)?.is_err() {
+                    has_unreadable_part = true;
+                    block.fill(0);
+                }
+            }
+        }
+        let slots = file.decode_slots(&bytes).collect();
+        Ok(Self { slots, is_sound: crc32c(&bytes) == sum.crc, has_unreadable_part })
+    }
+
+    /// All of its slots, whether they are right or not, in the order of their ids.
+    pub fn into_sorted(mut self) -> Vec<Slot> {
+        self.slots.sort_by_key(|slot| slot.id);
+        self.slots
+    }
+
     pub fn find(&self, id: ValueId) -> Option<Slot> {
         if self.is_sound {
             let at = self.slots.binary_search_by_key(&id, |slot| slot.id).ok()?;
@@ -91,26 +116,11 @@ impl<'a> Salvage<'a> {
     }
 
     pub fn slot_table(&self) -> Result<SlotTable, StoreError> {
-        let (path, sum) = (self.file.slots_path(), self.file.record().slots);
-        let mut bytes = vec![0; sum.size as usize];
-        let opened = or_bad(self.catalog.context().disk().open(path, OpenMode::Read), path)?;
-        let mut has_unreadable_part = matches!(opened, Err(Bad::Unreadable));
-        if let Ok(slots) = opened
-            && or_bad(slots.read_at(0, &mut bytes), path)?.is_err()
-        {
-            for (offset, block) in (0..).step_by(BLOCK).zip(bytes.chunks_mut(BLOCK)) {
-                if or_bad(slots.read_at(offset, block), path)?.is_err() {
-                    has_unreadable_part = true;
-                    block.fill(0);
-                }
-            }
-        }
-        let is_sound = crc32c(&bytes) == sum.crc;
-        if !is_sound {
+        let table = SlotTable::read(self.file)?;
+        if !table.is_sound {
             self.note_damaged();
         }
-        let slots = self.file.decode_slots(&bytes).collect();
-        Ok(SlotTable { slots, is_sound, has_unreadable_part })
+        Ok(table)
     }
 
     /// A slot of an unsound table is relied on only if its value matches it. Its check covers its id,

@@ -86,6 +86,11 @@ impl Slot {
         value.len() == self.len as usize && check(self.id, value) == self.check
     }
 
+    /// Whether `value` is this slot's blob, wherever it was found. A CRC cannot show that.
+    pub fn identifies(&self, value: &[u8]) -> bool {
+        self.has_hash() && self.matches(value)
+    }
+
     /// Whether no other value can match it.
     pub fn has_hash(&self) -> bool {
         self.has_check() && !is_crc(self.check)

@@ -588,9 +588,7 @@ fn a_lost_value_is_supplied_from_a_log_that_was_set_aside() {
     }
 }
 
-/// A known issue: only `recover` salvages such a log.
 #[test]
-#[should_panic(expected = "it is called lost")]
 fn a_value_is_supplied_from_a_log_that_was_set_aside_without_its_lists() {
     let cluster = Cluster::filled();
     (0..NODES).for_each(|node| cluster.node(node).corrupt(value(3)));
@@ -604,6 +602,32 @@ fn a_value_is_supplied_from_a_log_that_was_set_aside_without_its_lists() {
     cluster.node(2).blobs.context().log.get_or_init(|| reader);
     cluster.node(0).scrub();
     assert_eq!(cluster.node(0).collect().lost_values, 0, "it is called lost");
+    (0..NODES).for_each(|node| cluster.assert_repairs(node));
+}
+
+/// An earlier record of the log's tail is damaged beyond correction. An open then cuts the value off with it.
+#[test]
+fn a_value_is_supplied_from_behind_damage_in_a_log_that_was_set_aside_or_repaired() {
+    for is_set_aside in [true, false] {
+        let cluster = Cluster::filled();
+        (0..NODES).for_each(|node| cluster.node(node).corrupt(value(3)));
+        let (disk, config) = (cluster.node(2).disk.clone(), Config::new("/log", "/run"));
+        drop(write_log(&disk, &cluster.model.log[..10], 64 << 10));
+        let tail = Log::inspect(Arc::new(disk.clone()), &config.dir).unwrap().tail.unwrap().path;
+        let (bytes, payload) = (disk.read(&tail).unwrap(), &cluster.model.log[1].payload);
+        let at = bytes.windows(payload.len()).position(|it| it == &payload[..]).unwrap();
+        let file = disk.open(&tail, tidemark_disk::OpenMode::Write).unwrap();
+        file.write_at(at as u64, &[!payload[0], !payload[1]]).unwrap();
+        if is_set_aside {
+            Log::set_aside(Arc::new(disk.clone()), config).unwrap();
+        }
+        let reader = write_log(&disk, &[], 64 << 10).reader();
+        assert!(reader.terms().last().index < value(3).index);
+        cluster.node(2).blobs.context().log.get_or_init(|| reader);
+        cluster.node(0).scrub();
+        assert_eq!(cluster.node(0).collect().lost_values, 0, "{is_set_aside}");
+        (0..NODES).for_each(|node| cluster.assert_repairs(node));
+    }
 }
 
 #[test]
@@ -624,7 +648,9 @@ fn a_kept_value_that_cannot_be_read_for_now_is_not_lost() {
             node.take_snapshot();
             node.corrupt(value(20));
         }
-        assert_eq!(cluster.node(0).refused(), [value(20)]);
+        // Without its list, the log is salvaged.
+        let refused = if name == ".seg" { vec![value(20)] } else { Vec::new() };
+        assert_eq!(cluster.node(0).refused(), refused);
         assert_eq!(cluster.node(0).collect().lost_values, 0, "{name}");
         cluster.node(2).disk.mend_sectors();
         cluster.assert_repairs(0);

@@ -1,0 +1,112 @@
+//! Looks up entries in the logs that are kept beside a running one, however damaged those are.
+//!
+//! A host asks for them when every other copy of something in an entry is gone. A kept log that is whole is
+//! read through its list. Otherwise its segments are salvaged. Each is read once to learn which entries it
+//! has, and later only for those.
+
+use std::cell::RefCell;
+use std::path::{Path, PathBuf};
+
+use super::{Source, read_salt};
+use crate::{Entry, Index, Inspection, Log, Reader, Result, Verdict, emptied, layout};
+
+/// A directory with segments that are no longer a part of the log. Nothing says whether their entries were
+/// ever committed.
+#[derive(Debug)]
+pub struct KeptLog {
+    beside: Reader,
+    dir: PathBuf,
+    /// What its list says, unless that cannot be read.
+    listed: Option<Inspection>,
+    /// The entries of the segment that was salvaged last.
+    loaded: RefCell<(PathBuf, Vec<Entry>)>,
+}
+
+impl Reader {
+    /// The [emptied logs](Self::keep_emptied) beside this one, with the most up to date first.
+    pub fn logs_emptied(&self) -> Result<Vec<KeptLog>> {
+        self.logs_emptied_in(&self.source.dir)
+    }
+
+    /// What only an operator deletes: the segments that repairs have cut off, and the logs that were
+    /// [set aside](Log::set_aside), the latest first. Each of those is followed by what it had kept itself.
+    pub fn logs_aside(&self) -> Vec<KeptLog> {
+        let (disk, dir) = (&self.source.disk, &self.source.dir);
+        let names = disk.list(dir).unwrap_or_default();
+        let mut numbers: Vec<_> = names.iter().filter_map(|it| layout::aside_number(it)).collect();
+        numbers.sort_unstable();
+        let mut logs = vec![self.kept(dir.join(layout::CUT_OFF), None)];
+        for aside in numbers.into_iter().rev().map(|it| dir.join(layout::aside_name(it))) {
+            logs.push(self.inspected(aside.clone()));
+            logs.extend(self.logs_emptied_in(&aside).unwrap_or_default());
+            logs.push(self.kept(aside.join(layout::CUT_OFF), None));
+        }
+        logs
+    }
+
+    fn logs_emptied_in(&self, dir: &Path) -> Result<Vec<KeptLog>> {
+        let logs = emptied::find(&*self.source.disk, dir)?;
+        Ok(logs.into_iter().map(|log| self.inspected(log.path)).collect())
+    }
+
+    fn inspected(&self, dir: PathBuf) -> KeptLog {
+        let listed = Log::inspect(self.source.disk.clone(), &dir).ok();
+        self.kept(dir, listed.filter(|log| log.segments > 0))
+    }
+
+    fn kept(&self, dir: PathBuf, listed: Option<Inspection>) -> KeptLog {
+        KeptLog { beside: self.clone(), dir, listed, loaded: RefCell::default() }
+    }
+}
+
+impl KeptLog {
+    /// Whether a list says which entries it has. If not, it may have one that cannot be found for now.
+    pub fn has_list(&self) -> bool {
+        self.listed.is_some()
+    }
+
+    /// Its entries with this index. A salvage may find several, of different terms. It fails only if it has
+    /// found none, and the disk did not give one that is listed.
+    pub fn entries_at(&self, index: Index) -> Result<Vec<Entry>> {
+        let mut read_error = None;
+        if let Some(log) = &self.listed {
+            let is_listed = log.terms.base().index < index && index <= log.terms.last().index;
+            let may_be_behind_damage =
+                index > log.terms.last().index && log.verdict != Verdict::Clean;
+            if is_listed {
+                match log.reader.entries(index, index, 0) {
+                    Ok(entries) => return Ok(entries),
+                    Err(error) => read_error = Some(error).filter(crate::Error::is_read_error),
+                }
+            } else if !may_be_behind_damage {
+                return Ok(Vec::new());
+            }
+        }
+        let names = self.beside.source.disk.list(&self.dir).unwrap_or_default();
+        let segments = names.iter().filter(|name| name.contains(".seg"));
+        let found: Vec<_> =
+            segments.filter_map(|name| self.salvage(self.dir.join(name), index)).collect();
+        read_error.filter(|_| found.is_empty()).map_or(Ok(found), Err)
+    }
+
+    /// The entry at `index`, if the segment at `path` has it. One that cannot be read is tried again next time.
+    fn salvage(&self, path: PathBuf, index: Index) -> Option<Entry> {
+        let (disk, extents) = (&*self.beside.source.disk, &self.beside.source.kept_extents);
+        let key = (path.clone(), disk.stat(&path).ok()?.len);
+        if extents.lock().get(&key).is_some_and(|extent| !extent.contains(&index)) {
+            return None;
+        }
+        let mut loaded = self.loaded.borrow_mut();
+        if loaded.0 != path {
+            let indexes = Index(1)..=Index(u64::MAX);
+            let source = |salt| Source { path: path.clone(), salt, start: 0, indexes };
+            let source = read_salt(disk, &path).ok()?.map(source);
+            let entries = source.map_or(Ok(Vec::new()), |it| it.entries(disk)).ok()?;
+            let indexes = entries.iter().map(|entry| entry.index);
+            let (first, last) = indexes.clone().min().zip(indexes.max()).unwrap_or_default();
+            extents.lock().insert(key, first..=last);
+            *loaded = (path, entries);
+        }
+        loaded.1.iter().find(|entry| entry.index == index).cloned()
+    }
+}
