@@ -11,7 +11,7 @@ refused a node that had moved its state to `damaged/`.
 the entries that the node knows to be committed. The backup records its missing spans. `backup`, `verify` and `restore` name them, and a cluster that is restored from it reports every revision as possibly lost.
 
 A first fix deleted what an earlier try with `--resume` had fetched, which may be the last good copy of a value. That directory is now kept if the backup lacks anything.
-**One way to lose such a value is still open,** as `resume-drops-last-copy`: the ordinary try, which comes first, fetches a file of the mirror again. That happened in 2 runs of 8, and why it refuses that file has not been traced.
+[Other ways to lose such a value](a-fetch-replaced-a-good-value-by-a-hole.md) were found later.
 
 **Tests** `a_local_backup_of_a_damaged_node_has_all_that_can_be_read_and_names_the_rest` failed without the fix.
 

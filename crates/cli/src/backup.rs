@@ -6,7 +6,6 @@
 //! if it shares files with the one that it was based on.
 
 use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -70,10 +69,12 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
     let base =
         args.base.as_deref().map(Backup::load).transpose().context("--base is not a backup")?;
+    let is_resumed = !Backup::values_under(work).is_empty();
     let (taken, sent_bytes) = copy(args, base, work)?;
     let verified = verify(&taken).inspect_err(|error| {
         if let StoreError::Damaged { path, .. } | StoreError::Unreadable { path, .. } = error {
-            forget_file(work, path);
+            // If this fails, the next try finds the same damage.
+            let _ = Backup::give_up_file(work, path);
         }
     });
     let lost_values = match &args.base {
@@ -85,8 +86,11 @@ fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
     let is_rescued = taken.path().starts_with(work.join(RESCUE));
     fs::rename(taken.path(), backup)?;
     File::open(backup.join(".."))?.sync_all()?;
-    if args.resume && is_rescued && !(lost_values.is_empty() && missing_spans.is_empty()) {
-        fs::remove_dir_all(work.join(RESCUE))?;
+    let is_whole = lost_values.is_empty() && missing_spans.is_empty();
+    if args.resume && (is_resumed || is_rescued) && !is_whole {
+        if work.join(RESCUE).exists() {
+            fs::remove_dir_all(work.join(RESCUE))?;
+        }
         println!(
             "{} is kept, since an earlier try may have fetched what is now damaged",
             work.display()
@@ -142,11 +146,14 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
                 "{} gives no sound state, so its files are copied as they are",
                 client.address()
             );
+            let mut copies = Backup::values_under(work);
+            copies.extend(args.base.clone());
             let work = work.join(RESCUE);
             if work.exists() {
                 fs::remove_dir_all(&work)?;
             }
-            rescue(&node, Some(history).filter(|id| *id != 0), &work).map_err(|why| why.to_string())
+            let cluster_id = Some(history).filter(|id| *id != 0);
+            rescue(&node, cluster_id, &copies, &work).map_err(|why| why.to_string())
         }
         other => other.map_err(|why| why.to_string()),
     };
@@ -158,21 +165,6 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
 fn cluster_of(backup: &Backup) -> Option<u64> {
     let membership = Membership::decode(&backup.membership().ok()??.payload).ok()?;
     Some(membership.cluster?.cluster_id)
-}
-
-/// Removes every link under `directory` to the file at `path`, so that the next try does not keep it.
-fn forget_file(directory: &Path, path: &Path) {
-    let Ok(inode) = fs::metadata(path).map(|file| file.ino()) else { return };
-    let mut unread = vec![directory.to_owned()];
-    while let Some(path) = unread.pop() {
-        match fs::read_dir(&path) {
-            Ok(entries) => unread.extend(entries.flatten().map(|entry| entry.path())),
-            Err(_) if fs::metadata(&path).is_ok_and(|it| it.ino() == inode) => {
-                drop(fs::remove_file(path));
-            }
-            Err(_) => {}
-        }
-    }
 }
 
 /// The node that a backup is taken from.

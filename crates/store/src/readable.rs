@@ -22,7 +22,7 @@ use tidemark_disk::RealDisk;
 use tidemark_kv::{Effects, Membership, Progress, ValueId};
 use tidemark_log::{Index, Position, Reader};
 
-use crate::blobs::{BlobContext, BlobList, ReadableBlobs};
+use crate::blobs::{BlobContext, BlobList, Copies, ReadableBlobs};
 use crate::checksum::CheckedFile;
 use crate::config::StoreConfig;
 use crate::database::{ReadOnlyDatabase, create_empty, create_rows, open_rows};
@@ -147,12 +147,21 @@ impl ReadableState {
         Ok(Self { lost_values: state.find_lost_values()?, ..state })
     }
 
+    /// Takes lost values from the blob files in these `directories`, such as those of an earlier backup. Returns
+    /// whether it has found any.
+    pub fn supply_from(&mut self, directories: &[PathBuf]) -> Result<bool, StoreError> {
+        self.blobs.supply_from(Copies::in_directories(self.context.disk(), directories));
+        let lost_before = self.lost_values.len();
+        self.lost_values = self.find_lost_values()?;
+        Ok(self.lost_values.len() < lost_before)
+    }
+
     fn find_lost_values(&self) -> Result<Vec<LostValue>, StoreError> {
         let (records, lacking, mut lost) = (self.records(), self.blobs.lacking(), Vec::new());
         for record in records.with_prefix(ROW).take_while(|_| !lacking.is_empty()) {
             let record = record?;
             let id = records.row(&record)?.meta.value_id();
-            if lacking.get(&id).is_some_and(|len| self.value_in_log(id, *len).is_none()) {
+            if lacking.get(&id).is_some_and(|len| self.value_elsewhere(id, *len).is_none()) {
                 let key = Bytes::copy_from_slice(&record.0[1..]);
                 lost.push(LostValue { key, revision: self.renumbering.revision_of(id.index) });
             }
@@ -160,8 +169,9 @@ impl ReadableState {
         Ok(lost)
     }
 
-    fn value_in_log(&self, id: ValueId, len: u32) -> Option<Bytes> {
-        self.context.read_from_log(id).filter(|value| value.len() == len as usize)
+    fn value_elsewhere(&self, id: ValueId, len: u32) -> Option<Bytes> {
+        let in_log = self.context.read_from_log(id).filter(|value| value.len() == len as usize);
+        in_log.or_else(|| self.blobs.copy_of(id))
     }
 
     fn records(&self) -> &dyn Records {
@@ -229,8 +239,8 @@ impl ReadableState {
         let config = StoreConfig::default();
         let cache = options::block_cache(&config);
         create_rows(target, &config, &cache)?;
-        let from_log = |id, len| self.value_in_log(id, len);
-        self.blobs.write(target, &self.records(), &from_log)?;
+        let elsewhere = |id, len| self.value_elsewhere(id, len);
+        self.blobs.write(target, &self.records(), &elsewhere)?;
 
         let options = options::write_options(&config, &cache).at(target)?;
         self.write_rows(&Rocks::open(target, options, Box::new(|_| Ok(())))?)?;

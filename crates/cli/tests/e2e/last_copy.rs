@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use futures_util::{StreamExt, stream};
@@ -522,5 +523,57 @@ async fn a_local_backup_of_a_damaged_node_has_all_that_can_be_read_and_names_the
         let named = format!("{said}\nIt lacks every write after revision {held}.");
         let unserved = unserved(&mut new, &old, &named).await;
         assert!(lacking.contains(&unserved.len()), "{damaged} has cost {unserved:?}");
+    }
+}
+
+/// A table is damaged too, so the node gives no checkpoint, and the backup is rescued from its files.
+#[tokio::test]
+async fn a_rescued_backup_takes_a_damaged_value_from_its_base_or_from_an_earlier_try() {
+    let mut old = Cluster::start(3, SHORT_LOG).await;
+    old.write(300, 100).await;
+    old.write(20, 1000).await;
+    let last = old.acknowledged["key/000319"].0.cast_unsigned();
+    trim_past(&mut old, last).await;
+    old.assert_nothing_is_lost().await;
+    let [base, based, resumed] = ["base", "based", "resumed"].map(|it| old.dir.path().join(it));
+    back_up(&old, &base).await.unwrap();
+    // This is what a try leaves that is killed once it has all the values.
+    let mirror = format!("incoming/values-{:016x}", old.nodes[0].status().await.cluster_id);
+    let mirror = resumed.with_extension("partial").join(mirror);
+    fs::create_dir_all(&mirror).unwrap();
+    for (path, bytes) in contents(&base) {
+        if path.to_str().unwrap().to_lowercase().ends_with("values")
+            || path.extension().is_some_and(|it| it == "slots")
+        {
+            fs::write(mirror.join(path.file_name().unwrap()), bytes).unwrap();
+        }
+    }
+    old.stop_all().await;
+
+    let dir = old.nodes[0].data_dir.clone();
+    let mut flipped = BTreeSet::new();
+    for key in ["key/000150", "key/000305"] {
+        for (path, offset) in files_with(&dir, &old.acknowledged[key].1[40..60]) {
+            if flipped.insert(path.metadata().unwrap().ino()) {
+                flip_a_bit(&path, offset);
+            }
+        }
+    }
+    old.nodes[0].start();
+    old.nodes[0].status().await;
+    let alone = old.dir.path().join("alone");
+    let with_base = format!("--base {}", base.display());
+    for (flags, backup) in [("", &alone), (&*with_base, &based), ("--resume", &resumed)] {
+        let line =
+            format!("backup --local {flags} --endpoints {} {}", old.endpoints(), backup.display());
+        let said = tidemark(&line).await.unwrap();
+        assert_says(&said, "spans of keys above");
+        assert_eq!(
+            said.contains("\"key/000305\", of revision"),
+            flags.is_empty(),
+            "{flags}: {said}"
+        );
+        let has_it = !files_with(backup, &old.acknowledged["key/000305"].1).is_empty();
+        assert_eq!(has_it, !flags.is_empty(), "{flags}");
     }
 }

@@ -3,7 +3,7 @@
 //! It copies the node's files as they are, and rescues the copy by the rule of a [recovery](super). The one
 //! difference is that a backup takes only the entries that the node knows to be committed.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidemark_log::{Log, RealDisk};
@@ -14,10 +14,12 @@ use super::remains::{ReadableLog, Remains};
 use crate::error::NodeError;
 
 /// Makes a backup of all that can be read of `node`, somewhere under the new directory `work`. The node's
-/// cluster has this id, unless it no longer knows.
+/// cluster has this id, unless it no longer knows. A value that is damaged on the node is sought in the
+/// blob files of the directories `copies`.
 pub fn rescue(
     node: &dyn Donors,
     cluster_id: Option<u64>,
+    copies: &[PathBuf],
     work: &Path,
 ) -> Result<Backup, NodeError> {
     let committed = copy_raw_files(node, work)?;
@@ -28,6 +30,11 @@ pub fn rescue(
     let mut remains =
         Remains::find(&state_dir, Some(readable), &[], cluster_id.as_slice(), &mut |_| {})?;
     remains.note_seed(None);
+    if let Some(state) = &mut remains.state
+        && state.supply_from(copies)?
+    {
+        remains.is_usable_as_it_is = false;
+    }
     if remains.kept.index.0 == 0 {
         return Err(refused("it has no state, and no committed entries to make one from"));
     }

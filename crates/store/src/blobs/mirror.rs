@@ -12,13 +12,18 @@
 //! One invariant makes the result right: *step 2 has found each value that is listed for the rows in a
 //! linked file, with the same id, length and checksum.* Step 1 only saves it work. So a crash, a change
 //! of donor or a lost file in between can cost time, but no value.
+//!
+//! A second one protects last copies: *no value that is here intact is replaced by a hole.* A file that does
+//! not serve is written again, and each value that it still has is taken from it. A file of the mirror waits
+//! in `replaced/` meanwhile, so that a crash loses none of them.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidemark_disk::Disk;
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
@@ -26,13 +31,16 @@ use super::catalog::BlobCatalog;
 use super::context::BlobContext;
 use super::damage::{Fate, KnownDamage};
 use super::file::BlobFile;
-use super::list::{BlobList, BlobRecord, SLOTS, VALUES, file_name};
+use super::list::{BlobList, BlobRecord, LIST_FILE, SLOTS, VALUES, file_name, number_of};
 use super::peers::{Holding, SlotList};
+use super::search::{Copies, files_in};
 use super::slot::{SLOT_BYTES, Slot, id_after};
 use super::store::BlobStore;
 use super::writer::BlobWriter;
 use crate::durable;
 use crate::error::{At, StoreError};
+
+const REPLACED: &str = "replaced";
 
 /// Takes each fetched value. That is intact, collected, lost, or lacking for now.
 pub(crate) type TakeValue<'a> = &'a mut dyn FnMut(Slot, Holding<Bytes>) -> Result<(), StoreError>;
@@ -54,12 +62,33 @@ pub(crate) type BeforeFile<'a> = &'a mut dyn FnMut(Index, u64) -> Result<(), Sto
 pub(crate) struct Mirror(BlobStore);
 
 impl Mirror {
-    /// Opens the mirror in `path`. If it has no sound list, it starts afresh.
+    /// Opens the mirror in `path`. If its list is damaged, all of its files are replaced.
     pub fn open(path: &Path, context: &Arc<BlobContext>) -> Result<Self, StoreError> {
         let disk = &**context.disk();
         disk.create_dir_all(path).at(path)?;
-        let list = BlobList::read(disk, path).unwrap_or_default();
-        BlobStore::open_listed(path, list, context.clone()).map(Self)
+        let list = BlobList::read(disk, path);
+        if list.is_err() && disk.stat(&path.join(LIST_FILE)).is_ok() {
+            for file in durable::list(disk, path)? {
+                if file.extension().is_some_and(|it| it == VALUES) {
+                    link_as_replaced(disk, &file)?;
+                }
+            }
+        }
+        BlobStore::open_listed(path, list.unwrap_or_default(), context.clone()).map(Self)
+    }
+
+    /// The directories in which the mirror in `path` has blob files.
+    pub fn directories(path: &Path) -> [PathBuf; 2] {
+        [path.to_owned(), path.join(REPLACED)]
+    }
+
+    /// Has the next try write a blob file again, since its `part` in a mirror that nobody has open is damaged.
+    pub fn give_up_file(disk: &dyn Disk, part: &Path) -> Result<(), StoreError> {
+        if number_of(part).is_some() {
+            link_as_replaced(disk, part)?;
+            disk.remove_file(part).at(part)?;
+        }
+        Ok(())
     }
 
     /// The last entry of which it has a value.
@@ -79,7 +108,7 @@ impl Mirror {
         // One that has been collected since it was listed is garbage in every later checkpoint.
         while let Some(slots) = lister.take_file(*entries.end(), self.file_bytes_max())? {
             before_file(slots[0].id.index, bytes_of(&slots))?;
-            self.fetch_file(source, &slots)?;
+            self.fetch_file(source, &slots, None)?;
             bytes += bytes_of(&slots);
         }
         Ok(bytes)
@@ -104,6 +133,7 @@ impl Mirror {
         let mut assembly = Assembly::new(target, index);
         let mut candidates = self.candidates(held, index).into_iter();
         let mut unfit_bytes = 0;
+        let mut replaced: Option<(RangeInclusive<ValueId>, [PathBuf; 2])> = None;
         loop {
             let candidate = candidates.next();
             let gap_end = candidate.as_ref().map_or(index, |it| it.file.first() - 1);
@@ -113,10 +143,18 @@ impl Mirror {
                     unfit_bytes += bytes;
                     continue;
                 }
-                let file = self.fetch_file(source, &slots)?.ok_or_else(outdated)?;
+                let file = self.fetch_file(source, &slots, held)?.ok_or_else(outdated)?;
                 let fetched = Candidate { last: file.last(), file, catalog: self.catalog() };
                 fetched.surplus_over(&slots).ok_or_else(outdated)?;
                 assembly.link(&fetched, &slots)?;
+            }
+            if let Some((ids, links)) = replaced.take()
+                && unfit_bytes == 0
+                && ids.end().index <= gap_end
+                && self.catalog().damage().missing_among(ids).is_empty()
+            {
+                let directory = &self.catalog().context().directory;
+                links.iter().try_for_each(|link| directory.throw_away(link))?;
             }
 
             let Some(candidate) = candidate else { break };
@@ -129,8 +167,10 @@ impl Mirror {
                 assembly.link(&candidate, live)?;
                 garbage.into_iter().try_for_each(&mut *note_garbage)?;
                 lister.skip_through(candidate.last);
-            } else if std::ptr::eq(candidate.catalog, self.catalog()) {
-                // Its values stay in the lister, so they are fetched with the next gap.
+            } else if std::ptr::eq(candidate.catalog, self.catalog()) && unfit_bytes == 0 {
+                // Its values stay in the lister, so they are written again with the next gap.
+                let links = link_as_replaced(candidate.file.disk(), candidate.file.values_path())?;
+                replaced = Some((candidate.file.ids(), links));
                 self.0.remove_file(&candidate.file)?;
             }
         }
@@ -163,36 +203,54 @@ impl Mirror {
         candidates
     }
 
-    /// Adds a file with the values of `slots`, apart from those that the donors have collected.
+    /// The files, among those that were replaced and those of `held`, that may have values of these entries.
+    fn copies(&self, held: Option<&BlobStore>, (first, last): (Index, Index)) -> Copies {
+        let (disk, path) = (self.catalog().context().disk(), self.catalog().path().join(REPLACED));
+        let replaced = files_in(disk, &path).unwrap_or_default();
+        let held = held.map(|held| held.catalog().files()).unwrap_or_default();
+        let files = replaced.iter().chain(&*held);
+        Copies::in_files(files.filter(|it| it.first() <= last && first <= it.last()).cloned())
+    }
+
+    /// Adds a file with the values of `slots`, apart from those that the donors have collected. It asks them
+    /// only for those of which no copy is here.
+    ///
+    /// Monday's backup lacks one value, so Tuesday's writes that file again. Another of its values has rotted on
+    /// the only node overnight. If all were fetched, Tuesday's backup would lack a value that Monday's has.
     fn fetch_file(
         &self,
         source: &impl ValueSource,
         slots: &[Slot],
+        held: Option<&BlobStore>,
     ) -> Result<Option<Arc<BlobFile>>, StoreError> {
         let catalog = self.catalog();
         let entries = (slots[0].id.index, slots[slots.len() - 1].id.index);
-        let mut arrived = Vec::new();
+        let copies = self.copies(held, entries);
+        let (here, wanted): (Vec<_>, Vec<_>) =
+            slots.iter().partition(|slot| copies.matching(**slot).is_some());
+        let mut arrived: Vec<_> = here.iter().map(|slot: &Slot| slot.id).collect();
+        let mut here = here.into_iter().peekable();
+        let mut copy_up_to = |writer: &mut BlobWriter<'_>, end: ValueId| {
+            while let Some(slot) = here.next_if(|slot| slot.id <= end) {
+                let changed =
+                    || StoreError::damaged(catalog.path(), "it does not read the same twice");
+                copy(writer, slot, &copies.matching(slot).ok_or_else(changed)?)?;
+            }
+            Ok::<_, StoreError>(())
+        };
         let record = write_file(catalog, entries, |writer| {
-            source.fetch(slots, &mut |slot, holding| match holding {
-                Holding::Intact(value) => {
-                    arrived.push(slot.id);
-                    if slot.has_check() {
-                        writer.copy_as(slot, &value)
-                    } else {
-                        writer.copy(slot.id, &value)
+            source.fetch(&wanted, &mut |slot, holding| {
+                copy_up_to(writer, slot.id)?;
+                match holding {
+                    Holding::Intact(value) => {
+                        arrived.push(slot.id);
+                        copy(writer, slot, &value)
                     }
+                    Holding::Collected => Ok(()),
+                    missing => self.write_hole(writer, slot, &missing),
                 }
-                Holding::Collected => Ok(()),
-                // Zeroes fail its checksum, so a read of it fails here as it does on the donor.
-                missing => {
-                    let fate = if missing == Holding::Lost { Fate::Lost } else { Fate::Pending };
-                    catalog.damage().note_missing(slot.id, slot.len, fate);
-                    if catalog.damage().fate(slot.id).is_none() {
-                        return Err(StoreError::donor("too many values are lost"));
-                    }
-                    writer.copy_as(slot, &vec![0; slot.len as usize])
-                }
-            })
+            })?;
+            copy_up_to(writer, slots[slots.len() - 1].id)
         })?;
         let Some(record) = record else { return Ok(None) };
         // An earlier try may have found these missing.
@@ -206,6 +264,22 @@ impl Mirror {
         Ok(Some(catalog.files()[at].clone()))
     }
 
+    /// Zeroes fail the value's checksum, so a read of it fails here as it does on the donor.
+    fn write_hole(
+        &self,
+        writer: &mut BlobWriter<'_>,
+        slot: Slot,
+        missing: &Holding<Bytes>,
+    ) -> Result<(), StoreError> {
+        let fate = if *missing == Holding::Lost { Fate::Lost } else { Fate::Pending };
+        let damage = self.catalog().damage();
+        damage.note_missing(slot.id, slot.len, fate);
+        if damage.fate(slot.id).is_none() {
+            return Err(StoreError::donor("too many values are lost"));
+        }
+        writer.copy_as(slot, &vec![0; slot.len as usize])
+    }
+
     fn file_bytes_max(&self) -> u64 {
         self.catalog().context().config.blob_file_bytes_max()
     }
@@ -213,6 +287,26 @@ impl Mirror {
     fn catalog(&self) -> &BlobCatalog {
         self.0.catalog()
     }
+}
+
+/// Adds an intact value. It gets a new check if the donor has lost that.
+fn copy(writer: &mut BlobWriter<'_>, slot: Slot, value: &[u8]) -> Result<(), StoreError> {
+    if slot.has_check() { writer.copy_as(slot, value) } else { writer.copy(slot.id, value) }
+}
+
+/// Gives what exists of the blob file to which `part` belongs durable names in `replaced/`, and returns those.
+fn link_as_replaced(disk: &dyn Disk, part: &Path) -> Result<[PathBuf; 2], StoreError> {
+    let (directory, number) = (part.with_file_name(REPLACED), fastrand::u64(..));
+    disk.create_dir_all(&directory).at(&directory)?;
+    let links = [VALUES, SLOTS].map(|extension| directory.join(file_name(number, extension)));
+    for (extension, link) in [VALUES, SLOTS].into_iter().zip(&links) {
+        match durable::link_or_copy(disk, &part.with_extension(extension), link) {
+            Err(StoreError::Damaged { .. }) => {}
+            linked => linked?,
+        }
+    }
+    durable::sync_dir(disk, &directory)?;
+    durable::sync_dir(disk, part.parent().expect("a blob file is in a directory")).map(|()| links)
 }
 
 /// Writes a blob file that is in no list yet. It leaves nothing behind if `fill` fails or adds no value.
@@ -268,8 +362,8 @@ struct Candidate<'a> {
 }
 
 impl Candidate<'_> {
-    /// A node repairs a missing value later, from its peers. A backup has none, so it fetches the values
-    /// of such a file again.
+    /// A node repairs a missing value later, from its peers. A backup has none, so it writes such a file
+    /// again.
     ///
     /// A disk gives `EIO` while Monday's backup is taken, so that holds zeroes for one value. If each later
     /// backup linked that file, none would ever have the value, although the cluster serves it.

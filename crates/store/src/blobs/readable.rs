@@ -19,6 +19,7 @@ use super::damage::{Fate, KnownDamage};
 use super::file::BlobFile;
 use super::list::{BlobList, BlobRecord, FileSum, SLOTS, VALUES, file_name, number_of};
 use super::salvage::Salvage;
+use super::search::{Copies, SearchedFile};
 use super::slot::{OLD_SLOT_BYTES, SLOT_BYTES, Slot};
 use super::writer::BlobWriter;
 use crate::checksum::{CheckedFile, crc32c};
@@ -34,6 +35,8 @@ pub(crate) struct ReadableBlobs {
     lacking: BTreeMap<ValueId, u32>,
     /// The values that have lost their rows or their tombstones.
     orphans: Vec<ValueId>,
+    /// Other files, and the slots of the lacking values that those have.
+    copies: (Copies, BTreeMap<ValueId, Slot>),
 }
 
 impl ReadableBlobs {
@@ -77,7 +80,26 @@ impl ReadableBlobs {
             let detail = format!("a row of revision {} has no intact value", id.index);
             faults.push(StoreError::damaged(path, detail));
         }
-        Ok(Self { catalog, unsound, lacking, orphans })
+        Ok(Self { catalog, unsound, lacking, orphans, copies: Default::default() })
+    }
+
+    /// Looks in `copies` for the lacking values. That needs their slots, which have their hashes.
+    pub fn supply_from(&mut self, copies: Copies) {
+        let mut found = BTreeMap::new();
+        for file in self.catalog.files().iter() {
+            let searched = SearchedFile::new(file.clone());
+            for (&id, &len) in self.lacking.range(file.ids()) {
+                let slot = searched.slots_of(id, len).find(|it| copies.matching(*it).is_some());
+                found.extend(slot.map(|slot| (id, slot)));
+            }
+        }
+        self.copies = (copies, found);
+    }
+
+    /// A lacking value that [`Self::supply_from`] has found.
+    pub fn copy_of(&self, id: ValueId) -> Option<Bytes> {
+        let (copies, found) = &self.copies;
+        copies.matching(*found.get(&id)?)
     }
 
     /// The values that rows refer to, and that the files cannot give.

@@ -1,17 +1,20 @@
 //! A backup: a directory with the files of a database, and their [`Listing`].
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidemark_disk::RealDisk;
 use tidemark_kv::Membership;
 
+use super::incoming::{files_in, mirrors_in};
 use super::listing::{LISTING, Listing, is_blob_file};
-use crate::blobs::{DamageReport, recorded_damage};
+use crate::blobs::{DamageReport, Mirror, recorded_damage};
 use crate::checksum::{CheckedFile, FileInfo};
 use crate::config::StoreConfig;
 use crate::database::{ReadOnlyDatabase, open_rows};
+use crate::directory::StateDirectory;
 use crate::durable;
 use crate::error::{At, StoreError};
 use crate::readable::{KeySpan, LostValue, ReadableState, recorded_gaps};
@@ -45,6 +48,28 @@ impl Backup {
         durable::write(&RealDisk, &path.join(LISTING), &listing.encode())?;
         durable::sync_dir(&RealDisk, path)?;
         Ok(Self { path: path.to_owned(), listing })
+    }
+
+    /// The directories with the values that tries to [make one](crate::Store::back_up) under `work` have fetched.
+    pub fn values_under(work: &Path) -> Vec<PathBuf> {
+        let mirrors = mirrors_in(&StateDirectory::new(work));
+        mirrors.iter().flat_map(|mirror| Mirror::directories(mirror)).collect()
+    }
+
+    /// Keeps the next try under `work` from linking the `damaged` file again. Its intact values are still used.
+    pub fn give_up_file(work: &Path, damaged: &Path) -> Result<(), StoreError> {
+        let inode_of = |path: &Path| fs::metadata(path).map(|file| file.ino()).ok();
+        let (directory, inode) = (StateDirectory::new(work), inode_of(damaged));
+        let is_it = |path: &PathBuf| inode.is_some() && inode_of(path) == inode;
+        for table in files_in(&directory).into_iter().filter(is_it) {
+            fs::remove_file(&table).at(&table)?;
+        }
+        for mirror in mirrors_in(&directory) {
+            for part in durable::list(&RealDisk, &mirror)?.into_iter().filter(is_it) {
+                Mirror::give_up_file(&RealDisk, &part)?;
+            }
+        }
+        Ok(())
     }
 
     /// Its directory.

@@ -54,7 +54,7 @@ pub(crate) fn fetch(
     (held, base): (Option<&BlobStore>, Option<&Backup>),
     factory: &DatabaseFactory,
 ) -> Result<StagedCheckpoint, StoreError> {
-    let place = receiver.begin_fetch(plan.history)?;
+    let place = receiver.begin_fetch(plan.history, own.is_none())?;
     let session = Session::new(donors, own, plan.takes_what_there_is);
     let mirror = Mirror::open(&place.values, &factory.context)?;
     let fetch = Fetch { session, plan, factory, mirror, held, kept_bytes: receiver.kept_bytes() };

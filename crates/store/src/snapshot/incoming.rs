@@ -35,6 +35,7 @@ use crate::error::{At, StoreError};
 
 const FILES: &str = "files";
 const DATABASE: &str = "database";
+const MIRROR_PREFIX: &str = "values-";
 /// How far a transfer may run ahead of the disk. An fsync for each piece would bind it to the
 /// latency of fsync, and it could then be slower than the log.
 const SYNC_BYTES: u64 = 8 << 20;
@@ -107,11 +108,19 @@ impl StateReceiver {
         files.iter().flatten().filter_map(|file| Some(fs::metadata(file).ok()?.len())).sum()
     }
 
-    /// Begins a try to fetch a state. It keeps what earlier tries have left, if they had the same `history`.
-    pub(super) fn begin_fetch(&self, history: u64) -> Result<Workplace, StoreError> {
+    /// Begins a try to fetch a state. It goes on with what earlier tries have left, if they had the same `history`.
+    ///
+    /// A backup deletes no values. A damaged node may not know its cluster, and the mirror may have the last
+    /// copies of its values.
+    pub(super) fn begin_fetch(
+        &self,
+        history: u64,
+        is_backup: bool,
+    ) -> Result<Workplace, StoreError> {
         let (claim, path) = (self.claim()?, self.directory.incoming());
-        let (values, database) = (path.join(format!("values-{history:016x}")), path.join(DATABASE));
-        self.deleter.delete(if values.exists() { &database } else { &path })?;
+        let values = path.join(format!("{MIRROR_PREFIX}{history:016x}"));
+        let database = path.join(DATABASE);
+        self.deleter.delete(if values.exists() || is_backup { &database } else { &path })?;
         fs::create_dir_all(&values).at(&values)?;
         durable::sync_dir(&RealDisk, &path)?;
         durable::sync_dir(&RealDisk, self.directory.root())?;
@@ -193,6 +202,19 @@ impl StateReceiver {
         }
         Ok(Arc::new(Claim(self.is_claimed.clone())))
     }
+}
+
+/// The mirrors that fetches have left in this state's directory.
+pub(super) fn mirrors_in(directory: &StateDirectory) -> Vec<PathBuf> {
+    let mut paths = durable::list(&RealDisk, &directory.incoming()).unwrap_or_default();
+    let name_of = |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+    paths.retain(|path| name_of(path).starts_with(MIRROR_PREFIX));
+    paths
+}
+
+/// The finished files that fetches have left in this state's directory, apart from the values.
+pub(super) fn files_in(directory: &StateDirectory) -> Vec<PathBuf> {
+    durable::list(&RealDisk, &directory.incoming().join(FILES)).unwrap_or_default()
 }
 
 impl Listing {

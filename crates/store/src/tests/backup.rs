@@ -104,6 +104,50 @@ fn a_value_that_a_base_or_an_earlier_try_lacks_is_fetched_once_the_node_has_it_a
     }
 }
 
+/// The file with the hole is written again. Meanwhile the node has lost another of its values.
+#[test]
+fn a_value_that_a_base_or_an_earlier_try_has_is_kept_although_the_node_has_lost_it() {
+    let (model, store, dir) = filled();
+    let plan = FetchPlan { takes_what_there_is: true, ..FetchPlan::default() };
+    let works = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let values = &files_named(dir.path(), ".values")[0];
+    flip(values, 7500);
+    let [base, _] = [0, 1].map(|at| Store::back_up(&store, plan, None, works[at].path()).unwrap());
+
+    flip(values, 7500);
+    flip(values, 9500);
+    for (base, work) in [(None, &works[1]), (Some(&base), &works[2])] {
+        let backup = Store::back_up(&store, plan, base, work.path()).unwrap();
+        assert_eq!(backup.damage().revisions, []);
+        assert_restores(&backup, &model);
+    }
+}
+
+/// Each of these makes the next try do without the file that the first has fetched.
+#[test]
+fn a_fetched_value_outlasts_damage_beside_it_and_a_node_that_has_forgotten_its_cluster() {
+    for mishap in [".values", ".slots", "VALUES", "cluster"] {
+        let (model, store, dir) = filled();
+        let plan = FetchPlan { takes_what_there_is: true, history: 7, ..FetchPlan::default() };
+        let work = tempfile::tempdir().unwrap();
+        let first = Store::back_up(&store, plan, None, work.path()).unwrap();
+        flip(&files_named(dir.path(), ".values")[0], 9500);
+        let mirror = &Backup::values_under(work.path())[0];
+        if mishap == "cluster" {
+            Store::back_up(&store, FetchPlan { history: 0, ..plan }, None, work.path()).unwrap();
+        } else {
+            flip(&files_named(mirror, mishap)[0], 3);
+        }
+        if mishap == ".values" {
+            let Err(StoreError::Damaged { path, .. }) = first.verify(&mut |_| {}) else { panic!() };
+            Backup::give_up_file(work.path(), &path).unwrap();
+        }
+        let backup = Store::back_up(&store, plan, None, work.path()).unwrap();
+        assert_eq!(backup.verify(&mut |_| {}), Ok(Vec::new()), "{mishap}");
+        assert_restores(&backup, &model);
+    }
+}
+
 /// No peer answers, so the node cannot learn that the value is lost.
 #[test]
 fn a_backup_that_takes_what_there_is_lacks_only_the_bad_value() {

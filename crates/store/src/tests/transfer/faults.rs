@@ -383,6 +383,44 @@ fn the_last_copy_of_a_value_is_supplied_from_a_state_whose_list_is_damaged() {
     }
 }
 
+/// One bit makes the file's first slot, or its last, name an entry on the other side of the value.
+#[test]
+fn the_last_copy_of_a_value_is_supplied_from_a_state_without_its_list_or_the_ends_of_its_slots() {
+    for (slot, index) in [(0, 17), (19, 4)] {
+        let cluster = Cluster::with_keys(20, 0..NODES);
+        cluster.nodes[1..].iter().for_each(|node| node.corrupt(&cluster.value_of(7)));
+        let node = &cluster.nodes[0];
+        cluster.stop(0);
+        flip(&node.files("/db-", "VALUES")[0], 0);
+        let path = &node.files("/db-", ".slots")[0];
+        let mut slots = fs::read(path).unwrap();
+        slots[slot * 28] = index;
+        fs::write(path, slots).unwrap();
+        Store::set_aside_unopened(node.dir.path()).unwrap();
+        cluster.start(0);
+        cluster.install(0, &cluster.wire(&[1]));
+    }
+}
+
+/// The second donor is behind the first, so the fetched file lacks one of its values and is written again.
+#[test]
+fn a_transfer_keeps_a_fetched_value_that_every_member_has_lost_since() {
+    for is_interrupted in [false, true] {
+        let cluster = Cluster::with_keys(20, 1..NODES);
+        cluster.put([3], 1..2);
+        drop(cluster.fetch(0, &cluster.wire(&[1])).unwrap());
+        cluster.nodes[1..].iter().for_each(|node| node.corrupt(&cluster.value_of(7)));
+        if is_interrupted {
+            let no_values = |_, request: &_, _: &_| {
+                if is_for_values(request) { Err(silence()) } else { Ok(()) }
+            };
+            cluster.fetch(0, &cluster.wire(&[2]).before(no_values)).unwrap_err();
+            cluster.restart(0);
+        }
+        assert_eq!(cluster.install(0, &cluster.wire(&[2])).value_bytes(), VALUE_BYTES);
+    }
+}
+
 /// Without its slots, the values of the damaged state are neither used nor offered.
 #[test]
 fn a_damaged_state_that_may_have_a_lost_value_is_set_aside_and_not_deleted() {

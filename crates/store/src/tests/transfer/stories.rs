@@ -61,13 +61,14 @@ fn a_blob_file_that_is_gone_or_short_or_has_bad_slots_costs_its_own_values() {
     cluster.put([0], 1..2);
     cluster.stop(0);
     let values = cluster.nodes[0].files("/db-", ".values");
-    let bytes: u64 = [3, 7, 9].map(|at| values[at].metadata().unwrap().len()).iter().sum();
+    let bytes: u64 = [3, 9].map(|at| values[at].metadata().unwrap().len()).iter().sum();
     fs::remove_file(&values[3]).unwrap();
     flip(&values[7].with_extension("slots"), 100);
     fs::write(&values[9], "short").unwrap();
     cluster.nodes[0].is_cut_off.store(true, SeqCst);
     assert!(cluster.start(0));
-    assert_eq!(cluster.install(0, &cluster.wire(&[1])).value_bytes(), bytes + VALUE_BYTES);
+    // One value is new, and one has lost its slot.
+    assert_eq!(cluster.install(0, &cluster.wire(&[1])).value_bytes(), bytes + 2 * VALUE_BYTES);
 }
 
 /// No try carries a fifth of the state, and that state moves on meanwhile.
