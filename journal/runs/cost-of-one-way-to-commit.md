@@ -51,3 +51,37 @@ This has the same commands, on another VM of the same kind. The commits after it
 | | Reads, p99 | 5.25, 5.95, 7.46 | 5.98, 4.08, 5.86 |
 | | Floor, p50 | 2.00, 1.97, 2.06 | 1.92, 2.00, 1.99 |
 | | Floor, p99 | 2.72, 2.84, 3.01 | 2.87, 2.79, 2.99 |
+
+## Later fixes: `318923d`
+
+The same commands, on a busier host. The VM's cores waited for the host's for 9, 4 and 31 s in the runs of `e089171`, and for 28, 24 and 124 s in those of `318923d`.
+So these figures overstate the cost, and the next section separates the two causes. No run gave a wrong answer. In the run marked †, the load generator was late.
+
+| Load | Figure | `e089171` | `318923d` |
+|---|---|---|---|
+| 100 writes/s | Writes, p50 | 1.61, 2.02, 2.04 | 2.19, 2.13, 2.27 |
+| | Writes, p99 | 2.70, 2.91, 2.83 | 3.26, 3.23, 3.28 |
+| 40,000 writes/s | Writes, p50 | 3.74, 3.44, 3.66 | 5.12, 5.50, 5.41 |
+| | Writes, p99 | 6.43, 5.47, 6.59 | 9.73, 13.50, 13.12 |
+| | Reads, p99 | 3.10, 2.80, 3.21 | 3.38, 4.83, 4.54 |
+| | Floor, p99 | 1.65, 1.62, 1.73 | 1.44, 1.91, 2.52 |
+| The same, 1 ms apart | Writes, p50 | 6.11, 5.66, 7.23 | 9.28, 8.45, 14.14 † |
+| | Writes, p99 | 10.18, 8.19, 17.41 | 19.45, 15.23, 39.94 † |
+
+The [new rule for overload](../bugs/an-overload-did-not-end.md) served as much as the old one, with `scenario overload --link-rate 500Mbit --rate 6000`. Neither left an outcome unknown, or had an election.
+
+| At twice the links' capacity, in writes/s | `e089171` | `318923d` |
+|---|---|---|
+| Served in the first 10 s | 7,367; 7,377; 7,582 | 7,616; 7,445; 7,504 |
+| Served after 8 s of it | 8,838; 8,900; 8,762 | 8,864; 8,843; 8,709 |
+
+## `9f20826` against `2824965`
+
+The fixes between these two cost nothing that we could measure. They ran in turn, five times each, at 40,000 writes/s. The host grew quieter from run to run, and the p99 of both builds followed it.
+
+| Figure | `9f20826` | `2824965` |
+|---|---|---|
+| Writes, p50 | 5.25, 4.83, 5.57, 4.32, 4.19 | 5.02, 4.86, 4.61, 4.35, 4.16 |
+| Writes, p99 | 13.82, 8.00, 11.01, 6.37, 6.05 | 9.79, 9.41, 7.39, 6.27, 6.01 |
+| CPU time of a write, in µs | 218, 221, 221, 217, 215 | 221, 223, 221, 218, 216 |
+| The wait for the host's cores, in s | 6.7, 3.2, 6.8, 0.3, 0.2 | 5.2, 5.0, 0.8, 0.3, 0.1 |
