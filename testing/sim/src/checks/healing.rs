@@ -263,10 +263,14 @@ fn calls_for_operator(cluster: Cluster<'_>, membership: &Membership) -> bool {
             Waiting::DisksGone { .. }
             | Waiting::PossibleLoss
             | Waiting::Unconfirmed { .. }
-            | Waiting::Claimed { has_leader: false, .. }
             | Waiting::Orphaned
             | Waiting::NeedsInit { .. },
         ) if cluster.leader().is_none() => true,
+        // This only points to the caller, which must name the remedy if it is still a member.
+        Some(Waiting::Claimed { has_leader: false, caller }) => {
+            let says = cluster.replica(number_of(&caller)).and_then(Replica::waiting);
+            cluster.leader().is_none() && matches!(says, Some(Waiting::Removed))
+        }
         Some(Waiting::DisksGone { .. }) => pairs_to_come(cluster).next().is_some(),
         Some(Waiting::Fetching { donor: None, .. }) => !has_donor,
         _ => false,

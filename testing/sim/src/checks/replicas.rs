@@ -7,14 +7,17 @@ use tidemark_replica::{Halt, Identity, Losses, Member, Pledge, Rejoin, Replica};
 use super::calls::CallChecker;
 use super::history::History;
 use super::votes::VoteChecker;
-use crate::agenda::Time;
+use crate::agenda::{TICK, Time};
 use crate::cluster::Cluster;
 use crate::coverage::{Coverage, CoverageMark};
 use crate::disks::Disks;
 use crate::host::process::Process;
-use crate::machine::{Machine, number_of};
+use crate::machine::{Machine, address_of, number_of};
 use crate::trace::{At, detail, note};
 use crate::violation::{Checked, require};
+
+/// A machine that has lost less than a second must not count as rebooted.
+const LOST_TIME_MIN: Time = 40 * TICK;
 
 /// The parts of a replica whose changes the checks follow.
 #[derive(Clone, PartialEq, Eq)]
@@ -173,7 +176,7 @@ impl ReplicaChecker<'_> {
             return Ok(());
         }
         if rejoin == Rejoin::Unconfirmed {
-            let has_cause = self.machines[machine].lost_time > 0;
+            let has_cause = self.machines[machine].lost_time >= LOST_TIME_MIN;
             require!(has_cause, NoFalseAlarm, "n{machine} says that it has lost time");
             self.coverage.hit(machine, CoverageMark::LostTime);
             return Ok(());
@@ -220,7 +223,10 @@ impl ReplicaChecker<'_> {
         let diverged_states = self.disks.iter().filter(|it| it.state_ever_diverged()).count();
         let (has_cause, mark) = match halt {
             Halt::Replaced(name) | Halt::MaybeReplaced(name) => {
-                let has_met_rehearsal = self.machines[number_of(name)].rehearsal.is_some();
+                // Only a rehearsal that has a seat at that address may halt a node for good.
+                let (found, is_final) = (number_of(name), matches!(halt, Halt::Replaced(_)));
+                let has_met_rehearsal = (self.machines[found].rehearsal.as_ref())
+                    .is_some_and(|it| !is_final || it.seat == Some(address_of(found)));
                 (self.history.is_replaced(membership) || has_met_rehearsal, CoverageMark::Fenced)
             }
             Halt::Contradicted(_) => (
