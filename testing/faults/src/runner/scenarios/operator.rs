@@ -116,7 +116,6 @@ pub(super) fn old_majority_returns(harness: &mut Harness) -> Result<()> {
     let [survivor, other, majority @ ..] = harness.shuffled_nodes();
     harness.await_scrub(survivor)?;
     harness.pause_clients()?;
-    harness.await_saved_commit(survivor)?;
     // A shutdown leaves no runtime directory, which would show a volume to be an old one.
     ALL.into_iter().try_for_each(|node| harness.terminate(node))?;
     change_volumes(harness, &majority, "old", None)?;
