@@ -64,17 +64,21 @@ def refused_thread_aborts_recover(rig):
 
 @case("small-memory-limit-is-not-kept")
 def small_memory_limit_is_not_kept(rig):
-    """Three nodes are given a `--memory-limit` of 64 MiB, and take 3,000 writes/s for 15 s. They must refuse that limit, or keep it."""
-    limit = 64 if rig.armed else 512
-    nodes = start(rig.nodes(3, memory_limit=f"{limit}MiB"))
-    control(until(lambda: all(n.exited() or n.http("/livez")[0] == 200 for n in nodes), 30), nodes[0].says)
-    if nodes[0].exited():
+    """Three nodes are given a `--memory-limit` of 64 MiB, and take 3,000 writes/s for 15 s. If they refuse that limit, it is doubled.
+    They must keep the first that they accept."""
+    nodes = rig.nodes(3)
+    for limit in (64, 128, 256, 512) if rig.armed else (512,):
+        for n in nodes:
+            n.flags["memory_limit"] = f"{limit}MiB"
+        start(nodes)
+        control(until(lambda: all(n.exited() or n.http("/livez")[0] == 200 for n in nodes), 30), nodes[0].says)
+        if not nodes[0].exited():
+            break
         control("memory-limit" in nodes[0].log.read_text(), nodes[0].says)
-        return nodes[0].says()
     rig.found(nodes)
     rig.tool("bench", "--endpoints", endpoints(serving(nodes)), *"--rate=3000 --seconds=15 --big=0.2 --burst=4 --scans=0.1 --keys=3000 --connections=60".split())
     require((peak := max(n.peak_memory() for n in nodes)) <= limit, f"a node took {peak} MiB, with a limit of {limit} MiB")
-    return f"the most was {peak} MiB"
+    return f"the most was {peak} MiB, with a limit of {limit} MiB"
 
 
 @case("default-reserve-wedges")
