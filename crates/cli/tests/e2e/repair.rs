@@ -98,13 +98,16 @@ impl Cluster {
     /// Reads a key from a node's own state, with one try.
     ///
     /// A follower that has just started, or is stalled, passes the read to the leader. That is no try of
-    /// its own state, whatever the answer.
+    /// its own state, but a value that it gives must be right too.
     async fn get_once(&self, node: usize, key: &str) -> Result<Vec<u8>, String> {
         let node = &self.nodes[node];
         let options = etcd_client::GetOptions::new().with_serializable();
         let got = Box::pin(eventually("a read that is not forwarded", async || {
             let before = count_forwarded(node).await;
             let got = node.connect().await.get(key, Some(options.clone())).await;
+            if let (Ok(got), Some((_, value))) = (&got, self.acknowledged.get(key)) {
+                assert_eq!(got.kvs()[0].value(), value, "{key}");
+            }
             if count_forwarded(node).await == before { Ok(got) } else { Err(got) }
         }));
         Ok(got.await.map_err(|error| error.to_string())?.kvs()[0].value().to_vec())
