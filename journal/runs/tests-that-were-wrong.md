@@ -487,3 +487,51 @@ The other rows say where a check became milder, or has no successor.
 | `a_learner_and_a_deposed_leader_…` and `a_leader_whose_state_stalls_…` | In each, one seed missed the premise | A tick more. The lower bound applies only while that node leads | Acceptable. That bound is lost only where the node has given way |
 | `random_runs_…`, and the mutant `SilenceIsGone` | The seeds no longer reached a coverage mark, or caught the mutant | 6,000 seeds and not 3,000, and a scenario for the mutant | Acceptable. The old seeds are included, and none had a violation |
 | Forged messages in `intruder.rs`, the codec's tests, `nameless-peer-writes` and `outsider-invents-seed` | The messages grew. The forged status no longer decoded, so its case passed in vain | One more byte in the header, and more padding | As strict, and the last stricter. No control shows that the status decodes, so it can pass in vain again |
+
+## The fixes that followed, from `4039183` to `318923d`
+
+Someone who wrote none of them read every change to an existing test, helper, excuse, scenario and outside case in those 65 commits.
+A verdict rests on reading, unless it names a run. The tightenings are that reader's own, and nobody else has read them.
+
+| The test | Why it was wrong, or had to change | What replaced it | Verdict |
+|---|---|---|---|
+| **Real processes** | | | |
+| The revisions in `assert_nothing_is_lost` and `assert_kept_by` | A recovery now renumbers the writes that its seed does not know to be committed | A write may move up, in its order, within one range of `possible_loss` | Needed, and exact where no loss is reported. **Weaker after a recovery,** since it trusts the server's own range. A server that ignored its saved commit index passed all of `recover.rs`. The fault runner's `accept-loss` caught it in 2 runs of 2 |
+| The wait in `assert_nothing_is_lost` | A follower may apply an entry before its log has it, so a recovery from it could miss a write | It waits for the durable index too | One more condition. But a test that then kills a node no longer meets that state by chance |
+| `assert_repaired_in_place` | A slow follower may fetch a state while the values are being written | Only a fetch after that set-up fails it | As strict. All damage is done after the mark |
+| `a_sector_of_values_that_cannot_be_read_…`, and `get_once` | A forwarded read never met the damage | It reads again until the node itself answers | The old test was wrong. **Tightened:** the forwarded answers were thrown away, and their values are now checked. An error in one is still ignored |
+| `a_node_with_no_room_for_what_it_missed_…`, and `leave_behind` | The last index came from a status that could be a tick old | It comes from the reply to the last put | As strict. The state that it reached by chance showed a bug, which was fixed and has a test of its own |
+| `a_lagging_node_whose_disk_is_85_percent_full_…` | The other follower could be behind too | Both catch up first | As strict for the node under test |
+| `--buffer-memory` in place of a small `--memory-limit`, here, in the fault runner and in the recorder | A limit under 256 MiB is now refused | The same sizes. `bad_input.rs` still requires 128 MiB at most | As strict. The recorder's "peak %", which decides nothing, is now of 256 MiB at least |
+| **The fault runner** | | | |
+| `await_saved_commit` | The checker allows no renumbering | The seed's disk must first say that all has committed | Needed in `accept-loss`, where it is a new check too. **Tightened** in `old-majority-returns`, where it hid whether a clean stop saves that index. It is gone there |
+| The scan's own connection | A page waited behind the load's costly calls, as documented | The same keys, load and limits | As strict |
+| `expect_service` after `make_disks_lie` | On a starved machine there was no write to lose | It waits for one | As strict. The control still requires the verdict "acknowledged writes stay" |
+| Two tests in `faults/tests/recover.rs` | `--after` is now required, and revisions move | They give it, and compute each new revision | As strict |
+| **The simulator** | | | |
+| A node that says that it has lost time | It is new | Any lost time at all excused it | **Tightened** to the second that is promised. With a threshold of 300 ms, seed 2 now fails, where the first was 3905. The excuse still lasts for the whole run. Of 60,000 seeds only 44665 failed, with no lost time at all, and the fix for late messages after a reboot mends it |
+| A halt beside a rehearsal | It is new, and only in scenarios | Any rehearsal excused any halt | **Tightened.** A halt for good needs a rehearsal with a seat at that address |
+| A restored leader's second entry at one position | It cannot know better | It is excused until another log or a later process has it | Acceptable, and only in scenarios. Two expected failures show what is left |
+| Random pauses | Lost time needed a fault | Half of them suspend the machine | **Milder:** there are half as many plain pauses. A suspension was better added beside them |
+| Slow disks at healing | An operation that had begun kept the fault in force | The log's operations end within two ticks | The old check was wrong. Only delays that the simulator drew are cut, and no deadline changed |
+| Refusals for space | One full disk excused them for the rest of the run | They end four election timeouts after the last is freed | Stricter |
+| The operator and a stray founder | It did nothing until a cluster had committed | It keeps the larger cluster | **Milder, and justified.** The disk must be damaged, and say that it has met a stranger. The seed that showed it is in no test |
+| Seed 900054654, of a learner that is added again | Seeds shift | `a_vacancy_is_not_filled_on_a_status_from_before_it_was_made` | As strict for the rule. It fails without the fix |
+| `a_disk_that_is_back_and_leads_…` | The set-up had to follow the new rule for new processes | Other messages are dropped, and the premise is asserted | As strict. It fails without its fix |
+| **The store, and outside cases** | | | |
+| Three tests of the values in an emptied log, and their two cases | Links to the segments replaced the copied values | The same stories | As strict since `318923d`. The unreadable copy is now spoilt in every sector, and not in one |
+| `a_damaged_state_that_may_have_a_lost_value_…` | A bad list no longer hides the values | The slot is damaged too | As strict. The old fault has a new test, which requires more |
+| `small-memory-limit-is-not-kept` | Nothing changed | It passed by the refusal alone, without any load | **Tightened.** It loads the first limit that is accepted. A node took 140 MiB of 256 |
+| Forged messages | They grew again | More padding | **Tightened.** `outsider-invents-seed` and `outsider-floods-appends` now require that the node does not hang up. `nameless-peer-writes` can have no such control, and a later rule, that a leader must have answered first, would also drop its append |
+
+The audit had named seven tests as weaker than they claimed. This is how they stand.
+
+| The test | Verdict |
+|---|---|
+| `a_full_node_keeps_the_only_sound_state` | Strict again. The backup meets unread damage, and must say "checksum" |
+| `a_follower_is_too_full_to_take_the_deletes` | **Still weaker,** by design: the node may be given 72 MiB, once |
+| The tests in `rollback.rs` | Mended. Three wait for no record of a witness's. The four that do are about what a record achieves |
+| A receiver whose disk stalls | It is tested again, before each request in turn, and the promise says what happens after a minute. The stall is only the checkpoint's expiry. No real disk stalls |
+| `calls_for_operator` and `Claimed` | **Tightened, and still an excuse.** It counts only if the caller has been removed. Without it, seeds 4272 and 9464 fail: every voter's disk is lost, and no node names a remedy that can work |
+| `Fault::Room` | Mended, as above. While any one disk is full, every refusal is still excused |
+| `old-majority-returns` and `rot-everywhere` | **Unchanged.** `disaster.rs` and the simulator wake an old majority, and `repair.rs` damages a table on every node. The fault runner does neither |
