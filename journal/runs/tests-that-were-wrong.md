@@ -532,6 +532,6 @@ The audit had named seven tests as weaker than they claimed. This is how they st
 | `a_follower_is_too_full_to_take_the_deletes` | **Still weaker,** by design: the node may be given 72 MiB, once |
 | The tests in `rollback.rs` | Mended. Three wait for no record of a witness's. The four that do are about what a record achieves |
 | A receiver whose disk stalls | It is tested again, before each request in turn, and the promise says what happens after a minute. The stall is only the checkpoint's expiry. No real disk stalls |
-| `calls_for_operator` and `Claimed` | **Tightened, and still an excuse.** It counts only if the caller has been removed. Without it, seeds 4272 and 9464 fail: every voter's disk is lost, and no node names a remedy that can work |
+| `calls_for_operator` and `Claimed` | **Tightened, and still an excuse.** It counts only if the caller has been removed. Without it, seeds 4272 and 9464 fail: every voter's disk is lost, and no node names a remedy that can work. That [has since been fixed](../bugs/no-node-named-a-remedy-beside-a-removed-member.md), and the check requires the remedy |
 | `Fault::Room` | Mended, as above. While any one disk is full, every refusal is still excused |
 | `old-majority-returns` and `rot-everywhere` | **Unchanged.** `disaster.rs` and the simulator wake an old majority, and `repair.rs` damages a table on every node. The fault runner does neither |

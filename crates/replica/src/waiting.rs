@@ -135,7 +135,8 @@ impl fmt::Display for Waiting {
             Self::Claimed { caller, has_leader: false } => write!(
                 f,
                 "this disk is empty. {caller}'s cluster has a seat for it, but no leader that could \
-                 admit it. Check that this node's disk is mounted, and see {caller}'s status"
+                 admit it. Check that this node's disk is mounted, and see {caller}'s status. If the \
+                 voters' disks are all lost for good, {IF_LOST}"
             ),
             Self::Seed { last, live_caller: None } => write!(
                 f,

@@ -266,10 +266,11 @@ fn calls_for_operator(cluster: Cluster<'_>, membership: &Membership) -> bool {
             | Waiting::Orphaned
             | Waiting::NeedsInit { .. },
         ) if cluster.leader().is_none() => true,
-        // This only points to the caller, which must name the remedy if it is still a member.
-        Some(Waiting::Claimed { has_leader: false, caller }) => {
-            let says = cluster.replica(number_of(&caller)).and_then(Replica::waiting);
-            cluster.leader().is_none() && matches!(says, Some(Waiting::Removed))
+        // A caller that is still a member must name the remedy itself.
+        Some(ref own @ Waiting::Claimed { has_leader: false, ref caller }) => {
+            let says = cluster.replica(number_of(caller)).and_then(Replica::waiting);
+            let names_remedy = own.to_string().contains("tidemark recover");
+            cluster.leader().is_none() && matches!(says, Some(Waiting::Removed)) && names_remedy
         }
         Some(Waiting::DisksGone { .. }) => pairs_to_come(cluster).next().is_some(),
         Some(Waiting::Fetching { donor: None, .. }) => !has_donor,
