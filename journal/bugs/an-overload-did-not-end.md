@@ -27,6 +27,20 @@ given that leader up, and for up to 2.4 s if the leader was slow. An overload be
 node serves less than it could. In the tests' model of five nodes at twice their capacity of 24,000 writes/s, the slowest write crept from 24 to 259 ms in 40 s, and stayed at 27 ms
 under the old rule. At a capacity of 6,700 writes/s it crept to 184 ms, and to 412 ms under the old rule. Neither was measured on real nodes.
 
+## Very slow disks
+
+**How it showed.** With every fsync at 200 ms, 600 writes/s were served whole until one stall or burst, and a third or more were refused from then on. At 350 ms, most of 60 writes/s were refused for good.
+
+**Cause.** No latency above 400 ms was believed to be free of queues, so the target could not exceed 610 ms. On such disks no limit makes a write that fast.
+
+**Fix.** Behind a queue the commit index moves all the time, and behind slow disks it moves in steps. A node measures the pauses between those steps, and believes a latency of up to four of them.
+With six, the model of three nodes on one narrow link let writes take 3.8 s.
+
+**Tests.** `an_overload_ends_although_every_write_takes_a_second` was seen to fail without the fix. `one_stall_in_an_overload_does_not_pass_for_a_slow_disk` guards against a false alarm.
+On three real nodes with fsyncs of 200 ms, the refusals ended 9 s after a stall and 10 s after a burst. At 350 ms there were none, at 60 or 600 writes/s.
+
+**Cost.** In a real overload on such disks, or with writes that each take a link over 100 ms, admitted writes can take six pauses where they took 610 ms.
+
 ## The fault runner
 
 On a shared machine with 32 cores, the four seeds kept every promise. We then played only `leader-loss`, with the seeds 850302 to 850304 together on one core that other work used too.

@@ -248,6 +248,11 @@ impl<C: Client> Admission<C> {
         self.answered.drain(..)
     }
 
+    /// Call it before each tick, with the commit index.
+    pub fn note_committed(&mut self, index: tidemark_log::Index) {
+        self.write_limit.note_committed(index);
+    }
+
     /// Ends the calls whose time is up. `stall` says why the node's disk holds calls up, if it does.
     pub fn tick(&mut self, awaits_leader: bool, stall: Option<&str>) {
         self.now += 1;

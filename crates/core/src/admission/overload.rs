@@ -19,7 +19,7 @@
 
 use std::time::Duration;
 
-use tidemark_log::Term;
+use tidemark_log::{Index, Term};
 use tidemark_replica::ELECTION_TICKS;
 
 /// How long a write may wait in queues under overload. Less would leave the cluster idle at times.
@@ -44,6 +44,9 @@ const UNDISTURBED_UNITS: usize = 10;
 /// waited behind other nodes' writes. If that wait were believed, the limit would sustain it.
 const ESTIMATE_GROWTH_MAX: f64 = 1.25;
 const ESTIMATE_MAX: Duration = Duration::from_millis(400);
+/// A write may wait for so many [rounds](Rounds) without any queue. The members' disks take turns, so a
+/// round can be a small part of the time of one of them.
+const ROUNDS_PER_WRITE_MAX: u32 = 4;
 /// The share of the load that is served is taken over at least this many writes.
 const SAMPLE_WRITES_MIN: f64 = 32.0;
 /// For how long the fixed limit stays doubled once there is a leader again, while that leader works off
@@ -70,13 +73,55 @@ struct Period {
 struct Estimate(Option<Duration>);
 
 impl Estimate {
-    fn follow(&mut self, period: &Period, may_rise: bool) {
+    /// It rises to `explained` at once, since no queue is needed to explain that.
+    fn follow(&mut self, period: &Period, may_rise: bool, explained: Duration) {
+        let ceiling = ESTIMATE_MAX.max(explained);
         let bound = match self.0 {
-            Some(it) if may_rise => it.max(QUEUE_TIME / 10).mul_f64(ESTIMATE_GROWTH_MAX),
+            Some(it) if may_rise => {
+                it.max(QUEUE_TIME / 10).mul_f64(ESTIMATE_GROWTH_MAX).max(explained)
+            }
             Some(it) => it,
-            None => ESTIMATE_MAX,
+            None => ceiling,
         };
-        self.0 = Some((period.total_latency / period.writes).min(bound).min(ESTIMATE_MAX));
+        self.0 = Some((period.total_latency / period.writes).min(bound).min(ceiling));
+    }
+}
+
+/// Measures *rounds*: how long the commit index stands still while writes are open.
+///
+/// Every fsync takes 350 ms, so every write takes over a second, however few there are. By its latency
+/// alone that is a queue, and the node would refuse most of a light load for good. But behind a queue
+/// the commit index moves all the time, and behind slow disks it moves in steps.
+#[derive(Default)]
+struct Rounds {
+    committed: Index,
+    has_moved: bool,
+    /// The first tick at which writes were open and nothing had committed, and the latest such tick.
+    still: Option<(Duration, Duration)>,
+    latest: [Duration; 8],
+}
+
+impl Rounds {
+    fn note_committed(&mut self, index: Index) {
+        self.has_moved |= std::mem::replace(&mut self.committed, index) != index;
+    }
+
+    fn tick(&mut self, clock: Duration, has_open_writes: bool) {
+        if std::mem::take(&mut self.has_moved) {
+            self.latest.rotate_right(1);
+            self.latest[0] = self.still.take().map_or(Duration::ZERO, |(from, to)| to - from);
+        } else {
+            let since = self.still.map_or(clock, |(from, _)| from);
+            self.still = has_open_writes.then_some((since, clock));
+        }
+    }
+
+    /// The latency that the latest rounds explain. The longest is left out, since it may be a stall.
+    fn explained_latency(&self) -> Duration {
+        let mut latest = self.latest;
+        latest.sort_unstable();
+        let [.., second_longest, _] = latest;
+        ROUNDS_PER_WRITE_MAX * second_longest
     }
 }
 
@@ -90,6 +135,7 @@ pub(super) struct WriteLimit {
     /// so it may serve all of a load at 30 ms and only 90% of it at 10 ms. If only undisturbed writes
     /// counted, it would refuse the rest for good after an outage.
     steady: Estimate,
+    rounds: Rounds,
     /// How many writes have lately arrived, and how many have succeeded.
     arrived: f64,
     served: f64,
@@ -111,6 +157,7 @@ impl WriteLimit {
             overloaded: None,
             undisturbed: Estimate::default(),
             steady: Estimate::default(),
+            rounds: Rounds::default(),
             arrived: 0.0,
             served: 0.0,
             open_units: 0,
@@ -172,10 +219,16 @@ impl WriteLimit {
         self.arrived = (self.arrived - 1.0).max(0.0);
     }
 
+    /// Call it before each tick, with the commit index.
+    pub fn note_committed(&mut self, index: Index) {
+        self.rounds.note_committed(index);
+    }
+
     /// `oldest` is the age of the oldest open write. `awaits_leader` says that there is no leader, that
     /// a better one is in sight, or that one has just taken over.
     pub fn tick(&mut self, clock: Duration, oldest: Duration, awaits_leader: bool) {
         self.settled_ticks = if awaits_leader { 0 } else { self.settled_ticks.saturating_add(1) };
+        self.rounds.tick(clock, !oldest.is_zero());
         self.period.ticks += 1;
         if self.period.ticks < PERIOD_TICKS {
             return;
@@ -213,9 +266,10 @@ impl WriteLimit {
     /// meet the target, as in FAST TCP.
     fn follow_latency(&mut self, period: &Period, fastest: Duration) {
         let is_too_low = fastest.mul_f64(ESTIMATE_GROWTH_MAX) > self.target();
-        self.undisturbed.follow(period, period.has_undisturbed && is_too_low);
+        let explained = self.rounds.explained_latency();
+        self.undisturbed.follow(period, period.has_undisturbed && is_too_low, explained);
         if self.keeps_up() {
-            self.steady.follow(period, true);
+            self.steady.follow(period, true, explained);
         }
         self.open_units = period.open_units;
 
@@ -293,6 +347,7 @@ mod tests {
                 let now = self.now;
                 while let Some((at, beside, _)) = self.open.pop_front_if(|it| it.2 <= now as f64) {
                     self.limit.note_success(Duration::from_millis(now - at), 1, beside);
+                    self.limit.note_committed(Index(now));
                     outcome.served += 1;
                     outcome.slowest = outcome.slowest.max(now - at);
                 }
@@ -442,6 +497,7 @@ mod tests {
             for (node, at, beside) in self.queue.drain(..self.batch.0) {
                 let latency = self.now - at;
                 self.limits[node].note_success(Duration::from_millis(latency), self.units, beside);
+                self.limits.iter_mut().for_each(|limit| limit.note_committed(Index(self.now)));
                 self.open_units[node] -= self.units;
                 outcome.served += 1;
                 outcome.slowest = outcome.slowest.max(latency);
@@ -516,6 +572,33 @@ mod tests {
             cluster.offer(6000, 10_000);
             assert_eq!(cluster.offer(6000, 10_000).refused, 0, "at {batch_time} ms");
         }
+    }
+
+    /// A write waits for the batch before its own too, so it takes up to twice `batch_time`.
+    #[test]
+    fn an_overload_ends_although_every_write_takes_a_second() {
+        for batch_time in [400.0, 700.0, 1200.0] {
+            for per_second in [60, 600] {
+                let mut cluster = Cluster::new(3, 2.0, 0.001);
+                cluster.offer(per_second, 2000);
+                cluster.pause = (1, 1);
+                assert!(cluster.offer(per_second, 6000).refused > 0);
+                (cluster.pause, cluster.batch_time) = ((0, 1), batch_time);
+                cluster.offer(per_second, 40_000);
+                let refused = cluster.offer(per_second, 20_000).refused;
+                assert_eq!(refused, 0, "{per_second} writes/s at {batch_time} ms");
+            }
+        }
+    }
+
+    #[test]
+    fn one_stall_in_an_overload_does_not_pass_for_a_slow_disk() {
+        let mut node = Node::new(8.0, 2.0);
+        node.offer(16, 4000);
+        node.busy_until += 2500.0;
+        node.offer(16, 5000);
+        let outcome = node.offer(16, 5000);
+        assert!(outcome.slowest < 50, "{outcome:?}");
     }
 
     #[test]

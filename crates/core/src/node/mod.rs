@@ -107,6 +107,7 @@ impl<C: Client> Core<C> {
                 }
                 let stall = replica.stall().map(|stall| Waiting::Stalled(stall).to_string());
                 let awaits_leader = replica.misses_leader() || policy.is_unsettled();
+                admission.note_committed(replica.committed().index);
                 admission.tick(awaits_leader, stall.as_deref());
                 router.tick(replica);
             }
