@@ -105,7 +105,7 @@ the p50 / p99 in ms of the writes that were answered.
 | Three disks that are 85% full, and half of the values overwritten. This is the test in `by_value.rs` | 285.6 MB for 285.2 MB missed | | |
 | A return to 500 GB of sparse values with 80 million rows, at 10,000 writes/s on a very busy machine | 3.3 GB, nearly all of it tables and lists | 41 s | Not usable |
 | The same with 2 TB and 300 million rows, on a machine that also ran the test suite | 11.5 GB | 98 s | 1.7 / 25 |
-| The same at 40,000 writes/s, on the quiet VM | The run ended with an error after 120 s, whose text we did not keep. A full disk is our guess | | 5.2 / 375 |
+| The same at 40,000 writes/s, on the quiet VM | The run ended with an error after 120 s, whose text we did not keep. A full disk is our guess, which [smaller runs](../runs/return-to-a-sparse-state.md) support | | 5.2 / 375 |
 
 The latency under `transfer` is not the transfer's alone. The load of `return` is the same, and had 32 / 207 with no transfer running. Five nodes that
 overwrite cold keys, and so all collect garbage, probably need more than that one disk gives. We did not confirm that.
