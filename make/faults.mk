@@ -23,7 +23,7 @@ faults-churn: build
 faults-soak: build
 	$(FAULTS) run --seed $(SEED) --runs 200 --jobs 8 --out out/faults-soak
 
-# A thousand nodes, for two and a half minutes. It ran on 32 cores, in 22 GB. A node has about 40 threads, so kernel.pid_max must be above the usual 32,768.
+# A thousand nodes, for two and a half minutes. It ran on 32 cores, in 22 GB. A node and its disk have about 30 threads, so they just fit in the usual 32,768 thread ids.
 fleet: build
 	$(FAULTS) fleet --seed $(SEED) --clusters 200 --seconds 120 --rate 5
 

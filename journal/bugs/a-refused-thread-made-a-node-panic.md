@@ -8,10 +8,24 @@
 A pool of readers that was refused its first thread left the read waiting in silence, until another came.
 
 **Fix** A running node starts each blocking piece of work on a thread of its own, and a refusal fails only that piece, which is tried again. That includes looking up a
-member's name. The check of the blob files runs on the caller's thread if it must. Each pool of readers gets its first thread as the node starts.
+member's name. The check of the blob files runs on the caller's thread if it must. A pool of readers that is refused its first thread has its jobs done by one standby thread, which starts with the node.
 Before the two libraries start their threads, the node or the tool checks that it can have them, and otherwise exits with advice.
 
 **Tests** The tests in `cli/tests/e2e/threads.rs`, of which one is of `backup`, were seen to fail without the fix.
 
-**Cost** An idle node has seven more threads. A thread is started for each request of a transfer and each 128 KiB of a follower's catch-up, which was not measured. RocksDB opens a state's tables on one thread.
+**Cost** While threads are refused, a long range can hold up the reads and writes of pools that have none. A thread is started for each request of a transfer and each 128 KiB of a follower's catch-up, which was not measured. RocksDB opens a state's tables on one thread.
 It can still abort if another process takes the last threads just after the check, or if it is refused the one with which it waits out a full disk.
+
+## A thousand nodes did not fit
+
+**How it showed** `make fleet` needed about 40,000 thread ids. A small node had 34 threads or more, and its emulated disk has five.
+
+**Cause** Each of seven pools of readers kept every thread that it had ever needed, and at least one. Three client threads and the compactor slept for good on most nodes.
+
+**Fix** Those start when they are needed, and a reader ends after 5 s without a job. The main thread took over from the one that returned memory. An idle node has 23 threads.
+In a fleet of ten clusters, all processes together peaked at 2,037 threads before and at 1,538 after, which is 30,800 for 200 clusters.
+
+**Tests** `a_small_idle_node_has_at_most_22_threads_beside_those_for_clients` and `ranges_and_costly_writes_are_served_although_their_pools_are_refused_a_first_thread`
+in `cli/tests/e2e/threads.rs`. The second was seen to fail without the standby.
+
+**Cost** The first read or write after a pause of 5 s waits for a thread to start, which was not measured. No memory is returned while a node opens its files.

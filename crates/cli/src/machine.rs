@@ -6,7 +6,6 @@ use std::{fs, io};
 
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
-use tidemark_task::BackgroundTask;
 
 /// Most of what a node allocates is freed on another thread, which glibc's allocator does slowly.
 /// It replaces `malloc` too, so that what RocksDB has freed can be used again, and given back.
@@ -44,20 +43,16 @@ pub fn reserve_descriptors() {
     let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest.try_into().unwrap_or(0));
 }
 
-/// Starts the thread that decides when freed memory goes back to the system.
-pub fn watch_memory(limit_bytes: u64) -> io::Result<BackgroundTask> {
+/// Keeps deciding when freed memory goes back to the system.
+pub async fn watch_memory(limit_bytes: u64) {
     let cpu_time =
         || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
     let mut purger = Purger { limit_bytes, idle_for: Duration::ZERO };
-    BackgroundTask::spawn("purge", move |queue| {
-        loop {
-            let (before, pause) = (cpu_time(), purger.pause());
-            if queue.recv_timeout(pause).is_err() {
-                return;
-            }
-            purger.check(cpu_time().saturating_sub(before).div_duration_f64(pause));
-        }
-    })
+    loop {
+        let (before, pause) = (cpu_time(), purger.pause());
+        tokio::time::sleep(pause).await;
+        purger.check(cpu_time().saturating_sub(before).div_duration_f64(pause));
+    }
 }
 
 /// Decides when the allocator returns freed memory to the system.

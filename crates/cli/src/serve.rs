@@ -39,7 +39,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // Asked now, because once an upgrade has replaced the file, the answer names a deleted one.
     let program = std::env::current_exe().context("cannot find this program's own path")?;
 
-    let _purger = crate::machine::watch_memory(config.memory_limit_bytes)?;
     start_logging(&config);
     // The node checks this too, but a directory that it will refuse must keep even its permissions.
     formats::check_data_dir(&config.data_dir, Entries::Newest)?;
@@ -47,7 +46,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     crate::private::restrict_directory(&config.log_dir());
     crate::private::restrict_directory(&config.state_dir());
     let stop_request = StopRequest::listen().context("cannot handle signals")?;
-    let exit = tidemark_server::run(&config)?;
+    let exit =
+        tidemark_server::run(&config, crate::machine::watch_memory(config.memory_limit_bytes))?;
     messages::flush();
     match exit {
         Exit::Stopped => Ok(()),

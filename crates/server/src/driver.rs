@@ -97,7 +97,6 @@ impl Driver {
         mut inbox: mpsc::UnboundedReceiver<Event>,
         tick: Duration,
     ) -> Result<Exit, NodeError> {
-        self.readers.start()?;
         let mut ticks = tokio::time::interval(tick);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut events = Vec::new();

@@ -85,17 +85,19 @@ async fn a_node_exits_with_advice_unless_it_gets_all_the_threads_that_it_needs_t
 
 /// `make fleet` has 32,768 thread ids for 1,000 nodes, and for the 5 threads behind each node's disk.
 #[tokio::test]
-async fn a_small_idle_node_has_at_most_28_threads() {
+async fn a_small_idle_node_has_at_most_22_threads_beside_those_for_clients() {
     let mut cluster = Cluster::start(1, "").await;
-    let node = &mut cluster.nodes[0];
-    node.stop().await;
-    node.start();
-    node.await_status("readiness", |it| it.ready).await;
+    cluster.write(20, 1000).await;
+    cluster.assert_nothing_is_lost().await;
+    let node = &cluster.nodes[0];
     eventually("few threads", async || {
         let threads = fs::read_dir(format!("/proc/{}/task", node.pid())).unwrap().flatten();
         let names: Vec<_> =
             threads.flat_map(|it| fs::read_to_string(it.path().join("comm"))).collect();
-        if names.len() <= 28 { Ok(()) } else { Err(names) }
+        // These stay once a busy machine or a full disk has called for them.
+        let is_usual =
+            |name: &&String| !["clients-", "state-compactor"].iter().any(|it| name.starts_with(it));
+        if names.iter().filter(is_usual).count() <= 22 { Ok(()) } else { Err(names) }
     })
     .await;
 }

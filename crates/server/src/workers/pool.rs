@@ -4,7 +4,7 @@
 //! read. More threads are woken or started only when a read is slow or jobs have had to wait, so
 //! that reads from the disk run in parallel.
 //!
-//! A pool that has no thread, and is refused one, has its jobs done by the [`Standby`].
+//! A thread that has long been idle ends. A pool that has no thread, and is refused one, has its jobs done by the [`Standby`].
 
 use std::collections::VecDeque;
 use std::io;
@@ -20,6 +20,8 @@ use tidemark_task::{BackgroundTask, messages};
 
 /// A job that took longer than this went to the disk, and the next ones probably will.
 const SLOW: Duration = Duration::from_micros(100);
+/// A thread ends after it has had no job for this long.
+const IDLE_MAX: Duration = Duration::from_secs(5);
 /// The most results that a thread collects before it delivers them.
 const BATCH_MAX: usize = 32;
 
@@ -109,11 +111,6 @@ impl<W: Work> Pool<W> {
         Self { shared, unsubmitted: Vec::new() }
     }
 
-    /// Starts the first thread, which stays. The pool's jobs then never wait for those of another pool.
-    pub fn start(&self) -> io::Result<()> {
-        self.shared.add_thread(&mut self.shared.state.lock())
-    }
-
     /// Keeps a job for the next `submit`. The caller bounds how many it has outstanding.
     pub fn push(&mut self, job: W::Job) {
         self.unsubmitted.push(job);
@@ -197,6 +194,7 @@ impl<W: Work> Shared<W> {
         let (me, mut outputs, mut oldest) = (thread::current(), Vec::new(), None);
         let lane = self.watchdog.lane(Stall::Reading, self.job_ticks_max);
         let mut now = Instant::now();
+        let mut idle_since = now;
         loop {
             let mut state = self.state.lock();
             let job = state.jobs.pop_front();
@@ -204,14 +202,26 @@ impl<W: Work> Shared<W> {
                 if state.closed {
                     return;
                 }
-                if !state.idle.iter().any(|idle| idle.id() == me.id()) {
-                    state.idle.push(me.clone());
+                match state.idle.iter().position(|idle| idle.id() == me.id()) {
+                    None => {
+                        state.idle.push(me.clone());
+                        idle_since = now;
+                    }
+                    // Nobody counts on it, since it is taken from that list before it is woken.
+                    Some(at) if now - idle_since >= IDLE_MAX => {
+                        state.idle.remove(at);
+                        state.threads -= 1;
+                        return;
+                    }
+                    Some(_) => {}
                 }
                 drop(state);
-                thread::park();
+                thread::park_timeout(IDLE_MAX);
                 now = Instant::now();
                 continue;
             }
+            // A thread that has woken by itself is still listed.
+            state.idle.retain(|idle| idle.id() != me.id());
             let has_backlog = state.jobs.len() > BATCH_MAX && state.threads - state.idle.len() < 2;
             state.last_activity = now;
             drop(state);

@@ -101,12 +101,6 @@ impl Readers {
         })
     }
 
-    /// Starts one thread in each of the two pools that ordinary calls need. The others get theirs with their first job.
-    pub fn start(&self) -> std::io::Result<()> {
-        self.narrow_prefetchers.start()?;
-        self.keys.start()
-    }
-
     /// Reads the rows that a write depends on. Even a row in memory is read on another thread,
     /// because any read may take RocksDB's mutex, which RocksDB sometimes holds across I/O.
     pub fn prefetch(&mut self, evaluation: Evaluation) {
