@@ -49,3 +49,10 @@ On a shared machine with 32 cores, the four seeds kept every promise. We then pl
 |---|---|---|
 | 500 | 0.3 s | All 26 losses of the leader passed. |
 | 5,000 | 1.3 to 2.1 s | **Seed 850302 failed,** with 476 writes. It served about 100 writes/s and reached term 82. Its nodes refused writes as overload, and also for lack of room while they had no leader. |
+
+**This is open.** It breaks the promise that a write through another node succeeds when the leader is lost (D24 of [the list](../../testing/outside/PROMISES.md)), since a refusal is none of its five exceptions.
+No answer was wrong. A node that is not run for an election timeout looks like a paused one, so the others must replace it. Meanwhile a node's memory is bounded, so it must refuse writes or stop reading them, and
+clients that do not wait for answers then miss their deadlines. `a_node_refuses_nothing_however_long_a_change_of_leader_takes` is expected to fail. It shows the refusals, and not the elections.
+
+The seeds 850103 to 850105, with `--rate 1000 --sizes churn`, fail `leader-loss` too. The runner gives their nodes buffers of 64 MiB, which such values fill during an election. All three
+still failed on a machine with a load average of 300, where we could not tell that cause from a lack of CPU.

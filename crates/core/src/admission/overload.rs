@@ -640,6 +640,18 @@ mod tests {
         }
     }
 
+    /// A known issue: a node has room for 6,144 writes to wait, and a starved cluster can need seconds to elect.
+    #[test]
+    #[should_panic(expected = "refused while no leader was known")]
+    fn a_node_refuses_nothing_however_long_a_change_of_leader_takes() {
+        let mut node = Node::new(8.0, 2.0);
+        for _ in 0..200 {
+            node.busy_until = node.now as f64 + 60_000.0;
+            node.limit.set_leader(None, false);
+            assert_eq!(node.offer(2, 25).refused, 0, "refused while no leader was known");
+        }
+    }
+
     #[test]
     fn an_overload_outlasts_a_leader_that_gives_way_to_escape_it() {
         let mut node = Node::new(1.0, 2.0);
