@@ -109,7 +109,8 @@ impl Rounds {
     fn tick(&mut self, clock: Duration, has_open_writes: bool) {
         if std::mem::take(&mut self.has_moved) {
             self.latest.rotate_right(1);
-            self.latest[0] = self.still.take().map_or(Duration::ZERO, |(from, to)| to - from);
+            self.latest[0] =
+                self.still.take().map_or(Duration::ZERO, |(from, to)| to.saturating_sub(from));
         } else {
             let since = self.still.map_or(clock, |(from, _)| from);
             self.still = has_open_writes.then_some((since, clock));
