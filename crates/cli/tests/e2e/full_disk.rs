@@ -613,19 +613,26 @@ async fn no_node_is_ready_once_full_disks_have_stopped_even_the_deletes() {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
     };
-    let delete_or_find_nobody_ready = async |first: usize| {
-        let deletes: Vec<_> = (first..first + 100).map(|it| TxnOp::delete(key(it), None)).collect();
-        let mut client = client.kv_client();
-        let delete = client.txn(Txn::new().and_then(deletes));
-        if let Ok(Ok(_)) = tokio::time::timeout(Duration::from_secs(3), delete).await {
-            return Ok(ControlFlow::Continue(()));
-        }
-        for node in &cluster.nodes {
+    let mut clients = Vec::new();
+    for node in &cluster.nodes {
+        clients.push(node.connect().await);
+    }
+    let ready_node = async || {
+        for (number, node) in cluster.nodes.iter().enumerate() {
             if let Ok((200, _)) = node.get("/readyz").await {
-                return Err(format!("{} is ready", node.name));
+                return Some(number);
             }
         }
-        Ok(ControlFlow::Break(()))
+        None
+    };
+    let delete_or_find_nobody_ready = async |first: usize| {
+        let deletes: Vec<_> = (first..first + 100).map(|it| TxnOp::delete(key(it), None)).collect();
+        let mut client = clients[ready_node().await.unwrap_or(0)].kv_client();
+        let delete = client.txn(Txn::new().and_then(deletes));
+        match tokio::time::timeout(Duration::from_secs(3), delete).await {
+            Ok(Ok(_)) => Ok(ControlFlow::Continue(())),
+            failed => ready_node().await.map_or(Ok(ControlFlow::Break(())), |it| Err((it, failed))),
+        }
     };
     let delete_all = async {
         for first in (0..KEYS).step_by(100) {
