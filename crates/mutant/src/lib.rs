@@ -212,6 +212,10 @@ declare_mutants! {
     IgnoreAgeOfProcess,
     /// After a reboot, a late message from before a member's rollback is taken for a later process's.
     ForgetOpensAtReboot,
+    /// A former leader never compares its uncommitted proposals with the other members' entries.
+    NeverCompareEntries,
+    /// A leader goes on although a member has more entries of its term than it has itself.
+    IgnoreLongerLog,
     /// An empty disk comes back under the id of the one that it replaces.
     ReuseDiskId,
     /// A leader evaluates requests before it has applied its own first entry.

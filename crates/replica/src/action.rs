@@ -24,7 +24,7 @@ pub enum Action {
         /// The end of the new range, as far as it is still in memory. The rest is in the log.
         entries: Vec<Entry>,
     },
-    /// Read old entries for a follower, and pass them to `Replica::handle_log_read`.
+    /// Read old entries, for a follower or to compare logs, and pass them to `Replica::handle_log_read`.
     ReadLog {
         /// The first index wanted.
         from: Index,

@@ -134,6 +134,9 @@ pub struct Identity {
     /// How the other members' clocks have stood to this machine's.
     #[serde(default)]
     pub(crate) clocks: Clocks,
+    /// The last of the entries that opened the last term which this disk has led.
+    #[serde(default)]
+    pub(crate) last_opening: Option<Position>,
     /// The terms of the committed entries. Only a strict node keeps them.
     #[serde(default)]
     pub(crate) history: History,
@@ -194,6 +197,7 @@ impl Identity {
             witnessed: BTreeMap::new(),
             starts: Vec::new(),
             clocks: Clocks::default(),
+            last_opening: None,
             history: History::default(),
             committed: Position::default(),
             losses: Losses::default(),
@@ -333,7 +337,7 @@ mod tests {
             r#""unconfirmed":true,"adopted_in_boot":5,"#,
             r#""witnessed":{"8":{"boot":1,"tick":5,"opens":2,"ballot":[3,true],"settled":4}},"#,
             r#""starts":[],"clocks":{"boot":1,"members":{"8":{"ours":2,"theirs":{"boot":3,"millis":4,"age_millis":1},"opens":2}}},"#,
-            r#""history":[{"term":0,"index":0}],"#,
+            r#""last_opening":{"term":1,"index":1},"history":[{"term":0,"index":0}],"#,
             r#""committed":{"term":1,"index":1},"losses":[{"from":2,"through":3}],"#,
             r#""seed":{"cluster_id":2,"last":{"term":1,"index":2},"first_lost":2,"root":3,"#,
             r#""earlier_losses":[]},"seed_heard":null,"halt":{"Replaced":"n1"},"renewal":"NewId"}"#,

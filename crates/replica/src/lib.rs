@@ -58,6 +58,7 @@ mod election;
 mod fence;
 mod fetch;
 mod fitness;
+mod fork;
 mod headway;
 mod health;
 mod history;

@@ -49,6 +49,21 @@ pub(crate) struct Claim {
     pub has_leader: bool,
 }
 
+/// A hash of one entry, by which two logs are compared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Sample {
+    pub position: Position,
+    /// Absent if the log lacks that entry, or cannot read it.
+    pub hash: Option<u64>,
+}
+
+impl Sample {
+    /// Whether two samples of one position are known to be of different entries.
+    pub fn differs_from(self, other: Self) -> bool {
+        self.hash.zip(other.hash).is_some_and(|(ours, theirs)| ours != theirs)
+    }
+}
+
 /// One node's account of itself, made for one other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(clippy::struct_excessive_bools, reason = "they are independent facts")]
@@ -110,6 +125,10 @@ pub(crate) struct PeerStatus {
     pub clock: Reading,
     /// The addressee's monotonic clock in the status of `echo`, in milliseconds.
     pub echoed_clock: u64,
+    /// The end of the sender's log, while it ignores the addressee for want of a [sample](crate::fork).
+    pub sample_wanted: Option<Position>,
+    /// The answer, if the addressee has asked for one.
+    pub sample: Option<Sample>,
 }
 
 impl PeerStatus {
@@ -154,6 +173,8 @@ impl PeerStatus {
             directive: None,
             clock: Reading::default(),
             echoed_clock: 0,
+            sample_wanted: None,
+            sample: None,
         }
     }
 }

@@ -10,6 +10,7 @@ use super::Replica;
 use crate::consensus::RaftRole;
 use crate::context::{Context, Urgency};
 use crate::doubt::{CatchUpTarget, Doubt};
+use crate::fork::Verdict;
 use crate::lost_time::{Finding, Reading};
 use crate::message::{Body, Content, RaftMessage, position};
 use crate::status::{LeaderDirective, PeerStatus, Stamp};
@@ -36,6 +37,7 @@ impl Replica {
                 }
                 if is_for_us
                     && self.takes_part()
+                    && self.fork_check.has_passed(&self.cx, (from, opens))
                     && self.note_opens(from, opens)
                     && self.cx.is_in_touch_with(from)
                 {
@@ -229,7 +231,8 @@ impl Replica {
         }
         // A catch-up target must lie past everything that has been proposed so far.
         self.reconcile();
-        let Self { cx, state, rollback, leadership, .. } = self;
+        let Self { cx, state, rollback, leadership, fork_check, .. } = self;
+        let sample = fork_check.answer_for(cx, to);
         let echo = cx.peers.stamp(to);
         let status = PeerStatus {
             stamp: Stamp { disk: cx.disk(), process: rollback.process(), tick: cx.now },
@@ -272,6 +275,8 @@ impl Replica {
                 .and_then(|echo| leadership.as_mut()?.directive_for(cx, state, echo.disk)),
             clock: cx.reading(),
             echoed_clock: cx.peers.clock(to),
+            sample_wanted: fork_check.question_for(cx, to),
+            sample,
         };
         cx.actions.push(Action::Send(to.clone(), Message(Body::Status(Box::new(status)))));
     }
@@ -282,6 +287,12 @@ impl Replica {
             || !self.exchange.admit(&mut self.cx, from, &status)
         {
             return;
+        }
+        self.reconcile();
+        match self.fork_check.compare(&mut self.cx, from, &status) {
+            Verdict::Passed => {}
+            Verdict::Pending => return,
+            Verdict::Forked => return self.handle_fork(from),
         }
         let mut replies_at_once = self.cx.peers.note_stamp(from, status.stamp, status.clock.millis);
         if replies_at_once {

@@ -27,6 +27,7 @@ use crate::election::Election;
 use crate::fence::Fence;
 use crate::fetch::Fetch;
 use crate::fitness::Fitness;
+use crate::fork::ForkCheck;
 use crate::headway::Headway;
 use crate::log_writer::{LogWriter, NewEntries};
 use crate::outbox::Outbox;
@@ -51,8 +52,8 @@ pub struct Replica {
     election: Election,
     /// Present while this node leads.
     leadership: Option<Leadership>,
-    /// The last of the entries that opened the last term which this process has led.
-    last_opening: Option<Position>,
+    /// The last term that this process has led.
+    led_term: Option<Term>,
     /// The last target that a leader has named for this process.
     target: Option<CatchUpTarget>,
     term_checks: FollowerChecks,
@@ -63,6 +64,7 @@ pub struct Replica {
     state: StateTracker,
     fetch: Fetch,
     audit: Audit,
+    fork_check: ForkCheck,
     fitness: Fitness,
     headway: Headway,
 }
@@ -82,7 +84,7 @@ impl Replica {
             outbox: Outbox::default(),
             election,
             leadership: None,
-            last_opening: None,
+            led_term: None,
             target: None,
             term_checks: FollowerChecks::new(rollback.process()),
             exchange: StatusExchange::default(),
@@ -92,6 +94,7 @@ impl Replica {
             state: StateTracker::new(state.applied.index),
             fetch: Fetch::default(),
             audit: Audit::default(),
+            fork_check: ForkCheck::default(),
             fitness: Fitness::default(),
             headway: Headway::default(),
             rng,
@@ -173,6 +176,9 @@ impl Replica {
     /// Moves everything that the host must now do to the end of `actions`.
     pub fn poll(&mut self, actions: &mut Vec<Action>) {
         self.reconcile();
+        if self.fork_check.take_news() {
+            self.exchange.request_broadcast();
+        }
         if self.exchange.take_broadcast_request() {
             for name in self.addresses().keys() {
                 self.send_status(name, None);
@@ -209,7 +215,9 @@ impl Replica {
             let opening = Position { term, index: leadership.opening() };
             self.target = Some(CatchUpTarget::new(term, opening));
             self.leadership = Some(leadership);
-            self.last_opening = Some(opening);
+            self.led_term = Some(term);
+            self.cx.identity.last_opening = Some(opening);
+            self.cx.request_save(Urgency::Prompt);
         }
     }
 

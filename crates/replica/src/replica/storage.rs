@@ -7,7 +7,7 @@ use tidemark_mutant::mutant;
 use super::Replica;
 use crate::consensus::RaftRole;
 use crate::context::Urgency;
-use crate::{Membership, Space, Stall, doubt, quorum};
+use crate::{Membership, Rejoin, Space, Stall, doubt, fork, quorum};
 
 /// The log.
 impl Replica {
@@ -35,6 +35,7 @@ impl Replica {
     /// they could not be read.
     pub fn handle_log_read(&mut self, from: Index, entries: Vec<Entry>) {
         self.reconcile();
+        self.fork_check.handle_log_read(from, &entries);
         if let Some(leadership) = &mut self.leadership {
             leadership.handle_log_read(&mut self.cx, &self.state, from, entries);
         }
@@ -91,11 +92,27 @@ impl Replica {
     pub(super) fn give_up_own_proposals(&mut self) {
         mutant!(KeepProposalsAfterLostTime => return);
         self.reconcile();
-        let Some(opening) = self.last_opening.filter(|it| it.term == self.term()) else { return };
-        let from = opening.index.max(self.cx.raft.commit_index()) + 1;
-        if from <= self.cx.last().index && !self.cx.has_withdrawn() {
+        let may_remove = self.led_term == Some(self.term()) && !self.cx.has_withdrawn();
+        if let Some(from) = fork::first_own_proposal(&self.cx).filter(|_| may_remove) {
             self.truncate_tail(from);
         }
+    }
+
+    /// A node that has [forked](crate::fork) its term gives way to the others' entries, which may be committed.
+    ///
+    /// It cannot tell where the fork begins, so it may remove entries that it has been counted for. That
+    /// makes it an old copy of itself, and it saves that it is unconfirmed before it removes any.
+    pub(super) fn handle_fork(&mut self, witness: &str) {
+        self.cx.identity.doubt.note_reboot();
+        self.cx.request_save(Urgency::Binding);
+        if let Some(from) = fork::first_own_proposal(&self.cx) {
+            self.truncate_tail(from);
+        }
+        let why = format!(
+            "{witness} has an entry that this node has proposed and forgotten, so this machine was \
+             restored from a snapshot"
+        );
+        self.rejoin(Rejoin::Unconfirmed, &why);
     }
 
     fn truncate_tail(&mut self, from: Index) {

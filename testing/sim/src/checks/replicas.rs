@@ -114,6 +114,12 @@ impl ReplicaChecker<'_> {
         if now == before {
             return Ok(());
         }
+        if let Some(fork) = self.machines[machine].fork {
+            let is_elected = now.leads.is_some() && now.leads != before.leads;
+            require!(!is_elected, OneHistory, "n{machine} is elected with a second entry {fork}");
+            let commits = now.committed.index >= fork;
+            require!(!commits, OneHistory, "n{machine} commits a second entry {fork}");
+        }
         if let Some(term) = now.leads.filter(|_| now.leads != before.leads) {
             self.check_election(process, term)?;
         }

@@ -105,9 +105,6 @@ impl World {
 
     pub fn boot(&mut self, machine: usize) -> Checked {
         self.machines[machine].boot_at = None;
-        if let Some(fork) = self.machines[machine].fork {
-            return broken!(OneHistory, "n{machine} starts with a second entry {fork} of one term");
-        }
         let now = self.now();
         if self.disks.apply_pending(machine, now, &self.plan, &mut self.rng) {
             self.history.note_possible_loss(machine, now);
@@ -167,6 +164,7 @@ impl World {
         self.note_found(machine, &found, start);
         let (meta, terms, disk) = (start.meta(), found.terms.clone(), start.identity.disk);
         let log = found.accept_stepped(meta.clone())?;
+        self.machines[machine].fork.take_if(|fork| *fork > terms.last().index);
         self.history.note_durable(disk, terms.last());
         self.disks[machine].finish_boot(&start.identity, &meta, terms.last());
         if self.disks[machine].is_rolled_back() {

@@ -44,8 +44,8 @@ impl World {
             Op::Append(entries) => {
                 for entry in entries {
                     let noted = self.history.note_entry(process.last, entry, self.now());
-                    if noted.is_err() && process.is_restored && process.core.replica().is_leader() {
-                        // It cannot know better. But no other log, and no later process, may have this.
+                    if noted.is_err() && process.restored_as_leader_of == Some(entry.term) {
+                        // It cannot know better. But no other log may have this, and no commit or election.
                         self.machines[machine].fork.get_or_insert(entry.index);
                     } else {
                         noted?;

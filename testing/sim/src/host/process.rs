@@ -11,7 +11,7 @@ use tidemark_core::{
     PeerMessage, Read,
 };
 use tidemark_kv::Cost;
-use tidemark_log::{Index, Position, Step, SteppedLog};
+use tidemark_log::{Index, Position, Step, SteppedLog, Term};
 use tidemark_replica::{Pledge, SeededNode, Space, Stall};
 
 use crate::agenda::{TICK, Time, as_duration};
@@ -111,8 +111,8 @@ pub struct Process {
     pub is_misconfigured: bool,
     /// It has been paused for a long time, and has yet to be told.
     pub has_stood_still: bool,
-    /// It goes on from an image of its machine.
-    pub is_restored: bool,
+    /// It goes on from an image of its machine, in which it led this term.
+    pub restored_as_leader_of: Option<Term>,
     lanes: Lanes,
     /// Whether a [`Work::Poll`] is on the agenda.
     polling: bool,
@@ -138,7 +138,7 @@ impl Process {
             log_threads: LogThreads::default(),
             is_misconfigured: false,
             has_stood_still: false,
-            is_restored: false,
+            restored_as_leader_of: None,
             lanes: Lanes::new(),
             polling: false,
             links: MachineSet::NONE,

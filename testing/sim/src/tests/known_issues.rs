@@ -5,6 +5,7 @@
 use tidemark_log::Index;
 use tidemark_log::Mode::Strict;
 
+use super::restores::restore_leader_and_write;
 use super::scenario::{A_WHILE, heals};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
@@ -38,39 +39,37 @@ fn a_restore_that_looks_exactly_like_a_pause_loses_no_write() {
     (0..12).try_for_each(run).unwrap();
 }
 
-/// The power fails before any witness has saved what it saw.
+/// The first entry at that position never committed, and its one other holder is away during the election.
 #[test]
-#[should_panic(expected = "which are not the committed ones")]
-fn a_leader_that_is_restored_before_the_others_boot_keeps_no_fork() {
+#[should_panic(expected = "is elected with a second entry")]
+fn a_restored_leader_is_not_elected_with_a_fork_of_an_uncommitted_entry() {
     heals(&Plan::plain(Strict, 5), |world| {
-        let ([leader, b, c, d, e], mut images) = world.rest_and_take_images()?;
-        world.write(leader, 3)?;
-        world.switch_off(&[leader, b, c, d, e])?;
-        world.restore(leader, &mut images)?;
-        for _ in 0..5 {
-            world.request(leader, RequestKind::Put);
-        }
-        world.run_for(3 * A_WHILE)?;
-        world.restart(&[b, c, d, e], Stop::PowerLoss, &[])?;
+        let ([leader, holder, behind @ ..], mut images) = world.rest_and_take_images::<5>()?;
+        world.isolate(&behind);
+        world.request(leader, RequestKind::Put);
+        world.run_for(2 * TICK)?;
+        world.switch_off(&[leader, holder])?;
+        world.switch_off(&behind)?;
+        restore_leader_and_write(world, leader, &mut images)?;
+        world.run_for(A_WHILE)?;
+        world.isolate_only(&[]);
+        world.restart(&behind, Stop::PowerLoss, &[])?;
         world.run_for(2 * A_WHILE)
     });
 }
 
-/// The process that made the fork is gone before anything shows the restore, so nothing removes it.
+/// The follower starts while the restored leader still leads, and has neither a clock nor an entry to compare.
 #[test]
-#[should_panic(expected = "starts with a second entry")]
-fn a_restored_leader_that_crashes_before_it_hears_anyone_keeps_no_fork() {
-    heals(&Plan::plain(Strict, 5), |world| {
-        let ([leader, ..], mut images) = world.rest_and_take_images()?;
+#[should_panic(expected = "two logs differ")]
+fn a_lagging_follower_that_boots_just_after_a_restore_stores_no_fork() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let ([leader, holder, behind], mut images) = world.rest_and_take_images()?;
+        world.isolate(&[behind]);
         world.write(leader, 3)?;
-        world.isolate(&[leader]);
-        world.restore(leader, &mut images)?;
-        for _ in 0..5 {
-            world.request(leader, RequestKind::Put);
-        }
-        world.run_for(2 * TICK)?;
-        world.restart(&[leader], Stop::Kill, &[])?;
+        world.switch_off(&[leader, holder, behind])?;
         world.isolate_only(&[]);
-        world.run_for(2 * A_WHILE)
+        restore_leader_and_write(world, leader, &mut images)?;
+        world.restart(&[behind], Stop::PowerLoss, &[])?;
+        world.run_for(A_WHILE)
     });
 }

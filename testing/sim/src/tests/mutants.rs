@@ -119,8 +119,11 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
             membership::a_voter_that_holds_two_changes_does_not_campaign_among_the_voters_from_before_both
         }
         Mutant::EndDoubtBeforeDurable => doubt::a_doubt_lasts_until_the_entries_that_end_it_are_durable,
+        Mutant::NeverCompareEntries => restores::a_restored_leader_that_crashes_before_it_hears_anyone_keeps_no_fork,
+        Mutant::IgnoreLongerLog => restores::a_restored_leader_stops_leading_when_it_meets_entries_that_it_has_forgotten,
         Mutant::IgnoreLostTime => restores::one_machine_that_is_restored_with_its_memory_loses_no_write,
-        Mutant::HearAfterSilence | Mutant::KeepProposalsAfterLostTime => restores::a_leader_that_is_restored_with_its_memory_gives_no_index_to_a_second_write,
+        Mutant::KeepProposalsAfterLostTime => restores::a_leader_that_has_lost_time_is_not_elected_with_its_proposals,
+        Mutant::HearAfterSilence => restores::a_leader_that_is_restored_with_its_memory_gives_no_index_to_a_second_write,
         Mutant::FenceByNameAlone => rehearsals::a_successor_that_was_found_under_a_future_members_name_halts_nobody,
         Mutant::LiftHaltOnAnyChange => rehearsals::a_halt_ends_when_that_member_turns_out_to_be_removed_and_after_no_other_change,
         Mutant::IgnoreRefusedCallers => recovery::no_cluster_is_made_from_a_seed_beside_a_live_one_whose_calls_it_refuses,

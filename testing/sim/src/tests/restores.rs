@@ -1,11 +1,13 @@
 //! One machine is restored from a snapshot with its memory, and nobody who is up can expose it.
 
+use fastrand::Rng;
 use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_log::{Index, Position};
 use tidemark_mutant::Mutant;
+use tidemark_replica::ELECTION_TICKS;
 
 use super::doubt::catches;
-use super::scenario::{A_WHILE, Scenario, breaks, heals, is_append};
+use super::scenario::{A_WHILE, Scenario, heals, is_append};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
@@ -15,17 +17,17 @@ use crate::violation::{Checked, Promise, require};
 use crate::world::World;
 
 impl World {
-    /// Lets five machines come to rest. Returns them, the leader first, with an image of them all.
+    /// Lets the machines come to rest. Returns them, the leader first, with an image of them all.
     ///
     /// The same seed gives the same run, so a second world that stops here holds exact images.
-    pub fn rest_and_take_images(&mut self) -> Checked<([usize; 5], Self)> {
+    pub fn rest_and_take_images<const N: usize>(&mut self) -> Checked<([usize; N], Self)> {
         let mut images = Self::new(self.plan.clone());
         images.clients.stop();
         while images.steps() < self.steps() {
             images.step()?;
         }
         for world in [&mut *self, &mut images] {
-            world.come_to_rest::<5>()?;
+            world.come_to_rest::<N>()?;
             world.run_for(A_WHILE)?;
         }
         Ok((self.leader_first(), images))
@@ -39,13 +41,16 @@ impl World {
         self.take_machines(images, &[machine]);
         self.machines[machine].was_restored = true;
         self.machines[machine].lost_time = self.now() - images_at;
-        self.machines[machine].process.as_mut().expect("the image runs").is_restored = true;
+        let process = self.machines[machine].process.as_mut().expect("the image runs");
+        let replica = process.core.replica();
+        process.restored_as_leader_of = replica.is_leader().then(|| replica.term());
         Ok(())
     }
 }
 
 fn follower_meets_two_behind(world: &mut World, restarts: bool) -> Checked {
-    let ([leader, holder, restored, behind @ ..], mut images) = world.rest_and_take_images()?;
+    let ([leader, holder, restored, behind @ ..], mut images) =
+        world.rest_and_take_images::<5>()?;
     world.isolate(&behind);
     world.write(leader, 3)?;
     world.switch_off(&[leader, holder])?;
@@ -78,7 +83,8 @@ pub fn one_machine_that_is_restored_with_its_memory_loses_no_write() {
 #[test]
 pub fn a_leader_that_is_restored_with_its_memory_gives_no_index_to_a_second_write() {
     let scenario: Scenario = |world| {
-        let ([leader, first, second, behind @ ..], mut images) = world.rest_and_take_images()?;
+        let ([leader, first, second, behind @ ..], mut images) =
+            world.rest_and_take_images::<5>()?;
         world.isolate(&behind);
         world.write(leader, 3)?;
         world.switch_off(&[first, second])?;
@@ -90,12 +96,29 @@ pub fn a_leader_that_is_restored_with_its_memory_gives_no_index_to_a_second_writ
         world.run_for(A_WHILE)?;
         bring_back(world, first)
     };
-    let plan = Plan::plain(Strict, 5);
-    catches(Mutant::HearAfterSilence, Promise::OneHistory, &plan, scenario);
-    breaks(Promise::OneHistory, Mutant::KeepProposalsAfterLostTime, &plan, scenario);
+    catches(Mutant::HearAfterSilence, Promise::OneHistory, &Plan::plain(Strict, 5), scenario);
 }
 
-fn restore_leader_and_write(world: &mut World, leader: usize, images: &mut World) -> Checked {
+/// The only other holder of the first entry is away, so there is nothing to compare the second with.
+#[test]
+pub fn a_leader_that_has_lost_time_is_not_elected_with_its_proposals() {
+    let plan = Plan::plain(Strict, 5);
+    catches(Mutant::KeepProposalsAfterLostTime, Promise::OneHistory, &plan, |world| {
+        let ([leader, holder, behind @ ..], mut images) = world.rest_and_take_images::<5>()?;
+        world.isolate(&behind);
+        world.request(leader, RequestKind::Put);
+        world.run_for(2 * TICK)?;
+        world.switch_off(&[leader, holder])?;
+        world.restart(&behind[..1], Stop::PowerLoss, &[])?;
+        restore_leader_and_write(world, leader, &mut images)?;
+        world.run_for(4 * TICK)?;
+        world.isolate_only(&[]);
+        world.run_for(2 * A_WHILE)?;
+        bring_back(world, holder)
+    });
+}
+
+pub fn restore_leader_and_write(world: &mut World, leader: usize, images: &mut World) -> Checked {
     world.restore(leader, images)?;
     for _ in 0..5 {
         world.request(leader, RequestKind::Put);
@@ -107,7 +130,8 @@ fn restore_leader_and_write(world: &mut World, leader: usize, images: &mut World
 pub fn members_that_have_rebooted_show_a_restored_leader_that_it_has_lost_time() {
     let plan = Plan::plain(Strict, 5);
     catches(Mutant::IgnoreAgeOfProcess, Promise::OneHistory, &plan, |world| {
-        let ([leader, first, second, behind @ ..], mut images) = world.rest_and_take_images()?;
+        let ([leader, first, second, behind @ ..], mut images) =
+            world.rest_and_take_images::<5>()?;
         world.switch_off(&behind)?;
         world.write(leader, 3)?;
         world.switch_off(&[leader, first, second])?;
@@ -119,7 +143,7 @@ pub fn members_that_have_rebooted_show_a_restored_leader_that_it_has_lost_time()
     });
     // The first member that it hears has rebooted, and may lead a later term.
     heals(&plan, |world| {
-        let ([leader, rebooted, ..], mut images) = world.rest_and_take_images()?;
+        let ([leader, rebooted, ..], mut images) = world.rest_and_take_images::<5>()?;
         world.write(leader, 3)?;
         world.switch_off(&[leader])?;
         world.run_for(A_WHILE)?;
@@ -258,4 +282,104 @@ fn a_leader_that_is_restored_with_a_write_in_flight_keeps_it() {
         world.run_for(3 * A_WHILE)
     };
     (0..12).try_for_each(run).unwrap();
+}
+
+/// The power fails before any witness has saved what it saw.
+#[test]
+fn a_leader_that_is_restored_before_the_others_boot_keeps_no_fork() {
+    catches(Mutant::NeverCompareEntries, Promise::OneHistory, &Plan::plain(Strict, 5), |world| {
+        let ([leader, b, c, d, e], mut images) = world.rest_and_take_images()?;
+        world.write(leader, 3)?;
+        world.switch_off(&[leader, b, c, d, e])?;
+        world.restore(leader, &mut images)?;
+        for _ in 0..5 {
+            world.request(leader, RequestKind::Put);
+        }
+        world.run_for(3 * A_WHILE)?;
+        world.restart(&[b, c, d, e], Stop::PowerLoss, &[])?;
+        world.run_for(2 * A_WHILE)
+    });
+}
+
+/// The process that made the fork is gone before anything shows the restore, so only the entries can.
+#[test]
+pub fn a_restored_leader_that_crashes_before_it_hears_anyone_keeps_no_fork() {
+    catches(Mutant::NeverCompareEntries, Promise::OneHistory, &Plan::plain(Strict, 5), |world| {
+        let ([leader, ..], mut images) = world.rest_and_take_images::<5>()?;
+        world.write(leader, 3)?;
+        world.isolate(&[leader]);
+        world.restore(leader, &mut images)?;
+        for _ in 0..5 {
+            world.request(leader, RequestKind::Put);
+        }
+        world.run_for(2 * TICK)?;
+        world.restart(&[leader], Stop::Kill, &[])?;
+        world.isolate_only(&[]);
+        world.run_for(2 * A_WHILE)
+    });
+}
+
+#[test]
+pub fn a_restored_leader_stops_leading_when_it_meets_entries_that_it_has_forgotten() {
+    catches(Mutant::IgnoreLongerLog, Promise::OneHistory, &Plan::plain(Strict, 3), |world| {
+        let ([leader, b, c], mut images) = world.rest_and_take_images()?;
+        world.write(leader, 3)?;
+        world.switch_off(&[leader, b, c])?;
+        world.restore(leader, &mut images)?;
+        world.restart(&[b, c], Stop::PowerLoss, &[])?;
+        world.run_for(TICK)?;
+        world.request(leader, RequestKind::Put);
+        world.run_for(2 * A_WHILE)
+    });
+}
+
+/// The leader commits some writes, is restored, and takes others. The seed chooses who lags, who loses
+/// power, whether the leader then crashes, and whom it meets first.
+///
+/// The first writes commit, and no node starts while the restored leader still leads. Each of the two
+/// other cases is a known issue, and has a test of its own.
+fn restore_at_random<const N: usize>(world: &mut World) -> Checked {
+    let rng = &mut Rng::with_seed(world.plan.seed);
+    let (all, mut images) = world.rest_and_take_images::<N>()?;
+    let (leader, others) = (all[0], &all[1..]);
+    let some = |rng: &mut Rng| -> Vec<usize> {
+        let share = rng.u8(..5);
+        others.iter().copied().filter(|_| rng.u8(..4) < share).collect()
+    };
+    let pause = |rng: &mut Rng| {
+        let longest = [2 * TICK, 30 * TICK, 2 * A_WHILE][rng.usize(..3)];
+        rng.u64(1..longest)
+    };
+    world.isolate(&others[..rng.usize(..=N / 2)]);
+    world.write(leader, rng.usize(1..7))?;
+    let off = some(rng);
+    world.switch_off(&off)?;
+    world.switch_off(&[leader])?;
+    world.isolate_only(&[leader]);
+    world.run_for(pause(rng))?;
+    world.restore(leader, &mut images)?;
+    for &machine in &off {
+        world.boot_after(machine, 3 * ELECTION_TICKS * TICK + pause(rng));
+    }
+    if rng.bool() {
+        world.isolate_only(&some(rng));
+    }
+    for _ in 0..rng.u8(1..7) {
+        world.request(leader, RequestKind::Put);
+        world.run_for(rng.u64(1..2 * TICK))?;
+    }
+    world.run_for(pause(rng))?;
+    if let Some(how) = [None, Some(Stop::Kill), Some(Stop::PowerLoss)][rng.usize(..3)] {
+        world.restart(&[leader], how, &[])?;
+    }
+    world.isolate_only(&some(rng));
+    world.run_for(2 * A_WHILE)?;
+    world.isolate_only(&[]);
+    world.run_for(2 * A_WHILE)
+}
+
+#[test]
+fn a_restored_leader_keeps_no_fork_whoever_crashes_or_lags() {
+    heals(&Plan::plain(Strict, 3), restore_at_random::<3>);
+    heals(&Plan::plain(Strict, 5), restore_at_random::<5>);
 }
