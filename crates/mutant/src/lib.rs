@@ -210,8 +210,8 @@ declare_mutants! {
     AppendBeforeAnswer,
     /// A member that has rebooted never shows that a node has lost time.
     IgnoreAgeOfProcess,
-    /// After a reboot, a late message from before a member's rollback is taken for a later process's.
-    ForgetOpensAtReboot,
+    /// A late message from before a member's rollback, or one from its clone, is taken for a later process's.
+    BelieveAgeOfAnyCopy,
     /// A former leader never compares its uncommitted proposals with the other members' entries.
     NeverCompareEntries,
     /// A leader goes on although a member has more entries of its term than it has itself.

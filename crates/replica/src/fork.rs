@@ -19,6 +19,7 @@ use crate::action::Action;
 use crate::consensus::RaftRole;
 use crate::context::Context;
 use crate::ids::{DiskId, Name};
+use crate::rollback;
 use crate::status::{PeerStatus, Sample};
 
 /// How many entries that were read back from the log are remembered.
@@ -66,6 +67,15 @@ fn has_forgotten_proposal(cx: &Context, theirs: Position) -> bool {
 }
 
 impl ForkCheck {
+    /// Notes whether a node asks for a sample. Even one that is ignored gets it, or two could ignore each other for good.
+    pub fn note_question(&mut self, from: &Name, status: &PeerStatus) {
+        if let Some(last) = status.sample_wanted {
+            self.has_news |= self.questions.insert(from.clone(), last).is_none();
+        } else {
+            self.questions.remove(from);
+        }
+    }
+
     /// Whether this node may act on a message from that open of a member's disk.
     pub fn has_passed(&self, cx: &Context, sender: (DiskId, u64)) -> bool {
         mutant!(NeverCompareEntries => return true);
@@ -78,15 +88,12 @@ impl ForkCheck {
     /// crashes. If A then followed a leader it would apply its own entry 10, and if it were elected
     /// the first sale would be lost.
     pub fn compare(&mut self, cx: &mut Context, from: &Name, status: &PeerStatus) -> Verdict {
-        if let Some(last) = status.sample_wanted {
-            self.has_news |= self.questions.insert(from.clone(), last).is_none();
-        } else {
-            self.questions.remove(from);
-        }
         let is_member = cx.membership().member(status.stamp.disk).is_some()
             && cx.membership().shares_history_with(&status.membership);
+        // Several disks that were rolled back can lead our term again. It is then they who have forked.
+        let counts = is_member && !rollback::exposes(cx, status);
         let verdict =
-            if is_member && !cx.has_withdrawn() { self.judge(cx, status) } else { Verdict::Passed };
+            if counts && !cx.has_withdrawn() { self.judge(cx, status) } else { Verdict::Passed };
         if verdict == Verdict::Pending {
             self.has_news |= self.asked.insert(from.clone());
         } else {
@@ -172,6 +179,7 @@ mod tests {
     use tidemark_log::Mode;
 
     use super::*;
+    use crate::progress::DurableProgress;
     use crate::testing::{at, context, disk, entries, name, status};
 
     /// The log ends at entry 10 of term 1, which this disk led before a restart.
@@ -203,6 +211,16 @@ mod tests {
         assert_eq!(verdicts(Some(&ours[0]), &ours), [Pending, Pending, Passed]);
         assert_eq!(verdicts(None, &ours), [Pending, Pending, Passed]);
         assert_eq!(verdicts(Some(&other), &[]), [Pending, Pending, Passed]);
+    }
+
+    #[test]
+    fn a_node_does_not_give_way_to_a_disk_that_it_knows_to_be_old() {
+        let (mut cx, mut check) = (former_leader(), ForkCheck::default());
+        let status = PeerStatus { last: at(1, 8), ..status(&cx, 1) };
+        let earlier = DurableProgress { process: !status.stamp.process, ..status.progress };
+        cx.identity.witnessed.insert(disk(1), earlier);
+        assert_eq!(check.compare(&mut cx, &name(1), &status), Verdict::Passed);
+        assert!(!check.has_passed(&cx, (disk(1), status.progress.opens)));
     }
 
     #[test]

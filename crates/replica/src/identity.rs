@@ -336,7 +336,7 @@ mod tests {
             r#""known_names":[],"doubt":{"term":4,"index":18446744073709551615},"#,
             r#""unconfirmed":true,"adopted_in_boot":5,"#,
             r#""witnessed":{"8":{"boot":1,"tick":5,"opens":2,"ballot":[3,true],"settled":4}},"#,
-            r#""starts":[],"clocks":{"boot":1,"members":{"8":{"ours":2,"theirs":{"boot":3,"millis":4,"age_millis":1},"opens":2}}},"#,
+            r#""starts":[],"clocks":{"boot":1,"members":{"8":{"ours":2,"theirs":{"boot":3,"millis":4,"age_millis":1},"opens":2,"made_at":3}}},"#,
             r#""last_opening":{"term":1,"index":1},"history":[{"term":0,"index":0}],"#,
             r#""committed":{"term":1,"index":1},"losses":[{"from":2,"through":3}],"#,
             r#""seed":{"cluster_id":2,"last":{"term":1,"index":2},"first_lost":2,"root":3,"#,

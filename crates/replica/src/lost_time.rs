@@ -39,9 +39,12 @@ pub(crate) struct Reading {
 struct Comparison {
     ours: u64,
     theirs: Reading,
-    /// The highest open of the peer's disk that has been compared, or witnessed before that.
+    /// The open of the peer's disk that took the reading.
     #[serde(default)]
     opens: u64,
+    /// Our clock when the reading arrived.
+    #[serde(default)]
+    made_at: u64,
 }
 
 impl Comparison {
@@ -106,19 +109,29 @@ impl Clocks {
         self.members.retain(|disk, _| membership.member(*disk).is_some());
     }
 
-    /// Notes that this open of a member's disk came before the one that has just been compared.
+    /// Whether to ignore a message whose sender is too old to be a later process, and may not be one.
+    /// It is known to be one only if it echoes a status that we sent after the last comparison.
     ///
-    /// A reboots, and first hears C after C's rollback from its third open to its second. A late message
-    /// from the third would look like a later process that is too old, and so like lost time.
-    pub fn note_earlier_open(&mut self, member: DiskId, opens: u64) {
-        mutant!(ForgetOpensAtReboot => return);
-        if let Some(known) = self.members.get_mut(&member) {
-            known.opens = known.opens.max(opens);
-        }
+    /// A late message from before C's rollback has a higher open than C has now, and so has a clone of
+    /// C's disk that runs elsewhere. If their age counted, all who heard them would start again, unconfirmed.
+    pub fn may_be_from_other_copy(
+        &self,
+        (member, opens): (DiskId, u64),
+        theirs: Reading,
+        echoed: Option<u64>,
+        now: u64,
+    ) -> bool {
+        mutant!(BelieveAgeOfAnyCopy => return false);
+        self.members.get(&member).is_some_and(|known| {
+            !known.is_of_same_clock(theirs, opens)
+                && known.lost_millis(theirs, opens, now) > LOST_MILLIS_MAX
+                && echoed.is_none_or(|echoed| echoed <= known.made_at)
+        })
     }
 
     /// Takes a reading from one open of a member's disk, which arrives when our clock shows `now`. It may answer a status that
-    /// we sent at `echoed`. No delay of any message can make this find lost time.
+    /// we sent at `echoed`. No delay can make this find lost time, in a message that is
+    /// [from no other copy](Self::may_be_from_other_copy).
     ///
     /// A, B and C commit entry 10, and C is then restored to before it. If C still counted in full, it
     /// would elect a leader with D and E, and none of the three has entry 10.
@@ -137,9 +150,7 @@ impl Clocks {
         if lost > LOST_MILLIS_MAX {
             return Finding::LostTime(lost);
         }
-        // A disk that is rolled back counts again, and a late message from before is of no later process.
-        let opens = known.map_or(opens, |known| known.opens.max(opens));
-        let Some(new) = echoed.map(|ours| Comparison { ours, theirs, opens }) else {
+        let Some(new) = echoed.map(|ours| Comparison { ours, theirs, opens, made_at: now }) else {
             return Finding::InStep;
         };
         let is_stale = known.is_some_and(|it| new.ours > it.ours + REFRESH_MILLIS);
@@ -218,7 +229,8 @@ mod tests {
         let mut clocks = compared();
         clocks.compare((PEER.0, 2), Reading { boot: 8, ..at(0) }, Some(200), 200);
         let late = Reading { age_millis: 5000, ..at(5150) };
-        assert_eq!(clocks.compare(PEER, late, None, 300), Finding::InStep);
+        let is_ignored = |echoed| clocks.may_be_from_other_copy(PEER, late, echoed, 300);
+        assert_eq!([None, Some(200), Some(201)].map(is_ignored), [true, true, false]);
     }
 
     #[test]

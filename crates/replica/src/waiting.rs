@@ -186,7 +186,8 @@ impl fmt::Display for Waiting {
             Self::Unconfirmed { rebooted, awaited } => write!(
                 f,
                 "a rebooted disk may be an old snapshot, so one voter more than a majority is \
-                 needed: bring back one of {}, with its own disk. If none can return, and \
+                 needed: bring back one of {}, with its own disk. If none can return, or it \
+                 is up already, and \
                  you are sure that no disk of {} was rolled back, stop each of those and run \
                  `tidemark recover --adopt` on it",
                 awaited.join(", "),

@@ -30,8 +30,9 @@ impl Replica {
         match message.0 {
             Body::Status(status) => self.handle_status(from, status),
             Body::Addressed { cluster_id, from, opens, to, content, clock } => {
-                let is_for_us =
-                    (Some(cluster_id), to) == (self.cx.membership().cluster_id(), self.cx.disk());
+                let is_for_us = (Some(cluster_id), to)
+                    == (self.cx.membership().cluster_id(), self.cx.disk())
+                    && !self.may_be_from_other_copy((from, opens), clock, None);
                 if is_for_us && let Some(millis) = self.compare_clocks((from, opens), clock, None) {
                     self.handle_lost_time(millis);
                 }
@@ -288,6 +289,12 @@ impl Replica {
         {
             return;
         }
+        let echo = status.echo.filter(|echo| echo.process == self.rollback.process());
+        self.fork_check.note_question(from, &status);
+        let sender = (status.stamp.disk, status.progress.opens);
+        if self.may_be_from_other_copy(sender, status.clock, echo.map(|_| status.echoed_clock)) {
+            return;
+        }
         self.reconcile();
         match self.fork_check.compare(&mut self.cx, from, &status) {
             Verdict::Passed => {}
@@ -298,7 +305,6 @@ impl Replica {
         if replies_at_once {
             self.forget_earlier_process(status.stamp.disk);
         }
-        let echo = status.echo.filter(|echo| echo.process == self.rollback.process());
         let echoed = echo.map(|echo| echo.tick);
         if let Some(seed) = status.bootstrap.as_ref().and_then(|offer| offer.seed.as_ref())
             && Some(seed.cluster_id) == self.cx.membership().cluster_id()
@@ -351,6 +357,17 @@ impl Replica {
         self.rejoin(Rejoin::Unconfirmed, &why);
     }
 
+    fn may_be_from_other_copy(
+        &self,
+        sender: (DiskId, u64),
+        theirs: Reading,
+        echoed: Option<u64>,
+    ) -> bool {
+        let cx = &self.cx;
+        !cx.has_withdrawn()
+            && cx.identity.clocks.may_be_from_other_copy(sender, theirs, echoed, cx.clock)
+    }
+
     /// Returns how many milliseconds this machine has lost against a member's clock, if too many.
     fn compare_clocks(
         &mut self,
@@ -364,12 +381,7 @@ impl Replica {
         }
         match cx.identity.clocks.compare(sender, theirs, echoed, cx.clock) {
             Finding::InStep => {}
-            Finding::FirstComparison => {
-                if let Some(witnessed) = cx.identity.witnessed.get(&member) {
-                    cx.identity.clocks.note_earlier_open(member, witnessed.opens);
-                }
-                cx.request_save(Urgency::Lazy);
-            }
+            Finding::FirstComparison => cx.request_save(Urgency::Lazy),
             Finding::LostTime(millis) => return Some(millis),
         }
         None

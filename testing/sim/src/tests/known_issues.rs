@@ -6,10 +6,10 @@ use tidemark_log::Index;
 use tidemark_log::Mode::Strict;
 
 use super::restores::restore_leader_and_write;
-use super::scenario::{A_WHILE, heals};
+use super::scenario::{A_WHILE, heals, is_append};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
-use crate::faults::Stop;
+use crate::faults::{Fault, Stop};
 use crate::plan::Plan;
 use crate::violation::Checked;
 use crate::world::World;
@@ -71,5 +71,40 @@ fn a_lagging_follower_that_boots_just_after_a_restore_stores_no_fork() {
         restore_leader_and_write(world, leader, &mut images)?;
         world.restart(&[behind], Stop::PowerLoss, &[])?;
         world.run_for(A_WHILE)
+    });
+}
+
+/// Three of five are up, but only the leader knew that the fifth had become a voter.
+#[test]
+#[should_panic(expected = "it never happens that the three elect a leader")]
+fn a_majority_serves_although_it_has_yet_to_learn_of_a_promotion() {
+    heals(&Plan::plain(Strict, 4), |world| {
+        let [leader, absent, ..] = world.come_to_rest::<4>()?;
+        let fifth = world.add_learner()?;
+        world.network.drop_if(move |from, _, it| from == leader && !is_append(it));
+        world.inject(Fault::Promote { machine: fifth })?;
+        let voters = |it: &World| it.node(leader).identity().membership.voters().count();
+        world.until("it votes", |it| voters(it) == 5)?;
+        world.switch_off(&[leader, absent])?;
+        world.until("the three elect a leader", |it| it.leader().is_some())
+    });
+}
+
+/// The third has an entry that the rebooted leader had yet to sync, which looks like a rollback of the leader.
+#[test]
+#[should_panic(expected = "it never happens that the three elect a leader")]
+fn two_voters_elect_a_leader_although_their_third_holds_more() {
+    heals(&Plan::plain(Strict, 2), |world| {
+        let [leader, other] = world.come_to_rest()?;
+        let third = world.add_learner()?;
+        world.network.drop_if(move |_, to, it| to == other && is_append(it));
+        world.inject(Fault::Promote { machine: third })?;
+        world.run_for(2 * TICK)?;
+        world.hang_syncs(&[leader], 3 * TICK)?;
+        world.request(leader, RequestKind::Put);
+        world.run_for(2 * TICK)?;
+        world.restart(&[leader], Stop::PowerLoss, &[])?;
+        world.network.remove_filter();
+        world.until("the three elect a leader", |it| it.leader().is_some())
     });
 }

@@ -111,7 +111,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::RepeatVote => reboots::a_leader_that_is_rolled_back_does_not_lead_its_term_again,
         Mutant::LeadWithoutQuorum => reboots::a_leader_that_cannot_commit_makes_way_for_a_confirmed_majority,
         Mutant::KeepOutlivedOpen => reboots::a_late_message_from_before_a_rollback_strands_no_member,
-        Mutant::ForgetOpensAtReboot => reboots::a_late_message_from_before_a_rollback_shows_a_rebooted_node_no_lost_time,
+        Mutant::BelieveAgeOfAnyCopy => reboots::a_late_message_from_before_a_rollback_shows_a_rebooted_node_no_lost_time,
         Mutant::IgnoreNewProcess => reboots::a_follower_that_repeats_its_count_of_opens_is_not_confirmed_without_a_write,
         Mutant::CompareLatestStart => reboots::a_witness_exposes_an_old_copy_that_has_overtaken_it_and_restarted,
         Mutant::ServeWithoutListening => reboots::a_node_that_is_rolled_back_to_when_it_was_alone_leads_no_second_cluster,

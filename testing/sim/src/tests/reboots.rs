@@ -184,7 +184,7 @@ pub fn a_late_message_from_before_a_rollback_strands_no_member() {
 
 #[test]
 pub fn a_late_message_from_before_a_rollback_shows_a_rebooted_node_no_lost_time() {
-    catches(Mutant::ForgetOpensAtReboot, Promise::NoFalseAlarm, &Plan::plain(Strict, 5), |world| {
+    catches(Mutant::BelieveAgeOfAnyCopy, Promise::NoFalseAlarm, &Plan::plain(Strict, 5), |world| {
         let [_, old, rebooted, ..] = world.come_to_rest::<5>()?;
         world.inject(Fault::Backup { machine: old })?;
         for _ in 0..2 {

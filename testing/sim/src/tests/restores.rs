@@ -1,5 +1,8 @@
 //! One machine is restored from a snapshot with its memory, and nobody who is up can expose it.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use fastrand::Rng;
 use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_log::{Index, Position};
@@ -382,4 +385,50 @@ fn restore_at_random<const N: usize>(world: &mut World) -> Checked {
 fn a_restored_leader_keeps_no_fork_whoever_crashes_or_lags() {
     heals(&Plan::plain(Strict, 3), restore_at_random::<3>);
     heals(&Plan::plain(Strict, 5), restore_at_random::<5>);
+}
+
+/// A clone of a member's disk boots on another machine. It calls the members, who answer the original.
+#[test]
+fn a_clone_of_a_member_makes_no_other_member_start_again() {
+    catches(Mutant::BelieveAgeOfAnyCopy, Promise::NoFalseAlarm, &Plan::plain(Strict, 3), |world| {
+        let ([leader, cloned, _], mut elsewhere) = world.rest_and_take_images()?;
+        let calls = Rc::new(RefCell::new(Vec::new()));
+        let sent = Rc::clone(&calls);
+        elsewhere.switch_off(&[cloned])?;
+        elsewhere.network.drop_if(move |from, to, message| {
+            sent.borrow_mut().extend((from == cloned).then(|| (to, message.clone())));
+            from == cloned || to == cloned
+        });
+        // What was on its way to the original does not reach the clone.
+        elsewhere.run_for(TICK)?;
+        elsewhere.restart(&[cloned], Stop::PowerLoss, &[])?;
+        // Its network comes up a little later than its process.
+        elsewhere.run_for(A_WHILE)?;
+        calls.take();
+        for _ in 0..20 {
+            elsewhere.run_for(5 * TICK)?;
+            for (to, message) in calls.take() {
+                world.send(cloned, to, message)?;
+            }
+            world.write(leader, 1)?;
+            world.run_for(5 * TICK)?;
+        }
+        Ok(())
+    });
+}
+
+/// One waits for a sample, and the other for an echo that shows it is no clone.
+#[test]
+fn a_rebooted_leader_and_a_suspended_follower_do_not_ignore_each_other() {
+    heals(&Plan::plain(Strict, 2), |world| {
+        let [leader, follower] = world.come_to_rest()?;
+        world.run_for(A_WHILE)?;
+        world.write(leader, 3)?;
+        world.inject(Fault::Suspend { machine: follower, lasts: 2 * A_WHILE })?;
+        world.isolate(&[leader]);
+        world.restart(&[leader], Stop::PowerLoss, &[])?;
+        world.run_for(2 * A_WHILE + TICK)?;
+        world.isolate_only(&[]);
+        world.run_for(A_WHILE)
+    });
 }
