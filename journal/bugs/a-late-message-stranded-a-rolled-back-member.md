@@ -14,13 +14,3 @@ The leader then forgets what that member has acknowledged, as after any restart.
 `a_lower_open_is_the_latest_only_once_it_has_outlived_the_higher` tests a new function, and so was not seen to fail. The model does not count opens.
 
 **Cost.** None.
-
-## A relative: it looked like lost time
-
-A member's later process cannot be older than the last comparison of clocks with an earlier one ([rule 12](../../docs/doubt.md#12-a-machine-that-has-lost-time-counts-as-rebooted)).
-A late message from before a rollback has the higher open, so it passed for such a process. Its receiver restarted, unconfirmed, although nothing was wrong with it.
-
-A node now keeps the highest open that it has compared. It forgets its comparisons when it reboots, so it then starts from the open that it has witnessed.
-`a_late_message_from_before_a_rollback_shows_a_rebooted_node_no_lost_time` was seen to fail with the mutant `ForgetOpensAtReboot`.
-A node that had never saved the higher open can still restart once for such a message. That loses nothing, and the message must outlast its sender's reboot.
-The cost is that the age of a rolled-back member's process shows no lost time until it has passed its old count of opens.

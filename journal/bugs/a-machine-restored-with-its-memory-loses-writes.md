@@ -14,7 +14,7 @@ lost, and a paused process's is not. A node that finds this removes its own unco
 Two other signs lost. The time of day jumps only when NTP or the hypervisor sets it, which can be long after the election. To take every pause for a
 reboot would stop a bare majority for good after one `SIGSTOP`, or one stall of 1.5 s.
 
-**Tests.** `one_machine_that_is_restored_with_its_memory_loses_no_write` and `a_leader_that_is_restored_with_its_memory_gives_no_index_to_a_second_write`, which were seen to fail with each of the rules
+**Tests.** `one_machine_that_is_restored_with_its_memory_loses_no_write`, `a_leader_that_is_restored_with_its_memory_gives_no_index_to_a_second_write` and `a_leader_that_has_lost_time_is_not_elected_with_its_proposals`, which were seen to fail with each of the rules
 switched off by its mutant. So were `members_that_have_rebooted_show_a_restored_leader_that_it_has_lost_time` and `a_follower_that_has_just_started_takes_no_entries_from_a_restored_leader`. `a_bare_majority_serves_again_after_a_long_pause_or_partition` and `a_machine_that_was_suspended_counts_as_rebooted_and_keeps_its_id` check the cost,
 and random runs now suspend machines. `a_suspended_leader_keeps_the_write_of_its_predecessor` and `a_leader_whose_machine_lost_time_while_it_was_stopped_keeps_its_writes` come from a reviewer, who saw them fail on a first
 version of the fix that removed too much. A real process noticed when a time namespace set its clock back, and noticed nothing after `SIGSTOP`. No real virtual machine was restored. The model has no clocks: to it, a restore that is noticed is an old copy that reboots.
@@ -23,15 +23,36 @@ version of the fix that removed too much. A real process noticed when a time nam
 bare majority is up, the cluster then waits for one more voter or for `recover --adopt`. After a silence of 1.5 s, a member is heard up to 100 ms later than before.
 Every message between replicas is about 20 bytes longer, and the identity record has a new field.
 
+## Comparing the entries
+
+**How it showed.** Clocks show nothing to a leader that has rebooted, or beside members that have. And a process that follows a crash did not know which entries the last one had proposed.
+So a restored leader kept its second entries, its *fork*, and applied them or was elected with them. That happened in 1,292 of 2,000 runs of a scenario that restores a leader, gives it writes, and then crashes, reboots
+and cuts off nodes at random.
+
+**Fix.** [Rule 13](../../docs/doubt.md#13-a-former-leader-compares-its-uncommitted-proposals-with-the-others-entries). A disk saves which term it has led. While it holds uncommitted proposals of that term, it compares the hash
+of one with each process that it meets, before it takes anything else from it. If they differ, it removes them and counts as rebooted. The log's format is unchanged.
+
+**Tests.** `a_leader_that_is_restored_before_the_others_boot_keeps_no_fork` and `a_restored_leader_that_crashes_before_it_hears_anyone_keeps_no_fork` were expected failures, and fail with the mutant `NeverCompareEntries`.
+`a_restored_leader_stops_leading_when_it_meets_entries_that_it_has_forgotten` fails with `IgnoreLongerLog`. `a_restored_leader_keeps_no_fork_whoever_crashes_or_lags` is the random scenario, in which none of 6,000 runs now fails.
+It leaves out the two open cases below. Random runs restore no machine, but they compare entries whenever a leader crashes, and fail if a sound node gives way. The model cannot express a fork.
+
+**Cost.** A new leader saves its identity record once more before its first entry. A leader that crashed takes part again after two more exchanges of statuses, which we calculate at about 100 ms. Each side may read one entry from its log.
+A status has two new fields, and the identity record has one.
+
 ## What is still open
 
-A member that has rebooted and started after the restore shows no lost time. If all the others have, and none had saved what it witnessed, a restored leader keeps the entries that
-it has proposed meanwhile (`a_leader_that_is_restored_before_the_others_boot_keeps_no_fork`, which is expected to fail).
+Only the node that proposed an entry compares it, and only with members that are up. So a fork stays if it reaches another log first. Each of these also needs that no clock shows the restore.
 
-A restored leader that crashes before it has heard any member keeps them too, because the next process does not know which entries the last one proposed
-(`a_restored_leader_that_crashes_before_it_hears_anyone_keeps_no_fork`, also expected to fail).
+- The leader is elected while no other holder of the first entry is up. That entry never committed, or a relaxed cluster has lost it
+  (`a_restored_leader_is_not_elected_with_a_fork_of_an_uncommitted_entry`, which is expected to fail). In the relaxed case, the reported loss can miss its revision.
+- A lagging follower boots while the restored leader still leads, and stores the fork (`a_lagging_follower_that_boots_just_after_a_restore_stores_no_fork`, also expected to fail).
 
-Three fixes were tried in the simulator. None is in the code, and none helps after a crash.
+Reading the code shows three narrower ways, which have no test. A member passes while it lags, gets the first entries from a node that the former leader cannot reach, and is then elected. The entry to compare has been trimmed or is
+corrupt. Or the two entries that are compared are the same, and earlier ones are not.
+
+A hash of the whole log up to each entry, stored with it and sent in every append, vote and commit, would close all of these. That changes the log's format and the path of every write, and has not been tried.
+
+Three earlier attempts removed the proposals without comparing them. None is in the code, and none helps after a crash.
 
 | The leader removes its uncommitted proposals | Result |
 |---|---|
@@ -45,8 +66,7 @@ No rule that goes only by the leader's own state can remove the fork and never r
 2. A's snapshot is taken. A, B and C commit Y as entry 10. A is restored, proposes X as entry 10, and hears nobody.
 
 A has the same memory, disk and monotonic clock in both. Its copy of X has been counted in the first, and is a fork in the second. So a removal is safe only if A also stops counting in full,
-as it does in the third attempt and after it has lost time. That attempt is the one to take further. To fix both tests without any such removal, members must compare the entries themselves, for example by a hash
-of the log in appends and in requests for votes. That changes the protocol and the log's format, and has not been tried.
+as it does in the third attempt and after it has lost time.
 
 ## What no rule can fix
 

@@ -91,7 +91,7 @@ wrong alike. On the first build, seeds 0 to 4,999 caught the new mutants this of
 These runs checked [rule 11](../decisions/070-unconfirmed-voters.md), without early commits. Every seed has shifted again.
 
 Seeds 900,000,000 to 900,199,999 took 1.8 billion steps, with 14 million acknowledged writes and 1.8 million power losses. 187,330 runs healed, and
-12,019 rightly waited for an operator. None lost a write. One failed, and **is not fixed:**
+12,019 rightly waited for an operator. None lost a write. One failed, and [has since been fixed](../bugs/a-removed-id-was-admitted-again.md):
 
 - **900054654** removes a learner and adds it again at once. The leader gives the new seat to its old id, just as the learner takes a
   new one, which the checks call a false alarm.
