@@ -94,7 +94,6 @@ impl Lanes {
 }
 
 /// One run of a node, from its boot to its stop.
-#[expect(clippy::struct_excessive_bools, reason = "they are independent facts")]
 pub struct Process {
     pub machine: usize,
     pub core: RecordingCore,
