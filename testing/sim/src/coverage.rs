@@ -38,6 +38,7 @@ coverage_marks! {
     PrefixTruncated: "prefixes truncated",
     Reset: "logs restarted past their end",
     OldEntriesRead: "reads of old entries for a follower",
+    OneEntryRead: "reads of one entry, for a follower or to compare logs",
     Replayed: "batches applied from the log",
     Torn: "boots on a torn tail",
     Doubt: "boots on a log that is possibly lost",

@@ -2,7 +2,7 @@
 
 use tidemark_core::{Output, PeerMessage};
 use tidemark_log::{Mode, Position, Term};
-use tidemark_replica::{Halt, Identity, Losses, Member, Pledge, Rejoin, Replica};
+use tidemark_replica::{Halt, Identity, Losses, Member, Membership, Pledge, Rejoin, Replica};
 
 use super::calls::CallChecker;
 use super::history::History;
@@ -233,7 +233,15 @@ impl ReplicaChecker<'_> {
                 let (found, is_final) = (number_of(name), matches!(halt, Halt::Replaced(_)));
                 let has_met_rehearsal = (self.machines[found].rehearsal.as_ref())
                     .is_some_and(|it| !is_final || it.seat == Some(address_of(found)));
-                (self.history.is_replaced(membership) || has_met_rehearsal, CoverageMark::Fenced)
+                // The history learns of a successor only once its creator has started again.
+                let has_met_creator = self.cluster().replica(number_of(name)).is_some_and(|it| {
+                    let first_index = |it: &Membership| it.lineage().map(|it| it.first_index);
+                    let Identity { membership: created, rejoin, .. } = it.identity();
+                    *rejoin == Some(Rejoin::WithState)
+                        && first_index(created) > first_index(membership)
+                });
+                let is_replaced = self.history.is_replaced(membership) || has_met_creator;
+                (is_replaced || has_met_rehearsal, CoverageMark::Fenced)
             }
             Halt::Contradicted(_) => (
                 self.disks[machine].state_ever_diverged()

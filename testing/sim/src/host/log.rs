@@ -198,7 +198,9 @@ impl World {
         if let Err(Error::Damaged { through, .. }) = read {
             self.report_log_corruption(process, through);
         }
-        self.coverage.hit(process.machine, CoverageMark::OldEntriesRead);
+        let mark =
+            if from == through { CoverageMark::OneEntryRead } else { CoverageMark::OldEntriesRead };
+        self.coverage.hit(process.machine, mark);
         let work = Work::Input(Input::LogRead { from, entries: read.unwrap_or_default() });
         self.schedule_with(process.machine, self.latency.read, work);
     }

@@ -67,7 +67,7 @@ fn a_node_campaigns_without_reading_its_backlog() {
             [CoverageMark::OldEntriesRead, CoverageMark::Replayed]
                 .map(|mark| world.coverage.count(mark))
         };
-        let before = reads(world);
+        let (before, samples) = (reads(world), world.coverage.count(CoverageMark::OneEntryRead));
         world.restart(&[0, 1, 2], Stop::Kill, &[])?;
         world.until("one leads", |it| {
             it.leader().is_some_and(|at| it.node(at).committed() == it.last(at))
@@ -79,6 +79,8 @@ fn a_node_campaigns_without_reading_its_backlog() {
         world.until("another leads", |it| it.leader().is_some_and(|it| it != first))?;
         assert_eq!(world.node(world.leader_first::<3>()[0]).applied().0, 0);
         assert_eq!(reads(world), before);
+        // The former leader and each of the two others read one entry to compare.
+        assert!(world.coverage.count(CoverageMark::OneEntryRead) <= samples + 4);
         Ok(())
     });
 }
