@@ -10,4 +10,4 @@
 | `two_voters_elect_a_leader_although_their_third_holds_more` | Two voters are promoting a third, and one reboots. The third holds an entry that neither of them does. All are up, and elect nobody. | That looks like [a rollback of the leader](two-voters-forgot-their-third.md), so the two wait. The third is still a learner, and cannot campaign. | `tidemark recover --adopt`, which the status now also names for a node that is up. |
 
 **What would fix them.** The first needs a membership to count from when it is appended, as in Raft's dissertation. That changes every rule about quorums. For the second, two voters could take a promotion that both hold for committed,
-and need not wait if a confirmed one lacks it. Neither has been tried. The simulator's checks excuse neither seed, so a long soak fails about once in 100,000 seeds.
+and need not wait if a confirmed one lacks it. Neither has been tried. The simulator's checks excuse neither seed, so a long soak can fail.

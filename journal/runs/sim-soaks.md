@@ -110,3 +110,12 @@ Two seeds that had failed at e089171 were replayed there:
 - **91008772** waited because two sound nodes had torn writes, whose intents named an entry that nobody held. Only early commits needed that wait, and it went with them.
 - **93052323** was a false alarm. The simulator restored a copy of an earlier log of that machine, and assumed that the runtime directory would expose it.
   It now counts that as an unseen rollback, and with that change the old build heals.
+
+## With compared entries
+
+These runs checked [rule 13](../bugs/a-machine-restored-with-its-memory-loses-writes.md#comparing-the-entries). A new leader saves once more, so every seed has shifted.
+
+| The build | Seeds | Steps | Failed |
+|---|---|---|---|
+| Just before the rule | 601,000,000 to 601,099,999 | 901 million | 601057951, [a wait during a promotion](../bugs/a-promotion-holds-up-an-election.md), which is open |
+| With the rule | 603,000,000 to 603,099,999 | 906 million | None |
