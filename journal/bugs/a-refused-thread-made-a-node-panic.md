@@ -27,5 +27,6 @@ In a fleet of ten clusters, all processes together peaked at 2,037 threads befor
 
 **Tests** `a_small_idle_node_has_at_most_22_threads_beside_those_for_clients` and `ranges_and_costly_writes_are_served_although_their_pools_are_refused_a_first_thread`
 in `cli/tests/e2e/threads.rs`. The second was seen to fail without the standby.
+The first version of this fix made the driver panic if it was refused a client thread, since it then dropped that thread's runtime inside a task. `a_task_that_is_refused_a_thread_gets_an_error` failed with it.
 
 **Cost** The first read or write after a pause of 5 s waits for a thread to start, which was not measured. No memory is returned while a node opens its files.

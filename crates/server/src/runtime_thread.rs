@@ -3,7 +3,7 @@
 use std::io;
 
 use tidemark_task::BackgroundTask;
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
 
 /// A [`BackgroundTask`] with a single-threaded Tokio runtime of its own. Dropping it cancels the
@@ -12,19 +12,22 @@ pub(crate) struct RuntimeThread {
     handle: Handle,
     // Fields are dropped in order. Dropping this one ends the thread, and the next one joins it.
     _keep_running: oneshot::Sender<()>,
-    _thread: BackgroundTask,
+    _thread: BackgroundTask<Runtime>,
 }
 
 impl RuntimeThread {
     pub fn start(name: &str) -> io::Result<Self> {
-        let runtime = Builder::new_current_thread().enable_all().build()?;
-        let handle = runtime.handle().clone();
         let (keep_running, dropped) = oneshot::channel();
-        let thread = BackgroundTask::spawn(name, move |_| {
+        // The thread comes first. Were it refused, the caller would drop the runtime, which panics in a task.
+        let thread = BackgroundTask::<Runtime>::spawn(name, move |queue| {
+            let Ok(runtime) = queue.recv() else { return };
             let _ = runtime.block_on(dropped);
             // A blocking task may be stuck on a hung disk, so those are not waited for.
             runtime.shutdown_background();
         })?;
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let handle = runtime.handle().clone();
+        thread.send(runtime);
         Ok(Self { handle, _keep_running: keep_running, _thread: thread })
     }
 
@@ -49,5 +52,23 @@ impl RuntimeThread {
         let _entered = self.handle.enter();
         self.handle.spawn(serve(tokio::net::TcpListener::from_std(listener)?));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The test runs itself again as a child process, in which no thread can get its stack.
+    #[tokio::test]
+    async fn a_task_that_is_refused_a_thread_gets_an_error() {
+        const STACK_BYTES: &str = "1000000000000000000";
+        if std::env::var("RUST_MIN_STACK").is_ok_and(|it| it == STACK_BYTES) {
+            return assert!(RuntimeThread::start("refused").is_err());
+        }
+        let mut child = std::process::Command::new(std::env::current_exe().unwrap());
+        child.args(["a_task_that_is_refused_a_thread", "--test-threads=1"]);
+        let ended = child.env("RUST_MIN_STACK", STACK_BYTES).output().unwrap();
+        assert!(ended.status.success(), "{ended:?}");
     }
 }
