@@ -7,12 +7,13 @@
 **Cause** Only the list recorded a suffix truncation. The records stay in their segments until those are reused. The same was true of a reset, of a torn tail, and of the entries that
 a repair had cut off and the log had gone on without.
 
-**Fix** Each of those first writes the segment's salt and its last entry into the file `cuts`, which a salvage reads if it has no list. An open takes back a cut that never reached the list.
+**Fix** Each of those first writes the segment's salt and its last entry into the mirrored files `cuts.a` and `cuts.b`, which a salvage reads if it has no list. An open takes back a cut that never reached the list.
 The segments cannot hold this record, since the log must not change one that it shares with its host. The meta record could, but only in a new version that earlier builds refuse.
 
-A truncation must work on a full disk, so the record is then left out. Truncated entries come back only if both lists are lost after that, or if `cuts` is lost with them.
+A truncation must work on a full disk. A first fix wrote a new file each time, and so left the record out then, or if the process had no free descriptor. The files are now kept open
+and overwritten in room that was reserved, as the list is.
 
 **Tests** That test and `entries_that_a_repair_cut_off_stay_out_without_lists_once_the_log_has_gone_on` failed without the fix, and so did
-`a_salvage_without_lists_agrees_with_the_log_whenever_a_truncation_was_interrupted`.
+`a_salvage_without_lists_agrees_with_the_log_whenever_a_truncation_was_interrupted`. `entries_that_were_truncated_during_a_shortage_stay_out_although_both_lists_are_lost` failed with the first fix.
 
-**Cost** Two more fsyncs for each suffix truncation and reset, and for an open that finds a torn tail. A log's directory has one more file, which earlier builds ignore.
+**Cost** Two more fsyncs for each suffix truncation, reset and open. A log has two more files and descriptors. Earlier builds ignore those files.

@@ -9,9 +9,8 @@ use tidemark_disk::Disk;
 pub(crate) const META: [&str; 2] = ["meta.a", "meta.b"];
 /// The two copies of the list of segments.
 pub(crate) const LIST: [&str; 2] = ["list.a", "list.b"];
-/// Where the entries of truncated segments [end](crate::cuts), and that file before it gets its name.
-pub(crate) const CUTS: &str = "cuts";
-pub(crate) const CUTS_UNFINISHED: &str = "cuts.new";
+/// The two copies of the record of where the entries of truncated segments [end](crate::cuts).
+pub(crate) const CUTS: [&str; 2] = ["cuts.a", "cuts.b"];
 /// A directory with the segments from which repairs have removed entries.
 pub(crate) const CUT_OFF: &str = "cut-off";
 /// A directory with the [emptied logs](crate::emptied).
@@ -62,13 +61,14 @@ pub(crate) fn aside_number(name: &str) -> Option<u64> {
 pub(crate) fn is_log_file(name: &str) -> bool {
     META.contains(&name)
         || LIST.contains(&name)
-        || [CUTS, CUT_OFF, EMPTIED].contains(&name)
+        || CUTS.contains(&name)
+        || [CUT_OFF, EMPTIED].contains(&name)
         || segment_number(name).is_some()
 }
 
 /// Whether an otherwise empty directory may hold this name.
 pub(crate) fn is_harmless(name: &str) -> bool {
-    [ASIDE_UNFINISHED, CUTS_UNFINISHED, TEMPORARY, "lost+found"].contains(&name)
+    [ASIDE_UNFINISHED, TEMPORARY, "lost+found"].contains(&name)
         || aside_number(name).is_some()
         || name.starts_with('.')
 }

@@ -62,6 +62,7 @@ pub(crate) enum NextStep {
 #[derive(Debug)]
 pub(crate) struct SegmentAllocator {
     list_files: MirroredFile,
+    cuts: Cuts,
     /// Files that no list names, as (length, number), the longest last.
     free: Vec<(u64, u64)>,
     next_number: u64,
@@ -86,11 +87,17 @@ pub(crate) struct SegmentAllocator {
 }
 
 impl SegmentAllocator {
-    pub fn new(list_files: MirroredFile, mut free: Vec<(u64, u64)>, next_number: u64) -> Self {
+    pub fn new(
+        list_files: MirroredFile,
+        cuts: Cuts,
+        mut free: Vec<(u64, u64)>,
+        next_number: u64,
+    ) -> Self {
         free.sort_unstable();
         let zeroes = AlignedBuf::zeroed(PIECE_BYTES as usize);
         Self {
             list_files,
+            cuts,
             free,
             next_number,
             cached: VecDeque::new(),
@@ -147,8 +154,12 @@ impl SegmentAllocator {
 
     /// Makes sure that every segment can be sealed, and one added, without any further space.
     pub(super) fn reserve_list(&mut self, engine: &Engine) -> Result<()> {
-        let len_max = engine.catalog.lock().list_len_max();
-        self.list_files.reserve(len_max)
+        let catalog = engine.catalog.lock();
+        let (len_max, segments) =
+            (catalog.list_len_max(), catalog.sealed.len() + catalog.open.len());
+        drop(catalog);
+        self.list_files.reserve(len_max)?;
+        self.cuts.reserve(segments + SPARES)
     }
 
     /// For a writer that met a full disk: carries out the prefix truncation that is due, deletes
@@ -239,7 +250,7 @@ impl SegmentAllocator {
             catalog.synced_prefix_truncation = (through.min(end.index), bytes);
             let list = catalog.to_list(&engine.config);
             drop(catalog);
-            Cuts::record(&*engine.disk, &engine.config.dir, &cut, last)?;
+            self.cuts.record(&cut, last)?;
             self.list_files.save(&list.encode())?;
             self.set_free(&dropped, &list);
             Ok(())
@@ -257,7 +268,7 @@ impl SegmentAllocator {
             let cut = catalog.abandon_kept();
             let list = catalog.to_list(&engine.config);
             drop(catalog);
-            Cuts::record(&*engine.disk, &engine.config.dir, &cut, list.terms.last().index)?;
+            self.cuts.record(&cut, list.terms.last().index)?;
             self.list_files.save(&list.encode())
         })
     }

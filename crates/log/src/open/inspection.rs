@@ -8,6 +8,7 @@ use tidemark_disk::Disk;
 use super::survey::Survey;
 use super::verdict::{self, Evidence, Tail, Verdict};
 use crate::catalog::Catalog;
+use crate::cuts::Cuts;
 use crate::error::Context;
 use crate::format::meta::{self, MetaRecord};
 use crate::mirrored::{Access, MirroredFile};
@@ -20,7 +21,8 @@ use crate::{Entry, Error, Index, Meta, Mode, Position, Reader, Result, Terms, la
 pub struct Inspection {
     /// The term, the vote and the host's record, unless both copies are unreadable.
     pub meta: Option<Meta>,
-    /// The copies of the meta record and of the list of segments that are missing or damaged.
+    /// The copies of the meta record and of the list of segments that are missing or damaged, and those of the
+    /// record of truncations that are damaged.
     pub unreadable_copies: Vec<PathBuf>,
     /// The extent and terms of the correct prefix.
     pub terms: Terms,
@@ -61,9 +63,11 @@ impl Inspection {
             mode: list.mode,
             tear,
         });
+        let damaged_cuts = Cuts::read(&disk, dir)?.damaged_copies();
         Ok(Self {
             meta: record.map(|record| record.meta),
-            unreadable_copies: [meta_files.unreadable, list_files.unreadable].concat(),
+            unreadable_copies: [meta_files.unreadable, list_files.unreadable, damaged_cuts]
+                .concat(),
             terms: list.terms.clone(),
             tail,
             verdict,

@@ -63,6 +63,7 @@ impl RepairPlan {
         };
         meta_files.save(&record.encode())?;
 
+        let mut cuts = Cuts::read(&disk, dir)?;
         if survey.unreadable == Some(Loss::ListLost) {
             survey.list.kept = cut_off::unlisted(&*disk, dir, nonce)?;
         } else if damaged {
@@ -71,9 +72,9 @@ impl RepairPlan {
             }
         } else if survey.tear.is_some() {
             let torn: Vec<_> = survey.segments_beyond_the_prefix().iter().map(|it| it.id).collect();
-            Cuts::record(&*disk, dir, &torn, survey.list.terms.last().index)?;
+            cuts.record(&torn, survey.list.terms.last().index)?;
         }
-        Cuts::take_back(&*disk, dir, &survey.list.sealed)?;
+        cuts.take_back(&survey.list.sealed)?;
 
         let list = &mut survey.list;
         let old_epoch = list.epoch.max(remembered_epoch);
@@ -124,7 +125,8 @@ impl RepairPlan {
             engine::shorten(&*disk, &config, last, u64::MAX)?;
         }
 
-        let allocator = allocator(&*disk, dir, survey.list_files, survey.list.numbers().collect())?;
+        let allocator =
+            allocator(&*disk, dir, survey.list_files, cuts, survey.list.numbers().collect())?;
         let engine =
             Engine::new(disk, config, Catalog::new(survey.list), allocator, runtime, listener);
         Ok((engine, Writer::new(meta_files, record), lock))
@@ -136,6 +138,7 @@ fn allocator(
     disk: &dyn Disk,
     dir: &Path,
     list_files: crate::mirrored::MirroredFile,
+    cuts: Cuts,
     mut numbers: BTreeSet<u64>,
 ) -> Result<SegmentAllocator> {
     let mut free = Vec::new();
@@ -148,7 +151,12 @@ fn allocator(
             free.push((written_len.unwrap_or(len), number));
         }
     }
-    Ok(SegmentAllocator::new(list_files, free, numbers.pop_last().map_or(1, |number| number + 1)))
+    Ok(SegmentAllocator::new(
+        list_files,
+        cuts,
+        free,
+        numbers.pop_last().map_or(1, |number| number + 1),
+    ))
 }
 
 /// Makes the path to a new log durable. We cannot know how much of it a killed process created.

@@ -93,7 +93,7 @@ impl Salvage {
         let (_, list) = MirroredFile::read(&disk, dir, list_files, Access::Inspect, List::decode)?;
         let list = list.filter(|list| list.epoch >= record.epoch);
 
-        let mut sources = find_sources(&*disk, dir, list.as_ref())?;
+        let mut sources = find_sources(&*disk, dir, list.as_ref(), &Cuts::read(&disk, dir)?)?;
         for source in &mut sources {
             source.indexes = *source.indexes.start()..=last.min(*source.indexes.end());
         }
@@ -263,9 +263,14 @@ fn read_around_bad_blocks(disk: &dyn Disk, path: &Path) -> io::Result<Vec<u8>> {
 
 /// The files that may hold entries. A list says which those are, and that keeps entries out that
 /// were cut or truncated. Without one, every segment counts as far as the record of cuts allows.
-fn find_sources(disk: &dyn Disk, dir: &Path, list: Option<&List>) -> Result<Vec<Source>> {
+fn find_sources(
+    disk: &dyn Disk,
+    dir: &Path,
+    list: Option<&List>,
+    cuts: &Cuts,
+) -> Result<Vec<Source>> {
     let unsealed = list.map_or(Index(1), |list| list.terms.last().index + 1)..=Index(u64::MAX);
-    let (mut sources, cuts) = (Vec::new(), Cuts::read(disk, dir));
+    let mut sources = Vec::new();
     let uncut = |salt: Option<Salt>| salt.map_or(Index(0), |salt| cuts.last_in(salt));
     let mut add = |path: PathBuf, salt: Option<Salt>, indexes| {
         let salt = salt.filter(|_| disk.stat(&path).is_ok());

@@ -269,6 +269,23 @@ fn entries_that_were_truncated_stay_out_although_both_lists_are_lost() {
 }
 
 #[test]
+fn entries_that_were_truncated_during_a_shortage_stay_out_although_both_lists_are_lost() {
+    for is_full in [true, false] {
+        let rig = Rig::killed_at(2000);
+        let mut log = rig.open();
+        log.run_until_idle();
+        for from in [1001, 501] {
+            rig.disk.set_capacity(is_full.then_some(0));
+            rig.disk.set_out_of_descriptors(!is_full);
+            apply(&mut log, Op::TruncateSuffix { from: Index(from) });
+            rig.disk.set_capacity(None);
+            rig.disk.set_out_of_descriptors(false);
+            assert_eq!(readable_without_lists(&rig), [Index(1)..=Index(from - 1)], "{is_full}");
+        }
+    }
+}
+
+#[test]
 fn a_salvage_without_lists_agrees_with_the_log_whenever_a_truncation_was_interrupted() {
     let rig = Rig::killed_at(600);
     let mut log = rig.open();
