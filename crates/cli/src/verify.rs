@@ -1,9 +1,10 @@
 //! `tidemark verify`: reads all of a stopped node, or of a backup, and changes nothing.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use tidemark_log::{Inspection, Loss, Position, Verdict};
+use tidemark_log::{Inspection, Log, Loss, Position, RealDisk, Verdict};
 use tidemark_server::formats::{self, Entries, FormatError};
 use tidemark_store::{Backup, FormatFileStatus, ReadableState, StoreError, check_state_format};
 
@@ -48,6 +49,7 @@ pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
     if let Some(log) = &log {
         faults.extend(check_log(log)?);
     }
+    faults.extend(check_emptied_logs(dir)?);
     let state = read_state(dir)?;
     let mut lost = &[][..];
     if let Some(state) = &state {
@@ -84,6 +86,29 @@ fn check_log(log: &Inspection) -> Result<Vec<String>, FormatError> {
     if log.meta.is_none() {
         faults.push("both copies of the term and vote are damaged".to_owned());
     }
+    faults.extend(check_entries(log)?);
+    Ok(faults)
+}
+
+/// A node that is fetching a state may have its only copy of some entries in a log that it has emptied.
+fn check_emptied_logs(dir: &Path) -> Result<Vec<String>, FormatError> {
+    let logs = match Log::emptied(&(Arc::new(RealDisk) as _), &dir.join("log")) {
+        Ok(logs) => logs,
+        Err(why) => return Ok(vec![why.to_string()]),
+    };
+    let mut faults = Vec::new();
+    for log in logs {
+        // It never had a term and a vote.
+        let is_list = |path: &&PathBuf| path.file_stem().is_some_and(|stem| stem == "list");
+        let lists = log.unreadable_copies.iter().filter(is_list);
+        faults.extend(lists.map(|path| format!("{} is missing or damaged", path.display())));
+        faults.extend(check_entries(&log)?);
+    }
+    Ok(faults)
+}
+
+fn check_entries(log: &Inspection) -> Result<Vec<String>, FormatError> {
+    let mut faults = Vec::new();
     match &log.verdict {
         // Any relaxed node that was killed looks like this. Its runtime directory knows better.
         Verdict::Clean | Verdict::PossiblyLost { reason: Loss::CacheLost, .. } => {}

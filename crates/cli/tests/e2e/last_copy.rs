@@ -5,8 +5,10 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
+use tidemark_log::{Log, RealDisk};
 
 use crate::backup::back_up;
 use crate::catch_up::{SHORT_LOG, trim_past};
@@ -299,8 +301,10 @@ async fn verify_fails_on_a_flipped_bit_in_any_file_that_a_node_relies_on() {
     let cluster = survivor().await;
     let dir = &cluster.nodes[0].data_dir;
     let verify = format!("verify {}", dir.display());
-    let relied_on =
-        ["meta.", "list.", "FORMAT", "CURRENT", "MANIFEST", "VALUES", ".sst", ".values", ".slots"];
+    let relied_on = [
+        "meta.", "list.", "cuts.", "FORMAT", "CURRENT", "MANIFEST", "VALUES", ".sst", ".values",
+        ".slots",
+    ];
     for (path, bytes) in contents(dir) {
         let name = path.strip_prefix(dir).unwrap().to_str().unwrap();
         if relied_on.iter().any(|it| name.contains(it)) && !name.contains("trash") {
@@ -311,6 +315,32 @@ async fn verify_fails_on_a_flipped_bit_in_any_file_that_a_node_relies_on() {
         }
     }
     tidemark(&verify).await.unwrap();
+}
+
+#[tokio::test]
+async fn verify_fails_on_damage_in_a_log_that_was_emptied() {
+    let cluster = survivor().await;
+    let dir = &cluster.nodes[0].data_dir;
+    let log = Log::inspect(Arc::new(RealDisk), &dir.join("log")).unwrap();
+    log.reader.keep_emptied(log.terms.base().index).unwrap();
+    let verify = format!("verify {}", dir.display());
+    let emptied = contents(&dir.join("log/emptied"));
+    // Its segments get bytes of their own, as they have once the log has dropped them.
+    for (path, bytes) in &emptied {
+        fs::remove_file(path).unwrap();
+        fs::write(path, bytes).unwrap();
+    }
+    tidemark(&verify).await.unwrap();
+
+    let mut places = files_with(&dir.join("log/emptied"), &cluster.acknowledged["key/000335"].1);
+    let lists = emptied.into_iter().filter(|(path, _)| path.file_stem().unwrap() == "list");
+    places.extend(lists.map(|(path, _)| (path, 30)));
+    assert_eq!(places.len(), 3);
+    for (path, offset) in places {
+        flip_a_bit(&path, offset);
+        tidemark(&verify).await.expect_err(path.to_str().unwrap());
+        flip_a_bit(&path, offset);
+    }
 }
 
 /// A node that was killed with twenty writes in its state, and twenty more in its log alone.
