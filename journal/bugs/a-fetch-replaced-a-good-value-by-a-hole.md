@@ -15,13 +15,15 @@ killed before it had finished one file, since an unfinished file is not kept.
 state. Only the others are fetched. A fetched file waits in `replaced/` until its successor is durable and whole. A rescued backup takes its lost values from the same places.
 A resumed backup keeps `BACKUP.partial` if it lacks anything.
 
-A copy is taken only for its hash. So a value stays lost if its slot is gone on the node too, although a base may have it.
+If the donors have lost the value's slot too, a fetch takes it from a file that agrees with them on a later slot, and so is of their history. A rescued backup takes a copy only for its
+hash, so it lacks a value whose slot is gone on the node, although its base may have it.
 
 **Tests** Each was seen to fail without the fix:
 
 - `a_value_that_a_base_or_an_earlier_try_has_is_kept_although_the_node_has_lost_it`
 - `a_fetched_value_outlasts_damage_beside_it_and_a_node_that_has_forgotten_its_cluster`
 - `a_transfer_keeps_a_fetched_value_that_every_member_has_lost_since`
+- `a_last_copy_whose_slot_the_others_have_lost_is_used_if_a_later_slot_of_its_file_agrees`
 - `a_rescued_backup_takes_a_damaged_value_from_its_base_or_from_an_earlier_try`
 
 **Cost** A fetch needs room for one more blob file, of at most 64 MiB, and for each one that it had to write again with a hole. It reads the values that it keeps twice, and is sent fewer.

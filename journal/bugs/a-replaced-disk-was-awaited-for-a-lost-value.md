@@ -41,3 +41,4 @@ fail with only the donors' half of the fix. `a_slot_is_not_given_up_while_its_la
 
 **Cost** That key gives `DATA_LOSS` until the old volume returns, where it gave `UNAVAILABLE`. If that volume has the value only in a log, in a state that does not open or in one that was
 set aside, its node can wait until the key is overwritten or deleted.
+A copy in a state that does not open [is used](a-fetch-replaced-a-good-value-by-a-hole.md) if a later slot of its file agrees with the donors.

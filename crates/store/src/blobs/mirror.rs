@@ -227,7 +227,7 @@ impl Mirror {
         let entries = (slots[0].id.index, slots[slots.len() - 1].id.index);
         let copies = self.copies(held, entries);
         let (here, wanted): (Vec<_>, Vec<_>) =
-            slots.iter().partition(|slot| copies.matching(**slot).is_some());
+            copies.restore_checks(slots).into_iter().partition(|it| copies.matching(*it).is_some());
         let mut arrived: Vec<_> = here.iter().map(|slot: &Slot| slot.id).collect();
         let mut here = here.into_iter().peekable();
         let mut copy_up_to = |writer: &mut BlobWriter<'_>, end: ValueId| {

@@ -33,6 +33,26 @@ impl Copies {
         Self::in_files(directories.iter().flat_map(|path| files_in(disk, path)).flatten())
     }
 
+    /// Gives back their hashes to those of the `listed` values whose slots the donors have lost, if they are here.
+    ///
+    /// A file is believed only if it also has the slot of a later value in the list. Up to that value, it is then of
+    /// the donors' history.
+    pub(super) fn restore_checks(&self, listed: &[Slot]) -> Vec<Slot> {
+        let restored = |at: usize, file: &SearchedFile| {
+            let has = |later: &Slot| {
+                let mut own = file.slots_of(later.id, later.len);
+                later.has_hash() && own.any(|own| own.check() == later.check())
+            };
+            let mut own = file.slots_of(listed[at].id, listed[at].len);
+            own.find(|own| self.matching(*own).is_some()).filter(|_| listed[at..].iter().any(has))
+        };
+        let slot = |at: usize| {
+            let files = if listed[at].has_check() { &[] } else { &self.0[..] };
+            files.iter().find_map(|file| restored(at, file)).unwrap_or(listed[at])
+        };
+        (0..listed.len()).map(slot).collect()
+    }
+
     /// The value that has the hash in `slot`.
     pub(super) fn matching(&self, slot: Slot) -> Option<Bytes> {
         self.0.iter().find_map(|file| match file.get(slot.id, slot.len) {

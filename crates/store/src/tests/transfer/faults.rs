@@ -311,13 +311,28 @@ fn a_volume_that_returns_keeps_and_supplies_a_value_whose_slot_the_others_have_l
 }
 
 /// The same, and node 0's state then goes to `damaged/`, with a blob file that is too short to be linked.
-fn last_copy_that_no_slot_can_vouch_for() -> Cluster {
+fn last_copy_in_a_damaged_state(slots: u64) -> Cluster {
     let cluster = lose_a_slot_beside_an_unmounted_volume();
     cluster.stop(0);
     cluster.nodes[0].files("/db-", ".sst").iter().for_each(|it| fs::remove_file(it).unwrap());
     cut_short(&cluster.nodes[0].files("/db-", ".values")[0]);
+    let file = fs::File::options().write(true).open(&cluster.nodes[0].files("/db-", ".slots")[0]);
+    file.unwrap().set_len(slots * 28).unwrap();
     assert!(!cluster.start(0));
     cluster
+}
+
+/// No later slot of that file shows that it is of the others' history.
+fn last_copy_that_no_slot_can_vouch_for() -> Cluster {
+    last_copy_in_a_damaged_state(8)
+}
+
+#[test]
+fn a_last_copy_whose_slot_the_others_have_lost_is_used_if_a_later_slot_of_its_file_agrees() {
+    for slots in [20, 9] {
+        let cluster = last_copy_in_a_damaged_state(slots);
+        cluster.install(0, &cluster.wire(&[1]));
+    }
 }
 
 /// A known issue: a copy from outside a state may be of another history, so only a hash could tell.
