@@ -115,3 +115,4 @@ These record measurements and test runs in the order in which they were made, th
 | [What the fixes after `e089171` cost in latency](runs/cost-of-one-way-to-commit.md) | At 40,000 writes/s the p99 rose from 4.9 to 6.9 ms. |
 | [The outside check at `6855de0`](runs/outside-check-6855de0.md) | No wrong answer and no lost write. On a starved machine, four runs of the fault runner did not serve in time. |
 | [The outside check at `802d130`](runs/outside-check-802d130.md) | No wrong answer and no lost write. The fault runner met the open bug of shedding, and a bug of its own. |
+| [The outside check at `318923d`](runs/outside-check-318923d.md) | No wrong answer and no lost write. It found a stuck election, a needless restart, and an overload that did not end on very slow disks. |
