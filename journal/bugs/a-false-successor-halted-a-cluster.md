@@ -14,5 +14,15 @@ every member before it takes part.
 **Tests.** The simulator's `rehearsals.rs`, `a_successor_stops_a_node_for_good_only_from_its_own_seat_at_the_members_address`, and `resuming_lifts_only_a_halt_for_a_successor_and_vouches_for_nothing`.
 The four cases failed before the fix, and two of the scenarios were seen to fail with their mutants. The model's disks never change their address, and its seats are never removed, so it cannot express these.
 
-**Cost.** Suppose that a real successor has another address on record than the old nodes dial, because it has moved, or has a host name for an IP address. An old majority that has halted for it, whose processes are restarted, and that can then reach
-none of its nodes, serves again. The hello has a new field, and the identity a new kind of halt.
+**Cost.** The hello has two new fields, and the identity a new kind of halt.
+
+## The fix let a real old majority serve
+
+A real successor can have another address on record than the old nodes dial, because it has moved, or has a host name for an IP address. An old majority that had halted for it, whose processes were restarted, and that could then reach
+none of its nodes, served again.
+
+The halt now also lasts if the node that answered has the member's name, and its own command line gives the address on its record. A rehearsal's volume on a member's machine fails the second test, and a staging node the first.
+`an_old_majority_stays_halted_for_a_successor_that_spells_its_addresses_differently` fails with the mutant `FenceByAddressAlone`. A rehearsal that has a member's name, and is made to listen at that member's address, now needs `recover --resume`.
+
+**Still open.** A real successor with other names *and* other addresses, which yet answers at an old address, says just what the staging node of `reused-address-halts-all` does. A restart ends the halt for both
+(`an_old_majority_stays_halted_for_a_successor_with_other_names_and_addresses`, which is expected to fail). Only a halt that always needs `recover --resume` would close that.

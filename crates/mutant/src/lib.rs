@@ -216,6 +216,8 @@ declare_mutants! {
     NeverCompareEntries,
     /// A leader goes on although a member has more entries of its term than it has itself.
     IgnoreLongerLog,
+    /// A restart ends the halt for a real successor that spells its addresses differently.
+    FenceByAddressAlone,
     /// An empty disk comes back under the id of the one that it replaces.
     ReuseDiskId,
     /// A leader evaluates requests before it has applied its own first entry.

@@ -13,7 +13,7 @@
 //!
 //! | The successor | The halt ends |
 //! |---|---|
-//! | Has another address on record for the node that answered | When the process is restarted without a reboot |
+//! | Has another address on record for the node that answered, which has another name or was not started for that address | When the process is restarted without a reboot |
 //! | Is at the address of a member that [has been removed since](is_lifted_by) | When a member says so |
 //! | Is any other | With [`recover --resume`](crate::resume) |
 //!
@@ -35,6 +35,20 @@ pub struct SeededNode {
     pub lineage: Lineage,
     /// The peer address that its cluster has on record for it, if any.
     pub seat: Option<String>,
+    /// Whether it has the name that was dialled, and its own command line gives it that address too.
+    pub is_started_for_seat: bool,
+}
+
+impl SeededNode {
+    /// Whether it has not come to answer at one of these addresses of a member merely by mistake.
+    ///
+    /// A real successor has a host name where the old members have an IP address. If they took it for a
+    /// stray rehearsal, a restart would end their halt, and they would serve while they cannot reach it.
+    fn is_at_home(&self, addresses: [&String; 2]) -> bool {
+        let has_same_address = self.seat.as_ref().is_none_or(|it| addresses.contains(&it));
+        mutant!(FenceByAddressAlone => return has_same_address);
+        has_same_address || self.is_started_for_seat
+    }
 }
 
 /// The last attempt to connect to a name.
@@ -102,12 +116,10 @@ impl Fence {
         let ours = cx.membership().lineage()?;
         let successors = cx.membership().members.iter().filter_map(|member| {
             let Dialled { address, found } = self.dialled_at(cx, member)?;
-            let SeededNode { lineage, seat } =
-                found.as_ref().filter(|it| it.lineage.succeeds(ours))?;
-            let is_at_home =
-                seat.as_ref().is_none_or(|it| [address, &member.peer_address].contains(&it));
+            let found = found.as_ref().filter(|it| it.lineage.succeeds(ours))?;
+            let is_at_home = found.is_at_home([address, &member.peer_address]);
             let halt = if is_at_home { Halt::Replaced } else { Halt::MaybeReplaced };
-            Some((halt(member.name.clone()), *lineage))
+            Some((halt(member.name.clone()), found.lineage))
         });
         successors.max_by_key(|(halt, _)| matches!(halt, Halt::Replaced(_)))
     }
@@ -142,7 +154,7 @@ mod tests {
             fence.note_dialled(
                 name,
                 &format!("{name}:1"),
-                Some(SeededNode { lineage, seat: None }),
+                Some(SeededNode { lineage, seat: None, is_started_for_seat: false }),
             );
             fence.successor(&cx).is_some()
         };
@@ -162,7 +174,7 @@ mod tests {
             fence.note_dialled(
                 &name(1),
                 dialled,
-                Some(SeededNode { lineage, seat: Some(seat.into()) }),
+                Some(SeededNode { lineage, seat: Some(seat.into()), is_started_for_seat: false }),
             );
             fence.successor(&cx).map(|(halt, _)| halt)
         };

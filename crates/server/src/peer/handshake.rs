@@ -57,6 +57,9 @@ pub(crate) struct Hello {
     /// The peer address that the sender's cluster has on record for it.
     #[serde(default)]
     seat: Option<String>,
+    /// Whether the sender's own command line gives it that address too.
+    #[serde(default)]
+    is_started_for_seat: bool,
     /// The id of the sender's cluster, if that has a leader.
     #[serde(default)]
     live_cluster: Option<u64>,
@@ -107,7 +110,11 @@ impl Handshake {
             let mut stream = self.tls.connect(&address.host, socket).await?;
             self.send_hello(&mut stream, None).await?;
             let hello = receive_hello(&mut stream).await?;
-            *found = hello.seeded.map(|lineage| SeededNode { lineage, seat: hello.seat.clone() });
+            *found = hello.seeded.map(|lineage| SeededNode {
+                lineage,
+                seat: hello.seat.clone(),
+                is_started_for_seat: hello.is_started_for_seat && hello.name == *name,
+            });
             hello.formats.check_compatible().map_err(invalid)?;
             if let Some(refusal) = hello.refusal {
                 return Err(invalid(format!("it refuses this node: {refusal}")));
@@ -206,6 +213,7 @@ impl Handshake {
             formats: Announcement::ours(),
             seeded: roster.seeded,
             seat: roster.seat.clone(),
+            is_started_for_seat: roster.is_started_for_seat,
             live_cluster: roster.live_cluster,
             refusal: refusal.map(ToString::to_string),
         };

@@ -56,6 +56,8 @@ pub(crate) struct Roster {
     pub seeded: Option<Lineage>,
     /// The peer address that the membership has for this node's name.
     pub seat: Option<String>,
+    /// Whether this node's own command line gives it that address too.
+    pub is_started_for_seat: bool,
     /// The id of this node's cluster, while that has a leader.
     pub live_cluster: Option<u64>,
     is_halted: bool,
@@ -68,6 +70,9 @@ impl Roster {
         Self {
             version,
             seat: seat.map(|member| member.peer_address.clone()),
+            is_started_for_seat: seat.is_some_and(|member| {
+                replica.listed_addresses().get(&member.name) == Some(&member.peer_address)
+            }),
             live_cluster: replica
                 .identity()
                 .membership

@@ -119,6 +119,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
             membership::a_voter_that_holds_two_changes_does_not_campaign_among_the_voters_from_before_both
         }
         Mutant::EndDoubtBeforeDurable => doubt::a_doubt_lasts_until_the_entries_that_end_it_are_durable,
+        Mutant::FenceByAddressAlone => recovery::an_old_majority_stays_halted_for_a_successor_that_spells_its_addresses_differently,
         Mutant::NeverCompareEntries => restores::a_restored_leader_that_crashes_before_it_hears_anyone_keeps_no_fork,
         Mutant::IgnoreLongerLog => restores::a_restored_leader_stops_leading_when_it_meets_entries_that_it_has_forgotten,
         Mutant::IgnoreLostTime => restores::one_machine_that_is_restored_with_its_memory_loses_no_write,

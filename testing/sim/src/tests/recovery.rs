@@ -3,9 +3,10 @@
 
 use std::time::Duration;
 
+use tidemark_core::Input;
 use tidemark_log::Mode::Strict;
 use tidemark_mutant::Mutant;
-use tidemark_replica::{Halt, Waiting};
+use tidemark_replica::{Halt, SeededNode, Waiting};
 
 use super::doubt::{catches, lazy};
 use super::scenario::{A_WHILE, LONG, ends_in, heals};
@@ -14,7 +15,7 @@ use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
 use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
-use crate::machine::MachineSet;
+use crate::machine::{MachineSet, address_of, name_of};
 use crate::plan::Plan;
 use crate::recovery::{accept_loss, rejoin};
 use crate::violation::{Checked, Promise, require};
@@ -72,6 +73,30 @@ pub fn an_old_majority_that_returns_finds_its_successor_and_sells_nothing() {
         world.isolate(&old);
         world.restart(&old, Stop::PowerLoss, &[])?;
         offer_writes(world, &old)
+    });
+}
+
+/// The old majority meets its successor once, which has another address on record. It is then restarted.
+pub fn meet_a_moved_successor_once(world: &mut World, has_same_names: bool) -> Checked {
+    let old = replace_a_dark_site(world)?;
+    let lineage = world.node(0).identity().membership.seeded.expect("it was made from a seed");
+    let found =
+        SeededNode { lineage, seat: Some("moved:1".into()), is_started_for_seat: has_same_names };
+    world.isolate(&old);
+    for machine in old {
+        world.boot(machine)?;
+        let process = world.machines[machine].process.as_mut().expect("it runs");
+        process.core.handle(Input::Dialled(&name_of(0), &address_of(0), Some(found.clone())));
+    }
+    world.run_for(10 * TICK)?;
+    world.restart(&old, Stop::Kill, &[])?;
+    offer_writes(world, &old)
+}
+
+#[test]
+pub fn an_old_majority_stays_halted_for_a_successor_that_spells_its_addresses_differently() {
+    catches(Mutant::FenceByAddressAlone, Promise::OneHistory, &Plan::plain(Strict, 5), |world| {
+        meet_a_moved_successor_once(world, true)
     });
 }
 

@@ -19,7 +19,11 @@ use crate::world::World;
 /// A node of a later cluster with the same root, whose seat has that address.
 fn successor(world: &World, seat: String) -> SeededNode {
     let ours = world.history.membership().and_then(Membership::lineage).expect("it has a cluster");
-    SeededNode { lineage: Lineage { first_index: Index(1 << 40), ..ours }, seat: Some(seat) }
+    SeededNode {
+        lineage: Lineage { first_index: Index(1 << 40), ..ours },
+        seat: Some(seat),
+        is_started_for_seat: false,
+    }
 }
 
 fn has_halted(world: &World, machine: usize) -> bool {
