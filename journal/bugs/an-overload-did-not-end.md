@@ -33,13 +33,16 @@ under the old rule. At a capacity of 6,700 writes/s it crept to 184 ms, and to 4
 
 **Cause.** No latency above 400 ms was believed to be free of queues, so the target could not exceed 610 ms. On such disks no limit makes a write that fast.
 
-**Fix.** Behind a queue the commit index moves all the time, and behind slow disks it moves in steps. A node measures the pauses between those steps, and believes a latency of up to four of them.
-With six, the model of three nodes on one narrow link let writes take 3.8 s.
+**Fix.** Behind slow disks the commit index moves in steps, even without a queue. Just after its limit has fallen to the lowest, a node measures eight pauses between those steps. It then believes a
+latency of up to four such pauses, if that is over 600 ms. Later pauses can only lower that.
 
-**Tests.** `an_overload_ends_although_every_write_takes_a_second` was seen to fail without the fix. `one_stall_in_an_overload_does_not_pass_for_a_slow_disk` guards against a false alarm.
-On three real nodes with fsyncs of 200 ms, the refusals ended 9 s after a stall and 10 s after a burst. At 350 ms there were none, at 60 or 600 writes/s.
+Our first version believed the pauses at any time. But a disk with little bandwidth syncs its whole queue at once, so a real overload of it was no longer shed, and up to a quarter of the writes timed out.
 
-**Cost.** In a real overload on such disks, or with writes that each take a link over 100 ms, admitted writes can take six pauses where they took 610 ms.
+**Tests.** `an_overload_ends_although_every_write_takes_a_second` was seen to fail without the fix, and `an_overload_of_a_disk_with_little_bandwidth_is_shed` with its first version.
+`one_stall_in_an_overload_does_not_pass_for_a_slow_disk` guards against a false alarm. On three real nodes with fsyncs of 200 ms, the refusals ended 9 s after a stall and 12 s after a burst.
+When fsyncs slowed to 350 ms, they ended after 13 s at 60 writes/s and after 23 s at 600.
+
+**Cost.** In a real overload on such disks, or with writes that each take a link over 150 ms, admitted writes can take six pauses where they took 610 ms.
 
 ## The fault runner
 

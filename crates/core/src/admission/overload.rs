@@ -47,6 +47,7 @@ const ESTIMATE_MAX: Duration = Duration::from_millis(400);
 /// A write may wait for so many [rounds](Rounds) without any queue. The members' disks take turns, so a
 /// round can be a small part of the time of one of them.
 const ROUNDS_PER_WRITE_MAX: u32 = 4;
+const ROUNDS_KEPT: usize = 8;
 /// The share of the load that is served is taken over at least this many writes.
 const SAMPLE_WRITES_MIN: f64 = 32.0;
 /// For how long the fixed limit stays doubled once there is a leader again, while that leader works off
@@ -90,15 +91,21 @@ impl Estimate {
 /// Measures *rounds*: how long the commit index stands still while writes are open.
 ///
 /// Every fsync takes 350 ms, so every write takes over a second, however few there are. By its latency
-/// alone that is a queue, and the node would refuse most of a light load for good. But behind a queue
-/// the commit index moves all the time, and behind slow disks it moves in steps.
+/// alone that is a queue, and the node would refuse most of a light load for good. But behind slow disks
+/// the commit index moves in steps, even once the queues are empty.
+///
+/// A queue lengthens the rounds too, if a disk with little bandwidth syncs all of it at once. So rounds are
+/// believed only as measured just after the limit has fallen to its lowest, and from then on can only fall.
 #[derive(Default)]
 struct Rounds {
     committed: Index,
     has_moved: bool,
     /// The first tick at which writes were open and nothing had committed, and the latest such tick.
     still: Option<(Duration, Duration)>,
-    latest: [Duration; 8],
+    latest: [Duration; ROUNDS_KEPT],
+    /// How many rounds have yet to end before they are believed afresh.
+    until_believed: Option<usize>,
+    believed: Duration,
 }
 
 impl Rounds {
@@ -111,18 +118,32 @@ impl Rounds {
             self.latest.rotate_right(1);
             self.latest[0] =
                 self.still.take().map_or(Duration::ZERO, |(from, to)| to.saturating_sub(from));
+            self.believe_latest();
         } else {
             let since = self.still.map_or(clock, |(from, _)| from);
             self.still = has_open_writes.then_some((since, clock));
         }
     }
 
-    /// The latency that the latest rounds explain. The longest is left out, since it may be a stall.
-    fn explained_latency(&self) -> Duration {
+    /// The limit has fallen to its lowest, so the next rounds will have no queue of ours behind them.
+    fn measure_afresh(&mut self) {
+        self.until_believed = Some(ROUNDS_KEPT);
+    }
+
+    /// The longest round is left out, since it may be a stall.
+    fn believe_latest(&mut self) {
         let mut latest = self.latest;
         latest.sort_unstable();
         let [.., second_longest, _] = latest;
-        ROUNDS_PER_WRITE_MAX * second_longest
+        let is_fresh = self.until_believed == Some(0);
+        self.until_believed = self.until_believed.and_then(|rounds| rounds.checked_sub(1));
+        self.believed = if is_fresh { second_longest } else { self.believed.min(second_longest) };
+    }
+
+    /// The latency that needs no queue to explain it, if the usual target could not allow for that.
+    fn explained_latency(&self) -> Duration {
+        let latency = ROUNDS_PER_WRITE_MAX * self.believed;
+        if latency > ESTIMATE_MAX.mul_f64(1.5) { latency } else { Duration::ZERO }
     }
 }
 
@@ -293,7 +314,10 @@ impl WriteLimit {
         let needed = if is_settled { PERIODS_TO_BEGIN } else { PERIODS_TO_BEGIN_IN_FAILOVER };
         self.backlog_periods += 1;
         if self.backlog_periods >= needed {
-            self.overloaded = Some(UNITS_MIN);
+            let before = self.overloaded.replace(UNITS_MIN);
+            if before.is_none_or(|limit| limit > UNITS_MIN) {
+                self.rounds.measure_afresh();
+            }
         }
     }
 
@@ -585,10 +609,21 @@ mod tests {
                 cluster.pause = (1, 1);
                 assert!(cluster.offer(per_second, 6000).refused > 0);
                 (cluster.pause, cluster.batch_time) = ((0, 1), batch_time);
-                cluster.offer(per_second, 40_000);
+                cluster.offer(per_second, 50_000);
                 let refused = cluster.offer(per_second, 20_000).refused;
                 assert_eq!(refused, 0, "{per_second} writes/s at {batch_time} ms");
             }
+        }
+    }
+
+    /// Such a disk syncs its whole queue at once, so the commit index moves in steps there too.
+    #[test]
+    fn an_overload_of_a_disk_with_little_bandwidth_is_shed() {
+        for per_second in [260, 400] {
+            let mut cluster = Cluster { units: 3, ..Cluster::new(3, 2.0, 5.0) };
+            cluster.offer(per_second, 15_000);
+            let outcome = cluster.offer(per_second, 120_000);
+            assert!(outcome.slowest < 2000 && outcome.served > 20_000, "{outcome:?}");
         }
     }
 
