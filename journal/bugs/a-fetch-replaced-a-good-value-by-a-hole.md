@@ -13,6 +13,7 @@ killed before it had finished one file, since an unfinished file is not kept.
 
 **Fix** No value that is held intact is replaced by a hole. A file that does not serve is written again, and each value that matches its hash is taken from the old file, the base or the old
 state. Only the others are fetched. A fetched file waits in `replaced/` until its successor is durable and whole. A rescued backup takes its lost values from the same places.
+A damaged list is made again from the files. (A first fix moved them all to `replaced/`, and so needed room for the state twice: `a_bad_list_of_the_fetched_values_costs_no_room`.)
 A resumed backup keeps `BACKUP.partial` if it lacks anything.
 
 If the donors have lost the value's slot too, a fetch takes it from a file that agrees with them on a later slot, and so is of their history. A rescued backup takes a copy only for its

@@ -21,6 +21,7 @@ That first fix did not salvage. It missed a copy in a log that had lost both of 
 - `a_value_is_supplied_from_a_log_that_was_set_aside_without_its_lists`
 - `a_value_is_supplied_from_behind_damage_in_a_log_that_was_set_aside_or_repaired`
 - `the_last_copy_of_a_value_is_supplied_from_a_state_without_its_list_or_the_ends_of_its_slots`
+- `a_value_is_supplied_from_a_salvaged_log_once_its_disk_reads_again`, since the salvage at first remembered what a segment held although some of it could not be read
 
 **Cost** A request for a value that a node lacks makes it read the last segment of each log that it has set aside, and two values of each blob file without a list.
 The first such request after a start also reads all of each damaged log, and of `cut-off/`. The member that asked may give up meanwhile, and then asks again. Later requests read

@@ -7,8 +7,11 @@
 use std::cell::RefCell;
 use std::path::{Path, PathBuf};
 
-use super::{Source, read_salt};
-use crate::{Entry, Index, Inspection, Log, Reader, Result, Verdict, emptied, layout};
+use super::{entries_of, read_noting_bad_blocks};
+use crate::format::head;
+use crate::{
+    Entry, Index, Inspection, Log, Reader, Result, Verdict, emptied, layout, record_search,
+};
 
 /// A directory with segments that are no longer a part of the log. Nothing says whether their entries were
 /// ever committed.
@@ -98,15 +101,24 @@ impl KeptLog {
         }
         let mut loaded = self.loaded.borrow_mut();
         if loaded.0 != path {
-            let indexes = Index(1)..=Index(u64::MAX);
-            let source = |salt| Source { path: path.clone(), salt, start: 0, indexes };
-            let source = read_salt(disk, &path).ok()?.map(source);
-            let entries = source.map_or(Ok(Vec::new()), |it| it.entries(disk)).ok()?;
-            let indexes = entries.iter().map(|entry| entry.index);
-            let (first, last) = indexes.clone().min().zip(indexes.max()).unwrap_or_default();
-            extents.lock().insert(key, first..=last);
+            let (bytes, is_whole) = read_noting_bad_blocks(disk, &path).ok()?;
+            let entries = entries_in(bytes);
+            // The blocks that the disk did not give may have other entries.
+            if is_whole {
+                let indexes = entries.iter().map(|entry| entry.index);
+                let (first, last) = indexes.clone().min().zip(indexes.max()).unwrap_or_default();
+                extents.lock().insert(key, first..=last);
+            }
             *loaded = (path, entries);
         }
         loaded.1.iter().find(|entry| entry.index == index).cloned()
     }
+}
+
+/// The entries in the bytes of a whole segment.
+fn entries_in(mut bytes: Vec<u8>) -> Vec<Entry> {
+    let mut records = bytes.split_off(bytes.len().min(head::LEN as usize));
+    let Some(salt) = head::decode_salt(&bytes) else { return Vec::new() };
+    let found = record_search::find_all(&mut records, head::LEN, salt);
+    entries_of(records, found)
 }

@@ -230,16 +230,19 @@ impl Source {
     }
 
     fn entries(&self, disk: &dyn Disk) -> Result<Vec<Entry>> {
-        let (bytes, found) = self.read(disk)?;
-        let bytes = Bytes::from(bytes);
-        let entry = |record: record_search::Record| Entry {
-            index: record.position.index,
-            term: record.position.term,
-            kind: record.kind,
-            payload: bytes.slice(record.payload),
-        };
-        Ok(found.into_iter().map(entry).collect())
+        self.read(disk).map(|(bytes, found)| entries_of(bytes, found))
     }
+}
+
+fn entries_of(bytes: Vec<u8>, found: Vec<record_search::Record>) -> Vec<Entry> {
+    let bytes = Bytes::from(bytes);
+    let entry = |record: record_search::Record| Entry {
+        index: record.position.index,
+        term: record.position.term,
+        kind: record.kind,
+        payload: bytes.slice(record.payload),
+    };
+    found.into_iter().map(entry).collect()
 }
 
 /// A file's bytes, with noise in place of each block that the disk cannot read.
@@ -247,6 +250,11 @@ impl Source {
 /// A whole disk that fails for a while must not pass for missing entries. So some block must be
 /// readable, and a second read must meet the very same bad ones.
 fn read_around_bad_blocks(disk: &dyn Disk, path: &Path) -> io::Result<Vec<u8>> {
+    read_noting_bad_blocks(disk, path).map(|(bytes, _)| bytes)
+}
+
+/// The same, and whether every block was read.
+fn read_noting_bad_blocks(disk: &dyn Disk, path: &Path) -> io::Result<(Vec<u8>, bool)> {
     let file = disk.open(path, OpenMode::Read)?;
     let mut bytes = vec![0; file.stat()?.len as usize];
     let (mut first, mut second) = (BadBlocks::default(), BadBlocks::default());
@@ -258,7 +266,7 @@ fn read_around_bad_blocks(disk: &dyn Disk, path: &Path) -> io::Result<Vec<u8>> {
         }
     }
     bytes.truncate(len);
-    Ok(bytes)
+    Ok((bytes, first.offsets.is_empty()))
 }
 
 /// The files that may hold entries. A list says which those are, and that keeps entries out that

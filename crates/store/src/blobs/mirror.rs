@@ -33,6 +33,7 @@ use super::damage::{Fate, KnownDamage};
 use super::file::BlobFile;
 use super::list::{BlobList, BlobRecord, LIST_FILE, SLOTS, VALUES, file_name, number_of};
 use super::peers::{Holding, SlotList};
+use super::readable::list_from_files;
 use super::search::{Copies, files_in};
 use super::slot::{SLOT_BYTES, Slot, id_after};
 use super::store::BlobStore;
@@ -62,19 +63,15 @@ pub(crate) type BeforeFile<'a> = &'a mut dyn FnMut(Index, u64) -> Result<(), Sto
 pub(crate) struct Mirror(BlobStore);
 
 impl Mirror {
-    /// Opens the mirror in `path`. If its list is damaged, all of its files are replaced.
+    /// Opens the mirror in `path`. If its list is damaged, it makes a new one, which reads all of its files.
     pub fn open(path: &Path, context: &Arc<BlobContext>) -> Result<Self, StoreError> {
         let disk = &**context.disk();
         disk.create_dir_all(path).at(path)?;
-        let list = BlobList::read(disk, path);
-        if list.is_err() && disk.stat(&path.join(LIST_FILE)).is_ok() {
-            for file in durable::list(disk, path)? {
-                if file.extension().is_some_and(|it| it == VALUES) {
-                    link_as_replaced(disk, &file)?;
-                }
-            }
-        }
-        BlobStore::open_listed(path, list.unwrap_or_default(), context.clone()).map(Self)
+        let list = match BlobList::read(disk, path) {
+            Err(_) if disk.stat(&path.join(LIST_FILE)).is_ok() => relist(path, context)?,
+            list => list.unwrap_or_default(),
+        };
+        BlobStore::open_listed(path, list, context.clone()).map(Self)
     }
 
     /// The directories in which the mirror in `path` has blob files.
@@ -287,6 +284,16 @@ impl Mirror {
     fn catalog(&self) -> &BlobCatalog {
         self.0.catalog()
     }
+}
+
+/// Saves a list of the blob files that are in `path`. A crash may have kept one of them from being synced.
+fn relist(path: &Path, context: &Arc<BlobContext>) -> Result<BlobList, StoreError> {
+    let (disk, mut list) = (&**context.disk(), list_from_files(path, context)?);
+    list.next_number = list.records.iter().map(|it| it.number + 1).max().unwrap_or(0);
+    for file in list.files().map(|file| path.join(file.name)) {
+        disk.open(&file, tidemark_disk::OpenMode::Read).and_then(|it| it.sync_all()).at(&file)?;
+    }
+    list.save(disk, path).map(|()| list)
 }
 
 /// Adds an intact value. It gets a new check if the donor has lost that.

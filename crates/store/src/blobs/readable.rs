@@ -184,7 +184,10 @@ fn read_whole(
 ///
 /// After a crash, both the inputs and the output of a rewrite may be there. The inputs have the lower
 /// numbers, and are complete, so they are preferred.
-fn list_from_files(path: &Path, context: &Arc<BlobContext>) -> Result<BlobList, StoreError> {
+pub(super) fn list_from_files(
+    path: &Path,
+    context: &Arc<BlobContext>,
+) -> Result<BlobList, StoreError> {
     let disk = &**context.disk();
     let catalog =
         BlobCatalog::new(path, BlobList::default(), KnownDamage::default(), context.clone());

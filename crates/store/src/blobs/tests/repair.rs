@@ -954,3 +954,32 @@ fn no_interleaving_of_repairs_and_faults_loses_a_value_that_had_a_good_copy() {
     let (found_files, lost): (Vec<_>, Vec<_>) = (0..seeds).map(run).unzip();
     assert!(found_files.iter().sum::<u64>() > seeds && lost.iter().any(|lost| *lost > 0));
 }
+
+/// While a sector gives `EIO`, a salvage finds fewer entries in its segment, or none.
+#[test]
+fn a_value_is_supplied_from_a_salvaged_log_once_its_disk_reads_again() {
+    for is_head_bad in [true, false] {
+        let cluster = Cluster::filled();
+        (0..NODES).for_each(|node| cluster.node(node).corrupt(value(19)));
+        let (disk, aside) = (cluster.node(2).disk.clone(), Path::new("/log/aside"));
+        drop(write_log(&disk, &cluster.model.log, 64 << 10));
+        let tail = Log::inspect(Arc::new(disk.clone()), Path::new("/log")).unwrap().tail.unwrap();
+        Log::set_aside(Arc::new(disk.clone()), Config::new("/log", "/run")).unwrap();
+        for list in disk.list(aside).unwrap().iter().filter(|name| name.starts_with("list.")) {
+            disk.delete(&aside.join(list)).unwrap();
+        }
+        let segment = aside.join(tail.path.file_name().unwrap());
+        let (bytes, payload) = (disk.read(&segment).unwrap(), &cluster.model.log[19].payload);
+        let at = bytes.windows(payload.len()).position(|it| it == &payload[..]).unwrap();
+        for offset in if is_head_bad { vec![0, 4096, 8192] } else { vec![at as u64] } {
+            disk.spoil_sector(&segment, offset).unwrap();
+        }
+        let reader = write_log(&disk, &[], 64 << 10).reader();
+        cluster.node(2).blobs.context().log.get_or_init(|| reader);
+        assert_eq!(cluster.node(0).refused(), [value(19)]);
+
+        disk.mend_sectors();
+        assert_eq!(cluster.node(0).refused(), [], "{is_head_bad}");
+        (0..NODES).for_each(|node| cluster.assert_repairs(node));
+    }
+}

@@ -287,3 +287,13 @@ fn a_backup_from_another_node_than_its_bases_copies_only_new_values_and_leaves_t
     assert_eq!(cluster.ledger.lock().assert_prefix(&store), KEYS as u64 * 3 / 2);
     cluster.assert_nothing_leaks(0..1);
 }
+
+#[test]
+fn a_bad_list_of_the_fetched_values_costs_no_room() {
+    let cluster = Cluster::with_keys(KEYS, 1..2);
+    let capacity = cluster.nodes[1].used_bytes() * 3 / 2 + RESERVE_BYTES;
+    drop(fetch_within(capacity, &cluster, &cluster.wire(&[1])).unwrap());
+    flip(&cluster.nodes[0].files("/values-", "VALUES")[0], 3);
+    let tries = [(); 3].map(|()| fetch_within(capacity, &cluster, &cluster.wire(&[1])).map(drop));
+    assert!(tries.iter().any(Result::is_ok), "{tries:?}");
+}
