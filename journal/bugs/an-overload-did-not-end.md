@@ -42,6 +42,9 @@ Our first version believed the pauses at any time. But a disk with little bandwi
 `one_stall_in_an_overload_does_not_pass_for_a_slow_disk` guards against a false alarm. On three real nodes with fsyncs of 200 ms, the refusals ended 9 s after a stall and 12 s after a burst.
 When fsyncs slowed to 350 ms, they ended after 13 s at 60 writes/s and after 23 s at 600.
 
+**Still open.** The limit rises by a part of itself in each round trip, so slower disks take longer. At 600 writes/s, the refusals ended after 48 s with fsyncs of 450 ms. With 600 ms they ended after 56 s, and
+began again once. With 1 s, over half of the writes were still refused after 100 s. `an_overload_ends_within_a_minute_although_every_fsync_takes_a_second` is expected to fail.
+
 **Cost.** In a real overload on such disks, or with writes that each take a link over 150 ms, admitted writes can take six pauses where they took 610 ms.
 
 ## The fault runner
@@ -57,5 +60,7 @@ On a shared machine with 32 cores, the four seeds kept every promise. We then pl
 No answer was wrong. A node that is not run for an election timeout looks like a paused one, so the others must replace it. Meanwhile a node's memory is bounded, so it must refuse writes or stop reading them, and
 clients that do not wait for answers then miss their deadlines. `a_node_refuses_nothing_however_long_a_change_of_leader_takes` is expected to fail. It shows the refusals, and not the elections.
 
-The seeds 850103 to 850105, with `--rate 1000 --sizes churn`, fail `leader-loss` too. The runner gives their nodes buffers of 64 MiB, which such values fill during an election. All three
-still failed on a machine with a load average of 300, where we could not tell that cause from a lack of CPU.
+Five nodes on one shared core that were offered 20,000 writes/s for 30 s served next to none of them after 2 s, and most calls timed out instead of being refused. They served reads again once the load had ended.
+
+The seeds 850103 to 850105, with `--rate 1000 --sizes churn`, once failed `leader-loss` because the runner gives their nodes buffers of only 64 MiB. All three now passed that scenario at a load average of 65
+on 32 cores, and failed it at one of 300, with no wrong answer.

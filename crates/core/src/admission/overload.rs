@@ -616,6 +616,17 @@ mod tests {
         }
     }
 
+    /// A known issue: the limit rises by a part of itself in each round trip, and here those take seconds.
+    #[test]
+    #[should_panic(expected = "still refused after a minute")]
+    fn an_overload_ends_within_a_minute_although_every_fsync_takes_a_second() {
+        let mut cluster = Cluster::new(3, 2.0, 0.001);
+        cluster.offer(600, 2000);
+        cluster.batch_time = 2000.0;
+        cluster.offer(600, 60_000);
+        assert_eq!(cluster.offer(600, 10_000).refused, 0, "still refused after a minute");
+    }
+
     /// Such a disk syncs its whole queue at once, so the commit index moves in steps there too.
     #[test]
     fn an_overload_of_a_disk_with_little_bandwidth_is_shed() {
