@@ -535,3 +535,15 @@ The audit had named seven tests as weaker than they claimed. This is how they st
 | `calls_for_operator` and `Claimed` | **Tightened, and still an excuse.** It counts only if the caller has been removed. Without it, seeds 4272 and 9464 fail: every voter's disk is lost, and no node names a remedy that can work. That [has since been fixed](../bugs/no-node-named-a-remedy-beside-a-removed-member.md), and the check requires the remedy |
 | `Fault::Room` | Mended, as above. While any one disk is full, every refusal is still excused |
 | `old-majority-returns` and `rot-everywhere` | **Unchanged.** `disaster.rs` and the simulator wake an old majority, and `repair.rs` damages a table on every node. The fault runner does neither |
+
+A further reader, who wrote none of them, judged the checks that changed with the comparison of entries, from `05b4ac5` to `533bc02`. The scenarios that are named were run with their mutants.
+
+| The test | What changed | Verdict |
+|---|---|---|
+| A restored leader that starts with a second entry | It failed at the start. It now fails at a commit or an election with that entry | **Milder, and needed,** since the fix acts after the start. Whatever a client could see still fails. Meanwhile the fork's disk counts as a holder of the first entry |
+| Who may store a second entry | The restored process in the term that it led, and not whenever it leads | Stricter for later terms, and milder only after it has stepped down |
+| The mutant `KeepProposalsAfterLostTime` | `a_leader_that_has_lost_time_is_not_elected_with_its_proposals` catches it now | As strict. The former test is unchanged, and still catches `HearAfterSilence` |
+| `a_late_message_from_before_a_peers_rollback_shows_no_lost_time` | It requires that the message is ignored | As strict, together with the two scenarios that catch `BelieveAgeOfAnyCopy`. Those show that the caller asks |
+| `a_node_campaigns_without_reading_its_backlog` | It allows four reads of one entry | As strict for a backlog. **It no longer shows that an election needs no read,** and on a real node that read waited two election timeouts for the start to end |
+| A halt for a successor that has just been created | The creator's memory counts, before its restart | **Milder,** for that window alone. No check shows what follows if the creator then crashes before it has saved the new cluster |
+| Slow disks at healing (`89cfae7`), read again | Operations under way end within two ticks | As strict. Healing already ended the fault for every later operation |
