@@ -2,6 +2,10 @@
 //!
 //! When one is fixed, move its test to where it belongs, and remove it from the README's known issues.
 
+use std::sync::Arc;
+
+use tidemark_core::Operation;
+use tidemark_kv::Request;
 use tidemark_log::Index;
 use tidemark_log::Mode::Strict;
 
@@ -115,4 +119,38 @@ fn two_voters_elect_a_leader_although_their_third_holds_more() {
 #[should_panic(expected = "a second cluster has committed")]
 fn an_old_majority_stays_halted_for_a_successor_with_other_names_and_addresses() {
     heals(&Plan::plain(Strict, 5), |world| meet_a_moved_successor_once(world, false));
+}
+
+/// The next call, as a put of this key.
+fn put(world: &mut World, key: &'static str) -> Operation {
+    let id = world.calls.next_id();
+    let mut request = world.clients.draw_request(RequestKind::Put, id, &mut world.rng);
+    if let Request::Put(put) = &mut request {
+        put.key = key.into();
+    }
+    Operation::Kv(Arc::new(request))
+}
+
+/// Two clients buy slot `a`, one before the restore and one after. A third repeats its write of `b`.
+#[test]
+#[should_panic(expected = "a second entry")]
+fn a_fork_is_found_although_it_ends_in_the_same_write() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let ([leader, ..], mut images) = world.rest_and_take_images::<5>()?;
+        let sale = put(world, "a");
+        let call = world.call(leader, sale);
+        world.answer_to(call)?.expect("the cluster is sound");
+        let repeated = put(world, "b");
+        let call = world.call(leader, repeated.clone());
+        world.answer_to(call)?.expect("the cluster is sound");
+        world.isolate(&[leader]);
+        world.restore(leader, &mut images)?;
+        for operation in [put(world, "a"), repeated] {
+            world.call(leader, operation);
+            world.run_for(TICK)?;
+        }
+        world.restart(&[leader], Stop::Kill, &[])?;
+        world.isolate_only(&[]);
+        world.run_for(2 * A_WHILE)
+    });
 }
