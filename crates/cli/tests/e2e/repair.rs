@@ -437,6 +437,9 @@ async fn a_slot_is_not_given_up_while_its_last_copy_is_on_a_volume_that_is_not_m
     for node in &cluster.nodes {
         node.await_status("the loss", |it| it.lost_values == 1).await;
     }
+    for node in 0..3 {
+        cluster.get_once(node, &key(3)).await.unwrap_err();
+    }
     let last = cluster.nodes[leader].status().await.written_index;
     trim_past(&mut cluster, last).await;
     assert_the_volume_heals_all(&mut cluster).await;
