@@ -5,6 +5,8 @@
 //! has, and later only for those.
 
 use std::cell::RefCell;
+use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use super::{entries_of, read_noting_bad_blocks};
@@ -21,8 +23,15 @@ pub struct KeptLog {
     dir: PathBuf,
     /// What its list says, unless that cannot be read.
     listed: Option<Inspection>,
-    /// The entries of the segment that was salvaged last.
-    loaded: RefCell<(PathBuf, Vec<Entry>)>,
+    /// The segments that this has salvaged, even in part.
+    salvaged: RefCell<HashMap<PathBuf, Salvaged>>,
+}
+
+#[derive(Debug)]
+struct Salvaged {
+    extent: RangeInclusive<Index>,
+    /// These are kept until an entry outside the extent is asked for.
+    entries: Option<Vec<Entry>>,
 }
 
 impl Reader {
@@ -58,7 +67,7 @@ impl Reader {
     }
 
     fn kept(&self, dir: PathBuf, listed: Option<Inspection>) -> KeptLog {
-        KeptLog { beside: self.clone(), dir, listed, loaded: RefCell::default() }
+        KeptLog { beside: self.clone(), dir, listed, salvaged: RefCell::default() }
     }
 }
 
@@ -88,30 +97,39 @@ impl KeptLog {
         let names = self.beside.source.disk.list(&self.dir).unwrap_or_default();
         let segments = names.iter().filter(|name| name.contains(".seg"));
         let found: Vec<_> =
-            segments.filter_map(|name| self.salvage(self.dir.join(name), index)).collect();
+            segments.filter_map(|name| self.salvage(&self.dir.join(name), index)).collect();
         read_error.filter(|_| found.is_empty()).map_or(Ok(found), Err)
     }
 
-    /// The entry at `index`, if the segment at `path` has it. One that cannot be read is tried again next time.
-    fn salvage(&self, path: PathBuf, index: Index) -> Option<Entry> {
+    /// The entry at `index`, if the segment at `path` has it.
+    fn salvage(&self, path: &Path, index: Index) -> Option<Entry> {
+        let mut salvaged = self.salvaged.borrow_mut();
+        let is_unread = |it: &Salvaged| it.entries.is_none() && it.extent.contains(&index);
+        if salvaged.get(path).is_none_or(is_unread) {
+            salvaged.insert(path.to_owned(), self.read(path, index)?);
+        }
+        let Salvaged { extent, entries } = salvaged.get_mut(path)?;
+        entries.take_if(|_| !extent.contains(&index));
+        entries.as_ref()?.iter().find(|entry| entry.index == index).cloned()
+    }
+
+    /// Reads a segment, unless it is known not to have `index`. What the disk does not give is tried again by
+    /// the next [`KeptLog`].
+    fn read(&self, path: &Path, index: Index) -> Option<Salvaged> {
         let (disk, extents) = (&*self.beside.source.disk, &self.beside.source.kept_extents);
-        let key = (path.clone(), disk.stat(&path).ok()?.len);
-        if extents.lock().get(&key).is_some_and(|extent| !extent.contains(&index)) {
-            return None;
+        let key = (path.to_owned(), disk.stat(path).ok()?.len);
+        if let Some(extent) = extents.lock().get(&key).filter(|it| !it.contains(&index)) {
+            return Some(Salvaged { extent: extent.clone(), entries: None });
         }
-        let mut loaded = self.loaded.borrow_mut();
-        if loaded.0 != path {
-            let (bytes, is_whole) = read_noting_bad_blocks(disk, &path).ok()?;
-            let entries = entries_in(bytes);
-            // The blocks that the disk did not give may have other entries.
-            if is_whole {
-                let indexes = entries.iter().map(|entry| entry.index);
-                let (first, last) = indexes.clone().min().zip(indexes.max()).unwrap_or_default();
-                extents.lock().insert(key, first..=last);
-            }
-            *loaded = (path, entries);
+        let (bytes, is_whole) = read_noting_bad_blocks(disk, path).unwrap_or_default();
+        let entries = entries_in(bytes);
+        let indexes = entries.iter().map(|entry| entry.index);
+        let (first, last) = indexes.clone().min().zip(indexes.max()).unwrap_or_default();
+        // The blocks that the disk did not give may have other entries.
+        if is_whole {
+            extents.lock().insert(key, first..=last);
         }
-        loaded.1.iter().find(|entry| entry.index == index).cloned()
+        Some(Salvaged { extent: first..=last, entries: Some(entries) })
     }
 }
 

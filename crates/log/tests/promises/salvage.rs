@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::process::Command;
 use std::sync::Arc;
 
-use tidemark_disk::OpenMode;
+use tidemark_disk::{Fault, OpenMode};
 use tidemark_log::{
     Bytes, Config, Disk, Entry, Index, Log, Op, Position, RealDisk, Salvage, Verdict,
 };
@@ -326,5 +326,33 @@ fn one_flipped_bit_hides_no_entry_of_its_batch() {
         rig.disk.flip_bit(&tail.path, at).unwrap();
         let salvage = Salvage::scan(rig.seam(), &rig.config.dir).unwrap();
         assert_eq!(salvage.ranges(), [Index(1)..=Index(30)], "a flip at {at}");
+    }
+}
+
+/// A peer asks for a thousand values at once. Reading the segments for each of them would take hours.
+#[test]
+fn kept_segments_are_not_read_again_for_each_entry() {
+    for has_bad_sectors in [true, false] {
+        let rig = Rig::killed_at(2000);
+        let cut_off = rig.path("cut-off");
+        rig.disk.create_dir_all(&cut_off).unwrap();
+        for (number, segment) in rig.segment_files().iter().enumerate() {
+            for copy in 0..if has_bad_sectors { 1 } else { 2 } {
+                let path = cut_off.join(format!("{number}.seg.{copy}"));
+                let file = rig.disk.open(&path, OpenMode::Create).unwrap();
+                file.write_at(0, &rig.disk.read(segment).unwrap()).unwrap();
+                file.sync().unwrap();
+                file.evict().unwrap();
+                if has_bad_sectors {
+                    rig.disk.spoil_sector(&path, FIRST_RECORD + 8192).unwrap();
+                }
+            }
+        }
+        let kept = rig.open().reader().logs_aside().remove(0);
+        let found = |index| kept.entries_at(Index(index)).unwrap();
+        let copies = found(1).len();
+        assert_eq!(copies, if has_bad_sectors { 1 } else { 2 });
+        rig.disk.set_failing(Fault::Read, true);
+        assert_eq!(found(2).len(), copies, "{has_bad_sectors}");
     }
 }
