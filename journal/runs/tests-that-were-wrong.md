@@ -547,3 +547,20 @@ A further reader, who wrote none of them, judged the checks that changed with th
 | `a_node_campaigns_without_reading_its_backlog` | It allows four reads of one entry | As strict for a backlog. **It no longer shows that an election needs no read,** and on a real node that read waited two election timeouts for the start to end |
 | A halt for a successor that has just been created | The creator's memory counts, before its restart | **Milder,** for that window alone. No check shows what follows if the creator then crashes before it has saved the new cluster |
 | Slow disks at healing (`89cfae7`), read again | Operations under way end within two ticks | As strict. Healing already ended the fault for every later operation |
+
+Another reader, who wrote none of them, judged the tightenings above, and the tests that changed with the last fixes to repairs, transfers and overload. A verdict rests on reading, unless it names a run.
+
+| The test | What changed | Verdict |
+|---|---|---|
+| The tightenings from `eafc5d9` to `9be73b0` | Three excuses of the simulator, `old-majority-returns`, three outside cases and `get_once` | Each only adds a condition, or removes a wait. In a run, `outsider-invents-seed` still gave the node its 2 s |
+| `calls_for_operator`, once more | The empty disk must name `recover` | Stricter. That text is constant, so this shows the wording, and not that the remedy works |
+| `no_node_is_ready_once_full_disks_…` | The delete goes to the first node that is ready | As strict: a ready node must serve it. It does not require that the deletes ever stop, and did not before |
+| `a_blob_file_that_is_gone_or_short_…` | A bad slot costs one value, and not its file | Stricter, and still exact |
+| `a_kept_value_that_cannot_be_read_for_now_…` | Without its lists, the value must be served | Stricter. That half no longer reaches the rule that a log without a list may have more |
+| `a_value_is_supplied_from_a_log_…_without_its_lists` | It must pass, and repair | Stricter |
+| `last_copy_that_no_slot_can_vouch_for` | It cuts the later slots too | As strict. The former set-up has a test that requires more |
+| `try_crashes` | It compares the frames of two files | As strict. With the sync of those files taken out, it fails |
+| `a_first_donor_whose_disk_hangs_…` | The call is wrapped in `Patience` | The same 30 s, but for that type alone. The test on real nodes shows that it is used, and not the 30 s. In a run, a first donor was given up after 20 s |
+| `a_slot_is_not_given_up_while_its_last_copy_…` | The new disk joins, and the value counts as lost | **A weaker promise,** which its bug's file records. It no longer read the key meanwhile. **Tightened:** every node must refuse that read |
+| The models of overload | They report commits. `an_overload_ends_although_every_write_takes_a_second` settles for 50 s, and not 40 | The older tests are as strict. That one is **milder by 10 s** than its first version, which passed with a rule that did not shed a real overload |
+| `etcd-serial-order` and `-relaxed` | All events come from a node that keeps its log | As strict for answers and events. **Milder** in that it does not check that a live watch which is told "compacted" had really fallen behind, and nobody falls behind while that node leads |
