@@ -30,13 +30,13 @@ So a restored leader kept its second entries, its *fork*, and applied them or wa
 and cuts off nodes at random.
 
 **Fix.** [Rule 13](../../docs/doubt.md#13-a-former-leader-compares-its-uncommitted-proposals-with-the-others-entries). A disk saves which term it has led. While it holds uncommitted proposals of that term, it compares the hash
-of one with each process that it meets, before it takes anything else from it. If they differ, it removes them and counts as rebooted. The log's format is unchanged.
+of one with each process that it meets, before it takes anything else from it. If they differ, a strict node halts and keeps its data. The first version [removed them instead](the-comparison-of-entries-had-bugs-of-its-own.md). The log's format is unchanged.
 
 **Tests.** `a_leader_that_is_restored_before_the_others_boot_keeps_no_fork` and `a_restored_leader_that_crashes_before_it_hears_anyone_keeps_no_fork` were expected failures, and fail with the mutant `NeverCompareEntries`.
 `a_restored_leader_stops_leading_when_it_meets_entries_that_it_has_forgotten` fails with `IgnoreLongerLog`. `a_restored_leader_keeps_no_fork_whoever_crashes_or_lags` is the random scenario, in which none of 6,000 runs now fails.
 It leaves out the open cases below. Random runs restore no machine, but they compare entries whenever a leader crashes, and fail if a sound node gives way. The model cannot express a fork.
 
-**Cost.** A new leader saves its identity record once more before its first entry. A leader that crashed takes part again after two more exchanges of statuses, which we calculate at about 100 ms. Each side may read one entry from its log.
+**Cost.** A restored strict leader that has forked needs `recover --rejoin`. A new leader saves its identity record once more before its first entry. A leader that crashed takes part again after two more exchanges of statuses, which we calculate at about 100 ms. Each side may read one entry from its log.
 A status has two new fields, and the identity record has one.
 
 ## What is still open

@@ -214,6 +214,10 @@ declare_mutants! {
     BelieveAgeOfAnyCopy,
     /// A former leader never compares its uncommitted proposals with the other members' entries.
     NeverCompareEntries,
+    /// A node that finds a fork of its term gives up its own entries.
+    GiveWayAtFork,
+    /// A node reads its log for anyone who asks for the hash of an entry.
+    SampleForAnyone,
     /// A leader goes on although a member has more entries of its term than it has itself.
     IgnoreLongerLog,
     /// A restart ends the halt for a real successor that spells its addresses differently.

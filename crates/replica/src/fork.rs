@@ -7,7 +7,7 @@
 //!
 //! So a node that holds uncommitted proposals of its own [compares](ForkCheck::compare) one of them
 //! with each process that it meets, and ignores that process until then. The question and its answer
-//! travel in statuses. Only a difference that has been seen ever removes an entry.
+//! travel in statuses. A node that sees a difference is contradicted, since it cannot tell which side was restored.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,8 +19,8 @@ use crate::action::Action;
 use crate::consensus::RaftRole;
 use crate::context::Context;
 use crate::ids::{DiskId, Name};
-use crate::rollback;
 use crate::status::{PeerStatus, Sample};
+use crate::{rollback, trust};
 
 /// How many entries that were read back from the log are remembered.
 const READS_MAX: usize = 64;
@@ -68,9 +68,10 @@ fn has_forgotten_proposal(cx: &Context, theirs: Position) -> bool {
 
 impl ForkCheck {
     /// Notes whether a node asks for a sample. Even one that is ignored gets it, or two could ignore each other for good.
-    pub fn note_question(&mut self, from: &Name, status: &PeerStatus) {
+    pub fn note_question(&mut self, cx: &Context, from: &Name, status: &PeerStatus) {
         if let Some(last) = status.sample_wanted {
-            self.has_news |= self.questions.insert(from.clone(), last).is_none();
+            let is_new = self.questions.insert(from.clone(), last).is_none();
+            self.has_news |= is_new && trust::believes(cx, from);
         } else {
             self.questions.remove(from);
         }
@@ -128,11 +129,19 @@ impl ForkCheck {
     }
 
     /// Our last entry of the term that this node has asked about, as far as its own log goes.
+    ///
+    /// Only a member gets a hash. A removed one could otherwise make us read any number of entries at once.
     pub fn answer_for(&mut self, cx: &mut Context, name: &Name) -> Option<Sample> {
         let theirs = *self.questions.get(name)?;
         let end = cx.log().terms().ends().iter().find(|end| end.term == theirs.term);
         let index = end.map_or(Index(0), |end| end.index.min(theirs.index));
-        self.sample(cx, Position { index, ..theirs })
+        let position = Position { index, ..theirs };
+        mutant!(SampleForAnyone => return self.sample(cx, position));
+        if trust::believes(cx, name) {
+            self.sample(cx, position)
+        } else {
+            Some(sample_of(position, None))
+        }
     }
 
     /// Whether there is a question or an answer that should not wait for the next regular status.

@@ -114,6 +114,8 @@ impl Clocks {
     ///
     /// A late message from before C's rollback has a higher open than C has now, and so has a clone of
     /// C's disk that runs elsewhere. If their age counted, all who heard them would start again, unconfirmed.
+    ///
+    /// A comparison that lies in the future is from before a reboot that no boot id has shown. No echo could pass it.
     pub fn may_be_from_other_copy(
         &self,
         (member, opens): (DiskId, u64),
@@ -123,7 +125,8 @@ impl Clocks {
     ) -> bool {
         mutant!(BelieveAgeOfAnyCopy => return false);
         self.members.get(&member).is_some_and(|known| {
-            !known.is_of_same_clock(theirs, opens)
+            known.made_at <= now
+                && !known.is_of_same_clock(theirs, opens)
                 && known.lost_millis(theirs, opens, now) > LOST_MILLIS_MAX
                 && echoed.is_none_or(|echoed| echoed <= known.made_at)
         })
@@ -212,6 +215,15 @@ mod tests {
         let mut rebooted = compared();
         rebooted.note_start(1, false);
         assert_eq!(rebooted.compare(PEER, at(day), None, 0), Finding::InStep);
+    }
+
+    #[test]
+    fn a_node_that_has_rebooted_without_a_boot_id_ignores_nobody() {
+        let (mut clocks, day) = (Clocks::default(), 86_400_000);
+        clocks.compare(PEER, Reading { boot: 0, millis: day, age_millis: day }, Some(day), day);
+        clocks.note_start(0, false);
+        let theirs = Reading { boot: 0, millis: 9000, age_millis: 5000 };
+        assert!(!clocks.may_be_from_other_copy((PEER.0, 4), theirs, Some(100), 200));
     }
 
     #[test]

@@ -290,7 +290,7 @@ impl Replica {
             return;
         }
         let echo = status.echo.filter(|echo| echo.process == self.rollback.process());
-        self.fork_check.note_question(from, &status);
+        self.fork_check.note_question(&self.cx, from, &status);
         let sender = (status.stamp.disk, status.progress.opens);
         if self.may_be_from_other_copy(sender, status.clock, echo.map(|_| status.echoed_clock)) {
             return;

@@ -7,7 +7,7 @@ use tidemark_mutant::mutant;
 use super::Replica;
 use crate::consensus::RaftRole;
 use crate::context::Urgency;
-use crate::{Membership, Rejoin, Space, Stall, doubt, fork, quorum};
+use crate::{Membership, Space, Stall, doubt, fork, quorum};
 
 /// The log.
 impl Replica {
@@ -98,21 +98,21 @@ impl Replica {
         }
     }
 
-    /// A node that has [forked](crate::fork) its term gives way to the others' entries, which may be committed.
+    /// A node that finds a [fork](crate::fork) of its own term is contradicted, so a strict one halts.
     ///
-    /// It cannot tell where the fork begins, so it may remove entries that it has been counted for. That
-    /// makes it an old copy of itself, and it saves that it is unconfirmed before it removes any.
+    /// A sells slots in term 5, and crashes before it has saved its commit index. The others are rolled back, and
+    /// lead term 5 again. A sees just what it would if it had been restored itself, but it has the only copies.
     pub(super) fn handle_fork(&mut self, witness: &str) {
-        self.cx.identity.doubt.note_reboot();
-        self.cx.request_save(Urgency::Binding);
-        if let Some(from) = fork::first_own_proposal(&self.cx) {
-            self.truncate_tail(from);
-        }
-        let why = format!(
-            "{witness} has an entry that this node has proposed and forgotten, so this machine was \
-             restored from a snapshot"
-        );
-        self.rejoin(Rejoin::Unconfirmed, &why);
+        mutant!(GiveWayAtFork => {
+            if let Some(from) = fork::first_own_proposal(&self.cx) {
+                self.truncate_tail(from);
+            }
+            return self.rejoin(crate::Rejoin::Unconfirmed, witness);
+        });
+        self.handle_contradiction(format!(
+            "{witness} has other entries of a term that this node has led, as it would if this \
+             machine had been restored from a snapshot with its memory"
+        ));
     }
 
     fn truncate_tail(&mut self, from: Index) {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tidemark_log::{Entry, Index, Reader};
 use tidemark_replica::DiskId;
 use tidemark_store::{StagedCheckpoint, Store};
+use tidemark_task::BackgroundTask;
 use tokio::runtime::Handle;
 
 use crate::blocking;
@@ -114,14 +115,7 @@ impl CatchUp {
             entries
         };
         let events = self.events.clone();
-        self.runtime.spawn(async move {
-            let entries = blocking::run(read).await;
-            if let Err(error) = &entries {
-                tracing::warn!("cannot read the log for a follower: {error}");
-                tokio::time::sleep(RETRY_PAUSE).await;
-            }
-            events.post(CatchUpEvent::LogRead(from, entries.unwrap_or_default()));
-        });
+        read_and_post(&self.runtime, read, move |it| events.post(CatchUpEvent::LogRead(from, it)));
     }
 
     /// Starts to [keep](Reader::keep_emptied) the entries that only the log has, if there are any.
@@ -160,5 +154,39 @@ impl CatchUp {
                 fetched.await.inspect_err(|error| tracing::warn!("cannot fetch the state {error}"));
             events.post(fetched.map_or(CatchUpEvent::FetchFailed, CatchUpEvent::Fetched));
         });
+    }
+}
+
+/// Posts the entries from the thread that reads them, or none after a pause if that thread is refused.
+///
+/// Nobody drives the `runtime` until the node is ready, and a former leader is ready only after such a read.
+fn read_and_post(
+    runtime: &Handle,
+    read: impl FnOnce() -> Vec<Entry> + Send + 'static,
+    post: impl Fn(Vec<Entry>) + Clone + Send + 'static,
+) {
+    let post_later = post.clone();
+    match BackgroundTask::<()>::spawn("background", move |_| post(read())) {
+        Ok(task) => task.detach(),
+        Err(error) => {
+            tracing::warn!("cannot read the log for another member: {error}");
+            runtime.spawn(async move {
+                tokio::time::sleep(RETRY_PAUSE).await;
+                post_later(Vec::new());
+            });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_log_is_read_before_anyone_drives_the_background_runtime() {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let (sender, posted) = std::sync::mpsc::channel();
+        read_and_post(runtime.handle(), Vec::new, move |it| sender.send(it).unwrap());
+        assert_eq!(posted.recv_timeout(Duration::from_mins(1)), Ok(Vec::new()));
     }
 }

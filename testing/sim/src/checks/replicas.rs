@@ -245,6 +245,7 @@ impl ReplicaChecker<'_> {
             }
             Halt::Contradicted(_) => (
                 self.disks[machine].state_ever_diverged()
+                    || self.machines[machine].was_restored
                     || diverged_states >= membership.majority()
                     || (self.mode == Mode::Relaxed && self.holds_up_its_cluster(process)),
                 CoverageMark::Contradicted,

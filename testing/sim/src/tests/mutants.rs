@@ -121,6 +121,8 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::EndDoubtBeforeDurable => doubt::a_doubt_lasts_until_the_entries_that_end_it_are_durable,
         Mutant::FenceByAddressAlone => recovery::an_old_majority_stays_halted_for_a_successor_that_spells_its_addresses_differently,
         Mutant::NeverCompareEntries => restores::a_restored_leader_that_crashes_before_it_hears_anyone_keeps_no_fork,
+        Mutant::GiveWayAtFork => restores::a_node_that_finds_a_fork_of_its_term_halts_and_keeps_its_entries,
+        Mutant::SampleForAnyone => restores::a_removed_member_that_asks_for_samples_does_not_keep_a_former_leader_out,
         Mutant::IgnoreLongerLog => restores::a_restored_leader_stops_leading_when_it_meets_entries_that_it_has_forgotten,
         Mutant::IgnoreLostTime => restores::one_machine_that_is_restored_with_its_memory_loses_no_write,
         Mutant::KeepProposalsAfterLostTime => restores::a_leader_that_has_lost_time_is_not_elected_with_its_proposals,

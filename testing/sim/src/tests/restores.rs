@@ -4,10 +4,12 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use fastrand::Rng;
+use serde_json::json;
+use tidemark_core::{Input, PeerMessage};
 use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_log::{Index, Position};
 use tidemark_mutant::Mutant;
-use tidemark_replica::ELECTION_TICKS;
+use tidemark_replica::{ELECTION_TICKS, Message, MessageKind, Waiting};
 
 use super::doubt::catches;
 use super::scenario::{A_WHILE, Scenario, heals, is_append};
@@ -15,6 +17,7 @@ use crate::agenda::TICK;
 use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
 use crate::faults::{Fault, STANDSTILL, Stop};
+use crate::machine::name_of;
 use crate::plan::Plan;
 use crate::violation::{Checked, Promise, require};
 use crate::world::World;
@@ -430,5 +433,64 @@ fn a_rebooted_leader_and_a_suspended_follower_do_not_ignore_each_other() {
         world.run_for(2 * A_WHILE + TICK)?;
         world.isolate_only(&[]);
         world.run_for(A_WHILE)
+    });
+}
+
+/// Each of its statuses asks for another entry, which would make the node forget the one that it has read for itself.
+#[test]
+pub fn a_removed_member_that_asks_for_samples_does_not_keep_a_former_leader_out() {
+    catches(Mutant::SampleForAnyone, Promise::Liveness, &Plan::plain(Strict, 4), |world| {
+        let [leader, _, _, removed] = world.come_to_rest()?;
+        world.inject(Fault::Remove { machine: removed })?;
+        world.run_for(A_WHILE)?;
+        let last = Rc::new(RefCell::new(None));
+        let kept = Rc::clone(&last);
+        world.network.drop_if(move |from, _, message| {
+            if let PeerMessage::Replica(it) = message
+                && (from, it.kind()) == (removed, MessageKind::Status)
+            {
+                kept.replace(Some(serde_json::to_value(it.header()).unwrap()));
+            }
+            from == removed
+        });
+        world.until("it reports", |_| last.borrow().is_some())?;
+        let mut status = last.take().expect("awaited");
+        world.write(leader, 100)?;
+        let end = world.last(leader);
+        world.restart(&[leader], Stop::Kill, &[])?;
+        for _ in 0..3 * A_WHILE / TICK {
+            let core = &mut world.machines[leader].process.as_mut().expect("it runs").core;
+            for back in 1..100 {
+                status["Status"]["stamp"]["process"] = json!(back);
+                status["Status"]["sample_wanted"] =
+                    json!({ "term": end.term.0, "index": end.index.0 - back });
+                let header = serde_json::from_value(status.clone()).unwrap();
+                let message = Message::from_parts(header, std::iter::empty()).unwrap();
+                core.handle(Input::Message(&name_of(removed), PeerMessage::Replica(message)));
+            }
+            world.run_for(TICK)?;
+        }
+        require!(world.node(leader).may_answer(), Liveness, "the former leader takes no part");
+        Ok(())
+    });
+}
+
+/// It would see the same if the others had been rolled back, and it had the only copies of its sales.
+#[test]
+pub fn a_node_that_finds_a_fork_of_its_term_halts_and_keeps_its_entries() {
+    catches(Mutant::GiveWayAtFork, Promise::Durability, &Plan::plain(Strict, 5), |world| {
+        let ([leader, ..], mut images) = world.rest_and_take_images::<5>()?;
+        world.write(leader, 3)?;
+        world.isolate(&[leader]);
+        restore_leader_and_write(world, leader, &mut images)?;
+        world.run_for(2 * TICK)?;
+        world.restart(&[leader], Stop::Kill, &[])?;
+        world.run_for(TICK)?;
+        let last = world.last(leader);
+        world.isolate_only(&[]);
+        world.run_for(2 * A_WHILE)?;
+        let has_halted = matches!(world.node(leader).waiting(), Some(Waiting::Halted(_)));
+        require!(has_halted && world.last(leader) == last, Durability, "it has given way");
+        Ok(())
     });
 }
