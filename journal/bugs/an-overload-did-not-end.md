@@ -25,7 +25,7 @@ We also lifted the limit at every change of leader. On narrow links each success
 **Cost.** In a real overload, the loss of a leader lifts the limit for 3.6 s, in which writes queue again. A node that is overloaded when its leader freezes refuses writes until it has
 given that leader up, and for up to 2.4 s if the leader was slow. An overload begins with the lowest limit, so for about half a second a
 node serves less than it could. In the tests' model of five nodes at twice their capacity of 24,000 writes/s, the slowest write crept from 24 to 259 ms in 40 s, and stayed at 27 ms
-under the old rule. At a capacity of 6,700 writes/s it crept to 184 ms, and to 412 ms under the old rule. Neither was measured on real nodes.
+under the old rule. At a capacity of 6,700 writes/s it crept to 184 ms, and to 412 ms under the old rule. Neither was measured on real nodes, whose [throughput in an overload](../runs/cost-of-one-way-to-commit.md#later-fixes-318923d) is unchanged.
 
 ## Very slow disks
 
