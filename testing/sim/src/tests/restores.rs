@@ -468,7 +468,7 @@ pub fn a_removed_member_that_asks_for_samples_does_not_keep_a_former_leader_out(
                 let message = Message::from_parts(header, std::iter::empty()).unwrap();
                 core.handle(Input::Message(&name_of(removed), PeerMessage::Replica(message)));
             }
-            world.run_for(TICK)?;
+            world.run_for(TICK / 8)?;
         }
         require!(world.node(leader).may_answer(), Liveness, "the former leader takes no part");
         Ok(())
