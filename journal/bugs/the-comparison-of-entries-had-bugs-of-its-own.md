@@ -11,4 +11,4 @@
 
 The first two tests fail with their mutants. The model cannot express a fork.
 
-**Cost.** A strict leader that really was restored, and has forked, now waits for an operator.
+**Cost.** A strict leader that really was restored, and has forked, now waits for an operator. When the leader of a bare majority is killed and restarted under load, writes now stop for 0.13 s (the median of 20).

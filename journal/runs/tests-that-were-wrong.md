@@ -546,6 +546,7 @@ A further reader, who wrote none of them, judged the checks that changed with th
 | `a_late_message_from_before_a_peers_rollback_shows_no_lost_time` | It requires that the message is ignored | As strict, together with the two scenarios that catch `BelieveAgeOfAnyCopy`. Those show that the caller asks |
 | `a_node_campaigns_without_reading_its_backlog` | It allows four reads of one entry | As strict for a backlog. **It no longer shows that an election needs no read,** and on a real node that read waited two election timeouts for the start to end |
 | A halt for a successor that has just been created | The creator's memory counts, before its restart | **Milder,** for that window alone. No check shows what follows if the creator then crashes before it has saved the new cluster |
+| A halt on a machine that was restored with its memory (`184aefb`) | A fork now halts a strict node, so that is a cause | **Milder,** in scenarios alone. It also excuses a restored follower, which cannot have forked |
 | Slow disks at healing (`89cfae7`), read again | Operations under way end within two ticks | As strict. Healing already ended the fault for every later operation |
 
 Another reader, who wrote none of them, judged the tightenings above, and the tests that changed with the last fixes to repairs, transfers and overload. A verdict rests on reading, unless it names a run.
