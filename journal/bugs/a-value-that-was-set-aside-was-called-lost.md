@@ -23,7 +23,9 @@ That first fix did not salvage. It missed a copy in a log that had lost both of 
 - `the_last_copy_of_a_value_is_supplied_from_a_state_without_its_list_or_the_ends_of_its_slots`
 - `a_value_is_supplied_from_a_salvaged_log_once_its_disk_reads_again`, since the salvage at first remembered what a segment held although some of it could not be read
 - In the log, `kept_segments_are_not_read_again_for_each_entry`, since two segments with bad sectors, or with the same entries, were at first read again for each value of a request
+- In the log, `a_read_error_does_not_pass_for_an_entry_that_an_emptied_log_lacks`, since the salvage at first took what it could not read for absent. An installation could then have deleted the last copy
 
-**Cost** A request for a value that a node lacks makes it read the last segment of each log that it has set aside, and two values of each blob file without a list.
+**Cost** While a damaged emptied log has an unreadable sector, no value that it may hold is called lost, so a transfer can wait until that key is overwritten.
+A request for a value that a node lacks makes it read the last segment of each log that it has set aside, and two values of each blob file without a list.
 The first such request after a start also reads all of each damaged log, and of `cut-off/`. The member that asked may give up meanwhile, and then asks again. Later requests read
 only the segments with that entry, and those with a bad sector. A copy is not found if its own slot or record is damaged, or if its segment has lost all three blocks of its head and no list leads to the entry.

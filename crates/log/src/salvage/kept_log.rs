@@ -6,13 +6,15 @@
 
 use std::cell::RefCell;
 use std::collections::HashMap;
+use std::io;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use super::{entries_of, read_noting_bad_blocks};
+use crate::error::Context;
 use crate::format::head;
 use crate::{
-    Entry, Index, Inspection, Log, Reader, Result, Verdict, emptied, layout, record_search,
+    Entry, Error, Index, Inspection, Log, Reader, Result, Verdict, emptied, layout, record_search,
 };
 
 /// A directory with segments that are no longer a part of the log. Nothing says whether their entries were
@@ -32,6 +34,8 @@ struct Salvaged {
     extent: RangeInclusive<Index>,
     /// These are kept until an entry outside the extent is asked for.
     entries: Option<Vec<Entry>>,
+    /// Why the disk did not give all of it. The rest may have any entry.
+    read_error: Option<Error>,
 }
 
 impl Reader {
@@ -78,7 +82,7 @@ impl KeptLog {
     }
 
     /// Its entries with this index. A salvage may find several, of different terms. It fails only if it has
-    /// found none, and the disk did not give one that is listed.
+    /// found none, and the disk did not give bytes that may hold one.
     pub fn entries_at(&self, index: Index) -> Result<Vec<Entry>> {
         let mut read_error = None;
         if let Some(log) = &self.listed {
@@ -88,48 +92,68 @@ impl KeptLog {
             if is_listed {
                 match log.reader.entries(index, index, 0) {
                     Ok(entries) => return Ok(entries),
-                    Err(error) => read_error = Some(error).filter(crate::Error::is_read_error),
+                    Err(error) => read_error = Some(error).filter(Error::is_read_error),
                 }
             } else if !may_be_behind_damage {
                 return Ok(Vec::new());
             }
         }
-        let names = self.beside.source.disk.list(&self.dir).unwrap_or_default();
-        let segments = names.iter().filter(|name| name.contains(".seg"));
-        let found: Vec<_> =
-            segments.filter_map(|name| self.salvage(&self.dir.join(name), index)).collect();
+        let names = unless_gone(self.beside.source.disk.list(&self.dir), &self.dir)?;
+        let mut found = Vec::new();
+        for name in names.iter().flatten().filter(|name| name.contains(".seg")) {
+            match self.salvage(&self.dir.join(name), index) {
+                Ok(entry) => found.extend(entry),
+                Err(error) => read_error = Some(error),
+            }
+        }
         read_error.filter(|_| found.is_empty()).map_or(Ok(found), Err)
     }
 
     /// The entry at `index`, if the segment at `path` has it.
-    fn salvage(&self, path: &Path, index: Index) -> Option<Entry> {
+    fn salvage(&self, path: &Path, index: Index) -> Result<Option<Entry>> {
         let mut salvaged = self.salvaged.borrow_mut();
         let is_unread = |it: &Salvaged| it.entries.is_none() && it.extent.contains(&index);
         if salvaged.get(path).is_none_or(is_unread) {
-            salvaged.insert(path.to_owned(), self.read(path, index)?);
+            let Some(read) = self.read(path, index)? else { return Ok(None) };
+            salvaged.insert(path.to_owned(), read);
         }
-        let Salvaged { extent, entries } = salvaged.get_mut(path)?;
+        let Salvaged { extent, entries, read_error } = salvaged.get_mut(path).expect("it was read");
         entries.take_if(|_| !extent.contains(&index));
-        entries.as_ref()?.iter().find(|entry| entry.index == index).cloned()
+        let entry = entries.iter().flatten().find(|entry| entry.index == index).cloned();
+        read_error.clone().filter(|_| entry.is_none()).map_or(Ok(entry), Err)
     }
 
-    /// Reads a segment, unless it is known not to have `index`. What the disk does not give is tried again by
-    /// the next [`KeptLog`].
-    fn read(&self, path: &Path, index: Index) -> Option<Salvaged> {
+    /// Reads a segment, unless it is gone or known not to have `index`. What the disk does not give is tried
+    /// again by the next [`KeptLog`].
+    fn read(&self, path: &Path, index: Index) -> Result<Option<Salvaged>> {
         let (disk, extents) = (&*self.beside.source.disk, &self.beside.source.kept_extents);
-        let key = (path.to_owned(), disk.stat(path).ok()?.len);
+        let Some(stat) = unless_gone(disk.stat(path), path)? else { return Ok(None) };
+        let key = (path.to_owned(), stat.len);
         if let Some(extent) = extents.lock().get(&key).filter(|it| !it.contains(&index)) {
-            return Some(Salvaged { extent: extent.clone(), entries: None });
+            return Ok(Some(Salvaged { extent: extent.clone(), entries: None, read_error: None }));
         }
-        let (bytes, is_whole) = read_noting_bad_blocks(disk, path).unwrap_or_default();
+        let (bytes, cause) = match read_noting_bad_blocks(disk, path) {
+            Ok((bytes, true)) => (bytes, Ok(())),
+            Ok((bytes, false)) => {
+                (bytes, Err(io::Error::other("some of its blocks are unreadable")))
+            }
+            Err(cause) => (Vec::new(), Err(cause)),
+        };
+        let read_error = cause.context("read", path).err();
         let entries = entries_in(bytes);
         let indexes = entries.iter().map(|entry| entry.index);
         let (first, last) = indexes.clone().min().zip(indexes.max()).unwrap_or_default();
-        // The blocks that the disk did not give may have other entries.
-        if is_whole {
+        if read_error.is_none() {
             extents.lock().insert(key, first..=last);
         }
-        Some(Salvaged { extent: first..=last, entries: Some(entries) })
+        Ok(Some(Salvaged { extent: first..=last, entries: Some(entries), read_error }))
+    }
+}
+
+fn unless_gone<T>(outcome: io::Result<T>, path: &Path) -> Result<Option<T>> {
+    match outcome {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some).context("read", path),
     }
 }
 

@@ -356,3 +356,33 @@ fn kept_segments_are_not_read_again_for_each_entry() {
         assert_eq!(found(2).len(), copies, "{has_bad_sectors}");
     }
 }
+
+/// The host would call a value lost, and then delete the emptied log with its last copy.
+#[test]
+fn a_read_error_does_not_pass_for_an_entry_that_an_emptied_log_lacks() {
+    let rig = one_segment();
+    let log = rig.open();
+    log.reader().keep_emptied(Index(0)).unwrap();
+    rig.disk.overwrite(&rig.segment_files()[0], 40_960, &[0xAA; 64]).unwrap();
+    let open = || log.reader().logs_emptied().unwrap().remove(0);
+    let behind_damage = Index(1500);
+    assert_eq!(open().entries_at(behind_damage).unwrap().len(), 1);
+    let assert_is_not_lacking = |kept: &tidemark_log::KeptLog| match kept.entries_at(behind_damage)
+    {
+        Ok(entries) => assert_eq!(entries.len(), 1),
+        Err(error) => assert!(error.is_read_error(), "{error}"),
+    };
+
+    for failures in [1, 2, 100_000] {
+        for successes in 0..4 {
+            let kept = open();
+            rig.disk.fail_for_a_while(Fault::Read, successes, failures);
+            assert_is_not_lacking(&kept);
+            rig.disk.fail_for_a_while(Fault::Read, 0, 0);
+            assert_is_not_lacking(&kept);
+        }
+    }
+    let kept = open();
+    rig.disk.set_out_of_descriptors(true);
+    assert_is_not_lacking(&kept);
+}

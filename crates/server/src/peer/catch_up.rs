@@ -2,6 +2,7 @@
 //! or fetching the state. It runs on the background runtime under the I/O throttle, and never on
 //! the driver's thread.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -157,7 +158,7 @@ impl CatchUp {
     }
 }
 
-/// Posts the entries from the thread that reads them, or none after a pause if that thread is refused.
+/// Posts the entries from the thread that reads them, or none after a pause if that thread is refused or panics.
 ///
 /// Nobody drives the `runtime` until the node is ready, and a former leader is ready only after such a read.
 fn read_and_post(
@@ -166,7 +167,12 @@ fn read_and_post(
     post: impl Fn(Vec<Entry>) + Clone + Send + 'static,
 ) {
     let post_later = post.clone();
-    match BackgroundTask::<()>::spawn("background", move |_| post(read())) {
+    let read_or_pause = move || {
+        catch_unwind(AssertUnwindSafe(read)).inspect_err(|_| std::thread::sleep(RETRY_PAUSE))
+    };
+    match BackgroundTask::<()>::spawn("background", move |_| {
+        post(read_or_pause().unwrap_or_default());
+    }) {
         Ok(task) => task.detach(),
         Err(error) => {
             tracing::warn!("cannot read the log for another member: {error}");
