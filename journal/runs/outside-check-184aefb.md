@@ -27,7 +27,10 @@ On a `FaultDisk`, we emptied a log of 2,000 entries in one segment, overwrote 64
 | 100,000 reads in a row fail | 265 | 1,923 | 0 |
 
 From reading the code, the node then tells its peers that it lacks the value. If their copies are bad, they call it lost, and the node deletes the emptied log once it has installed their state.
-We did not run that part. `a8023ca` [fixes the bug](../bugs/a-value-that-was-set-aside-was-called-lost.md), and the same reads now give errors. The three commands above have not been run on that commit.
+We did not run that part. `a8023ca` [fixes the bug](../bugs/a-value-that-was-set-aside-was-called-lost.md), and the same reads now give errors.
+
+We then tried to break that fix with 5,040 mixes of damage and failing reads. None reported an entry as absent that was there, against 264 at `184aefb`.
+The 22 outside cases about last copies and damaged values also passed on it. The three commands above have not been run on that commit.
 
 ## The promises
 
