@@ -55,3 +55,8 @@ The Rust suites and their expected failures were not a part of this check. What 
 `record-tight-relaxed` 288373, `record-go-3` 409708, `record-go-5` 495113, `record-delayed-5-strict` 842724, `record-delayed-3-relaxed` 868657,
 `record-minority` 490696, `record-full-rate` 551713, `record-rollback-3-strict` 744725, `record-rollback-5-strict` 519123,
 `record-rollback-5-relaxed` 83806, `record-votes-5-strict` 328594, `record-votes-3-relaxed` 86078.
+
+## The fleet at `a8023ca`
+
+A developer ran `make fleet SEED=6012027` once, on an otherwise idle machine. Its thousand nodes fitted in 32,768 thread ids: the machine had at most 31,217 threads, in samples 2 s apart.
+It judged 78,627 writes under 8,956 faults, and found no wrong answer. **One cluster of 200 failed,** because of [an open bug](../bugs/writes-that-hang-on-a-disk-count-as-a-backlog.md).

@@ -218,3 +218,19 @@ fn a_call_is_answered_at_its_deadline_although_that_is_later_than_the_router_wou
     (0..2 * CALL_TICKS_MAX + 2).for_each(|_| admission.tick(false, None));
     assert_eq!(failures(&mut admission), [Failure::Unavailable("the deadline has passed".into())]);
 }
+
+/// A known issue. The node has handed over, and could pass new writes to its successor.
+#[test]
+#[should_panic(expected = "it is refused as overload")]
+fn writes_that_hang_on_the_disk_are_no_backlog_once_they_have_been_answered() {
+    let mut admission = Admission::new(LIMITS);
+    (0..10).for_each(|connection| send(&mut admission, connection, &write(0).operation, 1));
+    assert_eq!(attempts(&mut admission).len(), 10);
+    for tick in 1..=2 * CALL_TICKS_MAX {
+        admission.set_clock(Duration::from_millis(25 * tick));
+        admission.tick(false, Some("stalled"));
+    }
+    assert_eq!(failures(&mut admission), vec![Failure::OutcomeUnknown("stalled".into()); 10]);
+    send(&mut admission, 10, &write(0).operation, 1);
+    assert!(failures(&mut admission).is_empty(), "it is refused as overload");
+}
