@@ -59,4 +59,4 @@ The Rust suites and their expected failures were not a part of this check. What 
 ## The fleet at `a8023ca`
 
 A developer ran `make fleet SEED=6012027` once, on an otherwise idle machine. Its thousand nodes fitted in 32,768 thread ids: the machine had at most 31,217 threads, in samples 2 s apart.
-It judged 78,627 writes under 8,956 faults, and found no wrong answer. **One cluster of 200 failed,** because of [an open bug](../bugs/writes-that-hang-on-a-disk-count-as-a-backlog.md).
+It judged 78,627 writes under 8,956 faults, and found no wrong answer. **One cluster of 200 failed,** because of [a bug that has since been fixed](../bugs/writes-that-hang-on-a-disk-count-as-a-backlog.md).

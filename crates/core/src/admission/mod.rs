@@ -9,7 +9,8 @@
 //! two of those under way, so connections take turns at the few threads that serve them.
 //!
 //! A call stays here until the router has answered it, even if its client has left. Otherwise a client
-//! could queue any amount of work by cancelling each call as soon as it was admitted.
+//! could queue any amount of work by cancelling each call as soon as it was admitted. A call that hangs on
+//! the disk keeps only its memory: the node may still be able to pass new calls on to the leader.
 
 mod overload;
 #[cfg(test)]
@@ -95,6 +96,8 @@ enum Stage {
     Waiting(Kind),
     /// The router has it. It was admitted at this time, beside so many units of other writes.
     Routed { at: Duration, beside: usize },
+    /// A thread that hangs on the disk has it, and its client has been answered.
+    Hung,
 }
 
 impl<C> Open<C> {
@@ -203,11 +206,13 @@ impl<C: Client> Admission<C> {
     /// Takes the router's answer to an attempt.
     pub fn finish(&mut self, handle: CallHandle, answer: Answer) {
         let call = &mut self.calls[handle];
-        let Stage::Routed { at, beside } = call.stage else {
-            unreachable!("the router answers each attempt once")
-        };
         self.routed -= 1;
         self.routed_bytes -= call.request_bytes;
+        let (at, beside) = match call.stage {
+            Stage::Routed { at, beside } => (at, beside),
+            Stage::Hung => return drop(self.calls.remove(handle)),
+            Stage::Waiting(_) => unreachable!("the router answers each attempt once"),
+        };
         self.routed_writes -= usize::from(call.kind == Kind::Write);
         if call.is_ordinary_write() {
             self.routed_write_units -= call.units;
@@ -256,19 +261,22 @@ impl<C: Client> Admission<C> {
     /// Ends the calls whose time is up. `stall` says why the node's disk holds calls up, if it does.
     pub fn tick(&mut self, awaits_leader: bool, stall: Option<&str>) {
         self.now += 1;
-        let (mut given_up, mut oldest_write) = (Vec::new(), self.clock);
+        let (mut given_up, mut hung_calls, mut oldest_write) = (Vec::new(), Vec::new(), self.clock);
         for (handle, call) in &mut self.calls {
-            if let (Stage::Routed { at, .. }, true) = (call.stage, call.is_ordinary_write()) {
-                oldest_write = oldest_write.min(at);
+            let waited = self.now - call.since;
+            // The router has answered by now, unless it waits for a thread that hangs on the disk.
+            let hung = stall.filter(|_| waited > CALL_TICKS_MAX);
+            match call.stage {
+                Stage::Routed { .. } if hung.is_some() => hung_calls.push(handle),
+                Stage::Routed { at, .. } if call.is_ordinary_write() => {
+                    oldest_write = oldest_write.min(at);
+                }
+                _ => {}
             }
-            let (Some(client), waited) = (&mut call.client, self.now - call.since) else {
-                continue;
-            };
+            let Some(client) = &mut call.client else { continue };
             if self.now > call.deadline || (waited > 1 && client.has_left()) {
                 call.cancellation.cancel();
             }
-            // The router has answered by now, unless it waits for a thread that hangs on the disk.
-            let hung = stall.filter(|_| waited > CALL_TICKS_MAX);
             // The router has had a tick in which to say that the cancelled call was not applied.
             let late = (self.now - 1 > call.deadline).then_some("the deadline has passed");
             match (call.stage, hung.or(late)) {
@@ -291,6 +299,25 @@ impl<C: Client> Admission<C> {
         }
         self.write_limit.tick(self.clock, self.clock.saturating_sub(oldest_write), awaits_leader);
         self.stop_waiting(given_up);
+        for handle in hung_calls {
+            self.write_off(handle);
+        }
+    }
+
+    /// Takes back all that a hung call holds, except for its memory.
+    ///
+    /// A leader's state hangs under ten writes, and it hands over. If those writes still counted, they
+    /// would be a backlog that never ends, and would fill the lowest limit for good.
+    fn write_off(&mut self, handle: CallHandle) {
+        self.return_share(handle);
+        let call = &mut self.calls[handle];
+        call.stage = Stage::Hung;
+        self.routed_writes -= usize::from(call.kind == Kind::Write);
+        if call.is_ordinary_write() {
+            self.routed_write_units -= call.units;
+        }
+        let (connection, kind) = (call.connection, call.kind);
+        self.admit_waiting(connection, kind);
     }
 
     fn stop_waiting(&mut self, given_up: Vec<(CallHandle, Failure)>) {
@@ -397,14 +424,18 @@ impl<C: Client> Admission<C> {
 
     /// Answers a call that the router does not have, and gives back what it held of its shares.
     fn close(&mut self, handle: CallHandle, answer: Answer) {
-        let call = self.calls.remove(handle);
+        self.return_share(handle);
+        self.answered.extend(self.calls.remove(handle).client.map(|client| (client, answer)));
+    }
+
+    fn return_share(&mut self, handle: CallHandle) {
+        let call = &self.calls[handle];
         let shares = self.connections.get_mut(&call.connection).expect("it had an open call");
         match (call.stage, call.attempts) {
-            (Stage::Waiting(_), _) => {}
+            (Stage::Waiting(_) | Stage::Hung, _) => {}
             (Stage::Routed { .. }, 1) => shares[call.kind as usize].used -= call.units,
             (Stage::Routed { .. }, _) => shares[Kind::Costly as usize].used -= 1,
         }
-        self.answered.extend(call.client.map(|client| (client, answer)));
     }
 }
 

@@ -219,9 +219,8 @@ fn a_call_is_answered_at_its_deadline_although_that_is_later_than_the_router_wou
     assert_eq!(failures(&mut admission), [Failure::Unavailable("the deadline has passed".into())]);
 }
 
-/// A known issue. The node has handed over, and could pass new writes to its successor.
+/// The node has handed over, and can pass new writes to its successor.
 #[test]
-#[should_panic(expected = "it is refused as overload")]
 fn writes_that_hang_on_the_disk_are_no_backlog_once_they_have_been_answered() {
     let mut admission = Admission::new(LIMITS);
     (0..10).for_each(|connection| send(&mut admission, connection, &write(0).operation, 1));
@@ -233,4 +232,36 @@ fn writes_that_hang_on_the_disk_are_no_backlog_once_they_have_been_answered() {
     assert_eq!(failures(&mut admission), vec![Failure::OutcomeUnknown("stalled".into()); 10]);
     send(&mut admission, 10, &write(0).operation, 1);
     assert!(failures(&mut admission).is_empty(), "it is refused as overload");
+}
+
+/// Their clients' deadlines pass first. They fill one connection's share, and half of the node's memory.
+#[test]
+fn calls_that_hang_on_the_disk_keep_nothing_but_their_memory() {
+    let limits = Limits { open_bytes_max: 4 * SHARE * CALL_OVERHEAD_BYTES, ..LIMITS };
+    let mut admission = Admission::new(limits);
+    let room_for_reads = |admission: &mut Admission<TestClient>| {
+        (2..1000).for_each(|connection| send(admission, connection, &read(0).operation, 1));
+        let admitted = attempts(admission);
+        for it in &admitted {
+            admission.finish(it.handle, success());
+        }
+        admitted.len()
+    };
+    let room = room_for_reads(&mut admission);
+    send(&mut admission, 1, &write(0).operation, SHARE);
+    admission.calls.iter_mut().for_each(|(_, call)| call.deadline = 4);
+    let hung = attempts(&mut admission);
+    for tick in 1..=2 * CALL_TICKS_MAX {
+        admission.set_clock(Duration::from_millis(25 * tick));
+        admission.tick(false, Some("stalled"));
+    }
+    assert!(room_for_reads(&mut admission) <= room - SHARE);
+    send(&mut admission, 1, &write(0).operation, SHARE);
+    let passed_on = attempts(&mut admission);
+    assert_eq!(passed_on.len(), SHARE);
+
+    hung.iter().chain(&passed_on).for_each(|it| admission.finish(it.handle, success()));
+    assert_eq!(room_for_reads(&mut admission), room);
+    assert!(admission.calls.is_empty() && admission.connections.is_empty());
+    assert_eq!((admission.routed_writes, admission.routed_write_units), (0, 0));
 }
