@@ -10,6 +10,7 @@ use futures_util::future::join_all;
 use tidemark_core::status::Status;
 
 use crate::cluster::Cluster;
+use crate::last_copy::{files_with, make_seed};
 use crate::members::{add_member, await_voters};
 use crate::node::Node;
 use crate::program::{
@@ -19,7 +20,7 @@ use crate::sales::{
     Sales, assert_none_set_its_data_aside, assert_serves_nothing, await_halt, owner, sell,
     try_to_sell,
 };
-use crate::tools::contents;
+use crate::tools::{contents, flip_a_bit};
 
 const REPLACED: &str = "its cluster has been replaced";
 
@@ -105,6 +106,29 @@ async fn three_volumes_that_mount_after_a_recovery_halt_and_sell_nothing_again()
     for slot in 0..50 {
         assert_eq!(owner(&cluster.nodes[4], &format!("seat/{slot}")).await.unwrap().0, "ada");
     }
+}
+
+/// An open bug. The three reach the new cluster, but it cannot say whose successor it is.
+#[tokio::test]
+#[should_panic(expected = "answered Some")]
+async fn an_old_majority_halts_for_a_seed_that_has_lost_its_log_and_its_membership() {
+    let mut cluster = Cluster::start(5, "").await;
+    cluster.write(300, 100).await;
+    cluster.assert_nothing_is_lost().await;
+    cluster.nodes[0].stop().await;
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    let mut old = cluster.nodes.split_off(1);
+    let seed = &cluster.nodes[0];
+    fs::remove_dir_all(seed.data_dir.join("log")).unwrap();
+    for (table, offset) in files_with(&seed.data_dir, seed.peer.as_bytes()) {
+        flip_a_bit(&table, offset);
+    }
+    make_seed(seed).await;
+    create_cluster(&mut cluster.nodes).await;
+    sell_fifty(&cluster.nodes[0]).await;
+
+    old.iter_mut().for_each(Node::start);
+    assert_halt_before_selling(&old).await;
 }
 
 /// Three nodes go dark with the leader among them, and the operator goes on with the other two.

@@ -41,7 +41,7 @@ async fn with_copy_of(old: &Cluster) -> Cluster {
 }
 
 /// Steps 3 and 4 of the runbook. Returns the preview.
-async fn make_seed(node: &Node) -> String {
+pub async fn make_seed(node: &Node) -> String {
     let preview = node.recover("").await.unwrap();
     let (_, flags) = preview.trim().split_once("run this again with ").unwrap();
     node.recover(flags.trim_end_matches('.')).await.unwrap();
@@ -78,7 +78,7 @@ async fn unserved(new: &mut Cluster, old: &Cluster, preview: &str) -> Vec<String
     unserved
 }
 
-fn files_with(dir: &Path, bytes: &[u8]) -> Vec<(PathBuf, u64)> {
+pub fn files_with(dir: &Path, bytes: &[u8]) -> Vec<(PathBuf, u64)> {
     let find = |(path, all): (PathBuf, Vec<u8>)| {
         Some((path, all.windows(bytes.len()).position(|window| window == bytes)? as u64))
     };

@@ -130,6 +130,12 @@ impl History {
         !self.lost.is_empty()
     }
 
+    /// Accepts the loss of all later entries, so that a scenario can go on to what follows it.
+    #[cfg(test)]
+    pub fn give_up_after(&mut self, kept: Position) {
+        self.lost.extend(self.committed.split_off(kept.index.0 as usize + 1));
+    }
+
     /// A lost write that may have been acknowledged, and that this report does not cover.
     pub fn unreported_loss(&self, report: &Losses) -> Option<Position> {
         let is_write = |lost: &Position| {

@@ -2,6 +2,7 @@
 //! at the end like any other.
 
 mod decoders;
+mod detectable;
 mod doubt;
 mod failover;
 mod fetch;
@@ -24,4 +25,5 @@ mod scenario;
 mod seeds;
 mod senders;
 mod slow_leader;
+mod undetectable;
 mod watchers;
