@@ -9,8 +9,9 @@
 //! ```
 //!
 //! It is [mirrored](crate::mirrored) like the list, and has its room and its descriptors ahead of time, since a
-//! truncation must work during a shortage. Only a salvage without a list relies on it. So it counts as empty if
-//! it cannot be read, and a log that is first opened on a full disk goes without it until there is room.
+//! truncation must work during a shortage. Only a salvage without a list relies on it. So an open that
+//! cannot read it makes it again from the list, and a log that is first opened on a full disk goes without it until
+//! there is room.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -18,12 +19,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::BufMut;
-use tidemark_disk::Disk;
+use tidemark_disk::{Disk, OpenMode};
 
-use crate::error::unless_shortage;
-use crate::format::Salt;
+use crate::bad_blocks::BadBlocks;
+use crate::error::{Context, unless_shortage};
 use crate::format::frame::{Fields, Magic};
-use crate::format::list::{Segment, SegmentId};
+use crate::format::list::{List, Segment, SegmentId};
+use crate::format::{Salt, head};
 use crate::mirrored::{Access, MirroredFile};
 use crate::{Index, Result, layout};
 
@@ -37,21 +39,41 @@ pub(crate) struct Cuts {
     files: MirroredFile,
     /// For each file, the use of it that was cut, and the last entry that counts.
     by_file: BTreeMap<u64, (Salt, Index)>,
+    /// The numbers of the files that a salvage still reads, although they may have moved to `cut-off/`.
+    kept: Vec<u64>,
 }
 
 impl Cuts {
-    pub fn read(disk: &Arc<dyn Disk>, dir: &Path) -> Result<Self> {
+    /// The record as it is. It counts as empty if it cannot be read.
+    pub fn inspect(disk: &Arc<dyn Disk>, dir: &Path) -> Result<Self> {
+        Self::read(disk, dir, Access::Inspect)
+    }
+
+    /// The record for a log that is being opened with `list`.
+    pub fn open(disk: &Arc<dyn Disk>, dir: &Path, list: &List) -> Result<Self> {
+        let kept = || list.kept.iter().filter(|kept| !kept.is_abandoned);
+        // Nothing else knows the cuts of a list that was lost, so a passing read error must not erase them.
+        let access = if kept().all(|it| it.was_listed) { Access::Inspect } else { Access::Recover };
+        let mut cuts = Self::read(disk, dir, access)?;
+        cuts.kept = kept().map(|it| it.id.number).collect();
+        if cuts.files.unreadable.len() == layout::CUTS.len() {
+            cuts.by_file = cuts_by(&**disk, dir, list)?;
+        }
+        Ok(cuts)
+    }
+
+    fn read(disk: &Arc<dyn Disk>, dir: &Path, access: Access) -> Result<Self> {
         let decode = |mut fields: Fields<'_>| {
             let next = || Some((fields.u64()?, (Salt(fields.u64()?), Index(fields.u64()?))));
             Some(std::iter::from_fn(next).collect())
         };
-        let (files, cuts) =
-            MirroredFile::read(disk, dir, (layout::CUTS, MAGIC), Access::Inspect, decode)?;
+        let (files, cuts) = MirroredFile::read(disk, dir, (layout::CUTS, MAGIC), access, decode)?;
         Ok(Self {
             disk: disk.clone(),
             dir: dir.to_owned(),
             files,
             by_file: cuts.unwrap_or_default(),
+            kept: Vec::new(),
         })
     }
 
@@ -105,7 +127,8 @@ impl Cuts {
     fn save(&mut self) -> Result<()> {
         let is_gone = |error: io::Error| error.kind() == io::ErrorKind::NotFound;
         self.by_file.retain(|number, _| {
-            !self.disk.stat(&layout::segment_path(&self.dir, *number)).is_err_and(is_gone)
+            self.kept.contains(number)
+                || !self.disk.stat(&layout::segment_path(&self.dir, *number)).is_err_and(is_gone)
         });
         let mut record = Vec::new();
         for (number, (salt, last)) in &self.by_file {
@@ -115,4 +138,25 @@ impl Cuts {
         }
         unless_shortage(self.files.save(&record)).map(drop)
     }
+}
+
+/// The cuts that make a salvage without `list` find what one with it would.
+fn cuts_by(disk: &dyn Disk, dir: &Path, list: &List) -> Result<BTreeMap<u64, (Salt, Index)>> {
+    let mut cuts: BTreeMap<_, _> =
+        list.sealed.iter().map(|it| (it.id.number, (it.id.salt, it.last))).collect();
+    let kept = list.kept.iter().filter(|kept| !kept.is_abandoned);
+    cuts.extend(kept.map(|it| (it.id.number, (it.id.salt, it.last))));
+    for name in disk.list(dir).context("list", dir)? {
+        if let Some(number) = layout::segment_number(&name).filter(|it| !cuts.contains_key(it)) {
+            let (path, mut bytes) = (dir.join(name), vec![0; head::LEN as usize]);
+            let file = disk.open(&path, OpenMode::Read).context("open", &path)?;
+            let mut bad_blocks = BadBlocks::default();
+            bad_blocks.read(&*file, 0, &mut bytes).context("read", &path)?;
+            match head::decode_salt(&bytes) {
+                Some(salt) => _ = cuts.insert(number, (salt, Index(0))),
+                None => bad_blocks.cause.map_or(Ok(()), Err).context("read", &path)?,
+            }
+        }
+    }
+    Ok(cuts)
 }

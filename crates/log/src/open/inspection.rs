@@ -63,7 +63,7 @@ impl Inspection {
             mode: list.mode,
             tear,
         });
-        let damaged_cuts = Cuts::read(&disk, dir)?.damaged_copies();
+        let damaged_cuts = Cuts::inspect(&disk, dir)?.damaged_copies();
         Ok(Self {
             meta: record.map(|record| record.meta),
             unreadable_copies: [meta_files.unreadable, list_files.unreadable, damaged_cuts]

@@ -63,7 +63,7 @@ impl RepairPlan {
         };
         meta_files.save(&record.encode())?;
 
-        let mut cuts = Cuts::read(&disk, dir)?;
+        let mut torn = Vec::new();
         if survey.unreadable == Some(Loss::ListLost) {
             survey.list.kept = cut_off::unlisted(&*disk, dir, nonce)?;
         } else if damaged {
@@ -71,9 +71,10 @@ impl RepairPlan {
                 survey.list.keep(segment);
             }
         } else if survey.tear.is_some() {
-            let torn: Vec<_> = survey.segments_beyond_the_prefix().iter().map(|it| it.id).collect();
-            cuts.record(&torn, survey.list.terms.last().index)?;
+            torn.extend(survey.segments_beyond_the_prefix().iter().map(|it| it.id));
         }
+        let mut cuts = Cuts::open(&disk, dir, &survey.list)?;
+        cuts.record(&torn, survey.list.terms.last().index)?;
         cuts.take_back(&survey.list.sealed)?;
 
         let list = &mut survey.list;

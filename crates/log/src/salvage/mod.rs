@@ -93,7 +93,7 @@ impl Salvage {
         let (_, list) = MirroredFile::read(&disk, dir, list_files, Access::Inspect, List::decode)?;
         let list = list.filter(|list| list.epoch >= record.epoch);
 
-        let mut sources = find_sources(&*disk, dir, list.as_ref(), &Cuts::read(&disk, dir)?)?;
+        let mut sources = find_sources(&*disk, dir, list.as_ref(), &Cuts::inspect(&disk, dir)?)?;
         for source in &mut sources {
             source.indexes = *source.indexes.start()..=last.min(*source.indexes.end());
         }

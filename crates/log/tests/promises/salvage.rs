@@ -241,11 +241,13 @@ fn readable_without_lists(rig: &Rig) -> Vec<RangeInclusive<Index>> {
     let rig = rig.fork();
     rig.disk.crash();
     for name in ["list.a", "list.b"] {
-        rig.disk.delete(&rig.path(name)).unwrap();
+        rig.disk.remove_all(&rig.path(name)).unwrap();
     }
     let before = readable(&rig);
-    rig.open().close().unwrap();
-    assert_eq!(readable(&rig), before, "the repair has changed what counts");
+    for opens in 1..=2 {
+        rig.open().close().unwrap();
+        assert_eq!(readable(&rig), before, "open {opens} has changed what counts");
+    }
     before
 }
 
@@ -282,6 +284,29 @@ fn entries_that_were_truncated_during_a_shortage_stay_out_although_both_lists_ar
             rig.disk.set_out_of_descriptors(false);
             assert_eq!(readable_without_lists(&rig), [Index(1)..=Index(from - 1)], "{is_full}");
         }
+    }
+}
+
+#[test]
+fn entries_that_were_truncated_stay_out_although_an_open_could_not_read_the_record_of_that() {
+    for (rig, lost) in [one_segment(), Rig::killed_at(2000)]
+        .iter()
+        .flat_map(|rig| [&[][..], &["list.a", "list.b"]].map(|lost| (rig.fork(), lost)))
+    {
+        apply(&mut rig.open(), Op::TruncateSuffix { from: Index(501) });
+        rig.disk.power_loss();
+        for name in lost {
+            rig.disk.delete(&rig.path(name)).unwrap();
+        }
+        for name in ["cuts.a", "cuts.b"] {
+            rig.disk.spoil_sector(&rig.path(name), 0).unwrap();
+        }
+        let found = rig.examine().unwrap();
+        let meta = found.meta.clone();
+        let opened = found.accept_stepped(meta).map(drop);
+        assert!(opened.is_ok() || !lost.is_empty(), "{opened:?}");
+        rig.disk.mend_sectors();
+        assert_eq!(readable_without_lists(&rig), [Index(1)..=Index(500)], "{lost:?}");
     }
 }
 
