@@ -73,7 +73,7 @@ impl DatabaseFactory {
         let (rocks, incomplete) = (rocks?, incomplete?);
         let list = BlobList::load(disk, path, rocks.snapshot_progress()?.position.index)?;
         let pruned = path.join(PRUNED_FILE);
-        if pruned.exists() {
+        if pruned.try_exists().at(&pruned)? {
             check_rows_have_values(&rocks.db(), &list, path)?;
             disk.remove_file(&pruned).at(&pruned)?;
         }
@@ -322,7 +322,7 @@ impl<'a> ReadOnlyDatabase<'a> {
         let mut files: Vec<_> = self.blob_list.files().chain(tables).collect();
         for name in [&manifest_name, "CURRENT", LIST_FILE, DAMAGE_FILE] {
             let path = self.path.join(name);
-            if path.exists() {
+            if path.try_exists().at(&path)? {
                 let bytes = std::fs::read(&path).at(&path)?;
                 files.push(FileInfo {
                     name: name.into(),

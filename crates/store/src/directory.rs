@@ -80,7 +80,7 @@ impl StateDirectory {
     /// Makes the directories again if they were deleted under a running node, which could
     /// otherwise never install the state that it fetches in place of the lost one.
     pub fn ensure(&self) -> Result<(), StoreError> {
-        if !(self.exists(&self.outgoing()) && self.exists(&self.trash())) {
+        if !(self.exists(&self.outgoing())? && self.exists(&self.trash())?) {
             self.create()?;
         }
         Ok(())
@@ -150,7 +150,7 @@ impl StateDirectory {
     ) -> Result<(), StoreError> {
         self.create()?;
         let Some(live) = self.only_generation()? else { return Ok(()) };
-        if !self.exists(&self.damaged()) {
+        if !self.has_damaged()? {
             return durable::rename(&*self.disk, &live.path, &self.damaged());
         }
         let is_table = |file: &PathBuf| file.extension().is_some_and(|it| it == "sst");
@@ -194,14 +194,14 @@ impl StateDirectory {
         prepare: impl FnOnce(&Path) -> Result<(), StoreError>,
     ) -> Result<Option<PathBuf>, StoreError> {
         let Some(live) = self.only_generation()? else {
-            let damaged = Some(self.damaged()).filter(|path| self.exists(path));
+            let damaged = self.has_damaged()?.then(|| self.damaged());
             return damaged.map(|path| self.move_aside(&path, prepare)).transpose();
         };
         let aside = self.new_aside(prepare)?;
-        if self.exists(&self.damaged()) {
+        if self.has_damaged()? {
             let kept = Self::on(self.disk.clone(), &aside).damaged();
             // If a crash just after this step has left one there, that is older and holds more.
-            if self.exists(&kept) {
+            if self.exists(&kept)? {
                 self.throw_away(&self.damaged())?;
             } else {
                 durable::rename(&*self.disk, &self.damaged(), &kept)?;
@@ -233,7 +233,10 @@ impl StateDirectory {
     pub fn link_files_aside(&self, files: &[&Path]) -> Result<PathBuf, StoreError> {
         self.new_aside(|aside| {
             let prefix = fastrand::u32(..);
-            for file in files.iter().filter(|file| self.exists(file)) {
+            for file in files {
+                if !self.exists(file)? {
+                    continue;
+                }
                 let name = file.file_name().unwrap_or_default().display();
                 durable::link_or_copy(
                     &*self.disk,
@@ -265,7 +268,7 @@ impl StateDirectory {
         let mut aside = self.root.join("aside");
         let mut number = 1;
         // A crash can leave one without a database, which is used again.
-        while self.exists(&aside) && !Self::on(self.disk.clone(), &aside).generations()?.is_empty()
+        while self.exists(&aside)? && !Self::on(self.disk.clone(), &aside).generations()?.is_empty()
         {
             number += 1;
             aside = self.root.join(format!("aside.{number}"));
@@ -284,12 +287,17 @@ impl StateDirectory {
             path,
             &self.trash().join(format!("{:016x}", fastrand::u64(..))),
         ) {
-            Err(error) if error.is_damage() && !self.exists(path) => Ok(()),
+            Err(error) if error.is_damage() && !self.exists(path)? => Ok(()),
             moved => moved,
         }
     }
 
-    fn exists(&self, path: &Path) -> bool {
-        self.disk.stat(path).is_ok()
+    /// Whether a database that failed to open is kept.
+    pub fn has_damaged(&self) -> Result<bool, StoreError> {
+        self.exists(&self.damaged())
+    }
+
+    fn exists(&self, path: &Path) -> Result<bool, StoreError> {
+        durable::exists(&*self.disk, path)
     }
 }

@@ -14,6 +14,15 @@ pub(crate) fn list(disk: &dyn Disk, directory: &Path) -> Result<Vec<PathBuf>, St
     Ok(disk.list(directory).at(directory)?.into_iter().map(|name| directory.join(name)).collect())
 }
 
+/// Whether `path` names anything. An I/O error does not show that it is absent.
+pub(crate) fn exists(disk: &dyn Disk, path: &Path) -> Result<bool, StoreError> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    match disk.stat(path) {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(false),
+        found => found.map(|_| true).at(path),
+    }
+}
+
 /// Makes the names in `directory` durable.
 #[track_caller]
 pub(crate) fn sync_dir(disk: &dyn Disk, directory: &Path) -> Result<(), StoreError> {

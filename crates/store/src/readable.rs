@@ -27,6 +27,7 @@ use crate::checksum::CheckedFile;
 use crate::config::StoreConfig;
 use crate::database::{ReadOnlyDatabase, create_empty, create_rows, open_rows};
 use crate::directory::StateDirectory;
+use crate::durable;
 use crate::error::{At, StoreError};
 use crate::format::write_format_file;
 use crate::renumbering::Renumbering;
@@ -98,8 +99,9 @@ impl ReadableState {
     /// The live database of the state in `path`, and the one that is kept because it failed to open.
     pub fn databases_in(path: &Path) -> Result<[Option<PathBuf>; 2], StoreError> {
         let directory = StateDirectory::new(path);
-        let live = if path.exists() { directory.generations()?.pop() } else { None };
-        Ok([live.map(|live| live.path), Some(directory.damaged()).filter(|it| it.exists())])
+        let live =
+            if durable::exists(&RealDisk, path)? { directory.generations()?.pop() } else { None };
+        Ok([live.map(|live| live.path), directory.has_damaged()?.then(|| directory.damaged())])
     }
 
     /// Reads all of the database or the backup in `path`, and changes nothing. Of the node's `logs`, the
@@ -330,7 +332,7 @@ pub fn replace_state(path: &Path, readable: Option<&ReadableState>) -> Result<()
 /// one. The state's next snapshot would delete it.
 pub fn set_damaged_state_aside(path: &Path) -> Result<(), StoreError> {
     let directory = StateDirectory::new(path);
-    if directory.damaged().exists() {
+    if directory.has_damaged()? {
         directory.link_aside(&directory.damaged(), write_format_file)?;
         directory.throw_away(&directory.damaged())?;
     }

@@ -180,9 +180,9 @@ impl Store {
         StateDirectory::is_own_name(name)
     }
 
-    /// Whether the state in `path` keeps a database that failed to open, and has not been replaced yet.
+    /// Whether the state in `path` may keep a database that failed to open, and has not been replaced yet.
     pub fn keeps_damaged_state(path: &Path) -> bool {
-        StateDirectory::new(path).damaged().exists()
+        StateDirectory::new(path).has_damaged() != Ok(false)
     }
 
     /// Lets the state link sealed segments of `log` as blob files, instead of copying their values.
@@ -200,7 +200,7 @@ impl Store {
 
     /// Like [`Self::set_aside`], for a state in `path` that nobody has open. It may be corrupt.
     pub fn set_aside_unopened(path: &Path) -> Result<Option<PathBuf>, StoreError> {
-        if !path.exists() {
+        if !path.try_exists().at(path)? {
             return Ok(None);
         }
         // Another release may open that directory years later, so it records its own format.
@@ -591,7 +591,8 @@ impl Store {
         let is_replaced = match BlobList::read(&**self.directory.disk(), &damaged) {
             Ok(list) => list.through() <= self.progress().position.index,
             // Without their list, its values have been neither used nor offered to the peers.
-            Err(_) => self.damage().missing_values == 0,
+            Err(StoreError::Damaged { .. }) => self.damage().missing_values == 0,
+            Err(_) => false,
         };
         if is_replaced {
             self.deleter.delete(&damaged)?;

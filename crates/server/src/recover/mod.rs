@@ -73,7 +73,7 @@ impl Recovery {
     pub fn open(data_dir: &Path, runtime_dir: &Path) -> Result<Self, NodeError> {
         let mut log = LogFiles::of_stopped_node(data_dir, runtime_dir)?;
         // Examining a log creates its directory.
-        let found = match log.0.dir.exists().then(|| log.examine()) {
+        let found = match log.0.dir.try_exists()?.then(|| log.examine()) {
             None | Some(Err(tidemark_log::Error::MetaLost { .. })) => None,
             Some(found) => Some(found?),
         };
@@ -119,7 +119,7 @@ impl Recovery {
     pub fn preview(mut self, mut on_bytes: impl FnMut(usize)) -> Result<Preview, NodeError> {
         let salvage = self.salvage_tail()?;
         let log_dir = &self.log.0.dir;
-        let has_log = self.found.as_ref().map_or(log_dir.exists(), |found| !found.fresh);
+        let has_log = self.found.as_ref().map_or(log_dir.try_exists()?, |found| !found.fresh);
         let log = has_log.then(|| Log::inspect(Arc::new(RealDisk), log_dir)).transpose()?;
         let terms =
             self.found.as_ref().map(|found| &found.terms).or(log.as_ref().map(|it| &it.terms));
@@ -193,7 +193,7 @@ impl Recovery {
     /// Finds the entries behind a bad record in the log's tail, if there is or was one. Opening a log ends
     /// it at that record, even if the state has applied that entry, and leaves the rest to the peers.
     fn salvage_tail(&mut self) -> Result<Option<Salvage>, NodeError> {
-        let was_cut = self.log.0.dir.join("cut-off").exists();
+        let was_cut = self.log.0.dir.join("cut-off").try_exists()?;
         // A salvage takes the log's lock for itself.
         if self.found.take_if(|found| !found.fresh && (was_cut || is_cut(found))).is_none() {
             return Ok(None);

@@ -357,7 +357,7 @@ pub(super) fn copy_log_aside(log_dir: &Path, log: &Inspection) -> io::Result<Pat
             && log.tail.as_ref().is_none_or(|tail| from < tail.path);
         if is_sealed {
             fs::hard_link(&from, &to)?;
-        } else if from.is_file() {
+        } else if fs::metadata(&from)?.is_file() {
             copy_what_can_be_read(&from, &to)?;
         } else if from.ends_with("emptied") {
             link_tree(&from, &to)?;

@@ -71,7 +71,7 @@ pub fn restore(
 ///
 /// It would be taken for an empty disk, or for a state that has lost its log, and be given up.
 pub fn refuse_if_unfinished(data_dir: &Path) -> Result<(), NodeError> {
-    if data_dir.join(MARKER).exists() {
+    if data_dir.join(MARKER).try_exists()? {
         return Err(NodeError::Refused(format!(
             "a restore into {} has not finished: run `tidemark restore` again, or empty the \
              directory",
@@ -128,7 +128,7 @@ fn install(
 
 /// Whether a directory holds no data. A node may have been started on it, or have rejoined.
 fn counts_as_empty(config: &Config) -> Result<bool, NodeError> {
-    if config.log_dir().exists() {
+    if config.log_dir().try_exists()? {
         let identity = identity_in(&LogFiles(config.for_log()).examine()?)?;
         if identity.is_some_and(|it| it.mode().is_some() || it.seed.is_some()) {
             return Ok(false);

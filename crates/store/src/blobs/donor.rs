@@ -12,7 +12,8 @@ use tidemark_log::Index;
 use super::catalog::{BlobCatalog, Location};
 use super::damage::Fate;
 use super::file::{BlobFile, BlobRead};
-use super::kept::{KeptValues, value_in};
+use super::kept::KeptValues;
+use super::logged::value_in;
 use super::peers::{Holding, SLOTS_MAX, SlotList, ValueReply, ValueRequest};
 use super::salvage::{OwnCopy, Salvage, SalvagedSlots};
 use super::slot::Slot;
@@ -105,10 +106,11 @@ impl<T: BlobTombstones> Donor<'_, T> {
         let holding = |&(id, len): &(ValueId, u32)| match table.find(id) {
             Some(slot) if slot.len == len => Ok(match salvage.own_copy(slot)? {
                 OwnCopy::Intact(value) => Holding::Intact(value),
-                OwnCopy::Corrupt(_) | OwnCopy::Absent => {
-                    kept.matching(slot).map_or_else(|| self.lacking(id), Holding::Intact)
-                }
-                OwnCopy::Unreadable => Holding::Unreadable,
+                own => match kept.matching(slot) {
+                    Holding::Lacking if matches!(own, OwnCopy::Unreadable) => Holding::Unreadable,
+                    Holding::Lacking => self.lacking(id),
+                    holding => holding,
+                },
             }),
             None if table.is_sound => Ok(Holding::Collected),
             _ if table.has_unreadable_part => Ok(Holding::Unreadable),

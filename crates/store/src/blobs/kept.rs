@@ -13,10 +13,11 @@ use std::cell::OnceCell;
 use std::path::Path;
 
 use bytes::Bytes;
-use tidemark_kv::{Effects, ValueId};
-use tidemark_log::{Entry, KeptLog, Reader};
+use tidemark_kv::ValueId;
+use tidemark_log::{KeptLog, Reader};
 
 use super::context::BlobContext;
+use super::logged::{IsWanted, value_among};
 use super::peers::Holding;
 use super::search::{SearchedFile, files_in, may_pass};
 use super::slot::Slot;
@@ -53,27 +54,43 @@ impl<'a> KeptValues<'a> {
 
     /// Gives a value that passes the checksum with which it was kept.
     pub fn get(&self, id: ValueId, len: u32) -> Holding<Bytes> {
+        match self.before_installation(id, len, &|_| true) {
+            Holding::Lacking => self.set_aside(id, len, &|_| true).unwrap_or(Holding::Lacking),
+            holding => holding,
+        }
+    }
+
+    /// Gives the value that has the hash in `slot`. Another history may have left others with its id.
+    pub fn matching(&self, slot: Slot) -> Holding<Bytes> {
+        let is_it = |value: &[u8]| slot.identifies(value);
+        let holding = match self.before_installation(slot.id, slot.len, &is_it) {
+            none @ (Holding::Lacking | Holding::Unreadable) => {
+                self.set_aside(slot.id, slot.len, &is_it).unwrap_or(none)
+            }
+            found => found,
+        };
+        if let Holding::Unconfirmed(value) = holding { Holding::Intact(value) } else { holding }
+    }
+
+    fn before_installation(
+        &self,
+        id: ValueId,
+        len: u32,
+        is_wanted: IsWanted<'_>,
+    ) -> Holding<Bytes> {
         let mut may_have_it = self.may_have_more;
         for place in &self.until_installed {
-            match place.get(id, len, &|_| true) {
+            match place.get(id, len, is_wanted) {
                 holding @ Holding::Unconfirmed(_) => return holding,
                 holding => may_have_it |= holding == Holding::Unreadable,
             }
         }
-        if may_have_it {
-            return Holding::Unreadable;
-        }
-        let mut aside = self.aside().iter().map(|place| place.get(id, len, &|_| true));
-        aside.find(|it| matches!(it, Holding::Unconfirmed(_))).unwrap_or(Holding::Lacking)
+        if may_have_it { Holding::Unreadable } else { Holding::Lacking }
     }
 
-    /// Gives the value that has the hash in `slot`. Another history may have left others with its id.
-    pub fn matching(&self, slot: Slot) -> Option<Bytes> {
-        let is_it = |place: &Place| match place.get(slot.id, slot.len, &|it| slot.identifies(it)) {
-            Holding::Unconfirmed(value) => Some(value),
-            _ => None,
-        };
-        self.until_installed.iter().chain(self.aside()).find_map(is_it)
+    fn set_aside(&self, id: ValueId, len: u32, is_wanted: IsWanted<'_>) -> Option<Holding<Bytes>> {
+        let mut holdings = self.aside().iter().map(|place| place.get(id, len, is_wanted));
+        holdings.find(|it| matches!(it, Holding::Unconfirmed(_)))
     }
 
     fn aside(&self) -> &[Place] {
@@ -87,7 +104,7 @@ impl<'a> KeptValues<'a> {
 }
 
 impl Place {
-    fn get(&self, id: ValueId, len: u32, is_wanted: &dyn Fn(&[u8]) -> bool) -> Holding<Bytes> {
+    fn get(&self, id: ValueId, len: u32, is_wanted: IsWanted<'_>) -> Holding<Bytes> {
         match self {
             Self::Log(log) => value_among(log.entries_at(id.index), (id, len), is_wanted),
             Self::File(file) => match file.get(id, len) {
@@ -95,31 +112,6 @@ impl Place {
                 holding => holding,
             },
         }
-    }
-}
-
-/// What `log` has of the value with this id and length. Its entry may not be committed.
-pub(super) fn value_in(log: &Reader, id: ValueId, len: u32) -> Holding<Bytes> {
-    value_among(log.entries(id.index, id.index, 0), (id, len), &|_| true)
-}
-
-/// Of several entries at one index, that of the latest term is the likeliest to have committed.
-fn value_among(
-    entries: tidemark_log::Result<Vec<Entry>>,
-    (id, len): (ValueId, u32),
-    is_wanted: &dyn Fn(&[u8]) -> bool,
-) -> Holding<Bytes> {
-    let value_of =
-        |entry: &Entry| Some(Effects::of(entry).nth(id.ordinal as usize)?.ok()?.content?.1);
-    match entries {
-        Ok(mut entries) => {
-            entries.sort_by_key(|entry| entry.term);
-            let mut values = entries.iter().rev().filter_map(value_of);
-            let value = values.find(|it| it.len() == len as usize && is_wanted(it));
-            value.map_or(Holding::Lacking, Holding::Unconfirmed)
-        }
-        Err(error) if error.is_read_error() => Holding::Unreadable,
-        Err(_) => Holding::Lacking,
     }
 }
 

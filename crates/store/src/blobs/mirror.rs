@@ -68,7 +68,7 @@ impl Mirror {
         let disk = &**context.disk();
         disk.create_dir_all(path).at(path)?;
         let list = match BlobList::read(disk, path) {
-            Err(_) if disk.stat(&path.join(LIST_FILE)).is_ok() => relist(path, context)?,
+            Err(_) if durable::exists(disk, &path.join(LIST_FILE))? => relist(path, context)?,
             list => list.unwrap_or_default(),
         };
         BlobStore::open_listed(path, list, context.clone()).map(Self)
@@ -201,12 +201,17 @@ impl Mirror {
     }
 
     /// The files, among those that were replaced and those of `held`, that may have values of these entries.
-    fn copies(&self, held: Option<&BlobStore>, (first, last): (Index, Index)) -> Copies {
+    fn copies(
+        &self,
+        held: Option<&BlobStore>,
+        (first, last): (Index, Index),
+    ) -> Result<Copies, StoreError> {
         let (disk, path) = (self.catalog().context().disk(), self.catalog().path().join(REPLACED));
-        let replaced = files_in(disk, &path).unwrap_or_default();
+        let replaced =
+            if durable::exists(&**disk, &path)? { files_in(disk, &path)? } else { Vec::new() };
         let held = held.map(|held| held.catalog().files()).unwrap_or_default();
         let files = replaced.iter().chain(&*held);
-        Copies::in_files(files.filter(|it| it.first() <= last && first <= it.last()).cloned())
+        Ok(Copies::in_files(files.filter(|it| it.first() <= last && first <= it.last()).cloned()))
     }
 
     /// Adds a file with the values of `slots`, apart from those that the donors have collected. It asks them
@@ -222,7 +227,7 @@ impl Mirror {
     ) -> Result<Option<Arc<BlobFile>>, StoreError> {
         let catalog = self.catalog();
         let entries = (slots[0].id.index, slots[slots.len() - 1].id.index);
-        let copies = self.copies(held, entries);
+        let copies = self.copies(held, entries)?;
         let (here, wanted): (Vec<_>, Vec<_>) =
             copies.restore_checks(slots).into_iter().partition(|it| copies.matching(*it).is_some());
         let mut arrived: Vec<_> = here.iter().map(|slot: &Slot| slot.id).collect();
@@ -244,6 +249,10 @@ impl Mirror {
                         copy(writer, slot, &value)
                     }
                     Holding::Collected => Ok(()),
+                    // An installation deletes the copies. A backup leaves them.
+                    _ if !catalog.context().is_of_backup() && copies.may_have(slot) => Err(
+                        StoreError::donor("it lacks a value that this disk cannot read for now"),
+                    ),
                     missing => self.write_hole(writer, slot, &missing),
                 }
             })?;
@@ -292,6 +301,14 @@ fn relist(path: &Path, context: &Arc<BlobContext>) -> Result<BlobList, StoreErro
     list.next_number = list.records.iter().map(|it| it.number + 1).max().unwrap_or(0);
     for file in list.files().map(|file| path.join(file.name)) {
         disk.open(&file, tidemark_disk::OpenMode::Read).and_then(|it| it.sync_all()).at(&file)?;
+    }
+    // These may only have been unreadable, and the open deletes what is not listed.
+    let is_listed = |number| list.records.iter().any(|it| it.number == number);
+    for part in durable::list(disk, path)? {
+        let is_values = part.extension().is_some_and(|it| it == VALUES);
+        if is_values && number_of(&part).is_some_and(|it| !is_listed(it)) {
+            link_as_replaced(disk, &part)?;
+        }
     }
     list.save(disk, path).map(|()| list)
 }

@@ -41,6 +41,7 @@ mod flush;
 mod horizon;
 mod kept;
 mod list;
+mod logged;
 mod mirror;
 mod peers;
 mod policy;

@@ -198,8 +198,10 @@ pub(super) fn list_from_files(
         let sum = |extension, size_max: u64| {
             let file = path.join(file_name(number, extension));
             let bytes = unless_bad(disk.read(&file), &file)?.unwrap_or_default();
-            let size = size_max.min(bytes.len() as u64);
-            Ok::<_, StoreError>(FileSum { size, crc: crc32c(&bytes[..size as usize]) })
+            // A file with a bad sector keeps its size, and so fails its checksum.
+            let size = unless_bad(disk.stat(&file), &file)?.map_or(0, |it| it.len.min(size_max));
+            let crc = crc32c(bytes.get(..size as usize).unwrap_or_default());
+            Ok::<_, StoreError>(FileSum { size, crc })
         };
         let mut record = BlobRecord {
             number,

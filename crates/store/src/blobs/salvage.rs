@@ -13,6 +13,8 @@ use super::buffer::is_blob;
 use super::catalog::BlobCatalog;
 use super::damage::Fate;
 use super::file::BlobFile;
+use super::logged::value_in;
+use super::peers::Holding;
 use super::slot::{Slot, id_after, id_before};
 use crate::checksum::crc32c;
 use crate::durable::read_exact;
@@ -200,8 +202,16 @@ impl<'a> Salvage<'a> {
             OwnCopy::Corrupt(_) if self.catalog.damage().fate(slot.id) == Some(Fate::Lost) => {}
             _ => self.note_damaged(),
         }
-        let logged = self.read_from_log(slot).inspect(|_| self.note_damaged());
-        Ok(logged.map_or(copy, OwnCopy::Intact))
+        // The log has a copy of its own if it still holds the entry, and does not share that segment.
+        let log = self.catalog.context().log.get();
+        Ok(match log.map(|log| value_in(log, slot.id, slot.len)) {
+            Some(Holding::Unconfirmed(value)) if slot.matches(&value) => {
+                self.note_damaged();
+                OwnCopy::Intact(value)
+            }
+            Some(Holding::Unreadable) => OwnCopy::Unreadable,
+            _ => copy,
+        })
     }
 
     fn read(&self, slot: Slot) -> Result<OwnCopy, StoreError> {
@@ -222,11 +232,6 @@ impl<'a> Salvage<'a> {
             Err(Bad::Absent) => OwnCopy::Absent,
             Err(Bad::Unreadable) => OwnCopy::Unreadable,
         })
-    }
-
-    /// The log has a copy of its own if it still holds the entry, and does not share that segment.
-    fn read_from_log(&self, slot: Slot) -> Option<Bytes> {
-        self.catalog.context().read_from_log(slot.id).filter(|value| slot.matches(value))
     }
 }
 

@@ -53,6 +53,11 @@ impl Copies {
         (0..listed.len()).map(slot).collect()
     }
 
+    /// Whether a file that may have this value cannot be read for now.
+    pub(super) fn may_have(&self, slot: Slot) -> bool {
+        self.0.iter().any(|file| file.get(slot.id, slot.len) == Holding::Unreadable)
+    }
+
     /// The value that has the hash in `slot`.
     pub(super) fn matching(&self, slot: Slot) -> Option<Bytes> {
         self.0.iter().find_map(|file| match file.get(slot.id, slot.len) {

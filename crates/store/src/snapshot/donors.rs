@@ -216,10 +216,9 @@ impl<'a> Session<'a> {
         let wanted: Vec<_> = slots.iter().zip(values).filter(|(_, it)| is_wanted(it)).collect();
         let Some(own) = self.own.filter(|_| !wanted.is_empty()) else { return false };
         let request = ValueRequest::Values(wanted.iter().map(|(it, _)| (it.id, it.len)).collect());
-        let Ok(StateReply::Values(ValueReply::Values(holdings))) =
-            own.ask(0, &StateRequest::Values(0, request))
-        else {
-            return false;
+        let holdings = match own.ask(0, &StateRequest::Values(0, request)) {
+            Ok(StateReply::Values(ValueReply::Values(holdings))) => holdings,
+            _ => vec![Holding::Unreadable; wanted.len()],
         };
         let mut has_none = true;
         for ((slot, value), holding) in wanted.into_iter().zip(holdings) {
@@ -231,12 +230,11 @@ impl<'a> Session<'a> {
                 }
                 // The donors have lost its slot, so this may be the last copy.
                 Holding::Intact(_) if !slot.has_check() => *value = holding,
-                Holding::Unconfirmed(_) | Holding::Unreadable if !slot.has_check() => {
+                Holding::Unconfirmed(_) if !slot.has_check() => {
                     (*value, has_none) = (Holding::Lacking, false);
                 }
-                Holding::Intact(_) | Holding::Unconfirmed(_) | Holding::Unreadable => {
-                    has_none = false;
-                }
+                Holding::Unreadable => (*value, has_none) = (Holding::Lacking, false),
+                Holding::Intact(_) | Holding::Unconfirmed(_) => has_none = false,
                 Holding::Lacking | Holding::Lost | Holding::Collected => {}
             }
         }

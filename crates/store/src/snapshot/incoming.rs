@@ -120,7 +120,8 @@ impl StateReceiver {
         let (claim, path) = (self.claim()?, self.directory.incoming());
         let values = path.join(format!("{MIRROR_PREFIX}{history:016x}"));
         let database = path.join(DATABASE);
-        self.deleter.delete(if values.exists() || is_backup { &database } else { &path })?;
+        let goes_on = is_backup || durable::exists(&RealDisk, &values)?;
+        self.deleter.delete(if goes_on { &database } else { &path })?;
         fs::create_dir_all(&values).at(&values)?;
         durable::sync_dir(&RealDisk, &path)?;
         durable::sync_dir(&RealDisk, self.directory.root())?;

@@ -73,7 +73,7 @@ pub(super) fn list(
             add(LOG, &name_of(&path), size, Source::File(path));
         }
     }
-    let damaged = Some((DAMAGED, context.directory.damaged())).filter(|(_, path)| path.exists());
+    let damaged = context.directory.has_damaged()?.then(|| (DAMAGED, context.directory.damaged()));
     for (directory, path) in [(LIVE, links.to_owned())].into_iter().chain(damaged) {
         for path in durable::list(&RealDisk, &path)? {
             let (name, stat) = (name_of(&path), unless_bad(fs::metadata(&path), &path)?);

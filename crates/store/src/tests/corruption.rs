@@ -9,7 +9,10 @@ use tempfile::TempDir;
 use tidemark_etcd::pb::RangeRequest;
 use tidemark_kv::{Refusal, Request, prefetch, read};
 
-use super::{History, Serial, contents, copy, everything, files, files_named, flip, open, put};
+use super::{
+    History, Serial, contents, copy, everything, files, files_named, flip, make_unreachable, open,
+    put,
+};
 use crate::{Store, StoreConfig, StoreError, verify_state};
 
 /// A stopped state of three snapshots, too few for a compaction.
@@ -198,6 +201,28 @@ fn a_damaged_state_is_set_aside_although_no_state_has_taken_its_place() {
     fs::rename(current.parent().unwrap(), dir.path().join("damaged")).unwrap();
     let aside = Store::set_aside_unopened(dir.path()).unwrap().unwrap();
     assert!(!Store::keeps_damaged_state(dir.path()) && !files_named(&aside, ".sst").is_empty());
+}
+
+#[test]
+fn a_damaged_state_whose_list_cannot_be_read_for_now_is_not_deleted() {
+    let (_, dir) = stopped_state();
+    let damaged = dir.path().join("damaged");
+    fs::rename(files_named(dir.path(), "CURRENT")[0].parent().unwrap(), &damaged).unwrap();
+    let store = open(dir.path());
+    let _undo = make_unreachable(&damaged.join("VALUES"));
+    store.delete_leftovers().unwrap();
+    assert!(!files_named(&dir.path().join("aside"), ".sst").is_empty());
+}
+
+/// A rescue would delete it without setting it aside, and the node's next cluster would use its values.
+#[test]
+fn a_damaged_state_that_cannot_be_examined_is_not_taken_for_none() {
+    let (_, dir) = stopped_state();
+    let _undo = make_unreachable(&dir.path().join("damaged"));
+    assert!(Store::keeps_damaged_state(dir.path()));
+    crate::replace_state(dir.path(), None).unwrap_err();
+    crate::set_damaged_state_aside(dir.path()).unwrap_err();
+    Store::set_aside_unopened(dir.path()).unwrap_err();
 }
 
 fn cut(file: &Path, length: u64) {

@@ -89,6 +89,14 @@ fn flip(path: &Path, offset: u64) {
     file.write_all_at(&[byte[0] ^ 4], offset).unwrap();
 }
 
+/// Makes each call on `path` fail with an error that says nothing of its data. Returns what undoes that.
+fn make_unreachable(path: &Path) -> impl FnOnce() + use<> {
+    let (path, hidden) = (path.to_owned(), path.with_added_extension("hidden"));
+    let _ = std::fs::rename(&path, &hidden);
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    move || std::fs::rename(hidden, path).unwrap()
+}
+
 /// The deadline only turns a hang into a failure.
 fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     let start = std::time::Instant::now();

@@ -657,6 +657,54 @@ fn a_kept_value_that_cannot_be_read_for_now_is_not_lost() {
     }
 }
 
+/// Every member has applied the value, and its copy in each blob file is corrupt.
+#[test]
+fn a_value_that_a_members_log_cannot_give_for_now_is_not_lost() {
+    for is_emptied in [true, false] {
+        let mut cluster = Cluster::filled();
+        cluster.put(20);
+        cluster.catch_up();
+        let disk = cluster.node(2).disk.clone();
+        let (_log, dir) = if is_emptied {
+            empty_a_log(&cluster, &cluster.model.log, Index(20))
+        } else {
+            let log = write_log(&disk, &cluster.model.log, 64 << 10);
+            cluster.node(2).blobs.context().log.get_or_init(|| log.reader());
+            (log, PathBuf::from("/log"))
+        };
+        let disk = cluster.node(2).disk.clone();
+        for file in disk.list(&dir).unwrap().iter().filter(|file| file.contains(".seg")) {
+            let path = dir.join(file);
+            disk.open(&path, tidemark_disk::OpenMode::Read).unwrap().evict().unwrap();
+            for offset in (0..disk.stat(&path).unwrap().len).step_by(512) {
+                disk.spoil_sector(&path, offset).unwrap();
+            }
+        }
+        (0..NODES).for_each(|node| cluster.node(node).corrupt(value(20)));
+        assert_eq!(cluster.node(0).refused(), [value(20)]);
+        assert_eq!(cluster.node(0).collect().lost_values, 0, "{is_emptied}");
+        disk.mend_sectors();
+        cluster.assert_repairs(0);
+    }
+}
+
+#[test]
+fn a_list_that_is_made_from_the_files_omits_none_of_them_for_a_bad_sector() {
+    for extension in ["values", "slots"] {
+        let mut cluster = Cluster::new(1);
+        (0..400).for_each(|key| cluster.put(key));
+        cluster.catch_up();
+        let node = cluster.node(0);
+        let path = node.place(value(0)).0.with_extension(extension);
+        node.disk.power_loss();
+        node.disk.spoil_sector(&path, 0).unwrap();
+        let context = open(&node.disk, &node.rows).catalog().context().clone();
+        let list = crate::blobs::readable::list_from_files(Path::new(DATABASE), &context).unwrap();
+        let sizes: Vec<_> = list.files().map(|it| it.size).collect();
+        assert_eq!(sizes, node.files().iter().map(|it| it.size).collect::<Vec<_>>());
+    }
+}
+
 #[test]
 fn a_value_that_one_member_cannot_read_for_now_is_not_lost() {
     for (unread, is_in_slots) in [(0, false), (0, true), (2, false), (2, true)] {

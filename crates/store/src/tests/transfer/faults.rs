@@ -6,6 +6,7 @@ use parking_lot::Condvar;
 use tidemark_kv::Progress;
 
 use super::*;
+use crate::tests::make_unreachable;
 use crate::{FileInfo, Listing, REQUESTS_MAX};
 
 const KEYS: usize = 300;
@@ -434,6 +435,59 @@ fn a_transfer_keeps_a_fetched_value_that_every_member_has_lost_since() {
         }
         assert_eq!(cluster.install(0, &cluster.wire(&[2])).value_bytes(), VALUE_BYTES);
     }
+}
+
+/// The same, while the fetched file or the list of those files cannot be read.
+#[test]
+fn a_transfer_keeps_a_fetched_last_copy_that_it_cannot_read_for_now() {
+    for is_replaced in [true, false] {
+        let cluster = Cluster::with_keys(20, 1..NODES);
+        let node = &cluster.nodes[0];
+        cluster.put([3], 1..2);
+        drop(cluster.fetch(0, &cluster.wire(&[1])).unwrap());
+        cluster.nodes[1..].iter().for_each(|node| node.corrupt(&cluster.value_of(7)));
+        let unread = if is_replaced {
+            let no_values = |_, request: &_, _: &_| {
+                if is_for_values(request) { Err(silence()) } else { Ok(()) }
+            };
+            cluster.fetch(0, &cluster.wire(&[2]).before(no_values)).unwrap_err();
+            node.files("/replaced", ".values").remove(0)
+        } else {
+            node.files("/values-", "VALUES").remove(0)
+        };
+        let undo = make_unreachable(&unread);
+        let staged = cluster.fetch(0, &cluster.wire(&[2])).or_else(|_| {
+            undo();
+            cluster.fetch(0, &cluster.wire(&[2]))
+        });
+        assert_eq!(node.store().install(staged.unwrap()), Ok(true));
+        assert_eq!(cluster.unreadable(0), [], "{is_replaced}");
+    }
+}
+
+/// The others gave the value up while this node's volume was away.
+#[test]
+fn a_transfer_keeps_an_own_copy_that_it_cannot_read_for_now_although_the_donor_calls_it_lost() {
+    let cluster = Cluster::with_keys(20, 0..NODES);
+    cluster.put(20..21, 1..NODES);
+    let node = &cluster.nodes[0];
+    node.is_cut_off.store(true, SeqCst);
+    let path = node.files("/db-", ".values").remove(0);
+    cut_short(&path);
+    let call_it_lost = |_, encoded: &mut Vec<u8>| {
+        if let Some(StateReply::Values(ValueReply::Values(mut values))) =
+            StateReply::decode(encoded)
+        {
+            let it = Holding::Intact(cluster.value_of(7));
+            values.iter_mut().filter(|value| **value == it).for_each(|it| *it = Holding::Lost);
+            *encoded = StateReply::Values(ValueReply::Values(values)).encode();
+        }
+    };
+    let wire = cluster.wire(&[1]).bending(call_it_lost);
+    let undo = make_unreachable(&path);
+    cluster.fetch(0, &wire).unwrap_err();
+    undo();
+    cluster.install(0, &wire);
 }
 
 /// Without its slots, the values of the damaged state are neither used nor offered.

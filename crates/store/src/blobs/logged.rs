@@ -1,0 +1,35 @@
+//! Finds a value in the entries of a log.
+
+use bytes::Bytes;
+use tidemark_kv::{Effects, ValueId};
+use tidemark_log::{Entry, Reader};
+
+use super::peers::Holding;
+
+/// Tells a value from others that have its id and length.
+pub(super) type IsWanted<'a> = &'a dyn Fn(&[u8]) -> bool;
+
+/// What `log` has of the value with this id and length. Its entry may not be committed.
+pub(super) fn value_in(log: &Reader, id: ValueId, len: u32) -> Holding<Bytes> {
+    value_among(log.entries(id.index, id.index, 0), (id, len), &|_| true)
+}
+
+/// Of several entries at one index, that of the latest term is the likeliest to have committed.
+pub(super) fn value_among(
+    entries: tidemark_log::Result<Vec<Entry>>,
+    (id, len): (ValueId, u32),
+    is_wanted: IsWanted<'_>,
+) -> Holding<Bytes> {
+    let value_of =
+        |entry: &Entry| Some(Effects::of(entry).nth(id.ordinal as usize)?.ok()?.content?.1);
+    match entries {
+        Ok(mut entries) => {
+            entries.sort_by_key(|entry| entry.term);
+            let mut values = entries.iter().rev().filter_map(value_of);
+            let value = values.find(|it| it.len() == len as usize && is_wanted(it));
+            value.map_or(Holding::Lacking, Holding::Unconfirmed)
+        }
+        Err(error) if error.is_read_error() => Holding::Unreadable,
+        Err(_) => Holding::Lacking,
+    }
+}
