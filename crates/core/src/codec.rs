@@ -17,9 +17,9 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use tidemark_kv::{EncodedResponse, Refusal, Request};
-use tidemark_log::{Position, Term};
+use tidemark_log::Term;
 use tidemark_replica::{
-    Change, DiskId, Electorate, Membership, Message, MessageHeader, WireEntry, WireError,
+    Change, DiskId, Electorate, Membership, Message, MessageHeader, Sample, WireEntry, WireError,
 };
 
 use crate::call::{Allowance, Operation, Reply};
@@ -35,17 +35,17 @@ enum Header {
     Request { id: u64, to: DiskId, term: Term, allowance: Allowance },
     Change { id: u64, to: DiskId, change: Change },
     MoveLeader { id: u64, to: DiskId, successor: DiskId },
-    Response { id: u64, revision: i64 },
+    Response { id: u64, revision: i64, hash: Option<u64> },
     Members { id: u64, members: Membership },
     Failed { id: u64, failure: WireFailure },
     NotLeader { id: u64 },
     ReadIndexRequest { id: u64, to: DiskId, electorate: Electorate },
-    ReadIndexResponse { id: u64, position: Option<Position> },
+    ReadIndexResponse { id: u64, read_index: Option<Sample> },
     Cancel { id: u64 },
     Part { id: u64 },
     NextPart { id: u64 },
     Fence { to: DiskId, first: u64, through: u64 },
-    Fenced { through: u64, cutoff: Position },
+    Fenced { through: u64, cutoff: Sample },
     Ping(PingMessage),
 }
 
@@ -96,9 +96,13 @@ impl PeerMessage {
                 }
                 Operation::Init(_) => unreachable!("a request to init is never forwarded"),
             },
-            Self::Answer { id, ref answer } => match answer {
-                Ok(Reply::Kv(response)) => Header::Response { id, revision: response.revision() },
-                Ok(Reply::Encoded(reply, _)) => Header::Response { id, revision: reply.revision },
+            Self::Answer { id, ref answer, hash } => match answer {
+                Ok(Reply::Kv(response)) => {
+                    Header::Response { id, revision: response.revision(), hash }
+                }
+                Ok(Reply::Encoded(reply, _)) => {
+                    Header::Response { id, revision: reply.revision, hash }
+                }
                 Ok(Reply::Drafted(..)) => {
                     unreachable!("the core has a draft's reply encoded first")
                 }
@@ -121,7 +125,9 @@ impl PeerMessage {
             Self::ReadIndexRequest { id, to, electorate } => {
                 Header::ReadIndexRequest { id, to, electorate }
             }
-            Self::ReadIndexResponse { id, position } => Header::ReadIndexResponse { id, position },
+            Self::ReadIndexResponse { id, read_index } => {
+                Header::ReadIndexResponse { id, read_index }
+            }
         }
     }
 
@@ -181,9 +187,9 @@ impl PeerMessage {
                 let operation = Operation::MoveLeader(successor);
                 Self::Forward { id, to, term: Term(0), operation, allowance: Allowance::default() }
             }
-            Header::Response { id, revision } => {
+            Header::Response { id, revision, hash } => {
                 let reply = EncodedResponse { revision, body: vec![bytes] };
-                Self::Answer { id, answer: Ok(Reply::Encoded(reply, Reservation::default())) }
+                Self::Answer { id, answer: Ok(Reply::Encoded(reply, Reservation::default())), hash }
             }
             Header::Ping(PingMessage::Ping { padding, .. }) if padding != bytes.len() => {
                 return Err(WireError("a ping's padding has the wrong length"));
@@ -194,10 +200,10 @@ impl PeerMessage {
             Header::Part { id } => Self::Part { id, bytes: Bytes::copy_from_slice(&bytes) },
             Header::NextPart { id } => Self::NextPart { id },
             Header::Members { id, members } => {
-                Self::Answer { id, answer: Ok(Reply::Members(members)) }
+                Self::Answer { id, answer: Ok(Reply::Members(members)), hash: None }
             }
             Header::Failed { id, failure } => {
-                Self::Answer { id, answer: Err(failure.into_failure()) }
+                Self::Answer { id, answer: Err(failure.into_failure()), hash: None }
             }
             Header::Fence { to, first, through } => Self::Fence { to, first, through },
             Header::Fenced { through, cutoff } => Self::Fenced { through, cutoff },
@@ -205,7 +211,9 @@ impl PeerMessage {
             Header::ReadIndexRequest { id, to, electorate } => {
                 Self::ReadIndexRequest { id, to, electorate }
             }
-            Header::ReadIndexResponse { id, position } => Self::ReadIndexResponse { id, position },
+            Header::ReadIndexResponse { id, read_index } => {
+                Self::ReadIndexResponse { id, read_index }
+            }
         })
     }
 }
@@ -265,7 +273,7 @@ mod tests {
 
     /// An append from disk 1 to disk 2 in term 3, of one entry after index 4.
     fn append() -> Vec<u8> {
-        let header = [0, 1, 8, 1, 9, 2, 0, 0, 3, 4, 3, 4, 3, 0, 0, 0, 0, 5, 6, 7];
+        let header = [0, 1, 8, 1, 9, 2, 0, 0, 3, 4, 3, 4, 3, 0, 0, 0, 0, 5, 6, 7, 3, 4, 0];
         let entry = [3, 0, 0, 0, 0, 0, 0, 0, 1, 2, 0, 0, 0, b'h', b'i'];
         [&header[..], &entry].concat()
     }
@@ -276,15 +284,16 @@ mod tests {
         let (id, to, allowance) = (5, DiskId(6), Allowance::default());
         let operation = Operation::MoveLeader(DiskId(7));
         let electorate = Electorate::default();
+        let read_index = Some(Sample { position: at(2, 3), hash: Some(4) });
         for (message, bytes) in [
             (
                 PeerMessage::Forward { id, to, term: Term(1), operation, allowance },
                 &[3, 5, 6, 7][..],
             ),
-            (PeerMessage::Answer { id, answer: Err(Failure::Overloaded) }, &[6, 5, 1]),
+            (PeerMessage::Answer { id, answer: Err(Failure::Overloaded), hash: None }, &[6, 5, 1]),
             (PeerMessage::NotLeader { id }, &[7, 5]),
             (PeerMessage::ReadIndexRequest { id, to, electorate }, &[8, 5, 6, 0, 0, 0]),
-            (PeerMessage::ReadIndexResponse { id, position: Some(at(2, 3)) }, &[9, 5, 1, 2, 3]),
+            (PeerMessage::ReadIndexResponse { id, read_index }, &[9, 5, 1, 2, 3, 1, 4]),
             (PeerMessage::Cancel { id }, &[10, 5]),
             (PeerMessage::Part { id, bytes: "ab".into() }, &[11, 5, b'a', b'b']),
             (PeerMessage::NextPart { id }, &[12, 5]),
@@ -304,7 +313,7 @@ mod tests {
 
     #[test]
     fn an_append_that_ends_within_an_entry_is_refused() {
-        for length in 21..append().len() {
+        for length in 24..append().len() {
             assert!(PeerMessage::decode(append()[..length].to_vec().into()).is_err());
         }
     }

@@ -1,8 +1,8 @@
 //! What nodes send each other. The `codec` module defines its bytes.
 
 use bytes::Bytes;
-use tidemark_log::{Position, Term};
-use tidemark_replica::{DiskId, Electorate, Message};
+use tidemark_log::Term;
+use tidemark_replica::{DiskId, Electorate, Message, Sample};
 
 use crate::call::{Allowance, Answer, Operation, Reply};
 use crate::ping_message::PingMessage;
@@ -28,19 +28,19 @@ pub enum PeerMessage {
     Part { id: u64, bytes: Bytes },
     /// The follower asks for the next part.
     NextPart { id: u64 },
-    /// The leader answers a forwarded call.
-    Answer { id: u64, answer: Answer },
+    /// The leader answers a forwarded call. `hash` is that of the entry at the reply's revision.
+    Answer { id: u64, answer: Answer, hash: Option<u64> },
     /// The call certainly has not been written, and the follower may route it again.
     NotLeader { id: u64 },
     /// A follower asks the leader not to propose its writes with the ids `first..=through`.
     Fence { to: DiskId, first: u64, through: u64 },
     /// The leader answers a fence: none of those writes has an entry after `cutoff`, which is committed.
-    Fenced { through: u64, cutoff: Position },
+    Fenced { through: u64, cutoff: Sample },
     /// A follower asks what its linearizable reads must see. It asks the voters of `electorate` at
     /// the same time whether the leader still leads.
     ReadIndexRequest { id: u64, to: DiskId, electorate: Electorate },
     /// The leader's commit index, or `None` if the sender does not lead that electorate.
-    ReadIndexResponse { id: u64, position: Option<Position> },
+    ReadIndexResponse { id: u64, read_index: Option<Sample> },
 }
 
 impl PeerMessage {

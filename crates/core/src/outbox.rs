@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_kv::EncodedResponse;
+use tidemark_log::Index;
 use tidemark_replica::Name;
 
 use crate::call::{Answer, CALL_TICKS_MAX, CallHandle, Origin, Reply};
@@ -43,6 +44,15 @@ impl Outbox {
         self.push(Output::Send(to, message));
     }
 
+    /// Gives each answer to a peer the hash of the entry at its revision.
+    pub fn add_hashes(&mut self, hash_at: impl Fn(Index) -> Option<u64>) {
+        for output in &mut self.outputs {
+            if let Output::Send(_, PeerMessage::Answer { answer: Ok(reply), hash, .. }) = output {
+                *hash = reply.revision().and_then(&hash_at);
+            }
+        }
+    }
+
     pub fn drain_into(&mut self, outputs: &mut Vec<Output>) {
         outputs.append(&mut self.outputs);
     }
@@ -61,7 +71,9 @@ impl Outbox {
             (Origin::Peer(to, id), Ok(Reply::Encoded(reply, reservation))) => {
                 self.send_part(to, id, reply, reservation, now);
             }
-            (Origin::Peer(to, id), answer) => self.send(to, PeerMessage::Answer { id, answer }),
+            (Origin::Peer(to, id), answer) => {
+                self.send(to, PeerMessage::Answer { id, answer, hash: None });
+            }
         }
     }
 
@@ -100,7 +112,11 @@ impl Outbox {
                 self.unsent.insert((to.clone(), id), unsent);
                 PeerMessage::Part { id, bytes }
             }
-            _ => PeerMessage::Answer { id, answer: Ok(Reply::Encoded(reply, reservation)) },
+            _ => PeerMessage::Answer {
+                id,
+                answer: Ok(Reply::Encoded(reply, reservation)),
+                hash: None,
+            },
         };
         self.send(to, message);
     }

@@ -9,9 +9,9 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use tidemark_kv::{Cancellation, Draft, Prefetched, Refusal};
-use tidemark_log::{Entry, Index, Position};
+use tidemark_log::{Entry, Index};
 use tidemark_mutant::mutant;
-use tidemark_replica::{DiskId, ELECTION_TICKS, Name, Replica, Waiting};
+use tidemark_replica::{DiskId, ELECTION_TICKS, Name, Replica, Sample, Waiting};
 
 use crate::admin::{self, ChangeOutcome, LeaderTransfers};
 use crate::admission::Attempt;
@@ -138,12 +138,12 @@ impl Router {
                 self.outbox.drop_reply(from, id);
                 self.costly_peer_calls.cancel(from, id);
             }
-            PeerMessage::Answer { id, answer } => {
+            PeerMessage::Answer { id, answer, hash } => {
                 if let Some((origin, answer, committed)) = self.forwards.finish(from, id, answer) {
                     let revision = answer.as_ref().ok().and_then(Reply::revision);
                     self.shown_by_leader = self.shown_by_leader.max(revision.unwrap_or_default());
                     if let Some(position) = committed {
-                        self.learn_commit(replica, position);
+                        self.learn_commit(replica, Sample { position, hash });
                     }
                     self.answer(origin, answer);
                 }
@@ -162,7 +162,7 @@ impl Router {
                 }
             }
             PeerMessage::Fenced { through, cutoff } => {
-                if self.forwards.handle_fenced(from, through, cutoff) {
+                if self.forwards.handle_fenced(from, through, cutoff.position) {
                     replica.handle_commit(cutoff);
                 }
             }
@@ -173,12 +173,12 @@ impl Router {
             PeerMessage::NextPart { id } => self.outbox.send_next_part(from, id, self.now),
             PeerMessage::ReadIndexRequest { id, to, electorate } => {
                 let is_accepted = accepts_requests(replica, from, to);
-                let position = is_accepted.then(|| replica.read_index_for(from, electorate));
-                let response = PeerMessage::ReadIndexResponse { id, position: position.flatten() };
-                self.outbox.send(from.clone(), response);
+                let read_index =
+                    is_accepted.then(|| replica.read_index_for(from, electorate)).flatten();
+                self.outbox.send(from.clone(), PeerMessage::ReadIndexResponse { id, read_index });
             }
-            PeerMessage::ReadIndexResponse { id, position } => {
-                self.read_index_requests.note_response(from, id, position, self.now);
+            PeerMessage::ReadIndexResponse { id, read_index } => {
+                self.read_index_requests.note_response(from, id, read_index, self.now);
             }
         }
     }
@@ -326,7 +326,7 @@ impl Router {
         {
             self.handle_read_index(replica, resolution, calls);
         }
-        self.read_index_requests.offer_commit(|position| replica.handle_commit(position));
+        self.read_index_requests.offer_commit(|entry| replica.handle_commit(entry));
         while let Some(call) = self.narrow_reads.pop_applied(self.applying.shown()) {
             self.serve(replica, call);
         }
@@ -351,10 +351,10 @@ impl Router {
         }
     }
 
-    /// Takes a position that the leader has committed, perhaps before its entry has arrived.
-    fn learn_commit(&mut self, replica: &mut Replica, position: Position) {
-        if !replica.handle_commit(position) {
-            self.read_index_requests.remember_commit(position);
+    /// Takes an entry that the leader has committed, perhaps before it has arrived.
+    fn learn_commit(&mut self, replica: &mut Replica, entry: Sample) {
+        if !replica.handle_commit(entry) {
+            self.read_index_requests.remember_commit(entry);
         }
     }
 
@@ -475,7 +475,8 @@ impl Router {
             }
         }
         while let Some((name, through)) = self.fences.pop_answerable(committed.index) {
-            self.outbox.send(name, PeerMessage::Fenced { through, cutoff: committed });
+            let cutoff = Sample { position: committed, hash: replica.hash_at(committed.index) };
+            self.outbox.send(name, PeerMessage::Fenced { through, cutoff });
         }
         if !writes::may_evaluate(replica) {
             return;
@@ -558,7 +559,7 @@ impl Router {
     ) {
         let committed = match resolution {
             Resolution::ReadIndex(committed)
-                if reads::is_worth_waiting_for(committed.index, self.applying.shown()) =>
+                if reads::is_worth_waiting_for(committed.position.index, self.applying.shown()) =>
             {
                 committed
             }
@@ -566,7 +567,7 @@ impl Router {
         };
         self.learn_commit(replica, committed);
         for call in calls {
-            self.await_state(committed.index, call);
+            self.await_state(committed.position.index, call);
         }
     }
 

@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 pub use self::announcement::Announcement;
 
 /// The messages between members, including those of a state transfer.
-pub const PEER: Format = Format::new("peer protocol", 7, 7);
+pub const PEER: Format = Format::new("peer protocol", 8, 8);
 /// The kinds of log entry, and the encoding of each kind's payload.
-pub const ENTRY: Format = Format::new("entry", 2, 3);
+pub const ENTRY: Format = Format::new("entry", 2, 4);
 /// The record that a node keeps beside its term and vote.
 pub const IDENTITY: Format = Format::new("identity", 1, 2);
 /// The state directory, whose files are also what a state transfer and a backup carry.

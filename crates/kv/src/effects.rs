@@ -3,7 +3,7 @@
 //! Effects are self-contained. Applying them reads nothing, and a watcher needs nothing else.
 //!
 //! ```text
-//! payload  = receipt? effect*
+//! payload  = link? receipt? effect*
 //! effect   = 0x03 key replaced create_revision version value     a put
 //!          | 0x04 key replaced                                   a delete
 //! replaced = 0 | index ordinal length
@@ -11,7 +11,7 @@
 //!
 //! Numbers are LEB128, and a key or a value follows its length. `replaced` names the value that the
 //! key held before, if any. A put's `mod_revision` is the entry's index. If a key appears twice, the
-//! later effect wins. A forwarded write has a [`Receipt`], which is skipped here.
+//! later effect wins. A forwarded write has a [`Receipt`], which is skipped here, as is the [link](crate::link).
 
 use bytes::{Buf, Bytes};
 use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};

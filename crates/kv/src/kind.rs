@@ -3,11 +3,11 @@
 //! Any other kind belongs to a later version of the entry format. It is refused, because skipping
 //! such an entry would leave the state wrong.
 
-/// What a log entry holds.
+/// What a log entry holds, after its [link](crate::link).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum Kind {
-    /// The entry has no payload. A leader starts its term with one.
+    /// The entry holds nothing. A leader starts its term with one.
     Empty = 0,
     /// The payload is the [`Effects`](crate::Effects) of one write.
     Effects = 1,

@@ -28,6 +28,7 @@ mod evaluate;
 mod key_set;
 pub mod kind;
 mod layer;
+pub mod link;
 mod memory;
 mod meter;
 mod metered;

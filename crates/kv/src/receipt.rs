@@ -1,4 +1,4 @@
-//! A *receipt* begins the entry of a write that a follower forwarded. It lets that follower answer
+//! A *receipt* precedes the effects of a write that a follower forwarded. It lets that follower answer
 //! its client from its own log, if the leader dies before it has answered.
 //!
 //! ```text
@@ -12,7 +12,7 @@ use bytes::{Buf, BufMut, Bytes};
 use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
 use tidemark_log::Entry;
 
-use crate::{EncodedResponse, Response, kind};
+use crate::{EncodedResponse, Response, kind, link};
 
 const WITH_REPLY: u8 = 5;
 const WITHOUT_REPLY: u8 = 6;
@@ -40,7 +40,7 @@ impl Receipt {
     /// The id in an entry's receipt, if it has one. This is cheaper than [`Self::of`].
     pub fn id_in(entry: &Entry) -> Option<u64> {
         let (kind::EFFECTS, [WITH_REPLY | WITHOUT_REPLY, rest @ ..]) =
-            (entry.kind, &entry.payload[..])
+            (entry.kind, link::split(&entry.payload).1)
         else {
             return None;
         };
@@ -50,7 +50,7 @@ impl Receipt {
     /// An entry's receipt, if it has one.
     pub fn of(entry: &Entry) -> Option<Self> {
         let id = Self::id_in(entry)?;
-        let (reply, _) = split(&entry.payload)?;
+        let (reply, _) = split(link::split(&entry.payload).1)?;
         // Without the copy, a short reply would keep a whole receive buffer alive.
         Some(Self { id, reply: reply.map(Bytes::copy_from_slice) })
     }
@@ -63,12 +63,12 @@ impl Receipt {
         payload.into()
     }
 
-    /// The effects in a payload, without its receipt. A malformed receipt is left in place, so that
-    /// it is reported as an unreadable effect.
+    /// The effects in a payload, without its link and its receipt. A malformed receipt is left in place,
+    /// so that it is reported as an unreadable effect.
     pub fn strip(mut payload: Bytes) -> Bytes {
-        if let Some((_, effects)) = split(&payload) {
-            payload.advance(payload.len() - effects.len());
-        }
+        let body = link::split(&payload).1;
+        let effects = split(body).map_or(body, |(_, effects)| effects);
+        payload.advance(payload.len() - effects.len());
         payload
     }
 

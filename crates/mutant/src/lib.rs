@@ -212,12 +212,22 @@ declare_mutants! {
     IgnoreAgeOfProcess,
     /// A late message from before a member's rollback, or one from its clone, is taken for a later process's.
     BelieveAgeOfAnyCopy,
-    /// A former leader never compares its uncommitted proposals with the other members' entries.
+    /// Two entries at one position are taken for the same, whatever their hashes.
     NeverCompareEntries,
+    /// An entry's hash does not cover the entries before it.
+    NoLinks,
+    /// A follower stores entries after a fork of the leader's log.
+    AppendToFork,
+    /// A candidate counts the vote of a log that has forked from its own.
+    CountForkedVote,
+    /// A leader counts the acknowledgement of a log that has forked from its own.
+    CountForkedAck,
+    /// A rebooted voter is confirmed on the word of one whose entries the leader has forgotten.
+    ConfirmBesideFork,
+    /// A node takes a peer's word that a position is committed, whichever entry it holds there.
+    CommitByPosition,
     /// A node that finds a fork of its term gives up its own entries.
     GiveWayAtFork,
-    /// A node reads its log for anyone who asks for the hash of an entry.
-    SampleForAnyone,
     /// A leader goes on although a member has more entries of its term than it has itself.
     IgnoreLongerLog,
     /// A restart ends the halt for a real successor that spells its addresses differently.

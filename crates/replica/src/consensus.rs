@@ -12,12 +12,15 @@ use bytes::Bytes;
 pub(crate) use raft::StateRole as RaftRole;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, MessageType};
 use raft::{INVALID_ID, ProgressState, Raft};
+use tidemark_kv::link;
 use tidemark_log::{Entry, Index, Position, Term, Terms};
+use tidemark_mutant::mutant;
 
 use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS};
 use crate::durability::Acknowledgeable;
+use crate::fork::Hashes;
 use crate::ids::DiskId;
-use crate::log_view::{LogView, log_entry, raft_entry};
+use crate::log_view::{LogView, kind_of, log_entry, raft_entry};
 use crate::membership::{Member, Membership, Role};
 use crate::message::{RaftMessage, position};
 use crate::progress::CommitStatus;
@@ -209,7 +212,34 @@ impl Consensus {
         // Before it campaigns, raft-rs searches the entries that it takes for unapplied for changes
         // of membership. Ours are not in a form that it knows, so there is nothing to find.
         self.raft.raft_log.applied = self.raft.raft_log.committed;
+        let was_leader = self.role() == RaftRole::Leader;
         self.raft.step(message).expect("only a proposal can be refused, and none is stepped");
+        if !was_leader && self.role() == RaftRole::Leader {
+            self.link_first_entry();
+        }
+    }
+
+    /// raft-rs has just made the term's first entry, which is empty, and has put it in appends.
+    fn link_first_entry(&mut self) {
+        let index = self.next_index() - 1;
+        let payload = link::join(self.hash_at(index - 1), Bytes::new());
+        let Raft { r, msgs, .. } = &mut self.raft;
+        let sent = msgs.iter_mut().flat_map(|message| message.entries.iter_mut());
+        let term = r.term;
+        for entry in r.raft_log.unstable.entries.iter_mut().chain(sent) {
+            if (entry.term, entry.index) == (term, index.0) {
+                entry.data = payload.clone();
+            }
+        }
+    }
+
+    /// Like [`LogView::hash`] as far as that is in memory, and also for an entry that is not stored yet.
+    fn hash_at(&self, index: Index) -> Option<u64> {
+        mutant!(NoLinks => return None);
+        match self.raft.raft_log.unstable_entries().iter().rfind(|it| it.index == index.0) {
+            Some(entry) => Some(link::hash_of_parts(kind_of(entry), &entry.data)),
+            None => self.log().hash(index).ok()?,
+        }
     }
 
     /// raft-rs ignores all of an append that begins before the commit index, and the leader notices
@@ -326,9 +356,14 @@ impl Consensus {
         Index(self.raft.raft_log.last_index() + 1)
     }
 
-    pub fn append_as_leader(&mut self, kind: u8, payload: Bytes) -> Position {
+    pub fn hashes_mut(&mut self) -> &mut Hashes {
+        &mut self.raft.mut_store().hashes
+    }
+
+    pub fn append_as_leader(&mut self, kind: u8, body: Bytes) -> Position {
         assert_eq!(self.role(), RaftRole::Leader, "only a leader proposes");
         let position = Position { term: self.term(), index: self.next_index() };
+        let payload = link::join(self.hash_at(position.index - 1), body);
         self.raft.raft_log.append(&[raft_entry(position, kind, payload)]);
         position
     }
@@ -388,6 +423,8 @@ impl Consensus {
 
     /// Drops written entries from memory, oldest first, while more than `bytes_max` are held.
     pub fn evict(&mut self, written: Index, bytes_max: usize) {
+        let uncommitted = self.next_index().0 - self.commit_index().0;
+        self.hashes_mut().evict(uncommitted);
         self.raft.mut_store().evict(written, bytes_max);
     }
 

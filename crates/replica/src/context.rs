@@ -8,6 +8,7 @@ use crate::action::Action;
 use crate::config::Config;
 use crate::consensus::Consensus;
 use crate::durability::Durability;
+use crate::fork;
 use crate::identity::Identity;
 use crate::ids::DiskId;
 use crate::log_view::LogView;
@@ -193,13 +194,16 @@ impl Context {
         member.disk == self.disk() || self.status_of(member).is_some()
     }
 
-    /// Sends a message to one member's disk, without waiting for any save.
+    /// Sends a message to one member's disk, without waiting for any save. It is lost if the entry
+    /// that it must name has yet to be read.
     pub fn send(&mut self, to: DiskId, content: Content) {
+        let Some(sample) = fork::sample_in(self, &content) else { return };
         let Some(member) = self.membership().member(to) else { return };
         let (from, opens) = (self.disk(), self.identity.opens);
         let cluster_id = self.membership().cluster_id().expect("only a cluster has members");
         let clock = self.reading();
-        let message = Message(Body::Addressed { cluster_id, from, opens, to, content, clock });
+        let message =
+            Message(Body::Addressed { cluster_id, from, opens, to, content, clock, sample });
         self.actions.push(Action::Send(member.name.clone(), message));
     }
 

@@ -44,6 +44,9 @@ pub(crate) fn waiting(
     if Headway::has_hung_log(cx) {
         return Some(Waiting::LogHangs);
     }
+    if let Some(name) = cx.peers.forked(cx.now).filter(|_| cx.leader().is_none()) {
+        return Some(Waiting::Forked(name.clone()));
+    }
     if cx.leader().is_none() {
         return Some(match Forecast::new(cx).why_no_leader(cx) {
             waiting @ Waiting::NoMajority { .. } => stranger().unwrap_or(waiting),

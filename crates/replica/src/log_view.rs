@@ -10,6 +10,7 @@ use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 use tidemark_log::{Entry, Index, Position, Term, Terms};
 
 use crate::durability::weight;
+use crate::fork::Hashes;
 
 /// Every value of a byte, so that an entry's kind can ride in a `Bytes` without an allocation.
 static KINDS: [u8; 256] = {
@@ -55,11 +56,18 @@ pub(crate) struct LogView {
     recent_bytes: usize,
     /// Older entries, which are here only for the one call that sends them.
     old: Vec<Entry>,
+    pub hashes: Hashes,
 }
 
 impl LogView {
     pub fn new(terms: Terms) -> Self {
-        Self { terms, recent: VecDeque::new(), recent_bytes: 0, old: Vec::new() }
+        Self {
+            terms,
+            recent: VecDeque::new(),
+            recent_bytes: 0,
+            old: Vec::new(),
+            hashes: Hashes::default(),
+        }
     }
 
     pub fn terms(&self) -> &Terms {
@@ -89,6 +97,12 @@ impl LogView {
         Some(Position { term: self.terms.term(index)?, index })
     }
 
+    /// The hash of an entry that the log holds, if it can be known. The error is the entry that must
+    /// be read first.
+    pub fn hash(&self, index: Index) -> Result<Option<u64>, Index> {
+        self.hashes.get(index, self.base().index, self.last().index)
+    }
+
     /// The first index that is still in memory.
     pub fn first_recent(&self) -> Index {
         self.terms.last().index + 1 - self.recent.len() as u64
@@ -102,12 +116,14 @@ impl LogView {
     }
 
     pub fn append(&mut self, entry: Entry) {
+        self.hashes.append(&entry, self.base() == self.last());
         self.terms.push(entry.position());
         self.recent_bytes += weight(&entry);
         self.recent.push_back(entry);
     }
 
     pub fn truncate_suffix(&mut self, from: Index) {
+        self.hashes.truncate_suffix(from, self.last().index);
         self.terms.truncate_suffix(from);
         while let Some(entry) = self.recent.pop_back_if(|entry| entry.index >= from) {
             self.recent_bytes -= weight(&entry);

@@ -7,7 +7,7 @@ use tidemark_log::{Index, Position, Term};
 
 use crate::lost_time::Reading;
 use crate::status::PeerStatus;
-use crate::{DiskId, Doubt};
+use crate::{DiskId, Doubt, Sample};
 
 pub(crate) type RaftMessage = raft::eraftpb::Message;
 
@@ -36,6 +36,8 @@ pub(crate) enum Body {
         to: DiskId,
         content: Content,
         clock: Reading,
+        /// What shows whether the two logs have [forked](crate::fork).
+        sample: Sample,
     },
 }
 

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use tidemark_mutant::mutant;
 
 use crate::config::{ELECTION_TICKS, STATUS_TICKS};
+use crate::fork::Sample;
 use crate::ids::{DiskId, Name};
 use crate::membership::Member;
 use crate::status::{PeerStatus, Stamp};
@@ -21,6 +22,8 @@ struct Peer {
     clock: u64,
     /// The latest status that echoed this process, with the tick that it echoed.
     answer: Option<(u64, Box<PeerStatus>)>,
+    /// The disk that has answered last, with the first end of its log that it has named.
+    first_end: Option<(DiskId, Sample)>,
 }
 
 /// The latest status from each name, and the latest open of each member's disk.
@@ -33,6 +36,8 @@ pub(crate) struct Peers {
     heard_at: BTreeMap<DiskId, u64>,
     /// When this process began to listen.
     started_at: Option<u64>,
+    /// The last member whose log was seen to fork from ours, and the tick.
+    fork: Option<(Name, u64)>,
 }
 
 impl Peers {
@@ -76,6 +81,16 @@ impl Peers {
         *latest = at.max(*latest);
     }
 
+    /// That member's log has [forked](crate::fork) from ours.
+    pub fn note_fork(&mut self, name: &Name, now: u64) {
+        self.fork = Some((name.clone(), now));
+    }
+
+    /// A member whose log has lately been seen to fork from ours.
+    pub fn forked(&self, now: u64) -> Option<&Name> {
+        self.fork.as_ref().filter(|(_, at)| now <= at + ANSWER_TICKS_MAX).map(|(name, _)| name)
+    }
+
     pub fn note_clock(&mut self, now: u64) {
         self.started_at.get_or_insert(now);
     }
@@ -97,7 +112,7 @@ impl Peers {
     /// Keeps a status that echoes our tick `echoed`, unless a later one overtook it. Returns
     /// whether it is the first answer from that process.
     pub fn note_answer(&mut self, name: &Name, echoed: u64, status: Box<PeerStatus>) -> bool {
-        let answer = &mut self.by_name.entry(name.clone()).or_default().answer;
+        let Peer { answer, first_end, .. } = self.by_name.entry(name.clone()).or_default();
         let (is_first, is_overtaken) = match answer {
             Some((_, kept)) if kept.stamp.process == status.stamp.process => {
                 (false, status.stamp.tick < kept.stamp.tick)
@@ -106,9 +121,19 @@ impl Peers {
             None => (true, false),
         };
         if !is_overtaken {
+            let disk = status.stamp.disk;
+            if first_end.is_none_or(|(known, _)| known != disk) {
+                *first_end = status.sample_at(status.last).map(|end| (disk, end));
+            }
             *answer = Some((echoed, status));
         }
         is_first && !is_overtaken
+    }
+
+    /// Where a member's log ended when it first answered this process.
+    pub fn first_end(&self, member: &Member) -> Option<Sample> {
+        let (disk, end) = self.by_name.get(&member.name)?.first_end?;
+        (disk == member.disk).then_some(end)
     }
 
     /// The status of whichever disk answers at this name's address now.

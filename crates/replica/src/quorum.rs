@@ -10,6 +10,7 @@ use tidemark_log::Mode;
 use tidemark_mutant::mutant;
 
 use crate::context::Context;
+use crate::fork;
 use crate::membership::{Member, Membership};
 
 /// How one voter counts towards a quorum.
@@ -81,13 +82,19 @@ pub(crate) fn reached<T: Copy + Ord>(
 ///
 /// A leads B, and both are cut off. C, D and E elect D, and sell a slot. C then boots on a snapshot
 /// from A's term. If catching up with A confirmed it, A, B and C would sell that slot again.
-pub(crate) fn has_heard_quorum_in_term(cx: &Context) -> bool {
+pub(crate) fn has_heard_quorum_in_term(cx: &mut Context) -> bool {
     mutant!(ConfirmByAnyLeader => return true);
-    is_quorum(cx.membership().voters().map(|voter| match cx.peers.latest(voter) {
-        _ if voter.disk == cx.disk() => Voice::Unconfirmed,
-        Some(status) if status.term <= cx.raft.term() => Voice::of(status.is_confirmed),
-        Some(_) => Voice::Absent,
-        None => Voice::without_consent(cx, voter),
+    let voters: Vec<Member> = cx.membership().voters().cloned().collect();
+    is_quorum(voters.iter().map(|voter| {
+        match cx.peers.latest(voter).map(|status| (status.term, status.is_confirmed)) {
+            _ if voter.disk == cx.disk() => Voice::Unconfirmed,
+            Some((term, _)) if term > cx.raft.term() => Voice::Absent,
+            Some((_, is_confirmed)) if fork::has_caught_up_with(cx, voter) => {
+                Voice::of(is_confirmed)
+            }
+            Some(_) => Voice::Absent,
+            None => Voice::without_consent(cx, voter),
+        }
     }))
 }
 
@@ -158,9 +165,9 @@ mod tests {
         let mut cx = context(Mode::Strict, 5);
         (1..=2).for_each(|node| hear(&mut cx, node, |_| {}));
         hear(&mut cx, 3, |status| status.term = Term(2));
-        assert!(!has_heard_quorum_in_term(&cx));
+        assert!(!has_heard_quorum_in_term(&mut cx));
         hear(&mut cx, 4, |status| status.is_confirmed = false);
-        assert!(has_heard_quorum_in_term(&cx));
+        assert!(has_heard_quorum_in_term(&mut cx));
     }
 
     #[test]

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use tidemark_log::{Index, Mode, Position, Term};
 
+use crate::fork::Sample;
 use crate::health::Health;
 use crate::history::History;
 use crate::ids::{DiskId, Name};
@@ -47,21 +48,6 @@ pub(crate) struct Claim {
     pub has_seat: bool,
     /// Whether the caller has had a leader lately.
     pub has_leader: bool,
-}
-
-/// A hash of one entry, by which two logs are compared.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Sample {
-    pub position: Position,
-    /// Absent if the log lacks that entry, or cannot read it.
-    pub hash: Option<u64>,
-}
-
-impl Sample {
-    /// Whether two samples of one position are known to be of different entries.
-    pub fn differs_from(self, other: Self) -> bool {
-        self.hash.zip(other.hash).is_some_and(|(ours, theirs)| ours != theirs)
-    }
 }
 
 /// One node's account of itself, made for one other.
@@ -125,16 +111,19 @@ pub(crate) struct PeerStatus {
     pub clock: Reading,
     /// The addressee's monotonic clock in the status of `echo`, in milliseconds.
     pub echoed_clock: u64,
-    /// The end of the sender's log, while it ignores the addressee for want of a [sample](crate::fork).
-    pub sample_wanted: Option<Position>,
-    /// The answer, if the addressee has asked for one.
-    pub sample: Option<Sample>,
+    /// For a member, [samples](crate::fork::samples_for) of the sender's log.
+    pub samples: Vec<Sample>,
 }
 
 impl PeerStatus {
     /// Whether the sender has a complete state, and a log that is not in doubt.
     pub fn is_intact(&self) -> bool {
         self.has_complete_state && self.ack_mark.is_none()
+    }
+
+    /// The sender's sample at that position, unless it has yet to read that entry.
+    pub fn sample_at(&self, position: Position) -> Option<Sample> {
+        self.samples.iter().copied().find(|it| it.position == position)
     }
 
     #[cfg(test)]
@@ -173,8 +162,7 @@ impl PeerStatus {
             directive: None,
             clock: Reading::default(),
             echoed_clock: 0,
-            sample_wanted: None,
-            sample: None,
+            samples: Vec::new(),
         }
     }
 }

@@ -64,6 +64,8 @@ pub enum Waiting {
     Confirming,
     /// Everybody answers and nobody can win: a committed entry may exist nowhere.
     PossibleLoss,
+    /// There is no leader, and this member has other entries at the same positions.
+    Forked(Name),
     /// An election is under way.
     Election,
     /// It replaces another disk, and has yet to be swapped in.
@@ -201,6 +203,12 @@ impl fmt::Display for Waiting {
                 f,
                 "an acknowledged write may exist on no disk any more, so no leader can be \
                  elected. To go on without it, {IF_LOST}"
+            ),
+            Self::Forked(name) => write!(
+                f,
+                "{name} has other entries than this node at the same positions, as it would if a \
+                 leader had been restored from a snapshot with its memory. The two cannot vote for \
+                 each other, so start any voters that are down. If none is, {IF_LOST}"
             ),
             Self::Election => f.write_str("a leader is being elected"),
             Self::Joining => f.write_str(

@@ -12,7 +12,7 @@ use crate::log_view::{kind_of, raft_entry};
 use crate::lost_time::Reading;
 use crate::message::{Body, Content, RaftMessage};
 use crate::status::PeerStatus;
-use crate::{DiskId, Doubt, Message};
+use crate::{DiskId, Doubt, Message, Sample};
 
 /// No index or term comes near this, so arithmetic on what a peer sent cannot overflow.
 const NUMBER_MAX: u64 = 1 << 62;
@@ -60,6 +60,7 @@ enum Header {
         to: DiskId,
         content: ContentHeader,
         clock: Reading,
+        sample: Sample,
     },
 }
 
@@ -86,10 +87,10 @@ struct RaftHeader {
 impl Message {
     /// Everything in this message but its entries.
     pub fn header(&self) -> MessageHeader {
-        let (cluster_id, from, opens, to, content, clock) = match &self.0 {
+        let (cluster_id, from, opens, to, content, clock, sample) = match &self.0 {
             Body::Status(status) => return MessageHeader(Header::Status(status.clone())),
-            Body::Addressed { cluster_id, from, opens, to, content, clock } => {
-                (*cluster_id, *from, *opens, *to, content, *clock)
+            Body::Addressed { cluster_id, from, opens, to, content, clock, sample } => {
+                (*cluster_id, *from, *opens, *to, content, *clock, *sample)
             }
         };
         let content = match *content {
@@ -99,7 +100,7 @@ impl Message {
                 ContentHeader::Confirmed { term, round, doubt }
             }
         };
-        MessageHeader(Header::Addressed { cluster_id, from, opens, to, content, clock })
+        MessageHeader(Header::Addressed { cluster_id, from, opens, to, content, clock, sample })
     }
 
     /// Passes the term, the kind and the payload of each of this message's entries to `visit`.
@@ -116,10 +117,10 @@ impl Message {
         header: MessageHeader,
         entries: impl Iterator<Item = Result<WireEntry, WireError>>,
     ) -> Result<Self, WireError> {
-        let (cluster_id, from, opens, to, content, clock) = match header.0 {
+        let (cluster_id, from, opens, to, content, clock, sample) = match header.0 {
             Header::Status(status) => return Ok(Self(Body::Status(status))),
-            Header::Addressed { cluster_id, from, opens, to, content, clock } => {
-                (cluster_id, from, opens, to, content, clock)
+            Header::Addressed { cluster_id, from, opens, to, content, clock, sample } => {
+                (cluster_id, from, opens, to, content, clock, sample)
             }
         };
         let content = match content {
@@ -131,7 +132,7 @@ impl Message {
                 Content::Confirmed { term, round, doubt }
             }
         };
-        Ok(Self(Body::Addressed { cluster_id, from, opens, to, content, clock }))
+        Ok(Self(Body::Addressed { cluster_id, from, opens, to, content, clock, sample }))
     }
 }
 

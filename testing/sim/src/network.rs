@@ -281,7 +281,7 @@ mod tests {
 
     #[test]
     fn a_small_message_takes_either_connection() {
-        let message = PeerMessage::ReadIndexResponse { id: 1, position: None };
+        let message = PeerMessage::ReadIndexResponse { id: 1, read_index: None };
         let rng = &mut Rng::with_seed(0);
         let taken = [(); 100].map(|()| Connection::draw(&message, rng));
         assert!(taken.contains(&Connection::Bulk) && taken.contains(&Connection::Control));

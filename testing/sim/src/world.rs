@@ -75,6 +75,9 @@ pub struct World {
     pub votes: VoteChecker,
     pub calls: CallChecker,
     pub coverage: Coverage,
+    /// Whether a restored leader's second entries may reach another log, or outlast an election. That
+    /// is so only if nothing could have shown the restore by then.
+    pub may_fork_spread: bool,
 
     /// Once this is set, faults are ignored, including those that are on the agenda already.
     faults_are_over: bool,
@@ -99,6 +102,7 @@ impl World {
             votes: VoteChecker::default(),
             calls: CallChecker::default(),
             coverage: Coverage::default(),
+            may_fork_spread: false,
             faults_are_over: false,
             steps: 0,
             step_hash: DefaultHasher::new(),

@@ -173,6 +173,7 @@ impl<C: Client> Core<C> {
         }
         self.router.poll_applying(&mut self.replica);
         let first_new = outputs.len();
+        self.router.outbox().add_hashes(|index| self.replica.hash_at(index));
         self.router.outbox().drain_into(outputs);
         for output in &outputs[first_new..] {
             if let Output::Send(_, message) = output {

@@ -6,8 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_log::Position;
-use tidemark_replica::{ELECTION_TICKS, Name, TermCheck, TermCheckStatus, is_worth_a_round};
+use tidemark_replica::{
+    ELECTION_TICKS, Name, Sample, TermCheck, TermCheckStatus, is_worth_a_round,
+};
 
 use crate::call::Call;
 
@@ -23,7 +24,7 @@ pub(crate) struct ReadIndexRequests {
     sent: BTreeMap<u64, Request>,
     /// The highest read index that has arrived before its entry did. It is known to be committed,
     /// so the entry can be applied on arrival, without waiting for the next heartbeat.
-    pending_commit: Option<Position>,
+    pending_commit: Option<Sample>,
 }
 
 struct Request {
@@ -36,7 +37,7 @@ struct Request {
 
 #[derive(Clone, Copy)]
 struct Response {
-    read_index: Option<Position>,
+    read_index: Option<Sample>,
     received_at: u64,
 }
 
@@ -44,7 +45,7 @@ struct Response {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Resolution {
     /// Its reads may be served from a state that has applied this committed entry.
-    ReadIndex(Position),
+    ReadIndex(Sample),
     /// This node could not get a confirmed read index, so the leader should serve the reads.
     Failed,
 }
@@ -92,7 +93,7 @@ impl ReadIndexRequests {
     }
 
     /// Only the node that was asked can respond. Otherwise any other could release a stale read.
-    pub fn note_response(&mut self, from: &Name, id: u64, read_index: Option<Position>, now: u64) {
+    pub fn note_response(&mut self, from: &Name, id: u64, read_index: Option<Sample>, now: u64) {
         if let Some(request) = self.sent.get_mut(&id).filter(|request| request.to == *from) {
             request.response = Some(Response { read_index, received_at: now });
         }
@@ -121,13 +122,13 @@ impl ReadIndexRequests {
         std::mem::take(&mut self.sent).into_values().flat_map(|request| request.reads)
     }
 
-    pub fn remember_commit(&mut self, position: Position) {
-        self.pending_commit = self.pending_commit.max(Some(position));
+    pub fn remember_commit(&mut self, entry: Sample) {
+        self.pending_commit = self.pending_commit.max(Some(entry));
     }
 
     /// Offers the remembered commit, and forgets it if `accept` returns true.
-    pub fn offer_commit(&mut self, accept: impl FnOnce(Position) -> bool) {
-        self.pending_commit.take_if(|position| accept(*position));
+    pub fn offer_commit(&mut self, accept: impl FnOnce(Sample) -> bool) {
+        self.pending_commit.take_if(|entry| accept(*entry));
     }
 }
 
@@ -137,6 +138,10 @@ mod tests {
 
     use super::*;
     use crate::testing::{at, clients, read};
+
+    fn entry(term: u64, index: u64) -> Sample {
+        Sample { position: at(term, index), hash: None }
+    }
 
     /// Request 7 was sent to `n1` at tick 0, for the reads of clients 1 and 2.
     fn with_one_request() -> ReadIndexRequests {
@@ -151,11 +156,11 @@ mod tests {
     fn a_response_releases_only_the_reads_that_arrived_before_its_request() {
         let mut requests = with_one_request();
         requests.push(read(3));
-        requests.note_response(&"n2".into(), 7, Some(at(1, 5)), 0);
+        requests.note_response(&"n2".into(), 7, Some(entry(1, 5)), 0);
         assert!(requests.pop_resolved(0, |_| Confirmed).is_none());
-        requests.note_response(&"n1".into(), 7, Some(at(1, 5)), 0);
+        requests.note_response(&"n1".into(), 7, Some(entry(1, 5)), 0);
         let (resolution, reads) = requests.pop_resolved(0, |_| Confirmed).unwrap();
-        assert_eq!(resolution, Resolution::ReadIndex(at(1, 5)));
+        assert_eq!(resolution, Resolution::ReadIndex(entry(1, 5)));
         assert_eq!((clients(reads), clients(requests.take_unsent())), (vec![1, 2], vec![3]));
     }
 
@@ -167,7 +172,7 @@ mod tests {
             (0, Obsolete, Some(Resolution::Failed)),
         ] {
             let mut requests = with_one_request();
-            requests.note_response(&"n1".into(), 7, Some(at(1, 5)), 0);
+            requests.note_response(&"n1".into(), 7, Some(entry(1, 5)), 0);
             assert_eq!(requests.pop_resolved(now, |_| status).map(|it| it.0), expected);
         }
     }
@@ -178,7 +183,7 @@ mod tests {
         assert!(!requests.is_overdue(REQUEST_TICKS_MAX - 1));
         assert!(requests.is_overdue(REQUEST_TICKS_MAX));
         assert_eq!(clients(requests.take_sent()), [1, 2]);
-        requests.note_response(&"n1".into(), 7, Some(at(1, 5)), 0);
+        requests.note_response(&"n1".into(), 7, Some(entry(1, 5)), 0);
         assert!(requests.pop_resolved(0, |_| Confirmed).is_none());
     }
 

@@ -227,8 +227,8 @@ impl Membership {
         serde_json::to_vec(self).expect("a membership has no value that JSON lacks").into()
     }
 
-    /// The reverse of [`Membership::encode`].
+    /// The reverse of [`Membership::encode`]. It skips the entry's link.
     pub fn decode(bytes: &[u8]) -> Result<Self, serde_json::Error> {
-        serde_json::from_slice(bytes)
+        serde_json::from_slice(tidemark_kv::link::split(bytes).1)
     }
 }

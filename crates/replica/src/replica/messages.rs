@@ -10,7 +10,7 @@ use super::Replica;
 use crate::consensus::RaftRole;
 use crate::context::{Context, Urgency};
 use crate::doubt::{CatchUpTarget, Doubt};
-use crate::fork::Verdict;
+use crate::fork::{self, Sample, Verdict};
 use crate::lost_time::{Finding, Reading};
 use crate::message::{Body, Content, RaftMessage, position};
 use crate::status::{LeaderDirective, PeerStatus, Stamp};
@@ -29,7 +29,7 @@ impl Replica {
         }
         match message.0 {
             Body::Status(status) => self.handle_status(from, status),
-            Body::Addressed { cluster_id, from, opens, to, content, clock } => {
+            Body::Addressed { cluster_id, from, opens, to, content, clock, sample } => {
                 let is_for_us = (Some(cluster_id), to)
                     == (self.cx.membership().cluster_id(), self.cx.disk())
                     && !self.may_be_from_other_copy((from, opens), clock, None);
@@ -38,12 +38,11 @@ impl Replica {
                 }
                 if is_for_us
                     && self.takes_part()
-                    && self.fork_check.has_passed(&self.cx, (from, opens))
                     && self.note_opens(from, opens)
                     && self.cx.is_in_touch_with(from)
                 {
                     self.cx.peers.note_heard(from, self.cx.clock);
-                    self.handle_addressed(from, content);
+                    self.handle_addressed(from, content, sample);
                 }
             }
         }
@@ -125,7 +124,12 @@ impl Replica {
         ordering != Ordering::Less
     }
 
-    fn handle_addressed(&mut self, from: DiskId, content: Content) {
+    fn handle_addressed(&mut self, from: DiskId, content: Content, sample: Sample) {
+        match fork::judge_message(&mut self.cx, &content, sample) {
+            Verdict::Passed => {}
+            Verdict::Pending => return,
+            Verdict::Forked(position) => return self.handle_fork(from, position),
+        }
         match content {
             Content::Raft(message, doubt) => self.handle_raft(message, doubt),
             Content::Confirm { term, round } if may_confirm(&self.cx, term) => {
@@ -216,9 +220,12 @@ impl Replica {
         self.exchange.request_broadcast();
     }
 
-    /// Lets a starting node take part, once it has listened, dialled every member and heard a majority.
-    fn verify(&mut self) {
-        if trust::has_listened(&self.cx)
+    /// Lets a starting node take part, once it has read its last entry, listened, dialled every member
+    /// and heard a majority.
+    pub(super) fn verify(&mut self) {
+        let last = self.cx.last();
+        if fork::sample(&mut self.cx, last).is_some()
+            && trust::has_listened(&self.cx)
             && self.fence.has_dialled_all(&self.cx)
             && self.rollback.verify(&self.cx)
         {
@@ -232,8 +239,8 @@ impl Replica {
         }
         // A catch-up target must lie past everything that has been proposed so far.
         self.reconcile();
-        let Self { cx, state, rollback, leadership, fork_check, .. } = self;
-        let sample = fork_check.answer_for(cx, to);
+        let Self { cx, state, rollback, leadership, .. } = self;
+        let samples = fork::samples_for(cx, to, state.readable_floor(cx));
         let echo = cx.peers.stamp(to);
         let status = PeerStatus {
             stamp: Stamp { disk: cx.disk(), process: rollback.process(), tick: cx.now },
@@ -276,8 +283,7 @@ impl Replica {
                 .and_then(|echo| leadership.as_mut()?.directive_for(cx, state, echo.disk)),
             clock: cx.reading(),
             echoed_clock: cx.peers.clock(to),
-            sample_wanted: fork_check.question_for(cx, to),
-            sample,
+            samples,
         };
         cx.actions.push(Action::Send(to.clone(), Message(Body::Status(Box::new(status)))));
     }
@@ -290,17 +296,11 @@ impl Replica {
             return;
         }
         let echo = status.echo.filter(|echo| echo.process == self.rollback.process());
-        self.fork_check.note_question(&self.cx, from, &status);
         let sender = (status.stamp.disk, status.progress.opens);
         if self.may_be_from_other_copy(sender, status.clock, echo.map(|_| status.echoed_clock)) {
             return;
         }
         self.reconcile();
-        match self.fork_check.compare(&mut self.cx, from, &status) {
-            Verdict::Passed => {}
-            Verdict::Pending => return,
-            Verdict::Forked => return self.handle_fork(from),
-        }
         let mut replies_at_once = self.cx.peers.note_stamp(from, status.stamp, status.clock.millis);
         if replies_at_once {
             self.forget_earlier_process(status.stamp.disk);
@@ -449,6 +449,9 @@ impl Replica {
         if rollback::exposes(&self.cx, status) {
             return;
         }
+        if let Some(position) = fork::find_in(&mut self.cx, status) {
+            return self.handle_fork(disk, position);
+        }
         let previous = self.cx.membership().member(disk).and_then(|it| self.cx.peers.latest(it));
         let was_verified =
             previous.is_some_and(|it| it.is_verified && it.stamp.process == status.stamp.process);
@@ -458,8 +461,11 @@ impl Replica {
         }
         // That voter may need our state as of the start of its log, and no leader may know any more
         // that our log agrees so far.
-        if self.takes_part() && self.cx.membership().is_voter(disk) {
-            self.handle_commit(status.base);
+        if self.takes_part()
+            && self.cx.membership().is_voter(disk)
+            && let Some(base) = status.sample_at(status.base)
+        {
+            self.handle_commit(base);
         }
         self.cx.note_losses(&status.losses);
         self.audit.note_claims(disk, status.term, &status.hashes);
@@ -469,11 +475,11 @@ impl Replica {
             && (status.term, Some(disk)) == (self.term(), self.cx.raft.leader())
             && directive.opens == self.cx.identity.opens
         {
-            self.follow_directive(directive);
+            self.follow_directive(directive, status);
         }
     }
 
-    fn follow_directive(&mut self, directive: &LeaderDirective) {
+    fn follow_directive(&mut self, directive: &LeaderDirective, status: &PeerStatus) {
         // A checkpoint may have replaced that entry since the leader heard of it.
         if let Some(entry) = directive.contradicted.filter(|entry| self.cx.log().holds(*entry)) {
             let how = format!("it holds {entry} as committed, and the leader lacks that entry");
@@ -495,8 +501,9 @@ impl Replica {
         }
         self.target = Some(CatchUpTarget::new(self.term(), directive.target));
         self.end_doubt_if_caught_up();
-        match directive.behind {
-            Some(floor) => self.handle_behind(floor, directive.skip_to),
+        match directive.behind.map(|floor| status.sample_at(floor)) {
+            Some(Some(floor)) => self.handle_behind(floor, directive.skip_to),
+            Some(None) => {}
             None => self.state.set_behind(&self.cx, None),
         }
     }
@@ -514,10 +521,11 @@ fn may_join(cx: &Context, membership: &Membership) -> bool {
 
 /// Memberships.
 impl Replica {
-    /// Takes a committed membership from a peer or from the state.
+    /// Takes a committed membership from a peer or from the state. That commits nothing in the log,
+    /// which may hold another entry at its position.
     pub(super) fn learn_membership(&mut self, membership: &Membership) {
         if membership.supersedes(self.cx.membership()) && !self.cx.has_withdrawn() {
-            if !self.cx.raft.commit_if_held(membership.position) && self.is_leader() {
+            if !self.cx.log().holds(membership.position) && self.is_leader() {
                 self.step_down();
             }
             self.adopt(membership.clone());

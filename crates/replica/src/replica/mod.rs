@@ -27,7 +27,7 @@ use crate::election::Election;
 use crate::fence::Fence;
 use crate::fetch::Fetch;
 use crate::fitness::Fitness;
-use crate::fork::ForkCheck;
+use crate::fork::Sample;
 use crate::headway::Headway;
 use crate::log_writer::{LogWriter, NewEntries};
 use crate::outbox::Outbox;
@@ -64,7 +64,6 @@ pub struct Replica {
     state: StateTracker,
     fetch: Fetch,
     audit: Audit,
-    fork_check: ForkCheck,
     fitness: Fitness,
     headway: Headway,
 }
@@ -94,7 +93,6 @@ impl Replica {
             state: StateTracker::new(state.applied.index),
             fetch: Fetch::default(),
             audit: Audit::default(),
-            fork_check: ForkCheck::default(),
             fitness: Fitness::default(),
             headway: Headway::default(),
             rng,
@@ -176,9 +174,6 @@ impl Replica {
     /// Moves everything that the host must now do to the end of `actions`.
     pub fn poll(&mut self, actions: &mut Vec<Action>) {
         self.reconcile();
-        if self.fork_check.take_news() {
-            self.exchange.request_broadcast();
-        }
         if self.exchange.take_broadcast_request() {
             for name in self.addresses().keys() {
                 self.send_status(name, None);
@@ -384,11 +379,11 @@ impl Replica {
     }
 
     /// The index that a follower's reads must see, once its [`TermCheck`] is confirmed.
-    pub fn read_index_for(&mut self, follower: &Name, electorate: Electorate) -> Option<Position> {
+    pub fn read_index_for(&mut self, follower: &Name, electorate: Electorate) -> Option<Sample> {
         self.reconcile();
         let committed = self.latest_commit().filter(|_| electorate.is_current(&self.cx))?;
         replication::hurry_reads(&mut self.cx, follower);
-        Some(committed)
+        Some(Sample { position: committed, hash: self.hash_at(committed.index) })
     }
 
     /// The commit index, if this node leads and has committed in its term. Until then it may not
@@ -549,6 +544,12 @@ impl Replica {
     /// The last entry known to be committed.
     pub fn committed(&self) -> Position {
         self.cx.raft.committed()
+    }
+
+    /// The hash of the entry at `index`, if that is in memory. A leader has those of its recent commits.
+    pub fn hash_at(&self, index: Index) -> Option<u64> {
+        self.cx.log().position(index)?;
+        self.cx.log().hash(index).ok()?
     }
 
     /// The highest index that is committed and durable here. A snapshot may include it.

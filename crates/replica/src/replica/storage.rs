@@ -7,7 +7,8 @@ use tidemark_mutant::mutant;
 use super::Replica;
 use crate::consensus::RaftRole;
 use crate::context::Urgency;
-use crate::{Membership, Space, Stall, doubt, fork, quorum};
+use crate::fork::{self, Sample};
+use crate::{DiskId, Membership, Space, Stall, doubt, quorum, rollback};
 
 /// The log.
 impl Replica {
@@ -35,7 +36,8 @@ impl Replica {
     /// they could not be read.
     pub fn handle_log_read(&mut self, from: Index, entries: Vec<Entry>) {
         self.reconcile();
-        self.fork_check.handle_log_read(from, &entries);
+        self.cx.raft.hashes_mut().handle_log_read(from, &entries);
+        self.verify();
         if let Some(leadership) = &mut self.leadership {
             leadership.handle_log_read(&mut self.cx, &self.state, from, entries);
         }
@@ -46,9 +48,9 @@ impl Replica {
         self.state.note_log_corruption(&self.cx, through);
     }
 
-    /// The leader has said that `position` is committed. Returns whether this log has it.
-    pub fn handle_commit(&mut self, position: Position) -> bool {
-        self.cx.raft.commit_if_held(position) || position.index < self.cx.log().base().index
+    /// A member has said that this entry is committed. Returns whether this log has it.
+    pub fn handle_commit(&mut self, entry: Sample) -> bool {
+        fork::commit_if_same(&mut self.cx, entry)
     }
 
     pub(super) fn end_doubt_if_caught_up(&mut self) {
@@ -56,11 +58,11 @@ impl Replica {
         let Some(target) = self.target.and_then(|it| it.position_in(cx.raft.term())) else {
             return;
         };
-        let (log, durable) = (cx.raft.log().terms(), cx.durability.durable());
+        let durable = cx.durability.durable();
         let is_confirmed_now = !cx.identity.doubt.is_confirmed()
-            && doubt::has_reached(target, log, durable)
+            && doubt::has_reached(target, cx.log().terms(), durable)
             && quorum::has_heard_quorum_in_term(cx);
-        if cx.identity.doubt.end_if_caught_up(target, log, durable) {
+        if cx.identity.doubt.end_if_caught_up(target, cx.raft.log().terms(), durable) {
             tracing::info!("no longer in doubt: the log has caught up with the leader's");
             cx.request_save(Urgency::Prompt);
         }
@@ -93,25 +95,51 @@ impl Replica {
         mutant!(KeepProposalsAfterLostTime => return);
         self.reconcile();
         let may_remove = self.led_term == Some(self.term()) && !self.cx.has_withdrawn();
-        if let Some(from) = fork::first_own_proposal(&self.cx).filter(|_| may_remove) {
+        if let Some(from) = self.first_own_proposal().filter(|_| may_remove) {
             self.truncate_tail(from);
         }
     }
 
-    /// A node that finds a [fork](crate::fork) of its own term is contradicted, so a strict one halts.
+    /// The first of the entries at the end of the log that this disk has proposed, and does not know to
+    /// be committed.
+    fn first_own_proposal(&self) -> Option<Index> {
+        let cx = &self.cx;
+        let opening = cx.identity.last_opening.filter(|it| it.term == cx.last().term)?;
+        let first = opening.index.max(cx.raft.commit_index()) + 1;
+        (first <= cx.last().index).then_some(first)
+    }
+
+    /// A member's log has [forked](crate::fork) from ours. This node is contradicted if it made the fork,
+    /// or if that member has since been elected without it. Otherwise the two only ignore each other.
     ///
-    /// A sells slots in term 5, and crashes before it has saved its commit index. The others are rolled back, and
-    /// lead term 5 again. A sees just what it would if it had been restored itself, but it has the only copies.
-    pub(super) fn handle_fork(&mut self, witness: &str) {
+    /// It keeps its entries even so. A sells slots in term 5, and crashes before it has saved its commit
+    /// index. The others are rolled back, and lead term 5 again. A sees just what it would if it had
+    /// been restored itself, but it has the only copies.
+    pub(super) fn handle_fork(&mut self, disk: DiskId, position: Position) {
+        let cx = &mut self.cx;
+        let Some(member) = cx.membership().member(disk) else { return };
+        // A disk that is known to be an old copy is about to lose its id.
+        if cx.peers.latest(member).is_some_and(|status| rollback::exposes(cx, status)) {
+            return;
+        }
+        let name = member.name.clone();
+        cx.peers.note_fork(&name, cx.now);
+        let has_led = cx.identity.last_opening.is_some_and(|it| it.term == position.term);
+        let has_made_it = has_led && (position.index > cx.raft.commit_index() || self.is_leader());
+        let is_outvoted = self.cx.raft.leader() == Some(disk) && self.term() > position.term;
+        if !has_made_it && !is_outvoted {
+            return;
+        }
         mutant!(GiveWayAtFork => {
-            if let Some(from) = fork::first_own_proposal(&self.cx) {
+            if let Some(from) = self.first_own_proposal() {
                 self.truncate_tail(from);
             }
-            return self.rejoin(crate::Rejoin::Unconfirmed, witness);
+            return self.rejoin(crate::Rejoin::Unconfirmed, &name);
         });
+        let whose = if has_made_it { "this machine" } else { "an earlier leader" };
         self.handle_contradiction(format!(
-            "{witness} has other entries of a term that this node has led, as it would if this \
-             machine had been restored from a snapshot with its memory"
+            "{name} has another entry than this node at or before {position}, as it would if \
+             {whose} had been restored from a snapshot with its memory"
         ));
     }
 
@@ -137,8 +165,13 @@ impl Replica {
     }
 
     /// The leader's log starts after `floor`, and it has no sign that ours reaches that far.
-    pub(super) fn handle_behind(&mut self, floor: Position, skip_to: Option<Position>) {
-        if !self.handle_commit(floor) && floor.index > self.cx.raft.commit_index() {
+    pub(super) fn handle_behind(&mut self, floor: Sample, skip_to: Option<Position>) {
+        let (is_held, floor) = (self.handle_commit(floor), floor.position);
+        if !is_held && floor.index > self.cx.raft.commit_index() {
+            if self.cx.log().holds(floor) {
+                // Our own entry has yet to be read.
+                return;
+            }
             let Some(skip_to) = skip_to else {
                 // The log must stay until a checkpoint replaces it.
                 return self.state.set_behind(&self.cx, Some(floor.index));
@@ -264,7 +297,7 @@ impl Replica {
         if let Some(membership) = membership.and_then(|bytes| Membership::decode(bytes).ok()) {
             self.learn_membership(&membership);
         }
-        if self.handle_commit(applied) {
+        if self.handle_commit(Sample { position: applied, hash: None }) {
             return;
         }
         mutant!(IgnoreStateAhead => return);

@@ -101,7 +101,7 @@ impl WriteTrace {
                 }
                 self.forwards.insert((peer.clone(), *id), Instant::now());
             }
-            PeerMessage::Answer { id, answer } => {
+            PeerMessage::Answer { id, answer, .. } => {
                 let began = self.forwards.remove(&(peer.clone(), *id));
                 if let (Some(began), Some(index)) = (began, self.sampled_revision(answer)) {
                     log_step(index, forward_step, Some(peer), began);

@@ -36,7 +36,9 @@ const ROUND: Time = 6 * TICK;
 /// Ends the faults and runs the three stages. Returns the mark for the way in which the run ended.
 pub fn heal(world: &mut World) -> Checked<CoverageMark> {
     end_faults(world);
-    serve_without_a_minority(world)?;
+    if !is_split_by_fork(world.cluster(), world.plan.mode) {
+        serve_without_a_minority(world)?;
+    }
     end_faults(world);
 
     let began = world.now();
@@ -182,7 +184,8 @@ fn await_healing(
         if cluster.has_majority_diverged() {
             return Ok(Some(CoverageMark::UndetectableDivergence));
         }
-        let is_excused = rightly_awaits_operator(cluster, world.plan.mode);
+        let is_excused = rightly_awaits_operator(cluster, world.plan.mode)
+            || is_split_by_fork(cluster, world.plan.mode);
         excused_since = is_excused.then(|| excused_since.unwrap_or(now));
         if excused_since.is_some_and(|since| now >= since + EXCUSE_MIN) {
             return Ok(Some(CoverageMark::AwaitsOperator));
@@ -238,6 +241,26 @@ fn rightly_awaits_operator(cluster: Cluster<'_>, mode: Mode) -> bool {
             is_beyond_repair(cluster, mode, membership) && calls_for_operator(cluster, membership)
         },
     )
+}
+
+/// Whether the voters hold both sides of a fork and say so, and neither side has a quorum. After a power
+/// cut, a relaxed election needs every disk.
+fn is_split_by_fork(cluster: Cluster<'_>, mode: Mode) -> bool {
+    let Some(membership) = cluster.history.membership() else { return false };
+    let voters = || {
+        let is_voter = |it: &&Process| membership.is_voter(it.core.replica().identity().disk);
+        cluster.processes().filter(is_voter)
+    };
+    let doubts = || voters().map(|it| it.core.replica().identity().doubt);
+    let needed = if mode == Mode::Relaxed && doubts().any(|it| it.ack_mark().is_some()) {
+        voters().count()
+    } else {
+        membership.majority() + usize::from(doubts().any(|it| !it.is_confirmed()))
+    };
+    let smaller_side = cluster.history.smaller_side(voters().map(|it| (it.machine, it.last)));
+    smaller_side > 0
+        && voters().count() - smaller_side < needed
+        && voters().any(|it| matches!(it.core.replica().waiting(), Some(Waiting::Forked(_))))
 }
 
 /// Whether the disks are too damaged for the cluster to go on safely by itself.

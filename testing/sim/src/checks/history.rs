@@ -7,10 +7,12 @@
 //! A cluster that is made from a seed starts a branch from what one disk holds. That branch becomes the
 //! committed path once a majority has joined it. Its report must cover every write that is lost so.
 
+mod fork;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidemark_kv::{Effects, MemoryState};
+use tidemark_kv::{Effects, MemoryState, link};
 use tidemark_log::{Entry, Index, Mode, Position, Term};
 use tidemark_replica::{DiskId, Kind, Loss, Losses, Member, Membership};
 
@@ -70,6 +72,7 @@ pub struct History {
     pending_recovery: Option<Membership>,
     /// How many such clusters have taken over.
     recoveries: u64,
+    fork: Option<fork::Fork>,
 }
 
 impl History {
@@ -96,6 +99,7 @@ impl History {
             memberships: Vec::new(),
             pending_recovery: None,
             recoveries: 0,
+            fork: None,
         }
     }
 
@@ -182,6 +186,9 @@ impl History {
             return Ok(());
         }
         let before = self.record(parent)?;
+        let is_linked =
+            link::split(&entry.payload).0.is_none_or(|it| it == link::hash_of(&before.entry));
+        require!(is_linked, OneHistory, "{} follows another entry than it names", At(position));
         let mut state = before.state.clone();
         state.apply(std::slice::from_ref(entry)).map_err(crash)?;
         let writes = Effects::of(entry).next().is_some();
@@ -283,6 +290,7 @@ impl History {
         if self.record(last)?.ever_committed {
             return Ok(Commit::default());
         }
+        self.commit_side(last)?;
         let (fork, fresh) = self.branch_to(last);
         if self.is_in_pending_recovery(last.term) {
             return self.commit_in_recovery(fork, fresh);

@@ -162,7 +162,9 @@ impl ReplicaChecker<'_> {
         let replica = process.core.replica();
         detail!("holds {} as committed", At(replica.committed()));
         self.history.note_cluster(&replica.identity().membership, replica.committed())?;
-        let commit = self.history.note_commit(replica.committed(), under)?;
+        let commit = self
+            .history
+            .for_machine(process.machine, |it| it.note_commit(replica.committed(), under))?;
         if commit.displaces_others {
             self.coverage.hit(process.machine, CoverageMark::EntriesLost);
         }
@@ -204,6 +206,7 @@ impl ReplicaChecker<'_> {
         let is_outvoted = diverged_states >= identity.membership.majority();
         let has_cause = self.disks[machine].may_be_taken_for_a_copy()
             || self.machines[machine].was_restored
+            || (rejoin == Rejoin::Wipe && self.history.holds_fork(machine))
             || has_no_seat
             || holds_lost_entries
             || is_outvoted;
@@ -246,6 +249,7 @@ impl ReplicaChecker<'_> {
             Halt::Contradicted(_) => (
                 self.disks[machine].state_ever_diverged()
                     || self.machines[machine].was_restored
+                    || self.history.holds_fork(machine)
                     || diverged_states >= membership.majority()
                     || (self.mode == Mode::Relaxed && self.holds_up_its_cluster(process)),
                 CoverageMark::Contradicted,

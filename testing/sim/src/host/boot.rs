@@ -165,7 +165,8 @@ impl World {
         let (meta, terms, disk) = (start.meta(), found.terms.clone(), start.identity.disk);
         let log = found.accept_stepped(meta.clone())?;
         self.machines[machine].fork.take_if(|fork| *fork > terms.last().index);
-        self.history.note_durable(disk, terms.last());
+        self.history.note_cut(machine, terms.last().index + 1);
+        self.history.for_machine(machine, |it| it.note_durable(disk, terms.last()));
         self.disks[machine].finish_boot(&start.identity, &meta, terms.last());
         if self.disks[machine].is_rolled_back() {
             self.votes.forget(disk);
@@ -268,7 +269,9 @@ impl World {
                 self.disks[machine].snapshot = state;
             }
             match closed {
-                Ok(()) => self.history.note_durable(core.replica().identity().disk, last),
+                Ok(()) => self.history.for_machine(machine, |it| {
+                    it.note_durable(core.replica().identity().disk, last);
+                }),
                 Err(error) => how = self.stop_after_failure(machine, &error)?,
             }
         }

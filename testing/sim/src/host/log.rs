@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tidemark_core::Input;
-use tidemark_log::{Error, Index, Mode, Notice, Op, Position, Step, Ticket};
+use tidemark_log::{Entry, Error, Index, Mode, Notice, Op, Position, Step, Ticket};
 use tidemark_replica::Kind;
 
 use crate::agenda::TICK;
@@ -36,6 +36,18 @@ pub struct LogThreads {
 }
 
 impl World {
+    fn note_entry(&mut self, process: &Process, entry: &Entry) -> Checked {
+        let (machine, now) = (process.machine, self.now());
+        let may_fork = process.restored_as_leader_of == Some(entry.term);
+        self.history.note_entry_of((machine, may_fork), process.last, entry, now)?;
+        if !self.may_fork_spread && self.history.has_second_side(machine) {
+            // Its leader cannot know better. But no other log may have it, and no commit or election.
+            require!(may_fork, OneHistory, "two logs differ at or before {}", At(entry.position()));
+            self.machines[machine].fork.get_or_insert(entry.index);
+        }
+        Ok(())
+    }
+
     /// Tells the checks of an operation, and submits it to the log.
     pub fn submit(&mut self, process: &mut Process, op: Op, expected: Ticket) -> Checked {
         let machine = process.machine;
@@ -43,13 +55,7 @@ impl World {
         match &op {
             Op::Append(entries) => {
                 for entry in entries {
-                    let noted = self.history.note_entry(process.last, entry, self.now());
-                    if noted.is_err() && process.restored_as_leader_of == Some(entry.term) {
-                        // It cannot know better. But no other log may have this, and no commit or election.
-                        self.machines[machine].fork.get_or_insert(entry.index);
-                    } else {
-                        noted?;
-                    }
+                    self.note_entry(process, entry)?;
                     process.last = entry.position();
                     if entry.kind == Kind::Membership as u8 {
                         check_proposer(process, entry.position())?;
@@ -62,11 +68,14 @@ impl World {
             Op::TruncateSuffix { from } => {
                 note!("truncates its log from {from} on; it ended at {}", At(process.last));
                 self.machines[machine].fork.take_if(|fork| *fork >= *from);
-                process.last = self.history.ancestor(process.last, *from - 1);
+                process.last =
+                    self.history.for_machine(machine, |it| it.ancestor(process.last, *from - 1));
+                self.history.note_cut(machine, *from);
                 self.coverage.hit(machine, CoverageMark::SuffixTruncated);
             }
             Op::Reset(base) => {
                 note!("restarts its log after {}; it ended at {}", At(*base), At(process.last));
+                self.history.note_cut(machine, Index(0));
                 let committed = self.history.record(*base)?.ever_committed;
                 require!(
                     committed,
@@ -173,9 +182,9 @@ impl World {
                     detail!("has {} {}", At(*last), if durable { "durable" } else { "written" });
                     let disk = process.core.replica().identity().disk;
                     if durable {
-                        self.history.note_durable(disk, *last);
+                        self.history.for_machine(machine, |it| it.note_durable(disk, *last));
                     } else {
-                        self.history.note_written(disk, *last);
+                        self.history.for_machine(machine, |it| it.note_written(disk, *last));
                     }
                 }
                 Submitted::Identity(bytes) if durable => {

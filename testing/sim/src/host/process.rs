@@ -419,7 +419,9 @@ impl World {
             Output::Send(to, message) => {
                 if let PeerMessage::Replica(message) = &message {
                     let (disk, pledge) = (process.core.replica().identity().disk, message.pledge());
-                    self.votes.note_pledge((machine, disk), pledge, &self.history)?;
+                    self.history.for_machine(machine, |it| {
+                        self.votes.note_pledge((machine, disk), pledge, it)
+                    })?;
                     if let Pledge::Vote(..) = pledge {
                         self.coverage.hit(machine, CoverageMark::Voted);
                     }

@@ -2,15 +2,10 @@
 //!
 //! When one is fixed, move its test to where it belongs, and remove it from the README's known issues.
 
-use std::sync::Arc;
-
-use tidemark_core::Operation;
-use tidemark_kv::Request;
 use tidemark_log::Index;
 use tidemark_log::Mode::Strict;
 
 use super::recovery::meet_a_moved_successor_once;
-use super::restores::restore_leader_and_write;
 use super::scenario::{A_WHILE, heals, is_append};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
@@ -42,41 +37,6 @@ fn a_restore_that_looks_exactly_like_a_pause_loses_no_write() {
         world.run_for(3 * A_WHILE)
     };
     (0..12).try_for_each(run).unwrap();
-}
-
-/// The first entry at that position never committed, and its one other holder is away during the election.
-#[test]
-#[should_panic(expected = "is elected with a second entry")]
-fn a_restored_leader_is_not_elected_with_a_fork_of_an_uncommitted_entry() {
-    heals(&Plan::plain(Strict, 5), |world| {
-        let ([leader, holder, behind @ ..], mut images) = world.rest_and_take_images::<5>()?;
-        world.isolate(&behind);
-        world.request(leader, RequestKind::Put);
-        world.run_for(2 * TICK)?;
-        world.switch_off(&[leader, holder])?;
-        world.switch_off(&behind)?;
-        restore_leader_and_write(world, leader, &mut images)?;
-        world.run_for(A_WHILE)?;
-        world.isolate_only(&[]);
-        world.restart(&behind, Stop::PowerLoss, &[])?;
-        world.run_for(2 * A_WHILE)
-    });
-}
-
-/// The follower starts while the restored leader still leads, and has neither a clock nor an entry to compare.
-#[test]
-#[should_panic(expected = "two logs differ")]
-fn a_lagging_follower_that_boots_just_after_a_restore_stores_no_fork() {
-    heals(&Plan::plain(Strict, 3), |world| {
-        let ([leader, holder, behind], mut images) = world.rest_and_take_images()?;
-        world.isolate(&[behind]);
-        world.write(leader, 3)?;
-        world.switch_off(&[leader, holder, behind])?;
-        world.isolate_only(&[]);
-        restore_leader_and_write(world, leader, &mut images)?;
-        world.restart(&[behind], Stop::PowerLoss, &[])?;
-        world.run_for(A_WHILE)
-    });
 }
 
 /// Three of five are up, but only the leader knew that the fifth had become a voter.
@@ -119,38 +79,4 @@ fn two_voters_elect_a_leader_although_their_third_holds_more() {
 #[should_panic(expected = "a second cluster has committed")]
 fn an_old_majority_stays_halted_for_a_successor_with_other_names_and_addresses() {
     heals(&Plan::plain(Strict, 5), |world| meet_a_moved_successor_once(world, false));
-}
-
-/// The next call, as a put of this key.
-fn put(world: &mut World, key: &'static str) -> Operation {
-    let id = world.calls.next_id();
-    let mut request = world.clients.draw_request(RequestKind::Put, id, &mut world.rng);
-    if let Request::Put(put) = &mut request {
-        put.key = key.into();
-    }
-    Operation::Kv(Arc::new(request))
-}
-
-/// Two clients buy slot `a`, one before the restore and one after. A third repeats its write of `b`.
-#[test]
-#[should_panic(expected = "a second entry")]
-fn a_fork_is_found_although_it_ends_in_the_same_write() {
-    heals(&Plan::plain(Strict, 5), |world| {
-        let ([leader, ..], mut images) = world.rest_and_take_images::<5>()?;
-        let sale = put(world, "a");
-        let call = world.call(leader, sale);
-        world.answer_to(call)?.expect("the cluster is sound");
-        let repeated = put(world, "b");
-        let call = world.call(leader, repeated.clone());
-        world.answer_to(call)?.expect("the cluster is sound");
-        world.isolate(&[leader]);
-        world.restore(leader, &mut images)?;
-        for operation in [put(world, "a"), repeated] {
-            world.call(leader, operation);
-            world.run_for(TICK)?;
-        }
-        world.restart(&[leader], Stop::Kill, &[])?;
-        world.isolate_only(&[]);
-        world.run_for(2 * A_WHILE)
-    });
 }

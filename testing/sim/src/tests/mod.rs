@@ -6,6 +6,7 @@ mod detectable;
 mod doubt;
 mod failover;
 mod fetch;
+mod forks;
 mod health;
 mod known_issues;
 mod last_write;

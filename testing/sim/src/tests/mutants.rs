@@ -8,8 +8,8 @@ use tidemark_mutant::Mutant;
 use super::scenario::CAUGHT;
 use super::seeds::threads;
 use super::{
-    doubt, fetch, health, membership, outcomes, overload, reads, reboots, recovery, rehearsals,
-    restores, senders, slow_leader,
+    doubt, fetch, forks, health, membership, outcomes, overload, reads, reboots, recovery,
+    rehearsals, restores, senders, slow_leader,
 };
 use crate::soak::Soak;
 
@@ -112,7 +112,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::LeadWithoutQuorum => reboots::a_leader_that_cannot_commit_makes_way_for_a_confirmed_majority,
         Mutant::KeepOutlivedOpen => reboots::a_late_message_from_before_a_rollback_strands_no_member,
         Mutant::BelieveAgeOfAnyCopy => reboots::a_late_message_from_before_a_rollback_shows_a_rebooted_node_no_lost_time,
-        Mutant::IgnoreNewProcess => reboots::a_follower_that_repeats_its_count_of_opens_is_not_confirmed_without_a_write,
+        Mutant::IgnoreNewProcess => reboots::a_follower_that_repeats_its_count_of_opens_is_sent_the_write_again,
         Mutant::CompareLatestStart => reboots::a_witness_exposes_an_old_copy_that_has_overtaken_it_and_restarted,
         Mutant::ServeWithoutListening => reboots::a_node_that_is_rolled_back_to_when_it_was_alone_leads_no_second_cluster,
         Mutant::IgnoreSupersededMembership => {
@@ -122,8 +122,13 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::FenceByAddressAlone => recovery::an_old_majority_stays_halted_for_a_successor_that_spells_its_addresses_differently,
         Mutant::NeverCompareEntries => restores::a_restored_leader_that_crashes_before_it_hears_anyone_keeps_no_fork,
         Mutant::GiveWayAtFork => restores::a_node_that_finds_a_fork_of_its_term_halts_and_keeps_its_entries,
-        Mutant::SampleForAnyone => restores::a_removed_member_that_asks_for_samples_does_not_keep_a_former_leader_out,
-        Mutant::IgnoreLongerLog => restores::a_restored_leader_stops_leading_when_it_meets_entries_that_it_has_forgotten,
+        Mutant::NoLinks => forks::a_fork_is_found_although_it_ends_in_the_same_write,
+        Mutant::AppendToFork => forks::the_holder_of_a_first_entry_halts_under_a_leader_that_was_elected_with_the_second,
+        Mutant::CountForkedVote => forks::followers_that_have_stored_a_fork_are_not_elected_by_those_that_hold_the_sales,
+        Mutant::CountForkedAck => forks::a_restored_leader_takes_no_acknowledgement_of_the_first_entry_for_the_second,
+        Mutant::CommitByPosition => forks::a_follower_commits_no_entry_on_the_word_of_a_leader_that_has_another_there,
+        Mutant::IgnoreLongerLog => forks::a_restored_leader_serves_no_read_beside_entries_that_it_has_forgotten,
+        Mutant::ConfirmBesideFork => forks::a_rebooted_voter_is_not_confirmed_without_the_entries_that_its_leader_has_forgotten,
         Mutant::IgnoreLostTime => restores::one_machine_that_is_restored_with_its_memory_loses_no_write,
         Mutant::KeepProposalsAfterLostTime => restores::a_leader_that_has_lost_time_is_not_elected_with_its_proposals,
         Mutant::HearAfterSilence => restores::a_leader_that_is_restored_with_its_memory_gives_no_index_to_a_second_write,

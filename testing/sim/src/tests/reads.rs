@@ -13,6 +13,7 @@ use super::scenario::{Scenario, breaks, heals, is_append, pledge};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
 use crate::faults::{Fault, Stop};
+use crate::latency::{Latency, LatencyProfile};
 use crate::network::{Packet, Uplink};
 use crate::plan::Plan;
 use crate::violation::{Checked, Promise, require};
@@ -53,7 +54,10 @@ fn read_for_a_while(world: &mut World, machine: usize) -> Checked {
 
 #[test]
 fn every_node_serves_reads_while_no_fsync_completes() {
-    heals(&Plan::plain(Strict, 5), |world| {
+    // The usual delays of a read's steps can add up to more than the half tick that it is given.
+    let brief = Latency { usual_max: TICK / 50, ..Latency::QUICK };
+    let latency = LatencyProfile { network: brief, read: brief, ..LatencyProfile::HEALTHY };
+    heals(&Plan { latency, ..Plan::plain(Strict, 5) }, |world| {
         let machines: [usize; 5] = world.leader_first();
         let learner = world.add_learner()?;
         world.write(machines[0], 1)?;
@@ -111,8 +115,10 @@ pub fn a_learner_and_a_deposed_leader_are_no_majority_of_three() {
         // The leader hands over at once only if it knows that the successor has its whole log.
         world.run_for(TICK)?;
         let [old, successor, _] = world.leader_first();
-        deafen(world, [old, learner], is_status);
+        // A relaxed successor writes the membership, and a status with that would end the old term early.
+        deafen(world, [old, learner], |_| false);
         depose(world, old, successor)?;
+        deafen(world, [old, learner], is_status);
         read_for_a_while(world, learner)
     };
     for plan in [Plan::plain(Strict, 3), Plan::plain(Relaxed, 3)] {

@@ -134,28 +134,43 @@ fn is_any(message: &PeerMessage, kinds: &[MessageKind]) -> bool {
     matches!(message, PeerMessage::Replica(it) if kinds.contains(&it.kind()))
 }
 
+/// Returns the leader, the other holder of the last write, and the follower that has lost it.
+fn repeat_count_of_opens(world: &mut World) -> Checked<[usize; 3]> {
+    let [leader, holder, old, behind @ ..] = world.come_to_rest::<5>()?;
+    world.write(leader, 1)?;
+    world.run_for(10 * TICK)?;
+    world.inject(Fault::Backup { machine: old })?;
+    // Its statuses after the restart show no progress, and it acknowledges before the next one.
+    world.network.drop_if(move |_, to, it| to == old && is_any(it, &[Append, Heartbeat]));
+    world.restart(&[old], Stop::Kill, &[])?;
+    world.run_for(6 * TICK)?;
+    let lags = move |to, it: &PeerMessage| behind.contains(&to) && is_any(it, &[Append]);
+    world
+        .network
+        .drop_if(move |from, to, it| lags(to, it) || (from == old && is_any(it, &[Status])));
+    world.write(leader, 1)?;
+    world.roll_back(&[old])?;
+    world.network.drop_if(move |_, to, it| lags(to, it));
+    world.run_for(A_WHILE)?;
+    Ok([leader, holder, old])
+}
+
 #[test]
-pub fn a_follower_that_repeats_its_count_of_opens_is_not_confirmed_without_a_write() {
-    catches(Mutant::IgnoreNewProcess, Promise::Durability, &Plan::plain(Strict, 5), |world| {
-        let [leader, holder, old, behind @ ..] = world.come_to_rest::<5>()?;
-        world.write(leader, 1)?;
-        world.run_for(10 * TICK)?;
-        world.inject(Fault::Backup { machine: old })?;
-        // Its statuses after the restart show no progress, and it acknowledges before the next one.
-        world.network.drop_if(move |_, to, it| to == old && is_any(it, &[Append, Heartbeat]));
-        world.restart(&[old], Stop::Kill, &[])?;
-        world.run_for(6 * TICK)?;
-        let lags = move |to, it: &PeerMessage| behind.contains(&to) && is_any(it, &[Append]);
-        world
-            .network
-            .drop_if(move |from, to, it| lags(to, it) || (from == old && is_any(it, &[Status])));
-        world.write(leader, 1)?;
-        world.roll_back(&[old])?;
-        world.network.drop_if(move |_, to, it| lags(to, it));
-        world.run_for(A_WHILE)?;
+fn a_follower_that_repeats_its_count_of_opens_is_not_confirmed_without_a_write() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let [leader, holder, _] = repeat_count_of_opens(world)?;
         world.switch_off(&[leader, holder])?;
         world.network.remove_filter();
         world.run_for(2 * A_WHILE)
+    });
+}
+
+#[test]
+pub fn a_follower_that_repeats_its_count_of_opens_is_sent_the_write_again() {
+    catches(Mutant::IgnoreNewProcess, Promise::Liveness, &Plan::plain(Strict, 5), |world| {
+        let [leader, _, old] = repeat_count_of_opens(world)?;
+        let has_new_id = world.node(old).identity().former.is_some();
+        world.until("it has the write", |it| has_new_id || it.last(old) == it.last(leader))
     });
 }
 

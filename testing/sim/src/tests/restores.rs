@@ -43,6 +43,12 @@ impl World {
     pub fn restore(&mut self, machine: usize, images: &mut Self) -> Checked {
         self.switch_off(&[machine])?;
         self.run_for(STANDSTILL)?;
+        self.restore_at_once(machine, images);
+        Ok(())
+    }
+
+    /// Like [`Self::restore`], but so soon that no clock need show it.
+    pub fn restore_at_once(&mut self, machine: usize, images: &mut Self) {
         let images_at = images.now();
         self.take_machines(images, &[machine]);
         self.machines[machine].was_restored = true;
@@ -50,7 +56,6 @@ impl World {
         let process = self.machines[machine].process.as_mut().expect("the image runs");
         let replica = process.core.replica();
         process.restored_as_leader_of = replica.is_leader().then(|| replica.term());
-        Ok(())
     }
 }
 
@@ -326,8 +331,8 @@ pub fn a_restored_leader_that_crashes_before_it_hears_anyone_keeps_no_fork() {
 }
 
 #[test]
-pub fn a_restored_leader_stops_leading_when_it_meets_entries_that_it_has_forgotten() {
-    catches(Mutant::IgnoreLongerLog, Promise::OneHistory, &Plan::plain(Strict, 3), |world| {
+fn a_restored_leader_stops_leading_when_it_meets_entries_that_it_has_forgotten() {
+    heals(&Plan::plain(Strict, 3), |world| {
         let ([leader, b, c], mut images) = world.rest_and_take_images()?;
         world.write(leader, 3)?;
         world.switch_off(&[leader, b, c])?;
@@ -436,10 +441,10 @@ fn a_rebooted_leader_and_a_suspended_follower_do_not_ignore_each_other() {
     });
 }
 
-/// Each of its statuses asks for another entry, which would make the node forget the one that it has read for itself.
+/// Its statuses name one entry after another, each of which the node would have to read.
 #[test]
-pub fn a_removed_member_that_asks_for_samples_does_not_keep_a_former_leader_out() {
-    catches(Mutant::SampleForAnyone, Promise::Liveness, &Plan::plain(Strict, 4), |world| {
+fn a_removed_member_that_names_many_entries_does_not_keep_a_former_leader_out() {
+    heals(&Plan::plain(Strict, 4), |world| {
         let [leader, _, _, removed] = world.come_to_rest()?;
         world.inject(Fault::Remove { machine: removed })?;
         world.run_for(A_WHILE)?;
@@ -462,8 +467,9 @@ pub fn a_removed_member_that_asks_for_samples_does_not_keep_a_former_leader_out(
             let core = &mut world.machines[leader].process.as_mut().expect("it runs").core;
             for back in 1..100 {
                 status["Status"]["stamp"]["process"] = json!(back);
-                status["Status"]["sample_wanted"] =
-                    json!({ "term": end.term.0, "index": end.index.0 - back });
+                let last = json!({ "term": end.term.0, "index": end.index.0 - back });
+                status["Status"]["samples"] = json!([{ "position": last, "hash": 0 }]);
+                status["Status"]["last"] = last;
                 let header = serde_json::from_value(status.clone()).unwrap();
                 let message = Message::from_parts(header, std::iter::empty()).unwrap();
                 core.handle(Input::Message(&name_of(removed), PeerMessage::Replica(message)));

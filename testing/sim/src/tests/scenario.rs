@@ -51,9 +51,18 @@ fn run(plan: Plan, scenario: Scenario) -> Checked<CoverageMark> {
 
 /// Requires that every seed keeps every promise, and ends in this way.
 pub fn ends_in(end: CoverageMark, plan: &Plan, scenario: Scenario) {
+    ends_in_any(&[end], plan, scenario);
+}
+
+/// The checks let a run wait for an operator only if its disks leave no safe way on.
+pub fn heals_or_awaits_operator(plan: &Plan, scenario: Scenario) {
+    ends_in_any(&[CoverageMark::Healed, CoverageMark::AwaitsOperator], plan, scenario);
+}
+
+fn ends_in_any(ends: &[CoverageMark], plan: &Plan, scenario: Scenario) {
     for seed in 0..SEEDS {
         let plan = Plan { seed, ..plan.clone() };
-        if run(plan.clone(), scenario) != Ok(end) {
+        if !run(plan.clone(), scenario).is_ok_and(|end| ends.contains(&end)) {
             let (outcome, lines) = trace::record(|| run(plan, scenario));
             panic!("{}\nseed {seed} ended in {outcome:?}", summarize(&lines));
         }

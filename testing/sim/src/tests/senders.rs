@@ -7,7 +7,7 @@ use tidemark_core::{Failure, Input, Operation, PeerMessage};
 use tidemark_log::Mode::Strict;
 use tidemark_log::Position;
 use tidemark_mutant::Mutant;
-use tidemark_replica::{Change, Replica};
+use tidemark_replica::{Change, Replica, Sample};
 
 use super::scenario::{A_WHILE, LONG, Scenario, breaks, heals};
 use crate::agenda::TICK;
@@ -46,7 +46,7 @@ fn expect_refusal(world: &mut World, from: usize, message: PeerMessage) -> Check
             message,
             PeerMessage::Answer { .. }
                 | PeerMessage::Fenced { .. }
-                | PeerMessage::ReadIndexResponse { position: Some(_), .. }
+                | PeerMessage::ReadIndexResponse { read_index: Some(_), .. }
         )
     });
     let packet = Packet { from, to: leader, sent_at: world.now(), message };
@@ -90,11 +90,12 @@ fn only_the_node_that_was_asked_can_answer_a_write_or_release_a_read() {
             world.until("the leader is asked", |_| asked.borrow().is_some())?;
             let message = match asked.take() {
                 Some(PeerMessage::Forward { id, .. }) => {
-                    PeerMessage::Answer { id, answer: Err(Failure::Overloaded) }
+                    PeerMessage::Answer { id, answer: Err(Failure::Overloaded), hash: None }
                 }
-                Some(PeerMessage::ReadIndexRequest { id, .. }) => {
-                    PeerMessage::ReadIndexResponse { id, position: Some(Position::default()) }
-                }
+                Some(PeerMessage::ReadIndexRequest { id, .. }) => PeerMessage::ReadIndexResponse {
+                    id,
+                    read_index: Some(Sample { position: Position::default(), hash: None }),
+                },
                 _ => unreachable!("nothing else is intercepted"),
             };
             world.agenda.after(

@@ -162,7 +162,7 @@ impl Peer {
 async fn an_answer_does_not_wait_behind_a_request_of_the_same_round() {
     let mut pair = Pair::new(usize::MAX);
     let mut peer = pair.accept().await;
-    pair.links.send(&"peer".into(), PeerMessage::ReadIndexResponse { id: 1, position: None });
+    pair.links.send(&"peer".into(), PeerMessage::ReadIndexResponse { id: 1, read_index: None });
     pair.send(1, 1);
     soon(Frames::new(MESSAGE_BYTES_MAX).fill(&mut peer.control)).await.unwrap();
     peer.read_all(&pair).await.unwrap();
