@@ -224,6 +224,16 @@ declare_mutants! {
     CountForkedAck,
     /// A rebooted voter is confirmed on the word of one whose entries the leader has forgotten.
     ConfirmBesideFork,
+    /// A candidate counts votes that their disks may have forgotten since.
+    NoRecount,
+    /// Rebooted voters elect a leader although another voter answers with a longer log.
+    IgnoreLongerVoter,
+    /// A node takes a checkpoint although the leader has forgotten the term of its last commit.
+    TrustForgottenTerms,
+    /// A seed reports only the losses that its log has noted, although its state may be further on.
+    TrustLossesOfLog,
+    /// A rebooted node serves from its own state once it has caught up with any leader.
+    ReplayUnconfirmed,
     /// A node takes a peer's word that a position is committed, whichever entry it holds there.
     CommitByPosition,
     /// A node that finds a fork of its term gives up its own entries.

@@ -173,7 +173,8 @@ impl StateTracker {
         let is_first_start = cx.identity.opens == 1
             && cx.membership().position == Position::default()
             && cx.is_voter();
-        self.has_replayed |= is_first_start || target.is_some_and(|it| self.applied >= it.index());
+        let has_caught_up = target.is_some_and(|it| self.applied >= it.index());
+        self.has_replayed |= is_first_start || (has_caught_up && has_followed_true_leader(cx));
 
         // Until the log has carried out a truncation, a read could return an entry that was replaced.
         let committed = cx.raft.commit_index();
@@ -243,6 +244,14 @@ impl StateTracker {
     fn droppable(&self, cx: &Context) -> Index {
         self.snapshot.min(cx.durable_commit()).min(cx.tidemark())
     }
+}
+
+/// Until it is confirmed, a node may have caught up only with a deposed leader.
+///
+/// C shows a sale of D's term, and boots on a snapshot from A's. A has been paused since, and lacks that sale.
+fn has_followed_true_leader(cx: &Context) -> bool {
+    mutant!(ReplayUnconfirmed => return true);
+    cx.identity.doubt.is_confirmed()
 }
 
 /// The position up to which a majority has both state and log. A follower that restarts its log

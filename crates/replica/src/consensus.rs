@@ -18,7 +18,7 @@ use tidemark_mutant::mutant;
 
 use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS};
 use crate::durability::Acknowledgeable;
-use crate::fork::Hashes;
+use crate::hashes::Hashes;
 use crate::ids::DiskId;
 use crate::log_view::{LogView, kind_of, log_entry, raft_entry};
 use crate::membership::{Member, Membership, Role};

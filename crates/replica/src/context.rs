@@ -2,20 +2,21 @@
 //! what the peers have said. The components keep their own state to themselves, and take a
 //! [`Context`] as an argument, which is called `cx` throughout.
 
+use tidemark_kv::link;
 use tidemark_log::{Index, Mode, Position, Term, Terms};
 
 use crate::action::Action;
 use crate::config::Config;
 use crate::consensus::Consensus;
 use crate::durability::Durability;
-use crate::fork;
+use crate::hashes::Sample;
 use crate::identity::Identity;
 use crate::ids::DiskId;
 use crate::log_view::LogView;
 use crate::loss::Losses;
 use crate::lost_time::{self, Reading};
 use crate::membership::{Member, Membership};
-use crate::message::{Body, Content, Message};
+use crate::message::{Body, Content, Message, position};
 use crate::peers::Peers;
 use crate::status::PeerStatus;
 
@@ -194,10 +195,32 @@ impl Context {
         member.disk == self.disk() || self.status_of(member).is_some()
     }
 
+    /// Our sample at a position that the log holds, or `None` while that entry is being read.
+    pub fn sample(&mut self, position: Position) -> Option<Sample> {
+        let hash = self.log().hash(position.index).inspect_err(|&index| {
+            if self.raft.hashes_mut().begin_read(index) {
+                self.actions.push(Action::ReadLog { from: index, through: index });
+            }
+        });
+        Some(Sample { position, hash: hash.ok()? })
+    }
+
+    /// The sample that goes with a message. An append names the entry that it follows, and any other
+    /// message the end of the log.
+    fn sample_in(&mut self, content: &Content) -> Option<Sample> {
+        let Some(append) = content.as_append() else { return self.sample(self.last()) };
+        let position = position(append.log_term, append.index);
+        match append.entries.first() {
+            Some(first) => Some(Sample { position, hash: link::split(&first.data).0 }),
+            None if self.log().holds(position) => self.sample(position),
+            None => None,
+        }
+    }
+
     /// Sends a message to one member's disk, without waiting for any save. It is lost if the entry
     /// that it must name has yet to be read.
     pub fn send(&mut self, to: DiskId, content: Content) {
-        let Some(sample) = fork::sample_in(self, &content) else { return };
+        let Some(sample) = self.sample_in(&content) else { return };
         let Some(member) = self.membership().member(to) else { return };
         let (from, opens) = (self.disk(), self.identity.opens);
         let cluster_id = self.membership().cluster_id().expect("only a cluster has members");

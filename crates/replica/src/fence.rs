@@ -163,6 +163,7 @@ mod tests {
         assert!(!is_replaced_by(&name(7), successor));
         assert!(!is_replaced_by(&name(1), ours));
         assert!(!is_replaced_by(&name(1), Lineage { root: 9, ..successor }));
+        assert!(is_replaced_by(&name(1), Lineage { root: Lineage::UNKNOWN_ROOT, ..successor }));
     }
 
     #[test]

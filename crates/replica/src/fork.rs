@@ -9,38 +9,21 @@
 //! the entries before it. The two make a [`Sample`]. A node acts on no message whose sample differs
 //! from its own log, so the two sides of a fork never vote for, follow or acknowledge each other.
 
-use std::collections::{BTreeMap, VecDeque};
-
-use raft::eraftpb::MessageType;
-use serde::{Deserialize, Serialize};
 use tidemark_kv::link;
-use tidemark_log::{Entry, Index, Position};
+use tidemark_log::Position;
 use tidemark_mutant::mutant;
 
-use crate::action::Action;
 use crate::consensus::RaftRole;
 use crate::context::Context;
+use crate::hashes::Sample;
 use crate::ids::Name;
 use crate::log_view::kind_of;
 use crate::membership::Member;
 use crate::message::{Content, RaftMessage, position};
 use crate::status::PeerStatus;
 
-/// How many hashes of committed entries stay in memory. Those of uncommitted ones all do.
-const NEWEST_MAX: usize = 1 << 16;
-/// How many entries that were read back from the log are remembered.
-const READS_MAX: usize = 64;
 /// How many samples a status has.
 const SAMPLES_MAX: usize = 4;
-
-/// Names one entry beyond doubt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Sample {
-    /// Its position.
-    pub position: Position,
-    /// Its hash, unless its node cannot read it. It then counts as any entry at that position.
-    pub hash: Option<u64>,
-}
 
 /// What a sample shows about this node's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,92 +34,6 @@ pub(crate) enum Verdict {
     Pending,
     /// The two logs have forked at or before this position.
     Forked(Position),
-}
-
-/// What the read of one entry has shown. Both are absent if it failed.
-#[derive(Clone, Copy, Default)]
-struct Read {
-    link: Option<u64>,
-    hash: Option<u64>,
-}
-
-/// The hashes of a log's entries, as far as they are in memory.
-#[derive(Default)]
-pub(crate) struct Hashes {
-    /// Those of the entries that this process has appended, without gaps and up to the end of the log.
-    newest: VecDeque<u64>,
-    /// Each is `None` while it is being read.
-    reads: BTreeMap<Index, Option<Read>>,
-}
-
-impl Hashes {
-    /// `is_first` says that the log holds no other entry, so that only the link tells of its base.
-    pub fn append(&mut self, entry: &Entry, is_first: bool) {
-        if is_first && self.newest.is_empty() {
-            self.newest.extend(link::split(&entry.payload).0);
-        }
-        self.newest.push_back(link::hash_of(entry));
-    }
-
-    /// The log, which ended at `last`, loses its entries from `from` on.
-    pub fn truncate_suffix(&mut self, from: Index, last: Index) {
-        let removed = (last.0 + 1).saturating_sub(from.0) as usize;
-        self.newest.truncate(self.newest.len().saturating_sub(removed));
-        self.reads.split_off(&from);
-    }
-
-    pub fn evict(&mut self, uncommitted: u64) {
-        self.newest.drain(..self.newest.len().saturating_sub(NEWEST_MAX + uncommitted as usize));
-    }
-
-    /// Takes the entries that were read from `from` on, or none if they could not be read.
-    pub fn handle_log_read(&mut self, from: Index, entries: &[Entry]) {
-        if let Some(slot @ None) = self.reads.get_mut(&from) {
-            let read = |it: &Entry| Read {
-                link: link::split(&it.payload).0,
-                hash: Some(link::hash_of(it)),
-            };
-            *slot = Some(entries.first().map(read).unwrap_or_default());
-        }
-    }
-
-    /// The hash at `index`, in a log that starts after `base` and ends at `last`. If that is not in
-    /// memory, the error is the entry that must be read.
-    pub fn get(&self, index: Index, base: Index, last: Index) -> Result<Option<u64>, Index> {
-        let from_end = (last.0 - index.0) as usize;
-        if from_end < self.newest.len() {
-            return Ok(Some(self.newest[self.newest.len() - 1 - from_end]));
-        }
-        let read = |index: Index| self.reads.get(&index).copied().flatten().ok_or(index);
-        if index > base {
-            Ok(read(index)?.hash)
-        } else if from_end > self.newest.len() && base > Index(0) {
-            Ok(read(index + 1)?.link)
-        } else {
-            Ok(None)
-        }
-    }
-
-    /// Returns whether that entry is not being read already.
-    fn begin_read(&mut self, index: Index) -> bool {
-        if self.reads.contains_key(&index) {
-            return false;
-        }
-        if self.reads.len() >= READS_MAX {
-            self.reads.retain(|_, read| read.is_none());
-        }
-        self.reads.len() < READS_MAX && self.reads.insert(index, None).is_none()
-    }
-}
-
-/// Our sample at a position that the log holds, or `None` while that entry is being read.
-pub(crate) fn sample(cx: &mut Context, position: Position) -> Option<Sample> {
-    let hash = cx.log().hash(position.index).inspect_err(|&index| {
-        if cx.raft.hashes_mut().begin_read(index) {
-            cx.actions.push(Action::ReadLog { from: index, through: index });
-        }
-    });
-    Some(Sample { position, hash: hash.ok()? })
 }
 
 /// Whether an entry is worth a read merely because a peer has named it. Once ours is committed, it is
@@ -157,7 +54,7 @@ pub(crate) fn samples_for(cx: &mut Context, to: &Name, floor: Position) -> Vec<S
     let shared = cx.occupant(to).map(|it| it.last).filter(|it| is_at_hand(cx, *it));
     let mut positions = vec![cx.log().base(), floor, shared.unwrap_or(cx.last()), cx.last()];
     positions.dedup();
-    positions.into_iter().filter_map(|it| sample(cx, it)).collect()
+    positions.into_iter().filter_map(|it| cx.sample(it)).collect()
 }
 
 /// Where a member's status shows that its log has forked from ours, if it does.
@@ -167,27 +64,12 @@ pub(crate) fn find_in(cx: &mut Context, status: &PeerStatus) -> Option<Position>
     samples.find(|it| matches!(judge(cx, *it), Verdict::Forked(_))).map(|it| it.position)
 }
 
-/// The sample that goes with a message. An append names the entry that it follows, and any other
-/// message the end of the log.
-pub(crate) fn sample_in(cx: &mut Context, content: &Content) -> Option<Sample> {
-    let Some(append) = as_append(content) else { return sample(cx, cx.last()) };
-    let position = position(append.log_term, append.index);
-    match append.entries.first() {
-        Some(first) => Some(Sample { position, hash: link::split(&first.data).0 }),
-        None if cx.log().holds(position) => sample(cx, position),
-        None => None,
-    }
-}
-
 /// Judges a member's message, which came with the sample `theirs`.
 pub(crate) fn judge_message(cx: &mut Context, content: &Content, theirs: Sample) -> Verdict {
-    if let Some(append) = as_append(content) {
+    if let Some(append) = content.as_append() {
         return judge_append(cx, append, theirs);
     }
-    if let Content::Raft(message, _) = content
-        && let MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse =
-            message.msg_type
-    {
+    if content.is_vote() {
         return judge_vote(cx, theirs);
     }
     // A leader has the hashes of all that it counts in memory. To read one for each acknowledgement
@@ -248,7 +130,7 @@ fn compare(cx: &mut Context, theirs: Sample) -> Verdict {
     if theirs.hash.is_none() || !cx.log().holds(theirs.position) {
         return Verdict::Passed;
     }
-    match sample(cx, theirs.position) {
+    match cx.sample(theirs.position) {
         None => Verdict::Pending,
         Some(ours) if ours.hash.is_none() || ours == theirs => Verdict::Passed,
         Some(_) => Verdict::Forked(theirs.position),
@@ -282,17 +164,13 @@ pub(crate) fn commit_if_same(cx: &mut Context, theirs: Sample) -> bool {
     (!is_news || compare(cx, theirs) == Verdict::Passed) && cx.raft.commit_if_held(position)
 }
 
-fn as_append(content: &Content) -> Option<&RaftMessage> {
-    let Content::Raft(message, _) = content else { return None };
-    (message.msg_type == MessageType::MsgAppend).then_some(message)
-}
-
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use tidemark_log::Mode;
+    use tidemark_log::{Entry, Index, Mode};
 
     use super::*;
+    use crate::Action;
     use crate::testing::{at, context, entries, leader_context, store_new_entries};
 
     fn reads(cx: &mut Context) -> Vec<u64> {
@@ -339,7 +217,7 @@ mod tests {
         let mut cx = context(Mode::Strict, 3);
         cx.raft.commit_if_held(at(1, 5));
         cx.raft.truncate_prefix(Index(5));
-        assert_eq!((sample(&mut cx, at(1, 5)), reads(&mut cx)), (None, vec![6]));
+        assert_eq!((cx.sample(at(1, 5)), reads(&mut cx)), (None, vec![6]));
         cx.raft.hashes_mut().handle_log_read(Index(6), &[linked(6)]);
         assert_eq!(cx.log().hash(Index(5)), Ok(Some(6)));
 

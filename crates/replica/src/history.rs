@@ -5,10 +5,11 @@
 //! before it gives up its log or its state.
 
 use serde::{Deserialize, Serialize};
-use tidemark_log::{Position, Terms};
+use tidemark_log::{Index, Position, Term, Terms};
+use tidemark_mutant::mutant;
 
 /// How many terms are remembered. A term counts only if it has committed an entry.
-const TERMS_MAX: usize = 128;
+const TERMS_MAX: usize = 1024;
 
 /// The oldest position that is known, and then the last committed entry of each term.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +32,17 @@ impl History {
             }
         }
         self.0.drain(..self.0.len().saturating_sub(TERMS_MAX));
+    }
+
+    /// The term of the last committed entry that is known.
+    pub fn last_term(&self) -> Option<Term> {
+        self.0.last().map(|last| last.term)
+    }
+
+    /// Whether so many terms have passed since `committed` that its own has been forgotten.
+    pub fn has_forgotten(&self, committed: Position) -> bool {
+        mutant!(TrustForgottenTerms => return false);
+        self.0.len() == TERMS_MAX && (Index(1)..self.0[0].index).contains(&committed.index)
     }
 
     /// Whether another entry is known to have committed at the index of `committed`.
@@ -74,10 +86,15 @@ mod tests {
     fn nothing_is_claimed_about_a_gap_or_about_terms_that_are_too_old() {
         let mut history = History::default();
         history.extend(&log(at(0, 0), &[at(1, 10)]), at(1, 10));
-        let ends: Vec<Position> = (100..300).map(|it| at(it, it)).collect();
+        let ends: Vec<Position> = (100..1200).map(|it| at(it, it)).collect();
         history.extend(&log(at(5, 50), &ends), at(5, 50));
         assert!(!history.contradicts(at(2, 20)) && history.contradicts(at(4, 50)));
-        history.extend(&log(at(5, 50), &ends), at(299, 299));
-        assert!(!history.contradicts(at(4, 50)) && history.contradicts(at(4, 200)));
+        history.extend(&log(at(5, 50), &ends), at(1199, 1199));
+        assert!(history.has_forgotten(at(4, 50)) && !history.has_forgotten(at(0, 0)));
+        assert!(
+            !history.contradicts(at(4, 50))
+                && history.contradicts(at(4, 200))
+                && !history.has_forgotten(at(4, 200))
+        );
     }
 }

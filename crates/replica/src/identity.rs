@@ -237,10 +237,9 @@ impl Identity {
         // A contradicted node cannot tell where the other history left its own.
         let is_contradicted = matches!(self.halt, Some(Halt::Contradicted(_)));
         let first_lost = if is_contradicted { Index(1) } else { committed.min(last.index) + 1 };
-        // A member has noted every loss whose void entries it stored, unless it has lost its log since.
-        let knows_its_losses = self.has_joined || self.former.is_some();
-        seed.first_lost =
-            if knows_its_losses { first_lost } else { first_lost.min(seed.first_lost) };
+        // An old copy of the log has not noted a loss whose void entries the state has applied.
+        mutant!(TrustLossesOfLog => return Some(Seed { first_lost, ..seed }));
+        seed.first_lost = seed.first_lost.min(first_lost);
         Some(seed)
     }
 

@@ -33,7 +33,7 @@
 //! | `status_exchange`, `trust`, `peers` | Who is answered, who is believed, and what they have said |
 //! | `rollback` | Whether this disk is an old copy |
 //! | `lost_time` | Whether this machine was restored with its memory |
-//! | `fork` | Whether two logs have different entries at one position |
+//! | `fork`, `hashes` | Whether two logs have different entries at one position |
 //! | `history` | Whether a node that is behind the leader's log holds the same history |
 //! | `seed`, `fence` | What a recovery hands to a new cluster, and when a node of the old one stops |
 //! | `catch_up`, `fetch` | What to apply, what to drop from the log, and where to get a checkpoint |
@@ -61,6 +61,7 @@ mod fence;
 mod fetch;
 mod fitness;
 mod fork;
+mod hashes;
 mod headway;
 mod health;
 mod history;
@@ -98,7 +99,7 @@ pub use bootstrap::InitError;
 pub use config::{Config, ELECTION_TICKS, WINDOW_DEFAULT};
 pub use doubt::Doubt;
 pub use fence::SeededNode;
-pub use fork::Sample;
+pub use hashes::Sample;
 pub use health::{Space, Stall};
 pub use identity::{FormerIdentity, Halt, Identity, Rejoin};
 pub use ids::{DiskId, EmptyName, Name};

@@ -10,7 +10,7 @@ use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 use tidemark_log::{Entry, Index, Position, Term, Terms};
 
 use crate::durability::weight;
-use crate::fork::Hashes;
+use crate::hashes::Hashes;
 
 /// Every value of a byte, so that an entry's kind can ride in a `Bytes` without an allocation.
 static KINDS: [u8; 256] = {

@@ -126,6 +126,10 @@ impl LogWriter {
         {
             cx.identity.committed = committed;
             if cx.mode() == Mode::Strict {
+                // A crash must not leave a log that starts in a term which the history has yet to name.
+                if cx.identity.history.last_term() != Some(committed.term) {
+                    cx.request_save(Urgency::Prompt);
+                }
                 cx.identity.history.extend(cx.raft.log().terms(), committed);
             }
             cx.request_save(Urgency::Lazy);

@@ -49,6 +49,28 @@ pub(crate) enum Content {
     Confirm { term: Term, round: u64 },
     /// A voter answers that it has seen no later term.
     Confirmed { term: Term, round: u64, doubt: Doubt },
+    /// A candidate that has enough votes asks whether one of them still stands.
+    Recount { term: Term, round: usize },
+    /// The voter answers that it does.
+    Recounted { term: Term, round: usize },
+}
+
+impl Content {
+    pub fn as_append(&self) -> Option<&RaftMessage> {
+        let Self::Raft(message, _) = self else { return None };
+        (message.msg_type == MessageType::MsgAppend).then_some(message)
+    }
+
+    /// Whether it answers a candidate.
+    pub fn is_vote(&self) -> bool {
+        use MessageType::{MsgRequestPreVoteResponse, MsgRequestVoteResponse};
+        match self {
+            Self::Raft(it, _) => {
+                matches!(it.msg_type, MsgRequestPreVoteResponse | MsgRequestVoteResponse)
+            }
+            _ => matches!(self, Self::Recounted { .. }),
+        }
+    }
 }
 
 /// What a message commits its sender to, for a simulator that holds the sender to it.
@@ -82,6 +104,8 @@ pub enum MessageKind {
     TimeoutNow,
     Confirm,
     Confirmed,
+    Recount,
+    Recounted,
 }
 
 impl Message {
@@ -106,6 +130,8 @@ impl Message {
             },
             Content::Confirm { .. } => MessageKind::Confirm,
             Content::Confirmed { .. } => MessageKind::Confirmed,
+            Content::Recount { .. } => MessageKind::Recount,
+            Content::Recounted { .. } => MessageKind::Recounted,
         }
     }
 
@@ -117,6 +143,8 @@ impl Message {
             Content::Confirm { .. } | Content::Confirmed { .. } => {
                 return Pledge::Part;
             }
+            Content::Recount { term, .. } => return Pledge::Vote(*term, *from),
+            Content::Recounted { term, .. } => return Pledge::Vote(*term, *to),
         };
         let term = Term(raft.term);
         match raft.msg_type {
@@ -160,8 +188,7 @@ impl Message {
     /// Whether it belongs to the stream of entries, which must stay in order and may be long.
     /// Everything else is small, and must not wait behind that stream.
     pub fn is_bulk(&self) -> bool {
-        let Body::Addressed { content: Content::Raft(raft, _), .. } = &self.0 else { return false };
-        raft.msg_type == MessageType::MsgAppend
+        matches!(&self.0, Body::Addressed { content, .. } if content.as_append().is_some())
     }
 }
 

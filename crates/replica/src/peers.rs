@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use tidemark_mutant::mutant;
 
 use crate::config::{ELECTION_TICKS, STATUS_TICKS};
-use crate::fork::Sample;
+use crate::hashes::Sample;
 use crate::ids::{DiskId, Name};
 use crate::membership::Member;
 use crate::status::{PeerStatus, Stamp};

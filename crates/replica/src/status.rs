@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use tidemark_log::{Index, Mode, Position, Term};
 
-use crate::fork::Sample;
+use crate::hashes::Sample;
 use crate::health::Health;
 use crate::history::History;
 use crate::ids::{DiskId, Name};

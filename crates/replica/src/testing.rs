@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::message::RaftMessage;
 use crate::quorum::Voice;
 use crate::status::PeerStatus;
-use crate::{ClusterConfig, Config, DiskId, Identity, Member, Membership, Name, adoption, fork};
+use crate::{ClusterConfig, Config, DiskId, Identity, Member, Membership, Name, Sample, adoption};
 
 pub const ACK_WINDOW: u64 = 8;
 
@@ -90,7 +90,7 @@ pub fn context(mode: Mode, voters: u64) -> Context {
     let mut cx =
         Context::new(config(mode, voters), identity, Term(1), None, log_ending_at(at(1, 10)));
     adoption::resume(&mut cx);
-    fork::sample(&mut cx, at(1, 10));
+    cx.sample(at(1, 10));
     cx.raft.hashes_mut().handle_log_read(Index(10), &entries(1, 10..=10));
     cx.actions.clear();
     cx
@@ -126,7 +126,7 @@ pub fn status(cx: &Context, node: u64) -> PeerStatus {
     status.is_confirmed = true;
     status.has_complete_state = true;
     status.last = cx.last();
-    status.samples = vec![fork::Sample { position: cx.last(), hash: None }];
+    status.samples = vec![Sample { position: cx.last(), hash: None }];
     status.applied = cx.last().index;
     status
 }

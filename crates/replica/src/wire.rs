@@ -69,6 +69,8 @@ enum ContentHeader {
     Raft(RaftHeader),
     Confirm { term: Term, round: u64 },
     Confirmed { term: Term, round: u64, doubt: Doubt },
+    Recount { term: Term, round: usize },
+    Recounted { term: Term, round: usize },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -99,6 +101,8 @@ impl Message {
             Content::Confirmed { term, round, doubt } => {
                 ContentHeader::Confirmed { term, round, doubt }
             }
+            Content::Recount { term, round } => ContentHeader::Recount { term, round },
+            Content::Recounted { term, round } => ContentHeader::Recounted { term, round },
         };
         MessageHeader(Header::Addressed { cluster_id, from, opens, to, content, clock, sample })
     }
@@ -131,6 +135,8 @@ impl Message {
             ContentHeader::Confirmed { term, round, doubt } => {
                 Content::Confirmed { term, round, doubt }
             }
+            ContentHeader::Recount { term, round } => Content::Recount { term, round },
+            ContentHeader::Recounted { term, round } => Content::Recounted { term, round },
         };
         Ok(Self(Body::Addressed { cluster_id, from, opens, to, content, clock, sample }))
     }

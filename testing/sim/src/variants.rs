@@ -58,7 +58,7 @@ variants! {
     PingMessage { Ping, Pong, Challenge, Offer }
     MessageKind {
         Status, Append, AppendResponse, Heartbeat, HeartbeatResponse, PreVote, PreVoteResponse,
-        Vote, VoteResponse, TimeoutNow, Confirm, Confirmed,
+        Vote, VoteResponse, TimeoutNow, Confirm, Confirmed, Recount, Recounted,
     }
 }
 

@@ -108,9 +108,8 @@ async fn three_volumes_that_mount_after_a_recovery_halt_and_sell_nothing_again()
     }
 }
 
-/// An open bug. The three reach the new cluster, but it cannot say whose successor it is.
+/// The old nodes reach the new cluster, which cannot say whose successor it is.
 #[tokio::test]
-#[should_panic(expected = "answered Some")]
 async fn an_old_majority_halts_for_a_seed_that_has_lost_its_log_and_its_membership() {
     let mut cluster = Cluster::start(5, "").await;
     cluster.write(300, 100).await;

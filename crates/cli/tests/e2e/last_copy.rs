@@ -428,7 +428,7 @@ async fn a_state_that_has_lost_its_log_and_its_membership_makes_a_seed() {
         flip_a_bit(&table, offset);
     }
     let preview = make_seed(&new.nodes[0]).await;
-    assert_says(&preview, "NO OLD NODE WILL HALT");
+    assert_says(&preview, "no longer says which cluster it was of");
     assert!(unserved(&mut new, &old, &preview).await.len() < 40);
 }
 

@@ -32,8 +32,8 @@ use crate::context::Context;
 use crate::doubt::Doubt;
 use crate::ids::DiskId;
 use crate::membership::Member;
-use crate::message::{RaftMessage, position};
-use crate::quorum::{Voice, awaited_third};
+use crate::message::{Content, RaftMessage, position};
+use crate::quorum::{Voice, awaited_third, awaits_longer_log};
 
 /// On disks so slow that a vote outlasts the timeout, each failure doubles it, up to this often.
 const BACKOFFS_MAX: u32 = 4;
@@ -50,6 +50,16 @@ struct Grant {
     message: RaftMessage,
     /// What the voter may have lost.
     doubt: Doubt,
+    recount: Recount,
+}
+
+/// What the latest recount has made of a grant.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Recount {
+    /// The grant arrived after that recount began, or there has been none.
+    Unasked,
+    Asked,
+    Answered,
 }
 
 pub(crate) struct Election {
@@ -103,6 +113,11 @@ impl Election {
         // Time spent on our own disk is not the others' silence.
         if !cx.durability.is_saving() {
             cx.raft.set_silent_ticks(cx.raft.silent_ticks() + 1);
+        }
+        // A question may have been lost, or a status may have changed what the votes are worth.
+        if self.is_candidate_in(cx, cx.raft.term()) {
+            self.count(cx);
+            self.recount(cx);
         }
     }
 
@@ -222,9 +237,38 @@ impl Election {
             self.campaign = (role, term);
             self.grants.clear();
         }
-        self.grants.insert(DiskId(message.from), Grant { message, doubt });
+        let grant = Grant { message, doubt, recount: Recount::Unasked };
+        self.grants.entry(DiskId(grant.message.from)).or_insert(grant);
+        self.count(cx);
+        if self.recount_round() == 0 {
+            self.recount(cx);
+        }
+    }
 
-        let outcome = self.tally(cx);
+    /// Takes a voter's word that its vote still stands.
+    pub fn handle_recounted(&mut self, cx: &mut Context, from: DiskId, term: Term, round: usize) {
+        let is_latest = self.is_candidate_in(cx, term) && round == self.recount_round();
+        let grant = self.grants.get_mut(&from).filter(|it| it.recount == Recount::Asked);
+        if let Some(grant) = grant.filter(|_| is_latest) {
+            grant.recount = Recount::Answered;
+            self.count(cx);
+        }
+    }
+
+    /// A recount is known by the number of votes that it covers.
+    fn recount_round(&self) -> usize {
+        self.grants.values().filter(|grant| grant.recount != Recount::Unasked).count()
+    }
+
+    fn is_candidate_in(&self, cx: &Context, term: Term) -> bool {
+        let campaign = (RaftRole::Candidate, term);
+        self.campaign == campaign && (cx.raft.role(), cx.raft.term()) == campaign
+    }
+
+    /// Gives raft-rs the grants, if they win.
+    fn count(&mut self, cx: &mut Context) {
+        let needs_recount = self.needs_recount(cx);
+        let outcome = self.tally(cx, |grant| grant.recount == Recount::Answered || !needs_recount);
         if outcome == Outcome::NotWon {
             return;
         }
@@ -232,6 +276,32 @@ impl Election {
         for grant in std::mem::take(&mut self.grants).into_values() {
             if (cx.raft.role(), cx.raft.term()) == self.campaign {
                 cx.raft.step(grant.message);
+            }
+        }
+    }
+
+    /// Several votes count only once each voter has said, after they have all arrived, that its vote
+    /// still stands. That is a *recount*.
+    ///
+    /// C votes for D, and boots on a snapshot from before that vote. E still follows A, and so helps to
+    /// confirm C, which then commits a sale with A and B. If E's later vote were enough beside C's, D
+    /// would lead without that sale. With one vote, the candidate itself prevents that confirmation.
+    fn needs_recount(&self, cx: &Context) -> bool {
+        mutant!(NoRecount => return false);
+        cx.raft.role() == RaftRole::Candidate && self.grants.len() > 1
+    }
+
+    /// Asks the voters that have yet to answer, if their votes would win. A new vote begins a new recount.
+    fn recount(&mut self, cx: &mut Context) {
+        if !self.needs_recount(cx) || self.tally(cx, |_| true) == Outcome::NotWon {
+            return;
+        }
+        let (term, round) = (cx.raft.term(), self.grants.len());
+        let is_new = round != self.recount_round();
+        for (voter, grant) in &mut self.grants {
+            if is_new || grant.recount == Recount::Asked {
+                grant.recount = Recount::Asked;
+                cx.send(*voter, Content::Recount { term, round });
             }
         }
     }
@@ -269,32 +339,40 @@ impl Election {
             return true;
         }
         // A sole voter wins inside raft-rs at once, so it is judged beforehand.
-        let outcome = self.tally(cx);
+        let outcome = self.tally(cx, |_| true);
         self.won_in_doubt = outcome == Outcome::WonInDoubt;
         outcome != Outcome::NotWon && cx.durability.acknowledgeable().index() == cx.last().index
     }
 
-    fn tally(&self, cx: &Context) -> Outcome {
+    /// The outcome with those of the grants that `count`.
+    fn tally(&self, cx: &Context, counts: impl Fn(&Grant) -> bool) -> Outcome {
+        let doubt_of = |voter: &Member| {
+            self.grants.get(&voter.disk).filter(|grant| counts(grant)).map(|grant| grant.doubt)
+        };
+        let voters = || cx.membership().voters();
         let ballots: Vec<Ballot> =
-            cx.membership().voters().map(|voter| self.ballot_of(cx, voter)).collect();
-        let voices: Vec<Voice> =
-            cx.membership().voters().map(|voter| self.voice_of(cx, voter)).collect();
+            voters().map(|it| Self::ballot_of(cx, it, doubt_of(it))).collect();
+        let voices: Vec<Voice> = voters().map(|it| Self::voice_of(cx, it, doubt_of(it))).collect();
         if voices.contains(&Voice::Unconfirmed) && awaited_third(cx).is_some() {
+            return Outcome::NotWon;
+        }
+        if awaits_longer_log(cx, &voices) {
             return Outcome::NotWon;
         }
         judge(cx.mode(), cx.last(), &ballots, &voices)
     }
 
-    fn voice_of(&self, cx: &Context, voter: &Member) -> Voice {
-        match self.grants.get(&voter.disk) {
-            Some(grant) => Voice::of(grant.doubt.is_confirmed()),
+    /// `granted` is the doubt with which that voter has granted its vote, if it has.
+    fn voice_of(cx: &Context, voter: &Member, granted: Option<Doubt>) -> Voice {
+        match granted {
+            Some(doubt) => Voice::of(doubt.is_confirmed()),
             None if voter.disk == cx.disk() => Voice::of(cx.identity.doubt.is_confirmed()),
             None => Voice::without_consent(cx, voter),
         }
     }
 
-    fn ballot_of(&self, cx: &Context, voter: &Member) -> Ballot {
-        match self.grants.get(&voter.disk).map(|grant| grant.doubt) {
+    fn ballot_of(cx: &Context, voter: &Member, granted: Option<Doubt>) -> Ballot {
+        match granted {
             Some(doubt) if doubt != Doubt::default() && !has_heard_since_restart(cx, voter) => {
                 Ballot::Missing
             }
@@ -307,6 +385,14 @@ impl Election {
             None if is_gone(cx, voter) => Ballot::Gone,
             None => Ballot::Missing,
         }
+    }
+}
+
+/// Answers a candidate's recount, if this node has voted for it.
+pub(crate) fn answer_recount(cx: &mut Context, candidate: DiskId, term: Term, round: usize) {
+    let has_voted = cx.raft.term() == term && cx.raft.vote() == Some(candidate.0);
+    if has_voted && !cx.durability.is_saving() {
+        cx.send(candidate, Content::Recounted { term, round });
     }
 }
 

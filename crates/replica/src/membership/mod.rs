@@ -39,12 +39,18 @@ pub struct Lineage {
 }
 
 impl Lineage {
+    /// The root of a cluster whose seed no longer said where it came from. No cluster has this id. It
+    /// stands for any root, or the old majority would serve beside such a successor.
+    pub const UNKNOWN_ROOT: u64 = 0;
+
     /// Whether this cluster has the same root as the other, and began later.
     ///
     /// It need not descend from the other. A is recovered as B, and after a second disaster a backup
     /// of A is restored as C. B's nodes must stop for C just as A's must.
     pub(crate) fn succeeds(self, other: Self) -> bool {
-        self.root == other.root && self.first_index > other.first_index
+        let is_related =
+            self.root == other.root || [self.root, other.root].contains(&Self::UNKNOWN_ROOT);
+        is_related && self.first_index > other.first_index
     }
 }
 

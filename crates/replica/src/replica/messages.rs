@@ -10,14 +10,15 @@ use super::Replica;
 use crate::consensus::RaftRole;
 use crate::context::{Context, Urgency};
 use crate::doubt::{CatchUpTarget, Doubt};
-use crate::fork::{self, Sample, Verdict};
+use crate::fork::{self, Verdict};
+use crate::hashes::Sample;
 use crate::lost_time::{Finding, Reading};
 use crate::message::{Body, Content, RaftMessage, position};
 use crate::status::{LeaderDirective, PeerStatus, Stamp};
 use crate::term_check::{Answer, Round, may_confirm};
 use crate::{
     Action, DiskId, Halt, InitRequest, Membership, Message, Name, Rejoin, SeededNode, adoption,
-    bootstrap, fence, rollback, trust,
+    bootstrap, election, fence, rollback, trust,
 };
 
 /// Connections and Raft messages.
@@ -144,6 +145,12 @@ impl Replica {
                     self.term_checks.handle_answer(from, term, answer);
                 }
             }
+            Content::Recount { term, round } => {
+                election::answer_recount(&mut self.cx, from, term, round);
+            }
+            Content::Recounted { term, round } => {
+                self.election.handle_recounted(&mut self.cx, from, term, round);
+            }
             Content::Confirm { .. } | Content::Confirmed { .. } => {}
         }
     }
@@ -223,8 +230,7 @@ impl Replica {
     /// Lets a starting node take part, once it has read its last entry, listened, dialled every member
     /// and heard a majority.
     pub(super) fn verify(&mut self) {
-        let last = self.cx.last();
-        if fork::sample(&mut self.cx, last).is_some()
+        if self.cx.sample(self.cx.last()).is_some()
             && trust::has_listened(&self.cx)
             && self.fence.has_dialled_all(&self.cx)
             && self.rollback.verify(&self.cx)
@@ -493,6 +499,13 @@ impl Replica {
         if directive.history.contradicts(committed) {
             let how = format!(
                 "it holds {committed} as committed, and the leader had another entry there"
+            );
+            return self.handle_contradiction(how);
+        }
+        if directive.history.has_forgotten(committed) {
+            let how = format!(
+                "it holds {committed} as committed, and has missed so many elections that the \
+                 leader cannot tell whether it had that entry too"
             );
             return self.handle_contradiction(how);
         }

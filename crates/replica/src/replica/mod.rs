@@ -27,7 +27,7 @@ use crate::election::Election;
 use crate::fence::Fence;
 use crate::fetch::Fetch;
 use crate::fitness::Fitness;
-use crate::fork::Sample;
+use crate::hashes::Sample;
 use crate::headway::Headway;
 use crate::log_writer::{LogWriter, NewEntries};
 use crate::outbox::Outbox;

@@ -7,7 +7,8 @@ use tidemark_mutant::mutant;
 use super::Replica;
 use crate::consensus::RaftRole;
 use crate::context::Urgency;
-use crate::fork::{self, Sample};
+use crate::fork;
+use crate::hashes::Sample;
 use crate::{DiskId, Membership, Space, Stall, doubt, quorum, rollback};
 
 /// The log.

@@ -307,7 +307,7 @@ impl Preview {
         if !self.is_cluster_known {
             writeln!(
                 f,
-                "It no longer says which cluster it was of, so NO OLD NODE WILL HALT for the new one."
+                "It no longer says which cluster it was of, so a node of ANY cluster halts if it finds the new one at a member's address."
             )?;
         }
         if !lost_values.is_empty() {

@@ -22,7 +22,7 @@ use tidemark_kv::{Effects, kind};
 use tidemark_log::{
     Config, Index, Inspection, Log, Mode, Position, Reader, RealDisk, Salvage, Term, Terms,
 };
-use tidemark_replica::{ClusterConfig, Halt, Identity, Membership, WINDOW_DEFAULT};
+use tidemark_replica::{ClusterConfig, Halt, Identity, Lineage, Membership, WINDOW_DEFAULT};
 use tidemark_store::{
     KeySpan, LostValue, ReadableState, Store, StoreConfig, StoreError, replace_state,
     set_damaged_state_aside,
@@ -306,12 +306,13 @@ pub(super) fn membership_of(state: &ReadableState) -> Result<Option<Membership>,
     Ok(state.membership()?.and_then(|it| Membership::decode(&it.payload).ok()))
 }
 
-/// What stands in for a membership that was in a bad block. No old node takes a cluster that is made from
-/// it for its successor.
+/// What stands in for a membership that was in a bad block.
 pub(super) fn unknown_membership() -> Membership {
     let (cluster_id, mode) = (fastrand::u64(1..), Mode::Strict);
     let cluster = Some(ClusterConfig { cluster_id, mode, window: WINDOW_DEFAULT });
-    Membership { cluster, ..Membership::default() }
+    let (first_index, seed_last) = Default::default();
+    let seeded = Some(Lineage { root: Lineage::UNKNOWN_ROOT, first_index, seed_last });
+    Membership { cluster, seeded, ..Membership::default() }
 }
 
 /// Whether the state is of another cluster than the log. Beside a gap, an old membership proves nothing.

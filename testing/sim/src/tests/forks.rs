@@ -224,6 +224,8 @@ pub fn a_follower_commits_no_entry_on_the_word_of_a_leader_that_has_another_ther
     fn ask_through_holder(world: &mut World, kind: RequestKind) -> Checked {
         let ([leader, holder, ..], mut images) = rest::<5>(world)?;
         write_to_holder_alone(world, leader, holder)?;
+        world.network.drop_if(move |from, _, it| from == holder || is_append(it));
+        world.run_for(TICK)?;
         world.network.drop_if(move |from, to, it| {
             let is_between = [from, to] == [leader, holder] || [from, to] == [holder, leader];
             is_status(it) || (is_between && matches!(it, PeerMessage::Replica(_)))

@@ -2,42 +2,23 @@
 //!
 //! When one is fixed, move its test to where it belongs, and remove it from the README's known issues.
 
-use tidemark_log::Index;
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use serde_json::json;
+use tidemark_core::{Input, PeerMessage};
 use tidemark_log::Mode::Strict;
+use tidemark_replica::{Message, MessageKind};
 
 use super::recovery::meet_a_moved_successor_once;
 use super::scenario::{A_WHILE, heals, is_append};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
 use crate::faults::{Fault, Stop};
+use crate::machine::name_of;
 use crate::plan::Plan;
-use crate::violation::Checked;
+use crate::violation::require;
 use crate::world::World;
-
-#[test]
-#[should_panic(expected = "loses the committed entries")]
-fn a_restore_that_looks_exactly_like_a_pause_loses_no_write() {
-    let run = |seed| -> Checked {
-        // The second world goes the same way as the first, and stops at the moment of the snapshot.
-        let [mut world, mut then] =
-            [(); 2].map(|()| World::new(Plan { seed, ..Plan::plain(Strict, 5) }));
-        let settle = |world: &mut World| {
-            world.clients.stop();
-            world.until("the cluster is created", |it| it.cluster().has_caught_up(Index(2)))?;
-            world.come_to_rest::<5>()
-        };
-        let [leader, holder, restored, behind @ ..] = settle(&mut world)?;
-        settle(&mut then)?;
-        world.isolate(&behind);
-        world.write(leader, 3)?;
-        world.switch_off(&[leader, holder])?;
-        world.take_machines(&mut then, &[restored]);
-        world.machines[restored].process.as_mut().unwrap().has_stood_still = true;
-        world.isolate_only(&[]);
-        world.run_for(3 * A_WHILE)
-    };
-    (0..12).try_for_each(run).unwrap();
-}
 
 /// Three of five are up, but only the leader knew that the fifth had become a voter.
 #[test]
@@ -79,4 +60,40 @@ fn two_voters_elect_a_leader_although_their_third_holds_more() {
 #[should_panic(expected = "a second cluster has committed")]
 fn an_old_majority_stays_halted_for_a_successor_with_other_names_and_addresses() {
     heals(&Plan::plain(Strict, 5), |world| meet_a_moved_successor_once(world, false));
+}
+
+/// A member that had really been added again could show the signature of one that this node knows.
+#[test]
+#[should_panic(expected = "a membership that never was")]
+fn a_node_that_is_cut_off_takes_no_membership_from_a_removed_member_that_lies() {
+    heals(&Plan::plain(Strict, 4), |world| {
+        let [_, _, victim, removed] = world.come_to_rest()?;
+        let last = Rc::new(RefCell::new(None));
+        let kept = Rc::clone(&last);
+        world.network.drop_if(move |from, to, message| {
+            if let PeerMessage::Replica(it) = message
+                && (from, to, it.kind()) == (removed, victim, MessageKind::Status)
+            {
+                kept.replace(Some(serde_json::to_value(it.header()).unwrap()));
+            }
+            false
+        });
+        world.run_for(10 * TICK)?;
+        world.switch_off(&[removed])?;
+        world.inject(Fault::Remove { machine: removed })?;
+        world.run_for(A_WHILE)?;
+        world.isolate(&[victim]);
+        world.run_for(A_WHILE)?;
+
+        let mut status = last.take().expect("it has reported");
+        status["Status"]["membership"]["position"]["index"] = json!(1000);
+        let message =
+            Message::from_parts(serde_json::from_value(status).unwrap(), std::iter::empty());
+        let core = &mut world.machines[victim].process.as_mut().expect("it runs").core;
+        core.handle(Input::Message(&name_of(removed), PeerMessage::Replica(message.unwrap())));
+        let is_true =
+            world.history.memberships().contains(&world.node(victim).identity().membership);
+        require!(is_true, MembersOnly, "it has taken up a membership that never was");
+        Ok(())
+    });
 }

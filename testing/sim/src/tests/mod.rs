@@ -2,7 +2,6 @@
 //! at the end like any other.
 
 mod decoders;
-mod detectable;
 mod doubt;
 mod failover;
 mod fetch;
@@ -12,6 +11,7 @@ mod known_issues;
 mod last_write;
 mod membership;
 mod mutants;
+mod old_disks;
 mod outcomes;
 mod overload;
 mod raft_rs;

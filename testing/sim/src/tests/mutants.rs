@@ -8,8 +8,8 @@ use tidemark_mutant::Mutant;
 use super::scenario::CAUGHT;
 use super::seeds::threads;
 use super::{
-    doubt, fetch, forks, health, membership, outcomes, overload, reads, reboots, recovery,
-    rehearsals, restores, senders, slow_leader,
+    doubt, fetch, forks, health, membership, old_disks, outcomes, overload, reads, reboots,
+    recovery, rehearsals, restores, senders, slow_leader,
 };
 use crate::soak::Soak;
 
@@ -122,6 +122,11 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::FenceByAddressAlone => recovery::an_old_majority_stays_halted_for_a_successor_that_spells_its_addresses_differently,
         Mutant::NeverCompareEntries => restores::a_restored_leader_that_crashes_before_it_hears_anyone_keeps_no_fork,
         Mutant::GiveWayAtFork => restores::a_node_that_finds_a_fork_of_its_term_halts_and_keeps_its_entries,
+        Mutant::NoRecount => old_disks::a_vote_does_not_outlive_the_rollback_of_its_disk,
+        Mutant::IgnoreLongerVoter => old_disks::two_rolled_back_disks_lose_no_write_while_its_third_holder_is_up,
+        Mutant::TrustForgottenTerms => old_disks::a_witness_halts_beyond_the_terms_that_the_leader_remembers,
+        Mutant::TrustLossesOfLog => old_disks::a_state_that_is_ahead_of_an_old_log_makes_a_seed_that_reports_its_void_entries,
+        Mutant::ReplayUnconfirmed => old_disks::an_old_copy_that_catches_up_with_a_deposed_leader_shows_no_older_state,
         Mutant::NoLinks => forks::a_fork_is_found_although_it_ends_in_the_same_write,
         Mutant::AppendToFork => forks::the_holder_of_a_first_entry_halts_under_a_leader_that_was_elected_with_the_second,
         Mutant::CountForkedVote => forks::followers_that_have_stored_a_fork_are_not_elected_by_those_that_hold_the_sales,

@@ -25,6 +25,8 @@ fn expect_words(world: &World, machine: usize, words: &str) -> Checked {
 #[test]
 fn no_node_is_ready_while_the_logs_of_a_majority_hang() {
     heals(&Plan::plain(Strict, 5), |world| {
+        // A sync that is under way would still end, and could take the write with it.
+        world.run_for(2 * TICK)?;
         let [leader, sound, a, b, c] = world.leader_first();
         world.hang_syncs(&[a, b, c], 2 * CALL_TIME)?;
         world.request(leader, RequestKind::Put);

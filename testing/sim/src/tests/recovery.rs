@@ -39,7 +39,7 @@ fn try_new_cluster(world: &mut World, members: &[usize]) -> Checked {
     world.init_for(members[0], A_WHILE)
 }
 
-fn new_cluster(world: &mut World, members: &[usize]) -> Checked {
+pub fn new_cluster(world: &mut World, members: &[usize]) -> Checked {
     let earlier = world.history.recoveries();
     try_new_cluster(world, members)?;
     world.until("the new cluster serves", |it| it.history.recoveries() > earlier)?;

@@ -8,7 +8,9 @@ use tidemark_log::Mode::Strict;
 use tidemark_log::{Entry, Index};
 use tidemark_replica::{InitRequest, InitToken};
 
+use super::doubt::lazy;
 use super::recovery::repeat_until_voters;
+use super::restores::restore_leader_and_write;
 use super::scenario::{A_WHILE, heals};
 use crate::agenda::{TICK, Time};
 use crate::clients::RequestKind;
@@ -178,5 +180,46 @@ fn a_node_with_bad_memory_gives_no_wrong_answer() {
         (state.memory, state.has_diverged) = (memory, true);
         let read = world.request(faulty, RequestKind::Read);
         world.answer_to(read).map(drop)
+    });
+}
+
+/// The three see the same if the machine was only paused, and nothing was written.
+#[test]
+#[should_panic(expected = "loses the committed entries")]
+fn a_restore_that_looks_exactly_like_a_pause_loses_no_write() {
+    let run = |seed| -> Checked {
+        // The second world goes the same way as the first, and stops at the moment of the snapshot.
+        let [mut world, mut then] =
+            [(); 2].map(|()| World::new(Plan { seed, ..Plan::plain(Strict, 5) }));
+        let settle = |world: &mut World| {
+            world.clients.stop();
+            world.until("the cluster is created", |it| it.cluster().has_caught_up(Index(2)))?;
+            world.come_to_rest::<5>()
+        };
+        let [leader, holder, restored, behind @ ..] = settle(&mut world)?;
+        settle(&mut then)?;
+        world.isolate(&behind);
+        world.write(leader, 3)?;
+        world.switch_off(&[leader, holder])?;
+        world.take_machines(&mut then, &[restored]);
+        world.machines[restored].process.as_mut().unwrap().has_stood_still = true;
+        world.isolate_only(&[]);
+        world.run_for(3 * A_WHILE)
+    };
+    (0..12).try_for_each(run).unwrap();
+}
+
+/// All see the same if the leader was only paused, and the second write was its first.
+#[test]
+#[should_panic(expected = "have committed")]
+fn a_restored_relaxed_leader_reuses_no_revision_of_a_write_that_a_power_cut_took() {
+    heals(&lazy(3), |world| {
+        world.may_fork_spread = true;
+        let (all @ [leader, others @ ..], mut images) = world.rest_and_take_images::<3>()?;
+        world.write(leader, 1)?;
+        world.switch_off(&all)?;
+        restore_leader_and_write(world, leader, &mut images)?;
+        world.restart(&others, Stop::PowerLoss, &[])?;
+        world.run_for(2 * A_WHILE)
     });
 }

@@ -1,34 +1,34 @@
-//! Open bugs that were once thought undetectable. Some node has the evidence in each, so a fix is possible.
-//!
-//! Each test requires a promise, and is expected to fail.
+//! A disk goes back in time, and what shows it is a late message, another voter's log or its own state.
 
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use serde_json::json;
-use tidemark_core::{Input, PeerMessage};
+use tidemark_core::PeerMessage;
+use tidemark_disk::Restore;
 use tidemark_log::Mode::Strict;
-use tidemark_replica::{Message, MessageKind};
+use tidemark_mutant::Mutant;
+use tidemark_replica::MessageKind;
 
-use super::scenario::{A_WHILE, heals, is_append};
+use super::doubt::{catches, lazy};
+use super::recovery::new_cluster;
+use super::scenario::{A_WHILE, CAUGHT, is_append};
 use super::undetectable::witness_returns_after;
 use crate::agenda::TICK;
+use crate::clients::RequestKind;
+use crate::disks::DiskFault;
 use crate::faults::{Fault, STANDSTILL, Stop};
-use crate::machine::name_of;
 use crate::network::Packet;
 use crate::plan::Plan;
-use crate::violation::require;
+use crate::violation::Promise;
 use crate::world::Event;
 
 fn kind(message: &PeerMessage) -> Option<MessageKind> {
     if let PeerMessage::Replica(it) = message { Some(it.kind()) } else { None }
 }
 
-/// The last voter has heard the new process of the one that was rolled back, and could tell the candidate.
 #[test]
-#[should_panic(expected = "loses the committed entries")]
-fn a_vote_does_not_outlive_the_rollback_of_its_disk() {
-    heals(&Plan::plain(Strict, 5), |world| {
+pub fn a_vote_does_not_outlive_the_rollback_of_its_disk() {
+    catches(Mutant::NoRecount, Promise::Durability, &Plan::plain(Strict, 5), |world| {
         let [leader, holder, old, candidate, last] = world.come_to_rest::<5>()?;
         world.back_up(&[old])?;
         let term = world.node(leader).term();
@@ -79,9 +79,8 @@ fn a_vote_does_not_outlive_the_rollback_of_its_disk() {
 
 /// The third holder has yet to save what it witnessed. But its status shows a longer log than the candidate's.
 #[test]
-#[should_panic(expected = "loses the committed entries")]
-fn two_rolled_back_disks_lose_no_write_while_its_third_holder_is_up() {
-    heals(&Plan::plain(Strict, 5), |world| {
+pub fn two_rolled_back_disks_lose_no_write_while_its_third_holder_is_up() {
+    catches(Mutant::IgnoreLongerVoter, Promise::Durability, &Plan::plain(Strict, 5), |world| {
         let all @ [leader, first, second, behind @ ..] = world.come_to_rest::<5>()?;
         world.isolate(&behind);
         world.back_up(&[first, second])?;
@@ -99,45 +98,60 @@ fn a_witness_halts_within_the_terms_that_the_leader_remembers() {
     (0..4).try_for_each(|seed| witness_returns_after(A_WHILE, 40, seed)).unwrap();
 }
 
-/// The witness can see that the leader's record of terms does not reach back to its own last commit.
 #[test]
-#[should_panic(expected = "gives up the only copy in silence")]
-fn a_witness_halts_beyond_the_terms_that_the_leader_remembers() {
+fn a_witness_halts_after_more_terms_than_a_leader_once_remembered() {
     (0..4).try_for_each(|seed| witness_returns_after(A_WHILE, 140, seed)).unwrap();
 }
 
-/// A member that had really been added again could show the signature of one that this node knows.
 #[test]
-#[should_panic(expected = "a membership that never was")]
-fn a_node_that_is_cut_off_takes_no_membership_from_a_removed_member_that_lies() {
-    heals(&Plan::plain(Strict, 4), |world| {
-        let [_, _, victim, removed] = world.come_to_rest()?;
-        let last = Rc::new(RefCell::new(None));
-        let kept = Rc::clone(&last);
-        world.network.drop_if(move |from, to, message| {
-            if let PeerMessage::Replica(it) = message
-                && (from, to, it.kind()) == (removed, victim, MessageKind::Status)
-            {
-                kept.replace(Some(serde_json::to_value(it.header()).unwrap()));
-            }
-            false
-        });
-        world.run_for(10 * TICK)?;
-        world.switch_off(&[removed])?;
-        world.inject(Fault::Remove { machine: removed })?;
-        world.run_for(A_WHILE)?;
-        world.isolate(&[victim]);
-        world.run_for(A_WHILE)?;
+pub fn a_witness_halts_beyond_the_terms_that_the_leader_remembers() {
+    witness_returns_after(A_WHILE, 1030, 0).unwrap();
+    if tidemark_mutant::ENABLED {
+        let _activation = tidemark_mutant::activate(Some(Mutant::TrustForgottenTerms));
+        assert_eq!(
+            witness_returns_after(A_WHILE, 1030, 0).unwrap_err().promise,
+            Promise::Durability
+        );
+        CAUGHT.with_borrow_mut(|caught| caught.push(Mutant::TrustForgottenTerms));
+    }
+}
 
-        let mut status = last.take().expect("it has reported");
-        status["Status"]["membership"]["position"]["index"] = json!(1000);
-        let message =
-            Message::from_parts(serde_json::from_value(status).unwrap(), std::iter::empty());
-        let core = &mut world.machines[victim].process.as_mut().expect("it runs").core;
-        core.handle(Input::Message(&name_of(removed), PeerMessage::Replica(message.unwrap())));
-        let is_true =
-            world.history.memberships().contains(&world.node(victim).identity().membership);
-        require!(is_true, MembersOnly, "it has taken up a membership that never was");
-        Ok(())
+#[test]
+pub fn a_state_that_is_ahead_of_an_old_log_makes_a_seed_that_reports_its_void_entries() {
+    catches(Mutant::TrustLossesOfLog, Promise::Voids, &lazy(1), |world| {
+        world.write(0, 3)?;
+        world.run_for(A_WHILE)?;
+        world.inject(Fault::Backup { machine: 0 })?;
+        world.write(0, 3)?;
+        world.restart(&[0], Stop::PowerLoss, &[])?;
+        world.until("it has applied the void entries", |it| it.node(0).may_evaluate())?;
+        let old_log = DiskFault::OldCopy { log: Some(Restore::InPlace), state: false };
+        world.restart(&[0], Stop::Clean, &[old_log])?;
+        new_cluster(world, &[0])
     });
+}
+
+#[test]
+pub fn an_old_copy_that_catches_up_with_a_deposed_leader_shows_no_older_state() {
+    catches(
+        Mutant::ReplayUnconfirmed,
+        Promise::Linearizability,
+        &Plan::plain(Strict, 3),
+        |world| {
+            let [deposed, old, other] = world.come_to_rest::<3>()?;
+            world.inject(Fault::Backup { machine: old })?;
+            world.isolate(&[deposed]);
+            world.inject(Fault::Pause { machine: deposed, lasts: 40 * TICK })?;
+            world.until("another leads", |it| it.leader().is_some_and(|it| it != deposed))?;
+            world.write(old, 3)?;
+            world.switch_off(&[other])?;
+            world.roll_back(&[old])?;
+            world.isolate_only(&[]);
+            for _ in 0..100 {
+                world.request(old, RequestKind::ReadLocally);
+                world.run_for(TICK)?;
+            }
+            Ok(())
+        },
+    );
 }
