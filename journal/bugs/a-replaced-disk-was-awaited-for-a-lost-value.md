@@ -32,13 +32,30 @@ in the store, and `a_new_disk_joins_without_a_value_that_only_the_old_one_has_an
 **Cause** The donors list such a value from their rows, without its hash, but did so only once the old disk had answered.
 
 **Fix** For a value without a hash they do not await a replaced disk. That alone is the fix that was undone, so its harm is now removed where it arose.
-A receiver keeps its own copy of a value that the donor lists without a hash, and the donors then fetch it from there. If its copy is outside its state, so that nothing
-vouches for it, it installs nothing. A node that takes such a list from a peer also keeps its old blob file in `state/aside`, as the first one to find the damage did.
+A receiver keeps its own copy of a value that the donor lists without a hash, and the donors then fetch it from there.
+A node that takes such a list from a peer also keeps its old blob file in `state/aside`, as the first one to find the damage did.
 
 **Tests** In the store, `a_slot_that_every_other_member_has_lost_holds_up_no_new_disk` was an expected failure.
-`a_volume_that_returns_keeps_and_supplies_a_value_whose_slot_the_others_have_lost` and `no_state_is_installed_over_a_last_copy_that_no_slot_can_vouch_for` were seen to
+`a_volume_that_returns_keeps_and_supplies_a_value_whose_slot_the_others_have_lost` was seen to
 fail with only the donors' half of the fix. `a_slot_is_not_given_up_while_its_last_copy_is_on_a_volume_that_is_not_mounted` required that the new disk waits, and now requires that it joins.
 
-**Cost** That key gives `DATA_LOSS` until the old volume returns, where it gave `UNAVAILABLE`. If that volume has the value only in a log, in a state that does not open or in one that was
-set aside, its node can wait until the key is overwritten or deleted.
-A copy in a state that does not open [is used](a-fetch-replaced-a-good-value-by-a-hole.md) if a later slot of its file agrees with the donors.
+**Cost** That key gives `DATA_LOSS` until the old volume returns, where it gave `UNAVAILABLE`.
+
+## A copy that nothing can vouch for
+
+**How it showed** The last copy of such a value was in a state that did not open, in a log, or in data that was set aside. Its node did not catch up until the key was overwritten or deleted.
+If that node was up when the others found their damage, they waited for it too, and so gave no transfer or backup.
+
+**Cause** Without a hash that copy was not believed, and the installation would have deleted it.
+
+**Fix** A copy in `damaged/` is believed like one in the live state, since the node applied it, and sets both aside when it leaves its cluster. Any other copy no longer keeps the
+value from being called lost. After 10 s the receiver saves its bytes in `state/aside`, and goes on without it.
+
+**Tests** `a_last_copy_outside_a_state_is_used_although_the_others_have_lost_its_slot` was an expected failure.
+`a_last_copy_that_nothing_can_vouch_for_is_saved_for_the_operator_and_holds_up_no_transfer` failed without the fix.
+
+**Cost** That key gives `DATA_LOSS`, where it could give `UNAVAILABLE`. If a node has several such copies, from different histories, it saves only one.
+
+**What is still open** The saved copy is not served (`a_last_copy_that_was_set_aside_is_served_although_the_others_have_lost_its_slot`, an expected failure). A log may hold an entry
+that never committed, and what was set aside may be of another cluster. Either can have another value with the same id and length, and the rows record nothing else of a value.
+Matching the copy against the bytes in the others' old blob files would not do: without a slot, those bytes may belong to another key.

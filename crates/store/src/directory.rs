@@ -248,6 +248,15 @@ impl StateDirectory {
         })
     }
 
+    /// Saves `bytes` under this `name` in an `aside` directory, and returns the file.
+    pub fn write_aside(&self, name: &str, bytes: &[u8]) -> Result<PathBuf, StoreError> {
+        let write = |aside: &Path| {
+            durable::write(&*self.disk, &aside.join(name), bytes)?;
+            durable::sync_dir(&*self.disk, aside)
+        };
+        Ok(self.new_aside(write)?.join(name))
+    }
+
     /// The databases in the `aside` directories, as far as those can be listed.
     pub fn databases_aside(&self) -> Vec<PathBuf> {
         let is_aside = |path: &PathBuf| path.file_stem().is_some_and(|stem| stem == "aside");

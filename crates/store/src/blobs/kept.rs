@@ -6,8 +6,9 @@
 //! | `damaged/` | C's state does not open, but its blob files are sound |
 //! | A state or a log that was set aside | C runs without its volume, and the empty disk gets its seat. When the volume returns, C joins again |
 //!
-//! Nobody knows whether their entries were committed, so a peer checks each value against its own hash. They
-//! may be damaged in any way, and are salvaged if need be.
+//! They may be damaged in any way, and are salvaged if need be. A value in `damaged/` counts like one in the
+//! state, since this node has applied it, and sets both aside when it leaves its cluster. Nobody knows whether
+//! the others were committed in this cluster, so a peer checks each of those against its own hash.
 
 use std::cell::OnceCell;
 use std::path::Path;
@@ -26,8 +27,9 @@ use crate::error::StoreError;
 /// What a node has kept, as of one request.
 pub(super) struct KeptValues<'a> {
     context: &'a BlobContext,
-    /// The emptied logs and `damaged/`, which the next installation deletes.
-    until_installed: Vec<Place>,
+    /// The files in `damaged/` and the emptied logs, which the next installation deletes.
+    damaged: Vec<Place>,
+    emptied: Vec<Place>,
     /// Whether some of those could not be listed for now.
     may_have_more: bool,
     /// Nothing deletes these, so one that cannot be read need not keep a value from being called lost.
@@ -43,13 +45,11 @@ impl<'a> KeptValues<'a> {
     pub fn open(context: &'a BlobContext) -> Self {
         let logs = context.log.get().map_or(Ok(Vec::new()), Reader::logs_emptied);
         let mut may_have_more = !logs.as_ref().is_ok_and(|it| it.iter().all(KeptLog::has_list));
-        let logs = logs.into_iter().flatten();
-        let mut until_installed: Vec<_> = logs.map(|log| Place::Log(log.into())).collect();
-        match files_of(context, &context.directory.damaged()) {
-            Ok(files) => until_installed.extend(files),
-            Err(error) => may_have_more |= may_pass(&error),
-        }
-        Self { context, until_installed, may_have_more, aside: OnceCell::new() }
+        let emptied = logs.into_iter().flatten().map(|log| Place::Log(log.into())).collect();
+        let damaged = files_of(context, &context.directory.damaged());
+        may_have_more |= damaged.as_ref().is_err_and(may_pass);
+        let damaged = damaged.unwrap_or_default();
+        Self { context, damaged, emptied, may_have_more, aside: OnceCell::new() }
     }
 
     /// Gives a value that passes the checksum with which it was kept.
@@ -79,8 +79,11 @@ impl<'a> KeptValues<'a> {
         is_wanted: IsWanted<'_>,
     ) -> Holding<Bytes> {
         let mut may_have_it = self.may_have_more;
-        for place in &self.until_installed {
+        for (number, place) in self.damaged.iter().chain(&self.emptied).enumerate() {
             match place.get(id, len, is_wanted) {
+                Holding::Unconfirmed(value) if number < self.damaged.len() => {
+                    return Holding::Intact(value);
+                }
                 holding @ Holding::Unconfirmed(_) => return holding,
                 holding => may_have_it |= holding == Holding::Unreadable,
             }

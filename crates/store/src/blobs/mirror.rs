@@ -43,7 +43,7 @@ use crate::error::{At, StoreError};
 
 const REPLACED: &str = "replaced";
 
-/// Takes each fetched value. That is intact, collected, lost, or lacking for now.
+/// Takes each fetched value. That is intact, collected, lost, lacking for now, or an unconfirmed copy from this disk.
 pub(crate) type TakeValue<'a> = &'a mut dyn FnMut(Slot, Holding<Bytes>) -> Result<(), StoreError>;
 
 /// Where values come from.
@@ -277,6 +277,15 @@ impl Mirror {
         slot: Slot,
         missing: &Holding<Bytes>,
     ) -> Result<(), StoreError> {
+        if let Holding::Unconfirmed(copy) = missing {
+            // The installation may delete the log that it is from.
+            let name = format!("value-{}-{}", slot.id.index, slot.id.ordinal);
+            let path = self.catalog().context().directory.write_aside(&name, copy)?;
+            tracing::error!(
+                "no member can vouch for what may be the last copy of a value, which is kept in {}",
+                path.display()
+            );
+        }
         let fate = if *missing == Holding::Lost { Fate::Lost } else { Fate::Pending };
         let damage = self.catalog().damage();
         damage.note_missing(slot.id, slot.len, fate);

@@ -75,6 +75,8 @@ impl Wanted {
                 claims.add(value, Bytes::eq).ok_or(Fate::Pending)
             }
             (Holding::Unconfirmed(_), Some(slot)) if slot.has_hash() => Err(Fate::Lost),
+            // No member has its hash, and the one with this copy may be waiting for our state.
+            (Holding::Unconfirmed(_), _) if self.is_unlisted() => Err(Fate::Lost),
             (Holding::Unconfirmed(_) | Holding::Collected | Holding::Unreadable, _) => {
                 Err(Fate::Pending)
             }
@@ -88,8 +90,13 @@ impl Wanted {
     /// is rewritten, and the replaced disk stays a member until then. Should that disk return, it keeps its copy
     /// and supplies it.
     fn has_heard_all(&self, answered: Answered) -> bool {
-        let is_unlisted = self.slot.is_some_and(|slot| !slot.has_check());
-        answered == Answered::ByAll || (answered == Answered::ByAllButReplaced && is_unlisted)
+        answered == Answered::ByAll
+            || (answered == Answered::ByAllButReplaced && self.is_unlisted())
+    }
+
+    /// Whether no member could list it, so that it has no check.
+    fn is_unlisted(&self) -> bool {
+        self.slot.is_some_and(|slot| !slot.has_check())
     }
 
     /// The slot that a peer's value must match: ours, unless that is damaged too.

@@ -210,8 +210,14 @@ impl<'a> Session<'a> {
     }
 
     /// Looks on the receiver's own disk for the `values` that the donors have not given. Returns whether it
-    /// has none of those that are still lacking, not even one that it cannot read for now.
-    fn fetch_from_own_disk(&self, slots: &[Slot], values: &mut [Holding<Bytes>]) -> bool {
+    /// has none of those that are still lacking, not even one that it cannot read for now. The last try
+    /// also gives a copy that nothing can vouch for, as unconfirmed.
+    fn fetch_from_own_disk(
+        &self,
+        slots: &[Slot],
+        values: &mut [Holding<Bytes>],
+        is_last_try: bool,
+    ) -> bool {
         let is_wanted = |value: &Holding<_>| matches!(value, Holding::Lacking | Holding::Lost);
         let wanted: Vec<_> = slots.iter().zip(values).filter(|(_, it)| is_wanted(it)).collect();
         let Some(own) = self.own.filter(|_| !wanted.is_empty()) else { return false };
@@ -230,8 +236,9 @@ impl<'a> Session<'a> {
                 }
                 // The donors have lost its slot, so this may be the last copy.
                 Holding::Intact(_) if !slot.has_check() => *value = holding,
+                // Its entry may yet turn out to be committed.
                 Holding::Unconfirmed(_) if !slot.has_check() => {
-                    (*value, has_none) = (Holding::Lacking, false);
+                    *value = if is_last_try { holding } else { Holding::Lacking };
                 }
                 Holding::Unreadable => (*value, has_none) = (Holding::Lacking, false),
                 Holding::Intact(_) | Holding::Unconfirmed(_) => has_none = false,
@@ -256,7 +263,7 @@ impl<'a> Session<'a> {
                     fetched => fetched?,
                 }
             }
-            let has_none = self.fetch_from_own_disk(slots, &mut values);
+            let has_none = self.fetch_from_own_disk(slots, &mut values, tries == REPAIR_TRIES);
             if !values.contains(&Holding::Lacking) || (has_none && tries == REPAIR_TRIES) {
                 return Ok(values);
             }

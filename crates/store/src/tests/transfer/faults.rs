@@ -323,11 +323,6 @@ fn last_copy_in_a_damaged_state(slots: u64) -> Cluster {
     cluster
 }
 
-/// No later slot of that file shows that it is of the others' history.
-fn last_copy_that_no_slot_can_vouch_for() -> Cluster {
-    last_copy_in_a_damaged_state(8)
-}
-
 #[test]
 fn a_last_copy_whose_slot_the_others_have_lost_is_used_if_a_later_slot_of_its_file_agrees() {
     for slots in [20, 9] {
@@ -336,23 +331,48 @@ fn a_last_copy_whose_slot_the_others_have_lost_is_used_if_a_later_slot_of_its_fi
     }
 }
 
-/// A known issue: a copy from outside a state may be of another history, so only a hash could tell.
+/// No later slot of that file shows that it is of the others' history.
 #[test]
-#[should_panic(expected = "has not been repaired")]
 fn a_last_copy_outside_a_state_is_used_although_the_others_have_lost_its_slot() {
-    let cluster = last_copy_that_no_slot_can_vouch_for();
+    let cluster = last_copy_in_a_damaged_state(8);
     cluster.install(0, &cluster.wire(&[1]));
 }
 
-/// The installation would delete `damaged/`.
-#[test]
-fn no_state_is_installed_over_a_last_copy_that_no_slot_can_vouch_for() {
-    let cluster = last_copy_that_no_slot_can_vouch_for();
-    let refusal = cluster.fetch(0, &cluster.wire(&[1])).map(drop).unwrap_err().to_string();
-    assert!(refusal.contains("has not been repaired"), "{refusal}");
+/// Node 0 has set its state aside, so that may be of another history. The others find their damage while it is
+/// away, or while it answers.
+fn install_beside_a_last_copy_that_nothing_can_vouch_for(is_away: bool) -> Cluster {
+    let cluster = if is_away {
+        lose_a_slot_beside_an_unmounted_volume()
+    } else {
+        Cluster::with_keys(20, 0..NODES)
+    };
+    cluster.stop(0);
+    Store::set_aside_unopened(cluster.nodes[0].dir.path()).unwrap();
+    cluster.start(0);
+    for node in cluster.nodes[1..].iter().filter(|_| !is_away) {
+        flip(&node.files("/db-", ".slots")[0], 7 * 28 + 20);
+    }
+    let staged = cluster.fetch(0, &cluster.wire(&[1])).unwrap();
+    assert_eq!(cluster.nodes[0].store().install(staged), Ok(true));
+    cluster
+}
 
-    cluster.put(7..8, 1..NODES);
-    cluster.install(0, &cluster.wire(&[1]));
+#[test]
+fn a_last_copy_that_nothing_can_vouch_for_is_saved_for_the_operator_and_holds_up_no_transfer() {
+    for is_away in [true, false] {
+        let cluster = install_beside_a_last_copy_that_nothing_can_vouch_for(is_away);
+        let saved = cluster.nodes[0].files("/aside", "value-8-0");
+        assert!(fs::read(&saved[0]).unwrap() == cluster.value_of(7), "{is_away}");
+        assert_eq!(cluster.unreadable(0).len(), 1);
+    }
+}
+
+/// A known issue: only a hash could tell that copy from one of another history.
+#[test]
+#[should_panic(expected = "it is not served")]
+fn a_last_copy_that_was_set_aside_is_served_although_the_others_have_lost_its_slot() {
+    let cluster = install_beside_a_last_copy_that_nothing_can_vouch_for(true);
+    assert_eq!(cluster.unreadable(0), [], "it is not served");
 }
 
 #[test]
