@@ -23,3 +23,13 @@ The limit doubles with each miss, up to five minutes, so a transfer also ends if
 `a_first_donor_whose_disk_hangs_holds_up_a_transfer_for_at_most_30_s` was an expected failure, and `a_transfer_outlasts_donors_that_are_all_slow` tests the doubling.
 
 **Cost** A stall of over 20 s costs a checkpoint and the tables that have arrived from it, but no values. If no other member can give a state, it also costs 20 s of waiting.
+
+## A mend
+
+**How it showed** By reading: a node that mends its state awaited each member for five minutes, although another could give the same rows.
+
+**Fix** While there is another member to ask, each has the first donor's limit.
+
+**Tests** `a_mend_waits_minutes_for_no_member_while_it_has_another_to_ask` fails with the old rule. It checks only which limit is chosen. No test hangs a real member's tables during a mend.
+
+**Cost** If every member takes over 20 s for 256 KiB of rows, the first tries fail until the limit has doubled enough.

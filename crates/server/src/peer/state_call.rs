@@ -75,7 +75,7 @@ impl Link {
     }
 }
 
-/// How long a transfer waits for a reply from its first donor, while other members could take over.
+/// How long a transfer waits for its first donor, or a mend for any member, while other members could take over.
 ///
 /// A hung disk and a slow one look the same. So a donor that misses the limit is left alone for a while,
 /// and the limit doubles. If every donor is slow, the transfer therefore still ends.

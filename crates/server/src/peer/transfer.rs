@@ -37,6 +37,7 @@ const CLEANING_INTERVAL: Duration = Duration::from_secs(5);
 const REREAD_INTERVAL: Duration = Duration::from_secs(2);
 /// A damaged node waits this long for a donor before it mends its state, and at least this long between tries.
 const MENDING_PAUSE: Duration = Duration::from_secs(3);
+const MENDING_PAUSE_MAX: Duration = Duration::from_mins(1);
 
 /// What the node's status shows of its transfers.
 #[derive(Clone, Copy, Debug, Default)]
@@ -134,8 +135,8 @@ impl Transfer {
         self.lacks_donor.store(lacks_donor, Relaxed);
     }
 
-    /// Returns once a damaged state for which there was no donor has been [mended](Store::mend). Tries take
-    /// at most a fifth of the time.
+    /// Returns once a damaged state for which there was no donor has been [mended](Store::mend). Short tries
+    /// take at most a fifth of the time.
     pub async fn until_state_is_mended(self: Arc<Self>) {
         let is_due = || self.lacks_donor.load(Relaxed) && self.store.is_damaged();
         let (mut pause, mut reported) = (MENDING_PAUSE, None);
@@ -150,7 +151,7 @@ impl Transfer {
             let mut links: Vec<_> = self.partners().into_iter().map(link).collect();
             fastrand::shuffle(&mut links);
             let began = Instant::now();
-            let (transfer, has_choice) = (self.clone(), false);
+            let (transfer, has_choice) = (self.clone(), links.len() > 1);
             let members = Members { transfer, links, has_choice, expect: |_| {}, began };
             let mend = move || {
                 let Transfer { store, lacks_donor, .. } = &*members.transfer;
@@ -165,7 +166,7 @@ impl Transfer {
                 }
                 _ => {}
             }
-            pause = pause.max(4 * began.elapsed());
+            pause = (4 * began.elapsed()).clamp(MENDING_PAUSE, MENDING_PAUSE_MAX);
         }
     }
 
@@ -277,27 +278,48 @@ impl Transfer {
 struct Members<E> {
     transfer: Arc<Transfer>,
     links: Vec<Arc<Link>>,
-    /// Whether another member could take the first one's place.
+    /// Whether another member could take the place of one that is slow.
     has_choice: bool,
     expect: E,
     began: Instant,
 }
 
+/// How long a member that says it is working on its reply is awaited.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Wait {
+    /// The first donor can give the same.
+    Briefly,
+    /// Another member may be able to take its place. See [`Patience`].
+    Patiently,
+    /// Nobody else can help.
+    ForMinutes,
+}
+
+impl Wait {
+    fn for_reply(donor: usize, request: &StateRequest, has_choice: bool) -> Self {
+        match request {
+            StateRequest::Values(..) if donor > 0 => Self::Briefly,
+            _ if has_choice => Self::Patiently,
+            _ => Self::ForMinutes,
+        }
+    }
+}
+
 impl<E> Members<E> {
     /// It fails at once if the node stops, since the runtime then drops the call.
     fn call(&self, donor: usize, request: &StateRequest) -> io::Result<(StateReply, usize)> {
-        let is_optional = donor > 0 && matches!(request, StateRequest::Values(..));
-        let time_max = if is_optional { HELPER_TIME_MAX } else { Duration::MAX };
+        let wait = Wait::for_reply(donor, request, self.has_choice);
         let (link, request) = (self.links[donor].clone(), framed(&request.encode()));
         let (transfer, (sender, outcome)) = (self.transfer.clone(), mpsc::channel());
-        let is_replaceable = donor == 0 && self.has_choice;
         self.transfer.runtime.spawn(async move {
             let call = link.call(&transfer.handshake, &request);
-            sender.send(if is_replaceable {
-                transfer.patience.wait_for(link.disk, call).await
-            } else {
-                let reply = tokio::time::timeout(time_max, call).await;
-                reply.unwrap_or_else(|elapsed| Err(elapsed.into()))
+            sender.send(match wait {
+                Wait::Briefly => {
+                    let reply = tokio::time::timeout(HELPER_TIME_MAX, call).await;
+                    reply.unwrap_or_else(|elapsed| Err(elapsed.into()))
+                }
+                Wait::Patiently => transfer.patience.wait_for(link.disk, call).await,
+                Wait::ForMinutes => call.await,
             })
         });
         outcome.recv().unwrap_or(Err(io::ErrorKind::Interrupted.into()))
@@ -353,5 +375,19 @@ impl<E: Fn(Index) + Sync> Donors for Members<E> {
         let done_bytes = fetching.map_or(0, |it| it.done_bytes);
         *fetching =
             Some(Fetching { donor: self.links[0].disk, done_bytes, left_bytes, began: self.began });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mend_waits_minutes_for_no_member_while_it_has_another_to_ask() {
+        let page = StateRequest::Page(bytes::Bytes::new());
+        for member in 0..4 {
+            assert_eq!(Wait::for_reply(member, &page, true), Wait::Patiently);
+        }
+        assert_eq!(Wait::for_reply(0, &page, false), Wait::ForMinutes);
     }
 }

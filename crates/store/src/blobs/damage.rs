@@ -34,8 +34,10 @@ pub(crate) const DAMAGE_FILE: &str = "DAMAGE";
 const MISSING_MAX: usize = 1 << 20;
 /// A report names the revisions of this many missing values.
 const REVISIONS_MAX: usize = 16;
-/// A repair that could not finish is tried again after this long, and takes at most a tenth of the time.
+/// A repair that could not finish is tried again after nine times as long as it took, within these bounds.
+/// Without the upper one, a disk that hung a repair for five minutes would put off the next for 45.
 const RETRY_PAUSE_MIN: Duration = Duration::from_secs(1);
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(30);
 
 /// The known damage to a state's values.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -216,7 +218,8 @@ impl Damage {
     pub fn end_repair(&self, attempt: Attempt) {
         let mut state = self.state.lock();
         state.tried_files = attempt.found_files;
-        state.retry_at = Instant::now() + RETRY_PAUSE_MIN.max(9 * attempt.began.elapsed());
+        state.retry_at =
+            Instant::now() + (9 * attempt.began.elapsed()).clamp(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
     }
 
     /// Makes what is known durable in `directory`. It is reported from then on, even if that failed.
@@ -300,5 +303,19 @@ impl KnownDamage {
         let next = path.with_extension("next");
         durable::write(disk, &next, &self.encode())?;
         durable::rename(disk, &next, &path)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_repair_that_was_held_up_for_minutes_is_tried_again_within_one() {
+        let damage = Damage::new(KnownDamage::default());
+        let began = Instant::now().checked_sub(Duration::from_mins(5)).unwrap();
+        damage.end_repair(Attempt { began, found_files: 0 });
+        let pause = damage.state.lock().retry_at.saturating_duration_since(Instant::now());
+        assert!(pause <= Duration::from_mins(1), "{pause:?}");
     }
 }

@@ -1,6 +1,7 @@
 //! Members whose tables are all damaged mend each other, and never give a wrong row.
 
 use std::fs;
+use std::sync::Arc;
 
 use fastrand::Rng;
 use tempfile::TempDir;
@@ -10,7 +11,7 @@ use tidemark_log::{Entry, Log};
 
 use super::blobs::open_log;
 use super::{History, Serial, contents, eventually, everything, files_named, flip, open, put};
-use crate::{Donors, StateReply, StateRequest, Store, StoreError, verify_state};
+use crate::{Donors, StateReply, StateRequest, Store, StoreConfig, StoreError, verify_state};
 
 /// Each member takes a snapshot after this many entries, and has at most three of them.
 const SNAPSHOT_ENTRIES: usize = 1500;
@@ -35,7 +36,7 @@ fn history(number: u8) -> Serial {
 
 struct Member {
     store: Store,
-    _log: Log,
+    log: Log,
     dir: TempDir,
 }
 
@@ -65,7 +66,7 @@ impl Member {
         let mut scrub = store.scrub().unwrap();
         while let Ok(Some(_)) = scrub.step() {}
         assert!(store.is_damaged());
-        Self { store, _log: log, dir }
+        Self { store, log, dir }
     }
 
     fn mend(&self, others: &[&Self]) -> Result<(), StoreError> {
@@ -182,4 +183,41 @@ fn a_missing_blob_file_keeps_no_member_from_mending() {
         assert!(read(&member.store.view(), &keys) == read(&expected, &keys));
         assert_eq!(member.store.damage().damaged_files, 1, "{name}");
     }
+}
+
+/// A known issue. Each row has a good copy, but only the furthest member's log could bring the other's up to date.
+#[test]
+#[should_panic(expected = "neither can mend")]
+fn a_member_mends_although_the_others_are_behind_its_log() {
+    let model = history(1);
+    let ahead = Member::damaged(&model.log, SAVED + 150, &[(0, 30)]);
+    let behind = Member::damaged(&model.log, SAVED, &[(0, 70)]);
+    let trimmed = ahead.log.reset(model.log[SAVED + 149].position()).unwrap();
+    ahead.log.durable(trimmed).wait().unwrap();
+    assert!(ahead.mend(&[&behind]).is_ok() || behind.mend(&[&ahead]).is_ok(), "neither can mend");
+}
+
+/// A known issue. Each has lost the footer of another table.
+#[test]
+#[should_panic(expected = "neither can mend")]
+fn a_member_mends_although_no_state_opens() {
+    let model = history(1);
+    let members = [0, 1].map(|table| {
+        let dir = tempfile::tempdir().unwrap();
+        let (log, path) = (open_log(dir.path()), dir.path().join("state"));
+        let store = open(&path);
+        for batch in model.log[..SAVED].chunks(SNAPSHOT_ENTRIES) {
+            store.apply(batch).unwrap();
+            store.snapshot_and_wait().unwrap();
+        }
+        drop(store);
+        let table = &files_named(&path, ".sst")[table];
+        flip(table, fs::metadata(table).unwrap().len() - 1);
+        let (store, damage) =
+            Store::open_or_discard(&path, StoreConfig::small(), Arc::new(|_| true)).unwrap();
+        assert!(damage.is_some());
+        Member { store, log, dir }
+    });
+    let [one, other] = members.each_ref();
+    assert!(one.mend(&[other]).is_ok() || other.mend(&[one]).is_ok(), "neither can mend");
 }
