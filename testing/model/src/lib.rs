@@ -1,4 +1,4 @@
-//! Two small models of Tidemark's safety rules: one of damaged [`disks`], and one of [`recovery`].
+//! Three small models of Tidemark's safety rules: of damaged [`disks`], of [`recovery`] and of [`restores`].
 //!
 //! The simulator runs the real code on random histories. A model does the opposite: it states the
 //! rules again in a few hundred lines, and Stateright visits every state that a small cluster can
@@ -7,6 +7,7 @@
 
 pub mod disks;
 pub mod recovery;
+pub mod restores;
 mod search;
 
 pub use self::search::Search;

@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use tidemark_model::{Search, disks, recovery};
+use tidemark_model::{Search, disks, recovery, restores};
 
 fn main() -> ExitCode {
     let mut run = Run { filter: std::env::args().nth(1).unwrap_or_default(), has_failed: false };
@@ -13,6 +13,9 @@ fn main() -> ExitCode {
     }
     for scenario in recovery::Scenario::QUICK.into_iter().chain(recovery::Scenario::LONG) {
         run.expect_safe(scenario.name, || recovery::search(scenario, None));
+    }
+    for scenario in restores::Scenario::QUICK.into_iter().chain(restores::Scenario::LONG) {
+        run.expect_safe(scenario.name, || restores::search(scenario, None));
     }
     if run.has_failed { ExitCode::FAILURE } else { ExitCode::SUCCESS }
 }

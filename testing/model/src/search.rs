@@ -1,4 +1,4 @@
-//! Runs Stateright on either model.
+//! Runs Stateright on any of the models.
 
 use std::fmt::Debug;
 use std::hash::Hash;
