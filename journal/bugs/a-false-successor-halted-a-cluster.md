@@ -24,5 +24,7 @@ none of its nodes, served again.
 The halt now also lasts if the node that answered has the member's name, and its own command line gives the address on its record. A rehearsal's volume on a member's machine fails the second test, and a staging node the first.
 `an_old_majority_stays_halted_for_a_successor_that_spells_its_addresses_differently` fails with the mutant `FenceByAddressAlone`. A rehearsal that has a member's name, and is made to listen at that member's address, now needs `recover --resume`.
 
-**Still open.** A real successor with other names *and* other addresses, which yet answers at an old address, says just what the staging node of `reused-address-halts-all` does. A restart ends the halt for both
-(`an_old_majority_stays_halted_for_a_successor_with_other_names_and_addresses`, which is expected to fail). Only a halt that always needs `recover --resume` would close that.
+**What no rule can fix.** A real successor with other names *and* other addresses, which yet answers at an old address, says just what the staging node of `reused-address-halts-all` does. In both, the old nodes
+halt, that node then answers no more, and their processes are restarted. That case requires them to serve, and `an_old_majority_stays_halted_for_a_successor_with_other_names_and_addresses`, which is
+expected to fail, requires them not to. A halt that always needs `recover --resume` would only swap which of the two fails. We keep the first: the runbook has the operator fence the old machines, and those
+that had never met the successor would serve as well.

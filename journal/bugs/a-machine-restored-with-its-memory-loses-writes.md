@@ -29,30 +29,11 @@ Every message between replicas is about 20 bytes longer, and the identity record
 So a restored leader kept its second entries, its *fork*, and applied them or was elected with them. That happened in 1,292 of 2,000 runs of a scenario that restores a leader, gives it writes, and then crashes, reboots
 and cuts off nodes at random.
 
-**Fix.** [Rule 13](../../docs/doubt.md#13-a-former-leader-compares-its-uncommitted-proposals-with-the-others-entries). A disk saves which term it has led. While it holds uncommitted proposals of that term, it compares the hash
-of one with each process that it meets, before it takes anything else from it. If they differ, a strict node halts and keeps its data. The first version [removed them instead](the-comparison-of-entries-had-bugs-of-its-own.md). The log's format is unchanged.
+**Fix.** At first, a former leader compared the hash of its last uncommitted proposal with each process that it met. That [had bugs](the-comparison-of-entries-had-bugs-of-its-own.md), and missed three cases.
+It has been [replaced by a chain of hashes](a-fork-went-unnoticed-once-it-had-spread.md).
 
-**Tests.** `a_leader_that_is_restored_before_the_others_boot_keeps_no_fork` and `a_restored_leader_that_crashes_before_it_hears_anyone_keeps_no_fork` were expected failures, and fail with the mutant `NeverCompareEntries`.
-`a_restored_leader_stops_leading_when_it_meets_entries_that_it_has_forgotten` fails with `IgnoreLongerLog`. `a_restored_leader_keeps_no_fork_whoever_crashes_or_lags` is the random scenario, in which none of 6,000 runs now fails.
-It leaves out the open cases below. Random runs restore no machine, but they compare entries whenever a leader crashes, and fail if a sound node gives way. The model cannot express a fork.
-
-**Cost.** A restored strict leader that has forked needs `recover --rejoin`. A new leader saves its identity record once more before its first entry. A leader that crashed takes part again after two more exchanges of statuses, which we calculate at about 100 ms. Each side may read one entry from its log.
-A status has two new fields, and the identity record has one.
-
-## What is still open
-
-Only the node that proposed an entry compares it, and only with members that are up. So a fork stays if it reaches another log first. Each of these also needs that no clock shows the restore.
-
-- The leader is elected while no other holder of the first entry is up. That entry never committed, or a relaxed cluster has lost it
-  (`a_restored_leader_is_not_elected_with_a_fork_of_an_uncommitted_entry`, which is expected to fail). In the relaxed case, the reported loss can miss its revision.
-- A lagging follower boots while the restored leader still leads, and stores the fork (`a_lagging_follower_that_boots_just_after_a_restore_stores_no_fork`, also expected to fail).
-- The two entries that are compared are the same, and earlier ones are not. A client that repeats its last write is enough
-  (`a_fork_is_found_although_it_ends_in_the_same_write`, also expected to fail).
-
-Reading the code shows two narrower ways, which have no test. A member passes while it lags, gets the first entries from a node that the former leader cannot reach, and is then elected. Or the entry to compare has been trimmed or is
-corrupt.
-
-A hash of the whole log up to each entry, stored with it and sent in every append, vote and commit, would close all of these. That changes the log's format and the path of every write, and has not been tried.
+**Tests.** `a_leader_that_is_restored_before_the_others_boot_keeps_no_fork` and `a_restored_leader_that_crashes_before_it_hears_anyone_keeps_no_fork` fail with the mutant `NeverCompareEntries`.
+`a_restored_leader_keeps_no_fork_whoever_crashes_or_lags` is the random scenario.
 
 Three earlier attempts removed the proposals without comparing them. None is in the code, and none helps after a crash.
 

@@ -1,5 +1,7 @@
 # The fix for a restored leader's fork brought four bugs
 
+That exchange of questions and answers has since been [replaced](a-fork-went-unnoticed-once-it-had-spread.md).
+
 **Cases.** `fork-erases-former-leader`, `outsider-asks-for-samples`, `crashed-leader-returns-late` and `reboot-without-boot-id`. A reviewer found all four on real processes, in [that fix](a-machine-restored-with-its-memory-loses-writes.md#comparing-the-entries) and in the one for a clone.
 
 | How it showed | Cause | Fix | Test |

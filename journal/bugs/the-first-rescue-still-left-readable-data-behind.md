@@ -14,7 +14,7 @@
 that the log had said about a span. It needed a cluster's id, and kept the spans only in its output.
 
 **Fix** A *sequel* may continue the state: a salvage of the tail, or the last log that was set aside without an identity. The log's version of a key now yields only to a
-readable row that is newer. A state without a membership makes a seed of an unknown cluster, and the preview says that no old node will halt for it. A seed's state records its spans.
+readable row that is newer. A state without a membership makes a seed of an unknown cluster, which [now fences any](a-seed-of-an-unknown-cluster-fenced-nobody.md). A seed's state records its spans.
 
 **Tests** In that order: `a_bad_entry_in_the_tail_that_the_state_has_applied_costs_no_later_one`, `a_bad_entry_costs_a_missing_span_none_of_the_logs_other_writes`,
 `a_log_that_was_set_aside_for_its_lost_identity_still_continues_the_state`, `a_state_that_has_lost_its_log_and_its_membership_makes_a_seed` and

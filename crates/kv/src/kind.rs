@@ -7,7 +7,7 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum Kind {
-    /// The entry holds nothing. A leader starts its term with one.
+    /// A leader starts its term with one. It holds only a random number, which the state ignores.
     Empty = 0,
     /// The payload is the [`Effects`](crate::Effects) of one write.
     Effects = 1,

@@ -230,6 +230,8 @@ declare_mutants! {
     IgnoreLongerVoter,
     /// A node takes a checkpoint although the leader has forgotten the term of its last commit.
     TrustForgottenTerms,
+    /// A node takes a checkpoint from a majority that has led the term of its last commit a second time.
+    TrustRepeatedTerm,
     /// A seed reports only the losses that its log has noted, although its state may be further on.
     TrustLossesOfLog,
     /// A rebooted node serves from its own state once it has caught up with any leader.

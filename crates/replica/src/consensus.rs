@@ -69,11 +69,13 @@ pub(crate) enum Outgoing {
 /// The Raft state machine, with the part of the log that is in memory.
 pub(crate) struct Consensus {
     raft: Raft<LogView>,
+    /// What this process puts in the first entry of a term, so that no other makes the same one.
+    nonce: u64,
 }
 
 impl Consensus {
     /// A follower that knows no members yet.
-    pub fn new(disk: DiskId, term: Term, vote: Option<u64>, terms: Terms) -> Self {
+    pub fn new(disk: DiskId, term: Term, vote: Option<u64>, terms: Terms, nonce: u64) -> Self {
         let config = raft::Config {
             id: disk.0,
             election_tick: ELECTION_TICKS as usize,
@@ -96,7 +98,7 @@ impl Consensus {
         raft.enable_group_commit(true);
         raft.term = term.0;
         raft.vote = vote.unwrap_or(INVALID_ID);
-        Self { raft }
+        Self { raft, nonce }
     }
 
     // Terms, roles and elections.
@@ -219,10 +221,11 @@ impl Consensus {
         }
     }
 
-    /// raft-rs has just made the term's first entry, which is empty, and has put it in appends.
+    /// raft-rs has just made the term's first entry, which is empty, and has put it in appends. This
+    /// gives it a link and a nonce.
     fn link_first_entry(&mut self) {
         let index = self.next_index() - 1;
-        let payload = link::join(self.hash_at(index - 1), Bytes::new());
+        let payload = link::join(self.hash_at(index - 1), self.nonce.to_le_bytes().to_vec().into());
         let Raft { r, msgs, .. } = &mut self.raft;
         let sent = msgs.iter_mut().flat_map(|message| message.entries.iter_mut());
         let term = r.term;

@@ -61,7 +61,7 @@ impl Context {
     ) -> Self {
         Self {
             durability: Durability::new(terms.last().index, (term, vote.is_some())),
-            raft: Consensus::new(identity.disk, term, vote, terms),
+            raft: Consensus::new(identity.disk, term, vote, terms, config.seed),
             peers: Peers::default(),
             actions: Vec::new(),
             requested_save: None,

@@ -56,6 +56,29 @@ impl History {
     }
 }
 
+/// The hash of the entry that opened each of the latest terms, oldest first.
+///
+/// Disks that are rolled back together can lead a term again. Each leader puts a random number in its
+/// first entry, so this tells the two apart when their entries have been trimmed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Openings(Vec<(Term, u64)>);
+
+impl Openings {
+    /// The log has been given the first entry of `term`, in place of any of that term or a later one.
+    pub fn note(&mut self, term: Term, hash: u64) {
+        self.0.retain(|(earlier, _)| *earlier < term);
+        self.0.push((term, hash));
+        self.0.drain(..self.0.len().saturating_sub(TERMS_MAX));
+    }
+
+    /// Whether both know who opened `term`, and disagree.
+    pub fn differ_in(&self, other: &Self, term: Term) -> bool {
+        mutant!(TrustRepeatedTerm => return false);
+        let hash = |it: &Self| it.0.iter().find(|(known, _)| *known == term).map(|it| it.1);
+        hash(self).zip(hash(other)).is_some_and(|(ours, theirs)| ours != theirs)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

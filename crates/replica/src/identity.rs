@@ -13,7 +13,7 @@ use tidemark_log::{Index, Mode, Position, Terms};
 use tidemark_mutant::mutant;
 
 use crate::doubt::Doubt;
-use crate::history::History;
+use crate::history::{History, Openings};
 use crate::ids::{DiskId, Name};
 use crate::loss::Losses;
 use crate::lost_time::Clocks;
@@ -140,6 +140,9 @@ pub struct Identity {
     /// The terms of the committed entries. Only a strict node keeps them.
     #[serde(default)]
     pub(crate) history: History,
+    /// The first entries of those terms. Only a strict node keeps them.
+    #[serde(default)]
+    pub(crate) openings: Openings,
     /// An entry that it has held as committed. It is saved within a few seconds, and tells the next
     /// start or a recovery which entries are certain.
     #[serde(default)]
@@ -199,6 +202,7 @@ impl Identity {
             clocks: Clocks::default(),
             last_opening: None,
             history: History::default(),
+            openings: Openings::default(),
             committed: Position::default(),
             losses: Losses::default(),
             seed: None,

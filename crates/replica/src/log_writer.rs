@@ -5,6 +5,7 @@
 //! membership entry that the identity does not list.
 
 use tidemark_kv::kind::Kind;
+use tidemark_kv::link;
 use tidemark_log::{Entry, Index, Meta, Mode, Notice, Position, Term, Ticket};
 use tidemark_mutant::mutant;
 
@@ -35,6 +36,7 @@ impl NewEntries {
         note_pending_memberships(cx, &entries);
         let (kept, mode) = (cx.raft.store(&entries), cx.mode());
         note_void_entries(cx, &entries);
+        note_openings(cx, &entries);
         if kept.is_some_and(|kept| cx.identity.doubt.lower_to_truncation(kept, mode)) {
             cx.request_save(Urgency::Prompt);
         }
@@ -56,6 +58,15 @@ fn note_pending_memberships(cx: &mut Context, entries: &[Entry]) {
             ))),
         }
         cx.request_save(Urgency::Prompt);
+    }
+}
+
+fn note_openings(cx: &mut Context, entries: &[Entry]) {
+    let is_strict = cx.mode() == Mode::Strict;
+    for entry in entries.iter().filter(|entry| is_strict && entry.kind == Kind::Empty as u8) {
+        cx.identity.openings.note(entry.term, link::hash_of(entry));
+        // The first commit in that term is saved promptly, and this with it.
+        cx.request_save(Urgency::Lazy);
     }
 }
 

@@ -15,7 +15,7 @@ use crate::config::ELECTION_TICKS;
 use crate::consensus::{FollowerProgress, RaftRole};
 use crate::context::Context;
 use crate::fitness::Fitness;
-use crate::history::History;
+use crate::history::{History, Openings};
 use crate::ids::DiskId;
 use crate::membership::{Member, Membership};
 use crate::quorum;
@@ -213,8 +213,9 @@ impl Leadership {
         let floor = state.readable_floor(cx);
         let behind = (cx.raft.progress(disk)?.next <= floor.index).then_some(floor);
         let skip_to = behind.and_then(|floor| safe_to_skip(cx, state).filter(|to| *to >= floor));
-        let mut history = History::default();
+        let (mut history, mut openings) = (History::default(), Openings::default());
         if behind.is_some() && cx.mode() == Mode::Strict {
+            openings.clone_from(&cx.identity.openings);
             history.clone_from(&cx.identity.history);
             history.extend(cx.log().terms(), cx.raft.committed());
         }
@@ -223,7 +224,16 @@ impl Leadership {
         let foreign_entry = follower.foreign_entry;
         let contradicted = foreign_entry.filter(|(entry, at)| self.contradicts(cx, *entry, *at));
         let (contradicted, committed) = (contradicted.map(|it| it.0), cx.raft.commit_index());
-        Some(LeaderDirective { opens, target, behind, history, skip_to, contradicted, committed })
+        Some(LeaderDirective {
+            opens,
+            target,
+            behind,
+            history,
+            openings,
+            skip_to,
+            contradicted,
+            committed,
+        })
     }
 
     /// Whether to tell a follower that we lack an entry, which it held as committed at our tick

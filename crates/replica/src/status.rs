@@ -8,7 +8,7 @@ use tidemark_log::{Index, Mode, Position, Term};
 
 use crate::hashes::Sample;
 use crate::health::Health;
-use crate::history::History;
+use crate::history::{History, Openings};
 use crate::ids::{DiskId, Name};
 use crate::loss::Losses;
 use crate::lost_time::Reading;
@@ -210,6 +210,8 @@ pub(crate) struct LeaderDirective {
     pub behind: Option<Position>,
     /// What such a follower must compare with its own committed entries. It is empty for any other.
     pub history: History,
+    /// Likewise.
+    pub openings: Openings,
     /// The follower may restart its log here at once, and fetch its state meanwhile.
     pub skip_to: Option<Position>,
     /// The follower has held this entry as committed, and the leader is certain to lack it.

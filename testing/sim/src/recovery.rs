@@ -223,8 +223,10 @@ pub fn adopt_waiting_nodes(world: &mut World, machines: &[usize]) -> Checked {
                 world.cluster().replica(*other).and_then(tidemark_replica::Replica::waiting);
             matches!(waiting, Some(Waiting::Unconfirmed { rebooted, .. }) if rebooted.contains(&name_of(machine)))
         };
-        let is_running = world.cluster().replica(machine).is_some();
-        if is_running && machines.iter().any(names_it) && !world.disks[machine].is_rolled_back() {
+        // The others may not know yet that it has been found to be a copy.
+        let has_its_id =
+            world.cluster().replica(machine).is_some_and(|it| it.identity().has_joined);
+        if has_its_id && machines.iter().any(names_it) && !world.disks[machine].is_rolled_back() {
             adopt(world, machine)?;
         }
     }

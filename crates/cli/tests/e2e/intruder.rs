@@ -128,7 +128,7 @@ impl Intruder {
         let (replica_message, addressed, opens, raft, heartbeat) = (0_u8, 1_u8, 1_u64, 0_u8, 2_u8);
         let header =
             (replica_message, addressed, cluster_id, from, opens, to, raft, heartbeat, term);
-        let unused_fields = [0_u8; 11];
+        let unused_fields = [0_u8; 14];
         let body = postcard::to_stdvec(&(header, unused_fields)).unwrap();
         PeerMessage::decode(body.clone().into()).expect("this is how a heartbeat is encoded");
         self.send(&body).await;

@@ -496,7 +496,9 @@ impl Replica {
             return self.handle_contradiction(how);
         }
         let committed = self.committed();
-        if directive.history.contradicts(committed) {
+        if directive.history.contradicts(committed)
+            || directive.openings.differ_in(&self.cx.identity.openings, committed.term)
+        {
             let how = format!(
                 "it holds {committed} as committed, and the leader had another entry there"
             );
@@ -511,6 +513,7 @@ impl Replica {
         }
         if directive.behind.is_some() {
             self.cx.identity.history.clone_from(&directive.history);
+            self.cx.identity.openings.clone_from(&directive.openings);
         }
         self.target = Some(CatchUpTarget::new(self.term(), directive.target));
         self.end_doubt_if_caught_up();

@@ -99,7 +99,7 @@ impl CatchUp {
     }
 
     /// Reads entries from index `from` for a follower, as many up to `through` as fit in one
-    /// append.
+    /// append. A single entry is not throttled: it is read for its hash, which an election may wait for.
     pub fn read_log(&self, from: Index, through: Index) {
         let (log, throttle, events) = (self.log.bulk(), self.throttle.clone(), self.events.clone());
         let read = move || {
@@ -112,7 +112,9 @@ impl CatchUp {
                 }
                 Vec::new()
             });
-            throttle.take(entries.iter().map(|entry| entry.payload.len()).sum());
+            if from < through {
+                throttle.take(entries.iter().map(|entry| entry.payload.len()).sum());
+            }
             entries
         };
         let events = self.events.clone();
@@ -160,7 +162,7 @@ impl CatchUp {
 
 /// Posts the entries from the thread that reads them, or none after a pause if that thread is refused or panics.
 ///
-/// Nobody drives the `runtime` until the node is ready, and a former leader is ready only after such a read.
+/// Nobody drives the `runtime` until the node is ready, and a node is ready only after such a read.
 fn read_and_post(
     runtime: &Handle,
     read: impl FnOnce() -> Vec<Entry> + Send + 'static,

@@ -89,6 +89,13 @@ impl std::ops::Index<CallId> for CallChecker {
 }
 
 impl CallChecker {
+    /// Forgets which revisions have been shown, for a scenario that goes on after a loss.
+    #[cfg(test)]
+    pub fn forget_revisions(&mut self) {
+        self.floor = Index(0);
+        self.local_floors.clear();
+    }
+
     pub fn next_id(&self) -> CallId {
         self.all.len()
     }

@@ -140,6 +140,13 @@ impl History {
         self.lost.extend(self.committed.split_off(kept.index.0 as usize + 1));
     }
 
+    /// Like [`Self::give_up_after`], for a scenario in which their positions are used again.
+    #[cfg(test)]
+    pub fn forget_after(&mut self, kept: Position) {
+        self.committed.truncate(kept.index.0 as usize + 1);
+        self.records.retain(|position, _| *position <= kept);
+    }
+
     /// A lost write that may have been acknowledged, and that this report does not cover.
     pub fn unreported_loss(&self, report: &Losses) -> Option<Position> {
         let is_write = |lost: &Position| {

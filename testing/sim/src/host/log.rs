@@ -38,6 +38,12 @@ pub struct LogThreads {
 impl World {
     fn note_entry(&mut self, process: &Process, entry: &Entry) -> Checked {
         let (machine, now) = (process.machine, self.now());
+        let replica = process.core.replica();
+        if replica.is_leader() && entry.kind == Kind::Empty as u8 {
+            // A second leader of a term also makes a second first entry. Report the cause.
+            let leader = (replica.identity().disk, self.machines[machine].incarnation);
+            self.votes.note_leader(entry.term, leader)?;
+        }
         let may_fork = process.restored_as_leader_of == Some(entry.term);
         self.history.note_entry_of((machine, may_fork), process.last, entry, now)?;
         if !self.may_fork_spread && self.history.has_second_side(machine) {

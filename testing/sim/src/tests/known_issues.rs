@@ -10,7 +10,6 @@ use tidemark_core::{Input, PeerMessage};
 use tidemark_log::Mode::Strict;
 use tidemark_replica::{Message, MessageKind};
 
-use super::recovery::meet_a_moved_successor_once;
 use super::scenario::{A_WHILE, heals, is_append};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
@@ -53,13 +52,6 @@ fn two_voters_elect_a_leader_although_their_third_holds_more() {
         world.network.remove_filter();
         world.until("the three elect a leader", |it| it.leader().is_some())
     });
-}
-
-/// Such a successor says just what a staging cluster does that has strayed to a member's address.
-#[test]
-#[should_panic(expected = "a second cluster has committed")]
-fn an_old_majority_stays_halted_for_a_successor_with_other_names_and_addresses() {
-    heals(&Plan::plain(Strict, 5), |world| meet_a_moved_successor_once(world, false));
 }
 
 /// A member that had really been added again could show the signature of one that this node knows.

@@ -127,6 +127,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::TrustForgottenTerms => old_disks::a_witness_halts_beyond_the_terms_that_the_leader_remembers,
         Mutant::TrustLossesOfLog => old_disks::a_state_that_is_ahead_of_an_old_log_makes_a_seed_that_reports_its_void_entries,
         Mutant::ReplayUnconfirmed => old_disks::an_old_copy_that_catches_up_with_a_deposed_leader_shows_no_older_state,
+        Mutant::TrustRepeatedTerm => old_disks::a_witness_halts_although_the_others_have_repeated_its_term,
         Mutant::NoLinks => forks::a_fork_is_found_although_it_ends_in_the_same_write,
         Mutant::AppendToFork => forks::the_holder_of_a_first_entry_halts_under_a_leader_that_was_elected_with_the_second,
         Mutant::CountForkedVote => forks::followers_that_have_stored_a_fork_are_not_elected_by_those_that_hold_the_sales,

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use tidemark_core::PeerMessage;
+use tidemark_core::{Operation, PeerMessage};
 use tidemark_disk::Restore;
 use tidemark_log::Mode::Strict;
 use tidemark_mutant::Mutant;
@@ -14,12 +14,14 @@ use super::recovery::new_cluster;
 use super::scenario::{A_WHILE, CAUGHT, is_append};
 use super::undetectable::witness_returns_after;
 use crate::agenda::TICK;
+use crate::checks::votes::VoteChecker;
 use crate::clients::RequestKind;
 use crate::disks::DiskFault;
 use crate::faults::{Fault, STANDSTILL, Stop};
 use crate::network::Packet;
 use crate::plan::Plan;
-use crate::violation::Promise;
+use crate::recovery::adopt;
+use crate::violation::{Promise, require};
 use crate::world::Event;
 
 fn kind(message: &PeerMessage) -> Option<MessageKind> {
@@ -114,6 +116,51 @@ pub fn a_witness_halts_beyond_the_terms_that_the_leader_remembers() {
         );
         CAUGHT.with_borrow_mut(|caught| caught.push(Mutant::TrustForgottenTerms));
     }
+}
+
+/// Two of three are rolled back to before an election, and win that term again. They go past the
+/// witness's last commit, trim their logs, and restart more often than a disk remembers.
+#[test]
+pub fn a_witness_halts_although_the_others_have_repeated_its_term() {
+    let plan = Plan { retain_bytes: 0, snapshot_entries: 8, ..Plan::plain(Strict, 3) };
+    catches(Mutant::TrustRepeatedTerm, Promise::Durability, &plan, |world| {
+        let [first, second, witness] = world.come_to_rest::<3>()?;
+        let (old, snapshot) = ([first, second], world.history.last_committed());
+        world.back_up(&old)?;
+        world.call(first, Operation::MoveLeader(world.node(second).identity().disk));
+        world.until("the second leads", |it| it.node(second).may_evaluate())?;
+        world.write(second, 3)?;
+        world.run_for(A_WHILE)?;
+        let sold = world.last(witness);
+        world.isolate(&[witness]);
+        world.run_for(A_WHILE)?;
+        world.roll_back_unspared(&old)?;
+        world.history.forget_after(snapshot);
+        world.calls.forget_revisions();
+        world.votes = VoteChecker::default();
+        world.machines[witness].was_restored = true;
+        // Only the second campaigns, so no term is used up.
+        world
+            .network
+            .drop_if(move |from, _, it| from == first && kind(it) == Some(MessageKind::PreVote));
+        old.iter().try_for_each(|&machine| adopt(world, machine))?;
+        world.run_for(A_WHILE)?;
+        world.write(second, 60)?;
+        assert_eq!(world.node(second).term(), sold.term);
+        for _ in 0..34 {
+            world.restart(&old, Stop::Kill, &[])?;
+            world.until("it leads again", |it| it.node(second).may_evaluate())?;
+        }
+        world.network.remove_filter();
+        world.write(second, 60)?;
+        world.run_for(A_WHILE)?;
+        assert!(world.node(second).progress().trimmed > sold.index);
+        world.isolate_only(&[]);
+        world.run_for(2 * A_WHILE)?;
+        let has_halted = world.node(witness).identity().halt.is_some();
+        require!(has_halted, Durability, "the witness gives up the only copy in silence");
+        Ok(())
+    });
 }
 
 #[test]

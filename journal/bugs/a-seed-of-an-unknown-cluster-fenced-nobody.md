@@ -1,0 +1,13 @@
+# A seed of an unknown cluster fenced nobody
+
+**Case.** `an_old_majority_halts_for_a_seed_that_has_lost_its_log_and_its_membership`, an end-to-end test.
+
+**How it showed.** A cluster was recovered from a disk that had lost both its log and the table with its membership. The old majority returned, reached the new cluster, and sold its slots again.
+
+**Cause.** Such a seed was given a random root, so it was nobody's successor.
+
+**Fix.** It has a reserved root, which stands for any. The preview of `recover` says so.
+
+**Test.** The case above, which was an expected failure.
+
+**Cost.** Such a cluster also halts an unrelated one, if it answers at a member's address. `recover --resume` lifts that.

@@ -1,0 +1,13 @@
+# Two old disks lost a write although its third holder was up
+
+**Case.** The simulator's `two_rolled_back_disks_lose_no_write_while_its_third_holder_is_up`.
+
+**How it showed.** The power failed, and two of a write's three holders booted on older snapshots. All five nodes returned, and four of them elected a leader without the write.
+
+**Cause.** The third holder had not yet saved what it had witnessed, so it could expose neither. Nobody looked at its longer log.
+
+**Fix.** A candidate that needs unconfirmed voters does not win while a voter answers with a longer log, unless that voter's log hangs.
+
+**Tests.** That scenario, and the model's `two_old_disks_lose_no_write_while_every_node_answers`. Both fail with the mutant `IgnoreLongerVoter`.
+
+**Cost.** After a power cut, an election can need another try. If the voter with the longest log reaches the best other candidate, and too few of the rest, nobody is elected until that link is mended or cut.
