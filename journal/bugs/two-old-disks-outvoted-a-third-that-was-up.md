@@ -6,8 +6,9 @@
 
 **Cause.** The third holder had not yet saved what it had witnessed, so it could expose neither. Nobody looked at its longer log.
 
-**Fix.** A candidate that needs unconfirmed voters does not win while a voter answers with a longer log, unless that voter's log hangs.
+**Fix.** A candidate that needs unconfirmed voters first gives a voter that answers with a longer log about 10 s to win. A first version waited for ever, and a reviewer stopped
+a connected quorum with it (`a_longer_log_that_cannot_win_holds_up_an_election_only_for_a_while`).
 
 **Tests.** That scenario, and the model's `two_old_disks_lose_no_write_while_every_node_answers`. Both fail with the mutant `IgnoreLongerVoter`.
 
-**Cost.** After a power cut, an election can need another try. If the voter with the longest log reaches the best other candidate, and too few of the rest, nobody is elected until that link is mended or cut.
+**Cost.** After a power cut, an election can need another try. It takes 10 s longer if the voter with the longest log reaches the best other candidate, and too few of the rest.

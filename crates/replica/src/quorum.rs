@@ -114,20 +114,6 @@ pub(crate) fn awaited_third(cx: &Context) -> Option<&Member> {
     promoted.find(|it| ours.voters().count() == 2 && !holds_no_more(it))
 }
 
-/// A candidate that needs unconfirmed voters gives way to any voter that answers with a longer log.
-/// `voices` are those of its election.
-///
-/// A, B and C commit entry 10. The power fails, and B and C both boot on older snapshots. That is one
-/// more than a quorum allows for, but A is up, and can win the election itself.
-pub(crate) fn awaits_longer_log(cx: &Context, voices: &[Voice]) -> bool {
-    mutant!(IgnoreLongerVoter => return false);
-    let confirmed = voices.iter().filter(|it| **it == Voice::Confirmed).count();
-    let is_longer = |voter: &Member| {
-        cx.status_of(voter).is_some_and(|status| status.last > cx.last() && !status.is_log_stuck)
-    };
-    confirmed < cx.membership().majority() && cx.membership().voters().any(is_longer)
-}
-
 /// How a voter would count if it were asked now, going by its status.
 pub(crate) fn expected_voice(cx: &Context, voter: &Member) -> Voice {
     match cx.status_of(voter) {

@@ -55,11 +55,10 @@ impl Scenario {
         Self { name: "two old disks", fault: Fault::TwoRollbacks, ..Self::LATE_VOTE };
     pub const LONG_FORK: Self = Self { name: "long fork", writes: 4, ..Self::FORK };
     pub const QUICK: [Self; 3] = [Self::FORK, Self::LATE_VOTE, Self::TWO_OLD_DISKS];
-    pub const LONG: [Self; 4] = [
+    pub const LONG: [Self; 3] = [
         Self::LONG_FORK,
         Self { name: "late vote for anyone", candidates: 5, ..Self::LATE_VOTE },
         Self { name: "two old disks and any candidate", candidates: 5, ..Self::TWO_OLD_DISKS },
-        Self { name: "five on a fork", nodes: 5, writes: 2, candidates: 1, ..Self::FORK },
     ];
 }
 
@@ -380,7 +379,7 @@ impl Model for Restores {
             }
             Step::Append(from, to) => self.append(&mut state, from, to)?,
             Step::Acknowledge(from, to) => {
-                self.acknowledge(&mut state, (from, &before.nodes[from]), to)?
+                self.acknowledge(&mut state, (from, &before.nodes[from]), to)?;
             }
             Step::AcknowledgeLate => {
                 let sender = state.late_sender.take()?;

@@ -33,7 +33,8 @@ use crate::doubt::Doubt;
 use crate::ids::DiskId;
 use crate::membership::Member;
 use crate::message::{Content, RaftMessage, position};
-use crate::quorum::{Voice, awaited_third, awaits_longer_log};
+use crate::quorum::{Voice, awaited_third, expected_voice, is_quorum};
+use crate::status::PeerStatus;
 
 /// On disks so slow that a vote outlasts the timeout, each failure doubles it, up to this often.
 const BACKOFFS_MAX: u32 = 4;
@@ -44,6 +45,9 @@ const FIRST_TIMEOUT_TICKS: u64 = ELECTION_TICKS + 1;
 const RETRY_TICKS: u64 = 3;
 /// How much longer a node waits if another voter would make a better leader.
 const EXTRA_DELAY_TICKS: u64 = 2 * ELECTION_TICKS;
+
+/// How long a voter with a longer log is given to win: about 10 s by default.
+const OUTRANKED_TICKS_MAX: u64 = 32 * ELECTION_TICKS;
 
 /// A vote for this node that raft-rs has not seen yet.
 struct Grant {
@@ -77,6 +81,8 @@ pub(crate) struct Election {
     won_in_doubt: bool,
     /// Whether this node has abdicated, and has followed no leader since.
     has_abdicated: bool,
+    /// For how long it has had no leader, and has heard of a longer log.
+    outranked_ticks: u64,
 }
 
 impl Election {
@@ -91,6 +97,7 @@ impl Election {
             rival: None,
             won_in_doubt: false,
             has_abdicated: false,
+            outranked_ticks: 0,
         }
     }
 
@@ -110,6 +117,11 @@ impl Election {
         if cx.raft.leader().is_some() {
             self.note_leader(rng);
         }
+        // While the voters are too few to elect anybody, the longer log has had no chance.
+        let is_outranked = cx.raft.leader().is_none()
+            && hears_longer_log(cx)
+            && is_quorum(cx.membership().voters().map(|voter| expected_voice(cx, voter)));
+        self.outranked_ticks = if is_outranked { self.outranked_ticks + 1 } else { 0 };
         // Time spent on our own disk is not the others' silence.
         if !cx.durability.is_saving() {
             cx.raft.set_silent_ticks(cx.raft.silent_ticks() + 1);
@@ -356,10 +368,22 @@ impl Election {
         if voices.contains(&Voice::Unconfirmed) && awaited_third(cx).is_some() {
             return Outcome::NotWon;
         }
-        if awaits_longer_log(cx, &voices) {
+        if self.awaits_longer_log(cx, &voices) {
             return Outcome::NotWon;
         }
         judge(cx.mode(), cx.last(), &ballots, &voices)
+    }
+
+    /// A candidate that needs unconfirmed voters first leaves a voter with a longer log time to win.
+    ///
+    /// A, B and C commit entry 10. The power fails, and B and C both boot on older snapshots. That is
+    /// one more than a quorum allows for, but A is up. If A does not win, it is as good as away.
+    fn awaits_longer_log(&self, cx: &Context, voices: &[Voice]) -> bool {
+        mutant!(IgnoreLongerVoter => return false);
+        let confirmed = voices.iter().filter(|it| **it == Voice::Confirmed).count();
+        confirmed < cx.membership().majority()
+            && hears_longer_log(cx)
+            && self.outranked_ticks < OUTRANKED_TICKS_MAX
     }
 
     /// `granted` is the doubt with which that voter has granted its vote, if it has.
@@ -386,6 +410,11 @@ impl Election {
             None => Ballot::Missing,
         }
     }
+}
+
+fn hears_longer_log(cx: &Context) -> bool {
+    let is_longer = |status: &PeerStatus| status.last > cx.last() && !status.is_log_stuck;
+    cx.membership().voters().any(|voter| cx.status_of(voter).is_some_and(is_longer))
 }
 
 /// Answers a candidate's recount, if this node has voted for it.

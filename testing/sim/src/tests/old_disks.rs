@@ -11,13 +11,14 @@ use tidemark_replica::MessageKind;
 
 use super::doubt::{catches, lazy};
 use super::recovery::new_cluster;
-use super::scenario::{A_WHILE, CAUGHT, is_append};
+use super::scenario::{A_WHILE, CAUGHT, LONG, heals, is_append};
 use super::undetectable::witness_returns_after;
 use crate::agenda::TICK;
 use crate::checks::votes::VoteChecker;
 use crate::clients::RequestKind;
 use crate::disks::DiskFault;
 use crate::faults::{Fault, STANDSTILL, Stop};
+use crate::machine::MachineSet;
 use crate::network::Packet;
 use crate::plan::Plan;
 use crate::recovery::adopt;
@@ -92,6 +93,29 @@ pub fn two_rolled_back_disks_lose_no_write_while_its_third_holder_is_up() {
         world.restart(&[leader, behind[0], behind[1]], Stop::PowerLoss, &[])?;
         world.roll_back_unspared(&[first, second])?;
         world.run_for(2 * A_WHILE)
+    });
+}
+
+/// The old leader has the longest log, and reaches only the one voter that the other three could elect.
+#[test]
+fn a_longer_log_that_cannot_win_holds_up_an_election_only_for_a_while() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let all @ [longest, _, rest @ ..] = world.come_to_rest::<5>()?;
+        world.isolate(&rest);
+        world.request(longest, RequestKind::Put);
+        world.run_for(3 * TICK)?;
+        world.isolate(&[longest]);
+        world.request(longest, RequestKind::Put);
+        world.run_for(3 * TICK)?;
+        world.switch_off(&all)?;
+        world.isolate_only(&[]);
+        let (one, three) = (MachineSet::of([longest]), MachineSet::of(rest));
+        world.network.cut(one, three, LONG);
+        world.network.cut(three, one, LONG);
+        world.restart(&all, Stop::PowerLoss, &[])?;
+        world.run_for(10 * A_WHILE)?;
+        require!(world.leader().is_some(), Liveness, "no leader{}", world.cluster().describe());
+        Ok(())
     });
 }
 
