@@ -227,6 +227,12 @@ impl ReadableState {
         &self.lost_values
     }
 
+    /// Whether the log, or what was [supplied](Self::supply_from), has values that its own files lack. Only
+    /// [`replace_state`] keeps those.
+    pub fn has_values_elsewhere(&self) -> bool {
+        self.lost_values.len() < self.blobs.lacking().len()
+    }
+
     /// The spans in which rows could not be read, now or by an earlier rescue, in order.
     pub fn missing_spans(&self) -> Vec<KeySpan> {
         self.all_gaps().iter().filter_map(KeySpan::of_rows_in).collect()

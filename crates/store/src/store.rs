@@ -187,6 +187,11 @@ impl Store {
 
     /// Lets the state link sealed segments of `log` as blob files, instead of copying their values.
     pub fn share_segments_of(&self, log: Reader) {
+        // If the log has the last entry that was applied, its earlier ones are those that were applied too.
+        let Position { term, index } = self.progress().position;
+        if log.term(index) == Some(term) {
+            self.note_committed(index);
+        }
         self.factory.context.log.get_or_init(|| log);
     }
 

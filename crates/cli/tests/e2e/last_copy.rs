@@ -3,18 +3,20 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::ops::ControlFlow;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
 use tidemark_log::{Log, RealDisk};
+use tidemark_store::{Answered, Peers, Store, StoreConfig, ValueReply, ValueRequest, Waiter};
 
 use crate::backup::back_up;
 use crate::catch_up::{SHORT_LOG, trim_past};
 use crate::cluster::Cluster;
 use crate::node::Node;
-use crate::program::{assert_says, copy, tidemark};
+use crate::program::{assert_says, copy, eventually, tidemark};
 use crate::recover::number_after;
 use crate::repair::state_files;
 use crate::sales::{owner, sell, try_to_sell};
@@ -606,4 +608,56 @@ async fn a_rescued_backup_takes_a_damaged_value_from_its_base_or_from_an_earlier
         let has_it = !files_with(backup, &old.acknowledged["key/000305"].1).is_empty();
         assert_eq!(has_it, !flags.is_empty(), "{flags}");
     }
+}
+
+/// A stopped node that has lost the slots of ten values, and has all of them in its log.
+async fn survivor_without_slots() -> Cluster {
+    let mut old = Cluster::start(1, "--segment-size 2MiB --log-retain 1GiB").await;
+    old.write(20, 1000).await;
+    old.nodes[0].stop().await;
+    let slots = state_files(&old.nodes[0], "slots").remove(0);
+    fs::File::options().write(true).open(slots).unwrap().set_len(10 * 28).unwrap();
+    old
+}
+
+#[tokio::test]
+async fn a_node_serves_the_values_whose_slots_it_has_lost_from_its_log() {
+    let mut old = survivor_without_slots().await;
+    old.start_all().await;
+    old.nodes[0].await_message("has been rewritten").await;
+    assert_eq!(old.nodes[0].status().await.lost_values, 0);
+    old.assert_nothing_is_lost().await;
+}
+
+struct NoPeers;
+
+impl Peers for NoPeers {
+    fn ask(
+        &self,
+        _: &ValueRequest,
+        _: Waiter,
+        _: &mut dyn FnMut(ValueReply) -> ControlFlow<()>,
+    ) -> Answered {
+        Answered::ByAll
+    }
+}
+
+#[tokio::test]
+async fn a_recovery_keeps_the_values_that_the_node_has_called_lost_and_its_log_has() {
+    let old = survivor_without_slots().await;
+    // Without its log, the state gives those values up, as earlier builds did.
+    let state = old.nodes[0].data_dir.join("state");
+    let store = Store::open(&state, StoreConfig::small(), Arc::new(|_| true)).unwrap();
+    store.repair_from(Arc::new(NoPeers));
+    eventually("the rewrite", async || {
+        store.poll().unwrap();
+        let damage = store.damage();
+        if (damage.lost_values, damage.damaged_files) == (10, 0) { Ok(()) } else { Err(damage) }
+    })
+    .await;
+    drop(store);
+
+    let mut new = with_copy_of(&old).await;
+    let preview = make_seed(&new.nodes[0]).await;
+    assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0]);
 }

@@ -99,7 +99,8 @@ impl Remains {
             let state = ReadableState::read(&path, &readers, on_bytes)?;
             faults.extend_from_slice(state.faults());
             if !is_foreign(&state, clusters)? {
-                let is_usable_as_it_is = is_live && state.faults().is_empty();
+                let is_usable_as_it_is =
+                    is_live && state.faults().is_empty() && !state.has_values_elsewhere();
                 candidates.push(Self {
                     is_usable_as_it_is,
                     ..Self::of(Some(state), log, emptied, on_bytes)?

@@ -3,7 +3,6 @@
 use std::cell::LazyCell;
 use std::ops::{Deref, RangeInclusive};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Acquire;
 
 use bytes::Bytes;
 use tidemark_kv::ValueId;
@@ -13,7 +12,7 @@ use super::catalog::{BlobCatalog, Location};
 use super::damage::Fate;
 use super::file::{BlobFile, BlobRead};
 use super::kept::KeptValues;
-use super::logged::value_in;
+use super::logged::logged_value;
 use super::peers::{Holding, SLOTS_MAX, SlotList, ValueReply, ValueRequest};
 use super::salvage::{OwnCopy, Salvage, SalvagedSlots};
 use super::slot::Slot;
@@ -73,11 +72,7 @@ impl<T: BlobTombstones> Donor<'_, T> {
     /// A and B have a value corrupt. C waits for their state, and has the only good copy in its log. If A
     /// took the value for lost, C would install A's state without it, and then drop its log.
     fn unapplied_value(&self, (id, len): (ValueId, u32), kept: &KeptValues<'_>) -> Holding<Bytes> {
-        let context = self.catalog.context();
-        // This is read first, since an entry that is not committed may be replaced at any moment.
-        let is_committed = id.index.0 <= context.committed.load(Acquire);
-        match context.log.get().map_or(Holding::Lacking, |log| value_in(log, id, len)) {
-            Holding::Unconfirmed(value) if is_committed => Holding::Intact(value),
+        match logged_value(self.catalog.context(), id, len) {
             Holding::Lacking => kept.get(id, len),
             holding => holding,
         }
@@ -103,18 +98,27 @@ impl<T: BlobTombstones> Donor<'_, T> {
 
         let salvage = Salvage::open(self.catalog, file)?;
         let table = salvage.slot_table()?;
-        let holding = |&(id, len): &(ValueId, u32)| match table.find(id) {
-            Some(slot) if slot.len == len => Ok(match salvage.own_copy(slot)? {
-                OwnCopy::Intact(value) => Holding::Intact(value),
-                own => match kept.matching(slot) {
-                    Holding::Lacking if matches!(own, OwnCopy::Unreadable) => Holding::Unreadable,
-                    Holding::Lacking => self.lacking(id),
-                    holding => holding,
-                },
-            }),
-            None if table.is_sound => Ok(Holding::Collected),
-            _ if table.has_unreadable_part => Ok(Holding::Unreadable),
-            _ => Ok(self.lacking(id)),
+        let holding = |&(id, len): &(ValueId, u32)| {
+            let slot = table.find(id).filter(|slot| slot.len == len);
+            let own = match slot {
+                None if table.is_sound && table.find(id).is_none() => {
+                    return Ok(Holding::Collected);
+                }
+                Some(slot) if table.is_sound && slot.has_check() => salvage.own_copy(slot)?,
+                _ => salvage.own_copy_of(slot, id, len)?,
+            };
+            let may_have_it = match own {
+                OwnCopy::Intact(value) => return Ok(Holding::Intact(value)),
+                OwnCopy::Unreadable => true,
+                OwnCopy::Corrupt(_) | OwnCopy::Absent => {
+                    slot.is_none() && table.has_unreadable_part
+                }
+            };
+            Ok(match slot.map_or(Holding::Lacking, |slot| kept.matching(slot)) {
+                Holding::Lacking if may_have_it => Holding::Unreadable,
+                Holding::Lacking => self.lacking(id),
+                holding => holding,
+            })
         };
         wanted.iter().map(holding).collect()
     }
@@ -164,7 +168,11 @@ impl<T: BlobTombstones> Donor<'_, T> {
         let ids = &self.clip(ids);
         // A blob moves from a buffer to a file, and its tombstone outlasts it. Reading them in this
         // order therefore misses neither.
-        let tombstones = self.tombstones.scan(ids.start().index, ids.end().index)?;
+        let tombstones = match self.tombstones.scan(ids.start().index, ids.end().index) {
+            // This node too waits for a state.
+            Err(_) if self.tombstones.has_failed() => return Ok(Holding::Lacking),
+            scanned => scanned?,
+        };
         let buffers = self.catalog.buffers();
         let files = self.catalog.files();
         if self.catalog.collected() > horizon {

@@ -1,17 +1,26 @@
 //! Finds a value in the entries of a log.
 
+use std::sync::atomic::Ordering::Acquire;
+
 use bytes::Bytes;
 use tidemark_kv::{Effects, ValueId};
-use tidemark_log::{Entry, Reader};
+use tidemark_log::Entry;
 
+use super::context::BlobContext;
 use super::peers::Holding;
 
 /// Tells a value from others that have its id and length.
 pub(super) type IsWanted<'a> = &'a dyn Fn(&[u8]) -> bool;
 
-/// What `log` has of the value with this id and length. Its entry may not be committed.
-pub(super) fn value_in(log: &Reader, id: ValueId, len: u32) -> Holding<Bytes> {
-    value_among(log.entries(id.index, id.index, 0), (id, len), &|_| true)
+/// What the node's log has of the value with this id and length. It is intact if its entry is committed.
+pub(super) fn logged_value(context: &BlobContext, id: ValueId, len: u32) -> Holding<Bytes> {
+    // This is read first, since an entry that is not committed may be replaced at any moment.
+    let is_committed = id.index.0 <= context.committed.load(Acquire);
+    let Some(log) = context.log.get() else { return Holding::Lacking };
+    match value_among(log.entries(id.index, id.index, 0), (id, len), &|_| true) {
+        Holding::Unconfirmed(value) if is_committed => Holding::Intact(value),
+        holding => holding,
+    }
 }
 
 /// Of several entries at one index, that of the latest term is the likeliest to have committed.

@@ -192,16 +192,18 @@ impl Repair<'_> {
         let mut values = Vec::new();
         for it in wanted {
             let missing = |fate, corrupt| Err(Missing { fate, corrupt });
-            values.push(match it.slot.map(|slot| salvage.own_copy(slot)).transpose()? {
-                Some(OwnCopy::Intact(value)) => Ok(value),
-                Some(OwnCopy::Unreadable) => missing(Fate::Pending, None),
+            let copy = match it.sound_slot() {
+                Some(slot) => salvage.own_copy(slot)?,
+                None => salvage.own_copy_of(it.slot, it.id, it.len)?,
+            };
+            values.push(match copy {
+                OwnCopy::Intact(value) => Ok(value),
+                OwnCopy::Unreadable => missing(Fate::Pending, None),
                 _ if it.may_have_slot => missing(Fate::Pending, None),
-                Some(OwnCopy::Corrupt(bytes)) => missing(Fate::Lost, Some(bytes)),
-                Some(OwnCopy::Absent) if it.sound_slot().is_some() => missing(Fate::Lost, None),
+                OwnCopy::Corrupt(bytes) => missing(Fate::Lost, Some(bytes)),
+                OwnCopy::Absent if it.sound_slot().is_some() => missing(Fate::Lost, None),
                 // Without its slot, nothing shows which bytes are its own.
-                Some(OwnCopy::Absent) | None => {
-                    missing(Fate::Lost, Some(vec![0; it.len as usize].into()))
-                }
+                OwnCopy::Absent => missing(Fate::Lost, Some(vec![0; it.len as usize].into())),
             });
         }
         let bad: Vec<_> = (0..wanted.len()).filter(|at| values[*at].is_err()).collect();

@@ -13,7 +13,7 @@ use super::buffer::is_blob;
 use super::catalog::BlobCatalog;
 use super::damage::Fate;
 use super::file::BlobFile;
-use super::logged::value_in;
+use super::logged::logged_value;
 use super::peers::Holding;
 use super::slot::{Slot, id_after, id_before};
 use crate::checksum::crc32c;
@@ -203,13 +203,37 @@ impl<'a> Salvage<'a> {
             _ => self.note_damaged(),
         }
         // The log has a copy of its own if it still holds the entry, and does not share that segment.
-        let log = self.catalog.context().log.get();
-        Ok(match log.map(|log| value_in(log, slot.id, slot.len)) {
-            Some(Holding::Unconfirmed(value)) if slot.matches(&value) => {
+        Ok(match logged_value(self.catalog.context(), slot.id, slot.len) {
+            Holding::Intact(value) | Holding::Unconfirmed(value) if slot.matches(&value) => {
                 self.note_damaged();
                 OwnCopy::Intact(value)
             }
-            Some(Holding::Unreadable) => OwnCopy::Unreadable,
+            Holding::Unreadable => OwnCopy::Unreadable,
+            _ => copy,
+        })
+    }
+
+    /// Like [`Self::own_copy`], for a value whose slot is gone, or may be wrong.
+    ///
+    /// A committed entry needs no slot to vouch for it. Otherwise one flipped bit in a slot would make a node
+    /// give up a value that is in its log.
+    pub fn own_copy_of(
+        &self,
+        slot: Option<Slot>,
+        id: ValueId,
+        len: u32,
+    ) -> Result<OwnCopy, StoreError> {
+        let copy = slot.map_or(Ok(OwnCopy::Absent), |slot| self.own_copy(slot))?;
+        if let OwnCopy::Intact(_) = copy {
+            return Ok(copy);
+        }
+        Ok(match logged_value(self.catalog.context(), id, len) {
+            Holding::Intact(value) => {
+                self.note_damaged();
+                OwnCopy::Intact(value)
+            }
+            // The entry will soon be committed, or replaced.
+            Holding::Unconfirmed(_) | Holding::Unreadable => OwnCopy::Unreadable,
             _ => copy,
         })
     }

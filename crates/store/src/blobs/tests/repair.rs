@@ -4,6 +4,7 @@
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Release;
 
 use bytes::Bytes;
 use fastrand::Rng;
@@ -365,6 +366,23 @@ fn a_slot_that_is_damaged_on_every_member_costs_only_its_own_value() {
     }
     let aside = tidemark_disk::Disk::list(&cluster.node(0).disk, Path::new("/state/aside"));
     assert_eq!(aside.unwrap().len(), 2);
+}
+
+/// The log needs no slot to vouch for a value, once its entry is known to be committed.
+#[test]
+fn a_value_whose_slot_every_member_has_lost_is_taken_from_a_members_log() {
+    for (holder, byte) in [(0, 0), (0, 20), (2, 0), (2, 20)] {
+        let cluster = Cluster::filled();
+        let log = write_log(&cluster.node(holder).disk, &cluster.model.log, 64 << 10);
+        cluster.node(holder).blobs.context().log.get_or_init(|| log.reader());
+        (0..NODES).for_each(|node| cluster.node(node).corrupt_slot(value(3), byte));
+        assert_eq!(cluster.node(0).refused(), [value(3)]);
+        assert_eq!(cluster.node(0).collect().lost_values, 0, "{holder}, {byte}");
+
+        cluster.node(holder).blobs.context().committed.store(20, Release);
+        assert_eq!(cluster.node(0).refused(), []);
+        cluster.assert_repairs(0);
+    }
 }
 
 #[test]

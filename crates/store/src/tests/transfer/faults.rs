@@ -403,6 +403,31 @@ fn the_only_donor_repairs_a_slot_although_the_others_have_failed_and_are_behind(
     cluster.install(0, &cluster.wire(&[1]));
 }
 
+/// Node 0 cannot read its tombstones, and so can list nothing.
+#[test]
+fn the_only_donor_repairs_a_slot_although_the_others_have_failed_and_are_level() {
+    let cluster = Cluster::with_keys(400, 0..2);
+    cluster.put(0..3, 0..2);
+    cluster.restart(0);
+    cluster.nodes[0].files("/db-", ".sst").iter().for_each(|table| try_flip(table, 30));
+    assert!(!cluster.nodes[0].scrub());
+    flip(&cluster.nodes[1].files("/db-", ".slots")[0], 7 * 28 + 20);
+    cluster.install(0, &cluster.wire(&[1]));
+}
+
+#[test]
+fn the_only_donor_repairs_a_slot_from_states_that_do_not_open() {
+    let cluster = Cluster::with_keys(20, 0..NODES);
+    for node in [0, 2, 3] {
+        cluster.stop(node);
+        flip(&cluster.nodes[node].files("/db-", "CURRENT")[0], 0);
+        assert!(!cluster.start(node));
+    }
+    flip(&cluster.nodes[1].files("/db-", ".slots")[0], 7 * 28 + 20);
+    cluster.install(0, &cluster.wire(&[1]));
+    assert_eq!(cluster.unreadable(1), []);
+}
+
 #[test]
 fn the_last_copy_of_a_value_is_supplied_from_a_state_whose_list_is_damaged() {
     for is_set_aside in [false, true] {
