@@ -126,9 +126,20 @@ impl StoreError {
 
     /// RocksDB's C interface reports no error numbers, so this has to match on the message.
     pub(crate) fn rocks(path: &Path, error: &rust_rocksdb::Error) -> Self {
-        let (path, detail) = (path.to_owned(), error.to_string());
+        Self::of_rocks(path.to_owned(), &error.kind(), error.to_string())
+    }
+
+    fn of_rocks(path: PathBuf, kind: &ErrorKind, detail: String) -> Self {
         let says = |text| detail.contains(text);
-        match error.kind() {
+        match kind {
+            // RocksDB says so whenever it fails to open `CURRENT` or the MANIFEST, which we have just read.
+            _ if says("Direct I/O is not supported") || says("incompatible with filesystem") => {
+                Self::Io { path, detail }
+            }
+            // It reads its `OPTIONS` file back after writing it.
+            _ if says("Unable to persist Options") && says("Input/output error") => {
+                Self::Io { path, detail }
+            }
             // Our options never change, so a complaint about a format also means corruption.
             ErrorKind::Corruption
             | ErrorKind::NotFound
@@ -198,6 +209,11 @@ pub(crate) fn unless_bad<T>(outcome: io::Result<T>, path: &Path) -> Result<Optio
     }
 }
 
+/// Tries a read again if it fails. A rescue gives up what it cannot read, which one passing error must not cause.
+pub(crate) fn twice<T, E>(mut read: impl FnMut() -> Result<T, E>) -> Result<T, E> {
+    read().or_else(|_| read())
+}
+
 /// Turns an error of the system or of RocksDB into a [`StoreError`] that names a path.
 pub(crate) trait At<T> {
     fn at(self, path: &Path) -> Result<T, StoreError>;
@@ -212,5 +228,24 @@ impl<T> At<T> for io::Result<T> {
 impl<T> At<T> for Result<T, rust_rocksdb::Error> {
     fn at(self, path: &Path) -> Result<T, StoreError> {
         self.map_err(|error| StoreError::rocks(path, &error))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failed_open_that_rocksdb_blames_on_its_options_is_no_damage() {
+        for said in [
+            "Direct I/O is not supported by the specified DB.",
+            "Found options incompatible with filesystem: IO error: Too many open files",
+            "Unable to persist Options file: While reading file sequentially: OPTIONS-9.dbtmp: Input/output error",
+        ] {
+            let detail = format!("Invalid argument: {said}");
+            assert!(
+                !StoreError::of_rocks("db".into(), &ErrorKind::InvalidArgument, detail).is_damage()
+            );
+        }
     }
 }

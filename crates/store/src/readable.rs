@@ -28,7 +28,7 @@ use crate::config::StoreConfig;
 use crate::database::{ReadOnlyDatabase, create_empty, create_rows, open_rows};
 use crate::directory::StateDirectory;
 use crate::durable;
-use crate::error::{At, StoreError};
+use crate::error::{At, StoreError, twice};
 use crate::format::write_format_file;
 use crate::renumbering::Renumbering;
 use crate::rocks::layout::{self, BLOB_TOMBSTONE, Batch, Gap, ROW};
@@ -416,7 +416,7 @@ fn fill_gaps_from(
     let (mut next, mut changes, mut has_skipped) =
         (log.terms().base().index + 1, BTreeMap::new(), false);
     while next <= applied && !spans.is_empty() {
-        let entries = match log.entries(next, applied, LOG_BYTES_MAX) {
+        let entries = match twice(|| log.entries(next, applied, LOG_BYTES_MAX)) {
             Ok(entries) => entries,
             Err(tidemark_log::Error::Damaged { through, .. }) => {
                 (next, has_skipped) = (through + 1, true);

@@ -8,6 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use etcd_client::{GetOptions, KeyValue};
 use futures_util::{StreamExt, stream};
 use tidemark_log::{Log, RealDisk};
 use tidemark_store::{Answered, Peers, Store, StoreConfig, ValueReply, ValueRequest, Waiter};
@@ -658,6 +659,46 @@ async fn a_recovery_keeps_the_values_that_the_node_has_called_lost_and_its_log_h
     drop(store);
 
     let mut new = with_copy_of(&old).await;
+    let preview = make_seed(&new.nodes[0]).await;
+    assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0]);
+}
+
+/// The two have the same terms at the same indexes, and the log no longer says which cluster it is of.
+#[tokio::test]
+async fn a_recovery_joins_no_state_to_the_log_of_another_cluster() {
+    let (mut other, mut old) = (Cluster::start(1, "").await, Cluster::start(1, "").await);
+    for (cluster, count) in [(&mut other, 5), (&mut old, 10)] {
+        cluster.write(count, 100).await;
+        cluster.nodes[0].stop().await;
+    }
+    let mut new = with_copy_of(&old).await;
+    let dir = new.nodes[0].data_dir.clone();
+    fs::remove_dir_all(dir.join("state")).unwrap();
+    copy(&other.nodes[0].data_dir.join("state"), &dir.join("state")).await;
+    for name in ["log/meta.a", "log/meta.b"] {
+        fs::remove_file(dir.join(name)).unwrap();
+    }
+    make_seed(&new.nodes[0]).await;
+    new.start_new("").await;
+    let mut client = new.nodes[0].connect().await;
+    let got = client.get("key/", Some(GetOptions::new().with_prefix())).await.unwrap();
+    let is_all_of = |it: &Cluster| {
+        got.kvs().iter().map(KeyValue::value).eq(it.acknowledged.values().map(|it| &it.1[..]))
+    };
+    assert!(is_all_of(&old) || is_all_of(&other), "the ledgers are mixed");
+}
+
+/// Reading a directory fails, as reading a bad sector does.
+#[tokio::test]
+async fn a_recovery_says_how_to_get_past_a_vote_that_cannot_be_read() {
+    let old = survivor().await;
+    let mut new = with_copy_of(&old).await;
+    let [one, other] = ["log/meta.a", "log/meta.b"].map(|it| new.nodes[0].data_dir.join(it));
+    flip_a_bit(&other, 20);
+    fs::remove_file(&one).unwrap();
+    fs::create_dir_all(one.join("so that it is not empty")).unwrap();
+    assert_says(&new.nodes[0].recover("").await.unwrap_err(), "move that file out");
+    fs::remove_dir_all(one).unwrap();
     let preview = make_seed(&new.nodes[0]).await;
     assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0]);
 }

@@ -75,6 +75,14 @@ impl Recovery {
         // Examining a log creates its directory.
         let found = match log.0.dir.try_exists()?.then(|| log.examine()) {
             None | Some(Err(tidemark_log::Error::MetaLost { .. })) => None,
+            Some(Err(tidemark_log::Error::Io { action: "read", path, cause }))
+                if path.extension().is_some_and(|it| it == "a" || it == "b") =>
+            {
+                return Err(refused(&format!(
+                    "cannot read {}: {cause}. If that lasts, move that file out of its directory, and run this again",
+                    path.display()
+                )));
+            }
             Some(found) => Some(found?),
         };
         let identity = found.as_ref().map(identity_in).transpose()?.flatten();

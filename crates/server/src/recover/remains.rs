@@ -156,7 +156,8 @@ impl Remains {
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<(), NodeError> {
         let mut lost_keys: BTreeSet<_> = self.lost_values.iter().map(|it| it.key.clone()).collect();
-        let continues = terms.term(self.kept.index) == Some(self.kept.term);
+        let continues =
+            terms.term(self.kept.index) == Some(self.kept.term) && !self.contradicts(reader)?;
         while continues && self.kept.index < terms.last().index {
             match reader.entries(self.kept.index + 1, terms.last().index, APPLY_BYTES_MAX) {
                 Ok(entries) => {
@@ -182,6 +183,16 @@ impl Remains {
         }
         self.lost_values.retain(|it| lost_keys.contains(&it.key));
         Ok(())
+    }
+
+    /// Whether `log` has another entry where the state has its membership. Every cluster has the same first
+    /// positions, so those alone would join a state to another cluster's log that has lost its identity.
+    fn contradicts(&self, log: &Reader) -> Result<bool, StoreError> {
+        let Some(state) = &self.state else { return Ok(false) };
+        Ok(state.membership()?.is_some_and(|it| {
+            let entries = log.entries(it.index, it.index, 0);
+            entries.is_ok_and(|entries| entries.iter().any(|entry| entry.payload != it.payload))
+        }))
     }
 
     /// Goes on with `log` as the sequel, if there is none yet and it continues what is kept.

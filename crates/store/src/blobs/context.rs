@@ -14,6 +14,7 @@ use super::peers::{Answered, Peers, ValueReply, ValueRequest, Waiter};
 use crate::config::StoreConfig;
 use crate::deleter::FileDeleter;
 use crate::directory::StateDirectory;
+use crate::error::twice;
 use crate::space::FreeSpace;
 
 /// What the blobs of all of a store's databases share.
@@ -56,7 +57,8 @@ impl BlobContext {
 
     /// The value with this id in the log, if that has its entry. The entry may not be committed.
     pub fn read_from_log(&self, ValueId { index, ordinal }: ValueId) -> Option<Bytes> {
-        let entry = self.log.get()?.entries(index, index, 0).ok()?.pop()?;
+        let log = self.log.get()?;
+        let entry = twice(|| log.entries(index, index, 0)).ok()?.pop()?;
         Some(Effects::of(&entry).nth(ordinal as usize)?.ok()?.content?.1)
     }
 

@@ -26,7 +26,7 @@ use super::records::{Record, Records};
 use super::table::{Piece, Table, Version};
 use crate::blobs::Stream;
 use crate::durable;
-use crate::error::{StoreError, unless_bad};
+use crate::error::{StoreError, twice, unless_bad};
 
 /// No key of a record is as high.
 const BEYOND_ALL_KEYS: &[u8] = &[u8::MAX];
@@ -46,7 +46,7 @@ impl SalvagedRecords {
         let files = durable::list(&RealDisk, path)?;
         let listed = listed_tables(path, &files)?;
         let gaps = listed.is_none().then(|| (Box::default(), BEYOND_ALL_KEYS.into()));
-        let tables = listed.unwrap_or_else(|| files.iter().filter_map(|it| unlisted(it)).collect());
+        let tables = listed.map_or_else(|| unlisted_tables(&files), Ok)?;
         let gaps = RefCell::new(gaps.into_iter().collect());
         let salvaged = Self { path: path.to_owned(), tables, gaps, known: BTreeMap::new() };
         for table in &salvaged.tables {
@@ -71,7 +71,7 @@ impl SalvagedRecords {
 
 /// The live tables by the MANIFEST that `CURRENT` names, or else by the newest one.
 fn listed_tables(path: &Path, files: &[PathBuf]) -> Result<Option<Vec<ListedTable>>, StoreError> {
-    let read = |file: &Path| unless_bad(fs::read(file), file);
+    let read = |file: &Path| unless_bad(twice(|| fs::read(file)), file);
     let current = read(&path.join("CURRENT"))?.unwrap_or_default();
     let rank = |file: &PathBuf| {
         let name = file.file_name()?.to_str()?;
@@ -83,10 +83,18 @@ fn listed_tables(path: &Path, files: &[PathBuf]) -> Result<Option<Vec<ListedTabl
     Ok(tables.filter(|tables| !tables.is_empty()))
 }
 
-fn unlisted(file: &Path) -> Option<ListedTable> {
-    let number = file.file_name()?.to_str()?.strip_suffix(".sst")?.parse().ok()?;
-    let size = fs::metadata(file).ok()?.len();
-    Some(ListedTable { number, size, first: Box::default(), last: BEYOND_ALL_KEYS.into() })
+fn unlisted_tables(files: &[PathBuf]) -> Result<Vec<ListedTable>, StoreError> {
+    let number = |file: &Path| file.file_name()?.to_str()?.strip_suffix(".sst")?.parse().ok();
+    let mut tables = Vec::new();
+    for file in files {
+        if let Some(number) = number(file)
+            && let Some(stat) = unless_bad(twice(|| fs::metadata(file)), file)?
+        {
+            let (first, last) = (Box::default(), BEYOND_ALL_KEYS.into());
+            tables.push(ListedTable { number, size: stat.len(), first, last });
+        }
+    }
+    Ok(tables)
 }
 
 /// Goes through the readable versions in one table, which it opens at its first step.

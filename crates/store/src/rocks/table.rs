@@ -21,7 +21,7 @@ use tidemark_disk::{Disk, File, OpenMode, RealDisk};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::durable::read_exact;
-use crate::error::{StoreError, unless_bad};
+use crate::error::{StoreError, twice, unless_bad};
 use crate::varint::numbers;
 
 const FOOTER_BYTES: u64 = 53;
@@ -65,7 +65,7 @@ pub(super) struct Table {
 impl Table {
     /// Opens the table in `path`. One that is missing has a single piece, which is unreadable.
     pub fn open(path: &Path, size: u64) -> Result<Self, StoreError> {
-        let file = unless_bad(RealDisk.open(path, OpenMode::Read), path)?;
+        let file = unless_bad(twice(|| RealDisk.open(path, OpenMode::Read)), path)?;
         let mut table = Self { path: path.to_owned(), file, size, context: 0, blocks: Vec::new() };
         let Some(partitions) = table.partitions()? else {
             return Ok(Self { blocks: vec![None], ..table });
@@ -120,7 +120,8 @@ impl Table {
         let is_within = offset.saturating_add(len) <= self.size;
         let Some(file) = self.file.as_ref().filter(|_| is_within) else { return Ok(None) };
         let mut bytes = vec![0; len as usize];
-        Ok(unless_bad(read_exact(&**file, offset, &mut bytes), &self.path)?.map(|()| bytes))
+        let read = twice(|| read_exact(&**file, offset, &mut bytes));
+        Ok(unless_bad(read, &self.path)?.map(|()| bytes))
     }
 }
 

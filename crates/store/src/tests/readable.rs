@@ -3,16 +3,20 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use fastrand::Rng;
 use tempfile::TempDir;
+use tidemark_disk::{Fault, FaultDisk};
 use tidemark_etcd::pb::{DeleteRangeRequest, KeyValue, RangeRequest};
 use tidemark_kv::{Refusal, Request, Response, View, kind, read};
-use tidemark_log::{Index, Position, Term};
+use tidemark_log::{Config, Index, Log, Op, Position, Term};
 
 use super::checkpoint::fetch;
-use super::{History, Serial, contents, copy, files, files_named, flip, open, put};
+use super::{
+    History, Serial, contents, copy, files, files_named, flip, make_unreachable, open, put,
+};
 use crate::rocks::{Records, SalvagedRecords};
 use crate::{KeySpan, ReadableState, replace_state, verify_state};
 
@@ -246,4 +250,39 @@ fn a_seed_remembers_its_first_lost_revision_until_its_cluster_begins() {
     assert_eq!(store.first_lost(), Ok(Some(Index(5))));
     store.skip_to(Position { term: Term(9), index: Index(900) }, "members".into()).unwrap();
     assert_eq!(store.first_lost(), Ok(None));
+}
+
+/// The log has every row and value that the state has lost, and one of its reads fails.
+#[test]
+fn one_read_error_in_the_log_costs_a_rescue_nothing() {
+    let (model, dir) = layered_state();
+    let table = files_named(dir.path(), ".sst").pop().unwrap();
+    flip(&table, fs::metadata(&table).unwrap().len() / 2);
+    flip(&files_named(dir.path(), ".values").pop().unwrap(), 10_000);
+    let disk = FaultDisk::new(1);
+    let mut config = Config::new("/log", "/run");
+    config.segment_size = 256 << 10;
+    let found = Log::examine(Arc::new(disk.clone()), config).unwrap();
+    let meta = found.meta.clone();
+    let mut log = found.accept_stepped(meta).unwrap();
+    log.submit(Op::Append(model.log.clone())).unwrap();
+    log.run_until_idle();
+
+    for successes in 0..40 {
+        let rescued = tempfile::tempdir().unwrap();
+        // The log itself tries once more, a block at a time.
+        disk.fail_for_a_while(Fault::Read, successes, 2);
+        let state = ReadableState::read(&live_database(dir.path()), &[log.reader()], &mut |_| {});
+        replace_state(rescued.path(), Some(&state.unwrap())).unwrap();
+        let keys = contents(&open(rescued.path()).view());
+        assert!(keys == contents(&model.state), "read {successes} has cost a key");
+    }
+}
+
+#[test]
+fn a_rescue_without_a_manifest_passes_over_no_table_that_it_cannot_examine() {
+    let (_, dir) = layered_state();
+    flip(&files_named(dir.path(), "MANIFEST")[0], 60);
+    let _undo = make_unreachable(&files_named(dir.path(), ".sst")[0]);
+    assert!(ReadableState::read(&live_database(dir.path()), &[], &mut |_| {}).is_err());
 }
