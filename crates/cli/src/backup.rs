@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use tidemark_core::status::Role;
+use tidemark_core::status::{Role, Status};
 use tidemark_etcd::Client;
 use tidemark_replica::Membership;
 use tidemark_server::api::own::{self, BackupReply, BackupRequest};
@@ -119,7 +119,8 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let (clients, source) =
         (args.endpoints.clients()?, base.as_ref().map(|it| it.listing().source));
-    let (client, history) = runtime.block_on(choose(&clients, args.local, source))?;
+    let (client, Status { cluster_id: history, written_index, .. }) =
+        runtime.block_on(choose(&clients, args.local, source))?;
     // In another cluster, the same id may name another value.
     if let Some(other) = base.take_if(|base| cluster_of(base) != Some(history)) {
         eprintln!(
@@ -157,6 +158,13 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
         }
         other => other.map_err(|why| why.to_string()),
     };
+    let revision = taken.as_ref().map_or(0, |it| it.listing().progress.position.index.0);
+    if args.local && revision < written_index {
+        println!(
+            "{} has logged entries that it cannot give as committed. Keep its disk: `tidemark recover` may get more from it",
+            client.address()
+        );
+    }
     let taken =
         taken.map_err(|why| anyhow!("the backup from {} failed: {why}", client.address()))?;
     Ok((taken, node.sent_bytes.into_inner()))
@@ -194,21 +202,21 @@ impl Donors for Node {
     }
 }
 
-/// Chooses the node to copy from, and returns it with its cluster's id. It prefers the one whose state is `source`, since some of its tables
+/// Chooses the node to copy from, and returns it with its status. It prefers the one whose state is `source`, since some of its tables
 /// are here, and then a follower, since the leader has the least capacity to spare. A local backup
 /// is of the newest state, whatever that costs.
 async fn choose(
     clients: &[Client],
     local: bool,
     source: Option<u64>,
-) -> anyhow::Result<(&Client, u64)> {
+) -> anyhow::Result<(&Client, Status)> {
     let answers = clients.iter().zip(statuses(clients).await);
     let usable = answers.filter_map(|(client, answer)| {
         let status = answer.inspect_err(|why| eprintln!("{}: {why}", client.address())).ok()?;
         let is_source = !local && Some(status.state_id) == source;
         let spare = !local && status.role != Role::Leader;
-        (status.ready || local)
-            .then_some(((client, status.cluster_id), (is_source, spare, status.applied_index)))
+        let merit = (is_source, spare, status.applied_index);
+        (status.ready || local).then_some(((client, status), merit))
     });
     let best = usable.max_by_key(|(_, merit)| *merit);
     let refusal = if local {

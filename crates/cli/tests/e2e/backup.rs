@@ -7,6 +7,7 @@ use std::path::Path;
 use futures_util::future::join_all;
 
 use crate::cluster::Cluster;
+use crate::formats::write_log;
 use crate::node::Node;
 use crate::program::{assert_says, command, eventually, init, run, tidemark};
 use crate::tools::{contents, flip_a_bit};
@@ -191,6 +192,20 @@ async fn a_node_that_was_restarted_without_a_majority_gives_a_local_backup() {
     let backup = cluster.dir.path().join("backup");
     back_up(&cluster, Path::new(&format!("{} --local", backup.display()))).await.unwrap();
     assert_restores(&backup, &cluster).await;
+}
+
+/// The others may have committed that entry, and this may be its last copy.
+#[tokio::test]
+async fn a_local_backup_says_that_it_lacks_an_entry_that_its_node_has_logged() {
+    let mut cluster = Cluster::start(3, "--segment-size 4MiB").await;
+    cluster.write(5, 1000).await;
+    cluster.assert_nothing_is_lost().await;
+    cluster.stop_all().await;
+    write_log(&cluster, |_| {}, Some((tidemark_kv::kind::EMPTY, &[])));
+    cluster.nodes[0].start();
+    cluster.nodes[0].status().await;
+    let local = format!("{} --local", cluster.dir.path().join("backup").display());
+    assert_says(&back_up(&cluster, Path::new(&local)).await.unwrap(), "Keep its disk");
 }
 
 #[tokio::test]

@@ -88,7 +88,7 @@ async fn stopped_node() -> Cluster {
 }
 
 /// Writes to a stopped node's log as another release would, with valid checksums.
-fn write_log(
+pub fn write_log(
     cluster: &Cluster,
     edit_identity: impl FnOnce(&mut Value),
     entry: Option<(u8, &[u8])>,
