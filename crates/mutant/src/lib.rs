@@ -128,6 +128,12 @@ declare_mutants! {
     IgnoreSupersededMembership,
     /// A node whose state has stalled goes on leading and reading.
     IgnoreStall,
+    /// A leader whose log hangs stays until a follower has committed more than it has synced.
+    LeadWithHungLog,
+    /// A full node takes no entries although the others commit nothing without it.
+    SitOutWhileNeeded,
+    /// A voter whose log hangs counts towards the majority that has room.
+    CountRoomOfHungLog,
     /// A leader with a slow link or too little CPU goes on leading.
     IgnoreSlowLeader,
     /// A slow leader gives way although the followers are as slow.

@@ -1,21 +1,53 @@
-//! Decides what a node does when its state has stalled or its disk is nearly full.
+//! Decides what a node does when its state has stalled, its log hangs or its disk is nearly full.
 //!
 //! None of these rules bears on safety. They choose who leads, and which requests are refused.
 
+use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
+use crate::config::ELECTION_TICKS;
 use crate::context::Context;
 use crate::health::{Health, Space, Stall, StallHistory};
-use crate::membership::Member;
+use crate::membership::{Member, Membership};
 
-/// This node's own health, as the host has reported it.
+/// How long the others may fail to commit before a full node joins in: 1.2 s by default.
+const SIT_OUT_TICKS_MAX: u64 = 4 * ELECTION_TICKS;
+
+/// This node's own health, as the host has reported it, and whether the cluster gets on.
 #[derive(Default)]
 pub(crate) struct Fitness {
     stalls: StallHistory,
     space: Space,
+    /// The leader's commit index at the last tick.
+    leaders_commit: Index,
+    /// For how long the leader has had entries to commit, and has committed none.
+    uncommitted_ticks: u64,
+    /// For how long the voters with room have been a majority only with a log that is stuck.
+    stuck_room_ticks: u64,
 }
 
 impl Fitness {
+    pub fn tick(&mut self, cx: &Context) {
+        let count = |ticks: u64, goes_on: bool| if goes_on { ticks + 1 } else { 0 };
+        let (committed, last) = leaders_commit_and_last(cx).unwrap_or_default();
+        let has_moved = std::mem::replace(&mut self.leaders_commit, committed) != committed;
+        self.uncommitted_ticks = count(self.uncommitted_ticks, committed < last && !has_moved);
+
+        let is_stuck = |voter: &Member| {
+            (voter.disk == cx.disk() && cx.durability.is_stuck())
+                || cx.status_of(voter).is_some_and(|status| status.is_log_stuck)
+        };
+        let with_room = || cx.membership().voters().filter(|voter| self.has_room(cx, voter));
+        let needs_stuck_log = with_room().any(is_stuck)
+            && with_room().filter(|voter| !is_stuck(voter)).count() < cx.membership().majority();
+        self.stuck_room_ticks = count(self.stuck_room_ticks, needs_stuck_log);
+    }
+
+    /// For how many ticks the leader has had entries to commit, and has committed none.
+    pub fn uncommitted_ticks(&self) -> u64 {
+        self.uncommitted_ticks
+    }
+
     /// Returns whether a stall has begun or ended.
     pub fn set_stall(&mut self, stall: Option<Stall>, now: u64) -> bool {
         mutant!(IgnoreStall => return false);
@@ -65,7 +97,16 @@ impl Fitness {
     /// A node takes no new entries while its disk is nearly full and the others do not need it.
     /// They go on taking puts, which would use up the room that it needs to restart.
     pub fn is_sitting_out(&self, cx: &Context) -> bool {
-        self.space == Space::Critical && self.majority_has_room(cx)
+        self.space == Space::Critical && self.majority_has_room(cx) && !self.may_be_needed()
+    }
+
+    /// The others have shown that they do not need this node only while they commit without it.
+    ///
+    /// C sits out, and A proposes B's removal, which commits only on A and C. C cannot know that, since
+    /// it does not take the entry. If it went by the room on A and B, nothing would commit again.
+    fn may_be_needed(&self) -> bool {
+        mutant!(SitOutWhileNeeded => return false);
+        self.uncommitted_ticks >= SIT_OUT_TICKS_MAX
     }
 
     /// Whether that voter answers, and could do work as the leader that this node cannot.
@@ -90,11 +131,38 @@ impl Fitness {
         !space.has_room_for_puts() && self.majority_has_room(cx)
     }
 
-    fn majority_has_room(&self, cx: &Context) -> bool {
-        let has_room =
-            |voter: &&Member| self.space_of(cx, voter).is_some_and(Space::has_room_for_puts);
-        cx.membership().voters().filter(has_room).count() >= cx.membership().majority()
+    /// Whether puts are taken now, and would be refused once `next` is the membership.
+    pub fn would_lose_room(&self, cx: &Context, next: &Membership) -> bool {
+        let is_low = |voter: &Member| cx.is_up(voter) && !self.has_room(cx, voter);
+        self.majority_has_room(cx) && next.voters().any(is_low) && !self.has_room_in(cx, next)
     }
+
+    /// Whether the voters with room are enough to commit. Room behind a log that hangs is of no use.
+    fn majority_has_room(&self, cx: &Context) -> bool {
+        mutant!(CountRoomOfHungLog => return self.has_room_in(cx, cx.membership()));
+        self.has_room_in(cx, cx.membership())
+            && cx.pending_pair().is_none_or(|pair| self.has_room_in(cx, pair))
+            && self.stuck_room_ticks < SIT_OUT_TICKS_MAX
+    }
+
+    fn has_room_in(&self, cx: &Context, membership: &Membership) -> bool {
+        membership.voters().filter(|voter| self.has_room(cx, voter)).count()
+            >= membership.majority()
+    }
+
+    fn has_room(&self, cx: &Context, voter: &Member) -> bool {
+        self.space_of(cx, voter).is_some_and(Space::has_room_for_puts)
+    }
+}
+
+/// The leader's commit index and the end of its log, if this node leads or hears its leader.
+fn leaders_commit_and_last(cx: &Context) -> Option<(Index, Index)> {
+    let leader = cx.leader()?;
+    if leader.disk == cx.disk() {
+        return Some((cx.raft.commit_index(), cx.last().index));
+    }
+    let status = cx.status_of(leader)?;
+    Some((status.directive.as_ref()?.committed, status.last.index))
 }
 
 #[cfg(test)]

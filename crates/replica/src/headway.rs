@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::waiting::Waiting;
 
 /// For so long nothing must have moved: 4.8 s by default, which is about as long as a call waits.
-const STUCK_TICKS: u64 = 16 * ELECTION_TICKS;
+pub(crate) const STUCK_TICKS: u64 = 16 * ELECTION_TICKS;
 
 /// For how many ticks each kind of progress has been due and has not come. A pause of the whole process
 /// has no ticks, and so does not count.

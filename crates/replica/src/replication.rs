@@ -15,10 +15,11 @@ use crate::config::ELECTION_TICKS;
 use crate::consensus::{FollowerProgress, RaftRole};
 use crate::context::Context;
 use crate::fitness::Fitness;
+use crate::headway::STUCK_TICKS;
 use crate::history::{History, Openings};
 use crate::ids::DiskId;
 use crate::membership::{Member, Membership};
-use crate::quorum;
+use crate::quorum::{self, Voice};
 use crate::read_index::ReadIndex;
 use crate::status::LeaderDirective;
 
@@ -39,8 +40,8 @@ struct Follower {
     target: Option<Position>,
     /// An entry that it has acknowledged, and that is not in this log, and the tick when it first did.
     foreign_entry: Option<(Position, u64)>,
-    /// The first index of the read of old entries that is under way for it.
-    reading: Option<Index>,
+    /// The first index of the read of old entries that is under way for it, and the tick when that began.
+    reading: Option<(Index, u64)>,
     /// What it had acknowledged when it was last checked for a stall.
     matched_before: Index,
     /// How often it has been asked to take over, and has not.
@@ -270,7 +271,7 @@ impl Leadership {
             }
             let follower = self.followers.entry(disk).or_default();
             if follower.reading.is_none() {
-                follower.reading = Some(from);
+                follower.reading = Some((from, cx.now));
                 cx.actions.push(Action::ReadLog { from, through: first_recent - 1 });
             }
         }
@@ -285,7 +286,7 @@ impl Leadership {
         entries: Vec<Entry>,
     ) {
         let waiting: Vec<DiskId> = (self.followers.iter_mut())
-            .filter_map(|(disk, it)| it.reading.take_if(|first| *first == from).map(|_| *disk))
+            .filter_map(|(disk, it)| it.reading.take_if(|read| read.0 == from).map(|_| *disk))
             .collect();
         let blocks_commit = cx.raft.commit_index() < from && from <= state.corrupt_through();
         if entries.is_empty()
@@ -341,6 +342,24 @@ impl Leadership {
         let since = self.needs_one_more_since.unwrap_or(cx.now);
         self.needs_one_more_since = quorum::needs_one_more(cx).then_some(since);
         self.needs_one_more_since.is_some_and(|since| cx.now >= since + 2 * ELECTION_TICKS)
+    }
+
+    /// Whether nothing has committed for long, this node's log hangs, and the others could elect a leader.
+    ///
+    /// A's disk hangs. B has every entry, and C needs old ones that A cannot read. Nothing commits without
+    /// C, so no follower gets [ahead of A](Self::give_way_if_unfit). Nor can a hand-over be relied on,
+    /// since the successor may need such entries too. So A steps down.
+    pub fn is_blocked_by_own_log(&self, cx: &Context, fitness: &Fitness) -> bool {
+        mutant!(LeadWithHungLog => return false);
+        let mut reads = self.followers.values().filter_map(|follower| follower.reading);
+        let voice = |voter: &Member| {
+            let cannot_vote = voter.disk == cx.disk() && cx.durability.is_stuck();
+            if cannot_vote { Voice::Absent } else { quorum::expected_voice(cx, voter) }
+        };
+        fitness.uncommitted_ticks() >= STUCK_TICKS
+            && (cx.durability.stuck_ticks() >= STUCK_TICKS
+                || reads.any(|(_, began)| cx.now >= began + STUCK_TICKS))
+            && quorum::is_quorum(cx.membership().voters().map(voice))
     }
 
     /// Hands over if another voter could do the work that this node cannot.

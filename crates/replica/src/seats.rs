@@ -55,6 +55,8 @@ pub enum ChangeError {
     WouldLoseMajority,
     #[error("none of the voters that would be left has the state yet")]
     WouldLoseState,
+    #[error("no majority of the voters would have room for puts; free some disk space first")]
+    WouldLoseRoom,
 }
 
 /// Proof that the leader may propose one change now.

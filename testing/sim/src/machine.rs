@@ -97,6 +97,8 @@ pub enum Io {
     Log,
     /// The fsync of entries.
     LogSync,
+    /// Reads of old entries.
+    LogRead,
     /// Applying entries to the state.
     Apply,
     /// Reads and snapshots of the state.
@@ -106,7 +108,7 @@ pub enum Io {
 /// The I/O of one machine that is hung or slow for a while.
 #[derive(Default)]
 pub struct IoDelays {
-    hung_until: [Time; 4],
+    hung_until: [Time; 5],
     slow_until: Time,
     slow_step_max: Time,
 }

@@ -131,6 +131,7 @@ impl Replica {
     pub fn tick(&mut self) {
         self.cx.now += 1;
         self.log_writer.tick(&mut self.cx);
+        self.fitness.tick(&self.cx);
         if self.takes_part() {
             if self.is_leader() {
                 self.tick_leader();
@@ -241,6 +242,11 @@ impl Replica {
         }
         if leadership.has_long_needed_one_more(&self.cx) {
             tracing::warn!("no longer leading: the majority that answers needs a rebooted voter");
+            return self.step_down();
+        }
+        if leadership.is_blocked_by_own_log(&self.cx, &self.fitness) {
+            tracing::warn!("no longer leading: this node's log hangs, and nothing commits");
+            self.election.note_abdication();
             return self.step_down();
         }
         if self.cx.raft.is_transferring_leadership() {
@@ -446,6 +452,9 @@ impl Replica {
             .and_then(|leadership| ChangePlanner::new(&self.cx, leadership.opening()))
             .ok_or(ChangeError::Busy)?;
         let next = planner.apply(change, &self.state, &mut self.rng)?;
+        if self.fitness.would_lose_room(&self.cx, &next) {
+            return Err(ChangeError::WouldLoseRoom);
+        }
         Ok(self.propose_membership(next))
     }
 

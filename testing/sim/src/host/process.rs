@@ -163,6 +163,7 @@ impl World {
         let io = match work {
             Work::Log(Step::Sync) | Work::SyncTimer => Some(Io::LogSync),
             Work::Log(_) => Some(Io::Log),
+            Work::ReadLog(..) => Some(Io::LogRead),
             Work::State(StateWork::Apply) => Some(Io::Apply),
             Work::State(StateWork::SaveSnapshot(_))
             | Work::Prefetch(_)

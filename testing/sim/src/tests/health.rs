@@ -1,15 +1,17 @@
-//! A node whose state hangs, or whose disk is nearly full, leaves the work to the others.
+//! A node whose state or log hangs, or whose disk is nearly full, leaves the work to the others.
 
-use tidemark_core::Failure;
+use tidemark_core::{Failure, Operation};
 use tidemark_kv::Refusal;
-use tidemark_log::Mode::Strict;
+use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_mutant::Mutant;
-use tidemark_replica::{Space, Waiting};
+use tidemark_replica::{Change, Space, Waiting};
 
 use super::scenario::{A_WHILE, LONG, Scenario, breaks, heals};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
+use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
+use crate::machine::Io;
 use crate::plan::Plan;
 use crate::violation::{Checked, Promise, require};
 use crate::world::World;
@@ -101,4 +103,132 @@ fn puts_are_refused_only_while_no_majority_has_room() {
         world.calls.set_seems_full_until(None);
         world.write(third, 3)
     });
+}
+
+fn fill(world: &mut World, machine: usize) -> Checked {
+    world.inject(Fault::Room { machine, space: Space::Critical })
+}
+
+fn removal_of(world: &World, machine: usize) -> Operation {
+    Operation::Change(Change::Remove(world.node(machine).identity().disk))
+}
+
+fn voters(world: &World, machine: usize) -> usize {
+    world.node(machine).identity().membership.voters().count()
+}
+
+/// The last machine's disk is full, and the second is to go. The rest would need the full one.
+fn refuses_removal<const N: usize>(world: &mut World, down: usize) -> Checked {
+    let machines = world.leader_first::<N>();
+    let (leader, leaving, full) = (machines[0], machines[1], machines[N - 1]);
+    for &machine in &machines[2..2 + down] {
+        world.inject(Fault::Stop { machine, how: Stop::Kill, down: LONG })?;
+    }
+    fill(world, full)?;
+    world.run_for(A_WHILE)?;
+    let call = world.call(leader, removal_of(world, leaving));
+    let answer = world.answer_to(call)?;
+    require!(answer.is_err() && voters(world, leader) == N, Liveness, "it got {answer:?}");
+    world.write(leader, 3)?;
+    world.call(leader, removal_of(world, full));
+    world.until("the full member is removed", |it| voters(it, leader) == N - 1)?;
+    world.write(leader, 3)
+}
+
+#[test]
+fn a_removal_is_refused_if_the_rest_would_need_a_full_disk() {
+    heals(&Plan::plain(Strict, 3), |world| refuses_removal::<3>(world, 0));
+    heals(&Plan::plain(Strict, 5), |world| refuses_removal::<5>(world, 1));
+}
+
+#[test]
+pub fn a_removal_commits_although_a_disk_that_it_needs_has_just_filled() {
+    let scenario: Scenario = |world| {
+        let [leader, leaving, full] = world.leader_first();
+        world.run_for(A_WHILE)?;
+        fill(world, full)?;
+        world.until("it sits out", |it| it.node(full).is_sitting_out())?;
+        world.call(leader, removal_of(world, leaving));
+        world.run_for(A_WHILE)?;
+        let is_decided = world.node(leader).committed() == world.last(leader);
+        require!(is_decided, Liveness, "the removal is neither refused nor committed");
+        Ok(())
+    };
+    for mode in [Strict, Relaxed] {
+        heals(&Plan::plain(mode, 3), scenario);
+    }
+    breaks(Promise::Liveness, Mutant::SitOutWhileNeeded, &Plan::plain(Strict, 3), scenario);
+}
+
+#[test]
+fn a_disk_is_replaced_beside_a_full_one() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [leader, replaced, full] = world.leader_first();
+        fill(world, full)?;
+        world.run_for(A_WHILE)?;
+        world.write(leader, 3)?;
+        world.restart(&[replaced], Stop::Kill, &[DiskFault::Emptied])?;
+        world.until("the new disk votes", |it| {
+            let disk = it.replica(replaced).map(|node| node.identity().disk);
+            disk.is_some_and(|disk| it.node(leader).identity().membership.is_voter(disk))
+        })?;
+        world.run_for(A_WHILE)?;
+        world.write(leader, 3)
+    });
+}
+
+/// Deletes could not commit otherwise. Puts are refused, because they would use up its last room.
+#[test]
+pub fn a_full_node_stands_in_for_one_whose_log_hangs() {
+    let scenario: Scenario = |world| {
+        let [leader, hung, full] = world.leader_first();
+        fill(world, full)?;
+        world.run_for(A_WHILE)?;
+        world.hang_syncs(&[hung], LONG)?;
+        world.write(leader, 1)?;
+        world.run_for(A_WHILE)?;
+        require!(!world.node(full).is_sitting_out(), Liveness, "the full node sits out");
+        require!(world.node(leader).refuses_puts(), Liveness, "puts are taken");
+        Ok(())
+    };
+    let plan = Plan::plain(Strict, 3);
+    heals(&plan, scenario);
+    breaks(Promise::Liveness, Mutant::CountRoomOfHungLog, &plan, scenario);
+}
+
+/// The first `lagging` followers miss some entries, the next `down` stop, and the leader's disk hangs.
+fn hang_beside_lag<const N: usize>(
+    world: &mut World,
+    (lagging, down): (usize, usize),
+    hung: &[Io],
+) -> Checked {
+    let machines = world.leader_first::<N>();
+    let (leader, sound) = (machines[0], machines[N - 1]);
+    world.isolate(&machines[1..=lagging]);
+    world.write(leader, 30)?;
+    world.run_for(A_WHILE)?;
+    for &machine in &machines[1 + lagging..][..down] {
+        world.inject(Fault::Stop { machine, how: Stop::Kill, down: LONG })?;
+    }
+    for &io in hung {
+        world.machines[leader].io.hang(io, LONG);
+    }
+    world.network.end_partitions();
+    world.request(sound, RequestKind::Put);
+    world.until("another leads", |it| it.leader().is_some_and(|it| it != leader))?;
+    world.write(sound, 3)
+}
+
+#[test]
+pub fn a_leader_whose_disk_hangs_gives_way_while_a_follower_needs_old_entries() {
+    const DISK: &[Io] = &[Io::Log, Io::LogRead];
+    let plan = |mode, voters| Plan { recent_bytes_max: 2 << 10, ..Plan::plain(mode, voters) };
+    let of_three: Scenario = |world| hang_beside_lag::<3>(world, (1, 0), DISK);
+    let of_five: Scenario = |world| hang_beside_lag::<5>(world, (2, 0), DISK);
+    let reads_alone: Scenario = |world| hang_beside_lag::<5>(world, (1, 2), &[Io::LogRead]);
+    for (voters, scenario) in [(3, of_three), (5, of_five), (5, reads_alone)] {
+        heals(&plan(Strict, voters), scenario);
+        heals(&plan(Relaxed, voters), scenario);
+        breaks(Promise::Liveness, Mutant::LeadWithHungLog, &plan(Strict, voters), scenario);
+    }
 }

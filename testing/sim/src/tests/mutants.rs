@@ -89,6 +89,9 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::IgnoreStall => {
             health::a_leader_whose_state_hangs_hands_over_and_its_clients_are_served
         }
+        Mutant::LeadWithHungLog => health::a_leader_whose_disk_hangs_gives_way_while_a_follower_needs_old_entries,
+        Mutant::SitOutWhileNeeded => health::a_removal_commits_although_a_disk_that_it_needs_has_just_filled,
+        Mutant::CountRoomOfHungLog => health::a_full_node_stands_in_for_one_whose_log_hangs,
         Mutant::IgnoreSlowLeader => slow_leader::a_distant_leader_gives_way_and_no_write_fails,
         Mutant::GiveWayWithoutComparing => {
             slow_leader::the_leader_stays_when_the_network_is_slow_for_everyone
