@@ -15,7 +15,7 @@ use tidemark_log::{Log, Mode, Notice, Op, Ticket};
 use tidemark_replica::{Stall, Waiting, WatchLimit, WatchRefusal};
 use tidemark_store::StagedCheckpoint;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::api::caller::Caller;
 use crate::api::placement::Answers;
@@ -91,6 +91,28 @@ fn machine_clock() -> Duration {
     Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
 }
 
+/// Waits for a tick or an event, unless the driver `has_work`. Returns whether a tick is due, and takes
+/// the waiting `events` either way.
+///
+/// On a starved machine every round outlasts a tick, so one is always due. If a round took either the tick
+/// or the events, the node would then hear neither its leader nor its clients, and could refuse nothing.
+async fn next_round<E>(
+    ticks: &mut Interval,
+    inbox: &mut mpsc::UnboundedReceiver<E>,
+    events: &mut Vec<E>,
+    has_work: bool,
+) -> bool {
+    tokio::select! {
+        biased;
+        _ = ticks.tick() => {
+            events.extend(std::iter::from_fn(|| inbox.try_recv().ok()).take(EVENTS_PER_ROUND_MAX));
+            true
+        }
+        _ = inbox.recv_many(events, EVENTS_PER_ROUND_MAX) => false,
+        () = std::future::ready(()), if has_work => false,
+    }
+}
+
 impl Driver {
     pub async fn run(
         mut self,
@@ -103,12 +125,8 @@ impl Driver {
         let mut cpu = ThreadCpu::of_this_thread();
         let mut last_round = (Instant::now(), SystemTime::now());
         loop {
-            let ticked = tokio::select! {
-                biased;
-                _ = ticks.tick() => true,
-                _ = inbox.recv_many(&mut events, EVENTS_PER_ROUND_MAX) => false,
-                () = std::future::ready(()), if !self.new_calls.is_empty() => false,
-            };
+            let has_calls = !self.new_calls.is_empty();
+            let ticked = next_round(&mut ticks, &mut inbox, &mut events, has_calls).await;
             let round = (Instant::now(), SystemTime::now());
             if time_between(std::mem::replace(&mut last_round, round), round) > STANDSTILL + tick {
                 self.core.handle(Input::StoodStill);
@@ -419,5 +437,24 @@ impl Driver {
             self.stage_timer.appending(ticket, proposed, now);
         }
         Continue(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn events_are_taken_although_every_round_outlasts_a_tick() {
+        let tick = Duration::from_millis(1);
+        let mut ticks = tokio::time::interval(tick);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let ((sender, mut inbox), mut events) = (mpsc::unbounded_channel(), Vec::new());
+        for round in 1..=3 {
+            sender.send(round).unwrap();
+            tokio::time::sleep(10 * tick).await;
+            assert!(next_round(&mut ticks, &mut inbox, &mut events, false).await);
+            assert_eq!(std::mem::take(&mut events), [round]);
+        }
     }
 }
