@@ -33,19 +33,34 @@ under the old rule. At a capacity of 6,700 writes/s it crept to 184 ms, and to 4
 
 **Cause.** No latency above 400 ms was believed to be free of queues, so the target could not exceed 610 ms. On such disks no limit makes a write that fast.
 
-**Fix.** Behind slow disks the commit index moves in steps, even without a queue. Just after its limit has fallen to the lowest, a node measures eight pauses between those steps. It then believes a
-latency of up to four such pauses, if that is over 600 ms. Later pauses can only lower that.
+**Fix.** A latency that remains at the lowest limit is the node's [*floor*](../../docs/etcd-api.md#overload), and the target allows for it. With a floor of over 1 s, the limit doubles in each round trip that meets no queue.
 
-Our first version believed the pauses at any time. But a disk with little bandwidth syncs its whole queue at once, so a real overload of it was no longer shed, and up to a quarter of the writes timed out.
+We tried four other rules. The first two were in the tree for a time.
 
-**Tests.** `an_overload_ends_although_every_write_takes_a_second` was seen to fail without the fix, and `an_overload_of_a_disk_with_little_bandwidth_is_shed` with its first version.
-`one_stall_in_an_overload_does_not_pass_for_a_slow_disk` guards against a false alarm. On three real nodes with fsyncs of 200 ms, the refusals ended 9 s after a stall and 12 s after a burst.
-When fsyncs slowed to 350 ms, they ended after 13 s at 60 writes/s and after 23 s at 600.
+| Rule | What went wrong |
+|---|---|
+| Believe four pauses of the commit index, measured at any time | A disk with little bandwidth syncs its whole queue at once, so a real overload of it was no longer shed. Up to a quarter of the writes timed out. |
+| The same, measured only just after the limit has fallen | The disks take turns, so a pause can be a small part of a write. At fsyncs of 200 or 600 ms, one node of three refused nearly everything for as long as we watched. |
+| Believe any latency that lasts at the lowest limit | It may be other nodes' queue. In the tests' model, nodes on a narrow link outbid each other until a write took 13 s. |
+| Believe it only while the whole cluster is quiet | A node that was overloaded alone stayed so for good. |
 
-**Still open.** The limit rises by a part of itself in each round trip, so slower disks take longer. At 600 writes/s, the refusals ended after 48 s with fsyncs of 450 ms. With 600 ms they ended after 56 s, and
-began again once. With 1 s, over half of the writes were still refused after 100 s. `an_overload_ends_within_a_minute_although_every_fsync_takes_a_second` is expected to fail.
+**Tests.** `an_overload_ends_within_a_minute_although_every_fsync_takes_a_second` and `an_overload_ends_although_the_disks_become_very_slow_while_it_lasts` fail with the second rule.
+`an_overload_of_a_disk_with_little_bandwidth_is_shed`, `an_overload_of_one_node_ends_although_every_write_takes_a_second` and `one_stall_in_an_overload_does_not_pass_for_a_slow_disk` guard against the others.
 
-**Cost.** In a real overload on such disks, or with writes that each take a link over 150 ms, admitted writes can take six pauses where they took 610 ms.
+On three real nodes whose fsyncs all turned slow at once, with one run for each figure:
+
+| Each fsync | Writes/s | Refusals ended after, with the second rule | Now |
+|---|---|---|---|
+| 200 ms | 600 | Over 40 s | There were none, or they ended after 17 s |
+| 350 ms | 600 | 33 s | 21 s |
+| 600 ms | 600 | Over 80 s | 25 s |
+| 1 s | 60 to 300 | Over 80 s | 41, 45, 53 and 77 s |
+
+With fsyncs of 1 s, a write takes 3 to 5 s, so up to half of the admitted ones time out. The leader's window then serves about 480 writes/s, and 600 are a real overload.
+On a disk of 2 MB/s at twice its capacity, half of the writes were refused and none timed out, as before.
+
+**Cost.** In a real overload on disks that are both very slow and narrow, admitted writes take twice the floor, and up to 4% of all writes timed out, as they did before.
+A floor on trial lets the slowest write in the tests' model of a narrow disk take up to 2.8 s, where it took up to 2.4 s.
 
 ## The fault runner
 
@@ -56,11 +71,17 @@ On a shared machine with 32 cores, the four seeds kept every promise. We then pl
 | 500 | 0.3 s | All 26 losses of the leader passed. |
 | 5,000 | 1.3 to 2.1 s | **Seed 850302 failed,** with 476 writes. It served about 100 writes/s and reached term 82. Its nodes refused writes as overload, and also for lack of room while they had no leader. |
 
-**This is open.** It breaks the promise that a write through another node succeeds when the leader is lost (D24 of [the list](../../testing/outside/PROMISES.md)), since a refusal is none of its five exceptions.
-No answer was wrong. A node that is not run for an election timeout looks like a paused one, so the others must replace it. Meanwhile a node's memory is bounded, so it must refuse writes or stop reading them, and
-clients that do not wait for answers then miss their deadlines. `a_node_refuses_nothing_however_long_a_change_of_leader_takes` is expected to fail. It shows the refusals, and not the elections.
+That broke the promise that a write through another node succeeds when the leader is lost (D24 of [the list](../../testing/outside/PROMISES.md)). No answer was wrong.
 
-Five nodes on one shared core that were offered 20,000 writes/s for 30 s served next to none of them after 2 s, and most calls timed out instead of being refused. They served reads again once the load had ended.
+**Cause.** A node had room for 6,144 writes, however much memory it had, and refused the rest while it awaited a leader. A starved driver also [stopped hearing its leader](a-starved-node-heard-nothing.md).
+
+**Fix.** Without a leader, and for 3.6 s afterwards, a write waits for room, as it does for its connection's share. The new leader gets no more writes at once than before.
+
+**Tests.** `a_node_refuses_nothing_however_long_a_change_of_leader_takes` fails without the fix, and `writes_stop_waiting_for_room_if_the_new_leader_is_overloaded_too` bounds the wait.
+A real node that got 3,000 writes/s through 4.5 s without a leader refused 7,818 before the fix, and none after it.
+
+**Cost.** At 15,000 writes/s, a node without a leader peaked at 141 MiB instead of 96, and failed its median write after 0.8 s instead of 3 ms. A write can wait 5.1 s for room, and 5.1 s more for a leader.
+Memory and those waits stay bounded, so a write still fails with "not applied" if over 64 MiB of calls gather, or if no leader comes in that time.
 
 The seeds 850103 to 850105, with `--rate 1000 --sizes churn`, once failed `leader-loss` because the runner gives their nodes buffers of only 64 MiB. All three now passed that scenario at a load average of 65
 on 32 cores, and failed it at one of 300, with no wrong answer.

@@ -2,7 +2,8 @@
 //!
 //! A call passes two checks. It first takes some *units* of its connection's *share*, and waits if the
 //! connection has used them all, so that a greedy client slows only itself. It then needs room on the
-//! node, and is refused at once if there is none, so that overload costs the leader nothing.
+//! node, and is refused at once if there is none, so that overload costs the leader nothing. But
+//! through a change of leader a write goes on waiting, for as long as there is memory for it.
 //!
 //! Every call is first attempted with a small [`Allowance`]. One that turns out to need a long scan or
 //! a large reply comes back unapplied, and is attempted again as a *costly* call. A connection has only
@@ -92,7 +93,7 @@ struct Open<C> {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
-    /// It waits for this share of its connection.
+    /// It waits for this share of its connection, or for room through a change of leader.
     Waiting(Kind),
     /// The router has it. It was admitted at this time, beside so many units of other writes.
     Routed { at: Duration, beside: usize },
@@ -129,6 +130,8 @@ pub(crate) struct Admission<C> {
     calls: Slab<Open<C>>,
     /// The shares of each connection that has open calls.
     connections: HashMap<u64, [Share; 3], foldhash::fast::FixedState>,
+    /// The size of the requests of all those calls.
+    request_bytes: usize,
     /// How many calls the router has, how many of them are writes, and the size of their requests.
     routed: usize,
     routed_writes: usize,
@@ -148,6 +151,7 @@ impl<C: Client> Admission<C> {
             clock: Duration::ZERO,
             calls: Slab::new(),
             connections: HashMap::default(),
+            request_bytes: 0,
             routed: 0,
             routed_writes: 0,
             routed_bytes: 0,
@@ -174,6 +178,7 @@ impl<C: Client> Admission<C> {
             _ => (0, 0),
         };
         let kind = if operation.is_read() { Kind::Read } else { Kind::Write };
+        self.request_bytes += request_bytes;
         let handle = self.calls.insert(Open {
             client: Some(client),
             connection,
@@ -210,7 +215,7 @@ impl<C: Client> Admission<C> {
         self.routed_bytes -= call.request_bytes;
         let (at, beside) = match call.stage {
             Stage::Routed { at, beside } => (at, beside),
-            Stage::Hung => return drop(self.calls.remove(handle)),
+            Stage::Hung => return drop(self.remove(handle)),
             Stage::Waiting(_) => unreachable!("the router answers each attempt once"),
         };
         self.routed_writes -= usize::from(call.kind == Kind::Write);
@@ -302,6 +307,17 @@ impl<C: Client> Admission<C> {
         for handle in hung_calls {
             self.write_off(handle);
         }
+        self.admit_deferred();
+    }
+
+    /// Gives a turn to the writes that wait for room, which another connection may have made.
+    fn admit_deferred(&mut self) {
+        let waits = |shares: &[Share; 3]| !shares[Kind::Write as usize].waiting.is_empty();
+        let waiting: Vec<u64> =
+            self.connections.iter().filter(|it| waits(it.1)).map(|it| *it.0).collect();
+        for connection in waiting {
+            self.admit_waiting(connection, Kind::Write);
+        }
     }
 
     /// Takes back all that a hung call holds, except for its memory.
@@ -363,11 +379,19 @@ impl<C: Client> Admission<C> {
         }
         let share = &mut shares[kind as usize];
         let units = |handle: CallHandle| self.calls[handle].units;
-        let fits = |handle: &mut CallHandle| {
+        let fits = |handle: CallHandle| {
             mutant!(UnboundedShare => return true);
-            share.used + units(*handle) <= self.limits.share_units
+            share.used + units(handle) <= self.limits.share_units
         };
-        if let Some(handle) = share.waiting.pop_front_if(fits) {
+        // Half of the memory is left for reads, and the host holds more for each call than is counted here.
+        let memory_bytes = self.request_bytes + self.calls.len() * CALL_OVERHEAD_BYTES;
+        let mut is_deferred = |handle: CallHandle| {
+            kind == Kind::Write
+                && matches!(self.calls[handle].operation, Operation::Kv(_))
+                && memory_bytes <= self.limits.open_bytes_max / 2
+                && self.write_limit.defers(self.routed_writes, share.used)
+        };
+        if let Some(handle) = share.waiting.pop_front_if(|it| fits(*it) && !is_deferred(*it)) {
             share.used += units(handle);
             return Some(handle);
         }
@@ -425,7 +449,14 @@ impl<C: Client> Admission<C> {
     /// Answers a call that the router does not have, and gives back what it held of its shares.
     fn close(&mut self, handle: CallHandle, answer: Answer) {
         self.return_share(handle);
-        self.answered.extend(self.calls.remove(handle).client.map(|client| (client, answer)));
+        let client = self.remove(handle);
+        self.answered.extend(client.map(|client| (client, answer)));
+    }
+
+    fn remove(&mut self, handle: CallHandle) -> Option<C> {
+        let call = self.calls.remove(handle);
+        self.request_bytes -= call.request_bytes;
+        call.client
     }
 
     fn return_share(&mut self, handle: CallHandle) {

@@ -26,6 +26,8 @@ use tidemark_replica::ELECTION_TICKS;
 const QUEUE_TIME: Duration = Duration::from_millis(10);
 /// How long it may wait while the node keeps up with its load, so that the queues do not grow.
 const STEADY_QUEUE_TIME: Duration = Duration::from_secs(1);
+/// Writes time out soon after this, and must count as a backlog before they do.
+const NEARLY_TIMEOUT_TICKS: u64 = 12 * ELECTION_TICKS;
 /// A node keeps up while at least this share of the writes that arrive succeed.
 const STEADY_SHARE: f64 = 0.97;
 const PERIOD_TICKS: u64 = 4;
@@ -44,10 +46,14 @@ const UNDISTURBED_UNITS: usize = 10;
 /// waited behind other nodes' writes. If that wait were believed, the limit would sustain it.
 const ESTIMATE_GROWTH_MAX: f64 = 1.25;
 const ESTIMATE_MAX: Duration = Duration::from_millis(400);
-/// A write may wait for so many [rounds](Rounds) without any queue. The members' disks take turns, so a
-/// round can be a small part of the time of one of them.
-const ROUNDS_PER_WRITE_MAX: u32 = 4;
-const ROUNDS_KEPT: usize = 8;
+/// With a [`Floor`] above this, a limit that rose by a quarter in each round trip would take minutes.
+const LONG_ROUND_TRIP: Duration = Duration::from_secs(1);
+/// A write that takes no more than this many times the [`Floor`] has met no queue.
+const FLOOR_TOLERANCE: f64 = 1.3;
+/// After so long at the lowest limit, a node takes the latency that it has seen on trial as its [`Floor`].
+const TIME_TO_TRIAL: Duration = Duration::from_secs(15);
+/// The units that a whole cluster commits in a generation while every node's limit is at its lowest.
+const QUIET_UNITS: usize = 8 * UNDISTURBED_UNITS;
 /// The share of the load that is served is taken over at least this many writes.
 const SAMPLE_WRITES_MIN: f64 = 32.0;
 /// For how long the fixed limit stays doubled once there is a leader again, while that leader works off
@@ -63,7 +69,7 @@ struct Period {
     units: usize,
     fastest: Option<Duration>,
     total_latency: Duration,
-    /// The most units that were open once one of them had been admitted.
+    /// The most units that were open in it, or once one of those writes had been admitted.
     open_units: usize,
     has_undisturbed: bool,
 }
@@ -74,76 +80,108 @@ struct Period {
 struct Estimate(Option<Duration>);
 
 impl Estimate {
-    /// It rises to `explained` at once, since no queue is needed to explain that.
-    fn follow(&mut self, period: &Period, may_rise: bool, explained: Duration) {
-        let ceiling = ESTIMATE_MAX.max(explained);
+    fn follow(&mut self, period: &Period, may_rise: bool) {
         let bound = match self.0 {
-            Some(it) if may_rise => {
-                it.max(QUEUE_TIME / 10).mul_f64(ESTIMATE_GROWTH_MAX).max(explained)
-            }
+            Some(it) if may_rise => it.max(QUEUE_TIME / 10).mul_f64(ESTIMATE_GROWTH_MAX),
             Some(it) => it,
-            None => ceiling,
+            None => ESTIMATE_MAX,
         };
-        self.0 = Some((period.total_latency / period.writes).min(bound).min(ceiling));
+        self.0 = Some((period.total_latency / period.writes).min(bound).min(ESTIMATE_MAX));
     }
 }
 
-/// Measures *rounds*: how long the commit index stands still while writes are open.
+/// A *generation* lasts until all writes that were open at its start have ended. A mere period may have
+/// seen only a refused claim, which waits for no disk.
+#[derive(Default)]
+struct Generation {
+    began: Duration,
+    /// The commit index at that time.
+    committed: Index,
+    writes: u32,
+    units: usize,
+    total_latency: Duration,
+    had_lowest_limit: bool,
+}
+
+/// The latest generations, in each of which the limit was at its lowest.
+struct Run {
+    began: Duration,
+    /// The least of their mean latencies.
+    least: Duration,
+    /// Whether the whole cluster committed next to nothing in the last of them.
+    was_quiet: bool,
+}
+
+/// The latency that shedding does not remove, if an [`Estimate`] cannot reach it.
 ///
 /// Every fsync takes 350 ms, so every write takes over a second, however few there are. By its latency
-/// alone that is a queue, and the node would refuse most of a light load for good. But behind slow disks
-/// the commit index moves in steps, even once the queues are empty.
+/// alone that is a queue, and the node would refuse most of a light load for good. But a queue drains
+/// at the lowest limit, and this latency stays.
 ///
-/// A queue lengthens the rounds too, if a disk with little bandwidth syncs all of it at once. So rounds are
-/// believed only as measured just after the limit has fallen to its lowest, and from then on can only fall.
+/// It may also be other nodes' queue. If that were believed, the nodes would outbid each other until
+/// their writes timed out. So it is sure only if the whole cluster has committed next to nothing meanwhile.
+/// Otherwise the node waits much longer, and then takes it *on trial* until its next backlog.
 #[derive(Default)]
-struct Rounds {
-    committed: Index,
-    has_moved: bool,
-    /// The first tick at which writes were open and nothing had committed, and the latest such tick.
-    still: Option<(Duration, Duration)>,
-    latest: [Duration; ROUNDS_KEPT],
-    /// How many rounds have yet to end before they are believed afresh.
-    until_believed: Option<usize>,
-    believed: Duration,
+struct Floor {
+    latency: Duration,
+    is_on_trial: bool,
+    run: Option<Run>,
+    generation: Generation,
 }
 
-impl Rounds {
-    fn note_committed(&mut self, index: Index) {
-        self.has_moved |= std::mem::replace(&mut self.committed, index) != index;
+impl Floor {
+    fn get(&self) -> Option<Duration> {
+        Some(self.latency).filter(|it| *it > ESTIMATE_MAX)
     }
 
-    fn tick(&mut self, clock: Duration, has_open_writes: bool) {
-        if std::mem::take(&mut self.has_moved) {
-            self.latest.rotate_right(1);
-            self.latest[0] =
-                self.still.take().map_or(Duration::ZERO, |(from, to)| to.saturating_sub(from));
-            self.believe_latest();
+    /// A sure floor has more room, since a write waits for more fsyncs once the disks are busy.
+    fn target(&self, nearly_timeout: Duration) -> Duration {
+        let floor = self.get().unwrap_or_default();
+        let factor = if self.is_on_trial { 1.5 } else { 2.0 };
+        nearly_timeout.clamp(floor.mul_f64(1.5), floor.mul_f64(factor))
+    }
+
+    fn add(&mut self, period: &Period, is_limit_lowest: bool) {
+        self.generation.writes += period.writes;
+        self.generation.units += period.units;
+        self.generation.total_latency += period.total_latency;
+        self.generation.had_lowest_limit |= is_limit_lowest;
+    }
+
+    fn end_generation(&mut self, clock: Duration, committed: Index) {
+        let next = Generation { began: clock, committed, ..Generation::default() };
+        let ended = std::mem::replace(&mut self.generation, next);
+        let Some(mean) = ended.total_latency.checked_div(ended.writes) else { return };
+        // A write waits for three to five fsyncs by chance, so a small fall says nothing of the disks.
+        if mean.mul_f64(1.5) < self.latency {
+            self.latency = mean;
+        }
+        let earlier = self.run.take();
+        if !ended.had_lowest_limit {
+            return;
+        }
+        let entries = committed.0.saturating_sub(ended.committed.0) as usize;
+        let is_quiet = entries * ended.units / ended.writes as usize <= QUIET_UNITS;
+        // The first generation was admitted before the limit fell, and the first quiet one may
+        // have waited for the end of a queue.
+        let Some(run) = earlier else {
+            self.run = Some(Run { began: clock, least: Duration::MAX, was_quiet: false });
+            return;
+        };
+        let least = run.least.min(mean);
+        let is_sure = run.was_quiet && is_quiet;
+        if is_sure || clock >= run.began + TIME_TO_TRIAL {
+            self.latency = if is_sure { mean } else { least };
+            self.is_on_trial = !is_sure;
         } else {
-            let since = self.still.map_or(clock, |(from, _)| from);
-            self.still = has_open_writes.then_some((since, clock));
+            self.run = Some(Run { least, was_quiet: is_quiet, ..run });
         }
     }
 
-    /// The limit has fallen to its lowest, so the next rounds will have no queue of ours behind them.
-    fn measure_afresh(&mut self) {
-        self.until_believed = Some(ROUNDS_KEPT);
-    }
-
-    /// The longest round is left out, since it may be a stall.
-    fn believe_latest(&mut self) {
-        let mut latest = self.latest;
-        latest.sort_unstable();
-        let [.., second_longest, _] = latest;
-        let is_fresh = self.until_believed == Some(0);
-        self.until_believed = self.until_believed.and_then(|rounds| rounds.checked_sub(1));
-        self.believed = if is_fresh { second_longest } else { self.believed.min(second_longest) };
-    }
-
-    /// The latency that needs no queue to explain it, if the usual target could not allow for that.
-    fn explained_latency(&self) -> Duration {
-        let latency = ROUNDS_PER_WRITE_MAX * self.believed;
-        if latency > ESTIMATE_MAX.mul_f64(1.5) { latency } else { Duration::ZERO }
+    fn note_backlog(&mut self) {
+        if self.is_on_trial {
+            self.latency = Duration::ZERO;
+        }
     }
 }
 
@@ -157,7 +195,8 @@ pub(super) struct WriteLimit {
     /// so it may serve all of a load at 30 ms and only 90% of it at 10 ms. If only undisturbed writes
     /// counted, it would refuse the rest for good after an outage.
     steady: Estimate,
-    rounds: Rounds,
+    floor: Floor,
+    committed: Index,
     /// How many writes have lately arrived, and how many have succeeded.
     arrived: f64,
     served: f64,
@@ -169,7 +208,11 @@ pub(super) struct WriteLimit {
     leader: Option<Term>,
     /// The ticks since a new leader was last awaited.
     settled_ticks: u64,
+    /// The ticks for which that leader has led.
+    tenure_ticks: u64,
     period: Period,
+    /// How long the last period took.
+    period_time: Duration,
 }
 
 impl WriteLimit {
@@ -179,14 +222,17 @@ impl WriteLimit {
             overloaded: None,
             undisturbed: Estimate::default(),
             steady: Estimate::default(),
-            rounds: Rounds::default(),
+            floor: Floor::default(),
+            committed: Index(0),
             arrived: 0.0,
             served: 0.0,
             open_units: 0,
             backlog_periods: 0,
             leader: Some(Term(0)),
             settled_ticks: u64::MAX,
+            tenure_ticks: u64::MAX,
             period: Period::default(),
+            period_time: Duration::ZERO,
         }
     }
 
@@ -200,6 +246,7 @@ impl WriteLimit {
             self.overloaded = None;
             self.backlog_periods = 0;
             self.settled_ticks = 0;
+            self.tenure_ticks = 0;
             self.arrived = 0.0;
             self.served = 0.0;
         }
@@ -215,10 +262,24 @@ impl WriteLimit {
         open + own < factor * self.writes_max
     }
 
+    /// Whether a new write should wait for room under the fixed limit, instead of being refused.
+    ///
+    /// An election takes 3 s, and fills the limit with writes that wait for its winner. That is no
+    /// overload, and nor is the time in which the winner works them off.
+    pub fn defers(&mut self, open: usize, own: usize) -> bool {
+        let is_in_failover = self.settled_ticks == 0
+            || self.tenure_ticks / PERIOD_TICKS < PERIODS_TO_BEGIN_IN_FAILOVER;
+        let defers = is_in_failover && self.overloaded.is_none() && !self.has_room(open, own);
+        // A node that makes writes wait does not keep up.
+        self.arrived += f64::from(defers);
+        defers
+    }
+
     /// Whether to admit a new write beside `open` others, which take so many `units`, of which its own
     /// connection has `own`.
     pub fn admits(&mut self, open: usize, units: usize, own: usize) -> bool {
         self.arrived += 1.0;
+        self.period.open_units = self.period.open_units.max(units);
         // A connection with nothing open gets a little more room, so that busy ones cannot starve it.
         let is_below = |limit: f64| (units as f64) < if own == 0 { 1.25 * limit } else { limit };
         self.has_room(open, own) && self.overloaded.is_none_or(is_below)
@@ -243,26 +304,31 @@ impl WriteLimit {
 
     /// Call it before each tick, with the commit index.
     pub fn note_committed(&mut self, index: Index) {
-        self.rounds.note_committed(index);
+        self.committed = index;
     }
 
     /// `oldest` is the age of the oldest open write. `awaits_leader` says that there is no leader, that
     /// a better one is in sight, or that one has just taken over.
     pub fn tick(&mut self, clock: Duration, oldest: Duration, awaits_leader: bool) {
         self.settled_ticks = if awaits_leader { 0 } else { self.settled_ticks.saturating_add(1) };
-        self.rounds.tick(clock, !oldest.is_zero());
+        self.tenure_ticks = self.tenure_ticks.saturating_add(1);
         self.period.ticks += 1;
         if self.period.ticks < PERIOD_TICKS {
             return;
         }
         let ended =
             std::mem::replace(&mut self.period, Period { began: clock, ..Period::default() });
+        self.period_time = clock.saturating_sub(ended.began);
+        self.floor.add(&ended, self.overloaded.is_some_and(|limit| limit <= UNITS_MIN));
+        if self.floor.generation.began + oldest <= clock {
+            self.floor.end_generation(clock, self.committed);
+        }
         match ended.fastest {
             Some(fastest) => self.follow_latency(&ended, fastest),
             // Once a backlog has outgrown the deadline, no write succeeds that could tell of it.
-            None if oldest > self.target() => self.note_backlog(),
+            None if oldest > self.target().min(self.nearly_timeout()) => self.note_backlog(),
             // No write has stayed for the whole period, so none waits.
-            None if oldest < clock.saturating_sub(ended.began) => {
+            None if oldest < self.period_time => {
                 self.note_no_backlog(f64::INFINITY);
             }
             None => {}
@@ -281,28 +347,35 @@ impl WriteLimit {
     /// The longest that the fastest write of a period should take.
     fn target(&self) -> Duration {
         let queue_time = if self.keeps_up() { STEADY_QUEUE_TIME } else { QUEUE_TIME };
-        self.undisturbed.0.max(self.steady.0).unwrap_or_default().mul_f64(1.5) + queue_time
+        let usual = self.undisturbed.0.max(self.steady.0).unwrap_or_default().mul_f64(1.5);
+        usual.max(self.floor.target(self.nearly_timeout())) + queue_time
+    }
+
+    fn nearly_timeout(&self) -> Duration {
+        self.period_time * (NEARLY_TIMEOUT_TICKS / PERIOD_TICKS) as u32
     }
 
     /// Each round trip moves the limit half way towards the one at which the fastest write would just
-    /// meet the target, as in FAST TCP.
+    /// meet the target, as in FAST TCP. A long one that meets no queue doubles the limit.
     fn follow_latency(&mut self, period: &Period, fastest: Duration) {
         let is_too_low = fastest.mul_f64(ESTIMATE_GROWTH_MAX) > self.target();
-        let explained = self.rounds.explained_latency();
-        self.undisturbed.follow(period, period.has_undisturbed && is_too_low, explained);
+        self.undisturbed.follow(period, period.has_undisturbed && is_too_low);
         if self.keeps_up() {
-            self.steady.follow(period, true, explained);
+            self.steady.follow(period, true);
         }
         self.open_units = period.open_units;
 
         let ratio = self.target().div_duration_f64(fastest).min(3.0);
         let finished = self.overloaded.unwrap_or_default().min(period.units as f64);
-        let step = finished * (ratio - 1.0) / 2.0;
+        let floor = self.floor.get().filter(|it| *it > LONG_ROUND_TRIP);
+        let met_no_queue = floor.is_some_and(|it| fastest <= it.mul_f64(FLOOR_TOLERANCE));
+        let step = if met_no_queue { finished } else { finished * (ratio - 1.0) / 2.0 };
         match &mut self.overloaded {
             _ if ratio >= 1.0 => self.note_no_backlog(step),
             Some(limit) => {
                 *limit = (*limit + step).max(UNITS_MIN);
                 self.backlog_periods = 0;
+                self.floor.note_backlog();
             }
             None => self.note_backlog(),
         }
@@ -313,11 +386,11 @@ impl WriteLimit {
         let is_settled = self.settled_ticks / PERIOD_TICKS >= PERIODS_TO_BEGIN_IN_FAILOVER;
         let needed = if is_settled { PERIODS_TO_BEGIN } else { PERIODS_TO_BEGIN_IN_FAILOVER };
         self.backlog_periods += 1;
-        if self.backlog_periods >= needed {
-            let before = self.overloaded.replace(UNITS_MIN);
-            if before.is_none_or(|limit| limit > UNITS_MIN) {
-                self.rounds.measure_afresh();
-            }
+        // Slow disks let a whole round trip pass without a success now and then.
+        let round_trip = self.floor.get().map_or(0.0, |it| it.div_duration_f64(self.period_time));
+        if self.backlog_periods.saturating_sub(round_trip as u64) >= needed {
+            self.overloaded = Some(UNITS_MIN);
+            self.floor.note_backlog();
         }
     }
 
@@ -372,7 +445,7 @@ mod tests {
                 let now = self.now;
                 while let Some((at, beside, _)) = self.open.pop_front_if(|it| it.2 <= now as f64) {
                     self.limit.note_success(Duration::from_millis(now - at), 1, beside);
-                    self.limit.note_committed(Index(now));
+                    self.limit.note_committed(self.limit.committed + 1);
                     outcome.served += 1;
                     outcome.slowest = outcome.slowest.max(now - at);
                 }
@@ -522,7 +595,7 @@ mod tests {
             for (node, at, beside) in self.queue.drain(..self.batch.0) {
                 let latency = self.now - at;
                 self.limits[node].note_success(Duration::from_millis(latency), self.units, beside);
-                self.limits.iter_mut().for_each(|limit| limit.note_committed(Index(self.now)));
+                self.limits.iter_mut().for_each(|limit| limit.note_committed(limit.committed + 1));
                 self.open_units[node] -= self.units;
                 outcome.served += 1;
                 outcome.slowest = outcome.slowest.max(latency);
@@ -616,15 +689,35 @@ mod tests {
         }
     }
 
-    /// A known issue: the limit rises by a part of itself in each round trip, and here those take seconds.
     #[test]
-    #[should_panic(expected = "still refused after a minute")]
     fn an_overload_ends_within_a_minute_although_every_fsync_takes_a_second() {
         let mut cluster = Cluster::new(3, 2.0, 0.001);
         cluster.offer(600, 2000);
         cluster.batch_time = 2000.0;
         cluster.offer(600, 60_000);
         assert_eq!(cluster.offer(600, 10_000).refused, 0, "still refused after a minute");
+    }
+
+    #[test]
+    fn an_overload_ends_although_the_disks_become_very_slow_while_it_lasts() {
+        for nodes in [1, 3, 5] {
+            let mut cluster = Cluster { units: 3, ..Cluster::new(nodes, 2.0, 5.0) };
+            assert!(cluster.offer(400, 15_000).refused > 0);
+            (cluster.batch_time, cluster.write_time) = (700.0, 0.001);
+            cluster.offer(400, 60_000);
+            assert_eq!(cluster.offer(400, 10_000).refused, 0, "{nodes} nodes");
+        }
+    }
+
+    /// The others go on with their whole load, so the cluster is never quiet.
+    #[test]
+    fn an_overload_of_one_node_ends_although_every_write_takes_a_second() {
+        let mut cluster = Cluster::new(3, 700.0, 0.001);
+        cluster.offer(600, 60_000);
+        cluster.limits[0] = WriteLimit::new(WRITES_MAX);
+        (0..PERIODS_TO_BEGIN).for_each(|_| cluster.limits[0].note_backlog());
+        assert!(cluster.offer(600, 40_000).refused > 0);
+        assert_eq!(cluster.offer(600, 10_000).refused, 0);
     }
 
     /// Such a disk syncs its whole queue at once, so the commit index moves in steps there too.
@@ -684,18 +777,6 @@ mod tests {
                 node.limit.set_leader(leader, false);
                 assert_eq!(node.offer(1, 1000).refused, 0, "{leaders:?}");
             }
-        }
-    }
-
-    /// A known issue: a node has room for 6,144 writes to wait, and a starved cluster can need seconds to elect.
-    #[test]
-    #[should_panic(expected = "refused while no leader was known")]
-    fn a_node_refuses_nothing_however_long_a_change_of_leader_takes() {
-        let mut node = Node::new(8.0, 2.0);
-        for _ in 0..200 {
-            node.busy_until = node.now as f64 + 60_000.0;
-            node.limit.set_leader(None, false);
-            assert_eq!(node.offer(2, 25).refused, 0, "refused while no leader was known");
         }
     }
 

@@ -178,11 +178,74 @@ fn a_call_is_answered_at_its_deadline_and_keeps_its_room() {
 
 #[test]
 fn a_node_without_a_leader_that_is_full_sends_its_clients_elsewhere() {
-    let mut admission = Admission::new(Limits { open_writes_max: 4, ..LIMITS });
+    let open_bytes_max = 41 * CALL_OVERHEAD_BYTES;
+    let mut admission = Admission::new(Limits { open_writes_max: 4, open_bytes_max, ..LIMITS });
     admission.set_leader(None, false);
-    (0..9).for_each(|connection| send(&mut admission, connection, &write(0).operation, 1));
-    assert_eq!(attempts(&mut admission).len(), 8);
+    (0..21).for_each(|connection| send(&mut admission, connection, &write(0).operation, 1));
+    assert_eq!((attempts(&mut admission).len(), admission.calls.len()), (8, 20));
     assert!(matches!(failures(&mut admission)[..], [Failure::Unavailable(_)]));
+}
+
+/// The limits of a node with the default settings.
+const FULL_SIZE: Limits = Limits {
+    share_units: 512,
+    open_writes_max: 3072,
+    open_bytes_max: 128 << 20,
+    open_request_bytes_max: 48 << 20,
+    ..LIMITS
+};
+
+/// A node whose writes come over 100 connections, and are served in turn.
+struct Loaded {
+    admission: Admission<TestClient>,
+    routed: VecDeque<Attempt>,
+    arrived: u64,
+}
+
+impl Loaded {
+    fn new() -> Self {
+        Self { admission: Admission::new(FULL_SIZE), routed: VecDeque::new(), arrived: 0 }
+    }
+
+    /// So many writes arrive in a tick, and so many can be served. Returns the failures.
+    fn tick(&mut self, leader: Option<Term>, arriving: usize, served: usize) -> Vec<Failure> {
+        let Self { admission, routed, arrived } = self;
+        admission.set_clock(Duration::from_millis(25 * admission.now));
+        admission.set_leader(leader, false);
+        for _ in 0..arriving {
+            *arrived += 1;
+            send(admission, *arrived % 100, &write(0).operation, 1);
+        }
+        routed.extend(attempts(admission));
+        assert!(routed.len() <= 2 * FULL_SIZE.open_writes_max);
+        for attempt in routed.drain(..served.min(routed.len())) {
+            admission.finish(attempt.handle, success());
+        }
+        admission.tick(leader.is_none(), None);
+        failures(admission)
+    }
+}
+
+/// It takes as long as any call waits for a leader.
+#[test]
+fn a_node_refuses_nothing_however_long_a_change_of_leader_takes() {
+    let mut node = Loaded::new();
+    for _ in 0..200 {
+        assert_eq!(node.tick(None, 50, 0), [], "refused while no leader was known");
+    }
+    for _ in 0..200 {
+        assert_eq!(node.tick(Some(Term(1)), 50, 200), [], "refused by the new leader");
+    }
+    assert_eq!((node.admission.calls.len(), node.admission.request_bytes), (0, 0));
+}
+
+#[test]
+fn writes_stop_waiting_for_room_if_the_new_leader_is_overloaded_too() {
+    let mut node = Loaded::new();
+    (0..40).for_each(|_| drop(node.tick(None, 400, 0)));
+    (0..200).for_each(|_| drop(node.tick(Some(Term(1)), 400, 200)));
+    assert!(node.tick(Some(Term(1)), 400, 200).contains(&Failure::Overloaded));
+    assert_eq!(node.admission.calls.len(), node.admission.routed);
 }
 
 #[test]
