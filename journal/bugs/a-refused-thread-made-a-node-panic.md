@@ -13,8 +13,28 @@ Before the two libraries start their threads, the node or the tool checks that i
 
 **Tests** The tests in `cli/tests/e2e/threads.rs`, of which one is of `backup`, were seen to fail without the fix.
 
-**Cost** While threads are refused, a long range can hold up the reads and writes of pools that have none. A thread is started for each request of a transfer and each 128 KiB of a follower's catch-up, which was not measured. RocksDB opens a state's tables on one thread.
-It can still abort if another process takes the last threads just after the check, or if it is refused the one with which it waits out a full disk.
+**Cost** A thread is started for each request of a transfer and each 128 KiB of a follower's catch-up, which was not measured. RocksDB opens a state's tables on one thread.
+
+## RocksDB could still abort
+
+**Cause** The check for threads came only before the first open, and another process could take them after it. A later open can also start RocksDB's timer again. RocksDB throws a C++ exception, which Rust cannot catch.
+
+**Fix** An abort during an open becomes an exit with status 1 and advice. With our options RocksDB starts threads nowhere else: our listener declines the one with which it would wait out a full disk.
+In the 17 tests of full disks, none of RocksDB's background threads started another.
+
+**Test** `a_node_exits_with_advice_if_rocksdb_is_refused_a_thread_after_the_check` fails without the fix.
+
+**Cost** An abort for any other cause during an open leaves no core dump, and gets the same advice.
+
+## A long scan held up writes
+
+**Cause** While threads were refused, the standby did one job of each pool in turn, and a client chooses how long a scan is.
+
+**Fix** After each step of a costly read or write, the standby does the ordinary jobs that wait.
+
+**Test** `a_long_scan_on_the_standby_lets_writes_pass_and_other_scans_wait` fails without the fix. The bug was found by reading, and not on a running node.
+
+**Cost** While threads are refused, such a scan is slower, and costly calls still wait for each other.
 
 ## A thousand nodes did not fit
 

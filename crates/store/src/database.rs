@@ -127,8 +127,8 @@ pub(crate) fn open_rows(
     config: &StoreConfig,
     cache: &Cache,
 ) -> Result<DB, StoreError> {
-    options::require_threads(path)?;
-    let db = DB::open_for_read_only(&options::read_options(config, cache), path, false).at(path)?;
+    let options = options::read_options(config, cache);
+    let db = options::open_guarded(path, || DB::open_for_read_only(&options, path, false))?;
     check_tables(&db, path).map(|()| db)
 }
 
@@ -170,8 +170,7 @@ pub(crate) fn create_rows(
 ) -> Result<(), StoreError> {
     let mut options = options::write_options(config, cache).at(path)?;
     options.create_if_missing(true);
-    options::require_threads(path)?;
-    DB::open(&options, path).at(path).map(drop)
+    options::open_guarded(path, || DB::open(&options, path)).map(drop)
 }
 
 /// An open database. `rocks` also records the first failure of the blobs.

@@ -31,7 +31,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 
 pub use self::affinity::keep_off_disk_interrupts;
-pub use self::limit::{is_refusal, refusal, require_threads};
+pub use self::limit::{exit_if_it_aborts, is_refusal, refusal, require_threads};
 pub use self::time_slice::prefer_short_time_slices;
 
 /// The owner's handle on a background thread that takes messages of type `M`.

@@ -11,16 +11,20 @@ use crate::cluster::Cluster;
 use crate::node::Node;
 use crate::program::{TIDEMARK, assert_says, command, eventually, run};
 
-/// Refuses a thread while the process has as many as the file `THREADS_MAX` has bytes.
+/// Refuses a thread while the process has as many as the file `THREADS_MAX` has bytes. With `ONLY_CPP`, it
+/// refuses only C++ code, as if another process took the last threads just after each check.
 const LIBRARY: &str = r#"
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/stat.h>
 int pthread_create(void *thread, void *attributes, void *body, void *argument) {
     struct stat limit, tasks;
-    if (!stat(getenv("THREADS_MAX"), &limit) && !stat("/proc/self/task", &tasks) && tasks.st_nlink - 2 >= limit.st_size)
+    Dl_info caller;
+    int applies = !getenv("ONLY_CPP") || (dladdr(__builtin_return_address(0), &caller) && strstr(caller.dli_fname, "c++"));
+    if (applies && !stat(getenv("THREADS_MAX"), &limit) && !stat("/proc/self/task", &tasks) && tasks.st_nlink - 2 >= limit.st_size)
         return EAGAIN;
     return ((int (*)(void *, void *, void *, void *))dlsym(RTLD_NEXT, "pthread_create"))(thread, attributes, body, argument);
 }
@@ -38,10 +42,14 @@ impl Limit {
     }
 
     fn start(&self, node: &mut Node) {
+        node.start_with(self.command());
+    }
+
+    fn command(&self) -> Command {
         let mut command = Command::new(TIDEMARK);
         command.env("LD_PRELOAD", self.dir.join("limit.so"));
         command.env("THREADS_MAX", self.dir.join("limit"));
-        node.start_with(command);
+        command
     }
 
     fn set(&self, threads_max: usize) {
@@ -80,6 +88,22 @@ async fn a_node_exits_with_advice_unless_it_gets_all_the_threads_that_it_needs_t
     assert!(!node.messages().contains("panicked"), "{}", node.messages());
     limit.set(0);
     cluster.write(3, 1000).await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn a_node_exits_with_advice_if_rocksdb_is_refused_a_thread_after_the_check() {
+    let mut cluster = Cluster::start(1, "").await;
+    cluster.write(3, 1000).await;
+    let (limit, node) = (Limit::build(cluster.dir.path()).await, &mut cluster.nodes[0]);
+    node.kill();
+    limit.set(0);
+    let mut command = limit.command();
+    command.env("ONLY_CPP", "");
+    node.start_with(command);
+    assert_eq!(node.exit().await.code(), Some(1), "{}", node.messages());
+    assert_says(&node.messages(), "raise the limit on threads");
+    cluster.start_all().await;
     cluster.assert_nothing_is_lost().await;
 }
 

@@ -197,4 +197,13 @@ mod tests {
         read_and_post(runtime.handle(), Vec::new, move |it| sender.send(it).unwrap());
         assert_eq!(posted.recv_timeout(Duration::from_mins(1)), Ok(Vec::new()));
     }
+
+    /// The core asks for one read at a time, so it would never ask again.
+    #[test]
+    fn a_read_of_the_log_that_panics_is_posted_without_entries() {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let (sender, posted) = std::sync::mpsc::channel();
+        read_and_post(runtime.handle(), || panic!("a bug"), move |it| sender.send(it).unwrap());
+        assert_eq!(posted.recv(), Ok(Vec::new()));
+    }
 }

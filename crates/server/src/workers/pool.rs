@@ -14,7 +14,7 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidemark_core::watchdog::{Lane, Watchdog};
+use tidemark_core::watchdog::Watchdog;
 use tidemark_replica::Stall;
 use tidemark_task::{BackgroundTask, messages};
 
@@ -24,6 +24,8 @@ const SLOW: Duration = Duration::from_micros(100);
 const IDLE_MAX: Duration = Duration::from_secs(5);
 /// The most results that a thread collects before it delivers them.
 const BATCH_MAX: usize = 32;
+/// The most jobs that the [`Standby`] does between two steps of a long one.
+const PASSING_MAX: usize = 8;
 
 /// The work that the threads of one pool do.
 pub(crate) trait Work: Send + Sync + 'static {
@@ -31,24 +33,64 @@ pub(crate) trait Work: Send + Sync + 'static {
     type Output;
 
     /// Does one job, and returns its result unless it has delivered that itself. A long job reports
-    /// its progress to the watchdog on `lane`.
-    fn run(&self, job: Self::Job, lane: &Lane) -> Option<Self::Output>;
+    /// its `progress`, with the rows of its next step.
+    fn run(&self, job: Self::Job, progress: &dyn Fn(usize)) -> Option<Self::Output>;
+
+    /// Whether a client can make a job take as long as it likes.
+    fn is_unbounded(&self) -> bool {
+        false
+    }
 
     /// Delivers the results of several jobs, the first of which was submitted at `since`.
     fn deliver(&self, since: Instant, outputs: Vec<Self::Output>);
 }
 
 /// The thread that all pools share for when the system refuses them their first. It does one job of each in turn.
+///
+/// An [unbounded](Work::is_unbounded) job lets bounded ones pass after each of its steps. Otherwise one
+/// client's long scan would hold up every write.
 #[derive(Clone)]
-pub(crate) struct Standby(mpsc::Sender<Box<dyn FnOnce() + Send>>);
+pub(crate) struct Standby {
+    turns: Arc<Mutex<VecDeque<Turn>>>,
+    wake: mpsc::SyncSender<()>,
+}
+
+struct Turn {
+    is_unbounded: bool,
+    take: Box<dyn FnOnce() + Send>,
+}
 
 impl Standby {
     pub fn start() -> io::Result<Self> {
-        let (sender, turns) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
-        let serve = move |_| abort_on_panic(|| turns.into_iter().for_each(|turn| turn()));
+        let (wake, woken) = mpsc::sync_channel(1);
+        let standby = Self { turns: Arc::default(), wake };
+        let turns = standby.turns.clone();
+        let serve = move || {
+            for () in woken {
+                for turn in std::iter::from_fn(|| turns.lock().pop_front()) {
+                    (turn.take)();
+                }
+            }
+        };
         // Like the pools' own threads, it may hang on the disk. It ends with the last pool.
-        BackgroundTask::<()>::spawn("read-standby", serve)?.detach();
-        Ok(Self(sender))
+        BackgroundTask::<()>::spawn("read-standby", move |_| abort_on_panic(serve))?.detach();
+        Ok(standby)
+    }
+
+    fn ask(&self, turn: Turn) {
+        self.turns.lock().push_back(turn);
+        let _ = self.wake.try_send(());
+    }
+
+    fn let_bounded_jobs_pass(&self) {
+        let next = || {
+            let mut turns = self.turns.lock();
+            let first = turns.iter().position(|turn| !turn.is_unbounded)?;
+            turns.remove(first)
+        };
+        for turn in std::iter::from_fn(next).take(PASSING_MAX) {
+            (turn.take)();
+        }
     }
 }
 
@@ -157,14 +199,16 @@ impl<W: Work> Shared<W> {
         state.last_activity = Instant::now();
         if let Some(thread) = state.idle.pop() {
             drop(state);
-            thread.unpark();
-        } else if state.threads < self.threads_max {
+            return thread.unpark();
+        }
+        if state.threads < self.threads_max {
             // If this is refused, a thread that is busy now takes the job later.
             let _ = self.add_thread(&mut state);
-            if state.threads == 0 && !std::mem::replace(&mut state.has_standby, true) {
-                let shared = self.clone();
-                drop(self.standby.0.send(Box::new(move || shared.serve_one())));
-            }
+        }
+        if state.threads == 0 && !std::mem::replace(&mut state.has_standby, true) {
+            let shared = self.clone();
+            let take = Box::new(move || shared.serve_one());
+            self.standby.ask(Turn { is_unbounded: self.work.is_unbounded(), take });
         }
     }
 
@@ -173,7 +217,14 @@ impl<W: Work> Shared<W> {
         let job = self.state.lock().jobs.pop_front();
         if let Some((since, job)) = job {
             let lane = self.watchdog.lane(Stall::Reading, self.job_ticks_max);
-            if let Some(output) = lane.watch(|| self.work.run(job, &lane)) {
+            let progress = |rows| {
+                if self.work.is_unbounded() {
+                    lane.set_busy(false);
+                    self.standby.let_bounded_jobs_pass();
+                }
+                lane.note_progress(rows);
+            };
+            if let Some(output) = lane.watch(|| self.work.run(job, &progress)) {
                 self.work.deliver(since, vec![output]);
             }
         }
@@ -230,7 +281,8 @@ impl<W: Work> Shared<W> {
             }
 
             let is_batch_due = job.is_none_or(|(since, job)| {
-                if let Some(output) = lane.watch(|| self.work.run(job, &lane)) {
+                let progress = |rows| lane.note_progress(rows);
+                if let Some(output) = lane.watch(|| self.work.run(job, &progress)) {
                     outputs.push(output);
                     oldest.get_or_insert(since);
                 }
@@ -275,11 +327,61 @@ mod tests {
         type Job = ();
         type Output = ();
 
-        fn run(&self, (): (), _: &Lane) -> Option<()> {
+        fn run(&self, (): (), _: &dyn Fn(usize)) -> Option<()> {
             panic!("a bug");
         }
 
         fn deliver(&self, _: Instant, _: Vec<()>) {}
+    }
+
+    type Job = Box<dyn FnOnce(&dyn Fn(usize)) + Send>;
+
+    struct Calls {
+        is_unbounded: bool,
+    }
+
+    impl Work for Calls {
+        type Job = Job;
+        type Output = ();
+
+        fn run(&self, job: Job, progress: &dyn Fn(usize)) -> Option<()> {
+            job(progress);
+            None
+        }
+
+        fn is_unbounded(&self) -> bool {
+            self.is_unbounded
+        }
+
+        fn deliver(&self, _: Instant, _: Vec<()>) {}
+    }
+
+    /// None of the pools may have a thread.
+    #[test]
+    fn a_long_scan_on_the_standby_lets_writes_pass_and_other_scans_wait() {
+        let helpers = (&Watchdog::default(), &Standby::start().unwrap());
+        let [mut scans, mut drafts, mut writes] = [true, true, false]
+            .map(|is_unbounded| Pool::new("none", 0, Calls { is_unbounded }, helpers, 1));
+        let ((resume, resumed), (report, reported)) = (mpsc::channel(), mpsc::channel());
+        let reports = |name| {
+            let report = report.clone();
+            move |_: &dyn Fn(usize)| report.send(name).unwrap()
+        };
+        let end_scan = reports("scan");
+        scans.push(Box::new(move |progress| {
+            resumed.recv().unwrap();
+            progress(1);
+            end_scan(progress);
+        }));
+        scans.submit(Instant::now());
+        drafts.push(Box::new(reports("draft")));
+        drafts.submit(Instant::now());
+        writes.push(Box::new(reports("write")));
+        writes.push(Box::new(reports("write")));
+        writes.submit(Instant::now());
+        resume.send(()).unwrap();
+        let order: Vec<_> = reported.iter().take(4).collect();
+        assert_eq!(order, ["write", "write", "scan", "draft"]);
     }
 
     /// The test runs itself again as a child process, which is the one that must abort.

@@ -11,7 +11,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidemark_core::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
+use tidemark_core::watchdog::{LONG_WORK_TICKS, SHORT_WORK_TICKS, Watchdog};
 use tidemark_core::{
     Answer, Client, Core, Drafting, Encoding, Evaluation, Input, Origin, Read, ReplyMemory,
 };
@@ -176,7 +176,7 @@ impl Work for Prefetcher {
     type Job = Evaluation;
     type Output = (Evaluation, Prefetched);
 
-    fn run(&self, evaluation: Self::Job, _: &Lane) -> Option<Self::Output> {
+    fn run(&self, evaluation: Self::Job, _: &dyn Fn(usize)) -> Option<Self::Output> {
         let prefetched = evaluation.prefetch(&self.store.view());
         Some((evaluation, prefetched))
     }
@@ -199,10 +199,13 @@ impl Work for ReadServer {
     type Job = Read;
     type Output = (Origin, Answer);
 
-    fn run(&self, read: Self::Job, lane: &Lane) -> Option<Self::Output> {
-        let on_progress = |rows| lane.note_progress(rows);
-        let answer = read.run(&self.store.view(), self.cost_max, &self.replies, &on_progress);
+    fn run(&self, read: Self::Job, progress: &dyn Fn(usize)) -> Option<Self::Output> {
+        let answer = read.run(&self.store.view(), self.cost_max, &self.replies, progress);
         Some((read.origin, answer))
+    }
+
+    fn is_unbounded(&self) -> bool {
+        self.cost_max.rows == Cost::UNLIMITED.rows
     }
 
     fn deliver(&self, _since: Instant, answers: Vec<Self::Output>) {
@@ -221,10 +224,14 @@ impl Work for Drafter {
     type Output = ();
 
     /// It posts the result at once, since the next job may take long.
-    fn run(&self, drafting: Self::Job, lane: &Lane) -> Option<()> {
-        let draft = Box::new(drafting.run(&self.store.view(), &|rows| lane.note_progress(rows)));
+    fn run(&self, drafting: Self::Job, progress: &dyn Fn(usize)) -> Option<()> {
+        let draft = Box::new(drafting.run(&self.store.view(), progress));
         self.mailbox.post(ReaderEvent::Drafted(drafting, draft));
         None
+    }
+
+    fn is_unbounded(&self) -> bool {
+        true
     }
 
     fn deliver(&self, _since: Instant, _outputs: Vec<()>) {}
@@ -245,7 +252,7 @@ impl Work for Finisher {
     type Job = FinishJob;
     type Output = (Origin, Answer);
 
-    fn run(&self, job: FinishJob, _: &Lane) -> Option<Self::Output> {
+    fn run(&self, job: FinishJob, _: &dyn Fn(usize)) -> Option<Self::Output> {
         match job {
             FinishJob::Reply(encoding) => Some(encoding.run()),
             FinishJob::Draft(draft) => {

@@ -43,8 +43,7 @@ impl Rocks {
         if let Some(repair) = ManifestRepair::needed(path)? {
             repair.carry_out(path)?;
         }
-        super::options::require_threads(path)?;
-        let db = Arc::new(DB::open(&options, path).at(path)?);
+        let db = Arc::new(super::options::open_guarded(path, || DB::open(&options, path))?);
         signals.db.get_or_init(|| Arc::downgrade(&db));
         Ok(Self { db, path: path.to_owned(), signals, are_compactions_paused: false.into() })
     }

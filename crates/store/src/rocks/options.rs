@@ -4,8 +4,8 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rust_rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, Env, FileChecksumGenFactory,
-    LogLevel, Options,
+    BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, Env,
+    FileChecksumGenFactory, LogLevel, Options,
 };
 
 use crate::config::{COMPACTION_DEBT_BYTES, KIB, LEVEL_0_FILES, MEMTABLES_MAX, MIB, StoreConfig};
@@ -24,9 +24,12 @@ pub(crate) fn block_cache(config: &StoreConfig) -> Cache {
     Cache::new_lru_cache((config.memory_bytes / 5 * 4).saturating_sub(others).max(2 * MIB))
 }
 
-/// Call this before each open. The first one in a process starts RocksDB's threads, and RocksDB aborts the
-/// process if it is refused one.
-pub(crate) fn require_threads(path: &Path) -> Result<(), StoreError> {
+/// Every open goes through this. Only an open starts RocksDB's threads, and RocksDB aborts the process if it is
+/// refused one. The first open starts its pools, and any may start its timer.
+pub(crate) fn open_guarded(
+    path: &Path,
+    open: impl FnOnce() -> Result<DB, rust_rocksdb::Error>,
+) -> Result<DB, StoreError> {
     /// RocksDB takes up to 6, and the check of the blob files runs beside it.
     const THREADS: usize = 16;
     static WERE_GRANTED: AtomicBool = AtomicBool::new(false);
@@ -34,7 +37,7 @@ pub(crate) fn require_threads(path: &Path) -> Result<(), StoreError> {
         tidemark_task::require_threads(THREADS).at(path)?;
         WERE_GRANTED.store(true, Relaxed);
     }
-    Ok(())
+    tidemark_task::exit_if_it_aborts("opening RocksDB", open).at(path)
 }
 
 /// The options that are needed to read a database.
