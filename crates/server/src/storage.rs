@@ -20,8 +20,11 @@ use crate::workers::scrub::Scrubber;
 use crate::workers::snapshot_barrier::SnapshotBarrier;
 use crate::workers::throttle::IoThrottle;
 
-/// How long a stopping node waits for its disk. After that it exits as if it had been killed.
+/// How long a node that restarts or has failed waits for its disk. After that it goes on as if it had been killed.
 const CLOSE_TIME_MAX: Duration = Duration::from_secs(10);
+/// The same for a node that was told to stop. That takes a dozen syncs, and nothing is gained by giving up on
+/// them much before the service manager does, which is after 60 s in `deploy/tidemark.service`.
+const STOP_TIME_MAX: Duration = Duration::from_secs(45);
 
 /// The parts of a running node that write or scan its files.
 pub(crate) struct Storage {
@@ -102,7 +105,8 @@ impl Storage {
             drop(report.send(self.close_in_order(allow_snapshot)));
         };
         BackgroundTask::<()>::spawn("close", close)?.detach();
-        let closed = closed.recv_timeout(CLOSE_TIME_MAX);
+        let closed =
+            closed.recv_timeout(if allow_snapshot { STOP_TIME_MAX } else { CLOSE_TIME_MAX });
         match (outcome?, closed) {
             // The next start recovers from this as it would from a crash.
             (exit, Ok(Err(error))) if error.is_shortage() => Ok(exit),

@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 use crate::bad_input::PREFACE;
 use crate::cluster::Cluster;
 use crate::node::Node;
-use crate::program::{TIDEMARK, command, eventually, within_limit};
+use crate::program::{TIDEMARK, command, eventually, run, within_limit};
 use crate::unanswered::read_frame;
 
 /// A client that ignores the request to leave, so that its node waits for it before it stops.
@@ -79,6 +79,34 @@ async fn a_node_stops_although_a_watch_hangs_on_its_log() {
     assert!(stream.message().await.unwrap().unwrap().created());
     node.signal(Signal::TERM);
     node.exit().await;
+}
+
+/// Makes one sync take 12 s, once the file `SLOW` exists.
+const SLOW_SYNC: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdlib.h>
+#include <unistd.h>
+#define WRAP(name) int name(int fd) { \
+    if (!unlink(getenv("SLOW"))) for (unsigned left = 12; left; left = sleep(left)); \
+    return ((int (*)(int))dlsym(RTLD_NEXT, #name))(fd); }
+WRAP(fsync)
+WRAP(fdatasync)
+"#;
+
+#[tokio::test]
+async fn a_node_stops_cleanly_although_its_disk_is_very_slow() {
+    let mut cluster = Cluster::start(1, "").await;
+    let [library, slow] = ["slow.so", "slow"].map(|name| cluster.dir.path().join(name));
+    run(command("cc", "-shared -fPIC -x c - -ldl -o").arg(&library), SLOW_SYNC).await.unwrap();
+    let mut serve = std::process::Command::new(TIDEMARK);
+    serve.env("LD_PRELOAD", library).env("SLOW", &slow);
+    cluster.nodes[0].kill();
+    cluster.nodes[0].start_with(serve);
+    cluster.write(3, 10).await;
+    fs::write(&slow, "").unwrap();
+    cluster.nodes[0].stop().await;
+    assert!(!slow.exists());
 }
 
 /// Starts the node with its output on a pipe that is full, and that nobody reads.
