@@ -9,7 +9,9 @@ outside: build
 
 # The case of every open bug, which must still fail. `make test` runs this once it has built the binary.
 known-issues:
-	@if [ "$$(id -u)" = 0 ] && unshare --net --mount --pid --fork --mount-proc mount -t tmpfs tmpfs /run; then \
+	@if [ ! -s testing/outside/lists/open ]; then \
+		echo "No outside case shows an open bug."; \
+	elif [ "$$(id -u)" = 0 ] && unshare --net --mount --pid --fork --mount-proc mount -t tmpfs tmpfs /run; then \
 		$(OUTSIDE) --out out/known-issues $$(cat testing/outside/lists/open); \
 	else \
 		echo "NOT RUN: the expected failures of the known issues, which need root and namespaces" | tee -a $${TIDEMARK_NOT_RUN:-/dev/null}; \

@@ -66,3 +66,13 @@ async fn etcdctl_shows_endpoints_and_moves_the_leader() {
     }
     etcdctl(at, "move-leader 1234").await.unwrap_err();
 }
+
+#[tokio::test]
+async fn etcdctl_shows_an_endpoint_that_is_given_as_a_url() {
+    let mut cluster = Cluster::start(1, "").await;
+    cluster.write(1, 10).await;
+    let url = format!("http://{}", cluster.nodes[0].client);
+    for arguments in ["endpoint status", "endpoint status --cluster"] {
+        assert_says(&etcdctl(&url, arguments).await.unwrap(), &url);
+    }
+}

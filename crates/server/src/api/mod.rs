@@ -25,6 +25,7 @@ mod probes;
 mod route;
 mod service;
 mod socket;
+mod url_authority;
 pub mod watch;
 mod watch_relay;
 

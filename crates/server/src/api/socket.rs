@@ -1,4 +1,4 @@
-//! A client's socket, as h2 sees it. It differs from the stream beneath it in four ways.
+//! A client's socket, as h2 sees it. It differs from the stream beneath it in five ways.
 //!
 //! - It is not read while it cannot be written. A refusal costs us memory until it is sent. Without
 //!   this, a client that sends requests and never reads could pile refusals up beyond any budget.
@@ -6,6 +6,7 @@
 //!   or more, so each such reply would take one system call, and its trailers another.
 //! - It has a budget for each turn, so that no client can keep the driver's thread from the others.
 //! - It follows its connection from [one thread to another](super::placement).
+//! - It rewrites [one malformed header](super::url_authority) that etcdctl sends.
 
 use std::io::{self, IoSlice};
 use std::os::fd::AsFd;
@@ -20,6 +21,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_util::either::Either;
 
+use super::url_authority::Opening;
 use crate::net::tls::Stream;
 
 /// The most that a corked socket collects. No account is charged for it, so it is small.
@@ -44,6 +46,7 @@ struct State {
     /// What has been collected and not yet written. It goes before anything else.
     unsent: Vec<u8>,
     is_write_blocked: bool,
+    opening: Opening,
 }
 
 /// What a connection may still do before it has to let the others have the thread.
@@ -91,6 +94,7 @@ impl Socket {
             owes_flush: false,
             unsent: Vec::new(),
             is_write_blocked: false,
+            opening: Opening::default(),
         })))
     }
 
@@ -189,7 +193,11 @@ impl AsyncRead for Socket {
         if state.is_write_blocked || !state.turn.allows(|turn| &mut turn.reads) {
             return Poll::Pending;
         }
-        Pin::new(&mut (&mut state.stream).take(READ_BYTES_MAX as u64)).poll_read(cx, buffer)
+        let filled = buffer.filled().len();
+        let mut stream = (&mut state.stream).take(READ_BYTES_MAX as u64);
+        ready!(Pin::new(&mut stream).poll_read(cx, buffer))?;
+        state.opening.rewrite(&mut buffer.filled_mut()[filled..]);
+        Poll::Ready(Ok(()))
     }
 }
 
