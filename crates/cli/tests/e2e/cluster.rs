@@ -8,7 +8,7 @@ use tidemark_cluster::PortRange;
 use tidemark_cluster::network::{Network, NetworkSettings};
 use tidemark_core::status::{Role, Status};
 
-use crate::node::Node;
+use crate::node::{Node, may_be_renumbered};
 use crate::program::{eventually, init};
 
 pub struct Cluster {
@@ -155,7 +155,7 @@ impl Cluster {
 
 /// Each pair has the revision at which a write was acknowledged, and the one that `node` shows for it.
 ///
-/// They must be equal, unless a recovery has kept the write without knowing that it had committed. One range of
+/// They must be equal, unless a seed's disk held the write without knowing that it had committed. One range of
 /// `possible_loss` then has both, and the writes are still in their order.
 pub async fn assert_revisions(node: &Node, mut revisions: Vec<(i64, i64)>) {
     revisions.sort_unstable();
@@ -170,6 +170,7 @@ pub async fn assert_revisions(node: &Node, mut revisions: Vec<(i64, i64)>) {
     for (acknowledged, shown) in revisions {
         let (from, to) = (acknowledged.cast_unsigned(), shown.cast_unsigned());
         let is_reported = ranges.iter().any(|(first, last)| *first <= from && to <= *last);
-        assert!(from < to && is_reported, "{} shows revision {from} as {to}", node.name);
+        let is_allowed = from < to && is_reported && may_be_renumbered(from);
+        assert!(is_allowed, "{} shows revision {from} as {to}", node.name);
     }
 }

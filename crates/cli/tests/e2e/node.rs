@@ -1,11 +1,13 @@
 //! One `tidemark serve` process, with the ways in which tests talk to it.
 
+use std::cell::RefCell;
 use std::fs;
-use std::ops::Deref;
+use std::ops::{Deref, RangeInclusive};
 use std::path::Path;
 use std::process::{Command, ExitStatus};
 
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
 use tidemark_cluster::{NodeSpec, Process, System};
 use tidemark_core::status::Status;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -17,6 +19,16 @@ use crate::program::{TIDEMARK, eventually, tidemark};
 /// would cause.
 const SMALL: &str =
     "--segment-size 4MiB --log-retain 16MiB --buffer-memory 128MiB --election-timeout 1s";
+
+thread_local! {
+    /// For each seed that this thread's test has made, the revisions that it did not know to be committed.
+    static UNSURE: RefCell<Vec<RangeInclusive<u64>>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Whether a recovery may have given that write a new revision. This does not go by the recovery's own report.
+pub fn may_be_renumbered(revision: u64) -> bool {
+    UNSURE.with_borrow(|all| all.iter().any(|unsure| unsure.contains(&revision)))
+}
 
 /// A node, running or not. It dereferences to its [`NodeSpec`], which has its name, addresses and
 /// paths.
@@ -117,8 +129,26 @@ impl Node {
 
     /// Runs `tidemark recover` with these flags on its directory.
     pub async fn recover(&self, flags: &str) -> Result<String, String> {
+        if flags.contains("--accept-loss") {
+            self.note_unsure_revisions().await;
+        }
         let dir = self.data_dir.display();
         tidemark(&format!("recover {dir} --runtime-dir {dir}.run {flags}")).await
+    }
+
+    /// Reads from its disk which entries it holds without knowing that they have committed, before it becomes a seed.
+    pub async fn note_unsure_revisions(&self) {
+        let summary = tidemark(&format!("inspect {} --json", self.data_dir.display())).await;
+        let summary: Value = summary.map_or(Value::Null, |it| serde_json::from_str(&it).unwrap());
+        let identity = &summary["identity"];
+        let committed = identity["committed"]["index"].as_u64().unwrap_or(0);
+        // A contradicted node cannot tell where the other history left its own.
+        let first = if identity["halt"]["Contradicted"].is_null() { committed + 1 } else { 1 };
+        let last = summary["last_index"].as_u64().unwrap_or(u64::MAX);
+        let is_seed = !identity["seed"].is_null() && identity["membership"]["charter"].is_null();
+        if !is_seed {
+            UNSURE.with_borrow_mut(|all| all.push(first..=last));
+        }
     }
 
     /// Runs `tidemark restore` with its settings.

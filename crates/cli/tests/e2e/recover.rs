@@ -12,6 +12,7 @@ use crate::cluster::Cluster;
 use crate::members::add_member;
 use crate::node::Node;
 use crate::program::{assert_says, eventually, init, tidemark};
+use crate::rollback::await_record_of_commit;
 use crate::sales::assert_none_set_its_data_aside;
 use crate::tools::{contents, flip_a_bit};
 
@@ -84,6 +85,36 @@ async fn an_accepted_loss_is_announced_and_its_writes_and_revisions_never_return
             let get = async || client.kv_client().get("key/", all.clone()).await;
             assert_eq!(eventually("a get", get).await.kvs().len(), 15, "on {}", node.name);
         }
+    }
+}
+
+/// The test knows both ends of the range by itself: the seed's last write, and the first one of the new cluster.
+#[tokio::test]
+async fn a_killed_seed_that_had_saved_its_commit_keeps_every_revision_and_reports_none_of_them() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(20, 100).await;
+    let last = cluster.acknowledged["key/000019"].0.cast_unsigned();
+    await_record_of_commit(&cluster.nodes[0], last).await;
+    cluster.nodes[0].kill();
+    let kept = cluster.acknowledged.clone();
+    cluster.leader().await;
+    cluster.write(5, 100).await;
+    let lost = std::mem::replace(&mut cluster.acknowledged, kept).split_off("key/000020");
+
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    cluster.nodes[1..].iter().for_each(Node::wipe);
+    cluster.nodes[0].recover("--accept-loss").await.unwrap();
+    cluster.start_new("--from-seed").await;
+    cluster.write(1, 100).await;
+    cluster.assert_nothing_is_lost().await;
+    let revision = |(revision, _): &(i64, _)| revision.cast_unsigned();
+    let (first_lost, last_lost) = (revision(&lost["key/000020"]), revision(&lost["key/000024"]));
+    let resumed = revision(&cluster.acknowledged["key/000020"]);
+    for node in &cluster.nodes {
+        let ranges = node.status().await.possible_loss.unwrap().ranges;
+        let [(from, through)] = ranges[..] else { panic!("{ranges:?}") };
+        assert!((last + 1..=first_lost).contains(&from), "{ranges:?} after {last}");
+        assert!((last_lost..resumed).contains(&through), "{ranges:?} before {resumed}");
     }
 }
 

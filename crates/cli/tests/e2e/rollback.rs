@@ -96,7 +96,7 @@ async fn overtake_the_witnesses(cluster: &mut Cluster) {
 }
 
 /// Waits until a witness would still know after a crash that the sale is committed.
-async fn await_record_of_commit(witness: &Node, revision: u64) {
+pub async fn await_record_of_commit(witness: &Node, revision: u64) {
     let inspect = format!("inspect {} --json", witness.data_dir.display());
     eventually("the record of the commit", async || {
         let summary: Value = serde_json::from_str(&tidemark(&inspect).await?).unwrap();
@@ -195,19 +195,26 @@ async fn witnesses_that_are_behind_the_leaders_log_halt_and_keep_their_data() {
 
 /// The witnesses return while they still remember the `recognised` nodes further along. Those take
 /// new ids, so the witnesses either halt or find that no majority is left.
-async fn assert_witnesses_call_the_operator(mut cluster: Cluster, recognised: Range<usize>) {
+async fn assert_witnesses_call_the_operator(cluster: Cluster, recognised: Range<usize>) {
     cluster.nodes[3..].iter().for_each(Node::thaw);
     for node in &cluster.nodes[recognised] {
         node.await_status("a new id", |it| it.unseated).await;
     }
-    for node in &cluster.nodes[3..] {
+    await_alarms(&cluster.nodes[3..]).await;
+    let sales = join_all(cluster.nodes.iter().map(|node| try_to_sell(node, "other", "cy"))).await;
+    assert!(sales.iter().all(Option::is_none), "{sales:?}");
+    assert_last_witness_has_the_sale(cluster).await;
+}
+
+async fn await_alarms(witnesses: &[Node]) {
+    for node in witnesses {
         let needs_operator = |why: &String| why.contains("in the runbook");
         node.await_status("an alarm", |it| it.waiting.iter().any(needs_operator)).await;
     }
-    let sales = join_all(cluster.nodes.iter().map(|node| try_to_sell(node, "other", "cy"))).await;
-    assert!(sales.iter().all(Option::is_none), "{sales:?}");
-    assert_none_set_its_data_aside(&cluster.nodes);
+}
 
+async fn assert_last_witness_has_the_sale(mut cluster: Cluster) {
+    assert_none_set_its_data_aside(&cluster.nodes);
     cluster.nodes.iter_mut().for_each(Node::kill);
     cluster.nodes[4].recover("--accept-loss").await.unwrap();
     for node in &cluster.nodes[..4] {
@@ -226,6 +233,33 @@ async fn the_witnesses_of_a_rollback_that_they_recognise_stop_serving_and_keep_t
     await_record_of_sale(&cluster.nodes[3], &cluster.nodes[..3], revision).await;
     sell_again(&mut cluster).await;
     assert_witnesses_call_the_operator(cluster, 0..3).await;
+}
+
+/// The witnesses are frozen at the moment of the sale, so they may recognise any number of the three, or none.
+async fn witnesses_return_with_whatever_they_have_heard(goes_on: bool) {
+    let mut cluster = Cluster::start(5, "").await;
+    take_snapshots(&cluster.nodes[..3]).await;
+    sell_once(&mut cluster).await;
+    sell_again(&mut cluster).await;
+    if goes_on {
+        go_on_and_restart(&mut cluster).await;
+    }
+    cluster.nodes[3..].iter().for_each(Node::thaw);
+    await_alarms(&cluster.nodes[3..]).await;
+    let sales = join_all(cluster.nodes[3..].iter().map(|it| try_to_sell(it, "other", "cy"))).await;
+    assert!(sales.iter().all(Option::is_none), "{sales:?}");
+    assert_last_witness_has_the_sale(cluster).await;
+}
+
+#[tokio::test]
+async fn witnesses_raise_an_alarm_and_keep_their_data_whether_or_not_they_have_a_record() {
+    witnesses_return_with_whatever_they_have_heard(false).await;
+}
+
+#[tokio::test]
+async fn witnesses_raise_an_alarm_after_the_three_have_restarted_whether_or_not_they_have_a_record()
+{
+    witnesses_return_with_whatever_they_have_heard(true).await;
 }
 
 #[tokio::test]

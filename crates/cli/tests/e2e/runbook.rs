@@ -39,6 +39,9 @@ async fn type_on(node: &mut Node, line: &str, endpoints: &str) -> String {
         "systemctl enable --now tidemark" => node.start(),
         _ => {
             assert!(!line.contains("systemctl"), "the test does not know `{line}`");
+            if line.contains("--accept-loss") {
+                node.note_unsure_revisions().await;
+            }
             let programs = Path::new(TIDEMARK).parent().unwrap().display();
             let mut shell = command("sh", "-euc");
             shell.arg(line).env("DIR", &node.data_dir).env("ENDPOINTS", endpoints);

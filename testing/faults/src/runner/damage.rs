@@ -48,6 +48,8 @@ pub(super) enum Damage {
     CorruptSegment,
     MissingSegment,
     CorruptState,
+    /// A flipped bit in one of RocksDB's tables.
+    CorruptTable,
     /// A flipped bit in a blob file.
     CorruptValues,
     /// A sector of a blob file that gives `EIO`. It needs a mounted disk.
@@ -89,6 +91,7 @@ impl Damage {
             Self::Moved => "directory moved",
             Self::CorruptSegment => "corruption in a segment",
             Self::CorruptState => "corruption in the state",
+            Self::CorruptTable => "corruption in a table",
             Self::CorruptValues => "corruption in a blob file",
             Self::UnreadableValues => "unreadable sector in a blob file",
             Self::CorruptMeta => "corruption in one copy of the log's metadata",
@@ -185,6 +188,9 @@ impl Harness {
                         .any(|part| name.contains(part))
                 };
                 self.corrupt_state(node, &self.state_files(node, matters)?)?
+            }
+            Damage::CorruptTable => {
+                self.corrupt_state(node, &self.state_files(node, |name| name.contains(".sst"))?)?
             }
             Damage::CorruptValues => {
                 let values = self.listed_values(node)?;

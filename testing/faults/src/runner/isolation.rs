@@ -11,6 +11,8 @@ use crate::history::{Isolation, Time};
 #[derive(Default)]
 pub(super) struct OpenIsolations {
     since: [Option<Time>; NODES],
+    /// These nodes are a smaller cluster of their own, so they need no majority of the five.
+    pub exempt: Vec<usize>,
 }
 
 impl OpenIsolations {
@@ -18,7 +20,7 @@ impl OpenIsolations {
     /// `are_joined` says whether two nodes are both live and can exchange bytes in some direction.
     pub fn begin(&mut self, now: Time, are_joined: impl Fn(usize, usize) -> bool) {
         for node in ALL {
-            if count_reachable(node, &are_joined) < MAJORITY {
+            if count_reachable(node, &are_joined) < MAJORITY && !self.exempt.contains(&node) {
                 self.since[node].get_or_insert(now);
             }
         }

@@ -79,7 +79,7 @@ pub struct Args {
 
 /// The names of all the scenarios.
 pub fn scenario_names() -> impl Iterator<Item = &'static str> {
-    scenarios::SCENARIOS.iter().map(|scenario| scenario.name)
+    scenarios::SCENARIOS.iter().chain(&scenarios::EXTRA_SCENARIOS).map(|scenario| scenario.name)
 }
 
 /// The mode that a seed stands for, unless one is asked for.

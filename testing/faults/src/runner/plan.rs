@@ -13,7 +13,7 @@ use tidemark_harness::mount::{self, BlobEvent};
 
 use super::damage;
 use super::harness::{ALL, Harness, NODES, PromiseBroken};
-use super::scenarios::{Needs, SCENARIOS, Scenario, bootstrap};
+use super::scenarios::{EXTRA_SCENARIOS, Needs, SCENARIOS, Scenario, bootstrap};
 use crate::check::Promise;
 use crate::history::Time;
 use crate::load::Sizes;
@@ -152,7 +152,8 @@ impl RunPlan {
         let named = |scenario: &&Scenario| self.scenarios.iter().any(|name| name == scenario.name);
         let wanted =
             SCENARIOS.iter().filter(|scenario| self.scenarios.is_empty() || named(scenario));
-        let playlist: Vec<_> = wanted.filter(can_play).collect();
+        let extra = EXTRA_SCENARIOS.iter().filter(named);
+        let playlist: Vec<_> = wanted.chain(extra).filter(can_play).collect();
         ensure!(
             !playlist.is_empty(),
             "none of these scenarios can be played on this system, disk and load"

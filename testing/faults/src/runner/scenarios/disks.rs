@@ -248,6 +248,20 @@ pub(super) fn corruption_everywhere(harness: &mut Harness) -> Result<()> {
     Ok(())
 }
 
+/// Every node has a flipped bit anywhere in one of its tables. The cluster must heal unaided.
+pub(super) fn corrupt_tables_everywhere(harness: &mut Harness) -> Result<()> {
+    harness.wait(1000..2000)?;
+    // A clean stop takes a snapshot, so that even a young cluster has tables.
+    for node in ALL {
+        harness.terminate(node)?;
+        harness.heal()?;
+    }
+    for node in ALL {
+        harness.damage(node, Damage::CorruptTable, &Backup::default())?;
+    }
+    harness.await_scrubs(&ALL)
+}
+
 /// This loses writes in plain Raft. See [`forgetful_meets_two_behind`].
 pub(super) fn short_log_meets_two_behind(harness: &mut Harness) -> Result<()> {
     let damage = harness.pick(&Damage::TAILS);

@@ -102,6 +102,12 @@ pub(super) static SCENARIOS: [Scenario; 49] = [
     scenario("one-disk-lies", Needs::TidemarkOnMounts, power::one_disk_lies),
 ];
 
+/// These are played only when they are named, so that a seed keeps the order of the others.
+pub(super) static EXTRA_SCENARIOS: [Scenario; 2] = [
+    scenario("old-majority-wakes", Needs::Tidemark, operator::old_majority_wakes),
+    scenario("tables-rot-everywhere", Needs::Tidemark, disks::corrupt_tables_everywhere),
+];
+
 impl Harness {
     /// Crashes the nodes. The seed decides between a kill and a power cut.
     fn crash(&mut self, nodes: &[usize]) -> Result<()> {

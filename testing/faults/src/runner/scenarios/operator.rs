@@ -128,19 +128,71 @@ pub(super) fn old_majority_returns(harness: &mut Harness) -> Result<()> {
     majority.into_iter().try_for_each(|node| harness.terminate(node))?;
     change_volumes(harness, &majority, "new", Some("old"))?;
     expect_no_service(harness, &majority)?;
-    let have_halted = |harness: &Harness| {
-        let views = &harness.run.monitor.reports().views;
-        majority.iter().all(|&node| views[node].detail.as_ref().is_some_and(|it| it.halted))
-    };
-    if !harness.until(SERVICE_LIMIT, have_halted)? {
-        let description = "the nodes of a cluster that has been replaced did not halt";
-        return Err(harness.report_violation(Promise::NoAnswerAlone, description));
-    }
+    await_halts(harness, &majority)?;
 
     majority.into_iter().try_for_each(|node| harness.terminate(node))?;
     change_volumes(harness, &majority, "old", Some("new"))?;
     for node in majority {
         remove_dir_if_present(&harness.data_dir(node).with_extension("old"))?;
+    }
+    Ok(())
+}
+
+/// A majority is frozen, and the operator makes a new cluster of the other two, which sells slots. The three
+/// then wake under load. They must halt, and acknowledge no write.
+pub(super) fn old_majority_wakes(harness: &mut Harness) -> Result<()> {
+    let [majority @ .., other, survivor] = harness.shuffled_nodes();
+    let pair = [survivor, other];
+    harness.await_scrub(survivor)?;
+    harness.pause_clients()?;
+    harness.await_saved_commit(survivor)?;
+    harness.pause(&majority);
+    harness.kill(&pair)?;
+    recover(harness, survivor, "--accept-loss")?;
+    recover(harness, other, "--rejoin")?;
+    harness.isolations.exempt = pair.to_vec();
+    for node in pair {
+        harness.forget_reports(node);
+        let addresses = &harness.machines.cluster.nodes()[node].members;
+        let members = pair.map(|it| format!("{}={}", node_name(it), addresses[it])).join(",");
+        harness.start_with(&[node], &[format!("--initial-cluster={members}")])?;
+    }
+    harness.record("init", &pair, "");
+    if let Err(error) = harness.machines.cluster.init_through(survivor)?.finish() {
+        return Err(harness.report_violation(Promise::Heals, &format!("{error:#}")));
+    }
+    let since = harness.run.clock.now();
+    harness.run.load.set_paused(false);
+    harness.expect_service()?;
+    // A node notices a standstill only if it has lasted for 1.5 s.
+    harness.wait(2000..3000)?;
+    harness.resume(&majority);
+    await_halts(harness, &majority)?;
+    if majority.iter().any(|&node| harness.run.load.progress().last_write_sent[node] > since) {
+        let description = "a node of a cluster that has been replaced acknowledged a write";
+        return Err(harness.report_violation(Promise::NoAnswerAlone, description));
+    }
+
+    // A second recovery makes them five again.
+    harness.run.load.set_paused(true);
+    harness.run.load.drain();
+    harness.await_saved_commit(survivor)?;
+    harness.kill(&ALL)?;
+    harness.isolations.exempt.clear();
+    recover(harness, survivor, "--accept-loss")?;
+    majority.into_iter().chain([other]).try_for_each(|node| recover(harness, node, "--rejoin"))?;
+    harness.run.load.set_paused(false);
+    create_cluster_from_seed(harness)
+}
+
+fn await_halts(harness: &mut Harness, nodes: &[usize]) -> Result<()> {
+    let have_halted = |harness: &Harness| {
+        let views = &harness.run.monitor.reports().views;
+        nodes.iter().all(|&node| views[node].detail.as_ref().is_some_and(|it| it.halted))
+    };
+    if !harness.until(SERVICE_LIMIT, have_halted)? {
+        let description = "the nodes of a cluster that has been replaced did not halt";
+        return Err(harness.report_violation(Promise::NoAnswerAlone, description));
     }
     Ok(())
 }
