@@ -9,6 +9,7 @@ FAULTS := target/release/tidemark-faults
 # Every scenario in both modes, four times each.
 faults: build
 	$(FAULTS) run --seed $(SEED) --runs 8 --jobs 4
+	$(FAULTS) run --seed $(SEED) --runs 8 --jobs 4 --scenario old-majority-wakes,tables-rot-everywhere --out out/faults-extra
 
 # Every scenario in both modes at 40,000 writes/s. It runs on 8 cores. The runner holds the five
 # disks in memory, garbage included, and a record of every request. A run has taken from 15 GB to
