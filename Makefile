@@ -29,6 +29,9 @@ check:
 # The fault tests in testing/faults run the `tidemark` binary, which is built for its own tests.
 # Tests that need FUSE, root or namespaces pass where those are missing, and are listed last. With
 # REQUIRE_FUSE=1, that is a failure.
+# That is off by default, so that the other tests can pass on any machine. It keeps a skipped test
+# from passing unseen. That gain was not measured. Turn it on wherever FUSE and root are at hand, as
+# in journal/runs/fault-checks.md.
 test: lint
 	@export TIDEMARK_NOT_RUN=$$(mktemp) && trap 'rm -f "$$TIDEMARK_NOT_RUN"' EXIT && \
 	(set -x && cargo test --release --workspace --locked && \

@@ -37,14 +37,27 @@ pub struct Args {
     backup: PathBuf,
     #[command(flatten)]
     endpoints: Endpoints,
+    // Off by default, because such a backup may lack acknowledged writes. It gains a backup where
+    // no other can be had. That gain was not measured. Turn it on when no majority is left, or an
+    // ordinary backup fails on damage. See journal/bugs/a-local-backup-refused-the-last-node.md and
+    // journal/bugs/a-local-backup-refused-a-damaged-node.md.
     /// Without a majority: take all that a node can still give. That may lack acknowledged writes,
     /// and any damaged values or rows, which are named
     #[arg(long)]
     local: bool,
+    // Off by default, because it needs an earlier backup, and a bad sector in a shared file harms
+    // both. It saves sending and storing the values that the base has, a gain that was not
+    // measured. Turn it on for regular backups of a large state, and leave it out from time to
+    // time. See journal/decisions/046-catch-up-at-scale.md and
+    // journal/decisions/065-catch-up-by-value.md.
     /// An earlier backup of this cluster, from any node. The values that it has are taken from it, as
     /// hard links if it is on the same file system
     #[arg(long, value_name = "DIR")]
     base: Option<PathBuf>,
+    // Off by default, because a nightly job that keeps failing would fill its disk with unfinished
+    // backups. It saves copying again what an interrupted try had fetched, a gain that was not
+    // measured. Turn it on for a backup that takes long enough to be interrupted. See
+    // journal/decisions/046-catch-up-at-scale.md.
     /// Keep an unfinished backup in BACKUP.partial, and go on from there if it exists
     #[arg(long)]
     resume: bool,

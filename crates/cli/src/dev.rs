@@ -30,6 +30,8 @@ pub struct Args {
     #[arg(long, value_name = "PORT", default_value_t = 2379)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=65_400))]
     base_port: u16,
+    // `relaxed` is off by default. The comment on `Settings::durability` says what it gains and
+    // when to turn it on. See journal/decisions/018-speed-disk.md.
     /// When a write is acknowledged [default: as for `serve`]
     #[arg(long)]
     durability: Option<Durability>,
@@ -39,6 +41,9 @@ pub struct Args {
     /// How much log is kept behind the snapshot [default: as for `serve`]
     #[arg(long, value_name = "SIZE")]
     log_retain: Option<String>,
+    // Off by default, so that a node that you kill stays down. It stands in for a service manager,
+    // and has no measured gain. Turn it on to watch a killed node rejoin. No journal entry covers
+    // it.
     /// Start a node again, a second after it has died
     #[arg(long)]
     restart: bool,

@@ -20,6 +20,9 @@ pub struct Endpoints {
     )]
     #[arg(default_value = "127.0.0.1:2379")]
     addresses: Vec<String>,
+    // Off by default, as the nodes' TLS is. It protects this connection. Neither that gain nor its
+    // cost was measured. Turn it on if the nodes have --cert-file, and add --cert if they have
+    // --client-ca-file. See journal/bugs/any-application-could-remove-members.md.
     /// Use TLS, and trust this authority
     #[arg(long, env = "TIDEMARK_CACERT", value_name = "FILE")]
     cacert: Option<PathBuf>,

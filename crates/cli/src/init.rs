@@ -27,6 +27,10 @@ pub struct Args {
     /// How long to keep trying while members are still starting
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     timeout: u32,
+    // Off by default, because a first cluster has no seed. It keeps `init` from creating an empty
+    // ledger while the seed's volume is missing. That gain was not measured. Turn it on after every
+    // `recover --accept-loss` or `restore`. See
+    // journal/bugs/init-creates-an-empty-ledger-in-a-recovery.md.
     /// Refuse unless one member is a seed. Give this after `recover` or `restore`
     #[arg(long)]
     from_seed: bool,

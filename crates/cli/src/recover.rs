@@ -26,21 +26,41 @@ pub struct Args {
     /// The node's runtime directory, if it is started with one
     #[arg(long, value_name = "DIR")]
     runtime_dir: Option<PathBuf>,
+    // Off by default, because it gives up every write that this disk lacks. It gains a cluster that
+    // serves again. That gain was not measured. Turn it on only when the runbook's other remedies
+    // have failed, and you have read the preview. See journal/decisions/051-one-id-one-history.md.
     /// Make this directory the seed of a new cluster. Run it on one node: the one that holds most
     #[arg(long, conflicts_with = "adopt")]
     accept_loss: bool,
+    // Off by default, so that no script accepts a loss that nobody has seen. It lets a disk with a
+    // damaged log become a seed. That gain was not measured. Give it when the preview asks for it,
+    // and no other disk holds more. See journal/bugs/recover-gave-up-a-cut-tail-without-consent.md.
     /// Accept only the loss of what follows this revision. Needed if corruption adds to the loss
     #[arg(long, value_name = "REVISION", requires = "accept_loss")]
     after: Option<u64>,
+    // Off by default, because a slot in such a span could be sold twice. It rescues all the other
+    // rows of a damaged state. That gain was not measured. Give it when the preview asks for it,
+    // and no sound disk or backup is left. See journal/decisions/069-rescue-what-can-be-read.md.
     /// Accept that rows cannot be read in this many spans of keys, where a sold slot may look free
     #[arg(long, value_name = "COUNT", requires = "accept_loss")]
     missing_spans: Option<usize>,
+    // Off by default, because adopting a disk that was rolled back can lose writes, and only the
+    // operator can know that it was not. It lets a bare majority serve after a reboot. That gain
+    // was not measured. Turn it on when the status asks for it, and the missing nodes cannot
+    // return. See journal/decisions/070-unconfirmed-voters.md.
     /// This directory is the latest copy of its disk, whether it was moved or only rebooted
     #[arg(long)]
     adopt: bool,
+    // Off by default, because the node may hold the only copy of some writes. It lets a used disk
+    // join another history. That gain was not measured. Turn it on when the runbook says so, once
+    // you have chosen the history that goes on. See
+    // journal/decisions/052-unreadable-marks-and-halting.md.
     /// Set this node's data aside, after which it counts as empty
     #[arg(long, conflicts_with_all = ["adopt", "accept_loss"])]
     rejoin: bool,
+    // Off by default, because beside a real successor both clusters would sell the same slots. It
+    // ends a needless halt without any loss. That gain was not measured. Turn it on only once the
+    // rehearsal has been stopped for good. See journal/bugs/a-false-successor-halted-a-cluster.md.
     /// Lift a halt for a recovered cluster that was only a rehearsal, and has been stopped
     #[arg(long, conflicts_with_all = ["adopt", "accept_loss", "rejoin"])]
     resume: bool,

@@ -20,6 +20,9 @@ use tidemark_task::messages;
 pub struct Args {
     #[command(flatten)]
     settings: Settings,
+    // Off by default, because a real node must outlive the shell that started it. It leaves no
+    // stray nodes behind a launcher that is killed. That gain was not measured. Turn it on in
+    // launchers for tests. No journal entry covers it.
     /// Die when the parent process does, so that `tidemark dev` leaves nothing behind
     #[arg(long, hide = true)]
     die_with_parent: bool,

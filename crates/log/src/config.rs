@@ -15,6 +15,11 @@ pub struct Config {
     /// A directory that outlasts the process and not the machine, such as one under `/run`. It is
     /// created if it is missing, and logs may share it.
     pub runtime_dir: PathBuf,
+    // Relaxed is off by default, because a power cut then loses acknowledged entries, and the host
+    // needs election rules for that. It saves the wait for the fsyncs: at 40,000 writes/s, the
+    // median write of an early build of the server took 2.13 ms against 3.84 ms. Turn it on only in
+    // a host that has those rules, which the adapters do not. See
+    // journal/decisions/018-speed-disk.md.
     /// When the host may acknowledge an entry. Default: strict.
     pub mode: Mode,
     /// The room for entries in a segment, from 4 KiB to 1 GiB. It is reserved before the segment's
@@ -24,10 +29,18 @@ pub struct Config {
     pub batch_bytes_max: u64,
     /// Appends are refused with [`Error::Busy`] while this much is queued. Default: 1 GiB.
     pub queue_bytes_max: u64,
+    // Off by default, because it delays `Durable`. It saves the fsyncs that carry only the ack
+    // mark, a gain that was not measured by itself. Turn it on only in a host that acknowledges on
+    // `Synced`. The server did so until journal/decisions/068-one-way-to-commit.md, and no entry
+    // covers the delay itself.
     /// How long the ack mark on disk may wait to share the next fsync of entries before it gets one
     /// of its own. [`Notice::Durable`](crate::Notice::Durable) waits for the ack mark, so only a
     /// host that acts on [`Notice::Synced`](crate::Notice::Synced) gains by this. Default: zero.
     pub mark_delay: Duration,
+    // Acknowledging after one fsync is off by default, because a damaged last write can then be
+    // lost in silence. It took the raft-rs adapter's p99 to between 640 and 887 µs, from between
+    // 1,113 and 1,284 µs. Choose it if latency matters more, and you accept the risk that most
+    // write-ahead logs take. See journal/decisions/042-log-fsyncs-and-large-entries.md.
     /// Whether an entry counts as durable only once the ack mark on disk covers it. Default: true.
     ///
     /// With `true`, an append waits for two fsyncs, and the next open notices damage to any entry
@@ -59,6 +72,10 @@ pub struct Config {
     /// How long operations may wait without any becoming durable, before the log gives a
     /// [`Notice::Stalled`](crate::Notice::Stalled). Default: 1 s.
     pub stall_threshold: Duration,
+    // Off by default, because only a host that shares segments has such files. A reused file needs
+    // no new blocks, but the gain of this setting was not measured by itself. Turn it on in such a
+    // host if the directory is on the log's disk, since another disk that hung would hang the log.
+    // See journal/decisions/019-ledger-write-once.md and journal/decisions/032-stepping-aside.md.
     /// A directory where the host leaves files that it no longer needs, such as [shared
     /// segments](crate::Reader::link_segment). The log reuses one instead of creating a file.
     /// Default: none.

@@ -61,6 +61,9 @@ pub struct Args {
     /// Trace a single seed with every message, call and write.
     #[arg(long)]
     detail: bool,
+    // Off by default, as is --each-mutant, because a mutant breaks a rule on purpose. It shows
+    // whether the checks would notice that bug. Turn it on after a change to a rule or a check. The
+    // counts of seeds that notice each are in journal/runs/sim-soaks.md.
     /// Activate this deliberate bug, to see what comes of it. Needs a build with `--features mutants`.
     #[arg(long, value_name = "NAME")]
     mutant: Option<Mutant>,

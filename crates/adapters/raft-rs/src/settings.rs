@@ -23,6 +23,10 @@ impl Settings {
         Self { raft, founders, persisted_state: None, applies_later: false }
     }
 
+    // Off by default, because a state machine in memory starts empty. It saves replaying what the
+    // state already has, a gain that was not measured. Turn it on if the state is on disk. See
+    // journal/decisions/030-adapters-joining.md and
+    // journal/bugs/raft-rs-hands-out-entries-that-never-committed.md.
     /// For a state machine on disk: the index and term of the last entry in it, and the membership
     /// at that entry. The host must store all three atomically with the state.
     ///
@@ -37,6 +41,9 @@ impl Settings {
         self
     }
 
+    // Off by default, because the host must then report its progress. It keeps a slow state machine
+    // from holding up Raft, a gain that was not measured. Turn it on if entries are applied on
+    // another thread. See journal/decisions/030-adapters-joining.md.
     /// For a host that applies entries later, perhaps on another thread. It must apply them in
     /// order, and report its progress to [`Node::applied_to`](crate::Node::applied_to).
     pub fn apply_later(mut self) -> Self {

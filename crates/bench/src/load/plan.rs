@@ -23,12 +23,18 @@ pub struct Plan {
     /// How long to measure.
     #[arg(long, default_value_t = 10, value_name = "N", value_parser = value_parser!(u64).range(1..))]
     pub seconds: u64,
+    // Off by default, so that every request counts. It leaves a cold start out of the figures, such
+    // as the 0.2 s in which the tables of 2 TB are opened. That gain was not measured by itself.
+    // Turn it on to measure a steady state. See journal/runs/sparse-state.md.
     /// Seconds of load before the measurement. Their answers are checked but not timed.
     #[arg(long, default_value_t = 0, value_name = "N")]
     pub warm_up: u64,
     /// Connections, spread evenly over the nodes.
     #[arg(long, default_value_t = 100, value_name = "N")]
     pub connections: usize,
+    // Off by default, because a stock client does not do it. It avoids a node on a new disk, at
+    // which 11% of all writes failed in one run without it. Turn it on to measure clients behind a
+    // load balancer. See journal/decisions/016-bench-sender.md.
     /// Use a new connection only once it has served a read, as a balancer with health checks would.
     #[arg(long)]
     pub health_check: bool,
@@ -38,12 +44,18 @@ pub struct Plan {
     /// Give a request up after this long. Any request that fails is counted as this slow.
     #[arg(long, default_value_t = 2000, value_name = "MS")]
     pub timeout_ms: u64,
+    // Off by default, because it takes time and disk space. It gives --cold-keys a large state to
+    // work on, and gains no speed. Turn it on for the first such run on a cluster. See
+    // journal/runs/scale-runs.md.
     /// First write the last N of the cold keys. Later runs find them in place.
     #[arg(long, default_value_t = 0, value_name = "N")]
     pub preload: u64,
     /// At the end read back at most about this many keys, spread evenly over the run.
     #[arg(long, default_value_t = 100_000, value_name = "N")]
     pub read_back: u64,
+    // Off by default, as the nodes' TLS is. It gains nothing but a measurement of TLS, which took
+    // about 8% more CPU in an early build. Turn it on if the nodes have --cert-file. See
+    // journal/runs/benchmark-runs.md.
     /// Use TLS, and trust the authorities in this file.
     #[arg(long, value_name = "FILE")]
     pub cacert: Option<PathBuf>,

@@ -30,24 +30,41 @@ pub struct Traffic {
     /// Linearizable reads for each write.
     #[arg(long, default_value_t = 0.25, value_name = "N")]
     pub reads: f64,
+    // Off by default, because the usual load has none. It gains no speed, but shows what short
+    // ranges cost the other requests. Turn it on after a change to ranges. See
+    // journal/decisions/023-ranges.md.
     /// Linearizable scans of about ten keys for each write.
     #[arg(long, default_value_t = 0.0, value_name = "N")]
     pub scans: f64,
     /// The share of claims that go for one of the eight newest slots, not for a fresh one.
     #[arg(long, default_value_t = 0.1, value_name = "SHARE")]
     pub contention: f64,
+    // Off by default, because the usual load has none. It gains no speed, but shows how long large
+    // writes hold up small ones: the p99 was 5.50 ms in one run of an earlier build. Turn it on
+    // after a change to batching. See journal/runs/main-job-against-84ff2b0.md.
     /// The share of writes that are 64 KB, each with small requests behind it on its connection.
     #[arg(long, default_value_t = 0.0, value_name = "SHARE")]
     pub big: f64,
+    // Off by default, so that bursts are measured by themselves. It gains no speed, but shows how
+    // queues drain. Turn it on after a change to admission or batching. See
+    // journal/decisions/016-bench-sender.md.
     /// Multiply the rate by this for 100 ms of every second.
     #[arg(long, default_value_t = 1.0, value_name = "FACTOR")]
     pub burst: f64,
+    // Off by default, because a ledger keeps its keys. It bounds the disk space that a run needs,
+    // which was not measured. Turn it on for long runs. See journal/decisions/016-bench-sender.md.
     /// Keep at most about this many keys: new keys come round again, and claims delete old slots.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(3000..))]
     pub keys: Option<u64>,
+    // Off by default, because it needs a preloaded state. It gains no speed, but shows what keys
+    // outside the caches cost. Turn it on to measure a state that is larger than memory. See
+    // journal/runs/scale-runs.md.
     /// Send the puts of new keys, and half of the reads, to this many preloaded keys instead.
     #[arg(long, default_value_t = 0, value_name = "N")]
     pub cold_keys: u64,
+    // Off by default, because zeroes are otherwise a wrong answer. It lets the load check a state
+    // of 2 TB that takes 18 GB of disk. Turn it on only for such a state, as the scenario
+    // `sparse-state` does. See journal/decisions/066-testing-two-terabytes.md.
     /// The cold keys come from a sparse state, and hold zeroes until they are overwritten.
     #[arg(long, hide = true)]
     pub sparse: bool,

@@ -103,6 +103,8 @@ async fn assert_holds_every_key(node: &Node) {
     }
 }
 
+// Off by default for its time and memory. It shows that over 400,000 files pass through a backup
+// and a transfer. Run it after a change to either. See journal/decisions/063-merging-blob-files.md.
 #[tokio::test]
 #[ignore = "it takes minutes and 8 GB: run it with `make many-files`"]
 async fn a_state_of_400_000_files_is_backed_up_restored_transferred_and_merged() {

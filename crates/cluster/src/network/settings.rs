@@ -7,6 +7,10 @@ use serde::{Serialize, Serializer};
 
 use super::{BitRate, LinkConditions};
 
+// All five are off by default, because any of them puts proxies between the members, which share
+// the nodes' cores. They gain no speed, but show on one machine what a network costs. The delay was
+// accurate to 26 µs at the median. Turn them on to judge a change to replication. See
+// journal/decisions/036-emulated-links.md.
 /// The network between the members of a cluster. Clients are never delayed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, clap::Args)]
 #[command(next_help_heading = "Network between the members")]

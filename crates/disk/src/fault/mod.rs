@@ -109,12 +109,18 @@ impl FaultDisk {
         state.tree.lose_power(&mut state.rng, state.garble);
     }
 
+    // Off by default for the reason below. It finds bugs that need a torn sector. That gain was not
+    // measured. Turn it on for code that claims to survive torn sectors. See
+    // journal/bugs/a-blank-mark-stops-a-sound-cluster.md.
     /// Whether a power loss may fill a sector that was being written with noise or zeroes, old
     /// bytes included. Off at first: most software assumes that it cannot.
     pub fn set_garbling(&self, garble: bool) {
         self.0.lock().garble = garble;
     }
 
+    // Off by default, because a seeded choice reaches more states. How many more bugs it finds was
+    // not measured. Turn it on when a test needs several disks to lose the same write. No journal
+    // entry covers it.
     /// Whether a power loss drops every unsynced write, rather than a seeded choice of them. Losing
     /// a replicated write takes several disks at their worst at once, which chance seldom gives.
     pub fn set_forgetting(&self, forgetting: bool) {

@@ -17,8 +17,15 @@ use super::{decode, own};
 use crate::config::RangeCount;
 use crate::observe::metrics::Metrics;
 
+// `skip` is off by default, because etcd's clients expect a true count. With it, `etcdctl` got a
+// page of ten keys among a million in 21 to 25 ms, against 326 to 347 ms. Send it with each page
+// whose count is not needed. See journal/decisions/045-paging-without-a-count.md.
 /// The metadata with which a caller overrides `--range-count`.
 const RANGE_COUNT_KEY: &str = "tidemark-range-count";
+// Off by default, as in etcd, because such a call fails during an election instead of waiting. It
+// keeps a node that is cut off from serving old data to watches and serializable reads. That gain
+// was not measured. Send it if the caller can try another node. See
+// journal/bugs/require-leader-was-ignored.md.
 /// The metadata with which a caller asks not to be served by a node that has no leader.
 const REQUIRE_LEADER_KEY: &str = "hasleader";
 

@@ -40,10 +40,19 @@ pub struct Settings {
     /// Every member's name and peer address, this one included
     #[arg(long, env = "TIDEMARK_INITIAL_CLUSTER", value_name = "NAME=HOST:PORT,...")]
     pub initial_cluster: Option<String>,
+    // Off by default, because `init` needs the founders to run without it. It keeps an added
+    // member's empty disk out of any new cluster. That gain was not measured. Turn it on for each
+    // member that is added, and off again for a disaster recovery. See
+    // journal/decisions/024-init.md.
     /// This member was added with `etcdctl member add`: `tidemark init` refuses it
     #[arg(long, env = "TIDEMARK_JOIN", num_args = 0..=1, default_missing_value = "true")]
     #[arg(require_equals = true, value_name = "BOOL")]
     pub join: Option<bool>,
+    // `relaxed` is off by default, because a power cut on a majority can then lose acknowledged
+    // writes. It saves the wait for the fsyncs: at 40,000 writes/s, an early build's median write
+    // took 2.13 ms against 3.84 ms. The gain has not been measured since strict writes began to
+    // wait for two fsyncs. Turn it on if the last writes can be repeated after a reported loss. See
+    // journal/decisions/018-speed-disk.md.
     /// When a write is acknowledged; the same on every member, and permanent [default: strict]
     #[arg(long, env = "TIDEMARK_DURABILITY")]
     pub durability: Option<Durability>,
@@ -61,6 +70,9 @@ pub struct Settings {
     /// The most memory that the node takes, from 256MiB; a small one means few threads [default: 2GiB]
     #[arg(long, env = "TIDEMARK_MEMORY_LIMIT", value_name = "SIZE")]
     pub memory_limit: Option<ByteSize>,
+    // Off by default, because it limits nothing. It gains queues and caches that fill within
+    // seconds, which was not measured. Turn it on only in tests. See
+    // journal/bugs/a-small-memory-limit-was-not-kept.md.
     /// For tests, in place of --memory-limit: the memory to share among caches and queues, from 16MiB.
     /// It is no limit, since the program and its threads take about 100MiB more
     #[arg(long, value_name = "SIZE", overrides_with = "memory_limit", hide_short_help = true)]
@@ -74,19 +86,36 @@ pub struct Settings {
     /// Bytes a second that are reread to find corruption; 0 turns that off [default: 8MiB]
     #[arg(long, env = "TIDEMARK_SCRUB_RATE", value_name = "SIZE", value_parser = rate)]
     pub scrub_rate: Option<ByteSize>,
+    // `skip` is off by default, because etcd's clients expect a true count. With it, `etcdctl` got
+    // a page of ten keys among a million in 21 to 25 ms, against 326 to 347 ms. Turn it on if
+    // clients page through large ranges, and none of them reads the count. See
+    // journal/decisions/045-paging-without-a-count.md.
     /// Whether a range with a limit counts the keys beyond it, unless its caller says so in the
     /// metadata `tidemark-range-count` [default: exact]
     #[arg(long, env = "TIDEMARK_RANGE_COUNT")]
     pub range_count: Option<RangeCount>,
+    // Off by default, because it needs the operator's certificates. It keeps clients' traffic from
+    // being read or changed. Together with TLS between members, it took a write's p99 from 4.67 to
+    // 5.92 ms in one run of an earlier build. Turn it on whenever clients connect from beyond
+    // loopback. See journal/runs/main-job-against-84ff2b0.md.
     /// The PEM certificate chain shown to clients; turns on TLS for them
     #[arg(long, env = "TIDEMARK_CERT_FILE", value_name = "FILE")]
     pub cert_file: Option<PathBuf>,
     /// The PEM key of --cert-file
     #[arg(long, env = "TIDEMARK_KEY_FILE", value_name = "FILE")]
     pub key_file: Option<PathBuf>,
+    // Off by default, because every client then needs a certificate. Without it, whoever can
+    // connect may change the ledger and the members. Neither that gain nor its cost was measured.
+    // Turn it on whenever clients connect from beyond loopback. See
+    // journal/bugs/an-open-tls-port-was-not-warned-of.md and
+    // journal/bugs/any-application-could-remove-members.md.
     /// Require of every client a certificate signed by this authority
     #[arg(long, env = "TIDEMARK_CLIENT_CA_FILE", value_name = "FILE")]
     pub client_ca_file: Option<PathBuf>,
+    // Off by default, because it needs the operator's certificates. Without it, whoever reaches the
+    // peer port can speak as a member. That gain was not measured, and its cost was measured only
+    // together with that of --cert-file. Turn it on whenever members connect from beyond loopback.
+    // See journal/decisions/033-peer-trust.md.
     /// The PEM certificate chain shown to other members; turns on mutual TLS between them
     #[arg(long, env = "TIDEMARK_PEER_CERT_FILE", value_name = "FILE")]
     pub peer_cert_file: Option<PathBuf>,
@@ -102,6 +131,10 @@ pub struct Settings {
     /// The least severe message shown: error, warn, info, debug or trace [default: info]
     #[arg(long, env = "TIDEMARK_LOG_LEVEL", value_name = "LEVEL")]
     pub log_level: Option<tracing::Level>,
+    // Off by default, because each traced write adds lines to every node's messages. It shows in
+    // which stage writes spend their time. It gains no speed, and its cost was not measured. Turn
+    // it on, on every node, while you look for the cause of a high latency. See
+    // journal/decisions/049-paced-appends-and-relays.md.
     /// Log every step of one write in N, to find where the time goes [default: none]
     #[arg(long, env = "TIDEMARK_TRACE_WRITES", value_name = "N")]
     pub trace_writes: Option<std::num::NonZeroU64>,

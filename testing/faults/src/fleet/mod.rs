@@ -93,6 +93,9 @@ pub struct HostFlags {
     /// A machine's nodes take three ports each, from this one up
     #[arg(long, default_value_t = 7000)]
     pub base_port: u16,
+    // Off by default, because it excuses losses that would otherwise fail the run. It lets relaxed
+    // clusters be judged across power cuts that the fleet cannot see. That gain was not measured.
+    // Turn it on only if you will cut the power of a majority. See journal/runs/fault-checks.md.
     /// You will cut the power of a majority, for 3 s or more. A relaxed cluster that stops for
     /// that long may then lose writes above its tidemark; otherwise it may lose none
     #[arg(long)]

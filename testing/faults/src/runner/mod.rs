@@ -48,6 +48,9 @@ pub struct Args {
     /// Begin scenarios for this long [default: play each scenario once]
     #[arg(long)]
     pub seconds: Option<u64>,
+    // Off by default, because it makes a run longer. It lets the state grow between faults: with 40
+    // s at 40,000 writes/s, a recovery had 848 MB to copy. Turn it on to test faults on a larger
+    // state. See journal/runs/faults-bugs-found.md.
     /// Leave the cluster alone for up to this many seconds before each scenario
     #[arg(long, default_value_t = 0)]
     pub respite: u64,

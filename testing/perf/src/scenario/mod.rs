@@ -108,6 +108,9 @@ pub struct Args {
     /// The size of the log or state, where a scenario names one.
     #[arg(long)]
     size: Option<ByteSize>,
+    // Off by default, because the log may then be shorter than the scenario asks for. It bounds the
+    // time of a run, which was not measured. Turn it on when time is short. No journal entry covers
+    // it.
     /// Stop filling the log of `restart` after this many seconds [default: no limit].
     #[arg(long, value_name = "N")]
     fill_seconds: Option<u64>,
@@ -126,6 +129,9 @@ pub struct Args {
     /// 53 bytes of disk.
     #[arg(long, default_value_t = 1_200_000_000, value_name = "N")]
     rows_max: u64,
+    // Off by default, because the states then stay on the disk. It saves generating them again,
+    // which took 100 s and 18 GB for 2 TB. Turn it on to repeat `sparse-state`. See
+    // journal/decisions/066-testing-two-terabytes.md.
     /// Keep the sparse states here, and use them again. It must be on the disk of --data-dir.
     #[arg(long, value_name = "DIR")]
     states: Option<PathBuf>,

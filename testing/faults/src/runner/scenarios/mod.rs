@@ -102,6 +102,9 @@ pub(super) static SCENARIOS: [Scenario; 49] = [
     scenario("one-disk-lies", Needs::TidemarkOnMounts, power::one_disk_lies),
 ];
 
+// Off by default for the reason below. They add two faults that the runner otherwise spares the
+// system. That gain was not measured. Turn them on with --scenario after a change to fencing or
+// mending. See journal/runs/tests-that-were-wrong.md.
 /// These are played only when they are named, so that a seed keeps the order of the others.
 pub(super) static EXTRA_SCENARIOS: [Scenario; 2] = [
     scenario("old-majority-wakes", Needs::Tidemark, operator::old_majority_wakes),
