@@ -565,3 +565,42 @@ Another reader, who wrote none of them, judged the tightenings above, and the te
 | `a_slot_is_not_given_up_while_its_last_copy_…` | The new disk joins, and the value counts as lost | **A weaker promise,** which its bug's file records. It no longer read the key meanwhile. **Tightened:** every node must refuse that read |
 | The models of overload | They report commits. `an_overload_ends_although_every_write_takes_a_second` settles for 50 s, and not 40 | The older tests are as strict. That one is **milder by 10 s** than its first version, which passed with a rule that did not shed a real overload |
 | `etcd-serial-order` and `-relaxed` | All events come from a node that keeps its log | As strict for answers and events. **Milder** in that it does not check that a live watch which is told "compacted" had really fallen behind, and nobody falls behind while that node leads |
+
+## The chain of hashes, from `5c975a8` to `0a79426f`
+
+Someone who wrote none of those commits read every change to an existing test, check, helper and outside case. A verdict rests on reading, unless it names a run.
+The tightenings are that reader's own.
+
+| The test | Why it was wrong, or had to change | What replaced it | Verdict |
+|---|---|---|---|
+| **The simulator's checks** | | | |
+| A restored leader's second entry | Any error in noting its entry was excused | Only an entry that differs is. Each entry must also name the hash of its parent | Stricter |
+| A halt, or a relaxed wipe, beside a fork | The holder of the side that lost now halts | Any node was excused whose log had not been cut at the fork | **It was milder** than it had to be. It excused nodes that ended before the fork, and scenarios in which no fork can spread. **Tightened** in both ways |
+| Healing beside a fork | Two sides without a quorum must wait | Such a cluster need not serve | Needed. **Tightened** to the scenarios in which a fork can spread. One change is **milder,** and is the reader's: a bare majority that holds both sides, and says so, need not serve either. Seed 90 of `no_fork_commits_beside_its_rival_…` had required that of it |
+| The operator's `--adopt` | It adopted a disk that had just lost its id | It adopts fewer nodes | As strict |
+| **Scenarios** | | | |
+| Three expected failures about forks | The fix lets a fork spread, and keeps it from committing | Three scenarios in `forks.rs` | The one about equal last writes is stricter. The other two are **milder than their names were:** a fork may be stored, and its maker elected. No client can see either, but a node halts or the cluster needs a recovery. The README has that cost |
+| `a_restored_leader_stops_leading_when_…` | Another rule now hides its mutant, which a new scenario catches | It lost the mutant | **It was milder,** since nothing required what its name says. **Tightened:** that leader must not lead its term at the end |
+| `a_removed_member_that_asks_for_samples_…` | The questions and the mutant `SampleForAnyone` are gone | `a_removed_member_that_names_many_entries_…` | **It was milder.** In a run, it passed although outsiders were given samples. **Tightened** by `an_outsider_gets_no_sample_and_costs_no_read`, which then fails |
+| `a_follower_that_repeats_its_count_of_opens_…` | Another rule now hides its mutant | It is unchanged without the mutant, which a second scenario catches | As strict |
+| `every_node_serves_reads_while_no_fsync_completes` | Its limit was missed by chance. In a run, seed 35 did so | Delays of a fifth, with the same limit | The old test was wrong, and the new one **was milder.** **Tightened** from 0.5 to 0.4 ticks, which 2,000 seeds pass. At 0.3 ticks seed 9 fails |
+| `a_learner_and_a_deposed_leader_…`, and `no_node_is_ready_while_the_logs_…` | Each could miss its premise | More messages are lost during the handover, and two ticks pass first | As strict. The first still catches its mutant in both modes |
+| Two expected failures that moved to `undetectable.rs` | Nothing changed | | As strict |
+| **Unit tests** | | | |
+| `a_node_does_not_give_way_to_a_disk_that_it_knows_to_be_old` | It went with the type that it tested | Nothing | **It was milder:** in a run, 53 scenarios of forks, restores and reboots passed without that rule. **Tightened** by `a_node_does_not_give_way_to_disks_that_it_knows_to_be_old`, which then fails. The rule holds only once that disk's status has arrived. If another message comes first, the witness halts, and keeps its data |
+| The other two tests in `fork.rs`, and the one in `history.rs` | The comparison changed, and 1,024 terms are remembered | Tests of the new rules | As strict |
+| `no_state_is_installed_over_a_last_copy_…` | The refusal kept that node from ever catching up | The bytes must be saved for the operator | **A weaker promise** for a copy that was set aside, which has an expected failure. A copy in a damaged state must now be served, which is stricter |
+| `readable_without_lists`, and `writes_that_hang_on_the_disk_…` | Their bugs were fixed | A second open, and no expected failure | Stricter |
+| The codec's bytes, forged messages and the helpers of the replica | The messages grew | The same assertions | As strict |
+| **Real processes** | | | |
+| `a_state_that_has_lost_its_log_and_its_membership_…` | Old nodes now halt for that seed | Other words in the preview, and a new test of the halt | Stricter |
+| Four cases in `security.py` | The messages grew | Two of them gain a control that the message decodes | Stricter |
+
+The same reader judged the commit "Make the tests that spared the system strict", and ran each test that it touches.
+
+| The test | What changed | Verdict |
+|---|---|---|
+| The revisions after a recovery | A write may move only if the seed's disk did not know it to be committed | Stricter, and it no longer rests on the server's own report |
+| `rollback.rs`, `old-majority-wakes`, `tables-rot-everywhere` and `etcd-serial-order-whole-log` | They are new beside the old ones | Stricter. Only `old-majority-wakes` exempts nodes from the check of isolation, namely the two that are then a cluster of their own |
+| A full follower that missed the deletes | The old promise is back, as an expected failure | As strict as the audit asked |
+| `fork-erases-former-leader` | Its set-up is tried up to eight times, until the three lead the same term | As strict. The requirement is judged once |

@@ -171,7 +171,7 @@ mod tests {
 
     use super::*;
     use crate::Action;
-    use crate::testing::{at, context, entries, leader_context, store_new_entries};
+    use crate::testing::{at, context, entries, leader_context, name, store_new_entries};
 
     fn reads(cx: &mut Context) -> Vec<u64> {
         let from = |it| if let Action::ReadLog { from, .. } = it { Some(from.0) } else { None };
@@ -206,6 +206,14 @@ mod tests {
             judge(&mut cx, Sample { position: at(1, index), hash: Some(0) });
         }
         assert_eq!(reads(&mut cx), [8]);
+    }
+
+    #[test]
+    fn an_outsider_gets_no_sample_and_costs_no_read() {
+        let mut cx = context(Mode::Strict, 3);
+        assert_eq!((samples_for(&mut cx, &name(7), at(1, 5)), reads(&mut cx)), (vec![], vec![]));
+        samples_for(&mut cx, &name(1), at(1, 5));
+        assert_eq!(reads(&mut cx), [5]);
     }
 
     #[test]

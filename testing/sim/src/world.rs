@@ -157,6 +157,7 @@ impl World {
             votes: &mut self.votes,
             calls: &mut self.calls,
             coverage: &mut self.coverage,
+            may_fork_spread: self.may_fork_spread,
         }
     }
 

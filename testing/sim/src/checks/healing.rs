@@ -36,7 +36,7 @@ const ROUND: Time = 6 * TICK;
 /// Ends the faults and runs the three stages. Returns the mark for the way in which the run ended.
 pub fn heal(world: &mut World) -> Checked<CoverageMark> {
     end_faults(world);
-    if !is_split_by_fork(world.cluster(), world.plan.mode) {
+    if !is_split_by_fork(world) {
         serve_without_a_minority(world)?;
     }
     end_faults(world);
@@ -106,7 +106,9 @@ fn serve_without_a_minority(world: &mut World) -> Checked {
     let (deadline, goal) = (world.now() + HEALING_MAX / 2, acknowledged(world) + MAJORITY_WRITES);
     while acknowledged(world) < goal {
         let cluster = world.cluster();
-        if majority_may_wait(cluster, world.plan.mode, &membership, present) {
+        if majority_may_wait(cluster, world.plan.mode, &membership, present)
+            || smaller_side_of_fork(world, present) > 0
+        {
             return Ok(());
         }
         let in_time = world.now() < deadline;
@@ -184,8 +186,8 @@ fn await_healing(
         if cluster.has_majority_diverged() {
             return Ok(Some(CoverageMark::UndetectableDivergence));
         }
-        let is_excused = rightly_awaits_operator(cluster, world.plan.mode)
-            || is_split_by_fork(cluster, world.plan.mode);
+        let is_excused =
+            rightly_awaits_operator(cluster, world.plan.mode) || is_split_by_fork(world);
         excused_since = is_excused.then(|| excused_since.unwrap_or(now));
         if excused_since.is_some_and(|since| now >= since + EXCUSE_MIN) {
             return Ok(Some(CoverageMark::AwaitsOperator));
@@ -245,7 +247,8 @@ fn rightly_awaits_operator(cluster: Cluster<'_>, mode: Mode) -> bool {
 
 /// Whether the voters hold both sides of a fork and say so, and neither side has a quorum. After a power
 /// cut, a relaxed election needs every disk.
-fn is_split_by_fork(cluster: Cluster<'_>, mode: Mode) -> bool {
+fn is_split_by_fork(world: &World) -> bool {
+    let (cluster, mode) = (world.cluster(), world.plan.mode);
     let Some(membership) = cluster.history.membership() else { return false };
     let voters = || {
         let is_voter = |it: &&Process| membership.is_voter(it.core.replica().identity().disk);
@@ -257,10 +260,21 @@ fn is_split_by_fork(cluster: Cluster<'_>, mode: Mode) -> bool {
     } else {
         membership.majority() + usize::from(doubts().any(|it| !it.is_confirmed()))
     };
-    let smaller_side = cluster.history.smaller_side(voters().map(|it| (it.machine, it.last)));
-    smaller_side > 0
-        && voters().count() - smaller_side < needed
-        && voters().any(|it| matches!(it.core.replica().waiting(), Some(Waiting::Forked(_))))
+    let machines: Vec<usize> = voters().map(|it| it.machine).collect();
+    let smaller_side = smaller_side_of_fork(world, &machines);
+    smaller_side > 0 && machines.len() - smaller_side < needed
+}
+
+/// How many of these nodes hold the side of a fork that fewer of them do. None counts until one says so.
+fn smaller_side_of_fork(world: &World, machines: &[usize]) -> usize {
+    let cluster = world.cluster();
+    let nodes = || cluster.processes().filter(|it| machines.contains(&it.machine));
+    let says_so = nodes().any(|it| matches!(it.core.replica().waiting(), Some(Waiting::Forked(_))));
+    if world.may_fork_spread && says_so {
+        cluster.history.smaller_side(nodes().map(|it| (it.machine, it.last)))
+    } else {
+        0
+    }
 }
 
 /// Whether the disks are too damaged for the cluster to go on safely by itself.

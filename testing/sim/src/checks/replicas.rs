@@ -61,6 +61,7 @@ pub struct ReplicaChecker<'a> {
     pub votes: &'a mut VoteChecker,
     pub calls: &'a mut CallChecker,
     pub coverage: &'a mut Coverage,
+    pub may_fork_spread: bool,
 }
 
 impl ReplicaChecker<'_> {
@@ -206,7 +207,7 @@ impl ReplicaChecker<'_> {
         let is_outvoted = diverged_states >= identity.membership.majority();
         let has_cause = self.disks[machine].may_be_taken_for_a_copy()
             || self.machines[machine].was_restored
-            || (rejoin == Rejoin::Wipe && self.history.holds_fork(machine))
+            || (rejoin == Rejoin::Wipe && self.holds_fork(process))
             || has_no_seat
             || holds_lost_entries
             || is_outvoted;
@@ -249,7 +250,7 @@ impl ReplicaChecker<'_> {
             Halt::Contradicted(_) => (
                 self.disks[machine].state_ever_diverged()
                     || self.machines[machine].was_restored
-                    || self.history.holds_fork(machine)
+                    || self.holds_fork(process)
                     || diverged_states >= membership.majority()
                     || (self.mode == Mode::Relaxed && self.holds_up_its_cluster(process)),
                 CoverageMark::Contradicted,
@@ -259,6 +260,11 @@ impl ReplicaChecker<'_> {
         self.coverage.hit(machine, mark);
         self.disks[machine].mark_damaged();
         Ok(())
+    }
+
+    /// A fork that cannot have spread is no cause for any node but the one that made it.
+    fn holds_fork(&mut self, process: &Process) -> bool {
+        self.may_fork_spread && self.history.holds_fork(process.machine, process.last)
     }
 
     /// Whether the node holds a lost entry as committed, and no majority is free of such entries.

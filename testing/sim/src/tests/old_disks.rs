@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use tidemark_core::{Operation, PeerMessage};
 use tidemark_disk::Restore;
+use tidemark_log::Index;
 use tidemark_log::Mode::Strict;
 use tidemark_mutant::Mutant;
 use tidemark_replica::MessageKind;
@@ -22,8 +23,8 @@ use crate::machine::MachineSet;
 use crate::network::Packet;
 use crate::plan::Plan;
 use crate::recovery::adopt;
-use crate::violation::{Promise, require};
-use crate::world::Event;
+use crate::violation::{Checked, Promise, require};
+use crate::world::{Event, World};
 
 fn kind(message: &PeerMessage) -> Option<MessageKind> {
     if let PeerMessage::Replica(it) = message { Some(it.kind()) } else { None }
@@ -140,6 +141,62 @@ pub fn a_witness_halts_beyond_the_terms_that_the_leader_remembers() {
         );
         CAUGHT.with_borrow_mut(|caught| caught.push(Mutant::TrustForgottenTerms));
     }
+}
+
+/// Two of three are rolled back, and lead the third's term again. The third remembers them further
+/// along, so it is they who have forked.
+#[test]
+fn a_node_does_not_give_way_to_disks_that_it_knows_to_be_old() {
+    let run = |seed| -> Checked<bool> {
+        let world = &mut World::new(Plan { seed, ..Plan::plain(Strict, 3) });
+        world.clients.stop();
+        world.until("the cluster is created", |it| it.cluster().has_caught_up(Index(2)))?;
+        let [first, second, witness] = world.come_to_rest::<3>()?;
+        let (old, snapshot) = ([first, second], world.history.last_committed());
+        world.back_up(&old)?;
+        world.call(first, Operation::MoveLeader(world.node(witness).identity().disk));
+        world.until("the witness leads", |it| it.node(witness).may_evaluate())?;
+        world.write(witness, 3)?;
+        world.run_for(A_WHILE)?;
+        world.isolate(&[witness]);
+        world.request(witness, RequestKind::Put);
+        world.run_for(A_WHILE)?;
+        let proposed = world.last(witness);
+        world.roll_back_unspared(&old)?;
+        world.history.forget_after(snapshot);
+        world.calls.forget_revisions();
+        world.votes = VoteChecker::default();
+        // Only the second campaigns, so no term is used up.
+        world
+            .network
+            .drop_if(move |from, _, it| from == first && kind(it) == Some(MessageKind::PreVote));
+        old.iter().try_for_each(|&machine| adopt(world, machine))?;
+        world.run_for(A_WHILE)?;
+        if !world.node(second).may_evaluate() {
+            // Now and then, one of the two copies exposes the other.
+            assert!(old.iter().any(|it| world.node(*it).identity().former.is_some()));
+            return Ok(false);
+        }
+        while world.last(second).index < proposed.index {
+            world.write(second, 1)?;
+        }
+        assert_eq!(world.last(second), proposed);
+
+        // The checks accept a halt on such a machine, and the second has indeed made a fork.
+        world.machines[second].was_restored = true;
+        // Only a status shows that a disk is old, so those arrive first.
+        world.network.drop_if(|_, _, it| kind(it) != Some(MessageKind::Status));
+        world.isolate_only(&[]);
+        world.run_for(A_WHILE)?;
+        world.network.remove_filter();
+        world.run_for(A_WHILE)?;
+        let is_exposed = world.node(first).identity().former.is_some();
+        require!(is_exposed, OldDisk, "an old copy keeps its id");
+        let has_halted = world.node(witness).identity().halt.is_some();
+        require!(!has_halted, NoFalseAlarm, "the witness halts for an old copy's entries");
+        Ok(true)
+    };
+    assert!((0..8).filter(|seed| run(*seed).unwrap()).count() >= 4);
 }
 
 /// Two of three are rolled back to before an election, and win that term again. They go past the

@@ -54,7 +54,7 @@ fn read_for_a_while(world: &mut World, machine: usize) -> Checked {
 
 #[test]
 fn every_node_serves_reads_while_no_fsync_completes() {
-    // The usual delays of a read's steps can add up to more than the half tick that it is given.
+    // With the usual delays, a read's steps would now and then add up to more than it is given.
     let brief = Latency { usual_max: TICK / 50, ..Latency::QUICK };
     let latency = LatencyProfile { network: brief, read: brief, ..LatencyProfile::HEALTHY };
     heals(&Plan { latency, ..Plan::plain(Strict, 5) }, |world| {
@@ -71,7 +71,7 @@ fn every_node_serves_reads_while_no_fsync_completes() {
         for machine in machines.into_iter().chain([learner]) {
             world.request(machines[0], RequestKind::Put);
             let read = world.request(machine, RequestKind::Read);
-            world.run_for(TICK / 2)?;
+            world.run_for(TICK * 2 / 5)?;
             let is_served = matches!(world.calls[read].answer, Some(Ok(_)));
             require!(is_served, Liveness, "n{machine} has not served its read");
         }

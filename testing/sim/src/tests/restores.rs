@@ -338,17 +338,21 @@ fn a_restored_leader_stops_leading_when_it_meets_entries_that_it_has_forgotten()
         world.switch_off(&[leader, b, c])?;
         world.restore(leader, &mut images)?;
         world.restart(&[b, c], Stop::PowerLoss, &[])?;
+        let term = world.node(leader).term();
         world.run_for(TICK)?;
         world.request(leader, RequestKind::Put);
-        world.run_for(2 * A_WHILE)
+        world.run_for(2 * A_WHILE)?;
+        let still_leads = world.node(leader).is_leader() && world.node(leader).term() == term;
+        require!(!still_leads, OneHistory, "the restored leader still leads its term");
+        Ok(())
     });
 }
 
 /// The leader commits some writes, is restored, and takes others. The seed chooses who lags, who loses
 /// power, whether the leader then crashes, and whom it meets first.
 ///
-/// The first writes commit, and no node starts while the restored leader still leads. Each of the two
-/// other cases is a known issue, and has a test of its own.
+/// The first writes commit, and no node starts while the restored leader still leads. In the other cases a
+/// fork can spread, and `forks.rs` has those.
 fn restore_at_random<const N: usize>(world: &mut World) -> Checked {
     let rng = &mut Rng::with_seed(world.plan.seed);
     let (all, mut images) = world.rest_and_take_images::<N>()?;

@@ -85,10 +85,10 @@ impl History {
         self.fork.as_ref().is_some_and(|it| it.logs.get(&machine) == Some(&Some(Side::Second)))
     }
 
-    /// Whether that machine's log may hold a side of the fork that has not committed.
-    pub fn holds_fork(&mut self, machine: usize) -> bool {
-        let at =
-            self.fork.as_ref().filter(|it| it.logs.get(&machine) != Some(&None)).map(|it| it.at);
+    /// Whether that machine's log, which ends at `last`, holds a side of the fork that has not committed.
+    pub fn holds_fork(&mut self, machine: usize, last: Position) -> bool {
+        let holds = |it: &&Fork| it.logs.get(&machine) != Some(&None) && last.index >= it.at.index;
+        let at = self.fork.as_ref().filter(holds).map(|it| it.at);
         at.is_some_and(|at| self.for_machine(machine, |it| !it.records[&at].ever_committed))
     }
 
