@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use tidemark_log::{Copied, Index};
+use tidemark_log::{Copied, Index, Position};
 
 /// The result of most calls.
 pub type Result<T> = std::result::Result<T, Error>;
@@ -42,6 +42,15 @@ pub enum Error {
          the state machine, or rejoin with a new id"
     )]
     StateBehindLog { applied: Index, base: Index },
+    /// The log and the state machine disagree about an entry, and the log's later ones may be committed.
+    #[error(
+        "the state machine ends at {applied}, but the log has another term there and goes on to \
+         {last}: if the log was salvaged, salvage the old one again with `--base {}:{}`, and \
+         otherwise rejoin with a new id",
+        applied.term.0,
+        applied.index.0
+    )]
+    StateContradictsLog { applied: Position, last: Position },
     /// The log's own.
     #[error(transparent)]
     Log(#[from] tidemark_log::Error),

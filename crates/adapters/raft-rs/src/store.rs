@@ -2,7 +2,8 @@
 //!
 //! The log carries out operations in order, so a crash leaves a prefix of them. The order is: term,
 //! vote and snapshot in one save; the reset; the truncation; the entries. That save is the commit point of
-//! a snapshot, and the next open makes up for a reset that a crash prevented.
+//! a snapshot, and the next open makes up for a reset that a crash prevented. But an open never drops
+//! entries that could follow the snapshot, so those are truncated before that save.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -107,6 +108,9 @@ impl Store {
         }
         // What was applied is committed. A log that lacks it starts again after it.
         let holds_applied = found.terms.term(applied.index) == Some(applied.term);
+        if !holds_applied && could_follow(found.terms.last(), applied) {
+            return Err(Error::StateContradictsLog { applied, last: found.terms.last() });
+        }
         let last = if holds_applied { found.terms.last() } else { applied };
         // The saved commit index vouches for the log's own entries, so the state must not raise it.
         // If a power loss undid the reset and took the state, replaced entries would be applied.
@@ -139,6 +143,14 @@ impl Store {
         let installs = !ready.snapshot().is_empty();
         if installs {
             self.record.snapshot = ready.snapshot().clone();
+            let snapshot = self.record.snapshot_position();
+            let view = self.log.view();
+            // Entries behind one that contradicts a snapshot can never commit.
+            if view.term(snapshot.index) != Some(snapshot.term)
+                && could_follow(view.last(), snapshot)
+            {
+                self.log.truncate_suffix(snapshot.index + 1)?;
+            }
         }
         if vote.is_some() || installs {
             self.save()?;
@@ -256,6 +268,14 @@ impl raft::Storage for Store {
         admit_as_learner(snapshot.mut_metadata().mut_conf_state(), to);
         Ok(snapshot)
     }
+}
+
+/// Whether a log that ends at `last` may hold committed entries after `applied`.
+///
+/// A salvage has to guess the term of a missing entry. If the snapshot ends at that entry, the two
+/// disagree, and a reset would drop every acknowledged entry behind it.
+fn could_follow(last: Position, applied: Position) -> bool {
+    last.index > applied.index && last.term >= applied.term
 }
 
 /// Names `recipient` in a snapshot's membership, if the snapshot is from before it was added.

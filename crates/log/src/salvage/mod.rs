@@ -19,7 +19,9 @@ use crate::format::list::{self, List};
 use crate::format::meta::{self, MetaRecord};
 use crate::format::{BLOCK, Salt, head, record};
 use crate::mirrored::{Access, MirroredFile};
-use crate::{Config, Entry, Error, Index, Log, Meta, Position, Result, layout, record_search};
+use crate::{
+    Config, Entry, Error, Index, Log, Meta, Position, Result, Terms, layout, record_search,
+};
 pub use kept_log::KeptLog;
 use runs::Run;
 
@@ -41,6 +43,8 @@ pub struct Salvage {
     meta: Meta,
     /// The base, if the list of segments still says.
     listed_base: Option<Position>,
+    /// The terms of the sealed entries, if it does.
+    listed_terms: Option<Terms>,
     synced_mark: Position,
     sources: Vec<Source>,
     runs: Vec<Run>,
@@ -121,7 +125,8 @@ impl Salvage {
         corrected.sort_unstable();
         corrected.dedup();
         let synced_mark = Log::inspect(disk.clone(), dir)?.synced_mark.max(record.mark);
-        let listed_base = list.map(|list| list.terms.base());
+        let listed_terms = list.map(|list| list.terms);
+        let listed_base = listed_terms.as_ref().map(Terms::base);
         let runs = runs::after(listed_base.unwrap_or_default(), runs::choose(found));
         let cut_off = dir.join(layout::CUT_OFF);
         let names = disk.list(&cut_off).unwrap_or_default();
@@ -131,6 +136,7 @@ impl Salvage {
             disk,
             meta: record.meta,
             listed_base,
+            listed_terms,
             synced_mark,
             sources,
             runs,
@@ -178,6 +184,8 @@ impl Salvage {
     ///
     /// A log cannot have gaps. For each missing entry, `fill` supplies the kind and payload of a
     /// stand-in that the host takes as a no-op. If it returns `None`, the new log ends there.
+    /// A stand-in has the missing entry's term if the list of segments says it, and otherwise the term
+    /// of the entry before it, which may be too low.
     ///
     /// The term and vote are saved last. After a failure, delete the new directory and start again.
     pub fn write_to(
@@ -198,6 +206,8 @@ impl Salvage {
             while last.index + 1 < run.first {
                 let Some((kind, payload)) = fill(last.index + 1) else { break 'copying };
                 last.index = last.index + 1;
+                let listed = self.listed_terms.as_ref().and_then(|terms| terms.term(last.index));
+                last.term = listed.filter(|term| *term > last.term).unwrap_or(last.term);
                 log.room().wait()?;
                 log.append(vec![Entry { index: last.index, term: last.term, kind, payload }])?;
             }

@@ -5,6 +5,7 @@ mod histories;
 mod joining;
 mod long_log;
 mod machines;
+mod salvaged;
 
 use std::sync::Arc;
 
