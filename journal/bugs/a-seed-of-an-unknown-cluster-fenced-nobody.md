@@ -11,3 +11,4 @@
 **Test.** The case above, which was an expected failure.
 
 **Cost.** Such a cluster also halts an unrelated one, if it answers at a member's address. `recover --resume` lifts that.
+A tester showed that this holds both ways: such a cluster is itself halted by any cluster that was made from a later seed and answers at a member's address. It cannot tell that from a restore of its own backup.

@@ -11,3 +11,8 @@
 **Test.** The scenario fails with the mutant `TrustLossesOfLog`.
 
 **Cost.** If a relaxed cluster dies just after an election, its recovery can report more revisions than were lost.
+
+## The fix renumbered too much
+
+**Found by** a tester of this fix (`relaxed-stop-then-recover`). A clean stop hands over leadership, so it usually comes just after an election. `recover` then reported every write of the last leader's term as possibly lost, and gave each a new revision.
+The wider report now applies only if the log has not itself stored the later term's entries, and it never moves a revision (`a_relaxed_stop_just_after_an_election_puts_no_committed_write_in_doubt`).

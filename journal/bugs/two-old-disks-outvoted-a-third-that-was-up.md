@@ -12,3 +12,11 @@ a connected quorum with it (`a_longer_log_that_cannot_win_holds_up_an_election_o
 **Tests.** That scenario, and the model's `two_old_disks_lose_no_write_while_every_node_answers`. Both fail with the mutant `IgnoreLongerVoter`.
 
 **Cost.** After a power cut, an election can need another try. It takes 10 s longer if the voter with the longest log reaches the best other candidate, and too few of the rest.
+
+## A slow third
+
+**Found by** a tester of this fix (`two-old-disks-slow-holder`). The wait did not apply to a voter whose log seemed stuck. On a slow disk, saving its own vote was enough for that, so the others won after 2 s.
+The exception is gone, since the wait is bounded anyway. The simulator's `two_rolled_back_disks_lose_no_write_while_its_third_holder_is_slow` fails with it.
+
+That tester also found that the 10 s began again whenever voters were slow to save their votes, so that four connected nodes never elected a leader (`longer-log-stops-slow-quorum`).
+The count now only pauses (`a_longer_log_that_cannot_win_holds_up_slow_voters_only_for_a_while`).

@@ -24,7 +24,7 @@ The third, which is [rule 11](../../docs/doubt.md#11-no-quorum-rests-on-one-rebo
   witness exposes the snapshot, and the other two then wait for it for ever. An empty disk does not count, since its volume may be unmounted.
 - **Three voters shrink to two only on both of those.** The model found that the change could otherwise
   leave a write on one of them alone. We first refused a candidate whose log ends before its membership, and the model broke that too.
-- **raft-rs no longer counts commits.** With its commit groups enabled and none assigned, it commits only what every voter holds.
+- **raft-rs no longer counts commits.** With its commit groups enabled and none assigned, it commits only what every voter holds. That was [still too much](../bugs/two-voters-and-three-shared-only-an-old-disk.md), so it no longer hears of the leader's own log.
   The leader counts the rest, and a unit test would notice if an upgrade of raft-rs changed that.
 
 ## What it costs

@@ -160,6 +160,12 @@ declare_mutants! {
     CommitWithOldVotersAlone,
     /// Two voters elect a leader after a reboot, without the third that their log promotes.
     IgnoreThirdVoter,
+    /// Two voters commit after a reboot, without that third.
+    CommitWithoutThird,
+    /// One of two voters is confirmed after a reboot, without that third.
+    ConfirmWithoutThird,
+    /// Three voters whose log shrinks them to two elect a leader without one of those.
+    ElectWithoutPair,
     /// A voter grants the same vote again, to a candidate that has forgotten its campaign.
     RepeatVote,
     /// A member's restart is noticed only by its count of opens, or once it has got further.
@@ -236,6 +242,10 @@ declare_mutants! {
     IgnoreLongerVoter,
     /// A node takes a checkpoint although the leader has forgotten the term of its last commit.
     TrustForgottenTerms,
+    /// A record of terms that starts late is never completed from another member's.
+    KeepShortRecord,
+    /// A leader cuts off an entry that it cannot read, and all later ones, although it has the only copies.
+    CutOnlyCopies,
     /// A node takes a checkpoint from a majority that has led the term of its last commit a second time.
     TrustRepeatedTerm,
     /// A seed reports only the losses that its log has noted, although its state may be further on.

@@ -152,8 +152,8 @@ impl StateTracker {
         }
     }
 
-    /// The corrupt entries from `from` on have been removed from the log.
-    pub fn note_corruption_removed(&mut self, from: Index) {
+    /// The corrupt entries from `from` on are about to be removed from the log, or read again.
+    pub fn forget_corruption_from(&mut self, from: Index) {
         self.corrupt_through = self.corrupt_through.min(from - 1);
     }
 

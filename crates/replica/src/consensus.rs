@@ -93,8 +93,8 @@ impl Consensus {
         let mut raft = Raft::new(&config, LogView::new(terms), &logger)
             .expect("the configuration is fixed and valid");
         // raft-rs would commit whatever a majority has acknowledged, confirmed or not. With commit
-        // groups enabled and none assigned, it commits only what every voter has. The leader counts
-        // the rest itself.
+        // groups enabled and none assigned, it waits for every voter, and it never hears of
+        // [the leader's own log](Self::acknowledge_own_log). So only the leader's count commits.
         raft.enable_group_commit(true);
         raft.term = term.0;
         raft.vote = vote.unwrap_or(INVALID_ID);
@@ -295,10 +295,10 @@ impl Consensus {
         })
     }
 
-    /// Tells raft-rs how far this node's own log counts.
+    /// Notes how far this node's own log counts, without letting raft-rs count it towards a commit.
     pub fn acknowledge_own_log(&mut self, held: Acknowledgeable) {
         if let Some(held) = self.log().position(held.index()) {
-            self.raft.on_persist_entries(held.index.0, held.term.0);
+            self.raft.raft_log.maybe_persist(held.index.0, held.term.0);
         }
     }
 
@@ -439,7 +439,12 @@ impl Consensus {
 
     /// The last index that a member has acknowledged to this leader.
     pub fn matched(&self, disk: DiskId) -> Option<Index> {
-        self.raft.prs().get(disk.0).map(|progress| Index(progress.matched))
+        let progress = self.raft.prs().get(disk.0)?;
+        Some(Index(if disk.0 == self.raft.id {
+            self.raft.raft_log.persisted
+        } else {
+            progress.matched
+        }))
     }
 
     /// The progress of every member but this one.

@@ -126,12 +126,19 @@ impl Context {
         positions.filter(|position| self.log().holds(*position))
     }
 
-    /// The membership in the log that would leave two voters of three, until it is committed.
+    /// The membership in the log that would turn two voters into three, or three into two, until it is
+    /// known to be committed. Meanwhile [a quorum of both](crate::quorum) is needed.
+    pub fn pending_joint(&self) -> Option<&Membership> {
+        let count = |membership: &Membership| membership.voters().count();
+        self.identity.pending.iter().find(|next| {
+            matches!((count(self.membership()), count(next)), (2, 3) | (3, 2))
+                && self.log().holds(next.position)
+        })
+    }
+
+    /// That membership, if it leaves two voters.
     pub fn pending_pair(&self) -> Option<&Membership> {
-        let pending = self.identity.pending.iter();
-        let mut pairs =
-            pending.filter(|it| it.voters().count() == 2 && self.log().holds(it.position));
-        pairs.next().filter(|_| self.membership().voters().count() == 3)
+        self.pending_joint().filter(|next| next.voters().count() == 2)
     }
 
     pub fn leader(&self) -> Option<&Member> {

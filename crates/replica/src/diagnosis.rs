@@ -51,6 +51,7 @@ pub(crate) fn waiting(
         return Some(match Forecast::new(cx).why_no_leader(cx) {
             waiting @ Waiting::NoMajority { .. } => stranger().unwrap_or(waiting),
             Waiting::Election if cx.me().is_none() => Waiting::Joining,
+            Waiting::Election => why_no_pair(cx).unwrap_or(Waiting::Election),
             waiting => waiting,
         });
     }

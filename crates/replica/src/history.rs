@@ -39,10 +39,41 @@ impl History {
         self.0.last().map(|last| last.term)
     }
 
-    /// Whether so many terms have passed since `committed` that its own has been forgotten.
+    /// The oldest position that is known.
+    pub fn start(&self) -> Option<Position> {
+        self.0.first().copied()
+    }
+
+    /// Whether this record starts too late to tell if `committed` was among its entries.
     pub fn has_forgotten(&self, committed: Position) -> bool {
         mutant!(TrustForgottenTerms => return false);
-        self.0.len() == TERMS_MAX && (Index(1)..self.0[0].index).contains(&committed.index)
+        self.start().is_some_and(|start| {
+            (Index(1)..start.index).contains(&committed.index) && committed.term != start.term
+        })
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.0.len() >= TERMS_MAX
+    }
+
+    /// Whether this record starts before `position`, and has it.
+    pub fn leads_up_to(&self, position: Position) -> bool {
+        let end = self.0.iter().find(|end| end.index >= position.index);
+        self.start().is_some_and(|start| start.index < position.index)
+            && end.is_some_and(|end| end.term == position.term)
+    }
+
+    /// Takes in what `earlier` knows from before the start of this record, if it leads up to that.
+    pub fn prepend(&mut self, earlier: &Self) -> bool {
+        let Some(start) = self.start().filter(|it| !self.is_full() && earlier.leads_up_to(*it))
+        else {
+            return false;
+        };
+        let ends_its_term = self.0.get(1).is_none_or(|next| next.term != start.term);
+        let before = earlier.0.iter().copied().take_while(|end| end.index < start.index);
+        self.0.splice(..usize::from(!ends_its_term), before);
+        self.0.drain(..self.0.len().saturating_sub(TERMS_MAX));
+        true
     }
 
     /// Whether another entry is known to have committed at the index of `committed`.
@@ -71,12 +102,31 @@ impl Openings {
         self.0.drain(..self.0.len().saturating_sub(TERMS_MAX));
     }
 
+    /// Takes what `earlier` knows of the terms up to `term`.
+    pub fn prepend(&mut self, earlier: &Self, term: Term) {
+        self.0.retain(|(known, _)| *known >= term);
+        self.0.splice(..0, earlier.0.iter().copied().filter(|(known, _)| *known <= term));
+        self.0.dedup();
+        self.0.drain(..self.0.len().saturating_sub(TERMS_MAX));
+    }
+
     /// Whether both know who opened `term`, and disagree.
     pub fn differ_in(&self, other: &Self, term: Term) -> bool {
         mutant!(TrustRepeatedTerm => return false);
         let hash = |it: &Self| it.0.iter().find(|(known, _)| *known == term).map(|it| it.1);
         hash(self).zip(hash(other)).is_some_and(|(ours, theirs)| ours != theirs)
     }
+}
+
+/// What a status says about its sender's record.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RecordNews {
+    /// Where the record starts. A relaxed node has none.
+    pub start: Option<Position>,
+    /// Whether it has no room for earlier terms.
+    pub is_full: bool,
+    /// The record itself, for a member whose own starts later.
+    pub record: Option<(History, Openings)>,
 }
 
 #[cfg(test)]
@@ -102,6 +152,24 @@ mod tests {
         }
         for held in [at(2, 10), at(1, 11), at(3, 41)] {
             assert!(history.contradicts(held), "{held}");
+        }
+    }
+
+    #[test]
+    fn a_record_that_starts_late_is_completed_only_from_one_that_leads_up_to_it() {
+        let record = |base, ends: &[Position]| {
+            let mut history = History::default();
+            history.extend(&log(base, ends), *ends.last().unwrap());
+            history
+        };
+        let whole = record(at(0, 0), &[at(1, 10), at(3, 30), at(4, 50)]);
+        for (base, ends) in [(at(3, 20), &[at(3, 30), at(4, 50)][..]), (at(3, 30), &[at(4, 50)])] {
+            let mut short = record(base, ends);
+            assert!(short.has_forgotten(at(1, 10)) && !short.has_forgotten(at(3, 11)));
+            assert!(!short.prepend(&record(at(0, 0), &[at(1, 10), at(3, 15)])));
+            assert!(!short.prepend(&record(at(0, 0), &[at(1, 10), at(2, 40)])));
+            assert!(short.prepend(&whole));
+            assert_eq!(short, whole);
         }
     }
 

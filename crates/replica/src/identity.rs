@@ -19,7 +19,7 @@ use crate::loss::Losses;
 use crate::lost_time::Clocks;
 use crate::membership::Membership;
 use crate::progress::DurableProgress;
-use crate::seed::Seed;
+use crate::seed::{Seed, first_unaccounted};
 
 /// What the next boot must do before the node can take part again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -225,26 +225,44 @@ impl Identity {
     /// index 10 that never commits, and the others sell the slot at index 10. If A were recovered and
     /// reported a loss from 11 on, nothing would tell that buyer that the sale is gone.
     pub fn to_seed(&self, log: &Terms, applied: Position, last: Position) -> Option<Seed> {
-        let has_begun =
-            self.membership.cluster.is_some() && last.index >= self.membership.position.index;
-        if let Some(seed) = self.seed.clone().filter(|_| !has_begun) {
-            // This seed's state has applied entries that may never have committed, so `applied`
-            // says nothing new.
-            let first_lost = seed.first_lost.min(last.index + 1);
-            return Some(Seed { last, first_lost, ..seed });
+        let first_lost = self.first_uncertain(log, applied, last);
+        if let Some(seed) = self.unused_seed(last) {
+            return Some(Seed { last, first_lost, ..seed.clone() });
         }
         let mut seed = Seed::of_state(&self.membership, last).filter(|_| last.index.0 > 0)?;
         seed.earlier_losses.merge(&self.losses);
         mutant!(ReportLossFromLogEnd => return Some(seed));
+        seed.first_lost = first_lost;
+        mutant!(TrustLossesOfLog => return Some(seed));
+        // Only a log that has stored a term's void entries has noted their loss. An old copy has not.
+        let has_stored_later_terms = self.has_joined
+            && log.base().term <= self.membership.position.term
+            && log.term(applied.index) == Some(applied.term);
+        if !has_stored_later_terms {
+            seed.first_lost = first_lost.min(first_unaccounted(&self.membership, applied));
+        }
+        Some(seed)
+    }
+
+    /// The first of that seed's revisions which the old cluster may have given to another write.
+    pub fn first_uncertain(&self, log: &Terms, applied: Position, last: Position) -> Index {
+        if let Some(seed) = self.unused_seed(last) {
+            // This seed's state has applied entries that may never have committed, so `applied`
+            // says nothing new.
+            return seed.first_lost.min(last.index + 1);
+        }
         let saved = Some(self.committed).filter(|it| log.term(it.index) == Some(it.term));
         let committed = applied.index.max(saved.unwrap_or_default().index);
         // A contradicted node cannot tell where the other history left its own.
         let is_contradicted = matches!(self.halt, Some(Halt::Contradicted(_)));
-        let first_lost = if is_contradicted { Index(1) } else { committed.min(last.index) + 1 };
-        // An old copy of the log has not noted a loss whose void entries the state has applied.
-        mutant!(TrustLossesOfLog => return Some(Seed { first_lost, ..seed }));
-        seed.first_lost = seed.first_lost.min(first_lost);
-        Some(seed)
+        if is_contradicted { Index(1) } else { committed.min(last.index) + 1 }
+    }
+
+    /// What this disk already is, unless the cluster that was made from it has begun by `last`.
+    fn unused_seed(&self, last: Position) -> Option<&Seed> {
+        let has_begun =
+            self.membership.cluster.is_some() && last.index >= self.membership.position.index;
+        self.seed.as_ref().filter(|_| !has_begun)
     }
 
     /// Becomes a disk that has promised nothing, with the same data.
@@ -341,7 +359,7 @@ mod tests {
             r#""witnessed":{"8":{"boot":1,"tick":5,"opens":2,"ballot":[3,true],"settled":4}},"#,
             r#""starts":[],"clocks":{"boot":1,"members":{"8":{"ours":2,"theirs":{"boot":3,"millis":4,"age_millis":1},"opens":2,"made_at":3}}},"#,
             r#""last_opening":{"term":1,"index":1},"history":[{"term":0,"index":0}],"#,
-            r#""committed":{"term":1,"index":1},"losses":[{"from":2,"through":3}],"#,
+            r#""openings":[[1,7]],"committed":{"term":1,"index":1},"losses":[{"from":2,"through":3}],"#,
             r#""seed":{"cluster_id":2,"last":{"term":1,"index":2},"first_lost":2,"root":3,"#,
             r#""earlier_losses":[]},"seed_heard":null,"halt":{"Replaced":"n1"},"renewal":"NewId"}"#,
         );

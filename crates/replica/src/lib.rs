@@ -34,7 +34,7 @@
 //! | `rollback` | Whether this disk is an old copy |
 //! | `lost_time` | Whether this machine was restored with its memory |
 //! | `fork`, `hashes` | Whether two logs have different entries at one position |
-//! | `history` | Whether a node that is behind the leader's log holds the same history |
+//! | `history`, `history_exchange` | Whether a node that is behind the leader's log holds the same history |
 //! | `seed`, `fence` | What a recovery hands to a new cluster, and when a node of the old one stops |
 //! | `catch_up`, `fetch` | What to apply, what to drop from the log, and where to get a checkpoint |
 //! | `audit` | Whether this node's state differs from a majority's |
@@ -65,6 +65,7 @@ mod hashes;
 mod headway;
 mod health;
 mod history;
+mod history_exchange;
 mod identity;
 mod ids;
 mod log_view;

@@ -5,6 +5,10 @@
 //! *unconfirmed* from a start at which nothing in its runtime directory vouches for its log, until
 //! it [has caught up](has_heard_quorum_in_term) with a leader. No quorum rests on the word of one
 //! such voter, and so no single disk can lose an acknowledged write.
+//!
+//! Two voters are a quorum even then, because there is no other to ask. But a quorum of two and a quorum
+//! of three may share only the disk that forgot. So while the log changes two voters into three, or
+//! three into two, whatever needs a quorum needs one of the old voters and one of the new.
 
 use tidemark_log::Mode;
 use tidemark_mutant::mutant;
@@ -84,8 +88,19 @@ pub(crate) fn reached<T: Copy + Ord>(
 /// from A's term. If catching up with A confirmed it, A, B and C would sell that slot again.
 pub(crate) fn has_heard_quorum_in_term(cx: &mut Context) -> bool {
     mutant!(ConfirmByAnyLeader => return true);
-    let voters: Vec<Member> = cx.membership().voters().cloned().collect();
-    is_quorum(voters.iter().map(|voter| {
+    let quorums: Vec<Membership> = deciders(cx).cloned().collect();
+    quorums.iter().all(|voters| knows_no_later_term(cx, voters))
+}
+
+/// The memberships that each need a quorum.
+fn deciders(cx: &Context) -> impl Iterator<Item = &Membership> {
+    let next = cx.pending_joint();
+    mutant!(ConfirmWithoutThird => return None.into_iter().chain([cx.membership()]));
+    next.into_iter().chain([cx.membership()])
+}
+
+fn knows_no_later_term(cx: &mut Context, membership: &Membership) -> bool {
+    is_quorum(membership.voters().map(|voter| {
         match cx.peers.latest(voter).map(|status| (status.term, status.is_confirmed)) {
             _ if voter.disk == cx.disk() => Voice::Unconfirmed,
             Some((term, _)) if term > cx.raft.term() => Voice::Absent,
@@ -126,9 +141,11 @@ pub(crate) fn expected_voice(cx: &Context, voter: &Member) -> Voice {
 
 /// Whether the voters that answer would be a quorum, but for the reboots of some.
 pub(crate) fn needs_one_more(cx: &Context) -> bool {
-    let voices = || cx.membership().voters().map(|voter| expected_voice(cx, voter));
-    let answering = voices().filter(|it| matches!(it, Voice::Confirmed | Voice::Unconfirmed));
-    answering.count() >= cx.membership().majority() && !is_quorum(voices())
+    deciders(cx).any(|membership| {
+        let voices = || membership.voters().map(|voter| expected_voice(cx, voter));
+        let answering = voices().filter(|it| matches!(it, Voice::Confirmed | Voice::Unconfirmed));
+        answering.count() >= membership.majority() && !is_quorum(voices())
+    })
 }
 
 #[cfg(test)]

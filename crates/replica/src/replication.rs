@@ -63,6 +63,8 @@ pub(crate) struct Leadership {
     uncommitted_bytes: usize,
     /// The last corrupt entry that a follower needs before it can commit, and since which tick.
     unreadable: Option<(Index, u64)>,
+    /// The last entry that has been unreadable for too long.
+    held_up_at: Index,
     /// The tick since which the voters that answer have been no quorum, because of reboots.
     needs_one_more_since: Option<u64>,
 }
@@ -82,6 +84,7 @@ impl Leadership {
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
             unreadable: None,
+            held_up_at: Index(0),
             needs_one_more_since: None,
         };
         tracing::info!(term = term.0, "elected leader");
@@ -189,7 +192,7 @@ impl Leadership {
         };
         let acknowledged = |it: &Member| Some((cx.raft.matched(it.disk)?, is_confirmed(it.disk)));
         let Some(mut index) = quorum::reached(cx.membership(), acknowledged) else { return };
-        if let Some(next) = cx.pending_pair() {
+        if let Some(next) = cx.pending_joint() {
             index = index.min(limit_under(next, acknowledged));
         }
         cx.raft.commit_acknowledged(index);
@@ -324,11 +327,18 @@ impl Leadership {
     }
 
     /// A corrupt entry that has failed to commit for too long. It can be sent to nobody, and no
-    /// state covers it until it commits, so this node must cut it off like any damaged tail.
+    /// state covers it until it commits.
     pub fn entry_that_cannot_commit(&mut self, cx: &Context) -> Option<Index> {
         self.unreadable.take_if(|(index, _)| *index <= cx.raft.commit_index());
-        let (index, since) = self.unreadable?;
-        (cx.now >= since + CORRUPT_ENTRY_TICKS_MAX).then_some(index)
+        let is_due = |(_, since): &mut (Index, u64)| cx.now >= *since + CORRUPT_ENTRY_TICKS_MAX;
+        let (index, _) = self.unreadable.take_if(is_due)?;
+        self.held_up_at = index;
+        Some(index)
+    }
+
+    /// The last such entry, until it has committed.
+    pub fn held_up_at(&self, cx: &Context) -> Option<Index> {
+        Some(self.held_up_at).filter(|index| *index > cx.raft.commit_index())
     }
 
     // Passing leadership on.
@@ -420,16 +430,20 @@ impl Leadership {
     }
 }
 
-/// While three voters shrink to two, that change and whatever follows it commit only on both of those.
-/// Any larger majority keeps two copies without the voter that leaves.
+/// A change between two voters and three, and whatever follows it, commit only on a quorum of the new
+/// voters as well.
 ///
 /// A and B commit entry 10, and then B's removal. A boots on a snapshot from before both. A and C are
 /// now all the voters, and neither has entry 10.
+///
+/// Or A leads B, and has yet to learn that C's promotion has committed. C elects B, and they commit
+/// entry 10. B boots on a snapshot. As all the voters that they know, A and B commit another.
 fn limit_under(
     next: &Membership,
     acknowledged: impl FnMut(&Member) -> Option<(Index, bool)>,
 ) -> Index {
-    mutant!(CommitWithOldVotersAlone => return Index(u64::MAX));
+    mutant!(CommitWithOldVotersAlone => if next.voters().count() == 2 { return Index(u64::MAX) });
+    mutant!(CommitWithoutThird => if next.voters().count() == 3 { return Index(u64::MAX) });
     quorum::reached(next, acknowledged).unwrap_or_default().max(next.position.index - 1)
 }
 

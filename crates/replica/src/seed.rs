@@ -76,7 +76,7 @@ impl Seed {
 /// A relaxed leader voids the revisions that a power cut has taken, and only then writes that loss
 /// into the membership. A backup that falls between the two holds the void entries, and would report no
 /// loss there. Every relaxed leader writes the membership, so one of an earlier term shows that case.
-fn first_unaccounted(membership: &Membership, last: Position) -> Index {
+pub(crate) fn first_unaccounted(membership: &Membership, last: Position) -> Index {
     mutant!(TrustLossesOfEarlierTerm => return last.index + 1);
     let is_relaxed = membership.cluster.is_some_and(|it| it.mode == Mode::Relaxed);
     let may_lack_a_loss = is_relaxed && membership.position.term < last.term;
@@ -95,6 +95,22 @@ mod tests {
 
     fn ranges(losses: &Losses) -> Vec<(u64, u64)> {
         losses.iter().map(|loss| (loss.from.0, loss.through.0)).collect()
+    }
+
+    /// The leader has handed over at a stop, and its successor had yet to write the membership.
+    #[test]
+    fn a_relaxed_stop_just_after_an_election_puts_no_committed_write_in_doubt() {
+        let mut identity = context(Mode::Relaxed, 3).identity;
+        let mut log = log_ending_at(at(1, 200));
+        log.push(at(2, 201));
+        (identity.has_joined, identity.membership.position) = (true, at(1, 2));
+        let seed = identity.to_seed(&log, at(2, 201), at(2, 201)).unwrap();
+        assert_eq!(seed.first_lost, Index(202));
+
+        // Beside an old log the report is wider, but the writes keep their revisions.
+        let log = log_ending_at(at(1, 150));
+        assert_eq!(identity.to_seed(&log, at(2, 201), at(2, 201)).unwrap().first_lost, Index(3));
+        assert_eq!(identity.first_uncertain(&log, at(2, 201), at(2, 201)), Index(202));
     }
 
     #[test]

@@ -8,7 +8,7 @@ use tidemark_log::{Index, Mode, Position, Term};
 
 use crate::hashes::Sample;
 use crate::health::Health;
-use crate::history::{History, Openings};
+use crate::history::{History, Openings, RecordNews};
 use crate::ids::{DiskId, Name};
 use crate::loss::Losses;
 use crate::lost_time::Reading;
@@ -111,6 +111,8 @@ pub(crate) struct PeerStatus {
     pub clock: Reading,
     /// The addressee's monotonic clock in the status of `echo`, in milliseconds.
     pub echoed_clock: u64,
+    /// Its [record of terms](crate::history).
+    pub record: RecordNews,
     /// For a member, [samples](crate::fork::samples_for) of the sender's log.
     pub samples: Vec<Sample>,
 }
@@ -162,6 +164,7 @@ impl PeerStatus {
             directive: None,
             clock: Reading::default(),
             echoed_clock: 0,
+            record: RecordNews::default(),
             samples: Vec::new(),
         }
     }

@@ -64,6 +64,8 @@ pub enum Waiting {
     Confirming,
     /// Everybody answers and nobody can win: a committed entry may exist nowhere.
     PossibleLoss,
+    /// It leads, and cannot read this entry, which the others need and cannot do without.
+    UnreadableEntry(Index),
     /// There is no leader, and this member has other entries at the same positions.
     Forked(Name),
     /// An election is under way.
@@ -203,6 +205,12 @@ impl fmt::Display for Waiting {
                 f,
                 "an acknowledged write may exist on no disk any more, so no leader can be \
                  elected. To go on without it, {IF_LOST}"
+            ),
+            Self::UnreadableEntry(index) => write!(
+                f,
+                "this node cannot read entry {index}, and may have the only copies of the \
+                 acknowledged writes from there on. Bring back the other voters. If they are lost \
+                 for good, {IF_LOST}"
             ),
             Self::Forked(name) => write!(
                 f,

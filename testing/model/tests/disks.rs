@@ -57,6 +57,19 @@ fn one_disk_that_is_rolled_back_unnoticed_loses_nothing() {
 }
 
 #[test]
+fn two_voters_and_three_share_more_than_a_disk_that_is_rolled_back() {
+    let growth = Scenario::UNSEEN_COPY_WHILE_TWO_GROW_OVER_THREE_TERMS;
+    assert_safe(growth, "a second leader commits");
+    for (scenario, mutant) in [
+        (growth, Mutant::CommitWithoutThird),
+        (growth, Mutant::ConfirmWithoutThird),
+        (Scenario::UNSEEN_COPY_WHILE_THREE_SHRINK, Mutant::ElectWithoutPair),
+    ] {
+        assert!(search(scenario, Some(mutant)).violation.is_some(), "{mutant:?} breaks nothing");
+    }
+}
+
+#[test]
 fn relaxed_mode_loses_only_what_it_may() {
     assert_safe(Scenario::RELAXED, "a relaxed cluster loses a write");
     assert_safe(Scenario::RELAXED_TAILS, "a node in doubt leads");

@@ -1,6 +1,7 @@
 //! Predicts an election from the voters' statuses, to tell the operator why there is no leader.
 
-use tidemark_log::Position;
+use tidemark_log::{Index, Position};
+use tidemark_mutant::mutant;
 
 use super::tally::{Ballot, Outcome, judge};
 use crate::context::Context;
@@ -21,15 +22,29 @@ pub(crate) struct Forecast {
 
 impl Forecast {
     pub fn new(cx: &Context) -> Self {
+        Self::with_own_log(cx, cx.last(), cx.identity.doubt.ack_mark())
+    }
+
+    /// Whether a leader could be elected although this node had lost its entries from `from` on. Then
+    /// another voter has each of them, or it has never committed.
+    pub fn can_spare_entries(cx: &Context, from: Index) -> bool {
+        mutant!(CutOnlyCopies => return true);
+        let kept = cx.log().position(from - 1).unwrap_or_default();
+        let ack_mark = cx.identity.doubt.ack_mark().max(Some(cx.last()));
+        let Self { ballots, longest, .. } = Self::with_own_log(cx, kept, ack_mark);
+        let voices: Vec<Voice> =
+            cx.membership().voters().map(|voter| quorum::expected_voice(cx, voter)).collect();
+        judge(cx.mode(), longest, &ballots, &voices) != Outcome::NotWon
+    }
+
+    fn with_own_log(cx: &Context, own_last: Position, own_ack_mark: Option<Position>) -> Self {
         let mut longest = Position::default();
         let (mut ballots, mut silent, mut gone) = (Vec::new(), Vec::new(), Vec::new());
         for voter in cx.membership().voters() {
             let status = cx.occupant(&voter.name).filter(|status| !status.has_halted);
             let (disk, last, ack_mark) = match status {
                 Some(status) => (status.stamp.disk, status.last, status.ack_mark),
-                None if voter.name == cx.config.name => {
-                    (cx.disk(), cx.last(), cx.identity.doubt.ack_mark())
-                }
+                None if voter.name == cx.config.name => (cx.disk(), own_last, own_ack_mark),
                 None => {
                     silent.push(voter.name.clone());
                     ballots.push(Ballot::Missing);

@@ -81,7 +81,7 @@ pub(crate) struct Election {
     won_in_doubt: bool,
     /// Whether this node has abdicated, and has followed no leader since.
     has_abdicated: bool,
-    /// For how long it has had no leader, and has heard of a longer log.
+    /// For how long since the last leader it has heard of a longer log, and of enough voters to elect that.
     outranked_ticks: u64,
 }
 
@@ -121,7 +121,7 @@ impl Election {
         let is_outranked = cx.raft.leader().is_none()
             && hears_longer_log(cx)
             && is_quorum(cx.membership().voters().map(|voter| expected_voice(cx, voter)));
-        self.outranked_ticks = if is_outranked { self.outranked_ticks + 1 } else { 0 };
+        self.outranked_ticks += u64::from(is_outranked);
         // Time spent on our own disk is not the others' silence.
         if !cx.durability.is_saving() {
             cx.raft.set_silent_ticks(cx.raft.silent_ticks() + 1);
@@ -321,6 +321,7 @@ impl Election {
     fn note_leader(&mut self, rng: &mut Rng) {
         self.first_round.note_leader();
         self.has_abdicated = false;
+        self.outranked_ticks = 0;
         // Otherwise this leader's death would look like the split vote that came before it.
         self.rival = None;
         if self.failures > 0 || self.timeout < ELECTION_TICKS {
@@ -368,7 +369,7 @@ impl Election {
         if voices.contains(&Voice::Unconfirmed) && awaited_third(cx).is_some() {
             return Outcome::NotWon;
         }
-        if self.awaits_longer_log(cx, &voices) {
+        if self.awaits_longer_log(cx, &voices) || lacks_one_of_pair(cx, &voices) {
             return Outcome::NotWon;
         }
         judge(cx.mode(), cx.last(), &ballots, &voices)
@@ -412,8 +413,19 @@ impl Election {
     }
 }
 
+/// A candidate whose log shrinks three voters to two needs both of those. It could commit nothing without them.
+///
+/// Only A learns that C's removal has committed. B elects C in term 5, and boots on a snapshot from
+/// before that vote. B then elects A in term 5 too.
+fn lacks_one_of_pair(cx: &Context, voices: &[Voice]) -> bool {
+    mutant!(ElectWithoutPair => return false);
+    let Some(pair) = cx.pending_pair() else { return false };
+    let mut voters = cx.membership().voters().zip(voices);
+    voters.any(|(voter, voice)| pair.is_voter(voter.disk) && *voice == Voice::Absent)
+}
+
 fn hears_longer_log(cx: &Context) -> bool {
-    let is_longer = |status: &PeerStatus| status.last > cx.last() && !status.is_log_stuck;
+    let is_longer = |status: &PeerStatus| status.last > cx.last();
     cx.membership().voters().any(|voter| cx.status_of(voter).is_some_and(is_longer))
 }
 
@@ -520,6 +532,22 @@ mod tests {
         cx.raft.step(message_from(2, MessageType::MsgHeartbeat, 2));
         election.handle_leader_lost(&mut cx, &mut Rng::with_seed(1));
         assert!(!election.is_best_of_split_vote(&cx));
+    }
+
+    /// Voters that take long to save their votes seem stuck for a moment, at every campaign.
+    #[test]
+    fn a_longer_log_that_cannot_win_holds_up_slow_voters_only_for_a_while() {
+        let (mut cx, mut rng) = (context(Mode::Strict, 5), Rng::with_seed(1));
+        let mut election = Election::new(&mut rng);
+        let mut waits_after = |ticks, is_log_stuck| {
+            hear(&mut cx, 1, |status| status.last = at(1, 11));
+            (2..5).for_each(|node| hear(&mut cx, node, |it| it.is_log_stuck = is_log_stuck));
+            (0..ticks).for_each(|_| election.tick(&mut cx, &mut rng));
+            election.awaits_longer_log(&cx, &[Voice::Unconfirmed; 5])
+        };
+        assert!(waits_after(OUTRANKED_TICKS_MAX - 1, false));
+        assert!(waits_after(ELECTION_TICKS, true));
+        assert!(!waits_after(1, false));
     }
 
     #[test]

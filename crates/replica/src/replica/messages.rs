@@ -18,7 +18,7 @@ use crate::status::{LeaderDirective, PeerStatus, Stamp};
 use crate::term_check::{Answer, Round, may_confirm};
 use crate::{
     Action, DiskId, Halt, InitRequest, Membership, Message, Name, Rejoin, SeededNode, adoption,
-    bootstrap, election, fence, rollback, trust,
+    bootstrap, election, fence, history_exchange, rollback, trust,
 };
 
 /// Connections and Raft messages.
@@ -289,6 +289,7 @@ impl Replica {
                 .and_then(|echo| leadership.as_mut()?.directive_for(cx, state, echo.disk)),
             clock: cx.reading(),
             echoed_clock: cx.peers.clock(to),
+            record: history_exchange::news_for(cx, to),
             samples,
         };
         cx.actions.push(Action::Send(to.clone(), Message(Body::Status(Box::new(status)))));
@@ -474,6 +475,7 @@ impl Replica {
             self.handle_commit(base);
         }
         self.cx.note_losses(&status.losses);
+        history_exchange::learn_from(&mut self.cx, status);
         self.audit.note_claims(disk, status.term, &status.hashes);
         if let Some(directive) = &status.directive
             && echoes_this_process
@@ -505,15 +507,17 @@ impl Replica {
             return self.handle_contradiction(how);
         }
         if directive.history.has_forgotten(committed) {
+            if history_exchange::will_be_completed(&self.cx, &directive.history, committed) {
+                return;
+            }
             let how = format!(
-                "it holds {committed} as committed, and has missed so many elections that the \
-                 leader cannot tell whether it had that entry too"
+                "it holds {committed} as committed, and the leader's record of terms does not \
+                 reach back far enough to tell whether it had that entry too"
             );
             return self.handle_contradiction(how);
         }
         if directive.behind.is_some() {
-            self.cx.identity.history.clone_from(&directive.history);
-            self.cx.identity.openings.clone_from(&directive.openings);
+            history_exchange::take_up(&mut self.cx, &directive.history, &directive.openings);
         }
         self.target = Some(CatchUpTarget::new(self.term(), directive.target));
         self.end_doubt_if_caught_up();

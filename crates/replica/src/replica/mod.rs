@@ -238,7 +238,7 @@ impl Replica {
         };
         leadership.tick(&mut self.cx);
         if let Some(index) = leadership.entry_that_cannot_commit(&self.cx) {
-            return self.truncate_corrupt_tail(index);
+            return self.handle_entry_that_cannot_commit(index);
         }
         if leadership.has_long_needed_one_more(&self.cx) {
             tracing::warn!("no longer leading: the majority that answers needs a rebooted voter");
@@ -621,6 +621,9 @@ impl Replica {
     /// What stands between this node and serving from its own state, if anything.
     pub fn waiting(&self) -> Option<Waiting> {
         let Self { cx, state, fitness, headway, exchange, .. } = self;
+        if let Some(index) = self.leadership.as_ref().and_then(|it| it.held_up_at(cx)) {
+            return Some(Waiting::UnreadableEntry(index));
+        }
         diagnosis::waiting(
             cx,
             (state, &self.fetch),

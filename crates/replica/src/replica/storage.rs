@@ -7,6 +7,7 @@ use tidemark_mutant::mutant;
 use super::Replica;
 use crate::consensus::RaftRole;
 use crate::context::Urgency;
+use crate::election::Forecast;
 use crate::fork;
 use crate::hashes::Sample;
 use crate::{DiskId, Membership, Space, Stall, doubt, quorum, rollback};
@@ -75,10 +76,17 @@ impl Replica {
         }
     }
 
-    /// Stops leading, and removes the entries from a corrupt one on. The doubt is saved first.
-    pub(super) fn truncate_corrupt_tail(&mut self, from: Index) {
+    /// A leader removes its entries from a corrupt one on, but only if the others can go on without them.
+    /// Otherwise it keeps them, and reads that one again.
+    ///
+    /// A and B acknowledge 300 sales and crash, which makes them forget their commit index. B's disk is
+    /// lost, and one bit flips in A's copy of the first sale. A has the only copies of the rest.
+    pub(super) fn handle_entry_that_cannot_commit(&mut self, from: Index) {
+        self.state.forget_corruption_from(from);
+        if !Forecast::can_spare_entries(&self.cx, from) {
+            return;
+        }
         tracing::error!("in doubt: entry {from} is damaged, and too few other members have it");
-        self.state.note_corruption_removed(from);
         let last = self.cx.last();
         self.cx.identity.doubt.enter_for_corruption(last);
         self.cx.request_save(Urgency::Binding);

@@ -185,8 +185,9 @@ impl Recovery {
             )));
         };
         let had_rival = remains.may_have_a_rival(identity);
+        let first_uncertain = identity.first_uncertain(kept_terms, remains.applied, remains.kept);
         let contested =
-            Some(seed.first_lost).filter(|first| had_rival && *first <= seed.last.index);
+            Some(first_uncertain).filter(|first| had_rival && *first <= seed.last.index);
         if let Some(first_lost) = state.map(ReadableState::first_lost).transpose()?.flatten() {
             seed.first_lost = seed.first_lost.min(first_lost);
         }

@@ -43,6 +43,12 @@ pub enum Mutant {
     CommitWithOldVotersAlone,
     /// Two voters elect a leader after a reboot, without the third that their log promotes.
     IgnoreThirdVoter,
+    /// Two voters commit after a reboot, without that third.
+    CommitWithoutThird,
+    /// One of two voters is confirmed after a reboot, without that third.
+    ConfirmWithoutThird,
+    /// Three voters whose log shrinks them to two elect a leader without one of those.
+    ElectWithoutPair,
     /// In relaxed mode, a majority of votes in doubt is enough.
     RelaxedMajorityInDoubt,
     /// In relaxed mode, a candidate wins although a majority may have synced more than it has.
@@ -108,8 +114,19 @@ impl Rules {
             || (agreed == ours.majority() && agreed + excused == ours.voter_count())
     }
 
-    /// The highest index that the acknowledgements commit. From a change that leaves two voters on,
-    /// an entry needs both of those as well.
+    /// The change between two voters and three that `log` holds after `ours`, if it holds one.
+    fn pending_joint(ours: &Membership, log: &[Entry]) -> Option<Membership> {
+        let changes = log.iter().skip(ours.index.into()).filter_map(|entry| match entry.kind {
+            Kind::Membership(voters) => Some(Membership { voters, ..*ours }),
+            _ => None,
+        });
+        changes
+            .into_iter()
+            .find(|it| matches!((ours.voter_count(), it.voter_count()), (3, 2) | (2, 3)))
+    }
+
+    /// The highest index that the acknowledgements commit. From a change between two voters and three
+    /// on, an entry needs a quorum of the new voters as well.
     pub fn commit_index(self, ours: &Membership, log: &[Entry], leadership: &Leadership) -> u8 {
         let has_quorum = |membership: Membership, index: u8| {
             let holders = membership.voter_seats().filter(|seat| leadership.acks[*seat] >= index);
@@ -118,16 +135,13 @@ impl Rules {
             Self::is_quorum(&membership, holders.map(unconfirmed), 0)
         };
         let commits = |&index: &u8| {
-            let mut since = log[..index.into()].iter().skip(ours.index.into());
+            let mutant = |next: &Membership| match next.voter_count() {
+                2 => Mutant::CommitWithOldVotersAlone,
+                _ => Mutant::CommitWithoutThird,
+            };
+            let next = Self::pending_joint(ours, &log[..index.into()]);
             has_quorum(*ours, index)
-                && since.all(|entry| match entry.kind {
-                    Kind::Membership(voters) if !self.has(Mutant::CommitWithOldVotersAlone) => {
-                        let next = Membership { voters, ..*ours };
-                        (ours.voter_count(), next.voter_count()) != (3, 2)
-                            || has_quorum(next, index)
-                    }
-                    _ => true,
-                })
+                && next.is_none_or(|next| self.has(mutant(&next)) || has_quorum(next, index))
         };
         leadership.acks.into_iter().filter(commits).max().unwrap_or(0)
     }
@@ -136,9 +150,28 @@ impl Rules {
     /// With the `mutant`, unconfirmed voters count in full.
     pub fn is_current(self, state: &State, leader: &Node, mutant: Mutant) -> bool {
         let ours = leader.membership.expect("a leader belongs to a cluster");
-        let present = state.present_voters(&ours).map(|seat| &state.nodes[seat]);
+        self.knows_no_later_term(state, &ours, leader, mutant)
+    }
+
+    /// Whether catching up with `leader` confirms a rebooted node.
+    pub fn confirms(self, state: &State, leader: &Node) -> bool {
+        let ours = leader.membership.expect("a leader belongs to a cluster");
+        let next = Self::pending_joint(&ours, &leader.log);
+        let mut quorums =
+            next.filter(|_| !self.has(Mutant::ConfirmWithoutThird)).into_iter().chain([ours]);
+        quorums.all(|it| self.knows_no_later_term(state, &it, leader, Mutant::ConfirmByAnyLeader))
+    }
+
+    fn knows_no_later_term(
+        self,
+        state: &State,
+        voters: &Membership,
+        leader: &Node,
+        mutant: Mutant,
+    ) -> bool {
+        let present = state.present_voters(voters).map(|seat| &state.nodes[seat]);
         let willing = present.filter(|voter| voter.term <= leader.term);
-        Self::is_quorum(&ours, willing.map(|it| it.is_unconfirmed && !self.has(mutant)), 0)
+        Self::is_quorum(voters, willing.map(|it| it.is_unconfirmed && !self.has(mutant)), 0)
     }
 
     /// Judges an election for a log that ends at `last`. `heard` are the voters that take part,
@@ -188,6 +221,16 @@ impl Rules {
             && ours.voter_count() == 2
             && heard.iter().any(|it| it.is_unconfirmed)
             && candidate.log.iter().skip(ours.index.into()).any(promotes_one_ahead)
+    }
+
+    /// Whether the candidate's log shrinks three voters to two, and one of those does not vote for it.
+    /// `heard` has a bit for each seat that takes part.
+    pub fn awaits_pair(self, state: &State, candidate: &Node, heard: u8) -> bool {
+        let ours = candidate.membership.expect("a candidate belongs to a cluster");
+        let agrees =
+            |seat: usize| heard & 1 << seat != 0 && state.nodes[seat].last() <= candidate.last();
+        let pair = Self::pending_joint(&ours, &candidate.log).filter(|it| it.voter_count() == 2);
+        !self.has(Mutant::ElectWithoutPair) && pair.is_some_and(|it| !it.voter_seats().all(agrees))
     }
 
     /// Whether a node that holds the first `matching` entries of the leader's log is sure again.

@@ -139,8 +139,22 @@ impl Scenario {
         ..Self::UNSEEN_COPY
     };
 
+    /// Three voters shrink to two and hold two more elections, and one disk is rolled back unnoticed.
+    pub const UNSEEN_COPY_WHILE_THREE_SHRINK: Self = Self {
+        name: "unseen copy while three shrink over three terms",
+        budget: Budget { elections: 3, changes: 1, old_copies: 1, ..NOTHING },
+        ..Self::UNSEEN_COPY
+    };
+
+    /// Likewise, while two voters add a third.
+    pub const UNSEEN_COPY_WHILE_TWO_GROW_OVER_THREE_TERMS: Self = Self {
+        name: "unseen copy while two grow over three terms",
+        founders: 2,
+        ..Self::UNSEEN_COPY_WHILE_THREE_SHRINK
+    };
+
     /// The searches that take seconds, and run with the tests.
-    pub const QUICK: [Self; 9] = [
+    pub const QUICK: [Self; 10] = [
         Self::GROWTH,
         Self::TAILS,
         Self::TAILS_OF_FIVE,
@@ -148,12 +162,14 @@ impl Scenario {
         Self::OLD_COPY,
         Self::UNSEEN_COPY,
         Self::UNSEEN_COPY_WHILE_TWO_GROW,
+        Self::UNSEEN_COPY_WHILE_TWO_GROW_OVER_THREE_TERMS,
         Self::RELAXED,
         Self::RELAXED_TAILS,
     ];
 
     /// The searches that take minutes.
-    pub const LONG: [Self; 8] = [
+    pub const LONG: [Self; 9] = [
+        Self::UNSEEN_COPY_WHILE_THREE_SHRINK,
         Self {
             name: "unseen copy while four shrink",
             founders: 4,

@@ -207,7 +207,10 @@ fn elect(rules: Rules, state: &mut State, candidate: Seat, heard: u8) -> Option<
     let gone = membership.voter_count() - state.present_voters(&membership).count();
     let last = state.nodes[candidate].last();
     let outcome = rules.judge(&membership, last, &ballots, gone);
-    if outcome == Outcome::Lost || rules.awaits_third(state, &state.nodes[candidate], &ballots) {
+    if outcome == Outcome::Lost
+        || rules.awaits_third(state, &state.nodes[candidate], &ballots)
+        || rules.awaits_pair(state, &state.nodes[candidate], heard)
+    {
         return None;
     }
     let term = ballots.iter().map(|node| node.term).max()? + 1;
@@ -268,7 +271,7 @@ fn replicate(
     reach: Reach,
 ) {
     let source = state.nodes[leader];
-    let is_current = rules.is_current(state, &source, Mutant::ConfirmByAnyLeader);
+    let is_current = rules.confirms(state, &source);
     let node = &mut state.nodes[to];
     node.enter_term(source.term);
     if node.membership.map(|it| it.index) < source.membership.map(|it| it.index) {

@@ -150,7 +150,8 @@ fn majority_may_wait(
     };
     cluster.disks.iter().any(crate::disks::Disk::is_damaged)
         || cluster.history.membership().map(|it| &it.members) != Some(&membership.members)
-        || pairs_to_come(cluster)
+        || pairs_to_come(cluster, present)
+            .iter()
             .any(|it| it.voters().any(|it| !present.contains(&number_of(&it.name))))
         || (mode == Mode::Relaxed && present.iter().any(is_in_doubt))
 }
@@ -196,10 +197,22 @@ fn await_healing(
     broken!(Liveness, "the cluster has not healed{}", world.cluster().describe())
 }
 
-/// The memberships of two voters that are in a leader's log, and have yet to commit.
-fn pairs_to_come(cluster: Cluster<'_>) -> impl Iterator<Item = &Membership> {
-    let leaders = cluster.processes().map(|it| it.core.replica()).filter(|it| it.is_leader());
-    leaders.flat_map(|it| &it.identity().pending).filter(|it| it.voters().count() == 2)
+/// The memberships of two voters that have yet to commit, and that the next commit would need: those in
+/// a leader's log, or else in the longest among these `machines`.
+fn pairs_to_come<'a>(cluster: Cluster<'a>, machines: &[usize]) -> Vec<&'a Membership> {
+    let candidates = || cluster.processes().filter(|it| machines.contains(&it.machine));
+    let longest = candidates()
+        .map(|it| it.last)
+        .max()
+        .filter(|_| !candidates().any(|it| it.core.replica().is_leader()));
+    let leaders = cluster.processes().filter(|it| it.core.replica().is_leader());
+    let deciding = leaders.chain(candidates().filter(|it| Some(it.last) == longest));
+    let pending = deciding.flat_map(|it| &it.core.replica().identity().pending);
+    pending.filter(|it| it.voters().count() == 2).collect()
+}
+
+fn all_machines(cluster: Cluster<'_>) -> Vec<usize> {
+    (0..cluster.machines.len()).collect()
 }
 
 /// Whether two voters are promoting a third, which holds more than both. They cannot tell that from
@@ -238,11 +251,13 @@ fn rightly_awaits_operator(cluster: Cluster<'_>, mode: Mode) -> bool {
     };
     let known = identities().filter(|it| is_believed(it.disk)).map(|it| &it.membership);
     let known = known.filter(|it| it.cluster.is_some()).max_by_key(|it| it.position);
-    pairs_to_come(cluster).next().or(known).or(cluster.history.membership()).is_some_and(
-        |membership| {
+    pairs_to_come(cluster, &all_machines(cluster))
+        .pop()
+        .or(known)
+        .or(cluster.history.membership())
+        .is_some_and(|membership| {
             is_beyond_repair(cluster, mode, membership) && calls_for_operator(cluster, membership)
-        },
-    )
+        })
 }
 
 /// Whether the voters hold both sides of a fork and say so, and neither side has a quorum. After a power
@@ -309,7 +324,10 @@ fn calls_for_operator(cluster: Cluster<'_>, membership: &Membership) -> bool {
             let names_remedy = own.to_string().contains("tidemark recover");
             cluster.leader().is_none() && matches!(says, Some(Waiting::Removed)) && names_remedy
         }
-        Some(Waiting::DisksGone { .. }) => pairs_to_come(cluster).next().is_some(),
+        Some(Waiting::DisksGone { .. }) => {
+            !pairs_to_come(cluster, &all_machines(cluster)).is_empty()
+        }
+        Some(Waiting::UnreadableEntry(_)) => true,
         Some(Waiting::Fetching { donor: None, .. }) => !has_donor,
         _ => false,
     })

@@ -9,7 +9,7 @@ use super::scenario::CAUGHT;
 use super::seeds::threads;
 use super::{
     doubt, fetch, forks, health, membership, old_disks, outcomes, overload, reads, reboots,
-    recovery, rehearsals, restores, senders, slow_leader,
+    recovery, regressions, rehearsals, restores, senders, slow_leader,
 };
 use crate::soak::Soak;
 
@@ -111,6 +111,10 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
             reboots::a_removal_leaves_no_write_on_one_disk_alone
         }
         Mutant::IgnoreThirdVoter => reboots::two_voters_wait_for_the_third_that_they_have_promoted,
+        Mutant::CommitWithoutThird | Mutant::ConfirmWithoutThird => old_disks::a_deposed_leader_of_two_commits_nothing_without_the_third_that_they_have_promoted,
+        Mutant::ElectWithoutPair => old_disks::a_voter_that_is_being_removed_shares_no_term_with_the_two_that_remain,
+        Mutant::KeepShortRecord => old_disks::a_leader_that_once_lost_its_record_takes_in_a_follower_from_before_then,
+        Mutant::CutOnlyCopies => regressions::a_leader_keeps_the_only_copies_behind_an_entry_that_it_cannot_read,
         Mutant::RepeatVote => reboots::a_leader_that_is_rolled_back_does_not_lead_its_term_again,
         Mutant::LeadWithoutQuorum => reboots::a_leader_that_cannot_commit_makes_way_for_a_confirmed_majority,
         Mutant::KeepOutlivedOpen => reboots::a_late_message_from_before_a_rollback_strands_no_member,

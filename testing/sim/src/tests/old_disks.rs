@@ -8,11 +8,11 @@ use tidemark_disk::Restore;
 use tidemark_log::Index;
 use tidemark_log::Mode::Strict;
 use tidemark_mutant::Mutant;
-use tidemark_replica::MessageKind;
+use tidemark_replica::{MessageKind, Replica};
 
 use super::doubt::{catches, lazy};
 use super::recovery::new_cluster;
-use super::scenario::{A_WHILE, CAUGHT, LONG, heals, is_append};
+use super::scenario::{A_WHILE, CAUGHT, LONG, Scenario, breaks, heals, is_append};
 use super::undetectable::witness_returns_after;
 use crate::agenda::TICK;
 use crate::checks::votes::VoteChecker;
@@ -94,6 +94,24 @@ pub fn two_rolled_back_disks_lose_no_write_while_its_third_holder_is_up() {
         world.restart(&[leader, behind[0], behind[1]], Stop::PowerLoss, &[])?;
         world.roll_back_unspared(&[first, second])?;
         world.run_for(2 * A_WHILE)
+    });
+}
+
+/// Saving its own vote takes the third holder longer than an election timeout.
+#[test]
+fn two_rolled_back_disks_lose_no_write_while_its_third_holder_is_slow() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let all @ [leader, first, second, behind @ ..] = world.come_to_rest::<5>()?;
+        world.isolate(&behind);
+        world.back_up(&[first, second])?;
+        world.write(leader, 3)?;
+        world.switch_off(&all)?;
+        world.isolate_only(&[]);
+        world.restart(&[leader, behind[0], behind[1]], Stop::PowerLoss, &[])?;
+        world.run_for(A_WHILE)?;
+        world.inject(Fault::SlowDisk { machine: leader, step: 60 * TICK, lasts: A_WHILE })?;
+        world.roll_back_unspared(&[first, second])?;
+        world.run_for(4 * A_WHILE)
     });
 }
 
@@ -199,6 +217,69 @@ fn a_node_does_not_give_way_to_disks_that_it_knows_to_be_old() {
     assert!((0..8).filter(|seed| run(*seed).unwrap()).count() >= 4);
 }
 
+/// After another election and a trim, that machine loses its identity record, rejoins, and leads.
+fn lead_with_a_record_that_starts_late(world: &mut World, machine: usize) -> Checked {
+    let lead = |world: &mut World| {
+        while !world.node(machine).may_evaluate() {
+            world.inject(Fault::MoveLeader { machine })?;
+            world.run_for(20 * TICK)?;
+        }
+        world.write(machine, 40)?;
+        world.run_for(A_WHILE)
+    };
+    lead(world)?;
+    world.restart(&[machine], Stop::Kill, &[DiskFault::MetaLost])?;
+    world.until("it votes again", |it| {
+        let identity = it.replica(machine).map(Replica::identity);
+        identity.is_some_and(|it| it.membership.is_voter(it.disk))
+    })?;
+    lead(world)
+}
+
+#[test]
+pub fn a_leader_that_once_lost_its_record_takes_in_a_follower_from_before_then() {
+    let plan = Plan { retain_bytes: 0, snapshot_entries: 8, ..Plan::plain(Strict, 5) };
+    catches(Mutant::KeepShortRecord, Promise::Liveness, &plan, |world| {
+        let [_, away, next, ..] = world.come_to_rest::<5>()?;
+        world.run_for(A_WHILE)?;
+        world.switch_off(&[away])?;
+        lead_with_a_record_that_starts_late(world, next)?;
+        world.restart(&[away], Stop::PowerLoss, &[])?;
+        world.catch_up()
+    });
+}
+
+#[test]
+fn a_witness_halts_although_the_leader_once_lost_its_record() {
+    for seed in 0..4 {
+        let plan = Plan { seed, retain_bytes: 0, snapshot_entries: 8, ..Plan::plain(Strict, 5) };
+        let world = &mut World::new(plan);
+        world.clients.stop();
+        let mut run = || {
+            world.until("the cluster is created", |it| it.cluster().has_caught_up(Index(2)))?;
+            let [first, second, witness, behind @ ..] = world.come_to_rest::<5>()?;
+            world.back_up(&[first, second])?;
+            let snapshot = world.history.last_committed();
+            world.isolate(&behind);
+            world.write(first, 1)?;
+            world.run_for(A_WHILE)?;
+            world.switch_off(&[witness])?;
+            world.roll_back_unspared(&[first, second])?;
+            world.history.give_up_after(snapshot);
+            world.isolate_only(&[]);
+            lead_with_a_record_that_starts_late(world, behind[0])?;
+            // The checks accept a halt on such a machine.
+            world.machines[witness].was_restored = true;
+            world.restart(&[witness], Stop::PowerLoss, &[])?;
+            world.run_for(2 * A_WHILE)?;
+            let has_halted = world.node(witness).identity().halt.is_some();
+            require!(has_halted, Durability, "the witness gives up the only copy in silence");
+            Ok(())
+        };
+        run().unwrap();
+    }
+}
+
 /// Two of three are rolled back to before an election, and win that term again. They go past the
 /// witness's last commit, trim their logs, and restart more often than a disk remembers.
 #[test]
@@ -282,4 +363,65 @@ pub fn an_old_copy_that_catches_up_with_a_deposed_leader_shows_no_older_state() 
             Ok(())
         },
     );
+}
+
+/// Only the leader learns that the removal has committed, so the removed voter can still campaign.
+#[test]
+pub fn a_voter_that_is_being_removed_shares_no_term_with_the_two_that_remain() {
+    catches(Mutant::ElectWithoutPair, Promise::OneLeader, &Plan::plain(Strict, 3), |world| {
+        let [leader, old, removed] = world.come_to_rest()?;
+        world.network.drop_if(move |from, _, it| from == leader && !is_append(it));
+        world.inject(Fault::Remove { machine: removed })?;
+        let voters = |it: &World| it.node(leader).identity().membership.voters().count();
+        world.until("two voters are left", |it| voters(it) == 2)?;
+        world.isolate(&[leader]);
+        world.back_up(&[old])?;
+        world.network.drop_if(move |from, _, it| from == old && is_campaign(it));
+        let deadline = world.now() + A_WHILE;
+        world.until("it leads, or has had time to", |it| {
+            it.node(removed).is_leader() || it.now() > deadline
+        })?;
+        world.run_for(4 * TICK)?;
+        world.isolate_only(&[removed]);
+        world.roll_back(&[old])?;
+        world.run_for(2 * A_WHILE)
+    });
+}
+
+/// The second voter leads without knowing that the promotion has committed, and stands still.
+#[test]
+pub fn a_deposed_leader_of_two_commits_nothing_without_the_third_that_they_have_promoted() {
+    let scenario: Scenario = |world| {
+        let [old, deposed] = world.come_to_rest()?;
+        let third = world.add_learner()?;
+        world.back_up(&[old])?;
+        world.network.drop_if(move |_, to, it| to == deposed && !is_append(it));
+        world.inject(Fault::Promote { machine: third })?;
+        world.until("it votes", |it| it.node(third).identity().membership.voters().count() == 3)?;
+        world.network.drop_if(move |from, to, it| {
+            let elects =
+                matches!(kind(it), Some(MessageKind::TimeoutNow | MessageKind::VoteResponse));
+            (to == deposed && !elects) || (from == deposed && is_append(it))
+        });
+        world.inject(Fault::MoveLeader { machine: deposed })?;
+        world.until("the other leads", |it| it.node(deposed).is_leader())?;
+        world.isolate(&[deposed]);
+        world.inject(Fault::Pause { machine: deposed, lasts: STANDSTILL })?;
+        let wakes_at = world.now() + STANDSTILL;
+        world
+            .until("another leads", |it| it.node(old).is_leader() || it.node(third).is_leader())?;
+        world.write(old, 3)?;
+        world.run_for(wakes_at - world.now() - TICK)?;
+        world.isolate_only(&[third]);
+        world.network.remove_filter();
+        world.roll_back(&[old])?;
+        world.run_for(A_WHILE)
+    };
+    let plan = Plan::plain(Strict, 2);
+    catches(Mutant::CommitWithoutThird, Promise::Durability, &plan, scenario);
+    breaks(Promise::Durability, Mutant::ConfirmWithoutThird, &plan, scenario);
+}
+
+fn is_campaign(message: &PeerMessage) -> bool {
+    matches!(kind(message), Some(MessageKind::PreVote | MessageKind::Vote))
 }

@@ -4,10 +4,11 @@ use tidemark_core::{Failure, Operation};
 use tidemark_disk::Restore;
 use tidemark_log::Index;
 use tidemark_log::Mode::{Relaxed, Strict};
+use tidemark_mutant::Mutant;
 use tidemark_replica::{Change, Pledge, Waiting};
 
 use super::doubt::lazy;
-use super::scenario::{A_WHILE, LONG, ends_in, heals, is_append, pledge};
+use super::scenario::{A_WHILE, LONG, Scenario, breaks, ends_in, heals, is_append, pledge};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
@@ -15,7 +16,8 @@ use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
 use crate::latency::LatencyProfile;
 use crate::plan::Plan;
-use crate::violation::Checked;
+use crate::recovery::adopt;
+use crate::violation::{Checked, Promise, require};
 use crate::world::World;
 
 /// It snapshots its state at once, and keeps no log behind it.
@@ -62,6 +64,31 @@ fn a_leader_with_corruption_in_entries_that_it_alone_holds_gives_them_up() {
             world.corrupt_entry(leader, world.history.last_committed().index + 1)
         },
     );
+}
+
+/// The leader was one of two that held the writes, and the other's disk is lost.
+#[test]
+pub fn a_leader_keeps_the_only_copies_behind_an_entry_that_it_cannot_read() {
+    let scenario: Scenario = |world| {
+        let [holder, lost, behind] = world.come_to_rest::<3>()?;
+        let first = world.last(holder).index + 1;
+        world.switch_off(&[behind])?;
+        world.write(holder, 30)?;
+        let last = world.last(holder).index;
+        world.corrupt_entry(holder, first)?;
+        world.restart(&[lost], Stop::Kill, &[DiskFault::Emptied])?;
+        world.restart(&[holder, behind], Stop::Kill, &[])?;
+        adopt(world, behind)?;
+        world.run_for(3 * A_WHILE)?;
+        require!(world.last(holder).index >= last, Durability, "it has cut off the only copies");
+        assert_eq!(world.node(holder).waiting(), Some(Waiting::UnreadableEntry(first)));
+        Ok(())
+    };
+    for mode in [Strict, Relaxed] {
+        let plan = Plan { value_bytes_max: 1500, ..Plan::plain(mode, 3) };
+        ends_in(CoverageMark::AwaitsOperator, &plan, scenario);
+        breaks(Promise::Durability, Mutant::CutOnlyCopies, &plan, scenario);
+    }
 }
 
 #[test]

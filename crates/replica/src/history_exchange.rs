@@ -1,0 +1,62 @@
+//! Passes the [record of terms](crate::history) between members.
+//!
+//! A node that has lost its log, or has crashed while it caught up, has a record that starts late. So
+//! each status says where its sender's record starts, and a member whose own starts earlier sends it.
+
+use tidemark_log::Position;
+use tidemark_mutant::mutant;
+
+use crate::context::{Context, Urgency};
+use crate::history::{History, Openings, RecordNews};
+use crate::ids::Name;
+use crate::status::PeerStatus;
+
+/// What a status to that node says about this node's record.
+pub(crate) fn news_for(cx: &Context, to: &Name) -> RecordNews {
+    let (history, openings) = (&cx.identity.history, &cx.identity.openings);
+    let theirs = cx.occupant(to).map(|it| &it.record).filter(|it| !it.is_full);
+    let is_wanted = theirs.and_then(|it| it.start).is_some_and(|it| history.leads_up_to(it));
+    RecordNews {
+        start: history.start(),
+        is_full: history.is_full(),
+        record: is_wanted.then(|| (history.clone(), openings.clone())),
+    }
+}
+
+/// Completes this node's record from a member's status.
+///
+/// C loses its log, and later leads. With a record that began at that loss, it could show no follower
+/// that has been away since before then whether the cluster has kept its entries.
+pub(crate) fn learn_from(cx: &mut Context, status: &PeerStatus) {
+    mutant!(KeepShortRecord => return);
+    if let Some((history, openings)) = &status.record.record {
+        take_earlier_part(cx, history, openings);
+    }
+}
+
+/// Takes up the leader's record in place of this node's, except for what only the latter remembers.
+pub(crate) fn take_up(cx: &mut Context, history: &History, openings: &Openings) {
+    let own_history = std::mem::replace(&mut cx.identity.history, history.clone());
+    let own_openings = std::mem::replace(&mut cx.identity.openings, openings.clone());
+    take_earlier_part(cx, &own_history, &own_openings);
+}
+
+fn take_earlier_part(cx: &mut Context, history: &History, openings: &Openings) {
+    let ours = &mut cx.identity;
+    let Some(start) = ours.history.start() else { return };
+    if !ours.openings.differ_in(openings, start.term) && ours.history.prepend(history) {
+        ours.openings.prepend(openings, start.term);
+        cx.request_save(Urgency::Lazy);
+    }
+}
+
+/// Whether a member that is up is about to complete the leader's `history` as far back as `committed`.
+pub(crate) fn will_be_completed(cx: &Context, history: &History, committed: Position) -> bool {
+    let Some(start) = history.start().filter(|_| !history.is_full()) else { return false };
+    let mut statuses = cx.membership().members.iter().filter_map(|member| cx.status_of(member));
+    statuses.any(|status| {
+        status.record.start.is_some_and(|it| it.index <= committed.index)
+            && status.progress.durable_commit >= start.index
+            && !status.has_halted
+    })
+}

@@ -1,0 +1,16 @@
+# A leader cut off the only copies behind one bad entry
+
+**Cases.** `leader-cuts-only-copies-*`.
+
+**Found by** a tester of the core.
+
+**How it showed.** A and B acknowledged 300 sales and crashed, and B's disk was lost. One bit had flipped in A's copy of sale 100. A was elected, could not send that entry to C, and removed it with the 200 intact sales behind it.
+A read error that passed after 3 s did the same.
+
+**Cause.** A leader cut off any uncommitted entry that it could not read, so that another voter could lead. But after a crash, acknowledged entries count as uncommitted too.
+
+**Fix.** It cuts only if the voters that answer could elect a leader without those entries, so that each is on another disk or has never committed. Otherwise it keeps them, says so, and reads the entry again.
+
+**Test.** The simulator's `a_leader_keeps_the_only_copies_behind_an_entry_that_it_cannot_read`, which fails with the mutant `CutOnlyCopies`.
+
+**Cost.** None. The cluster waited in this case before, too.

@@ -1,0 +1,203 @@
+"""Old disks meet slow voters, and leaders that remember little."""
+import re, signal, time
+from cases import case
+from cases.consensus import Volumes, power_cut
+from etcd import *
+from rig import *
+
+
+def lead(target, nodes):
+    def done():
+        leader = by_role(nodes)[0]
+        if leader is not target:
+            leader.etcd.call("Maintenance/MoveLeader", encode((1, insist(leader.etcd.members)[target.name][0])))
+        return by_role(nodes)[0] is target
+    control(until(done, 30), f"{target} does not lead")
+
+
+@case("two-old-disks-slow-holder")
+def two_old_disks_slow_holder(rig):
+    """D and E are down while A, B and C sell slots. The power fails, and all five boot together, B and C on snapshots that are a second
+    old. A has every sale, and is up and answers before the others start. Its log's writes and flushes take 0.1 s each (disarmed: they
+    do not). The election timeout is the default. The sales must stand."""
+    nodes = a, b, c, d, e = rig.nodes(5, election_timeout=None)
+    volumes = Volumes(rig, [b, c])
+    a.shimmed = True
+    sell(rig.boot(nodes)[0], 20)
+    stop([d, e], signal.SIGTERM)
+    serving([a, b, c])
+    time.sleep(5)
+    insist(a.etcd.put, "x", "x")  # A saves what it has witnessed now, and next in two seconds
+    time.sleep(0.3)
+    volumes.snapshot([b, c])
+    sold = sell(a, 40)
+    power_cut(nodes)
+    armed, rig.armed = rig.armed, True
+    volumes.roll_back([b, c])
+    if armed:
+        a.fault(f"slow:{a.dir}/log")
+    a.start()
+    control(until(lambda: a.http("/status")[0] == 200 and a.etcd.status(), 30), "A does not answer")
+    time.sleep(1)
+    t0 = now()
+    start([b, c, d, e])
+    try:
+        never_forgets(nodes, sold, 10)
+    except Failed as failure:
+        time.sleep(5)
+        raise Failed(f"{failure}; later {[n for n in nodes if n.serves()]} serve, loss reported: {d.reported_loss()}; {a.says()}; "
+                     f"A shows {(r := a.etcd.get('slot/', LOCAL)) and sum(v == b'alice' for v in r.rows().values())} of 40")
+    control(not any("old copy" in n.log.read_text() for n in (b, c)), "A had saved what it witnessed")
+    a.fault_link.unlink(missing_ok=True)
+    still_shows(nodes, sold)
+    return "every sale stands"
+
+
+@case("witness-meets-leader-killed-in-catch-up", how="kill")
+@case("witness-meets-leader-that-lost-its-log", how="log")
+def witness_meets_short_history(rig, how):
+    """A, B and E sell slots while C and D are down, and E is stopped cleanly. A and B boot on older snapshots, and go on with C and D.
+    C falls behind the log, and is killed as it begins to catch up; or it loses its log directory (disarmed: neither). C leads when E
+    returns with the only copy of the sales. E must halt and keep them."""
+    nodes = a, b, c, d, e = rig.nodes(5, election_timeout=None)
+    four = [a, b, c, d]
+    volumes = Volumes(rig, [a, b])
+    sell(rig.boot(nodes)[0], 20)
+    stop([c, d], signal.SIGTERM)
+    serving([a, b, e])
+    volumes.snapshot([a, b])
+    sold = sell(serving([a, b, e])[0], 70)
+    time.sleep(3)
+    e.stop(signal.SIGTERM)
+    power_cut([a, b])
+    armed, rig.armed = rig.armed, True
+    volumes.roll_back([a, b])
+    serving(start(four))
+    control(insist(a.etcd.claim, "slot/69", "bob").one(2), "the rollback lost nothing")
+    if how == "kill":
+        c.stop(signal.SIGTERM)
+        lead(a, [a, b, d]); lead(d, [a, b, d]); lead(a, [a, b, d])  # elections, as time goes by
+        outrun([a, b, d])
+        c.start()
+        control(until(lambda: "following from here" in c.log.read_text(), 20, 0.01), "C did not skip")
+        if armed:
+            time.sleep(0.3)
+            c.stop()
+            c.start()
+    else:
+        outrun(four)
+        time.sleep(3)
+        c.stop(signal.SIGTERM)
+        if armed:
+            sh("rm", "-rf", c.dir / "log")
+        c.start()
+    serving(four)
+    control(until(lambda: not any(learner for _, learner in insist(a.etcd.members).values()), 30), "C does not vote")
+    outrun(four)
+    lead(c, four)
+    e.start()
+    until(lambda: "halt" in e.says().lower() or e.serves(), 25)
+    time.sleep(5)
+    words = e.says()
+    if e.serves():
+        rows = insist(e.etcd.get, "slot/", LOCAL).rows()
+        raise Failed(f"E is ready, shows {len(rows.items() & sold.items())} of 70 sales, and slot/69={rows.get('slot/69')}; loss reported: "
+                     f"{e.reported_loss()}; its files with a sale: {[str(f.relative_to(e.dir)) for f in e.dir.rglob('*') if f.is_file() and b'slot/55' in f.read_bytes()]}")
+    return words
+
+
+def own_groups(nodes):
+    """So that the firewall can tell whose connection it sees."""
+    for i, n in enumerate(nodes):
+        n.gid = 5000 + i
+        n.wrapper = ["setpriv", f"--regid={n.gid}", "--clear-groups"]
+
+
+def cut(pairs):
+    rules = "; ".join(f"meta skgid {p.gid} ip daddr {q.ip} tcp dport {PEER} drop" for a, b in pairs for p, q in ((a, b), (b, a)))
+    sh("nft", f"table ip t {{ chain c {{ type filter hook output priority 0; {rules}; }}; }}")
+
+
+@case("longer-log-stops-slow-quorum", away=False, slow=3)
+@case("longer-log-stops-quorum-one-slow", away=False, slow=1)
+@case("longer-log-away-slow-quorum", away=True, slow=3)
+def longer_log_stops_slow_quorum(rig, away, slow):
+    """After a power cut, X has the longest log and reaches only Y, which has the next longest. Y, P, Q and R reach each other, and are a
+    quorum. The log writes and flushes of some take 0.1 s (disarmed: none). They must serve within two minutes. As a control, X stays down."""
+    nodes = rig.nodes(5, election_timeout=None)
+    own_groups(nodes)
+    for n in nodes:
+        n.shimmed = True
+    sold = sell(rig.boot(nodes)[0], 20)
+    time.sleep(1)
+    x, y, *rest = by_role(nodes)
+    stop(rest)
+    x.etcd.put("k", "1", 0.08)
+    y.stop()
+    x.etcd.put("k", "2", 0.08)
+    power_cut(nodes)
+    cut([(x, n) for n in rest])
+    for n in rest[:slow] if rig.armed else []:
+        n.fault(f"slow:{n.dir}/log")
+    t0 = now()
+    start([y, *rest] + [x] * (not away))
+    served = until(lambda: y.etcd.put("k", "3", 5), 120)
+    took = now() - t0
+    ends = {n: re.findall(r"opened .* last=(\d+)", n.log.read_text())[-1] for n in (x, y, *rest)}
+    if not served:
+        words, terms = y.says(), term([y])
+        x.stop()
+        t0 = now()
+        served = until(lambda: y.etcd.put("k", "3", 5), 60)
+        raise Failed(f"no write in 120 s; term {terms}; logs end at {ends}; {words}; after X was killed, served={bool(served)} in {now() - t0:.0f} s")
+    return f"served after {took:.0f} s; logs end at {ends}"
+
+
+for ms in (100, 125, 140, 160):
+    @case(f"far-elections-{ms}", ms=ms)
+    def far_elections(rig, ms):
+        """Kills the leader of members that are far apart."""
+        nodes = rig.nodes(5, election_timeout=None)
+        link = Distance(nodes)
+        rig.boot(nodes)
+        link.delay, times = ms / 1000, []
+        for _ in range(8):
+            time.sleep(2)
+            leader, *rest = by_role(nodes)
+            leader.stop()
+            t0 = now()
+            require(until(lambda: rest[0].etcd.put("k", "v", 5), 60), f"no write in 60 s, after {times}: {rest[0].says()}")
+            times.append(round(now() - t0, 1))
+            serving(start([leader]))
+        return f"{times} term {term(nodes)}"
+
+
+@case("relaxed-stop-then-recover", together=True)
+@case("relaxed-stop-in-turn-then-recover", together=False)
+def relaxed_stop_then_recover(rig, together):
+    """A healthy relaxed cluster is stopped with SIGTERM (disarmed: followers first), long after its last write. A node is recovered.
+    Writes that it knows to be committed must keep their revisions."""
+    nodes = rig.cluster(5, durability="relaxed", election_timeout=None)
+    sold = sell(nodes[0], 200)
+    revisions = lambda n: {kv.one(1): kv.one(3) for kv in insist(n.etcd.get, "slot/").subs(2)}
+    before = revisions(nodes[0])
+    time.sleep(5)
+    order = by_role(nodes)
+    if together and rig.armed:
+        stop(order, signal.SIGTERM)
+    else:
+        for n in order if rig.armed else reversed(order):
+            n.stop(signal.SIGTERM)
+    says = {n: re.findall(r"possible loss from revision (\d+)", rig.tool("recover", n.dir, "--runtime-dir", n.runtime, keep=1 << 20)[1]) for n in order}
+    seed = min(order, key=lambda n: int(says[n][0]))
+    control(rig.recover(seed), "not recovered")
+    others = [n for n in nodes if n is not seed]
+    for n in others:
+        n.wipe()
+    start(nodes)
+    control(rig.attempt("init", "--from-seed", "--endpoints", endpoints(nodes)), "no init")
+    after = revisions(serving(nodes)[0])
+    moved = sum(after[k] != v for k, v in before.items())
+    words = f"loss would start at {says}; {moved} of {len(before)} old sales have a new revision; reported {seed.reported_loss()}"
+    require(not moved, words)
+    return words

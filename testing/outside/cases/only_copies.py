@@ -1,0 +1,54 @@
+"""A leader that cuts a corrupt entry off its log."""
+from cases import case
+from etcd import *
+from rig import *
+
+
+def salvageable(rig, n, rows):
+    """The rows whose exact value tidemark-log-salvage recovers from the stopped node, and those whose bytes are in any file of it."""
+    tool, to = os.path.join(os.path.dirname(rig.binary), "tidemark-log-salvage"), rig.root / f"salvage-{now()}"
+    print(subprocess.run([tool, n.dir / "log", "--to", to, "--fill-gaps"], capture_output=True, text=True, env=dict(TMPDIR=str(rig.root))))
+    def within(root):
+        data = b"".join(f.read_bytes().strip(b"\0") for f in root.rglob("*") if f.is_file() and f.name != "ballast")
+        found = {m[1] for m in re.finditer(rb"<<(sale/\d+)>>", data) if data[m.start():m.start() + ROW] == rows[m[1].decode()]}
+        return len(found)
+    counts = within(to), within(n.dir)
+    sh("rm", "-rf", to)
+    return counts
+
+
+def leader_cuts(rig, mode, count, is_passing=False, **flags):
+    """C is down. A and B acknowledge sales, and crash. B's disk is lost, and one bit flips in A's copy of an early sale. A and C start.
+    The cluster may wait, but A must keep the other sales, of which it has the only copies (B15, D9). Disarmed, no bit flips."""
+    a, b, c = by_role(rig.cluster(3, durability=mode, log_retain=None, election_timeout=None, **flags))
+    c.stop(signal.SIGTERM)
+    rows = {f"sale/{i}": (b"<<sale/%d>>" % i + row(i)[1])[:ROW] for i in range(count)}
+    each(lambda item: insist(a.etcd.put, *item), rows.items())
+    stop([a, b])
+    b.wipe()
+    if rig.armed:
+        path, at = next((f, at) for f, data in a.log_files().items() if (at := data.find(b"<<sale/%d>>" % (count // 3))) >= 0)
+        is_passing or flip(path, at + 1000)
+    before = salvageable(rig, a, rows)
+    control(before[0] == count, f"the salvage finds {before} at first")
+    if is_passing and rig.armed:  # no bit flips: one sector gives EIO for three seconds
+        a.shimmed = True
+        a.fault(f"eio:{path.stat().st_ino}:{at // 4096 * 4096 + 8192}")
+        threading.Timer(3, a.fault_link.unlink).start()
+    start([a, b, c])
+    until(lambda: a.serves() and c.serves(), 30)
+    says = a.says()
+    rig.tool("status", "--endpoints", endpoints([a, b, c]))
+    stop([a, b, c], signal.SIGTERM)
+    rig.tool("recover", a.dir, "--runtime-dir", a.runtime)
+    print(*sorted(str(f.relative_to(a.dir)) for f in a.dir.rglob("*")))
+    after = salvageable(rig, a, rows)
+    words = f"of {count} acknowledged sales, a salvage of {a} read {before[0]} before the start and {after[0]} after it; {after[1]} are left in any of its files. {says}"
+    require(after[0] >= count - 1, words)
+    return words
+
+
+case("leader-cuts-only-copies-strict", mode="strict", count=300)(leader_cuts)
+case("leader-cuts-only-copies-relaxed", mode="relaxed", count=300)(leader_cuts)
+case("leader-cuts-only-copies-relaxed-defaults", mode="relaxed", count=2500, segment_size=None)(leader_cuts)
+case("leader-cuts-only-copies-passing-eio", mode="strict", count=300, is_passing=True)(leader_cuts)
