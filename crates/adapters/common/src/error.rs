@@ -51,6 +51,12 @@ pub enum Error {
         applied.index.0
     )]
     StateContradictsLog { applied: Position, last: Position },
+    /// A leader that was elected after `Start::AcceptLoss` lacks entries that this member has committed.
+    #[error(
+        "the leader has committed {entry}, which contradicts what this member has committed: keep \
+         its log and state, which have entries that the cluster has lost, and rejoin with a new id"
+    )]
+    Diverged { entry: Position },
     /// The log's own.
     #[error(transparent)]
     Log(#[from] tidemark_log::Error),

@@ -23,6 +23,9 @@ pub enum Start {
     Moved,
     /// As `Restart`, and any doubt is forgotten. **Committed entries may be lost for good.** It is
     /// for a cluster that can elect nobody, because too many of its members are in doubt.
+    ///
+    /// Use it on one member at a time, the most up to date first, and stop once there is a leader.
+    /// Otherwise the shorter logs can outvote the longest, whose member must then be replaced.
     AcceptLoss,
 }
 

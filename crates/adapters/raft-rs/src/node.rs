@@ -13,7 +13,7 @@ use raft::eraftpb::{Entry, EntryType, Message, MessageType, Snapshot};
 use raft::{RawNode, ReadState, Ready, StateRole};
 use tidemark_log::{Config, Disk, Index, Position, Term, Ticket};
 
-use crate::{Result, Settings, Start, Store};
+use crate::{Error, Result, Settings, Start, Store};
 
 /// The most that one poll hands out, unless a single entry is larger.
 const COMMITTED_BYTES_MAX: u64 = 16 << 20;
@@ -39,6 +39,8 @@ pub struct Node {
     deferred_snapshot: Option<Message>,
     /// What the host is to apply next, once that ticket is durable.
     withheld: Option<(Ticket, Output)>,
+    /// An entry that a leader has committed, and that contradicts what this node has.
+    diverged_at: Option<Position>,
 }
 
 /// What the host must do before it calls the node again, in the order of these fields.
@@ -106,6 +108,7 @@ impl Node {
             unapplied: VecDeque::new(),
             deferred_snapshot: None,
             withheld,
+            diverged_at: None,
         })
     }
 
@@ -142,6 +145,13 @@ impl Node {
     /// As `RawNode::step`.
     pub fn step(&mut self, mut message: Message) -> raft::Result<()> {
         self.step_down_unless_voter();
+        if let Some((entry, is_committed)) = self.contradiction_in(&message) {
+            // Otherwise it may be from a deposed leader that this node has yet to learn of.
+            if is_committed {
+                self.diverged_at = Some(entry);
+            }
+            return Ok(());
+        }
         self.step_down_if_far_behind(&message);
         let last = self.raft.raft_log.last_index();
         match message.get_msg_type() {
@@ -177,6 +187,9 @@ impl Node {
     ///
     /// An old entry that turns out to be corrupt is reported here, as the log's `Damaged` error.
     pub fn poll(&mut self) -> Result<Option<Output>> {
+        if let Some(entry) = self.diverged_at {
+            return Err(Error::Diverged { entry });
+        }
         self.step_down_unless_voter();
         self.raw.mut_store().check_reads()?;
         self.durable = self.store().durable_ticket()?;
@@ -254,6 +267,41 @@ impl Node {
     pub fn raw_mut(&mut self) -> &mut RawNode<Store> {
         self.step_down_unless_voter();
         &mut self.raw
+    }
+
+    /// The first entry that a leader's message names and that contradicts this node's committed
+    /// log, and whether that leader has committed it.
+    ///
+    /// After [`Start::AcceptLoss`], a leader may lack what this node has committed. raft-rs compares
+    /// nothing below its commit index. It would acknowledge that leader's entries without storing
+    /// them, and let the host answer reads from a history that the others have given up.
+    fn contradiction_in(&self, message: &Message) -> Option<(Position, bool)> {
+        let (first, leader_commit) = match message.get_msg_type() {
+            _ if message.term < self.raft.term => return None,
+            MessageType::MsgAppend => (position(message.log_term, message.index), message.commit),
+            MessageType::MsgSnapshot => {
+                let snapshot = message.get_snapshot().get_metadata();
+                (position(snapshot.term, snapshot.index), snapshot.index)
+            }
+            // A leader grants a read only at a committed entry of its own term.
+            MessageType::MsgReadIndexResp => (position(message.term, message.index), message.index),
+            _ => return None,
+        };
+        let log = &self.raft.raft_log;
+        let base = log.first_index() - 1;
+        let contradicts = |entry: &Position| match log.term(entry.index.0.max(base)) {
+            Ok(own) if entry.index.0 < base => entry.term.0 > own,
+            Ok(own) => entry.term.0 != own,
+            Err(_) => false,
+        };
+        // The entries of an answer to a read only carry its context.
+        let is_append = message.get_msg_type() == MessageType::MsgAppend;
+        let entries = message.entries.iter().filter(|_| is_append);
+        std::iter::once(first)
+            .chain(entries.map(|entry| position(entry.term, entry.index)))
+            .take_while(|entry| entry.index.0 <= log.committed)
+            .find(contradicts)
+            .map(|entry| (entry, entry.index.0 <= leader_commit))
     }
 
     fn may_compact_to(&self, index: u64) -> bool {

@@ -1,6 +1,7 @@
 //! Members that restart, lose power and lose entries.
 
 mod cluster;
+mod diverged;
 mod histories;
 mod joining;
 mod long_log;
