@@ -34,6 +34,8 @@ pub struct LogStore<C: RaftTypeConfig> {
     log: MemberLog,
     verdict: Verdict,
     record: Record<C>,
+    /// The first entry at the open, if a salvage has left out entries before it that were not purged.
+    salvaged_from: Option<LogIdOf<C>>,
     reader: LogReader<C>,
     doubt_over: watch::Sender<bool>,
 }
@@ -83,8 +85,16 @@ impl<C: RaftTypeConfig> LogStore<C> {
         let vote = Arc::new(Mutex::new(record.vote.clone()));
         let reader = LogReader { view: log.view().clone(), vote };
         let (doubt_over, over) = watch::channel(false);
-        let mut store = Self { log, verdict, record, reader, doubt_over };
+        let mut store = Self { log, verdict, record, salvaged_from: None, reader, doubt_over };
         store.drop_purged()?;
+
+        let base = store.log.view().base();
+        if base > store.record.purged.as_ref().map(|id| place(id.index())).unwrap_or_default()
+            && let Some(first) =
+                store.log.view().entries(base.index + 1, base.index + 1, 0)?.first()
+        {
+            store.salvaged_from = Some(decode::<C>(first)?.log_id());
+        }
 
         if store.record.floor.is_some() {
             let last = store.log.view().last().index;
@@ -144,7 +154,8 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
     async fn get_log_state(&mut self) -> io::Result<LogState<C>> {
         let end = self.log.view().last().index.0;
         let last = self.reader.try_get_log_entries(end.saturating_sub(1)..end).await?.pop();
-        let last_purged_log_id = self.record.purged.clone();
+        // openraft needs the id of the entry before those that it may read. The entry itself stays.
+        let last_purged_log_id = self.record.purged.clone().max(self.salvaged_from.clone());
         let last_log_id = last.map(|entry| entry.log_id()).or(last_purged_log_id.clone());
         Ok(LogState { last_purged_log_id, last_log_id })
     }
@@ -204,6 +215,7 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
     /// It does not wait: if a crash undoes a purge, openraft repeats it.
     async fn purge(&mut self, log_id: LogIdOf<C>) -> io::Result<()> {
         self.note_reached(&log_id);
+        self.salvaged_from.take_if(|first| first.index() <= log_id.index().saturating_add(1));
         self.record.purged = self.record.purged.take().max(Some(log_id));
         let meta = self.record.encode()?;
         self.log.save(meta).and_then(|_| self.drop_purged()).map_err(io::Error::other)

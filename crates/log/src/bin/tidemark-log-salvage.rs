@@ -14,7 +14,9 @@ Reports what can be read from the damaged log in DIR, which it never changes. It
 voter. A member with peers should catch up from them instead.
 
   --to NEW_DIR        Copy the entries, the term and the vote into a new log.
-  --base TERM:INDEX   Start after this entry, such as the last one in your snapshot.
+  --base TERM:INDEX   Start after this entry, such as the last one in your snapshot. For openraft,
+                      TERM is always 0, and the log counts from 1 where openraft counts from 0.
+                      So 0:30 suits a snapshot that ends at openraft's entry 30, and keeps that.
   --stop-at-gap       End the new log before the first missing entry.
   --fill-gaps         Put an empty entry of kind 0 in place of each missing one. raft-rs takes it
                       as a no-op. openraft cannot decode it.";

@@ -1,0 +1,86 @@
+//! A member whose log or whose leader lacks entries that its state has.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use futures_util::stream;
+use openraft::raft::AppendEntriesRequest;
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt, RaftStateMachine};
+use openraft::{RaftLogReader, Vote};
+use tidemark_log::{Config, Index, Position, Salvage, Term};
+use tidemark_log_openraft::{LogStore, Opened, Start};
+
+use crate::host::{Cluster, Raft};
+use crate::machine::{Machine, Types};
+use crate::{entry, new_disk, open_sound};
+
+const APPLIED: u64 = 30;
+const LAST: u64 = 60;
+
+/// Entries 0 to [`LAST`] of term 1, none of them purged.
+async fn fill(store: &mut LogStore<Types>) {
+    store.save_vote(&Vote::new_committed(1, 1)).await.unwrap();
+    store.blocking_append((0..=LAST).map(|index| entry(1, index))).await.unwrap();
+}
+
+async fn salvaged(base: u64) -> LogStore<Types> {
+    let disk = new_disk(1);
+    fill(&mut open_sound(&disk, Start::New)).await;
+    let (disk, config) = (Arc::new(disk), Config::new("/new", "/run/new"));
+    let salvage = Salvage::scan(disk.clone(), Path::new("/log")).unwrap();
+    let base = Position { term: Term(0), index: Index(base) };
+    salvage.write_to(config.clone(), base, |_| None).unwrap();
+    match LogStore::open(disk, config, Start::Restart).unwrap() {
+        Opened::Sound(store) => store,
+        Opened::InDoubt(..) => panic!("a salvaged log is clean"),
+    }
+}
+
+/// Starts member 2 with a state that has applied the entries up to [`APPLIED`].
+async fn start(store: LogStore<Types>) -> Result<Raft, Box<dyn std::error::Error>> {
+    let mut machine = Machine::default();
+    machine.apply(stream::iter((0..=APPLIED).map(|index| Ok((entry(1, index), None))))).await?;
+    Ok(Raft::new(2, Arc::default(), Cluster::default(), store, machine).await?)
+}
+
+async fn assert_starts_with_the_rest(mut store: LogStore<Types>) {
+    let mut reader = store.get_log_reader().await;
+    let raft = start(store).await.unwrap();
+    let rest = reader.try_get_log_entries(APPLIED + 1..).await.unwrap();
+    assert_eq!(rest.len() as u64, LAST - APPLIED);
+    raft.shutdown().await.unwrap();
+}
+
+#[tokio::test]
+async fn member_starts_on_a_log_that_was_salvaged_from_within_its_snapshot() {
+    for base in [23, APPLIED] {
+        assert_starts_with_the_rest(salvaged(base).await).await;
+    }
+}
+
+#[tokio::test]
+async fn log_that_was_salvaged_from_behind_the_snapshot_needs_a_purge_and_no_gap() {
+    for base in [APPLIED + 1, APPLIED + 2] {
+        assert!(start(salvaged(base).await).await.is_err());
+    }
+    let mut store = salvaged(APPLIED + 1).await;
+    store.purge(entry(1, APPLIED).log_id).await.unwrap();
+    assert_starts_with_the_rest(store).await;
+}
+
+/// A known issue: openraft compares nothing below its commit index, and its store sees no messages.
+#[tokio::test]
+#[should_panic(expected = "it acknowledged an entry that it has not stored")]
+async fn openraft_member_acknowledges_no_entry_that_contradicts_what_it_has_committed() {
+    let mut store = open_sound(&new_disk(1), Start::New);
+    fill(&mut store).await;
+    let raft = start(store).await.unwrap();
+    let request = AppendEntriesRequest {
+        vote: Vote::new_committed(2, 1),
+        prev_log_id: Some(entry(1, 9).log_id),
+        entries: vec![entry(2, 10)],
+        leader_commit: None,
+    };
+    let answer = raft.append_entries(request).await;
+    assert!(!matches!(answer, Ok(Ok(_))), "it acknowledged an entry that it has not stored");
+}
