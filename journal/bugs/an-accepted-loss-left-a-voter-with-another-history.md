@@ -14,5 +14,15 @@ The guide now says to accept the loss on one member at a time, the most up to da
 
 **Cost.** Such a member must be replaced.
 
-**Still open for openraft,** which skips those entries in the same way. That adapter is only a store: openraft answers such an append without calling it, so it has nothing to refuse.
-A fix needs a check in openraft, or in each host's transport. The guide's order avoids the bug. `openraft_member_acknowledges_no_entry_that_contradicts_what_it_has_committed` is expected to fail.
+## openraft
+
+openraft skips those entries in the same way, and then applies the leader's later entries to the member's own state.
+
+**No store can prevent that.** For such a request openraft only saves the leader's vote, as it does for the heartbeat of a leader that agrees, and the store must allow that. The member may
+have been down while the loss was accepted, so its disk shows nothing either.
+
+**Fix.** The adapter has `check_append` and `check_snapshot`, which a host's transport calls before openraft gets a request. They apply the same rule, and shut the member down at the first contradiction.
+
+**Tests.** The two `openraft_member_acknowledges_no_…` tests in `openraft/tests/store/diverged.rs` fail without the checks. The random histories show that no member is stopped unless a loss was accepted.
+
+**Cost.** Each request takes one more trip to openraft's core task, which we have not measured. **A host that does not add the two calls still has the bug,** as `openraft_needs_the_check` shows. Only openraft itself could change that.

@@ -16,6 +16,12 @@
 //! transferring leadership between two other members ends it. If too many are in doubt to elect
 //! anyone, see [`Start::AcceptLoss`].
 //!
+//! # If a loss has been accepted
+//!
+//! A leader may then lack entries that another member has committed, and neither openraft nor the
+//! store notices. So the host must always pass a leader's requests to [`check_append`] or
+//! [`check_snapshot`] first. They stop such a member with [`Diverged`].
+//!
 //! # If the disk is empty or a copy
 //!
 //! [`LogStore::open_as`] refuses it, as it does a log with no readable vote. Remove that member from
@@ -33,6 +39,7 @@
 //! - openraft reads every unapplied entry before it starts, which the log's quick open cannot hide.
 
 mod codec;
+mod diverged;
 mod doubt;
 mod entry;
 mod fingerprint;
@@ -41,6 +48,7 @@ mod reader;
 mod record;
 mod store;
 
+pub use diverged::{Diverged, check_append, check_snapshot};
 pub use doubt::Doubt;
 pub use health::Health;
 pub use openraft;

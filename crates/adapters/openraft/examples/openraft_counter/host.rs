@@ -1,4 +1,4 @@
-//! Starting a member, and a network within the process. The host's duties in doubt are marked.
+//! Starting a member, and a network within the process. The host's duties are marked.
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -14,7 +14,9 @@ use openraft::type_config::alias::{SnapshotOf, VoteOf};
 use openraft::{BasicNode, ChangeMembers, SnapshotPolicy};
 use parking_lot::Mutex;
 use tidemark_log::Disk;
-use tidemark_log_openraft::{Config, Doubt, LogStore, Opened, Start};
+use tidemark_log_openraft::{
+    Config, Diverged, Doubt, LogStore, Opened, Start, check_append, check_snapshot,
+};
 
 use crate::machine::{Machine, Types};
 
@@ -117,6 +119,11 @@ impl Link {
     }
 }
 
+fn report(diverged: Diverged<Types>) -> Unreachable<Types> {
+    eprintln!("{diverged}");
+    Unreachable::from_string(diverged)
+}
+
 impl RaftNetworkFactory<Types> for Cluster {
     type Network = Link;
 
@@ -146,7 +153,10 @@ impl RaftNetworkV2<Types> for Link {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        Ok(self.member()?.raft.append_entries(request).await.map_err(Unreachable::from_string)?)
+        let raft = self.member()?.raft;
+        // Duty 3: take nothing from a leader that contradicts what this member has committed.
+        check_append(&raft, &request).await.map_err(report)?;
+        Ok(raft.append_entries(request).await.map_err(Unreachable::from_string)?)
     }
 
     async fn full_snapshot(
@@ -156,7 +166,10 @@ impl RaftNetworkV2<Types> for Link {
         _: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let installed = self.member()?.raft.install_full_snapshot(vote, snapshot).await;
+        let raft = self.member()?.raft;
+        // Duty 3 again.
+        check_snapshot(&raft, &vote, &snapshot.meta).await.map_err(report)?;
+        let installed = raft.install_full_snapshot(vote, snapshot).await;
         Ok(installed.map_err(Unreachable::from_string)?)
     }
 }

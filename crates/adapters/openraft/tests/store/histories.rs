@@ -30,7 +30,7 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use tidemark_log::{FaultDisk, Log};
-use tidemark_log_openraft::{Doubt, LogStore, Opened, Start};
+use tidemark_log_openraft::{Doubt, LogStore, Opened, Start, check_append, check_snapshot};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -195,6 +195,9 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let raft = self.recipient()?.raft;
+        if let Err(diverged) = check_append(&raft, &request).await {
+            self.record.lock().violations.push(diverged.to_string());
+        }
         Ok(raft.append_entries(request).await.map_err(Unreachable::from_string)?)
     }
 
@@ -205,7 +208,11 @@ impl RaftNetworkV2<Types> for Link {
         _: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let installed = self.recipient()?.raft.install_full_snapshot(vote, snapshot).await;
+        let raft = self.recipient()?.raft;
+        if let Err(diverged) = check_snapshot(&raft, &vote, &snapshot.meta).await {
+            self.record.lock().violations.push(diverged.to_string());
+        }
+        let installed = raft.install_full_snapshot(vote, snapshot).await;
         let response = installed.map_err(Unreachable::from_string)?;
         self.record.lock().snapshots_installed += 1;
         Ok(response)

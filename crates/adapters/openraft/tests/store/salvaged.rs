@@ -1,10 +1,9 @@
-//! A member whose log or whose leader lacks entries that its state has.
+//! A member whose log lacks entries that its state has.
 
 use std::path::Path;
 use std::sync::Arc;
 
 use futures_util::stream;
-use openraft::raft::AppendEntriesRequest;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt, RaftStateMachine};
 use openraft::{RaftLogReader, Vote};
 use tidemark_log::{Config, Index, Position, Salvage, Term};
@@ -66,21 +65,4 @@ async fn log_that_was_salvaged_from_behind_the_snapshot_needs_a_purge_and_no_gap
     let mut store = salvaged(APPLIED + 1).await;
     store.purge(entry(1, APPLIED).log_id).await.unwrap();
     assert_starts_with_the_rest(store).await;
-}
-
-/// A known issue: openraft compares nothing below its commit index, and its store sees no messages.
-#[tokio::test]
-#[should_panic(expected = "it acknowledged an entry that it has not stored")]
-async fn openraft_member_acknowledges_no_entry_that_contradicts_what_it_has_committed() {
-    let mut store = open_sound(&new_disk(1), Start::New);
-    fill(&mut store).await;
-    let raft = start(store).await.unwrap();
-    let request = AppendEntriesRequest {
-        vote: Vote::new_committed(2, 1),
-        prev_log_id: Some(entry(1, 9).log_id),
-        entries: vec![entry(2, 10)],
-        leader_commit: None,
-    };
-    let answer = raft.append_entries(request).await;
-    assert!(!matches!(answer, Ok(Ok(_))), "it acknowledged an entry that it has not stored");
 }
