@@ -318,7 +318,7 @@ impl Router {
         while let Some(waiter) = self.confirmations.pop_ready(confirmed, committed) {
             match waiter {
                 Waiter::Read(call) => self.await_state(committed, call),
-                Waiter::NoOpWrite { call, answer, .. } => self.answer(call.origin, answer),
+                Waiter::NoOpWrite { call, answer, .. } => self.answer(call.origin, *answer),
             }
         }
         while let Some((resolution, calls)) =
@@ -514,7 +514,8 @@ impl Router {
     fn confirm_no_op(&mut self, replica: &mut Replica, call: Call, saw: Index, answer: Answer) {
         match replica.round_for_no_op() {
             Some(round) => {
-                self.confirmations.push(round, Waiter::NoOpWrite { call, saw, answer });
+                self.confirmations
+                    .push(round, Waiter::NoOpWrite { call, saw, answer: Box::new(answer) });
             }
             None => self.park(call),
         }

@@ -27,6 +27,7 @@ use crate::context::Context;
 use crate::identity::Halt;
 use crate::ids::Name;
 use crate::membership::{Lineage, Member, Membership};
+use crate::trust;
 
 /// A node of a cluster that was made from a seed, as it introduces itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -76,7 +77,7 @@ impl Fence {
     fn dialled_at(&self, cx: &Context, member: &Member) -> Option<&Dialled> {
         let dialled = self.dialled.get(&member.name)?;
         mutant!(FenceByNameAlone => return Some(dialled));
-        let address = cx.config.initial_cluster.get(&member.name).unwrap_or(&member.peer_address);
+        let address = trust::given_address(cx, &member.name).unwrap_or(&member.peer_address);
         (dialled.address == *address).then_some(dialled)
     }
 

@@ -72,9 +72,29 @@ impl StatusExchange {
         let mut addresses: BTreeMap<Name, String> = callers.collect();
         let memberships = self.claimants.values().filter_map(|it| it.with_our_seat.as_ref());
         addresses.extend(memberships.filter(|_| !cx.has_cluster()).flat_map(Membership::addresses));
-        addresses.extend(trust::listed_addresses(cx));
+        addresses.extend(self.listed_addresses(cx));
         addresses.remove(&cx.config.name);
         addresses
+    }
+
+    /// The [listed addresses](trust::listed_addresses). An empty disk has no membership that could say
+    /// which of them are out of date, so it takes that from the nodes on its command line.
+    ///
+    /// C is added again at another address, and leads. A's disk is then replaced, and its command line
+    /// still has C's old address. Only C can admit it, and A would refuse C as a copy.
+    pub fn listed_addresses(&self, cx: &Context) -> BTreeMap<Name, String> {
+        let mut listed = trust::listed_addresses(cx);
+        let heard =
+            listed.keys().filter_map(|name| self.claimants.get(name)?.with_our_seat.as_ref());
+        if let Some(latest) = heard.max_by_key(|it| it.position.index).filter(|_| !cx.has_cluster())
+        {
+            for (name, seat) in latest.addresses().filter(|(name, _)| *name != cx.config.name) {
+                if listed.get(&name).is_some_and(|given| latest.may_have_moved(&name, given)) {
+                    listed.insert(name, seat);
+                }
+            }
+        }
+        listed
     }
 
     /// While this node has no cluster: what it has heard lately from the nodes that have one.
@@ -138,7 +158,7 @@ impl StatusExchange {
             }
             return false;
         }
-        cx.config.initial_cluster.contains_key(from)
+        trust::given_address(cx, from).is_some()
             || cx.membership().members.iter().any(|member| member.name == *from)
             || self.admit_caller(cx, from, status)
     }
@@ -146,7 +166,8 @@ impl StatusExchange {
     fn admit_caller(&mut self, cx: &Context, from: &Name, status: &PeerStatus) -> bool {
         let claims_seat = claims_seat(cx, from, status);
         let address = if cx.has_cluster() {
-            let is_welcome = claims_seat || status.membership.cluster.is_some();
+            let is_welcome = claims_seat
+                || (status.membership.cluster.is_some() && !is_in_successors_way(cx, from, status));
             is_welcome.then(|| status.peer_address.clone())
         } else {
             address_of_claimant(cx, from, &status.membership)
@@ -192,6 +213,15 @@ impl StatusExchange {
             );
         }
     }
+}
+
+/// A node that knows of its removal, or has halted, is not called back while its name may be needed for a vacant seat.
+///
+/// C is removed, and left running. A new C calls from the vacant seat's address. It would be refused as a
+/// copy for as long as the old one answered under that name.
+fn is_in_successors_way(cx: &Context, from: &Name, status: &PeerStatus) -> bool {
+    let has_nothing_to_learn = status.has_halted || !status.membership.has_name(from);
+    has_nothing_to_learn && cx.membership().may_have_moved(from, &status.peer_address)
 }
 
 fn claims_seat(cx: &Context, from: &Name, status: &PeerStatus) -> bool {
@@ -246,7 +276,58 @@ mod tests {
     use tidemark_log::Mode;
 
     use super::*;
-    use crate::testing::{blank_context, context, name, status};
+    use crate::membership::{Member, Vacancy};
+    use crate::testing::{blank_context, context, disk, name, status};
+
+    /// Replaces `n2`'s seat with a vacancy at "new:1", and fills that if `is_filled`.
+    fn move_n2(cx: &mut Context, is_filled: bool) {
+        let mut next = cx.membership().clone();
+        next.members.truncate(2);
+        let peer_address = "new:1".to_owned();
+        if is_filled {
+            next.members.push(Member::voter(disk(9), name(2), peer_address));
+        } else {
+            next.vacancies.push(Vacancy { id: disk(9), peer_address, promote: true });
+        }
+        next.note_former_seats(cx.membership());
+        cx.identity.membership = next;
+    }
+
+    #[test]
+    fn a_removed_name_is_dialled_at_the_vacant_seat_that_it_claims() {
+        let (mut cx, mut exchange) = (context(Mode::Strict, 3), StatusExchange::default());
+        let unaware = status(&cx, 2);
+        move_n2(&mut cx, false);
+        let aware = status(&cx, 2);
+        assert!(!exchange.admit(&mut cx, &name(2), &aware));
+        assert_eq!(exchange.addresses(&cx).get(&name(2)), None);
+        assert!(exchange.admit(&mut cx, &name(2), &unaware), "it must learn of its removal");
+
+        let new =
+            PeerStatus { peer_address: "new:1".into(), ..PeerStatus::blank(disk(9), cx.mode()) };
+        assert!(exchange.admit(&mut cx, &name(2), &new));
+        assert_eq!(exchange.addresses(&cx)[&name(2)], "new:1");
+    }
+
+    #[test]
+    fn the_command_line_overrides_a_seats_address_unless_it_has_that_of_a_removed_seat() {
+        let (mut cx, exchange) = (context(Mode::Strict, 3), StatusExchange::default());
+        move_n2(&mut cx, true);
+        assert_eq!(exchange.addresses(&cx)[&name(2)], "new:1");
+        cx.config.initial_cluster.insert(name(2), "proxy:1".into());
+        assert_eq!(exchange.addresses(&cx)[&name(2)], "proxy:1");
+    }
+
+    #[test]
+    fn an_empty_disk_learns_of_a_move_only_from_a_node_on_its_command_line() {
+        let mut theirs = context(Mode::Strict, 3);
+        move_n2(&mut theirs, true);
+        let (mut cx, mut exchange) = (blank_context(3), StatusExchange::default());
+        exchange.admit(&mut cx, &name(7), &status(&theirs, 7));
+        assert_eq!(exchange.addresses(&cx)[&name(2)], "n2:1");
+        exchange.admit(&mut cx, &name(1), &status(&theirs, 1));
+        assert_eq!(exchange.addresses(&cx)[&name(2)], "new:1");
+    }
 
     #[test]
     fn a_node_of_another_mode_is_refused_and_then_forgotten() {

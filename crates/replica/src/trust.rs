@@ -17,7 +17,19 @@ use crate::status::PeerStatus;
 
 /// The peer address of each member, and of each name on the command line.
 pub(crate) fn listed_addresses(cx: &Context) -> BTreeMap<Name, String> {
-    cx.membership().addresses().chain(cx.config.initial_cluster.clone()).collect()
+    let names = cx.config.initial_cluster.keys();
+    let given = names.filter_map(|name| Some((name.clone(), given_address(cx, name)?.clone())));
+    cx.membership().addresses().chain(given).collect()
+}
+
+/// The address that the command line gives for a name. It overrides the seat's, so that a member can
+/// move, unless it is that of a seat which was removed and whose name may be in use elsewhere.
+///
+/// C is removed, and added again at another address. A and B keep their command lines. If they went on
+/// dialling the old address, they would refuse the new C as a copy.
+pub(crate) fn given_address<'a>(cx: &'a Context, name: &Name) -> Option<&'a String> {
+    let given = cx.config.initial_cluster.get(name);
+    given.filter(|it| *name == cx.config.name || !cx.membership().may_have_moved(name, it))
 }
 
 /// Every name that this disk has known, including those of members that were removed.
@@ -78,7 +90,7 @@ pub(crate) fn has_listened(cx: &Context) -> bool {
 pub(crate) fn may_be_claimed_by(cx: &Context, caller: &Name, status: &PeerStatus) -> bool {
     mutant!(IgnoreLaterMembers => return false);
     let (ours, theirs) = (cx.membership(), &status.membership);
-    let is_listed = cx.config.initial_cluster.contains_key(caller);
+    let is_listed = given_address(cx, caller).is_some();
     let calls_from_its_seat = theirs.members.iter().any(|member| {
         member.name == *caller && (is_listed || member.peer_address == status.peer_address)
     });

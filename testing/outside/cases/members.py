@@ -56,3 +56,20 @@ case("hung-leader-3", count=3)(hung_leader)
 case("hung-leader-5", count=5)(hung_leader)
 case("hung-leader-relaxed", count=3, mode="relaxed")(hung_leader)
 case("hung-leader-control-no-lag", count=3, lags=False)(hung_leader)
+
+
+@case("readd-at-new-address")
+def readd(rig):
+    """docs/etcd-api.md says that to change a member's address, one removes the member and adds it. That is done as
+    docs/operating.md says, under the same name. It must become a voter (D44). Disarmed, it gets a new name."""
+    nodes = rig.cluster(3)
+    sold, (a, b, old) = sell(nodes[0]), nodes
+    remove(old, a)
+    old.stop()
+    new = Node(rig, old.name if rig.armed else "n4", join="true")
+    insist(a.etcd.call, "Cluster/MemberAdd", encode((1, f"http://{new.peer}")))
+    new.among([a, b, new]).start()
+    ok = until(new.serves, 60)
+    rig.tool("status", "--endpoints", endpoints([a, b, new]))
+    require(ok, lambda: f"not a member after 60 s: {new.says()}; members: {a.etcd.members()}")
+    return "it joined"

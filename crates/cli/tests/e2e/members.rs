@@ -70,6 +70,38 @@ async fn a_member_added_as_a_voter_votes_once_it_has_caught_up() {
     cluster.assert_nothing_is_lost().await;
 }
 
+/// The others keep their command lines, and the removed node is left running.
+#[tokio::test]
+async fn a_member_is_added_again_under_its_name_at_another_address() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(5, 300).await;
+    let at = cluster.nodes[0].client.clone();
+    let remove = format!("member remove {:x}", cluster.nodes[2].status().await.member_id);
+    eventually("a removal", async || etcdctl(&at, &remove).await).await;
+    let removed = cluster.nodes.remove(2);
+    removed.await_reason("not a member").await;
+
+    let elsewhere = tempfile::tempdir_in(cluster.dir.path()).unwrap();
+    let mut node = Node::new("n3", elsewhere.path(), "127.0.0.1", cluster.ports.base + 30);
+    let add = format!("member add n3 --peer-urls http://{}", node.peer);
+    eventually("an addition", async || etcdctl(&at, &add).await).await;
+    let (first, second) = (&cluster.nodes[0].peer, &cluster.nodes[1].peer);
+    node.flags = format!("--join --initial-cluster n1={first},n2={second},n3={}", node.peer);
+    node.start();
+    cluster.nodes.push(node);
+    await_voters(&cluster, 3).await;
+
+    // An empty disk has only its command line, and here only the member that has moved can admit it.
+    let id = cluster.nodes[2].status().await.member_id;
+    let (everyone, command) = (cluster.endpoints(), format!("move-leader {id:x}"));
+    eventually("a move", async || etcdctl(&everyone, &command).await).await;
+    cluster.nodes[0].kill();
+    cluster.nodes[0].wipe();
+    cluster.nodes[0].start();
+    cluster.nodes[0].await_status("its return", |status| status.ready).await;
+    cluster.assert_nothing_is_lost().await;
+}
+
 #[tokio::test]
 async fn a_change_that_would_lose_the_majority_is_refused() {
     let mut cluster = Cluster::start(3, "").await;

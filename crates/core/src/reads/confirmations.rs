@@ -14,7 +14,7 @@ pub(crate) enum Waiter {
     Read(Call),
     /// A write that changed nothing, such as a claim on a slot that is taken. Its answer reflects
     /// the entries up to `saw`.
-    NoOpWrite { call: Call, saw: Index, answer: Answer },
+    NoOpWrite { call: Call, saw: Index, answer: Box<Answer> },
 }
 
 /// The waiters in the order of their rounds. `R` is a parameter only so that tests can make rounds.
@@ -92,7 +92,11 @@ mod tests {
     use crate::testing::{DEADLINE, read, write};
 
     fn no_op_write(saw: u64) -> Waiter {
-        Waiter::NoOpWrite { call: write(1), saw: Index(saw), answer: Err(Failure::Overloaded) }
+        Waiter::NoOpWrite {
+            call: write(1),
+            saw: Index(saw),
+            answer: Box::new(Err(Failure::Overloaded)),
+        }
     }
 
     #[test]

@@ -127,12 +127,37 @@ pub struct Membership {
     pub vacancies: Vec<Vacancy>,
     /// The names of former members, the latest first.
     pub former_names: Vec<Name>,
+    /// The name and peer address of each seat that was removed, the latest first.
+    pub former_seats: Vec<(Name, String)>,
 }
 
 /// Every status carries the former names, so the oldest are dropped beyond this size.
 const FORMER_NAMES_BYTES_MAX: usize = 8 << 10;
+/// Likewise for the former seats.
+const FORMER_SEATS_BYTES_MAX: usize = 2 << 10;
 
 impl Membership {
+    /// Records the seats that `previous` had, or had on record, and that this membership lacks.
+    pub(crate) fn note_former_seats(&mut self, previous: &Self) {
+        let (mut former, mut bytes) = (Vec::new(), 0);
+        for seat in previous.addresses().chain(previous.former_seats.iter().cloned()) {
+            let size = seat.0.len() + seat.1.len() + 2;
+            let is_gone = self.addresses().all(|present| present != seat);
+            if is_gone && !former.contains(&seat) && bytes + size <= FORMER_SEATS_BYTES_MAX {
+                bytes += size;
+                former.push(seat);
+            }
+        }
+        self.former_seats = former;
+    }
+
+    /// Whether that name's seat at that address was removed, and the name has another or may be
+    /// about to take one.
+    pub(crate) fn may_have_moved(&self, name: &str, peer_address: &str) -> bool {
+        self.former_seats.iter().any(|seat| *seat.0 == *name && seat.1 == peer_address)
+            && (self.has_name(name) || !self.vacancies.is_empty())
+    }
+
     /// Records which of these names, the latest first, are no member's any more.
     ///
     /// C is removed, and D is added. C's certificate is valid for every host, and carries C's name. If D

@@ -1,4 +1,7 @@
 //! A [`Membership`] as it is stored and sent: one list of seats, in which a vacancy has no name.
+//!
+//! A former seat is kept among the former names, as `name=address`. A release that knows nothing of
+//! former seats takes that for a name, and passes it on.
 
 use serde::{Deserialize, Serialize};
 use tidemark_log::Position;
@@ -68,8 +71,12 @@ impl From<Membership> for StoredMembership {
             voters_min,
             members,
             vacancies,
-            former_names,
+            mut former_names,
+            former_seats,
         } = membership;
+        let spell =
+            |(name, address)| format!("{name}={address}").parse::<Name>().expect("it is not empty");
+        former_names.extend(former_seats.into_iter().map(spell));
         let members = members.into_iter().map(Seat::from);
         let members = members.chain(vacancies.into_iter().map(Seat::from)).collect();
         Self { cluster, position, seeded, losses, voters_min, members, former_names }
@@ -87,8 +94,10 @@ impl TryFrom<StoredMembership> for Membership {
             losses,
             voters_min,
             members: seats,
-            former_names,
+            mut former_names,
         } = stored;
+        let former_seats = former_names.iter().filter_map(former_seat).collect();
+        former_names.retain(|name| former_seat(name).is_none());
         let (mut members, mut vacancies) = (Vec::new(), Vec::new());
         for Seat { disk, alias, name, peer_address, client_address, role, promote } in seats {
             let role = match role {
@@ -102,8 +111,23 @@ impl TryFrom<StoredMembership> for Membership {
             let name = name.parse()?;
             members.push(Member { disk, alias, name, peer_address, client_address, role, promote });
         }
-        Ok(Self { cluster, position, seeded, losses, voters_min, members, vacancies, former_names })
+        Ok(Self {
+            cluster,
+            position,
+            seeded,
+            losses,
+            voters_min,
+            members,
+            vacancies,
+            former_names,
+            former_seats,
+        })
     }
+}
+
+fn former_seat(stored: &Name) -> Option<(Name, String)> {
+    let (name, address) = stored.split_once('=')?;
+    Some((name.parse().ok()?, address.to_owned()))
 }
 
 #[cfg(test)]
@@ -131,6 +155,15 @@ mod tests {
     fn a_membership_from_before_there_were_former_names_has_none() {
         let earlier = WITH_A_VACANCY.replace(r#","former_names":["n0"]"#, "");
         assert_eq!(Membership::decode(earlier.as_bytes()).unwrap().former_names, []);
+    }
+
+    #[test]
+    fn a_former_seat_is_stored_among_the_former_names() {
+        let stored = WITH_A_VACANCY.replace(r#"["n0"]"#, r#"["n0","n0=c:1"]"#);
+        let membership = Membership::decode(stored.as_bytes()).unwrap();
+        assert_eq!(membership.former_names, ["n0".into()]);
+        assert_eq!(membership.former_seats, [("n0".into(), "c:1".to_owned())]);
+        assert_eq!(membership.encode(), stored);
     }
 
     #[test]

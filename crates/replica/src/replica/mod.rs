@@ -465,6 +465,7 @@ impl Replica {
         assert!(changed_voters <= 1, "the majorities of successive memberships must overlap");
         let names = current.members.iter().map(|it| &it.name).chain(&current.former_names);
         next.note_former_names(names.chain(&self.cx.identity.known_names).cloned());
+        next.note_former_seats(current);
         next.losses.merge(&self.cx.identity.losses);
         next.position = Position { term: self.term(), index: self.next_index() };
         let leadership = self.leadership.as_mut().expect("only a leader proposes");
@@ -678,7 +679,7 @@ impl Replica {
     /// The peer address of each member, and of each name on the command line. Unlike
     /// [`Replica::addresses`], it includes this node, and none that rests on a peer's own word.
     pub fn listed_addresses(&self) -> BTreeMap<Name, String> {
-        trust::listed_addresses(&self.cx)
+        self.exchange.listed_addresses(&self.cx)
     }
 
     /// Every name that this disk has known, including those of members that were removed.

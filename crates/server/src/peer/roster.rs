@@ -183,7 +183,10 @@ impl RosterPublisher {
 
     /// Returns the roster for the replica's present membership, and publishes it if it is new.
     pub fn update(&mut self, replica: &Replica) -> &Roster {
-        if self.made_from != membership_id(replica) {
+        // An empty disk has no membership, and may learn from its peers that a name has moved.
+        let has_new_addresses = replica.identity().membership.cluster.is_none()
+            && self.current.addresses != replica.listed_addresses();
+        if self.made_from != membership_id(replica) || has_new_addresses {
             self.made_from = membership_id(replica);
             self.current = Arc::new(Roster::of(replica, self.current.version + 1));
             self.shared.send_replace(self.current.clone());

@@ -1,0 +1,21 @@
+# A member that was removed, and added again at another address under its name, never joined
+
+**Cases** `readd-at-new-address`
+
+**Found by** a tester of the core. A developer found the two relatives.
+
+**How it showed** The operator changed a member's address in the documented way. Its seat stayed vacant, and the new node advised restoring a backup.
+
+**Cause** An address in `--initial-cluster` overrode every other. The members went on dialling the removed seat, and a caller is heard only if it also answers at
+its name's address. Two relatives had the same effect. A removed node that was left running kept its name by calling. And a member whose disk
+was replaced later had only its old command line to go by.
+
+**Fix** The membership records the name and address of each removed seat. Such an entry on the command line is ignored while the name has another seat, or any seat is
+vacant. Meanwhile a removed node is called back only until it knows of its removal. An empty disk takes that record from the nodes on its command
+line. Any other address on the command line still overrides the seat's, because proxies and copies of a cluster rely on that.
+
+**Tests** `a_member_is_added_again_under_its_name_at_another_address` in `crates/cli/tests/e2e/members.rs`, and three unit tests in `status_exchange.rs`. The
+simulator gives each name one address, so it cannot show this.
+
+**Cost** Each status grows by up to 2 KiB of former seats. They are stored among the former names, so no format changes its version. A seat that an earlier
+release removed is not on record. While a seat is vacant, a removed node that has lost its disk is not told that it was removed.
