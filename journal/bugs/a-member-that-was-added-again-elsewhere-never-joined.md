@@ -1,8 +1,8 @@
 # A member that was removed, and added again at another address under its name, never joined
 
-**Cases** `readd-at-new-address`
+**Cases** `readd-at-new-address`, `member-moves-to-new-machine`
 
-**Found by** a tester of the core. A developer found the two relatives.
+**Found by** a tester of the core, and a tester of the operator's tools. A developer found the two relatives.
 
 **How it showed** The operator changed a member's address in the documented way. Its seat stayed vacant, and the new node advised restoring a backup.
 

@@ -319,6 +319,16 @@ mod tests {
     }
 
     #[test]
+    fn a_removed_name_is_not_dialled_at_an_address_that_another_has_taken() {
+        let mut cx = context(Mode::Strict, 3);
+        let previous = cx.membership().clone();
+        cx.identity.membership.members[2] = Member::voter(disk(9), name(9), "n2:1".into());
+        cx.identity.membership.note_former_seats(&previous);
+        let addresses = StatusExchange::default().addresses(&cx);
+        assert_eq!(addresses.into_keys().collect::<Vec<_>>(), [name(1), name(9)]);
+    }
+
+    #[test]
     fn an_empty_disk_learns_of_a_move_only_from_a_node_on_its_command_line() {
         let mut theirs = context(Mode::Strict, 3);
         move_n2(&mut theirs, true);

@@ -23,7 +23,7 @@ pub(crate) fn listed_addresses(cx: &Context) -> BTreeMap<Name, String> {
 }
 
 /// The address that the command line gives for a name. It overrides the seat's, so that a member can
-/// move, unless it is that of a seat which was removed and whose name may be in use elsewhere.
+/// move, unless it is that of a seat which was removed and whose name or address may be in use again.
 ///
 /// C is removed, and added again at another address. A and B keep their command lines. If they went on
 /// dialling the old address, they would refuse the new C as a copy.

@@ -1,5 +1,5 @@
 """Changes of membership, and of leader, that must not hang."""
-import signal
+import collections, signal, time
 from cases import case
 from etcd import *
 from rig import *
@@ -73,3 +73,62 @@ def readd(rig):
     rig.tool("status", "--endpoints", endpoints([a, b, new]))
     require(ok, lambda: f"not a member after 60 s: {new.says()}; members: {a.etcd.members()}")
     return "it joined"
+
+
+@case("member-moves-to-new-machine")
+def moved(rig):
+    """n3 is removed, and added again at a new address as Operating's "Members" says. The others keep their command lines.
+    It must join. Disarmed, the new member has a new name."""
+    n1, n2, n3 = rig.cluster(3)
+    sold = sell(n1)
+    remove(n3, n1)
+    n3.wipe()
+    new = Node(rig, "n3" if rig.armed else "n9", join="true")
+    insist(n1.etcd.call, "Cluster/MemberAdd", encode((1, f"http://{new.peer}")))
+    new.among([n1, n2, new]).start()
+    require(until(new.serves, 130), lambda: f"{new.http('/readyz')[1]} {n1.says()}")
+    still_shows([n1, n2, new], sold)
+    return "it joined"
+
+
+def replace(rig, nodes, old, name):
+    rest = [n for n in nodes if n is not old]
+    remove(old, rest[0])
+    old.stop(signal.SIGTERM)
+    new = Node(rig, name, election_timeout=None)
+    if rig.armed:
+        new.ip, new.address, new.peer, new.etcd = old.ip, old.address, old.peer, old.etcd
+        new.flags |= {flag: old.flags[flag] for flag in ("listen_client", "listen_peer", "listen_http")}
+    add(new.among([*rest, new]), rest[0])
+    return [*rest, new]
+
+
+def renamed(rig, count, times):
+    """A member is removed, and its machine is emptied and added under a new name. Nothing fails afterwards, so there must be no
+    election, every node must be ready, and no call may fail (D44, D74). Disarmed, the new member has a new address too."""
+    nodes = by_role(rig.cluster(count, election_timeout=None))
+    for i in range(times):
+        nodes = replace(rig, nodes, nodes[1], f"new{i}")
+    time.sleep(2)
+    before, end, seen = term(nodes), now() + 30, collections.Counter()
+    def use(n):
+        put = n.etcd.channel.unary_unary("/etcdserverpb.KV/Put")
+        while now() < end:
+            began = now()
+            if (ready := n.http("/readyz"))[0] != 200:
+                seen[f"{n} /readyz: {ready[1][:40]}"] += 1
+            try:
+                put(encode((1, "k"), (2, "v")), timeout=5, metadata=[("hasleader", "true")])
+            except grpc.RpcError as e:
+                seen[f"{n} {Refusal(e)!r:.60}"] += 1
+            seen["rounds"] += 1
+            time.sleep(0.01)
+    each(use, nodes)
+    words = f"{term(nodes) - before} elections in 30 s without a fault; {dict(seen)}"
+    require(term(nodes) == before and len(seen) == 1, words)
+    return words
+
+
+case("renamed-1-of-3", count=3, times=1)(renamed)
+case("renamed-2-of-3", count=3, times=2)(renamed)
+case("renamed-3-of-5", count=5, times=3)(renamed)

@@ -151,11 +151,12 @@ impl Membership {
         self.former_seats = former;
     }
 
-    /// Whether that name's seat at that address was removed, and the name has another or may be
-    /// about to take one.
+    /// Whether that name's seat at that address was removed, and the name or the address is in use
+    /// again, or may be about to be.
     pub(crate) fn may_have_moved(&self, name: &str, peer_address: &str) -> bool {
+        let is_reused = |it: &Member| *it.name == *name || it.peer_address == peer_address;
         self.former_seats.iter().any(|seat| *seat.0 == *name && seat.1 == peer_address)
-            && (self.has_name(name) || !self.vacancies.is_empty())
+            && (self.members.iter().any(is_reused) || !self.vacancies.is_empty())
     }
 
     /// Records which of these names, the latest first, are no member's any more.

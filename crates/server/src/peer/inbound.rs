@@ -129,12 +129,17 @@ impl PeerListener {
             return self.while_trusted(&peer, served).await;
         }
         self.events.post(PeerEvent::InboundOpened(peer.name.clone()));
+        let mut was_used = false;
         let ended = tokio::select! {
-            ended = self.while_trusted(&peer, self.read_messages(stream, &peer)) => ended,
+            ended = self.while_trusted(&peer, self.read_messages(stream, &peer, &mut was_used)) => ended,
             // The peer dials again, and stops if this node's new cluster has replaced its own.
             () = self.handshake.hello_outdated(seeded) => Ok(()),
         };
-        self.events.post(PeerEvent::InboundClosed(peer.name.clone()));
+        // A peer that meant to reach another node hangs up after our hello, and tries again several times
+        // a second. If that peer leads, this node would each time take it for lost.
+        if was_used {
+            self.events.post(PeerEvent::InboundClosed(peer.name.clone()));
+        }
         ended
     }
 
@@ -154,11 +159,18 @@ impl PeerListener {
         }
     }
 
-    async fn read_messages(&self, mut stream: Stream, peer: &Arc<Peer>) -> io::Result<()> {
+    /// Sets `was_used` once anything has arrived.
+    async fn read_messages(
+        &self,
+        mut stream: Stream,
+        peer: &Arc<Peer>,
+        was_used: &mut bool,
+    ) -> io::Result<()> {
         let mut caller = self.handshake.occupants.check(&peer.name, peer.process);
         let mut frames = Frames::new(MESSAGE_BYTES_MAX);
         loop {
             frames.fill(&mut stream).await?;
+            *was_used = true;
             caller.admit(self.handshake.timeout).await?;
             let is_member = || self.handshake.roster.borrow().is_member(&peer.name);
             let takes_turn = !is_member() && frames.buffered_bytes() > SMALL_READ_BYTES_MAX;
@@ -212,4 +224,73 @@ async fn hold<S: Ord + Clone, T>(
     let slot = pool.admit(source).expect("no slot in a peer's pool is pinned");
     let crowded_out = || Err(io::Error::other("too many connections are open to the peer port"));
     slot.hold(work).await.unwrap_or_else(crowded_out)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_replica::DiskId;
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+    use crate::config::{Config, Settings};
+    use crate::fixture::{Home, PATIENCE};
+    use crate::net::tls::PeerTls;
+    use crate::peer::occupants::Occupants;
+    use crate::workers::throttle::IoThrottle;
+
+    #[tokio::test]
+    async fn only_the_end_of_a_connection_that_was_used_counts_as_a_loss() {
+        let (_publisher, roster) = tokio::sync::watch::channel(Arc::default());
+        let handshake = |name: &'static str| Handshake {
+            name: name.into(),
+            disk: DiskId(1),
+            tls: PeerTls::default(),
+            roster: roster.clone(),
+            occupants: Occupants::new(),
+            timeout: PATIENCE,
+        };
+        let (leader, newcomer) = (handshake("n1"), handshake("n4"));
+        let settings = Settings {
+            name: Some("n4".into()),
+            data_dir: Some("/unused".into()),
+            initial_cluster: Some("n4=127.0.0.1:1".into()),
+            ..Settings::default()
+        };
+        let (home, runtime) = (Home::new(), Handle::current());
+        let (log, store) = (home.log(), home.store());
+        let catch_up = CatchUp::start(
+            &Config::new(settings).unwrap(),
+            &newcomer,
+            (&log.reader(), &store),
+            &Arc::new(IoThrottle::off()),
+            Mailbox::new(drop),
+            &runtime,
+        );
+        let (sender, events) = std::sync::mpsc::channel();
+        let mailbox = Mailbox::new(move |event| drop(sender.send(event)));
+        let listener = PeerListener::new(runtime, mailbox, catch_up);
+        let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = socket.local_addr().unwrap().to_string();
+
+        let reports_loss = async |dialled: &'static str| {
+            let dial = async {
+                let name = dialled.into();
+                if let Ok((mut stream, _)) =
+                    leader.dial(&name, &address, Purpose::Control, &mut None).await
+                {
+                    stream.write_all(&[0]).await.unwrap();
+                }
+            };
+            let serve = async {
+                let (mut accepted, _) = socket.accept().await.unwrap();
+                let purpose = newcomer.read_purpose(&mut accepted).await.unwrap();
+                let (stream, peer) = newcomer.accept(accepted, &mut None).await.unwrap();
+                listener.serve(stream, Arc::new(peer), purpose, None).await.unwrap_err();
+            };
+            tokio::join!(dial, serve);
+            events.try_iter().any(|event| matches!(event, PeerEvent::InboundClosed(_)))
+        };
+        assert!(!reports_loss("n3").await, "the leader only looked for a former member here");
+        assert!(reports_loss("n4").await);
+    }
 }

@@ -47,6 +47,6 @@ pub(crate) enum PeerEvent {
     Down(Name),
     /// That name has dialled us, so it is running and worth dialling at once.
     InboundOpened(Name),
-    /// A connection from that name has ended, so messages from it may have been lost.
+    /// A connection on which that name had sent something has ended, so messages from it may have been lost.
     InboundClosed(Name),
 }
