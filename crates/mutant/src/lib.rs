@@ -246,6 +246,8 @@ declare_mutants! {
     KeepShortRecord,
     /// A leader cuts off an entry that it cannot read, and all later ones, although it has the only copies.
     CutOnlyCopies,
+    /// A voter that has lost entries stands in for the one more that rebooted voters need.
+    ExcuseDoubt,
     /// A node takes a checkpoint from a majority that has led the term of its last commit a second time.
     TrustRepeatedTerm,
     /// A seed reports only the losses that its log has noted, although its state may be further on.

@@ -59,7 +59,7 @@ pub(crate) fn waiting(
         return Some(waiting);
     }
     if quorum::needs_one_more(cx) {
-        return Some(awaiting_more_voters(cx));
+        return Some(awaiting_more_voters(cx, Vec::new()));
     }
     if !state.is_complete(cx) {
         let at_least = state.needed(cx);

@@ -10,7 +10,6 @@
 //! of three may share only the disk that forgot. So while the log changes two voters into three, or
 //! three into two, whatever needs a quorum needs one of the old voters and one of the new.
 
-use tidemark_log::Mode;
 use tidemark_mutant::mutant;
 
 use crate::context::Context;
@@ -38,17 +37,16 @@ impl Voice {
 
     /// The voice of a voter that has not agreed.
     ///
-    /// It is excused if its disk answers, holds no more than ours, and is known to have forgotten:
-    /// it is in doubt beyond our log, or has been found to be a copy. To wait for that disk would
-    /// let one fault stop a cluster of three. An empty disk is never excused, because the volume
-    /// with the only copy of a write may merely have failed to mount.
+    /// It is excused if its disk answers, holds no more than ours, and has been found to be a copy. To
+    /// wait for that disk would let one rollback stop a cluster of three.
+    ///
+    /// An empty disk is never excused, because the volume with the only copy of a write may merely have
+    /// failed to mount. Nor is one in doubt. A and B commit entry 10. B is rolled back, and A's copy is
+    /// damaged. A's ack mark is then all that keeps B and C from selling that slot again.
     pub fn without_consent(cx: &Context, voter: &Member) -> Self {
         let is_excused = cx.occupant(&voter.name).is_some_and(|status| {
-            let cannot_vote = cx.mode() == Mode::Strict
-                && status.stamp.disk == voter.disk
-                && status.ack_mark > Some(cx.last());
-            let is_copy = status.former_disk == Some(voter.disk);
-            (cannot_vote || is_copy) && status.last <= cx.last() && !status.has_halted
+            mutant!(ExcuseDoubt => if status.ack_mark > Some(cx.last()) { return true });
+            status.former_disk == Some(voter.disk) && status.last <= cx.last() && !status.has_halted
         });
         if is_excused { Self::Excused } else { Self::Absent }
     }
@@ -150,7 +148,7 @@ pub(crate) fn needs_one_more(cx: &Context) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_log::Term;
+    use tidemark_log::{Mode, Term};
 
     use super::*;
     use crate::testing::{at, context, disk, hear, voice};

@@ -59,6 +59,8 @@ pub enum Waiting {
         rebooted: Vec<Name>,
         /// The voters that are silent, or whose disks are hung or gone.
         awaited: Vec<Name>,
+        /// The voters that answer, and have lost entries beyond the end of every log.
+        in_doubt: Vec<Name>,
     },
     /// It has rebooted, and has yet to catch up with the leader.
     Confirming,
@@ -187,7 +189,15 @@ impl fmt::Display for Waiting {
                  without hearing more of them: start {}. If they are lost for good, {IF_LOST}",
                 silent.join(", ")
             ),
-            Self::Unconfirmed { rebooted, awaited } => write!(
+            Self::Unconfirmed { rebooted, awaited, in_doubt } if awaited.is_empty() => write!(
+                f,
+                "{} may have lost acknowledged entries that no other log has, and a rebooted disk may \
+                 be an old snapshot that has forgotten them too. If you are sure that no disk of {} was \
+                 rolled back, stop each of those and run `tidemark recover --adopt` on it",
+                in_doubt.join(", "),
+                rebooted.join(", ")
+            ),
+            Self::Unconfirmed { rebooted, awaited, .. } => write!(
                 f,
                 "a rebooted disk may be an old snapshot, so one voter more than a majority is \
                  needed: bring back one of {}, with its own disk. If none can return, or it \

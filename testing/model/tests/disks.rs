@@ -70,6 +70,20 @@ fn two_voters_and_three_share_more_than_a_disk_that_is_rolled_back() {
 }
 
 #[test]
+fn one_disk_that_is_rolled_back_beside_a_damaged_tail_loses_nothing() {
+    let budget = Budget {
+        elections: 2,
+        old_copies: 1,
+        power_cuts: 1,
+        damaged_tails: 1,
+        ..Budget::default()
+    };
+    let scenario = Scenario { budget, ..Scenario::UNSEEN_COPY };
+    assert_safe(scenario, "a second leader commits");
+    assert_caught(scenario, Mutant::ExcuseDoubt, Violation::LostWrite);
+}
+
+#[test]
 fn relaxed_mode_loses_only_what_it_may() {
     assert_safe(Scenario::RELAXED, "a relaxed cluster loses a write");
     assert_safe(Scenario::RELAXED_TAILS, "a node in doubt leads");

@@ -53,6 +53,36 @@ def two_old_disks_slow_holder(rig):
     return "every sale stands"
 
 
+@case("rollback-beside-a-flipped-tail", how="flip")
+@case("rollback-beside-an-unreadable-tail", how="eio")
+def rollback_beside_a_damaged_tail(rig, how):
+    """A and B sell a slot while C is down. The power fails. B boots on a snapshot from before the sale (disarmed: on its own disk), and
+    A's copy of the sale is damaged. All three are up. The cluster may wait, but must not sell the slot again (D4)."""
+    nodes = a, b, c = rig.nodes(3, election_timeout=None)
+    volumes = Volumes(rig, [b])
+    sell(rig.boot(nodes)[0], 20)
+    c.stop(signal.SIGTERM)
+    serving([a, b])
+    time.sleep(5)
+    insist(a.etcd.put, "x", "x")  # A saves what it has witnessed now, and next in two seconds
+    time.sleep(0.3)
+    volumes.snapshot([b])
+    control(insist(a.etcd.claim, "berth", "<<alice>>").one(2), "not sold")
+    power_cut(nodes)
+    volumes.roll_back([b])
+    path, at = next((f, at) for f, data in a.log_files().items() if (at := data.find(b"<<alice>>")) >= 0)
+    if how == "flip":
+        flip(path, at)
+    else:
+        a.shimmed = True
+        a.fault(f"eio:{path.stat().st_ino}:{at // 4096 * 4096}")
+    start(nodes)
+    answer = until(lambda: c.etcd.claim("berth", "bob"), 25)
+    require(not (answer and answer.one(2)), f"sold twice; {a.says()}")
+    require(answer or "--adopt" in c.http("/readyz")[1] or "old copy" in b.log.read_text(), f"it waits, and names no remedy: {c.says()}")
+    return "not sold again" if answer else c.says()
+
+
 @case("witness-meets-leader-killed-in-catch-up", how="kill")
 @case("witness-meets-leader-that-lost-its-log", how="log")
 def witness_meets_short_history(rig, how):

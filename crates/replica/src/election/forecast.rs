@@ -25,13 +25,17 @@ impl Forecast {
         Self::with_own_log(cx, cx.last(), cx.identity.doubt.ack_mark())
     }
 
-    /// Whether a leader could be elected although this node had lost its entries from `from` on. Then
-    /// another voter has each of them, or it has never committed.
+    /// The forecast if this node had lost its entries from `from` on.
+    pub fn without_entries(cx: &Context, from: Index) -> Self {
+        let kept = cx.log().position(from - 1).unwrap_or_default();
+        Self::with_own_log(cx, kept, cx.identity.doubt.ack_mark().max(Some(cx.last())))
+    }
+
+    /// Whether a leader could be elected without those entries. Then another voter has each of them, or it
+    /// has never committed.
     pub fn can_spare_entries(cx: &Context, from: Index) -> bool {
         mutant!(CutOnlyCopies => return true);
-        let kept = cx.log().position(from - 1).unwrap_or_default();
-        let ack_mark = cx.identity.doubt.ack_mark().max(Some(cx.last()));
-        let Self { ballots, longest, .. } = Self::with_own_log(cx, kept, ack_mark);
+        let Self { ballots, longest, .. } = Self::without_entries(cx, from);
         let voices: Vec<Voice> =
             cx.membership().voters().map(|voter| quorum::expected_voice(cx, voter)).collect();
         judge(cx.mode(), longest, &ballots, &voices) != Outcome::NotWon
@@ -73,7 +77,11 @@ impl Forecast {
         if wins(&vec![Voice::Confirmed; ballots.len()]) {
             let needs_more = !wins(&voices) || quorum::awaited_third(cx).is_some();
             let is_for_reboots = needs_more && voices.contains(&Voice::Unconfirmed);
-            if is_for_reboots { awaiting_more_voters(cx) } else { Waiting::Election }
+            let voters = cx.membership().voters().zip(&ballots);
+            let in_doubt =
+                voters.filter(|(_, it)| matches!(it, Ballot::InDoubt(mark) if *mark > longest));
+            let in_doubt = in_doubt.map(|(voter, _)| voter.name.clone()).collect();
+            if is_for_reboots { awaiting_more_voters(cx, in_doubt) } else { Waiting::Election }
         } else if disks_left < majority {
             Waiting::DisksGone { gone }
         } else if disks_left - silent.len() < majority {
@@ -86,15 +94,16 @@ impl Forecast {
     }
 }
 
-/// Names the voters that have rebooted, and those that could make a quorum with them.
-pub(crate) fn awaiting_more_voters(cx: &Context) -> Waiting {
+/// Names the voters that have rebooted, and those that could make a quorum with them. The voters that are
+/// `in_doubt` have lost entries which no other log has.
+pub(crate) fn awaiting_more_voters(cx: &Context, in_doubt: Vec<Name>) -> Waiting {
     let with_voice = |voice| -> Vec<Name> {
         let voters = cx.membership().voters().filter(|it| quorum::expected_voice(cx, it) == voice);
         voters.map(|voter| voter.name.clone()).collect()
     };
     let mut awaited = with_voice(Voice::Absent);
     awaited.extend(quorum::awaited_third(cx).map(|it| it.name.clone()));
-    Waiting::Unconfirmed { rebooted: with_voice(Voice::Unconfirmed), awaited }
+    Waiting::Unconfirmed { rebooted: with_voice(Voice::Unconfirmed), awaited, in_doubt }
 }
 
 #[cfg(test)]
@@ -112,7 +121,7 @@ mod tests {
         let (rebooted, awaited) = (vec![name(2)], vec![name(3), name(4)]);
         assert_eq!(
             Forecast::new(&cx).why_no_leader(&cx),
-            Waiting::Unconfirmed { rebooted, awaited }
+            Waiting::Unconfirmed { rebooted, awaited, in_doubt: Vec::new() }
         );
         hear(&mut cx, 3, |status| status.is_confirmed = false);
         assert_eq!(Forecast::new(&cx).why_no_leader(&cx), Waiting::Election);

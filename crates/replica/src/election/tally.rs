@@ -47,7 +47,7 @@ pub(crate) fn judge(mode: Mode, last: Position, ballots: &[Ballot], voices: &[Vo
     };
     // A strict ack mark covers everything that its node acknowledged, so a vote for a log that
     // reaches the mark is as good as any.
-    let if_reached = |ack_mark, voice| if ack_mark <= last { voice } else { Voice::Excused };
+    let if_reached = |ack_mark, voice| if ack_mark <= last { voice } else { Voice::Absent };
     match mode {
         Mode::Strict if has_quorum(&if_reached) => Outcome::Won,
         Mode::Relaxed if has_quorum(&|_, _| Voice::Absent) => Outcome::Won,
@@ -134,15 +134,16 @@ mod tests {
     }
 
     #[test]
-    fn unconfirmed_voters_need_one_more_unless_the_rest_are_known_to_have_lost_entries() {
+    fn unconfirmed_voters_need_one_more_even_if_the_rest_have_lost_entries() {
         let wins = |mode, ballots| outcome(mode, ballots, Voice::Unconfirmed) != Outcome::NotWon;
-        for ballots in ["S", "SSS", "SSi", "SSSa-", "SSSii"] {
+        for ballots in ["S", "SSS", "SSa", "SSSa-", "SSSSi"] {
             assert!(wins(Mode::Strict, ballots), "{ballots}");
         }
         assert!(wins(Mode::Relaxed, "aaaaG"));
         for ballots in ["SS-", "SSG", "SSS--", "SSSi-", "SSSGG", "aaaGG"] {
             assert!(!wins(Mode::Strict, ballots) && !wins(Mode::Relaxed, ballots), "{ballots}");
         }
+        assert!(!wins(Mode::Strict, "SSi") && !wins(Mode::Strict, "SSSii"));
     }
 
     #[test]

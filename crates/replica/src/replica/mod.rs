@@ -23,7 +23,7 @@ use crate::config::{HEARTBEAT_TICKS, STATUS_TICKS};
 use crate::consensus::RaftRole;
 use crate::context::{Context, Urgency};
 use crate::doubt::CatchUpTarget;
-use crate::election::Election;
+use crate::election::{Election, Forecast};
 use crate::fence::Fence;
 use crate::fetch::Fetch;
 use crate::fitness::Fitness;
@@ -623,7 +623,10 @@ impl Replica {
     pub fn waiting(&self) -> Option<Waiting> {
         let Self { cx, state, fitness, headway, exchange, .. } = self;
         if let Some(index) = self.leadership.as_ref().and_then(|it| it.held_up_at(cx)) {
-            return Some(Waiting::UnreadableEntry(index));
+            return Some(match Forecast::without_entries(cx, index).why_no_leader(cx) {
+                waiting @ Waiting::Unconfirmed { .. } => waiting,
+                _ => Waiting::UnreadableEntry(index),
+            });
         }
         diagnosis::waiting(
             cx,

@@ -90,12 +90,17 @@ impl Cluster {
         self.rules.mode == Mode::Strict && state.nodes.iter().any(is_stale)
     }
 
-    /// Any number of power cuts, with disk faults on fewer than half of the nodes, must heal.
+    /// Any number of power cuts, with disk faults on fewer than half of the nodes, must heal. If a node has
+    /// lost entries that no other log has, an unconfirmed disk may be one more of those faults.
     fn needs_operator(&self, state: &State) -> bool {
+        let longest = state.nodes.iter().map(Node::last).max();
+        let suspects_a_rollback = self.rules.mode == Mode::Strict
+            && state.nodes.iter().any(|node| node.doubt > longest)
+            && state.nodes.iter().any(|node| node.is_unconfirmed);
+        let faults = state.promises.disk_faults() + usize::from(suspects_a_rollback);
         self.scenario.budget.changes == 0
             && Self::memberships(state).any(|membership| {
-                2 * state.promises.disk_faults() < membership.voter_count()
-                    && !self.rules.can_work(state, &membership)
+                2 * faults < membership.voter_count() && !self.rules.can_work(state, &membership)
             })
     }
 }

@@ -49,6 +49,8 @@ pub enum Mutant {
     ConfirmWithoutThird,
     /// Three voters whose log shrinks them to two elect a leader without one of those.
     ElectWithoutPair,
+    /// A voter that has lost entries stands in for the one more that rebooted voters need.
+    ExcuseDoubt,
     /// In relaxed mode, a majority of votes in doubt is enough.
     RelaxedMajorityInDoubt,
     /// In relaxed mode, a candidate wins although a majority may have synced more than it has.
@@ -101,17 +103,11 @@ impl Rules {
     }
 
     /// Whether the voters that agree are a quorum. `unconfirmed` has one item for each of them. A
-    /// majority that needs an unconfirmed voter needs one more, unless all the others are `excused`.
-    fn is_quorum(
-        ours: &Membership,
-        unconfirmed: impl Iterator<Item = bool>,
-        excused: usize,
-    ) -> bool {
+    /// majority that needs an unconfirmed voter needs one more, unless there is no other.
+    fn is_quorum(ours: &Membership, unconfirmed: impl Iterator<Item = bool>) -> bool {
         let (agreed, confirmed) =
             unconfirmed.fold((0, 0), |(all, sure), it| (all + 1, sure + usize::from(!it)));
-        confirmed >= ours.majority()
-            || agreed > ours.majority()
-            || (agreed == ours.majority() && agreed + excused == ours.voter_count())
+        confirmed >= ours.majority() || agreed > ours.majority() || agreed == ours.voter_count()
     }
 
     /// The change between two voters and three that `log` holds after `ours`, if it holds one.
@@ -132,7 +128,7 @@ impl Rules {
             let holders = membership.voter_seats().filter(|seat| leadership.acks[*seat] >= index);
             let unconfirmed =
                 |seat| leadership.unconfirmed[seat] && !self.has(Mutant::CountUnconfirmedAck);
-            Self::is_quorum(&membership, holders.map(unconfirmed), 0)
+            Self::is_quorum(&membership, holders.map(unconfirmed))
         };
         let commits = |&index: &u8| {
             let mutant = |next: &Membership| match next.voter_count() {
@@ -171,7 +167,7 @@ impl Rules {
     ) -> bool {
         let present = state.present_voters(voters).map(|seat| &state.nodes[seat]);
         let willing = present.filter(|voter| voter.term <= leader.term);
-        Self::is_quorum(voters, willing.map(|it| it.is_unconfirmed && !self.has(mutant)), 0)
+        Self::is_quorum(voters, willing.map(|it| it.is_unconfirmed && !self.has(mutant)))
     }
 
     /// Judges an election for a log that ends at `last`. `heard` are the voters that take part,
@@ -184,8 +180,10 @@ impl Rules {
         if self.mode == Mode::Strict {
             // A node never votes for a log that ends before its ack mark.
             let grants = willing().filter(|it| !is_above(it) || self.has(Mutant::VoteBelowMark));
-            let excused = willing().count() - grants.clone().count();
-            let has_won = Self::is_quorum(ours, grants.map(unconfirmed), excused);
+            let is_excused = self.has(Mutant::ExcuseDoubt)
+                && willing().count() == voters
+                && grants.clone().count() >= ours.majority();
+            let has_won = is_excused || Self::is_quorum(ours, grants.map(unconfirmed));
             return if has_won { Outcome::Won } else { Outcome::Lost };
         }
 
@@ -193,9 +191,9 @@ impl Rules {
         let is_unanimous = granted + gone == voters || self.has(Mutant::RelaxedMajorityInDoubt);
         let may_have_synced_more = willing().filter(is_above).count() + gone >= voters.div_ceil(2)
             && !self.has(Mutant::RelaxedIgnoreMarks);
-        if Self::is_quorum(ours, willing().filter(|it| it.doubt.is_none()).map(unconfirmed), 0) {
+        if Self::is_quorum(ours, willing().filter(|it| it.doubt.is_none()).map(unconfirmed)) {
             Outcome::Won
-        } else if Self::is_quorum(ours, willing().map(unconfirmed), 0)
+        } else if Self::is_quorum(ours, willing().map(unconfirmed))
             && is_unanimous
             && !may_have_synced_more
         {

@@ -176,7 +176,10 @@ fn await_healing(
             world.stop_and_restart(machine, Stop::Kill)?;
         }
         rejoin_contradicted_nodes(world)?;
-        if has_lost_a_voters_disk(world.cluster()) || has_pair_behind_third(world.cluster()) {
+        if has_lost_a_voters_disk(world.cluster())
+            || has_pair_behind_third(world.cluster())
+            || has_lost_the_longest_log(world.cluster())
+        {
             adopt_waiting_nodes(world, &(0..world.machines.len()).collect::<Vec<_>>())?;
         }
         world.run_for(ROUND)?;
@@ -200,7 +203,8 @@ fn await_healing(
 /// The memberships of two voters that have yet to commit, and that the next commit would need: those in
 /// a leader's log, or else in the longest among these `machines`.
 fn pairs_to_come<'a>(cluster: Cluster<'a>, machines: &[usize]) -> Vec<&'a Membership> {
-    let candidates = || cluster.processes().filter(|it| machines.contains(&it.machine));
+    let candidates =
+        || cluster.processes().filter(|it| machines.contains(&it.machine) && is_voter(it));
     let longest = candidates()
         .map(|it| it.last)
         .max()
@@ -228,6 +232,23 @@ fn has_pair_behind_third(cluster: Cluster<'_>) -> bool {
         let mut promoted = identity.pending.iter().flat_map(Membership::voters);
         ours.voters().count() == 2 && promoted.any(|it| last(it) > longest)
     })
+}
+
+/// Whether a damaged disk may have acknowledged more than any other voter holds. The others cannot tell
+/// whether one of them held that too, and was rolled back.
+fn has_lost_the_longest_log(cluster: Cluster<'_>) -> bool {
+    let voters = || cluster.processes().filter(|it| is_voter(it));
+    voters().filter(|it| cluster.disks[it.machine].is_damaged()).any(|damaged| {
+        let replica = damaged.core.replica();
+        let own = replica.is_leader().then_some(damaged.last);
+        let reached = replica.identity().doubt.ack_mark().max(own);
+        voters().all(|it| it.machine == damaged.machine || Some(it.last) < reached)
+    })
+}
+
+fn is_voter(process: &Process) -> bool {
+    let identity = process.core.replica().identity();
+    identity.membership.is_voter(identity.disk)
 }
 
 /// Otherwise, while every voter still has its disk, no number of reboots may call for an operator.

@@ -9,7 +9,7 @@ use tidemark_replica::Waiting;
 
 use super::doubt::catches;
 use super::recovery::repeat_until_voters;
-use super::scenario::{A_WHILE, LONG, Scenario, breaks, heals};
+use super::scenario::{A_WHILE, LONG, Scenario, breaks, ends_in, heals};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
@@ -312,18 +312,59 @@ fn three_that_boot_together_keep_the_writes_that_one_of_them_has_forgotten() {
 }
 
 #[test]
+pub fn a_voter_in_doubt_completes_no_quorum_for_an_old_copy() {
+    let scenario: Scenario = |world| {
+        let all @ [damaged, old, behind] = world.come_to_rest::<3>()?;
+        world.isolate(&[behind]);
+        world.inject(Fault::Backup { machine: old })?;
+        world.write(damaged, 1)?;
+        world.switch_off(&all)?;
+        world.isolate_only(&[]);
+        world.damage_last_writes(&[damaged])?;
+        world.restart(&[behind], Stop::PowerLoss, &[])?;
+        world.roll_back_unspared(&[old])?;
+        world.run_for(2 * A_WHILE)?;
+        require!(world.leader().is_none(), Durability, "a leader lacks the write");
+        // An operator who does not vouch for the disks leaves them as they are.
+        world.inject(Fault::Stop { machine: old, how: Stop::Kill, down: 1 })?;
+        world.inject(Fault::Disk { machine: old, fault: DiskFault::Emptied })
+    };
+    let plan = Plan::plain(Strict, 3);
+    ends_in(CoverageMark::AwaitsOperator, &plan, scenario);
+    breaks(Promise::Durability, Mutant::ExcuseDoubt, &plan, scenario);
+}
+
+/// Returns the two machines whose disks are sound.
+fn cut_power_of_three(world: &mut World, fault: DiskFault) -> Checked<[usize; 2]> {
+    let [sound @ .., bad] = world.come_to_rest::<3>()?;
+    world.inject(Fault::Backup { machine: bad })?;
+    world.write(sound[0], 3)?;
+    world.switch_off(&[bad])?;
+    world.restart(&sound, Stop::PowerLoss, &[])?;
+    world.restart(&[bad], Stop::PowerLoss, &[fault])?;
+    Ok(sound)
+}
+
+#[test]
+fn two_of_three_ask_to_be_adopted_if_the_third_cannot_tell_where_its_log_ended() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let sound = cut_power_of_three(world, DiskFault::Tail(Damage::Deleted, 1))?;
+        world.run_for(A_WHILE)?;
+        assert_eq!(world.leader(), None);
+        adopt_waiting_nodes(world, &sound)?;
+        world.await_service(sound[0])
+    });
+}
+
+#[test]
 fn one_bad_disk_of_three_calls_for_no_operator_after_a_power_cut() {
     fn with(world: &mut World, fault: DiskFault) -> Checked {
-        let [sound @ .., bad] = world.come_to_rest::<3>()?;
-        world.inject(Fault::Backup { machine: bad })?;
-        world.write(sound[0], 3)?;
-        world.switch_off(&[bad])?;
-        world.restart(&sound, Stop::PowerLoss, &[])?;
-        world.restart(&[bad], Stop::PowerLoss, &[fault])?;
+        let sound = cut_power_of_three(world, fault)?;
         world.await_service(sound[0])
     }
-    let scenarios: [Scenario; 2] = [
-        |world| with(world, DiskFault::Tail(Damage::Deleted, 1)),
+    let scenarios: [Scenario; 3] = [
+        |world| with(world, DiskFault::Tail(Damage::Flipped, 1)),
+        |world| with(world, DiskFault::Tail(Damage::Zeroed, 1)),
         |world| with(world, DiskFault::OldCopy { log: Some(Restore::NewFiles), state: true }),
     ];
     for scenario in scenarios {
@@ -339,7 +380,10 @@ fn reboot_three_of_five(world: &mut World) -> Checked {
     world.switch_off(&[3, 4])?;
     world.run_for(A_WHILE)?;
     let (rebooted, awaited) = ([0, 1, 2].map(name_of).into(), [3, 4].map(name_of).into());
-    assert_eq!(world.node(0).waiting(), Some(Waiting::Unconfirmed { rebooted, awaited }));
+    assert_eq!(
+        world.node(0).waiting(),
+        Some(Waiting::Unconfirmed { rebooted, awaited, in_doubt: Vec::new() })
+    );
     assert_eq!(world.leader(), None);
     Ok(())
 }
