@@ -239,6 +239,49 @@ fn a_node_refuses_nothing_however_long_a_change_of_leader_takes() {
     assert_eq!((node.admission.calls.len(), node.admission.request_bytes), (0, 0));
 }
 
+/// A new leader is so short of CPU that it ticks every 150 ms, and serves 1,000 writes/s. For 15 s it is
+/// offered so many, with a deadline of 2 s. Returns the percentage of them that time out.
+fn percent_timed_out_when_starved(per_second: u64) -> u64 {
+    const TICK_MS: u64 = 150;
+    let Loaded { mut admission, mut routed, mut arrived } = Loaded::new();
+    admission.set_leader(Some(Term(1)), false);
+    let mut timed_out = 0;
+    for tick in 1..=15_000 / TICK_MS {
+        admission.set_clock(Duration::from_millis(tick * TICK_MS));
+        for attempt in routed.drain(..routed.len().min(TICK_MS as usize)) {
+            admission.finish(attempt.handle, success());
+        }
+        for _ in 0..per_second * TICK_MS / 1000 {
+            arrived += 1;
+            admission.receive(NewCall {
+                client: TestClient::default(),
+                connection: arrived % 20,
+                operation: write(0).operation,
+                allowance: Allowance::default(),
+                timeout_ticks: 2000 / TICK_MS,
+            });
+        }
+        routed.extend(attempts(&mut admission));
+        admission.tick(false, None);
+        let failures = failures(&mut admission);
+        timed_out += failures.iter().filter(|it| **it != Failure::Overloaded).count() as u64;
+    }
+    100 * timed_out / arrived
+}
+
+#[test]
+fn a_starved_node_serves_in_time_what_it_is_able_to() {
+    assert_eq!(percent_timed_out_when_starved(900), 0);
+}
+
+/// A known issue: a node refuses nothing for its first 144 ticks with a new leader, which here take 22 s.
+#[test]
+#[should_panic(expected = "of the writes timed out")]
+fn a_starved_node_refuses_the_writes_that_it_cannot_serve_in_time() {
+    let percent = percent_timed_out_when_starved(4000);
+    assert!(percent <= 10, "{percent}% of the writes timed out");
+}
+
 #[test]
 fn writes_stop_waiting_for_room_if_the_new_leader_is_overloaded_too() {
     let mut node = Loaded::new();
