@@ -363,6 +363,18 @@ impl Consensus {
         &mut self.raft.mut_store().hashes
     }
 
+    /// Notes the hash of an entry that was read back, unless it has been replaced meanwhile.
+    ///
+    /// A read of entry 10 hangs, a new leader replaces that entry, and the new one is asked for in its
+    /// turn. If the first read answered for it, this log would seem to have forked from the leader's.
+    pub fn handle_log_read(&mut self, from: Index, entries: &[Entry]) {
+        if entries.first().is_some_and(|entry| !self.log().holds(entry.position())) {
+            self.hashes_mut().abandon_read(from);
+        } else {
+            self.hashes_mut().finish_read(from, entries);
+        }
+    }
+
     pub fn append_as_leader(&mut self, kind: u8, body: Bytes) -> Position {
         assert_eq!(self.role(), RaftRole::Leader, "only a leader proposes");
         let position = Position { term: self.term(), index: self.next_index() };

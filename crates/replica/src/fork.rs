@@ -183,7 +183,7 @@ mod tests {
         let mut cx = context(Mode::Strict, 3);
         let theirs = Sample { position: at(1, 8), hash: theirs.map(link::hash_of) };
         let unread = judge(&mut cx, theirs);
-        cx.raft.hashes_mut().handle_log_read(Index(8), ours);
+        cx.raft.handle_log_read(Index(8), ours);
         [unread, judge(&mut cx, theirs)]
     }
 
@@ -209,6 +209,24 @@ mod tests {
     }
 
     #[test]
+    fn a_read_that_was_overtaken_by_a_truncation_gives_no_hash() {
+        let mut cx = context(Mode::Strict, 3);
+        assert_eq!((cx.sample(at(1, 8)), reads(&mut cx)), (None, vec![8]));
+        // So many entries replace it that the new entry 8 must be read too.
+        let replacements = entries(2, 8..=70_000);
+        cx.raft.store(&replacements);
+        cx.raft.hashes_mut().evict(0);
+        let theirs = Sample { position: at(2, 8), hash: Some(link::hash_of(&replacements[0])) };
+        assert_eq!(compare(&mut cx, theirs), Verdict::Pending);
+
+        let replaced = Entry { payload: "replaced".into(), ..entries(1, 8..=8).remove(0) };
+        cx.raft.handle_log_read(Index(8), &[replaced]);
+        assert_eq!(compare(&mut cx, theirs), Verdict::Pending);
+        cx.raft.handle_log_read(Index(8), &replacements[..1]);
+        assert_eq!(cx.sample(at(2, 8)), Some(theirs));
+    }
+
+    #[test]
     fn an_outsider_gets_no_sample_and_costs_no_read() {
         let mut cx = context(Mode::Strict, 3);
         assert_eq!((samples_for(&mut cx, &name(7), at(1, 5)), reads(&mut cx)), (vec![], vec![]));
@@ -226,7 +244,7 @@ mod tests {
         cx.raft.commit_if_held(at(1, 5));
         cx.raft.truncate_prefix(Index(5));
         assert_eq!((cx.sample(at(1, 5)), reads(&mut cx)), (None, vec![6]));
-        cx.raft.hashes_mut().handle_log_read(Index(6), &[linked(6)]);
+        cx.raft.handle_log_read(Index(6), &[linked(6)]);
         assert_eq!(cx.log().hash(Index(5)), Ok(Some(6)));
 
         cx.raft.reset_log(at(1, 20));

@@ -57,7 +57,7 @@ impl Hashes {
     }
 
     /// Takes the entries that were read from `from` on, or none if they could not be read.
-    pub fn handle_log_read(&mut self, from: Index, entries: &[Entry]) {
+    pub fn finish_read(&mut self, from: Index, entries: &[Entry]) {
         if let Some(slot @ None) = self.reads.get_mut(&from) {
             let read = |it: &Entry| Read {
                 link: link::split(&it.payload).0,
@@ -65,6 +65,11 @@ impl Hashes {
             };
             *slot = Some(entries.first().map(read).unwrap_or_default());
         }
+    }
+
+    /// Lets that entry be asked for again, if it is still awaited.
+    pub fn abandon_read(&mut self, index: Index) {
+        self.reads.retain(|at, read| *at != index || read.is_some());
     }
 
     /// The hash at `index`, in a log that starts after `base` and ends at `last`. If that is not in

@@ -91,7 +91,7 @@ pub fn context(mode: Mode, voters: u64) -> Context {
         Context::new(config(mode, voters), identity, Term(1), None, log_ending_at(at(1, 10)));
     adoption::resume(&mut cx);
     cx.sample(at(1, 10));
-    cx.raft.hashes_mut().handle_log_read(Index(10), &entries(1, 10..=10));
+    cx.raft.handle_log_read(Index(10), &entries(1, 10..=10));
     cx.actions.clear();
     cx
 }

@@ -38,7 +38,7 @@ impl Replica {
     /// they could not be read.
     pub fn handle_log_read(&mut self, from: Index, entries: Vec<Entry>) {
         self.reconcile();
-        self.cx.raft.hashes_mut().handle_log_read(from, &entries);
+        self.cx.raft.handle_log_read(from, &entries);
         self.verify();
         if let Some(leadership) = &mut self.leadership {
             leadership.handle_log_read(&mut self.cx, &self.state, from, entries);
