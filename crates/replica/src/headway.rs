@@ -10,7 +10,7 @@ use tidemark_log::Index;
 
 use crate::config::ELECTION_TICKS;
 use crate::context::Context;
-use crate::waiting::Waiting;
+use crate::waiting::{IF_FAR, Waiting};
 
 /// For so long nothing must have moved: 4.8 s by default, which is about as long as a call waits.
 pub(crate) const STUCK_TICKS: u64 = 16 * ELECTION_TICKS;
@@ -20,7 +20,8 @@ pub(crate) const STUCK_TICKS: u64 = 16 * ELECTION_TICKS;
 #[derive(Default)]
 pub(crate) struct Headway {
     committed: Index,
-    /// There have been entries to commit, and the commit index has not risen.
+    /// There have been entries to commit, and the commit index has not risen. The count goes on from
+    /// one leader to the next, or a node would be ready under each of many leaders that commit nothing.
     uncommitted_ticks: u64,
     /// The leader has not answered anything that was sent in the last half of [`STUCK_TICKS`].
     unheard_ticks: u64,
@@ -35,8 +36,9 @@ impl Headway {
         let has_moved = std::mem::replace(&mut self.committed, committed) != committed;
         let leaders_applied = leader.and_then(|it| cx.status_of(it)).map(|it| it.applied);
         let is_behind = committed < cx.log().last().index.max(leaders_applied.unwrap_or_default());
-        self.uncommitted_ticks =
-            count(self.uncommitted_ticks, leader.is_some() && is_behind && !has_moved);
+        // Each leader begins its term with an entry, so that is due even before it has arrived.
+        let is_due = is_behind || cx.last().term < cx.raft.term();
+        self.uncommitted_ticks = count(self.uncommitted_ticks, is_due && !has_moved);
 
         let since = cx.now.saturating_sub(STUCK_TICKS / 2);
         let is_unheard =
@@ -65,15 +67,14 @@ impl Headway {
 
     /// Puts a wait into words. It reassures the operator only while the wait is young.
     pub fn explain(&self, waiting: &Waiting) -> String {
-        let advice = match (waiting.should_end_by_itself(), self.patient_ticks < STUCK_TICKS) {
-            (false, _) => "",
-            (true, true) => "; no action is needed",
-            (true, false) => {
-                ", and that is taking long. Unless its indexes rise in `tidemark status`, see what \
-                 the other members say there, and check the links and the disks"
-            }
-        };
-        format!("{waiting}{advice}")
+        match (waiting.should_end_by_itself(), self.patient_ticks < STUCK_TICKS) {
+            (false, _) => waiting.to_string(),
+            (true, true) => format!("{waiting}; no action is needed"),
+            (true, false) => format!(
+                "{waiting}, and that is taking long. Unless its indexes rise in `tidemark status`, \
+                 see what the other members say there. Check the links, the disks, and {IF_FAR}"
+            ),
+        }
     }
 }
 

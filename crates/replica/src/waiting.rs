@@ -117,6 +117,10 @@ impl Waiting {
 const IF_LOST: &str = "follow \"After a disaster\" in the runbook, which begins with fencing the old \
                        machines and ends with `tidemark recover --accept-loss` and `tidemark init --from-seed`";
 
+/// Members that are too far apart elect one leader after another, or take each other for silent.
+pub(crate) const IF_FAR: &str =
+    "that --election-timeout is above ten round trips between the members";
+
 impl fmt::Display for Waiting {
     #[expect(clippy::too_many_lines, reason = "it is a table")]
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -172,8 +176,8 @@ impl fmt::Display for Waiting {
             ),
             Self::NoMajority { silent } => write!(
                 f,
-                "no majority of the voters answers: start or reconnect {}. If they are lost for \
-                 good, {IF_LOST}",
+                "no majority of the voters answers: start or reconnect {}. If they are up, check \
+                 {IF_FAR}. If they are lost for good, {IF_LOST}",
                 silent.join(", ")
             ),
             Self::DisksGone { gone } => write!(
@@ -264,8 +268,8 @@ impl fmt::Display for Waiting {
             Self::NoCommits { leader } => write!(
                 f,
                 "entries are waiting, but this node has seen none commit for seconds. Look in \
-                 `tidemark status` for members whose logs hang, and check the links from the \
-                 leader, {leader}"
+                 `tidemark status` for members whose logs hang. Check the links from the \
+                 leader, {leader}, and {IF_FAR}"
             ),
         }
     }

@@ -7,6 +7,7 @@ use tidemark_log::Mode::Strict;
 use super::scenario::heals;
 use crate::agenda::{TICK, Time};
 use crate::clients::RequestKind;
+use crate::faults::Stop;
 use crate::network::Uplink;
 use crate::plan::Plan;
 use crate::violation::{Checked, require};
@@ -45,6 +46,28 @@ fn a_follower_whose_own_messages_are_lost_is_not_ready() {
         world.run_for(CALL_TIME)?;
         expect_words(world, mute, "nothing that it sends there is answered")
     });
+}
+
+fn expect_advice_at_distance(world: &mut World, delay: Time) -> Checked {
+    for machine in 0..3 {
+        world.network.set_uplink(machine, Uplink { delay, bytes_per_tick: None });
+    }
+    world.restart(&[0, 1, 2], Stop::Kill, &[])?;
+    world.run_for(4 * CALL_TIME)?;
+    for _ in 0..500 {
+        world.run_for(TICK)?;
+        (0..3).try_for_each(|machine| expect_words(world, machine, "--election-timeout"))?;
+    }
+    (0..3).for_each(|machine| world.network.set_uplink(machine, Uplink::default()));
+    Ok(())
+}
+
+/// Each leader steps down before its first heartbeat is answered. At the longer delay, the statuses
+/// are also too old to count.
+#[test]
+fn nodes_that_are_too_far_apart_for_their_election_timeout_say_so() {
+    heals(&Plan::plain(Strict, 3), |world| expect_advice_at_distance(world, 7 * TICK));
+    heals(&Plan::plain(Strict, 3), |world| expect_advice_at_distance(world, 12 * TICK));
 }
 
 #[test]
