@@ -61,10 +61,10 @@ pub enum Error {
     /// A read or cut beyond the last entry.
     #[error("entry {index} is not in the log, which ends at {last}")]
     NotThere { index: Index, last: Index },
-    /// A segment is missing, or fails its checksums. The rest of the log is unharmed.
+    /// These entries fail their checksums, or their segment is missing or cannot be read. The rest of the log is unharmed.
     #[error(
         "entries {from} to {through} are unreadable ({path}, offset {offset}: {cause}): get past \
-         them with a snapshot, and truncate the prefix"
+         them with a snapshot, and truncate the prefix beyond their segment"
     )]
     Damaged { from: Index, through: Index, path: PathBuf, offset: u64, cause: String },
 

@@ -51,6 +51,8 @@ struct Request {
     entries: Vec<Entry>,
     /// The offset that was reached, for the error.
     offset: u64,
+    /// The first intact entry behind the damage, if the segment has one.
+    intact_from: Option<Index>,
 }
 
 impl Request {
@@ -105,8 +107,14 @@ impl Reader {
     /// fails with [`Error::PrefixTruncated`], [`Error::NotThere`] or [`Error::Damaged`].
     pub fn entries(&self, from: Index, through: Index, bytes_max: usize) -> Result<Vec<Entry>> {
         let entries = Vec::new();
-        let mut request =
-            Request { next: from, through, bytes_left: bytes_max, entries, offset: 0 };
+        let mut request = Request {
+            next: from,
+            through,
+            bytes_left: bytes_max,
+            entries,
+            offset: 0,
+            intact_from: None,
+        };
         let mut first_epoch = None;
         while !request.is_done() {
             let catalog = self.source.catalog.lock();
@@ -164,7 +172,8 @@ impl Reader {
         if matches!(cause.raw_os_error(), Some(12 | 23 | 24)) {
             return Err(Error::Io { action: "read", path, cause: Arc::new(cause) });
         }
-        let (from, through, offset) = (request.next, now.last, request.offset);
+        let (from, offset) = (request.next, request.offset);
+        let through = request.intact_from.map_or(now.last, |intact| now.last.min(intact - 1));
         Err(Error::Damaged { from, through, path, offset, cause: cause.to_string() })
     }
 
@@ -176,7 +185,7 @@ impl Reader {
         request: &mut Request,
     ) -> io::Result<()> {
         let path = layout::segment_path(&self.source.dir, segment.id.number);
-        request.offset = 0;
+        (request.offset, request.intact_from) = (0, None);
         let file = self.source.disk.open(&path, mode)?;
         let (start, end) = match open_span {
             Some(span) => span,
@@ -185,10 +194,18 @@ impl Reader {
         let mut scanner = Scanner::new(file, segment.id.salt, start, segment.end);
         scanner.expect_end(end.unwrap_or(segment.end));
         let bad_record = || io::Error::other("the record is missing or fails its checksum");
-        let reached = scanner.skip_to(request.next)?;
+        let mut reached = scanner.skip_to(request.next)?;
         while request.next <= segment.last && !request.is_done() {
             request.offset = scanner.position().offset;
-            let record = if reached { scanner.next()? } else { None };
+            let mut record = if reached { scanner.next()? } else { None };
+            // Damage costs only the records that it has hit. If each member has one bad entry in a segment,
+            // and gave up the rest of it, none could supply what another lacks.
+            if record.is_none() && request.entries.is_empty() {
+                let intact = scanner.search(start.offset, request.next..=segment.last)?;
+                reached = intact == Some(request.next);
+                request.intact_from = intact.filter(|_| !reached);
+                record = if reached { scanner.next()? } else { None };
+            }
             let record =
                 record.ok_or_else(|| scanner.bad_blocks.cause.take().unwrap_or_else(bad_record))?;
             let len = record.header.len - record::HEADER;

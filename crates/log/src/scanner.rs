@@ -4,6 +4,7 @@
 //! index is written at most once under one salt, whatever passes is the entry that was appended.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,6 +18,8 @@ use crate::{Entry, Index};
 
 /// Larger reads would be no faster, and would keep a sync waiting for longer.
 const READ_BYTES_MAX: u64 = 256 << 10;
+/// A search gives up after this many bad blocks, since a failing disk may take long over each.
+const SEARCHED_BAD_BLOCKS_MAX: usize = 256;
 
 pub(crate) struct Scanner {
     file: Arc<dyn File>,
@@ -81,6 +84,32 @@ impl Scanner {
     pub fn skip_to(&mut self, index: Index) -> io::Result<bool> {
         while self.next.index < index && self.advance(false)?.is_some() {}
         Ok(self.next.index == index)
+    }
+
+    /// Moves to the first intact record from `start` on that has one of these `indexes`, and returns its index.
+    /// It tries every offset, so it also gets past a damaged header.
+    pub fn search(
+        &mut self,
+        start: u64,
+        indexes: RangeInclusive<Index>,
+    ) -> io::Result<Option<Index>> {
+        let salt = self.salt;
+        for offset in start..self.limit {
+            let bytes = self.bytes(offset, record::HEADER)?;
+            let (header, has_ended) = (Header::decode(bytes, salt), bytes.len() < record::HEADER);
+            if has_ended || self.bad_blocks.offsets.len() > SEARCHED_BAD_BLOCKS_MAX {
+                break;
+            }
+            let Some(Header { position, len, .. }) = header else { continue };
+            if indexes.contains(&position.index) && offset + len as u64 <= self.limit {
+                let bytes = self.bytes(offset, len)?;
+                if bytes.len() == len && record::is_intact(bytes, salt) {
+                    self.next = Point { index: position.index, offset };
+                    return Ok(Some(position.index));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// The entry in the record that [`next`](Self::next) has just returned.

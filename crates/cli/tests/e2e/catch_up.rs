@@ -5,6 +5,9 @@ use std::fs;
 use rustix::process::Signal;
 
 use crate::cluster::Cluster;
+use crate::last_copy::files_with;
+use crate::node::Node;
+use crate::tools::flip_a_bit;
 
 /// This many values of the next constant's size trim the log past a node that was away.
 pub const FLOOD: (usize, usize) = (40, 512 << 10);
@@ -122,4 +125,25 @@ async fn a_strict_cluster_outlives_all_its_disks() {
 #[tokio::test]
 async fn a_relaxed_cluster_outlives_all_its_disks() {
     replaces_every_disk_in_turn("relaxed").await;
+}
+
+/// No snapshot is due within the 6 MB that the test writes, and the first segment is sealed.
+const LONG_LOG: &str = "--segment-size 4MiB --log-retain 1GiB";
+
+fn flip_in_log(cluster: &Cluster, node: usize, key: usize) {
+    let value = &cluster.acknowledged[&format!("key/{key:06}")].1;
+    let (path, offset) =
+        files_with(&cluster.nodes[node].data_dir.join("log"), &value[..32]).remove(0);
+    flip_a_bit(&path, offset);
+}
+
+#[tokio::test]
+async fn a_cluster_heals_a_different_bad_entry_in_the_same_segment_of_each_log() {
+    let mut cluster = Cluster::start(3, LONG_LOG).await;
+    cluster.write(60, 100_000).await;
+    cluster.assert_nothing_is_lost().await;
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    (0..3).for_each(|node| flip_in_log(&cluster, node, 5 + 5 * node));
+    cluster.start_all().await;
+    cluster.assert_nothing_is_lost().await;
 }

@@ -158,6 +158,31 @@ fn the_repair_keeps_what_it_cuts_off() {
 }
 
 #[test]
+fn a_flipped_bit_in_an_older_segment_costs_only_its_own_record() {
+    let before = Rig::killed_at(400);
+    let victim = &before.segment_files()[2];
+    let mut hits = 0;
+    // These cover the headers and the payloads of several records.
+    for offset in 13_000..14_500 {
+        let rig = before.fork();
+        rig.disk.flip_bit(victim, offset).unwrap();
+        let (intact, damaged): (Vec<_>, Vec<_>) = rig.inspect().entries().partition(Result::is_ok);
+        assert!(
+            intact.len() >= 399 && intact.len() + damaged.len() == 400,
+            "{offset}: {damaged:?}"
+        );
+        assert!(
+            intact
+                .into_iter()
+                .flatten()
+                .all(|it| [it.clone()] == *entries(it.index.0..=it.index.0))
+        );
+        hits += damaged.len();
+    }
+    assert!(hits > 1000, "{hits}");
+}
+
+#[test]
 fn a_damaged_older_segment_names_its_range_and_can_be_truncated_away() {
     for missing in [false, true] {
         let rig = Rig::killed_at(400);
@@ -183,6 +208,13 @@ fn a_damaged_older_segment_names_its_range_and_can_be_truncated_away() {
         assert_holds(&reader, through.0 + 1..=400);
         assert_eq!(rig.inspect().entries().filter(Result::is_err).count(), 1);
 
+        // A prefix goes a whole segment at a time.
+        let gone = rig.fork();
+        let _ = gone.disk.delete(victim);
+        let Some(Error::Damaged { through, .. }) = gone.inspect().entries().find_map(Result::err)
+        else {
+            panic!("the segment is not missed");
+        };
         apply(&mut log, Op::TruncatePrefix { through, retain_bytes: 0 });
         fill(&mut log, 401..=800);
         while let Some(more) = reader.scrub(next, 5000).unwrap() {

@@ -257,6 +257,7 @@ impl Disk {
         names.retain(|name| Path::new(name).extension().is_some_and(|it| it == "seg"));
         let path = in_log(&rng.choice(names)?);
         let offset = RECORDS_OFFSET + pick(rng, [5, 40, 400]);
+        let offset = target.map_or(Some(offset), |it| record_offset(&trial, &path, &before, it))?;
         let _ = trial.flip_bit(&path, offset);
         let after = inspect(&trial).filter(|it| it.terms == before.terms)?;
         let is_wanted = |error: &Error| {
@@ -446,6 +447,14 @@ impl Disk {
 
 fn inspect(files: &FaultDisk) -> Option<Inspection> {
     Log::inspect(Arc::new(files.clone()), Path::new(LOG_DIR)).ok()
+}
+
+/// The offset of the index and the term in the header of this entry's record, if the file has it.
+fn record_offset(disk: &FaultDisk, path: &Path, log: &Inspection, index: Index) -> Option<u64> {
+    let position = [index.0, log.terms.term(index)?.0].map(u64::to_le_bytes).concat();
+    let bytes = disk.read(path).ok()?;
+    let mut records = bytes.get(RECORDS_OFFSET as usize..)?.windows(position.len());
+    Some(RECORDS_OFFSET + records.position(|it| it == position)? as u64)
 }
 
 fn in_log(name: &str) -> PathBuf {

@@ -225,7 +225,7 @@ impl World {
         Ok(machine)
     }
 
-    /// Corrupts the segment that holds this index, which must be sealed.
+    /// Corrupts the entry at this index, whose segment must be sealed.
     pub fn corrupt_entry(&mut self, machine: usize, index: Index) -> Checked {
         let reader = self.machines[machine].process.as_ref().expect("it runs").log.reader();
         for _ in 0..1000 {
