@@ -11,7 +11,8 @@ A lack of space was a failure of the database, and the output was removed only i
 **Fix** A blob file ends at the size of a segment, and a fifth of the room is left for slots. A rewrite that fails deletes its output, and
 one that lacked space is tried again.
 
-**Tests** `a_rewrite_that_finds_no_room_leaves_nothing_behind_and_is_tried_again` was seen to fail without the fix. Only the two cases test the sizes.
-A reserve that is smaller than one segment can still wedge a node (`default-reserve-wedges`).
+**Tests** `a_rewrite_that_finds_no_room_leaves_nothing_behind_and_is_tried_again` was seen to fail without the fix. So were
+`the_room_for_a_rewrite_allows_for_the_slots_of_the_shortest_blobs` and `a_state_ends_its_blob_files_at_the_size_of_a_segment`.
+A reserve that was smaller than one segment [was another bug](the-state-filled-a-small-disk-from-memory.md).
 
 **Cost** With small segments and much memory, a state has more blob files.

@@ -37,6 +37,12 @@ fn a_default_segment_fits_twice_in_what_the_state_can_hold() {
     assert_eq!(segment("--buffer-memory 64MiB --segment-size 8MiB"), 8);
 }
 
+/// The reserve is counted in segments, and a rewrite of one blob file must fit into it.
+#[test]
+fn a_state_ends_its_blob_files_at_the_size_of_a_segment() {
+    assert_eq!(config("--segment-size 2MiB").unwrap().for_store().file_bytes_max, 2 * MIB);
+}
+
 #[test]
 fn the_buffers_of_as_many_busy_connections_as_may_be_open_take_an_eighth_of_the_memory_limit() {
     assert_eq!(config("--memory-limit 256MiB").unwrap().connections_max() << 16, 32 << 20);

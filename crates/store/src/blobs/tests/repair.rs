@@ -481,6 +481,14 @@ fn a_rewrite_that_finds_no_room_leaves_nothing_behind_and_is_tried_again() {
     assert_ne!(node.files(), files);
 }
 
+#[test]
+fn the_room_for_a_rewrite_allows_for_the_slots_of_the_shortest_blobs() {
+    let (space, free_bytes) = (crate::space::FreeSpace::default(), 8 << 20);
+    space.set(free_bytes, true);
+    let blobs = space.room_bytes().unwrap() / 129;
+    assert!(space.fits(blobs * (129 + SLOT_BYTES as u64)));
+}
+
 /// Nodes 1 and 2 have collected the first values of keys 0 to 17. Node 0 has not heard of that.
 fn node_0_lags() -> Cluster {
     let mut cluster = Cluster::filled();
