@@ -56,6 +56,23 @@ value from being called lost. After 10 s the receiver saves its bytes in `state/
 
 **Cost** That key gives `DATA_LOSS`, where it could give `UNAVAILABLE`. If a node has several such copies, from different histories, it saves only one.
 
-**What is still open** The saved copy is not served (`a_last_copy_that_was_set_aside_is_served_although_the_others_have_lost_its_slot`, an expected failure). A log may hold an entry
-that never committed, and what was set aside may be of another cluster. Either can have another value with the same id and length, and the rows record nothing else of a value.
-Matching the copy against the bytes in the others' old blob files would not do: without a slot, those bytes may belong to another key.
+## A hash in the row
+
+**Found by** a developer.
+
+**How it showed** That saved copy was not served.
+
+**Cause** A log may hold an entry that never committed, and what was set aside may be of another cluster. Either can have another value with the same id and length, and only the lost slots had this one's hash.
+
+**Fix** A row has its value's hash too, so a list that is made from the rows is as good as one from the slots. A value that has a hash but has lost its slot used to stop its file's rewrite if no member had it.
+It is now given up like one without a hash, unless part of that file cannot be read. The old file is kept in `state/aside` whenever that happens.
+
+Testing this showed that one read of such a value kept a new disk waiting for the one that it replaced. The read put the value on record as missing, and that kept its file from being rewritten. A file with unsound slots is now always tried.
+
+**Tests** `a_last_copy_that_was_set_aside_is_served_although_the_others_have_lost_its_slot` was an expected failure. `a_donor_that_has_lost_the_slot_of_a_value_that_the_others_have_lost_gives_its_state` and
+`a_read_of_a_value_whose_slot_is_lost_keeps_no_new_disk_waiting` were seen to fail without their fixes. `a_copy_from_another_history_is_not_served_for_a_value_whose_slot_is_lost` guards against a wrong answer.
+
+**Cost** Version 4 of the state, which earlier builds refuse, and version 9 of the peer protocol, since a mend copies a member's rows as they are. A row with a blob takes 8 more bytes, which do not compress: about 36 where we measured 28. Applying hashes each blob once more. Neither has been measured under load.
+
+**What is still open** Rows that earlier builds wrote get no hash until their keys are put again, so for those the copy is still only saved
+(`a_last_copy_that_was_set_aside_is_served_although_neither_slot_nor_row_has_its_hash`, an expected failure). Adding their hashes would take a join of all rows with all slots, which was not built.

@@ -8,11 +8,11 @@ use std::sync::{Arc, OnceLock};
 
 use rust_rocksdb::{Cache, DB};
 use tidemark_disk::RealDisk;
-use tidemark_kv::{Membership, Progress, ValueId};
+use tidemark_kv::{Membership, Progress, Row, ValueId};
 use tidemark_log::Index;
 
 use crate::blobs::{
-    BlobContext, BlobList, BlobStore, BlobTombstones, DAMAGE_FILE, LIST_FILE, Rows,
+    BlobContext, BlobList, BlobStore, BlobTombstones, DAMAGE_FILE, LIST_FILE,
     check_rows_have_values, find_orphans,
 };
 use crate::checksum::{FileInfo, crc32c};
@@ -20,7 +20,7 @@ use crate::config::StoreConfig;
 use crate::directory::{Generation, StateDirectory};
 use crate::error::{At, StoreError};
 use crate::rocks::layout::{self, Batch};
-use crate::rocks::{Rocks, TableFiles, check_tables, options, snapshot_progress};
+use crate::rocks::{Records, Rocks, TableFiles, check_tables, options, snapshot_progress};
 
 /// All tables are compacted once this share of their rows are RocksDB's tombstones.
 const TOMBSTONE_SHARE_MIN: f64 = 0.02;
@@ -261,10 +261,19 @@ impl BlobTombstones for Rocks {
         self.blob_tombstones(first, last)
     }
 
-    fn referenced(&self, ids: &RangeInclusive<ValueId>) -> Result<Vec<(ValueId, u32)>, StoreError> {
-        let is_wanted =
-            |blob: &Result<(_, _), _>| !matches!(blob, Ok((id, _)) if !ids.contains(id));
-        self.db().references().filter(is_wanted).collect()
+    fn referenced(
+        &self,
+        ids: &RangeInclusive<ValueId>,
+    ) -> Result<Vec<(ValueId, u32, u64)>, StoreError> {
+        let mut blobs = Vec::new();
+        for record in self.db().with_prefix(layout::ROW) {
+            let record = record?;
+            let (Row { meta, value, .. }, check) = self.db().row_and_check(&record)?;
+            if value.is_none() && ids.contains(&meta.value_id()) {
+                blobs.push((meta.value_id(), meta.value_len as u32, check));
+            }
+        }
+        Ok(blobs)
     }
 
     fn delete(&self, ids: &[ValueId]) -> Result<(), StoreError> {

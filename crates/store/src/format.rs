@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | Names a version that this build cannot read | Any | Refused, untouched |
 //! | Any other | Was written with the options of version 1 | Refused, untouched |
-//! | Names version 2, is missing or fails its checksum | Any other | The file is written again |
+//! | Names an older version, is missing or fails its checksum | Any other | The file is written again |
 //!
 //! Version 1, and the first builds of version 2, wrote no such file.
 

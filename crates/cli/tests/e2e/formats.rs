@@ -112,7 +112,7 @@ pub fn write_log(
 
 #[tokio::test]
 async fn a_stored_data_directory_and_backup_are_still_read() {
-    for archive in [READABLE, "state-2", "state-3"] {
+    for archive in [READABLE, "state-2", "state-3", "state-4"] {
         assert_is_read(archive).await;
     }
 }
@@ -126,9 +126,9 @@ async fn assert_is_read(archive: &str) {
     assert_serves_slots(&mut cluster, 45).await;
     assert!(!cluster.nodes[0].messages().contains("damaged"), "the state was rebuilt, not read");
     let converted = cluster.nodes[0].messages().contains("converting the state");
-    assert_eq!(converted, archive != "state-3");
+    assert_eq!(converted, archive.starts_with("state-2"));
     let marker = fs::read_to_string(Path::new(&dir).join("state/FORMAT")).unwrap();
-    assert_says(&marker, "tidemark state 3 ");
+    assert_says(&marker, "tidemark state 4 ");
 
     tidemark(&format!("verify {}", backup.display())).await.unwrap();
     let mut restored = Cluster::plan(1, "127.0.0.1", "");

@@ -332,7 +332,11 @@ impl<T: BlobTombstones> Collector<'_, T> {
                 }
             }
         }
-        writer.finish((inputs[0].first(), inputs[inputs.len() - 1].last()), None)
+        let record = writer.finish((inputs[0].first(), inputs[inputs.len() - 1].last()), None)?;
+        for (input, Liveness { kept, .. }) in inputs.iter().zip(liveness) {
+            Repair { catalog }.keep_aside_if_given_up(input, kept)?;
+        }
+        Ok(record)
     }
 
     fn delete_tombstones(&self, ids: &[ValueId]) -> Result<(), StoreError> {

@@ -39,6 +39,15 @@ const REVISIONS_MAX: usize = 16;
 const RETRY_PAUSE_MIN: Duration = Duration::from_secs(1);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(30);
 
+/// The slots of a damaged file, as the peers or the rows have completed them.
+pub(super) struct Relisted {
+    /// The list lacks the blobs that entries up to this one have replaced.
+    pub index: Index,
+    pub slots: Vec<Slot>,
+    /// Whether the disk did not give some of the file, which may therefore still have every value.
+    pub has_unreadable_part: bool,
+}
+
 /// The known damage to a state's values.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct DamageReport {
@@ -104,9 +113,8 @@ pub(super) struct Damage {
     state: Mutex<State>,
     /// Is held by the one reader that may be asking the peers for a value that is missing already.
     retrying: Mutex<()>,
-    /// The slots that peers have completed for damaged files, by number. Each list lacks the blobs that
-    /// entries up to its index have replaced.
-    pub relisted: Mutex<BTreeMap<u64, (Index, Vec<Slot>)>>,
+    /// By the numbers of their files.
+    pub relisted: Mutex<BTreeMap<u64, Relisted>>,
 }
 
 struct State {

@@ -7,7 +7,7 @@
 //! | Our copy | A peer has it | Every member lacks it | Some member is silent, cannot read it, or has collected it |
 //! |---|---|---|---|
 //! | Corrupt | Copies the peer's | Copies ours, which stays corrupt, and records the value as lost | Stops, and is tried again |
-//! | Without a slot | Copies the one that [two peers agree on](Claims) | Writes zeroes, and records the value as lost | Stops, and is tried again |
+//! | Without a slot | Copies the one that matches a peer's slot or our row, or else that [two peers agree on](Claims) | Writes zeroes, records the value as lost, and keeps the old file aside | Stops, and is tried again |
 //! | Absent | Copies the peer's | Stops, and records the value as lost | Stops, and is tried again |
 //! | Unreadable | Copies the peer's | Stops, and is tried again | Stops, and is tried again |
 //!
@@ -23,11 +23,11 @@ use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
 use super::catalog::{BlobCatalog, Location};
-use super::damage::Fate;
+use super::damage::{Fate, Relisted};
 use super::file::{BlobFile, BlobRead};
 use super::peers::{Answered, Holding, SlotList, ValueReply, ValueRequest, Waiter, fitting};
 use super::salvage::{OwnCopy, Salvage, SalvagedSlots, SlotTable};
-use super::slot::{NO_CHECK, Slot, id_after};
+use super::slot::{Slot, id_after};
 use super::tombstones::BlobTombstones;
 use crate::error::StoreError;
 
@@ -41,6 +41,8 @@ struct Wanted {
     is_slot_sound: bool,
     /// Whether the disk did not give all slots.
     may_have_slot: bool,
+    /// Whether `slot` is from a peer's list or from our rows, and so does not say where our copy is.
+    is_relisted: bool,
 }
 
 impl Wanted {
@@ -52,6 +54,7 @@ impl Wanted {
             slot,
             is_slot_sound: table.is_sound,
             may_have_slot: table.has_unreadable_part,
+            is_relisted: false,
         }
     }
 
@@ -86,15 +89,15 @@ impl Wanted {
 
     /// Whether enough members have answered to call it lost.
     ///
-    /// If no member could list it, a replaced disk is not awaited. Its successor can get no list until our file
+    /// If we have lost its slot, a replaced disk is not awaited. Its successor may get no list until our file
     /// is rewritten, and the replaced disk stays a member until then. Should that disk return, it keeps its copy
     /// and supplies it.
     fn has_heard_all(&self, answered: Answered) -> bool {
         answered == Answered::ByAll
-            || (answered == Answered::ByAllButReplaced && self.is_unlisted())
+            || (answered == Answered::ByAllButReplaced && (self.is_relisted || self.is_unlisted()))
     }
 
-    /// Whether no member could list it, so that it has no check.
+    /// Whether no member could list it, and its row has no hash either.
     fn is_unlisted(&self) -> bool {
         self.slot.is_some_and(|slot| !slot.has_check())
     }
@@ -201,7 +204,9 @@ impl Repair<'_> {
                 OwnCopy::Unreadable => missing(Fate::Pending, None),
                 _ if it.may_have_slot => missing(Fate::Pending, None),
                 OwnCopy::Corrupt(bytes) => missing(Fate::Lost, Some(bytes)),
-                OwnCopy::Absent if it.sound_slot().is_some() => missing(Fate::Lost, None),
+                OwnCopy::Absent if it.sound_slot().is_some() && !it.is_relisted => {
+                    missing(Fate::Lost, None)
+                }
                 // Without its slot, nothing shows which bytes are its own.
                 OwnCopy::Absent => missing(Fate::Lost, Some(vec![0; it.len as usize].into())),
             });
@@ -292,7 +297,8 @@ impl Repair<'_> {
                     wanted.push(value);
                 }
             }
-            if self.get_for_rewrite(&salvage, &wanted)?.is_none() {
+            // A rewrite lists unsound slots again, and may then get further.
+            if self.get_for_rewrite(&salvage, &wanted)?.is_none() && table.is_sound {
                 stuck.push(file.record().number);
             }
         }
@@ -301,17 +307,24 @@ impl Repair<'_> {
 
     /// The bytes that a rewrite copies for these `slots`, after an ordinary read of them has failed.
     pub fn bytes_to_copy(&self, file: &BlobFile, slots: &[Slot]) -> Result<Vec<Bytes>, StoreError> {
+        let (relisted, number) = (&self.catalog.damage().relisted, file.record().number);
+        let is_unread = relisted.lock().get(&number).is_some_and(|it| it.has_unreadable_part);
         let wanted = |slot: &Slot| Wanted {
             id: slot.id,
             len: slot.len,
             slot: Some(*slot),
             is_slot_sound: true,
-            may_have_slot: false,
+            may_have_slot: is_unread && !file.reaches(slot),
+            is_relisted: !file.reaches(slot),
         };
         let wanted: Vec<_> = slots.iter().map(wanted).collect();
         let salvage = Salvage::open(self.catalog, file)?;
         let Some(values) = self.get_for_rewrite(&salvage, &wanted)? else {
             salvage.note_damaged();
+            if is_unread {
+                // The next try may be able to read more.
+                relisted.lock().remove(&number);
+            }
             return Err(unrepaired(file));
         };
         // A lost value is on record before any list names a sound file that holds it.
@@ -360,12 +373,13 @@ impl Repair<'_> {
                 }
                 Err(_) => return Err(unrepaired(file)),
             };
-            if !slots.iter().all(Slot::has_check) {
-                self.keep_aside(file)?;
-            }
-            place.insert((index, slots));
+            place.insert(Relisted {
+                index,
+                slots,
+                has_unreadable_part: salvaged.has_unreadable_part,
+            });
         }
-        let (index, slots) = &relisted[&number];
+        let Relisted { index, slots, .. } = &relisted[&number];
         if *index > snapshot {
             tombstones.request_snapshot();
             return Err(unrepaired(file));
@@ -382,7 +396,7 @@ impl Repair<'_> {
         Ok(slots.clone())
     }
 
-    /// No member can list some blobs, so our own rows do, without their checks. Returns the index of those
+    /// No member can list some blobs, so our own rows do. Returns the index of those
     /// rows too. Otherwise one slot that is damaged everywhere would stop all transfers and backups for good.
     fn complete_from_rows(
         &self,
@@ -394,20 +408,28 @@ impl Repair<'_> {
         // This is read afterwards, so that the rows are no later.
         let index = self.catalog.buffered_through();
         let mut list = |ids: &RangeInclusive<ValueId>| {
-            let blobs = referenced.iter().filter(|(id, _)| ids.contains(id));
-            let slots = blobs.map(|&(id, len)| (id, len, NO_CHECK)).collect();
+            let slots = referenced.iter().filter(|(id, ..)| ids.contains(id)).copied().collect();
             Ok(SlotList { through: *ids.end(), slots })
         };
         Ok((index, fill_gaps(file, salvaged, &mut list).map_err(|_| unrepaired(file))?))
     }
 
-    /// The bytes of a blob that is listed without its check may well be intact, although nothing shows it.
-    fn keep_aside(&self, file: &BlobFile) -> Result<(), StoreError> {
+    /// Keeps links to `file` if its rewrite has given up a value whose slot it had lost. Those bytes may well be
+    /// intact, although nothing shows where they are.
+    pub fn keep_aside_if_given_up(
+        &self,
+        file: &BlobFile,
+        copied: &[Slot],
+    ) -> Result<(), StoreError> {
+        let is_given_up =
+            |slot: &Slot| !file.reaches(slot) && self.catalog.damage().fate(slot.id).is_some();
+        if !copied.iter().any(is_given_up) {
+            return Ok(());
+        }
         let directory = &self.catalog.context().directory;
         let aside = directory.link_files_aside(&[file.values_path(), file.slots_path()])?;
         tracing::error!(
-            "no member can list some slots of a blob file, so its values are sought without them; the file \
-             is kept in {}",
+            "a blob file has lost the slots of values that no member could supply; the file is kept in {}",
             aside.display()
         );
         Ok(())

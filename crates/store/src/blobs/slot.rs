@@ -25,8 +25,8 @@ use crate::checksum::crc32c;
 pub(super) const SLOT_BYTES: usize = 28;
 /// The size of a slot in version 2 of the state.
 pub(super) const OLD_SLOT_BYTES: usize = 24;
-/// The check of a blob whose slot no member had. No value matches it.
-pub(super) const NO_CHECK: u64 = u64::MAX;
+/// The check of a blob whose slot no member had, and whose row has no hash. No value matches it.
+pub(crate) const NO_CHECK: u64 = u64::MAX;
 /// A read costs about as much as this many bytes more, so a shorter gap is read through.
 pub(super) const GAP_BYTES_MAX: u64 = 16 << 10;
 /// The most that one read of several blobs may span.

@@ -13,8 +13,11 @@ pub(crate) trait BlobTombstones {
     /// replaced it.
     fn scan(&self, first: Index, last: Index) -> Result<Vec<(ValueId, Index)>, StoreError>;
 
-    /// The id and the length of each blob among `ids` that the newest rows refer to. It reads all rows.
-    fn referenced(&self, ids: &RangeInclusive<ValueId>) -> Result<Vec<(ValueId, u32)>, StoreError>;
+    /// The id, the length and the check of each blob among `ids` that the newest rows refer to. It reads all rows.
+    fn referenced(
+        &self,
+        ids: &RangeInclusive<ValueId>,
+    ) -> Result<Vec<(ValueId, u32, u64)>, StoreError>;
 
     /// Deletes tombstones. This need not be durable: a tombstone without its blob does no harm.
     fn delete(&self, ids: &[ValueId]) -> Result<(), StoreError>;

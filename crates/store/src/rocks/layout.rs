@@ -1,7 +1,7 @@
 //! The keys and values that the state stores in RocksDB. Numbers are LEB128.
 //!
 //! ```text
-//! 'k' key            create_revision mod_revision ordinal version value_len [value]   a row
+//! 'k' key            create_revision mod_revision ordinal version value_len (value | hash)   a row
 //! 'd' index ordinal  index               a blob tombstone
 //! 'p'                term index hash     the progress, written with every batch
 //! 'm'                index payload       the latest membership entry
@@ -11,7 +11,10 @@
 //! ```
 //!
 //! A row contains its value only if that is short. A longer value is a *blob*, and is kept in a
-//! [blob file](crate::blobs). A *blob tombstone* says that a blob is garbage, and which entry
+//! [blob file](crate::blobs). Its row has the same hash as its slot, in 8 bytes, so that a copy can be recognised
+//! although every member has lost that slot. Rows from before version 4 of the state have none.
+//!
+//! A *blob tombstone* says that a blob is garbage, and which entry
 //! replaced it. Its key is big-endian, so that the tombstones of one blob file are one range of keys.
 
 use bytes::Bytes;
@@ -20,7 +23,7 @@ use rust_rocksdb::WriteBatch;
 use tidemark_kv::{Effect, Membership, Meta, Progress, Row, ValueId};
 use tidemark_log::{Index, Position, Term};
 
-use crate::blobs::is_blob;
+use crate::blobs::{NO_CHECK, Slot, is_blob};
 use crate::varint::numbers;
 
 pub(crate) const ROW: u8 = b'k';
@@ -54,7 +57,15 @@ pub(crate) fn prefixed(prefix: u8, key: &[u8]) -> Vec<u8> {
     [&[prefix], key].concat()
 }
 
-pub(crate) fn decode_row<'a>(key: &'a [u8], mut bytes: &'a [u8]) -> Option<Row<'a>> {
+pub(crate) fn decode_row<'a>(key: &'a [u8], bytes: &'a [u8]) -> Option<Row<'a>> {
+    decode_row_and_check(key, bytes).map(|(row, _)| row)
+}
+
+/// Also returns the hash of the row's blob, or else [`NO_CHECK`].
+pub(crate) fn decode_row_and_check<'a>(
+    key: &'a [u8],
+    mut bytes: &'a [u8],
+) -> Option<(Row<'a>, u64)> {
     let [create_revision, mod_revision, ordinal, version, value_len] = numbers(&mut bytes)?;
     let meta = Meta {
         create_revision: create_revision.cast_signed(),
@@ -65,7 +76,12 @@ pub(crate) fn decode_row<'a>(key: &'a [u8], mut bytes: &'a [u8]) -> Option<Row<'
         renumbered_by: 0,
     };
     let value = (!is_blob(meta.value_len)).then_some(bytes);
-    (bytes.len() == value.map_or(0, |_| meta.value_len)).then_some(Row { key, meta, value })
+    let check = match value {
+        Some(value) => (value.len() == meta.value_len).then_some(NO_CHECK)?,
+        None if bytes.is_empty() => NO_CHECK,
+        None => u64::from_le_bytes(bytes.try_into().ok()?),
+    };
+    Some((Row { key, meta, value }, check))
 }
 
 /// A row's value, as [`decode_row`] takes it.
@@ -162,8 +178,12 @@ impl Batch {
     fn fill_row(&mut self, index: Index, meta: Meta, value: &[u8]) {
         let (created, version) = (meta.create_revision, meta.version);
         let (created, version) = (created.cast_unsigned(), version.cast_unsigned());
-        let inline = if is_blob(value.len()) { &[] } else { value };
-        self.fill(&[created, index.0, meta.ordinal.into(), version, value.len() as u64], inline);
+        let numbers = [created, index.0, meta.ordinal.into(), version, value.len() as u64];
+        if is_blob(value.len()) {
+            self.fill(&numbers, &Slot::new(meta.value_id(), 0, value).check().to_le_bytes());
+        } else {
+            self.fill(&numbers, value);
+        }
     }
 
     /// Adds a record of another database as it is.

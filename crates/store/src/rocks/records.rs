@@ -5,7 +5,7 @@ use std::path::Path;
 use rust_rocksdb::{DB, IteratorMode, ReadOptions};
 use tidemark_kv::{Row, ValueId};
 
-use super::layout::{BLOB_TOMBSTONE, ROW, decode_blob_tombstone, decode_row};
+use super::layout::{BLOB_TOMBSTONE, ROW, decode_blob_tombstone, decode_row_and_check};
 use crate::blobs::{Reference, Rows, Stream};
 use crate::error::{At, StoreError};
 
@@ -26,8 +26,13 @@ pub(crate) trait Records {
     }
 
     /// Decodes a record that has the prefix [`ROW`].
-    fn row<'a>(&self, (key, bytes): &'a Record) -> Result<Row<'a>, StoreError> {
-        decode_row(&key[1..], bytes).ok_or_else(|| corrupt(self.path()))
+    fn row<'a>(&self, record: &'a Record) -> Result<Row<'a>, StoreError> {
+        self.row_and_check(record).map(|(row, _)| row)
+    }
+
+    /// Also returns the check of the row's blob.
+    fn row_and_check<'a>(&self, (key, bytes): &'a Record) -> Result<(Row<'a>, u64), StoreError> {
+        decode_row_and_check(&key[1..], bytes).ok_or_else(|| corrupt(self.path()))
     }
 }
 

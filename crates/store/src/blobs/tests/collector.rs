@@ -50,7 +50,10 @@ impl<F: FnMut(Step)> BlobTombstones for Interrupted<'_, F> {
         found
     }
 
-    fn referenced(&self, ids: &RangeInclusive<ValueId>) -> Result<Vec<(ValueId, u32)>, StoreError> {
+    fn referenced(
+        &self,
+        ids: &RangeInclusive<ValueId>,
+    ) -> Result<Vec<(ValueId, u32, u64)>, StoreError> {
         self.tombstones.referenced(ids)
     }
 

@@ -54,8 +54,13 @@ impl BlobTombstones for MemoryTombstones {
         Ok(all.filter(|(id, _)| (first..=last).contains(&id.index)).collect())
     }
 
-    fn referenced(&self, ids: &RangeInclusive<ValueId>) -> Result<Vec<(ValueId, u32)>, StoreError> {
-        Ok(self.live.borrow().range(ids.clone()).map(|(id, len)| (*id, *len)).collect())
+    fn referenced(
+        &self,
+        ids: &RangeInclusive<ValueId>,
+    ) -> Result<Vec<(ValueId, u32, u64)>, StoreError> {
+        // These are like rows that an earlier build wrote.
+        let blob = |(id, len): (&ValueId, &u32)| (*id, *len, super::NO_CHECK);
+        Ok(self.live.borrow().range(ids.clone()).map(blob).collect())
     }
 
     fn delete(&self, ids: &[ValueId]) -> Result<(), StoreError> {

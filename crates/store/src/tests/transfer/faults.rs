@@ -1,11 +1,14 @@
 //! Transfers that meet one fault each. Node 0 receives.
 
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicUsize;
 
 use parking_lot::Condvar;
 use tidemark_kv::Progress;
 
 use super::*;
+use crate::rocks::Records;
+use crate::rocks::layout::{Batch, ROW};
 use crate::tests::make_unreachable;
 use crate::{FileInfo, Listing, REQUESTS_MAX};
 
@@ -243,6 +246,29 @@ fn a_value_that_every_node_has_lost_fails_alone_and_stays_on_record() {
 }
 
 #[test]
+fn a_transfer_goes_on_without_more_than_4096_lost_values() {
+    let cluster = Cluster::new(1);
+    for number in 0..5000 {
+        cluster.ledger.lock().run(&put(key(number), vec![1; 200])).unwrap();
+    }
+    for node in 1..NODES {
+        cluster.settle(node).unwrap();
+    }
+    for values in cluster.nodes.iter().flat_map(|node| node.files("/db-", ".values")) {
+        let file = fs::File::options().write(true).open(values).unwrap();
+        file.write_all_at(&vec![0; file.metadata().unwrap().len() as usize], 0).unwrap();
+    }
+    eventually("the rewrite", || {
+        cluster.nodes[1].scrub();
+        cluster.nodes[1].store().collect_garbage_now().unwrap();
+        cluster.nodes[1].store().damage().damaged_files == 0
+    });
+    let store = cluster.nodes[0].store();
+    assert_eq!(store.install(cluster.fetch(0, &cluster.wire(&[1])).unwrap()), Ok(true));
+    assert_eq!(store.damage().lost_values, 5000);
+}
+
+#[test]
 fn a_slot_that_every_node_has_lost_holds_up_no_transfer() {
     let cluster = Cluster::with_keys(20, 1..NODES);
     for node in &cluster.nodes[1..] {
@@ -264,10 +290,36 @@ fn a_slot_that_every_other_member_has_lost_holds_up_no_new_disk() {
     cluster.fetch(0, &cluster.wire(&[1, 2, 3])).unwrap();
 }
 
+/// What the rows of the first keys have of their values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Rows {
+    WithHashes,
+    /// They are as version 3 of the state wrote them.
+    WithoutHashes,
+}
+
+const ALL_ROWS: [Rows; 2] = [Rows::WithHashes, Rows::WithoutHashes];
+
+/// The `nodes` have keys up to 20.
+fn with_rows(rows: Rows, nodes: Range<usize>) -> Cluster {
+    let cluster = Cluster::with_keys(20, nodes.clone());
+    for node in cluster.nodes[nodes].iter().filter(|_| rows == Rows::WithoutHashes) {
+        let (view, mut batch) = (node.store().view(), Batch::default());
+        let rocks = &view.database().rocks;
+        for (key, row) in rocks.db().with_prefix(ROW).map(Result::unwrap) {
+            batch.record(&key, &row[..row.len() - 8]);
+        }
+        batch.progress(view.progress());
+        rocks.write(&batch, view.progress().position.index).unwrap();
+        node.store().snapshot_and_wait().unwrap();
+    }
+    cluster
+}
+
 /// Node 0 has keys up to 20. While it seems to have a new disk, the others lose the slot of key 7, and give
 /// that value up. They then go on, and ask nobody for it.
-fn lose_a_slot_beside_an_unmounted_volume() -> Cluster {
-    let cluster = Cluster::with_keys(20, 0..NODES);
+fn lose_a_slot_beside_an_unmounted_volume(rows: Rows) -> Cluster {
+    let cluster = with_rows(rows, 0..NODES);
     cluster.nodes[0].is_replaced.store(true, SeqCst);
     for node in &cluster.nodes[1..] {
         flip(&node.files("/db-", ".slots")[0], 7 * 28 + 20);
@@ -293,8 +345,8 @@ fn cut_short(values: &std::path::Path) {
 
 #[test]
 fn a_volume_that_returns_keeps_and_supplies_a_value_whose_slot_the_others_have_lost() {
-    for is_fetched_again in [false, true] {
-        let cluster = lose_a_slot_beside_an_unmounted_volume();
+    for (rows, is_fetched_again) in ALL_ROWS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let cluster = lose_a_slot_beside_an_unmounted_volume(rows);
         if is_fetched_again {
             cut_short(&cluster.nodes[0].files("/db-", ".values")[0]);
         }
@@ -312,8 +364,8 @@ fn a_volume_that_returns_keeps_and_supplies_a_value_whose_slot_the_others_have_l
 }
 
 /// The same, and node 0's state then goes to `damaged/`, with a blob file that is too short to be linked.
-fn last_copy_in_a_damaged_state(slots: u64) -> Cluster {
-    let cluster = lose_a_slot_beside_an_unmounted_volume();
+fn last_copy_in_a_damaged_state(rows: Rows, slots: u64) -> Cluster {
+    let cluster = lose_a_slot_beside_an_unmounted_volume(rows);
     cluster.stop(0);
     cluster.nodes[0].files("/db-", ".sst").iter().for_each(|it| fs::remove_file(it).unwrap());
     cut_short(&cluster.nodes[0].files("/db-", ".values")[0]);
@@ -326,7 +378,7 @@ fn last_copy_in_a_damaged_state(slots: u64) -> Cluster {
 #[test]
 fn a_last_copy_whose_slot_the_others_have_lost_is_used_if_a_later_slot_of_its_file_agrees() {
     for slots in [20, 9] {
-        let cluster = last_copy_in_a_damaged_state(slots);
+        let cluster = last_copy_in_a_damaged_state(Rows::WithoutHashes, slots);
         cluster.install(0, &cluster.wire(&[1]));
     }
 }
@@ -334,17 +386,19 @@ fn a_last_copy_whose_slot_the_others_have_lost_is_used_if_a_later_slot_of_its_fi
 /// No later slot of that file shows that it is of the others' history.
 #[test]
 fn a_last_copy_outside_a_state_is_used_although_the_others_have_lost_its_slot() {
-    let cluster = last_copy_in_a_damaged_state(8);
-    cluster.install(0, &cluster.wire(&[1]));
+    for rows in ALL_ROWS {
+        let cluster = last_copy_in_a_damaged_state(rows, 8);
+        cluster.install(0, &cluster.wire(&[1]));
+    }
 }
 
 /// Node 0 has set its state aside, so that may be of another history. The others find their damage while it is
 /// away, or while it answers.
-fn install_beside_a_last_copy_that_nothing_can_vouch_for(is_away: bool) -> Cluster {
+fn install_beside_a_last_copy_that_was_set_aside(rows: Rows, is_away: bool) -> Cluster {
     let cluster = if is_away {
-        lose_a_slot_beside_an_unmounted_volume()
+        lose_a_slot_beside_an_unmounted_volume(rows)
     } else {
-        Cluster::with_keys(20, 0..NODES)
+        with_rows(rows, 0..NODES)
     };
     cluster.stop(0);
     Store::set_aside_unopened(cluster.nodes[0].dir.path()).unwrap();
@@ -360,19 +414,74 @@ fn install_beside_a_last_copy_that_nothing_can_vouch_for(is_away: bool) -> Clust
 #[test]
 fn a_last_copy_that_nothing_can_vouch_for_is_saved_for_the_operator_and_holds_up_no_transfer() {
     for is_away in [true, false] {
-        let cluster = install_beside_a_last_copy_that_nothing_can_vouch_for(is_away);
+        let cluster = install_beside_a_last_copy_that_was_set_aside(Rows::WithoutHashes, is_away);
         let saved = cluster.nodes[0].files("/aside", "value-8-0");
         assert!(fs::read(&saved[0]).unwrap() == cluster.value_of(7), "{is_away}");
         assert_eq!(cluster.unreadable(0).len(), 1);
     }
 }
 
+#[test]
+fn a_last_copy_that_was_set_aside_is_served_although_the_others_have_lost_its_slot() {
+    for is_away in [true, false] {
+        let cluster = install_beside_a_last_copy_that_was_set_aside(Rows::WithHashes, is_away);
+        assert_eq!(cluster.unreadable(0), [], "it is not served");
+    }
+}
+
 /// A known issue: only a hash could tell that copy from one of another history.
 #[test]
 #[should_panic(expected = "it is not served")]
-fn a_last_copy_that_was_set_aside_is_served_although_the_others_have_lost_its_slot() {
-    let cluster = install_beside_a_last_copy_that_nothing_can_vouch_for(true);
+fn a_last_copy_that_was_set_aside_is_served_although_neither_slot_nor_row_has_its_hash() {
+    let cluster = install_beside_a_last_copy_that_was_set_aside(Rows::WithoutHashes, true);
     assert_eq!(cluster.unreadable(0), [], "it is not served");
+}
+
+/// Node 0 has set aside a state with other values of the same ids and lengths.
+#[test]
+fn a_copy_from_another_history_is_not_served_for_a_value_whose_slot_is_lost() {
+    let (cluster, other) = (Cluster::with_keys(20, 1..NODES), Cluster::new(2));
+    other.put(0..20, 0..1);
+    for it in [&cluster, &other] {
+        it.stop(0);
+        Store::set_aside_unopened(it.nodes[0].dir.path()).unwrap();
+    }
+    let [ours, theirs] = [&cluster, &other].map(|it| it.nodes[0].dir.path().join("aside"));
+    let _ = fs::remove_dir_all(&ours);
+    fs::rename(theirs, ours).unwrap();
+    cluster.start(0);
+    for node in &cluster.nodes[1..] {
+        flip(&node.files("/db-", ".slots")[0], 7 * 28 + 20);
+    }
+    let staged = cluster.fetch(0, &cluster.wire(&[1])).unwrap();
+    assert_eq!(cluster.nodes[0].store().install(staged), Ok(true));
+    assert_eq!([0, 1].map(|node| cluster.unreadable(node).len()), [1, 1]);
+}
+
+/// The read puts the value on record as missing, before any repair has looked at its file.
+#[test]
+fn a_read_of_a_value_whose_slot_is_lost_keeps_no_new_disk_waiting() {
+    for rows in ALL_ROWS {
+        let cluster = with_rows(rows, 1..NODES);
+        cluster.nodes[0].is_replaced.store(true, SeqCst);
+        for node in &cluster.nodes[1..] {
+            flip(&node.files("/db-", ".slots")[0], 7 * 28 + 20);
+        }
+        for node in &cluster.nodes[1..] {
+            get(&node.store().view(), &key(7).into()).unwrap_err();
+        }
+        cluster.fetch(0, &cluster.wire(&[1, 2, 3])).unwrap();
+    }
+}
+
+/// Node 1 can list that value only with the others' help, and no member can supply it.
+#[test]
+fn a_donor_that_has_lost_the_slot_of_a_value_that_the_others_have_lost_gives_its_state() {
+    let cluster = Cluster::with_keys(20, 1..NODES);
+    cluster.nodes[2..].iter().for_each(|node| node.corrupt(&cluster.value_of(7)));
+    flip(&cluster.nodes[1].files("/db-", ".slots")[0], 7 * 28 + 20);
+    cluster.fetch(0, &cluster.wire(&[1])).unwrap();
+    assert_eq!(cluster.nodes[1].files("/aside", ".values").len(), 1, "its bytes are not kept");
 }
 
 #[test]
