@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::ops::ControlFlow;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -413,11 +413,38 @@ async fn a_bad_entry_costs_a_missing_span_none_of_the_logs_other_writes() {
     flip_a_bit(&tables[0], 20);
     let preview = make_seed(&new.nodes[0]).await;
     let unserved = unserved(&mut new, &old, &preview).await;
-    // The log gives up the rest of that entry's segment.
-    assert!(
-        unserved.len() < 9 && unserved.iter().all(|key| **key >= *"key/000007"),
-        "{unserved:?}"
-    );
+    assert_eq!(unserved, ["key/000010"]);
+}
+
+/// Only the log has these writes, and the first of them are in a sealed segment.
+#[tokio::test]
+async fn a_flipped_bit_in_a_sealed_segment_costs_a_recovery_no_write() {
+    let old = killed_survivor(256 << 10).await;
+    let mut new = with_copy_of(&old).await;
+    let dir = &new.nodes[0].data_dir;
+    fs::remove_dir_all(dir.join("state")).unwrap();
+    for (file, offset) in files_with(dir, &old.acknowledged["key/000005"].1[..32]) {
+        flip_a_bit(&file, offset);
+    }
+    let preview = make_seed(&new.nodes[0]).await;
+    assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0], "{preview}");
+}
+
+#[tokio::test]
+async fn a_recovery_does_not_take_heavier_damage_for_one_flipped_bit() {
+    // The checksum cannot see its own polynomial, so it sees only the last of these bits.
+    const DAMAGE: [u8; 6] = [0xf1, 0x76, 0xec, 0x05, 0x01, 0x01];
+    let old = killed_survivor(100).await;
+    let mut new = with_copy_of(&old).await;
+    let log = new.nodes[0].data_dir.join("log");
+    for (file, offset) in files_with(&log, &old.acknowledged["key/000030"].1[..32]) {
+        let file = fs::File::options().write(true).open(file).unwrap();
+        let value = old.acknowledged["key/000030"].1.iter();
+        let damaged: Vec<u8> = value.zip(DAMAGE).map(|(byte, bits)| byte ^ bits).collect();
+        file.write_all_at(&damaged, offset).unwrap();
+    }
+    let preview = make_seed(&new.nodes[0]).await;
+    assert_eq!(unserved(&mut new, &old, &preview).await.len(), 10, "{preview}");
 }
 
 #[tokio::test]

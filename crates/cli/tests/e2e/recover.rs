@@ -206,7 +206,9 @@ async fn corruption_in_the_log_is_lost_only_by_an_operator_who_has_been_shown_it
     let sound = number_after(&tidemark(&recover).await.unwrap(), "every write after revision ");
     assert!(sound >= cluster.acknowledged["key/000019"].0);
     let (corrupted, value) = cluster.acknowledged.split_off("key/000005").pop_first().unwrap().1;
+    // One flipped bit would be corrected.
     corrupt(&dir.join("log"), &value);
+    corrupt(&dir.join("log"), &value[32..]);
 
     let log = contents(&dir.join("log"));
     for consent in [String::new(), format!("--after {sound}")] {

@@ -126,7 +126,7 @@ impl Recovery {
     /// with the size of each piece.
     pub fn preview(mut self, mut on_bytes: impl FnMut(usize)) -> Result<Preview, NodeError> {
         let salvage = self.salvage_tail()?;
-        let log_dir = &self.log.0.dir;
+        let log_dir = &self.log.0.dir.clone();
         let has_log = self.found.as_ref().map_or(log_dir.try_exists()?, |found| !found.fresh);
         let log = has_log.then(|| Log::inspect(Arc::new(RealDisk), log_dir)).transpose()?;
         let terms =
@@ -135,13 +135,17 @@ impl Recovery {
         let reader = log.as_ref().map(|log| log.reader.bulk());
         let readable = reader.as_ref().map(|reader| ReadableLog { terms: &terms, reader });
 
-        let identity = &mut self.identity;
-        let own = identity.membership.cluster.map(|cluster| cluster.cluster_id);
+        let own = self.identity.membership.cluster.map(|cluster| cluster.cluster_id);
         let clusters: Vec<_> =
-            own.into_iter().chain(identity.seed.as_ref().map(|it| it.cluster_id)).collect();
+            own.into_iter().chain(self.identity.seed.as_ref().map(|it| it.cluster_id)).collect();
         let (state_dir, emptied) = (self.data_dir.join("state"), emptied_in(log_dir));
         let (emptied, unread) = emptied.map_or_else(|why| (Vec::new(), Some(why)), |it| (it, None));
         let mut remains = Remains::find(&state_dir, readable, &emptied, &clusters, &mut on_bytes)?;
+        let salvage = match salvage {
+            // If that scan fails, the preview still names the bad entry as the start of the loss.
+            None if remains.log_damage.is_some() => self.salvage()?.and_then(Result::ok),
+            of_tail => of_tail,
+        };
         if let Some(salvage) = &salvage {
             remains.go_on_with_salvage(salvage, &mut on_bytes)?;
         }
@@ -164,6 +168,7 @@ impl Recovery {
                 }
             }
         }
+        let identity = &mut self.identity;
         remains.note_seed(Some(&identity.membership));
         let state = remains.state.as_ref();
         // A disk that has lost its log belongs to the cluster that its state came from.
@@ -203,11 +208,19 @@ impl Recovery {
     /// it at that record, even if the state has applied that entry, and leaves the rest to the peers.
     fn salvage_tail(&mut self) -> Result<Option<Salvage>, NodeError> {
         let was_cut = self.log.0.dir.join("cut-off").try_exists()?;
-        // A salvage takes the log's lock for itself.
-        if self.found.take_if(|found| !found.fresh && (was_cut || is_cut(found))).is_none() {
+        if !was_cut && !self.found.as_ref().is_some_and(is_cut) {
             return Ok(None);
         }
-        let salvage = Salvage::scan(Arc::new(RealDisk), &self.log.0.dir)?;
+        Ok(self.salvage()?.transpose()?)
+    }
+
+    /// Scans the whole log, if there is one with an identity, and corrects single flipped bits.
+    fn salvage(&mut self) -> Result<Option<Result<Salvage, tidemark_log::Error>>, NodeError> {
+        // A salvage takes the log's lock for itself.
+        if self.found.take_if(|found| !found.fresh).is_none() {
+            return Ok(None);
+        }
+        let salvage = Salvage::scan(Arc::new(RealDisk), &self.log.0.dir);
         self.found = Some(self.log.examine()?);
         Ok(Some(salvage))
     }

@@ -7,7 +7,7 @@
 //! | An empty one | If the log still begins at the first entry, and gets as far with less loss |
 //!
 //! The log is used as far as it continues that state without a gap or an unreadable entry. Then a *sequel*
-//! may go on from there: the entries behind a bad record in the log's tail, those of a log that the node
+//! may go on from there: what a salvage finds at and behind a bad record, the entries of a log that the node
 //! emptied to follow a leader, or those of a log that was set aside because it had lost its identity.
 
 use std::collections::BTreeSet;
@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tempfile::TempDir;
-use tidemark_kv::{Effects, kind};
+use tidemark_kv::{Effects, kind, link};
 use tidemark_log::{
     Config, Index, Inspection, Log, Mode, Position, Reader, RealDisk, Salvage, Term, Terms,
 };
@@ -235,7 +235,12 @@ impl Remains {
             Err(tidemark_log::Error::TermFell { .. }) => return Ok(()),
             written => written?,
         };
-        let log = Log::inspect(Arc::new(RealDisk), &dir)?;
+        let mut log = Log::inspect(Arc::new(RealDisk), &dir)?;
+        for &index in salvage.corrected() {
+            if index > kept.index && is_miscorrected(&log, index)? {
+                log.terms.truncate_suffix(index);
+            }
+        }
         if is_base || has(kept.index) || log.terms.term(kept.index + 1) == Some(kept.term) {
             self.go_on_with(&log, Some(copy), on_bytes)?;
         }
@@ -311,6 +316,19 @@ impl Remains {
     pub fn missing_spans(&self) -> Vec<KeySpan> {
         self.state.as_ref().map(ReadableState::missing_spans).unwrap_or_default()
     }
+}
+
+/// Whether the next entry links to another one than the salvage has made of the bad record at `index`.
+///
+/// A sector of a 256 KiB entry turns to noise. Once in 2,000 times its checksum is then that of one flipped
+/// bit. If that correction were believed, the noise would be served as a part of the value.
+fn is_miscorrected(log: &Inspection, index: Index) -> Result<bool, tidemark_log::Error> {
+    if index >= log.terms.last().index {
+        return Ok(false);
+    }
+    let entries = log.reader.entries(index, index + 1, usize::MAX)?;
+    let [corrected, next] = &entries[..] else { return Ok(true) };
+    Ok(link::split(&next.payload).0.is_some_and(|link| link != link::hash_of(corrected)))
 }
 
 /// The last membership that a state has applied, if that can be read.
