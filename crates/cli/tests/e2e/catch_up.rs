@@ -3,6 +3,7 @@
 use std::fs;
 
 use rustix::process::Signal;
+use tidemark_core::status::Status;
 
 use crate::cluster::Cluster;
 use crate::last_copy::files_with;
@@ -145,5 +146,25 @@ async fn a_cluster_heals_a_different_bad_entry_in_the_same_segment_of_each_log()
     cluster.nodes.iter_mut().for_each(Node::kill);
     (0..3).for_each(|node| flip_in_log(&cluster, node, 5 + 5 * node));
     cluster.start_all().await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+/// An open bug. Opening a log cuts its last segment at the first bad record, so every node is in doubt.
+#[tokio::test]
+#[should_panic(expected = "they wait for an operator")]
+async fn a_cluster_heals_a_different_bad_entry_in_the_last_segment_of_each_log() {
+    let mut cluster = Cluster::start(3, LONG_LOG).await;
+    cluster.write(20, 1000).await;
+    cluster.assert_nothing_is_lost().await;
+    for node in &cluster.nodes {
+        let last = cluster.acknowledged["key/000019"].0.cast_unsigned();
+        node.await_status("the writes", |it| it.applied_index >= last).await;
+    }
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    (0..3).for_each(|node| flip_in_log(&cluster, node, 5 + 5 * node));
+    cluster.nodes.iter_mut().for_each(Node::start);
+    let gives_up = |it: &Status| it.waiting.as_ref().is_some_and(|it| it.contains("on no disk"));
+    let status = cluster.nodes[0].await_status("an outcome", |it| it.ready || gives_up(it)).await;
+    assert!(status.ready, "they wait for an operator");
     cluster.assert_nothing_is_lost().await;
 }
