@@ -361,15 +361,36 @@ impl Leadership {
     /// since the successor may need such entries too. So A steps down.
     pub fn is_blocked_by_own_log(&self, cx: &Context, fitness: &Fitness) -> bool {
         mutant!(LeadWithHungLog => return false);
-        let mut reads = self.followers.values().filter_map(|follower| follower.reading);
         let voice = |voter: &Member| {
             let cannot_vote = voter.disk == cx.disk() && cx.durability.is_stuck();
             if cannot_vote { Voice::Absent } else { quorum::expected_voice(cx, voter) }
         };
         fitness.uncommitted_ticks() >= STUCK_TICKS
-            && (cx.durability.stuck_ticks() >= STUCK_TICKS
-                || reads.any(|(_, began)| cx.now >= began + STUCK_TICKS))
+            && cx.durability.stuck_ticks().max(self.longest_read_ticks(cx)) >= STUCK_TICKS
             && quorum::is_quorum(cx.membership().voters().map(voice))
+    }
+
+    /// For how long the oldest read for a follower has been under way.
+    fn longest_read_ticks(&self, cx: &Context) -> u64 {
+        let reads = self.followers.values().filter_map(|follower| follower.reading);
+        reads.map(|(_, began)| cx.now - began).max().unwrap_or(0)
+    }
+
+    /// Hands over if a read for a follower has lasted `ticks_max`, and returns whether it did.
+    ///
+    /// C needs old entries, and A's read of them hangs. A and B go on committing, so nothing else
+    /// makes A give way, and C would never catch up although B has those entries too.
+    pub fn give_way_if_read_hangs(
+        &mut self,
+        cx: &mut Context,
+        fitness: &Fitness,
+        ticks_max: u64,
+    ) -> bool {
+        mutant!(LeadWithHungLog => return false);
+        let needs_no_read = |cx: &Context, voter: &Member| {
+            cx.raft.matched(voter.disk).is_some_and(|it| it + 1 >= cx.log().first_recent())
+        };
+        self.longest_read_ticks(cx) >= ticks_max && self.hand_over(cx, fitness, needs_no_read)
     }
 
     /// Hands over if another voter could do the work that this node cannot.

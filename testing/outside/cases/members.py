@@ -132,3 +132,24 @@ def renamed(rig, count, times):
 case("renamed-1-of-3", count=3, times=1)(renamed)
 case("renamed-2-of-3", count=3, times=2)(renamed)
 case("renamed-3-of-5", count=5, times=3)(renamed)
+
+
+@case("leader-read-hangs-3", count=3)
+@case("leader-read-hangs-5", count=5)
+def leader_read_hangs(rig, count):
+    """A follower misses 150 MB. Reads of one old segment hang on the leader (disarmed: they do not). The follower returns. It has a sound
+    disk, and so has another member with every entry. It must be a caught-up voter in 2 minutes (D16, D64)."""
+    nodes = rig.nodes(count, election_timeout=None, log_retain=None)
+    for n in nodes:
+        n.shimmed = True
+    leader, late, *rest = by_role(rig.boot(nodes))
+    late.stop(signal.SIGTERM)
+    churn(leader, 150)
+    if rig.armed:
+        leader.fault(f"hang:{sorted((leader.dir / 'log').glob('*.seg'))[2]}")
+    late.start()
+    with Bystanders([leader, late], pause=0.2) as load:
+        ok = until(late.serves, 125)
+    rig.tool("status", "--endpoints", endpoints(nodes))
+    require(ok, lambda: f"{late.says()}; {leader.says()}; writes {load.outcomes}; read at the follower: {late.etcd.get('x') or None}; term {term(nodes)}")
+    return "caught up"

@@ -28,7 +28,7 @@ use crate::fence::Fence;
 use crate::fetch::Fetch;
 use crate::fitness::Fitness;
 use crate::hashes::Sample;
-use crate::headway::Headway;
+use crate::headway::{Headway, STUCK_TICKS};
 use crate::log_writer::{LogWriter, NewEntries};
 use crate::outbox::Outbox;
 use crate::replication::{self, Leadership};
@@ -54,6 +54,9 @@ pub struct Replica {
     leadership: Option<Leadership>,
     /// The last term that this process has led.
     led_term: Option<Term>,
+    /// How long a read for a follower may last before this node hands over. It doubles each time, or
+    /// leaders whose reads are all that slow would take turns, and none would finish one.
+    read_ticks_max: u64,
     /// The last target that a leader has named for this process.
     target: Option<CatchUpTarget>,
     term_checks: FollowerChecks,
@@ -84,6 +87,7 @@ impl Replica {
             election,
             leadership: None,
             led_term: None,
+            read_ticks_max: STUCK_TICKS,
             target: None,
             term_checks: FollowerChecks::new(rollback.process()),
             exchange: StatusExchange::default(),
@@ -251,6 +255,10 @@ impl Replica {
         }
         if self.cx.raft.is_transferring_leadership() {
             return;
+        }
+        if leadership.give_way_if_read_hangs(&mut self.cx, &self.fitness, self.read_ticks_max) {
+            self.read_ticks_max *= 2;
+            return tracing::warn!("giving way: a read of this node's log hangs");
         }
         leadership.give_way_if_unfit(&mut self.cx, &self.state, &self.fitness);
         if (self.cx.now.is_multiple_of(STATUS_TICKS) || !self.cx.membership().is_established())

@@ -220,6 +220,19 @@ fn hang_beside_lag<const N: usize>(
 }
 
 #[test]
+fn a_follower_catches_up_although_the_leaders_reads_hang_while_the_others_commit() {
+    let scenario: Scenario = |world| {
+        hang_beside_lag::<3>(world, (1, 0), &[Io::LogRead])?;
+        world.catch_up()
+    };
+    for mode in [Strict, Relaxed] {
+        let plan = Plan { recent_bytes_max: 2 << 10, ..Plan::plain(mode, 3) };
+        heals(&plan, scenario);
+        breaks(Promise::Liveness, Mutant::LeadWithHungLog, &plan, scenario);
+    }
+}
+
+#[test]
 pub fn a_leader_whose_disk_hangs_gives_way_while_a_follower_needs_old_entries() {
     const DISK: &[Io] = &[Io::Log, Io::LogRead];
     let plan = |mode, voters| Plan { recent_bytes_max: 2 << 10, ..Plan::plain(mode, voters) };

@@ -1,0 +1,17 @@
+# A read that hung on the leader kept a sound follower out
+
+**Cases** `leader-read-hangs-3`, `leader-read-hangs-5`
+
+**Found by** a tester of the fixes.
+
+**How it showed** A follower had missed 150 MB, and the leader's reads of one old segment hung. After 125 s the follower had not caught up, although another
+member had every entry. Writes went on, and the leader said that it was ready.
+
+**Cause** A leader [looked at a hung read](a-leader-with-a-hung-disk-kept-its-seat.md) only while nothing committed.
+
+**Fix** Once a read for a follower has lasted 16 election timeouts, the leader says so, and hands over to a voter that needs no old entries. Each process doubles that wait
+whenever it hands over for this reason, so that reads which are merely slow on every member come to finish.
+
+**Test** `a_follower_catches_up_although_the_leaders_reads_hang_while_the_others_commit` in the simulator, with the mutant `LeadWithHungLog`. The doubling has no test.
+
+**Cost** A read that takes over 4.8 s by default causes a change of leader. A sole voter has nobody to hand over to, so its learner still waits for the read.
