@@ -202,6 +202,29 @@ async fn a_dark_site_that_gets_its_power_back_halts_and_sells_nothing_again() {
     cluster.assert_nothing_is_lost().await;
 }
 
+/// The new cluster stands for a rehearsal that was run on the machines of two members.
+#[tokio::test]
+async fn a_halt_is_lifted_by_the_operator_and_returns_while_the_successor_answers() {
+    let (mut rehearsal, mut halted) = go_on_without_a_site(Node::kill).await;
+    let resume = async |nodes: &mut [Node]| {
+        for node in nodes.iter_mut() {
+            node.stop().await;
+            node.recover("--resume").await.unwrap();
+        }
+        nodes.iter_mut().for_each(Node::start);
+    };
+    halted.iter_mut().for_each(Node::start);
+    assert_halt_before_selling(&halted).await;
+    resume(&mut halted).await;
+    assert_halt_before_selling(&halted).await;
+
+    rehearsal.nodes.iter_mut().for_each(Node::kill);
+    resume(&mut halted).await;
+    join_all(halted.iter().map(|node| node.await_status("its return", |it| it.ready))).await;
+    sell(&halted[0], "seat/0", "bob").await;
+    assert_none_set_its_data_aside(&halted);
+}
+
 /// Three nodes are not fenced, and go on selling while a new cluster is made from the fourth elsewhere.
 #[tokio::test]
 async fn an_old_cluster_that_is_still_running_halts_when_its_successor_takes_a_members_address() {

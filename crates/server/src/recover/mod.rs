@@ -545,9 +545,8 @@ mod tests {
 
     /// The preview of a disk with twenty entries that are not known to have committed, in a cluster whose
     /// only voter has the disk 1.
-    fn preview_of(disk: DiskId) -> Preview {
-        let dir = tempfile::tempdir().unwrap();
-        let (data_dir, runtime_dir) = (dir.path().join("data"), dir.path().join("run"));
+    fn preview_in(dir: &Path, disk: DiskId) -> Preview {
+        let (data_dir, runtime_dir) = (dir.join("data"), dir.join("run"));
         let mut identity = Identity::blank("n".into(), disk, true);
         identity.membership = Membership {
             cluster: Some(ClusterConfig {
@@ -567,8 +566,20 @@ mod tests {
         Recovery::open(&data_dir, &runtime_dir).unwrap().preview(|_| {}).unwrap()
     }
 
+    /// The directory may be a rehearsal's copy, and that file its original's.
+    #[test]
+    fn a_seed_leaves_the_runtime_file_of_its_former_log_alone() {
+        let dir = tempfile::tempdir().unwrap();
+        let preview = preview_in(dir.path(), DiskId(1));
+        let file = std::fs::read_dir(dir.path().join("run")).unwrap().next().unwrap().unwrap();
+        let before = std::fs::read(file.path()).unwrap();
+        preview.accept_loss(Consent { after: None, missing_spans: 0 }).unwrap();
+        assert_eq!(std::fs::read(file.path()).unwrap(), before);
+    }
+
     #[test]
     fn only_the_sole_voter_itself_keeps_the_revisions_of_its_last_writes() {
+        let preview_of = |disk| preview_in(tempfile::tempdir().unwrap().path(), disk);
         assert_eq!(preview_of(DiskId(1)).contested, None);
         assert_eq!(preview_of(DiskId(2)).contested, Some(Index(1)));
     }
