@@ -58,6 +58,16 @@ pub enum Failure {
 }
 
 impl Failure {
+    /// Why a call finds no room. Without a leader the node is full of calls that wait for one, and the
+    /// client should try another member instead of slowing down.
+    pub fn no_room(has_leader: bool) -> Self {
+        if has_leader {
+            Self::Overloaded
+        } else {
+            Self::Unavailable("this node has no leader, and no room for more calls to wait".into())
+        }
+    }
+
     /// Its gRPC status code.
     pub fn code(&self) -> Code {
         match self {

@@ -289,7 +289,7 @@ impl<C: Client> Admission<C> {
                     given_up.push((handle, Refusal::Cancelled.into()));
                 }
                 (Stage::Waiting(kind), _) if kind != Kind::Costly && waited > CALL_TICKS_MAX => {
-                    given_up.push((handle, no_room(&self.write_limit)));
+                    given_up.push((handle, Failure::no_room(self.write_limit.has_leader())));
                 }
                 (Stage::Routed { .. }, Some(why)) => {
                     let is_read = call.kind == Kind::Read;
@@ -413,7 +413,7 @@ impl<C: Client> Admission<C> {
         call.since = self.now;
         let reserves = |client: &mut C| client.reserve_reply(call.allowance.reply_bytes);
         if !has_room || (call.attempts > 1 && !call.client.as_mut().is_some_and(reserves)) {
-            return self.close(handle, Err(no_room(&self.write_limit)));
+            return self.close(handle, Err(Failure::no_room(self.write_limit.has_leader())));
         }
         self.routed += 1;
         self.routed_writes += usize::from(call.kind == Kind::Write);
@@ -467,16 +467,6 @@ impl<C: Client> Admission<C> {
             (Stage::Routed { .. }, 1) => shares[call.kind as usize].used -= call.units,
             (Stage::Routed { .. }, _) => shares[Kind::Costly as usize].used -= 1,
         }
-    }
-}
-
-/// Why a call finds no room. Without a leader the node is full of calls that wait for one, and the
-/// client should try another member instead of slowing down.
-fn no_room(write_limit: &WriteLimit) -> Failure {
-    if write_limit.has_leader() {
-        Failure::Overloaded
-    } else {
-        Failure::Unavailable("this node has no leader, and no room for more calls to wait".into())
     }
 }
 

@@ -16,6 +16,8 @@ use tidemark_core::Failure;
 const LIMIT_BYTES_MIN: usize = 8 << 20;
 /// A connection that holds no more than this is never closed to make room.
 const HARMLESS_BYTES: usize = 8 << 10;
+/// Once half of the budget is used, a connection must leave free so many times what it holds.
+const LEFT_FREE_FACTOR: usize = 8;
 
 /// What all connections together hold.
 pub(super) struct Budget {
@@ -81,11 +83,16 @@ impl Account {
     }
 
     /// Whether a charge of `bytes` would be granted now.
+    ///
+    /// A node loses its leader, and the calls that wait on 100 connections fill the budget, although
+    /// none of those holds much. An operator must still get its status. So the more a connection
+    /// holds, the more it must leave free.
     pub(super) fn affords(&self, bytes: usize) -> bool {
         let Budget { limit_bytes, held_bytes } = &*self.budget;
+        let own_bytes = self.held_bytes.load(Relaxed);
         !self.budget.is_half_used()
-            || (held_bytes.load(Relaxed) + bytes <= *limit_bytes
-                && self.held_bytes.load(Relaxed) + bytes <= limit_bytes / 64)
+            || (held_bytes.load(Relaxed) + bytes + LEFT_FREE_FACTOR * own_bytes <= *limit_bytes
+                && own_bytes + bytes <= limit_bytes / 64)
     }
 }
 
@@ -148,6 +155,19 @@ mod tests {
         assert!(modest.charge(64 << 10).is_ok());
         drop(hoard);
         assert!(greedy.charge(1 << 20).is_ok());
+    }
+
+    #[test]
+    fn many_busy_connections_leave_room_for_a_quiet_one() {
+        for count in [100, 500] {
+            let budget = Budget::new(32 << 20);
+            let busy: Vec<_> = (0..count).map(|_| budget.open_account()).collect();
+            let attempts = busy.iter().cycle().take(20_000);
+            let calls: Vec<_> = attempts.filter_map(|it| it.charge(4 << 10).ok()).collect();
+            assert!(calls.len() > 7000, "most of the budget is unused");
+            let quiet = budget.open_account();
+            assert!([(); 4].map(|()| quiet.charge(4 << 10)).iter().all(Result::is_ok));
+        }
     }
 
     #[test]

@@ -124,14 +124,16 @@ impl Call {
         body: RecvStream,
         stream: SendResponse<Outgoing>,
         account: &Arc<Account>,
+        has_leader: bool,
         metrics: &Metrics,
     ) -> Option<Self> {
         let mut respond = Unanswered { stream, if_dropped: IfDropped::NotApplied };
-        let refuse = |why: &Failure| {
-            metrics.failure(Cause::of(why));
-            respond.fail(why);
+        let Ok(charge) = account.charge(CALL_BYTES) else {
+            let why = Failure::no_room(has_leader);
+            metrics.failure(Cause::of(&why));
+            respond.fail(&why);
+            return None;
         };
-        let charge = account.charge(CALL_BYTES).inspect_err(refuse).ok()?;
         let deframer = Deframer::new(super::REQUEST_BYTES_MAX);
         let requests = Requests { body: Body::Direct(body), deframer };
         Some(Self { requests, first: None, responder: Responder { respond, charge } })
@@ -376,6 +378,14 @@ mod tests {
 
     /// Gives a call to `end`, and returns the code that its client then gets.
     async fn code_after(end: impl FnOnce(Call)) -> Code {
+        code_of(&Budget::new(0).open_account(), true, |call| end(call.unwrap())).await
+    }
+
+    async fn code_of(
+        account: &Arc<Account>,
+        has_leader: bool,
+        end: impl FnOnce(Option<Call>),
+    ) -> Code {
         let (near, far) = tokio::io::duplex(1 << 16);
         let (mut client, connection) = h2::client::handshake(near).await.unwrap();
         tokio::spawn(connection);
@@ -384,12 +394,19 @@ mod tests {
 
         let mut server = h2::server::Builder::new().handshake(far).await.unwrap();
         let (request, respond) = server.accept().await.unwrap().unwrap();
-        let (account, metrics) =
-            (Budget::new(0).open_account(), Metrics::new(std::sync::Weak::new()));
-        end(Call::admit(request.into_body(), respond, &account, &metrics).unwrap());
+        let metrics = Metrics::new(std::sync::Weak::new());
+        end(Call::admit(request.into_body(), respond, account, has_leader, &metrics));
         tokio::spawn(async move { server.accept().await.map(drop) });
         let response = response.await.expect("the stream is not reset");
         Code::from_number(response.headers()["grpc-status"].to_str().unwrap().parse().unwrap())
+    }
+
+    #[tokio::test]
+    async fn a_call_that_finds_no_memory_is_sent_elsewhere_if_there_is_no_leader() {
+        let account = Budget::new(0).open_account();
+        let _all = account.overdraw(1 << 30);
+        assert_eq!(code_of(&account, true, drop).await, Code::ResourceExhausted);
+        assert_eq!(code_of(&account, false, drop).await, Code::Unavailable);
     }
 
     #[tokio::test]

@@ -204,7 +204,8 @@ impl Turns {
             while let Poll::Ready(next) = self.http2.poll_accept(cx) {
                 let Some(Ok((request, respond))) = next else { return false };
                 let (head, body) = request.into_parts();
-                match Call::admit(body, respond, &self.account, &self.service.metrics) {
+                let has_leader = self.service.backend.status.has_leader();
+                match Call::admit(body, respond, &self.account, has_leader, &self.service.metrics) {
                     Some(call) => self.begin(call, &head, receiving),
                     None => refused += 1,
                 }

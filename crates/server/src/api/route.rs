@@ -148,6 +148,9 @@ impl Kv {
                     .spawn(async move { moved.submit(call, request, connection, self.timeout) });
             }
             Ok(request) => service.submit(call, request, connection, self.timeout),
+            Err(Failure::Overloaded) => {
+                call.fail(&Failure::no_room(service.backend.status.has_leader()), &service.metrics);
+            }
             Err(why) => call.fail(&why, &service.metrics),
         }
     }

@@ -1,0 +1,15 @@
+# A small node without a leader refused even `Status`
+
+**Found by** a tester of the latest fixes.
+
+**How it showed.** A node with `--memory-limit 256MiB` got 3,000 writes/s over 100 connections, and its peers were paused. It then answered 90% of another client's `Status`, `MemberList`, `MoveLeader` and
+serializable reads with "too many requests". With 512 MiB and 10,000 writes/s it was 70%.
+
+**Cause.** The writes that waited for a leader used up the API server's budget of memory. Its second half was kept for connections that hold under a 64th of it, so 64 or more of them could take it all.
+That refusal also did not ask whether there was a leader.
+
+**Fix.** In the second half, a connection must leave free eight times what it holds. A call that finds no memory on a node without a leader gets `UNAVAILABLE`, as it does from the core.
+
+**Tests.** `many_busy_connections_leave_room_for_a_quiet_one` and `a_call_that_finds_no_memory_is_sent_elsewhere_if_there_is_no_leader` fail without the fix. In the two runs above, that client is now never refused.
+
+**Cost.** Busy connections are refused a little sooner: 100 of them can use 93% of the budget. A `Status` that shares a busy connection can still be refused with that connection's other calls.
