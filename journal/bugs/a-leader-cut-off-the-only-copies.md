@@ -14,3 +14,11 @@ A read error that passed after 3 s did the same.
 **Test.** The simulator's `a_leader_keeps_the_only_copies_behind_an_entry_that_it_cannot_read`, which fails with the mutant `CutOnlyCopies`.
 
 **Cost.** None. The cluster waited in this case before, too.
+
+## It took another voter's word
+
+**Cases.** `cut-on-damaged-word-*`. **Found by** a tester of that fix.
+
+A still cut its log if B's was as long. But B's copy of a later sale was damaged, so A had removed the only good one, and the cluster was stuck for good.
+Now a leader never cuts an entry that another voter may have. It steps down, and the holders lead in turn, each sending what it can read.
+The simulator's `two_logs_that_are_damaged_in_different_places_take_turns_to_lead` fails with the mutant `CutOnAnothersWord`. If all holders have lost the same entry, each costs an election every 30 s.

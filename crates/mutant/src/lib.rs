@@ -246,6 +246,8 @@ declare_mutants! {
     KeepShortRecord,
     /// A leader cuts off an entry that it cannot read, and all later ones, although it has the only copies.
     CutOnlyCopies,
+    /// It does so because another voter's log has them, which may be damaged too.
+    CutOnAnothersWord,
     /// A voter that has lost entries stands in for the one more that rebooted voters need.
     ExcuseDoubt,
     /// A node takes a checkpoint from a majority that has led the term of its last commit a second time.

@@ -52,3 +52,61 @@ case("leader-cuts-only-copies-strict", mode="strict", count=300)(leader_cuts)
 case("leader-cuts-only-copies-relaxed", mode="relaxed", count=300)(leader_cuts)
 case("leader-cuts-only-copies-relaxed-defaults", mode="relaxed", count=2500, segment_size=None)(leader_cuts)
 case("leader-cuts-only-copies-passing-eio", mode="strict", count=300, is_passing=True)(leader_cuts)
+
+
+@case("cut-on-damaged-word-strict", mode="strict", passing=True)
+@case("cut-on-damaged-word-relaxed", mode="relaxed", passing=True)
+@case("cut-on-damaged-word-lasting", mode="strict", passing=False)
+def cut_on_damaged_word(rig, mode, passing):
+    """D and E are down. A, B and C acknowledge 300 sales and are killed. C's disk is lost. One sector of B's copy of sale 200 is zeroed. A's
+    copy of sale 70 gives EIO for three seconds, or is zeroed too (disarmed: A has no fault). Every sale has a good copy, and must keep one (B15)."""
+    nodes = a, b, c, d, e = by_role(rig.cluster(5, durability=mode, log_retain=None, election_timeout=None))
+    stop([d, e], signal.SIGTERM)
+    rows = {f"sale/{i}": (b"<<sale/%d>>" % i + row(i)[1])[:ROW] for i in range(300)}
+    for item in rows.items():
+        insist(a.etcd.put, *item)
+    stop([a, b, c])
+    c.wipe()
+    def sector(n, i):
+        path, at = next((f, at) for f, data in n.log_files().items() if (at := data.find(b"<<sale/%d>>" % i)) >= 0)
+        return path, at // 4096 * 4096 + 8192
+    def zero(path, at):
+        with open(path, "r+b") as f:
+            os.pwrite(f.fileno(), bytes(512), at)
+    def within(root):
+        data = [f.read_bytes() for f in root.rglob("*") if f.is_file() and f.name != "ballast"]
+        return {m[1].decode() for it in data for m in re.finditer(rb"<<(sale/\d+)>>", it) if it[m.start():m.start() + ROW] == rows[m[1].decode()]}
+    def salvaged(n):
+        tool, to = os.path.join(os.path.dirname(rig.binary), "tidemark-log-salvage"), rig.root / "salvage"
+        print(n, subprocess.run([tool, n.dir / "log", "--to", to, "--fill-gaps"], capture_output=True, text=True, env=dict(TMPDIR=str(rig.root))))
+        found = within(to)
+        sh("rm", "-rf", to)
+        return found
+    zero(*sector(b, 200))
+    path, at = sector(a, 70)
+    if rig.armed and not passing:
+        zero(path, at)
+    before = {n: salvaged(n) for n in (a, b)}
+    control(before[a] | before[b] == set(rows), f"{set(rows) - before[a] - before[b]} have no good copy at first")
+    if rig.armed and passing:
+        a.shimmed = True
+        a.fault(f"eio:{path.stat().st_ino}:{at}")
+    start([a, c, d, e])
+    control(until(lambda: all(n.etcd.status() for n in (a, d, e)), 10), "not up")
+    if rig.armed and passing:
+        threading.Timer(3, a.fault_link.unlink).start()
+    time.sleep(0.1)
+    b.start()
+    served = until(lambda: all(n.serves() for n in nodes), 30)
+    says = b.says()
+    restart(nodes)
+    served = until(lambda: all(n.serves() for n in nodes), 20)
+    if served and all((r := insist(a.etcd.get, k)).rows() == {k: v} for k, v in rows.items()):
+        return "all 300 sales are served"
+    stop(nodes, signal.SIGTERM)
+    after = {n: salvaged(n) for n in (a, b, d, e)}
+    lost = set(rows).difference(*after.values())
+    raw = lost.difference(*(within(n.dir) for n in nodes))
+    count = lambda it: {n: len(s) for n, s in it.items()}
+    require(False, f"A={a} B={b}; served={served}; A cut its log: {'too few other members' in a.log.read_text()}; a salvage read {count(before)} before, and {count(after)} after; "
+                   f"no salvage reads {lost}; in no file at all: {raw}; {says}")

@@ -31,8 +31,15 @@ impl Forecast {
         Self::with_own_log(cx, kept, cx.identity.doubt.ack_mark().max(Some(cx.last())))
     }
 
-    /// Whether a leader could be elected without those entries. Then another voter has each of them, or it
-    /// has never committed.
+    /// Whether another voter that answers may have this node's entry at `index`.
+    pub fn another_may_hold(cx: &Context, index: Index) -> bool {
+        mutant!(CutOnlyCopies => return false);
+        mutant!(CutOnAnothersWord => return false);
+        Some(Self::without_entries(cx, index).longest) >= cx.log().position(index)
+    }
+
+    /// Whether a leader could be elected without those entries. If no other voter has them, they have then
+    /// never committed.
     pub fn can_spare_entries(cx: &Context, from: Index) -> bool {
         mutant!(CutOnlyCopies => return true);
         let Self { ballots, longest, .. } = Self::without_entries(cx, from);

@@ -57,6 +57,8 @@ pub struct Replica {
     /// How long a read for a follower may last before this node hands over. It doubles each time, or
     /// leaders whose reads are all that slow would take turns, and none would finish one.
     read_ticks_max: u64,
+    /// The last entry that this node could not read as the leader and left to another, and the tick.
+    gave_way_for: Option<(Index, u64)>,
     /// The last target that a leader has named for this process.
     target: Option<CatchUpTarget>,
     term_checks: FollowerChecks,
@@ -88,6 +90,7 @@ impl Replica {
             leadership: None,
             led_term: None,
             read_ticks_max: STUCK_TICKS,
+            gave_way_for: None,
             target: None,
             term_checks: FollowerChecks::new(rollback.process()),
             exchange: StatusExchange::default(),

@@ -5,12 +5,16 @@ use tidemark_log::{Entry, Index, Notice, Position};
 use tidemark_mutant::mutant;
 
 use super::Replica;
+use crate::config::ELECTION_TICKS;
 use crate::consensus::RaftRole;
 use crate::context::Urgency;
 use crate::election::Forecast;
 use crate::fork;
 use crate::hashes::Sample;
 use crate::{DiskId, Membership, Space, Stall, doubt, quorum, rollback};
+
+/// How long a leader waits before it gives way a second time for the same entry: 30 s by default.
+const GIVE_WAY_AGAIN_TICKS: u64 = 100 * ELECTION_TICKS;
 
 /// The log.
 impl Replica {
@@ -76,13 +80,16 @@ impl Replica {
         }
     }
 
-    /// A leader removes its entries from a corrupt one on, but only if the others can go on without them.
-    /// Otherwise it keeps them, and reads that one again.
+    /// A leader that cannot read an entry lets another holder of it lead. It removes its entries from that
+    /// one on only if they have never committed. Otherwise it keeps them, and reads that one again.
     ///
-    /// A and B acknowledge 300 sales and crash, which makes them forget their commit index. B's disk is
-    /// lost, and one bit flips in A's copy of the first sale. A has the only copies of the rest.
+    /// A and B acknowledge 300 sales and crash, which makes them forget their commit index. One bit flips in
+    /// A's copy of the first sale. If B's disk is lost, or damaged further on, A has the only copies of others.
     pub(super) fn handle_entry_that_cannot_commit(&mut self, from: Index) {
         self.state.forget_corruption_from(from);
+        if Forecast::another_may_hold(&self.cx, from) {
+            return self.give_way_for(from);
+        }
         if !Forecast::can_spare_entries(&self.cx, from) {
             return;
         }
@@ -91,6 +98,21 @@ impl Replica {
         self.cx.identity.doubt.enter_for_corruption(last);
         self.cx.request_save(Urgency::Binding);
         self.truncate_tail(from);
+    }
+
+    /// The next leader may be unable to read the same entry, so this is not repeated at once.
+    fn give_way_for(&mut self, unreadable: Index) {
+        let now = self.cx.now;
+        let is_recent = |(index, at)| index == unreadable && now < at + GIVE_WAY_AGAIN_TICKS;
+        if self.gave_way_for.is_some_and(is_recent) {
+            return;
+        }
+        tracing::warn!(
+            "no longer leading: entry {unreadable} is damaged, and another voter has it"
+        );
+        self.gave_way_for = Some((unreadable, now));
+        self.election.note_abdication();
+        self.step_down();
     }
 
     /// A process that may have been restored keeps none of the uncommitted entries that it has proposed.

@@ -115,6 +115,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::ElectWithoutPair => old_disks::a_voter_that_is_being_removed_shares_no_term_with_the_two_that_remain,
         Mutant::KeepShortRecord => old_disks::a_leader_that_once_lost_its_record_takes_in_a_follower_from_before_then,
         Mutant::CutOnlyCopies => regressions::a_leader_keeps_the_only_copies_behind_an_entry_that_it_cannot_read,
+        Mutant::CutOnAnothersWord => regressions::two_logs_that_are_damaged_in_different_places_take_turns_to_lead,
         Mutant::ExcuseDoubt => reboots::a_voter_in_doubt_completes_no_quorum_for_an_old_copy,
         Mutant::RepeatVote => reboots::a_leader_that_is_rolled_back_does_not_lead_its_term_again,
         Mutant::LeadWithoutQuorum => reboots::a_leader_that_cannot_commit_makes_way_for_a_confirmed_majority,

@@ -30,7 +30,7 @@ impl World {
         self.restart(machines, Stop::PowerLoss, &[SNAPSHOT])
     }
 
-    fn await_service(&mut self, machine: usize) -> Checked {
+    pub(super) fn await_service(&mut self, machine: usize) -> Checked {
         self.until("it serves", |it| it.replica(machine).is_some_and(|it| it.waiting().is_none()))?;
         self.write(machine, 1)
     }

@@ -91,6 +91,32 @@ pub fn a_leader_keeps_the_only_copies_behind_an_entry_that_it_cannot_read() {
     }
 }
 
+/// Nothing commits until both of the voters that were cut off have every entry, and neither holder can send all.
+#[test]
+pub fn two_logs_that_are_damaged_in_different_places_take_turns_to_lead() {
+    let scenario: Scenario = |world| {
+        let [one, other, away, behind @ ..] = world.come_to_rest::<5>()?;
+        let first = world.last(one).index + 1;
+        world.isolate(&behind);
+        world.write(one, 60)?;
+        let last = world.last(one).index;
+        world.corrupt_entry(one, first)?;
+        world.corrupt_entry(other, first + 30)?;
+        world.switch_off(&[away])?;
+        world.restart(&[one, other], Stop::Kill, &[])?;
+        world.isolate_only(&[]);
+        world.run_for(3 * A_WHILE)?;
+        let has_all = |machine| world.last(machine).index >= last;
+        require!(has_all(one) && has_all(other), Durability, "a holder has cut off good copies");
+        world.await_service(behind[0])
+    };
+    for mode in [Strict, Relaxed] {
+        let plan = Plan { value_bytes_max: 1500, ..Plan::plain(mode, 5) };
+        heals(&plan, scenario);
+        breaks(Promise::Durability, Mutant::CutOnAnothersWord, &plan, scenario);
+    }
+}
+
 #[test]
 fn a_relaxed_log_that_ends_below_its_exact_mark_is_not_taken_for_a_power_loss() {
     ends_in(CoverageMark::AwaitsOperator, &Plan::plain(Relaxed, 1), |world| {
