@@ -1,18 +1,19 @@
-# A damaged tail excused the rollback of another disk
+# One bad disk excused the rollback of another
 
-**Cases.** `rollback-beside-a-flipped-tail` and `rollback-beside-an-unreadable-tail`.
+**Cases.** `rollback-beside-*`.
 
-**Found by** a tester of the core.
+**Found by** two testers of the core. The second found the half that the first fix had left.
 
-**How it showed.** In a cluster of three, A and B sell a slot while C is down. The power fails. B boots on a snapshot from before the sale, and A's copy of it has a flipped bit.
-B and C elected a leader and sold the slot again, although A was up and said that it had acknowledged more than they held.
+**How it showed.** In a cluster of three, A and B sell a slot while C is down. The power fails, and B boots on a snapshot from before the sale. A's copy of it has a flipped bit, or A is put back from a backup.
+B and C elected a leader and sold the slot again, although A was up and known to have lost entries.
 
-**Cause.** Rebooted voters need one voter more than a majority. So that one damaged tail would not stop a cluster of three, a voter that was in doubt beyond the candidate's log counted as that one more.
-But its doubt was the very evidence that the extra voter is asked for.
+**Cause.** Rebooted voters need one voter more than a majority. So that one bad disk would not stop a cluster of three, a disk that was in doubt beyond the candidate's log, or known to be a copy, counted as that one more.
+But such a disk cannot show that the write never happened, which is all that the extra voter is asked for.
 
-**Fix.** That exception is gone. The status names the voter in doubt, and says when `recover --adopt` is safe.
+**Fix.** That exception is gone. The status names the bad disk, and says when `recover --adopt` is safe.
 
-**Tests.** The simulator's `a_voter_in_doubt_completes_no_quorum_for_an_old_copy`, and the model's `one_disk_that_is_rolled_back_beside_a_damaged_tail_loses_nothing`. Both fail with the mutant `ExcuseDoubt`.
+**Tests.** The simulator's `a_disk_that_has_lost_entries_completes_no_quorum_for_a_rolled_back_one` fails with the mutant `ExcuseBadDisk`.
+The model's `one_disk_that_is_rolled_back_beside_a_damaged_tail_loses_nothing` fails with `ExcuseDoubt`.
 
-**Cost.** If all three voters reboot, and one has lost synced entries that neither of the others has, or its whole last segment, the cluster waits for `recover --adopt`. The same goes for two such voters of five.
-A torn last write is no such loss, so an ordinary power cut costs nothing.
+**Cost.** If all three voters reboot, the cluster waits for `recover --adopt` if one disk is a copy, has lost its last segment, or has lost synced entries that neither of the others has. The same goes for two such disks of five.
+It also waits if one of the two sound voters reboots [while the copy catches up](one-reboot-beside-a-copy-needed-an-operator.md). It already did both for an empty disk. A torn last write is no such loss, so an ordinary power cut costs nothing.

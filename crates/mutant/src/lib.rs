@@ -248,8 +248,12 @@ declare_mutants! {
     CutOnlyCopies,
     /// It does so because another voter's log has them, which may be damaged too.
     CutOnAnothersWord,
-    /// A voter that has lost entries stands in for the one more that rebooted voters need.
-    ExcuseDoubt,
+    /// A disk that has lost entries stands in for the one more voter that rebooted voters need.
+    ExcuseBadDisk,
+    /// A relaxed cluster gives up entries that a moved directory holds.
+    LongerCopyIsGone,
+    /// A rebooted node is confirmed by voters that would forget its start in a crash.
+    ConfirmByUnsavedWitness,
     /// A node takes a checkpoint from a majority that has led the term of its last commit a second time.
     TrustRepeatedTerm,
     /// A seed reports only the losses that its log has noted, although its state may be further on.

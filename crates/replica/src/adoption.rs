@@ -30,7 +30,6 @@ pub(crate) fn adopt(cx: &mut Context, membership: Membership) {
     cx.membership_since = cx.now + 1;
     if cx.me().is_some() {
         cx.identity.has_joined = true;
-        cx.identity.replaces = cx.identity.former_voter();
         cx.identity.former = None;
     }
     cx.request_save(Urgency::Binding);

@@ -3,7 +3,7 @@
 //! [`Context`] as an argument, which is called `cx` throughout.
 
 use tidemark_kv::link;
-use tidemark_log::{Index, Mode, Position, Term, Terms};
+use tidemark_log::{Index, Mode, Position, Term, Terms, Ticket};
 
 use crate::action::Action;
 use crate::config::Config;
@@ -49,6 +49,8 @@ pub(crate) struct Context {
     /// What the host must do after the next poll.
     pub actions: Vec<Action>,
     requested_save: Option<Urgency>,
+    /// The save that holds the latest start which this node has witnessed, or none until that is submitted.
+    pub start_saved_by: Option<Ticket>,
 }
 
 impl Context {
@@ -65,6 +67,7 @@ impl Context {
             peers: Peers::default(),
             actions: Vec::new(),
             requested_save: None,
+            start_saved_by: Some(Ticket(0)),
             now: 0,
             membership_since: 0,
             clock: 0,

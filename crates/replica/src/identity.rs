@@ -99,9 +99,6 @@ pub struct Identity {
     pub disk: DiskId,
     /// Who it was until it was taken for a copy, for as long as the new id has not joined.
     pub former: Option<FormerIdentity>,
-    /// The id that it had then, once the new one has joined.
-    #[serde(default)]
-    pub(crate) replaces: Option<DiskId>,
     /// How often it has been opened. Peers ignore what an earlier open sent.
     pub opens: u64,
     /// Whether it has ever held anything. A used disk never helps to create a cluster.
@@ -188,7 +185,6 @@ impl Identity {
             name,
             disk,
             former: None,
-            replaces: None,
             opens: 0,
             ever_used: used,
             has_joined: false,
@@ -285,10 +281,9 @@ impl Identity {
         self.has_joined = false;
     }
 
-    /// The id that this disk had until it was taken for a copy. If it has had two, this prefers a voter.
-    pub(crate) fn former_voter(&self) -> Option<DiskId> {
-        let replaces = self.replaces.filter(|disk| self.membership.is_voter(*disk));
-        replaces.or(self.former.map(|former| former.disk))
+    /// The id that `recover --adopt` would give back to this disk, which was taken for a copy.
+    pub(crate) fn adoptable_as(&self) -> Option<DiskId> {
+        self.former.filter(|former| !former.is_outdated).map(|former| former.disk)
     }
 
     /// The highest index that another member has been seen to hold as committed.
@@ -350,7 +345,7 @@ mod tests {
     fn the_stored_form_keeps_its_names() {
         let stored = concat!(
             r#"{"name":"n0","disk":7,"former":{"disk":6,"vote":null,"doubt":{"term":1,"index":2},"#,
-            r#""is_outdated":true},"replaces":5,"#,
+            r#""is_outdated":true},"#,
             r#""opens":3,"used":true,"seated":true,"membership":{"charter":{"cluster_id":1,"#,
             r#""tier":"strict","window":8},"position":{"term":0,"index":0},"seeded":null,"#,
             r#""losses":[],"voters_min":0,"members":[],"former_names":[]},"pending":[],"#,

@@ -187,11 +187,13 @@ impl LogWriter {
         self.saved_term_and_vote = (term, vote);
         self.saved_at = cx.now;
         let meta = Meta { term, vote, host: cx.identity.encode() };
-        if is_binding {
+        let ticket = if is_binding {
             cx.durability.save_binding(meta, &mut cx.actions)
         } else {
             cx.durability.save(meta, &mut cx.actions)
-        }
+        };
+        cx.start_saved_by.get_or_insert(ticket);
+        ticket
     }
 
     fn append(&mut self, cx: &mut Context, entries: Vec<Entry>) {

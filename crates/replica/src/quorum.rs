@@ -15,6 +15,7 @@ use tidemark_mutant::mutant;
 use crate::context::Context;
 use crate::fork;
 use crate::membership::{Member, Membership};
+use crate::status::PeerStatus;
 
 /// How one voter counts towards a quorum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,8 +24,6 @@ pub(crate) enum Voice {
     Confirmed,
     /// It agrees, but its disk may have gone back in time.
     Unconfirmed,
-    /// It [cannot agree, and has nothing to add](Self::without_consent).
-    Excused,
     /// It disagrees, or has not been heard.
     Absent,
 }
@@ -34,22 +33,6 @@ impl Voice {
     pub fn of(is_confirmed: bool) -> Self {
         if is_confirmed { Self::Confirmed } else { Self::Unconfirmed }
     }
-
-    /// The voice of a voter that has not agreed.
-    ///
-    /// It is excused if its disk answers, holds no more than ours, and has been found to be a copy. To
-    /// wait for that disk would let one rollback stop a cluster of three.
-    ///
-    /// An empty disk is never excused, because the volume with the only copy of a write may merely have
-    /// failed to mount. Nor is one in doubt. A and B commit entry 10. B is rolled back, and A's copy is
-    /// damaged. A's ack mark is then all that keeps B and C from selling that slot again.
-    pub fn without_consent(cx: &Context, voter: &Member) -> Self {
-        let is_excused = cx.occupant(&voter.name).is_some_and(|status| {
-            mutant!(ExcuseDoubt => if status.ack_mark > Some(cx.last()) { return true });
-            status.former_disk == Some(voter.disk) && status.last <= cx.last() && !status.has_halted
-        });
-        if is_excused { Self::Excused } else { Self::Absent }
-    }
 }
 
 /// A majority that needs an unconfirmed voter needs one voter more, unless there is no other to ask.
@@ -57,10 +40,13 @@ impl Voice {
 ///
 /// A, B and C commit entry 10. The power fails, and C boots on a snapshot from before that entry. If
 /// C, D and E were enough, they would elect a leader without it. Any fourth voter has the entry.
+///
+/// A disk that is known to have forgotten is no such voter, be it empty, a copy or in doubt. A and B commit
+/// entry 10. A is damaged or restored from a backup, and B is rolled back. B and C must then not be enough.
 pub(crate) fn is_quorum(voices: impl IntoIterator<Item = Voice>) -> bool {
-    let mut counts = [0; 4];
+    let mut counts = [0; 3];
     voices.into_iter().for_each(|voice| counts[voice as usize] += 1);
-    let [confirmed, unconfirmed, _, absent] = counts;
+    let [confirmed, unconfirmed, absent] = counts;
     let (agreed, majority) = (confirmed + unconfirmed, counts.iter().sum::<usize>() / 2 + 1);
     confirmed >= majority || agreed > majority || (agreed == majority && absent == 0)
 }
@@ -99,16 +85,29 @@ fn deciders(cx: &Context) -> impl Iterator<Item = &Membership> {
 
 fn knows_no_later_term(cx: &mut Context, membership: &Membership) -> bool {
     is_quorum(membership.voters().map(|voter| {
-        match cx.peers.latest(voter).map(|status| (status.term, status.is_confirmed)) {
+        match cx
+            .peers
+            .latest(voter)
+            .filter(|status| is_witness(status))
+            .map(|status| (status.term, status.is_confirmed))
+        {
             _ if voter.disk == cx.disk() => Voice::Unconfirmed,
             Some((term, _)) if term > cx.raft.term() => Voice::Absent,
             Some((_, is_confirmed)) if fork::has_caught_up_with(cx, voter) => {
                 Voice::of(is_confirmed)
             }
-            Some(_) => Voice::Absent,
-            None => Voice::without_consent(cx, voter),
+            _ => Voice::Absent,
         }
     }))
+}
+
+/// Only a voter that has saved this node's start helps to confirm it.
+///
+/// C's volume moves to another machine while B's log hangs, and A and C sell a slot. C then starts on its
+/// first machine, from a snapshot that the runtime directory there still vouches for. Only B can tell.
+fn is_witness(status: &PeerStatus) -> bool {
+    mutant!(ConfirmByUnsavedWitness => return true);
+    status.has_saved_start
 }
 
 /// The member that an election among two voters must wait for, if one of them is unconfirmed. Their
@@ -133,7 +132,7 @@ pub(crate) fn expected_voice(cx: &Context, voter: &Member) -> Voice {
         _ if voter.disk == cx.disk() => Voice::of(cx.identity.doubt.is_confirmed()),
         Some(status) if status.is_log_stuck => Voice::Absent,
         Some(status) => Voice::of(status.is_confirmed),
-        None => Voice::without_consent(cx, voter),
+        None => Voice::Absent,
     }
 }
 
@@ -151,14 +150,14 @@ mod tests {
     use tidemark_log::{Mode, Term};
 
     use super::*;
-    use crate::testing::{at, context, disk, hear, voice};
+    use crate::testing::{context, hear, voice};
 
     #[test]
     fn a_majority_that_needs_an_unconfirmed_voter_needs_one_more_or_all() {
-        for voices in ["C", "U", "UU", "CC-", "UUU", "UUx", "CCC--", "CCCU-", "UUUU-", "UUUxx"] {
+        for voices in ["C", "U", "UU", "CC-", "UUU", "CCC--", "CCCU-", "UUUU-"] {
             assert!(is_quorum(voices.chars().map(voice)), "{voices}");
         }
-        for voices in ["C-", "CU-", "Uxx", "CCU-", "CCU--", "UUU--", "UUUx-", "CCxxx"] {
+        for voices in ["C-", "CU-", "UU-", "CCU-", "CCU--", "UUU--", "CC---"] {
             assert!(!is_quorum(voices.chars().map(voice)), "{voices}");
         }
     }
@@ -183,21 +182,5 @@ mod tests {
         assert!(!has_heard_quorum_in_term(&mut cx));
         hear(&mut cx, 4, |status| status.is_confirmed = false);
         assert!(has_heard_quorum_in_term(&mut cx));
-    }
-
-    #[test]
-    fn a_copy_that_holds_no_more_is_excused_and_an_empty_disk_is_not() {
-        let voice_of = |former_disk, last| {
-            let mut cx = context(Mode::Strict, 3);
-            hear(&mut cx, 1, |status| {
-                status.stamp.disk = disk(9);
-                status.former_disk = former_disk;
-                status.last = last;
-            });
-            Voice::without_consent(&cx, &cx.membership().members[1])
-        };
-        assert_eq!(voice_of(Some(disk(1)), at(1, 10)), Voice::Excused);
-        assert_eq!(voice_of(Some(disk(1)), at(1, 11)), Voice::Absent);
-        assert_eq!(voice_of(None, at(0, 0)), Voice::Absent);
     }
 }

@@ -12,7 +12,7 @@ use crate::identity::Identity;
 use crate::ids::DiskId;
 use crate::membership::Member;
 use crate::progress::DurableProgress;
-use crate::status::PeerStatus;
+use crate::status::{PeerStatus, Stamp};
 
 /// How many of its starts a disk remembers.
 const STARTS_MAX: usize = 32;
@@ -139,7 +139,16 @@ pub(crate) fn witness(cx: &mut Context, status: &PeerStatus) {
         // A start is rare, and to know of it exposes every snapshot from before it.
         let has_started = known.is_none_or(|known| known.process != progress.process);
         cx.request_save(if has_started { Urgency::Prompt } else { Urgency::Lazy });
+        if has_started {
+            cx.start_saved_by = None;
+        }
     }
+}
+
+/// Whether this node would still know, after a crash, that the process with this stamp has started.
+pub(crate) fn has_saved_start(cx: &Context, stamp: Stamp) -> bool {
+    cx.identity.witnessed.get(&stamp.disk).is_some_and(|it| it.process == stamp.process)
+        && cx.start_saved_by.is_some_and(|save| cx.durability.is_durable(save))
 }
 
 /// How far along this node tells a member that it has been.

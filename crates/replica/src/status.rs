@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidemark_log::{Index, Mode, Position, Term};
+use tidemark_mutant::mutant;
 
 use crate::hashes::Sample;
 use crate::health::Health;
@@ -91,8 +92,10 @@ pub(crate) struct PeerStatus {
     pub is_confirmed: bool,
     /// Whether its log has stopped syncing, so that it can neither vote nor acknowledge.
     pub is_log_stuck: bool,
-    /// The id that its disk had until it was taken for a copy.
-    pub former_disk: Option<DiskId>,
+    /// The id that its disk had until it was taken for a copy, if it may only have been moved.
+    pub adoptable_as: Option<DiskId>,
+    /// Whether its disk remembers the start of the process of `echo`.
+    pub has_saved_start: bool,
     /// Whether its disk holds a log or a state that was set aside.
     pub has_data_set_aside: bool,
     /// Its clock, in microseconds since 1970.
@@ -118,6 +121,12 @@ pub(crate) struct PeerStatus {
 }
 
 impl PeerStatus {
+    /// Whether the sender's disk may be that voter's, moved, and has a log that ends after `last`.
+    pub(crate) fn is_longer_copy_of(&self, voter: DiskId, last: Position) -> bool {
+        mutant!(LongerCopyIsGone => return false);
+        self.adoptable_as == Some(voter) && self.last > last
+    }
+
     /// Whether the sender has a complete state, and a log that is not in doubt.
     pub fn is_intact(&self) -> bool {
         self.has_complete_state && self.ack_mark.is_none()
@@ -153,7 +162,8 @@ impl PeerStatus {
             ack_mark: None,
             is_confirmed: false,
             is_log_stuck: false,
-            former_disk: None,
+            adoptable_as: None,
+            has_saved_start: true,
             has_data_set_aside: false,
             time_of_day: 0,
             applied: Index(0),

@@ -26,12 +26,11 @@ pub fn disk(node: u64) -> DiskId {
     DiskId(100 + node)
 }
 
-/// A voter is `C`onfirmed, `U`nconfirmed, e`x`cused, or `-` for absent.
+/// A voter is `C`onfirmed, `U`nconfirmed, or `-` for absent.
 pub fn voice(letter: char) -> Voice {
     match letter {
         'C' => Voice::Confirmed,
         'U' => Voice::Unconfirmed,
-        'x' => Voice::Excused,
         _ => Voice::Absent,
     }
 }

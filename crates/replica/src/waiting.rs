@@ -64,6 +64,8 @@ pub enum Waiting {
     },
     /// It has rebooted, and has yet to catch up with the leader.
     Confirming,
+    /// This member's disk was taken for a copy, and has entries that a relaxed cluster has otherwise lost.
+    LongerCopy(Name),
     /// Everybody answers and nobody can win: a committed entry may exist nowhere.
     PossibleLoss,
     /// It leads, and cannot read this entry, which the others need and cannot do without.
@@ -213,12 +215,19 @@ impl fmt::Display for Waiting {
             ),
             Self::Confirming => f.write_str(
                 "this node has rebooted, and is catching up with the leader before it counts in \
-                 full. If this lasts, check that it reaches the other voters",
+                 full. If this lasts, check that it reaches the other voters, and that \
+                 their logs do not hang",
             ),
             Self::PossibleLoss => write!(
                 f,
                 "an acknowledged write may exist on no disk any more, so no leader can be \
                  elected. To go on without it, {IF_LOST}"
+            ),
+            Self::LongerCopy(name) => write!(
+                f,
+                "{name}'s disk is a copy, and has entries that the others have lost. If its directory \
+                 was moved, and no later copy of it has run, stop it and run `tidemark recover \
+                 --adopt` on it. To give those entries up, start it on an empty directory"
             ),
             Self::UnreadableEntry(index) => write!(
                 f,

@@ -83,6 +83,82 @@ def rollback_beside_a_damaged_tail(rig, how):
     return "not sold again" if answer else c.says()
 
 
+@case("rollback-beside-a-file-backup", how="copy")
+@case("rollback-beside-an-exposed-rollback", how="exposed")
+def rollback_beside_copy(rig, how):
+    """C is down while A and B sell slots. The power fails. A boots on a snapshot that nobody can expose (disarmed: on its own disk).
+    B is put back from a file backup, or boots on a snapshot that its peers expose. No sold slot may be shown as free."""
+    nodes = a, b, c = rig.nodes(3, election_timeout=None)
+    volumes = Volumes(rig, [a, b])
+    sell(rig.boot(nodes)[0], 20)
+    b.stop(signal.SIGTERM)
+    sh("cp", "-a", b.dir, backup := rig.root / "b-backup")
+    volumes.snapshot([b])
+    serving(start([b]))
+    time.sleep(3)
+    c.stop(signal.SIGTERM)
+    serving([a, b])
+    time.sleep(3)
+    volumes.snapshot([a])
+    sold = sell(a, 40)
+    time.sleep(5)
+    power_cut(nodes)
+    volumes.roll_back([a])
+    if how == "copy":
+        sh("rm", "-rf", b.dir)
+        sh("cp", "-a", backup, b.dir)
+    else:
+        rig.armed = True
+        volumes.roll_back([b])
+    start(nodes)
+    try:
+        never_forgets(nodes, sold, 15)
+    except Failed as failure:
+        time.sleep(5)
+        raise Failed(f"{failure}; later {[n for n in nodes if n.serves()]} serve, loss reported: {[n.reported_loss() for n in nodes]}; "
+                     f"B said: {re.findall(r'this disk (?:may be|is) an old copy.{0,60}', b.log.read_text())}")
+    return c.says()
+
+
+@case("relaxed-moved-holder")
+def relaxed_moved_holder(rig):
+    """Relaxed. D and E are stopped while A, B and C sell slots. A and B, a minority, lose power. C is stopped cleanly, and its directory
+    is moved with `cp -a` (disarmed: it is not). C starts first, and then the rest. The sales must stand, once C is adopted."""
+    from cases.record import Machine, Run
+    run = Run(rig, 5, "relaxed", megabytes=400, election_timeout=None)
+    sell(rig.boot(nodes := run.nodes)[0], 20)
+    a, b, c, d, e = by_role(nodes)
+    stop([d, e], signal.SIGTERM)
+    serving([a, b, c])
+    sold, end = {f"slot/{i}": b"alice" for i in range(20)}, now() + 0.5
+    while now() < end:
+        insist(a.etcd.claim, key := f"slot/{len(sold)}", "alice")
+        sold[key] = b"alice"
+    run.cut_power([a, b])
+    c.stop(signal.SIGTERM)
+    ends = {n: json.loads(subprocess.check_output([rig.binary, "inspect", n.dir, "--json"]))["last_index"] for n in (a, b, c)}
+    control(ends[c] > max(ends[a], ends[b]) + 1, f"the power cut took nothing: {ends}")
+    if rig.armed:
+        sh("cp", "-a", c.dir / "log", c.dir / "new"); sh("rm", "-rf", c.dir / "log"); sh("mv", c.dir / "new", c.dir / "log")
+    c.start()
+    time.sleep(1)
+    start([a, b, d, e])
+    try:
+        never_forgets(nodes, sold, 10)
+    except Failed as failure:
+        time.sleep(5)
+        raise Failed(f"{failure}; logs ended at {ends}; later {[n for n in nodes if n.serves()]} serve; loss {a.reported_loss()}; C's files with the last "
+                     f"but one sale: {[str(f.relative_to(c.dir)) for f in c.dir.rglob('*') if f.is_file() and list(sold)[-2].encode() in f.read_bytes()]}; "
+                     f"C set aside {c.status().get('set_aside_bytes')} bytes")
+    if rig.armed:
+        require(until(lambda: f"{c}'s disk is a copy" in a.says(), 10), f"it waits, and names no remedy: {a.says()}")
+        c.stop(signal.SIGTERM)
+        control(rig.recover(c, "--adopt"), "not adopted")
+        c.start()
+    still_shows(nodes, sold)
+    return f"every sale stands; logs ended at {ends}"
+
+
 @case("witness-meets-leader-killed-in-catch-up", how="kill")
 @case("witness-meets-leader-that-lost-its-log", how="log")
 def witness_meets_short_history(rig, how):

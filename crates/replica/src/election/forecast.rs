@@ -1,6 +1,6 @@
 //! Predicts an election from the voters' statuses, to tell the operator why there is no leader.
 
-use tidemark_log::{Index, Position};
+use tidemark_log::{Index, Mode, Position};
 use tidemark_mutant::mutant;
 
 use super::tally::{Ballot, Outcome, judge};
@@ -18,6 +18,8 @@ pub(crate) struct Forecast {
     silent: Vec<Name>,
     /// The seats that have another disk now.
     gone: Vec<Name>,
+    /// One of those, if it may only have been moved, and has what a relaxed cluster would give up.
+    longer_copy: Option<Name>,
 }
 
 impl Forecast {
@@ -70,11 +72,23 @@ impl Forecast {
                 ballots.push(Ballot::Gone);
             }
         }
-        Self { ballots, longest, silent, gone }
+        let mut longer_copy = None;
+        for (voter, ballot) in cx.membership().voters().zip(&mut ballots) {
+            let holds_more = if voter.name == cx.config.name {
+                cx.identity.adoptable_as() == Some(voter.disk) && own_last > longest
+            } else {
+                cx.occupant(&voter.name).is_some_and(|it| it.is_longer_copy_of(voter.disk, longest))
+            };
+            if holds_more && cx.mode() == Mode::Relaxed {
+                *ballot = Ballot::Missing;
+                longer_copy = Some(voter.name.clone());
+            }
+        }
+        Self { ballots, longest, silent, gone, longer_copy }
     }
 
     pub fn why_no_leader(self, cx: &Context) -> Waiting {
-        let Self { ballots, longest, silent, gone } = self;
+        let Self { ballots, longest, silent, gone, longer_copy } = self;
         let majority = cx.membership().majority();
         let disks_left = ballots.len() - gone.len();
         let wins =
@@ -93,6 +107,8 @@ impl Forecast {
             Waiting::DisksGone { gone }
         } else if disks_left - silent.len() < majority {
             Waiting::NoMajority { silent }
+        } else if let Some(name) = longer_copy.filter(|_| silent.is_empty()) {
+            Waiting::LongerCopy(name)
         } else if silent.is_empty() {
             Waiting::PossibleLoss
         } else {

@@ -366,6 +366,9 @@ impl Election {
         let ballots: Vec<Ballot> =
             voters().map(|it| Self::ballot_of(cx, it, doubt_of(it))).collect();
         let voices: Vec<Voice> = voters().map(|it| Self::voice_of(cx, it, doubt_of(it))).collect();
+        mutant!(ExcuseBadDisk => if voters().all(|it| it.disk == cx.disk() || cx.occupant(&it.name).is_some()) {
+            return judge(cx.mode(), cx.last(), &ballots, &vec![Voice::Confirmed; ballots.len()]);
+        });
         if voices.contains(&Voice::Unconfirmed) && awaited_third(cx).is_some() {
             return Outcome::NotWon;
         }
@@ -392,7 +395,7 @@ impl Election {
         match granted {
             Some(doubt) => Voice::of(doubt.is_confirmed()),
             None if voter.disk == cx.disk() => Voice::of(cx.identity.doubt.is_confirmed()),
-            None => Voice::without_consent(cx, voter),
+            None => Voice::Absent,
         }
     }
 
@@ -462,10 +465,12 @@ fn has_heard_since_restart(cx: &Context, voter: &Member) -> bool {
 /// An election goes on without a voter only if another disk answers in its place.
 ///
 /// A holds the only copy of entry 10 that survived a power cut, and is slow to boot. If its silence
-/// counted as a lost disk, the others would elect a leader without that entry.
+/// counted as a lost disk, the others would elect a leader without that entry. The same goes if
+/// A's directory has been moved, and so answers under a new id.
 fn is_gone(cx: &Context, voter: &Member) -> bool {
     mutant!(SilenceIsGone => return cx.status_of(voter).is_none());
-    cx.peers.is_gone(voter, cx.now)
+    let holds_more = |status: &PeerStatus| status.is_longer_copy_of(voter.disk, cx.last());
+    cx.peers.is_gone(voter, cx.now) && !cx.occupant(&voter.name).is_some_and(holds_more)
 }
 
 #[cfg(test)]

@@ -41,7 +41,7 @@ pub(crate) fn judge(mode: Mode, last: Position, ballots: &[Ballot], voices: &[Vo
     let has_quorum = |in_doubt: &dyn Fn(Position, Voice) -> Voice| {
         is_quorum(ballots.iter().zip(voices).map(|(ballot, voice)| match (*ballot, *voice) {
             (Ballot::InDoubt(ack_mark), voice) => in_doubt(ack_mark, voice),
-            (Ballot::Sure, voice) | (_, voice @ Voice::Excused) => voice,
+            (Ballot::Sure, voice) => voice,
             (Ballot::Gone | Ballot::Missing, _) => Voice::Absent,
         }))
     };

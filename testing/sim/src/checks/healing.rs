@@ -171,7 +171,8 @@ fn await_healing(
                 world.request(machine, write);
             }
         }
-        if let Some(machine) = world.operator.disk_that_blocks_init(world.cluster()) {
+        let blocker = world.operator.disk_that_blocks_init(world.cluster());
+        if let Some(machine) = blocker.or_else(|| old_copy_that_is_awaited(world.cluster())) {
             world.disks[machine].empty_at_next_boot();
             world.stop_and_restart(machine, Stop::Kill)?;
         }
@@ -243,6 +244,16 @@ fn has_lost_the_longest_log(cluster: Cluster<'_>) -> bool {
         let own = replica.is_leader().then_some(damaged.last);
         let reached = replica.identity().doubt.ack_mark().max(own);
         voters().all(|it| it.machine == damaged.machine || Some(it.last) < reached)
+    })
+}
+
+/// The operator vouches for no old copy, and so gives up what only it holds.
+fn old_copy_that_is_awaited(cluster: Cluster<'_>) -> Option<usize> {
+    cluster.processes().find_map(|it| match it.core.replica().waiting()? {
+        Waiting::LongerCopy(name) => {
+            Some(number_of(&name)).filter(|machine| cluster.disks[*machine].is_rolled_back())
+        }
+        _ => None,
     })
 }
 

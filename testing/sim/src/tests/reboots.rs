@@ -7,7 +7,7 @@ use tidemark_mutant::Mutant;
 use tidemark_replica::MessageKind::{self, Append, Heartbeat, PreVote, Status, Vote};
 use tidemark_replica::Waiting;
 
-use super::doubt::catches;
+use super::doubt::{catches, lazy};
 use super::recovery::repeat_until_voters;
 use super::scenario::{A_WHILE, LONG, Scenario, breaks, ends_in, heals};
 use crate::agenda::TICK;
@@ -15,10 +15,11 @@ use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
 use crate::disks::{Damage, DiskFault};
 use crate::faults::{Fault, STANDSTILL, Stop};
+use crate::machine::Io;
 use crate::machine::{MachineSet, name_of};
 use crate::network::Uplink;
 use crate::plan::Plan;
-use crate::recovery::adopt_waiting_nodes;
+use crate::recovery::{adopt, adopt_waiting_nodes};
 use crate::violation::{Checked, Promise, require};
 use crate::world::World;
 
@@ -312,15 +313,16 @@ fn three_that_boot_together_keep_the_writes_that_one_of_them_has_forgotten() {
 }
 
 #[test]
-pub fn a_voter_in_doubt_completes_no_quorum_for_an_old_copy() {
-    let scenario: Scenario = |world| {
-        let all @ [damaged, old, behind] = world.come_to_rest::<3>()?;
+pub fn a_disk_that_has_lost_entries_completes_no_quorum_for_a_rolled_back_one() {
+    fn with(world: &mut World, lose_write: fn(&mut World, usize) -> Checked) -> Checked {
+        let all @ [bad, old, behind] = world.come_to_rest::<3>()?;
         world.isolate(&[behind]);
+        world.inject(Fault::Backup { machine: bad })?;
         world.inject(Fault::Backup { machine: old })?;
-        world.write(damaged, 1)?;
+        world.write(bad, 1)?;
         world.switch_off(&all)?;
         world.isolate_only(&[]);
-        world.damage_last_writes(&[damaged])?;
+        lose_write(world, bad)?;
         world.restart(&[behind], Stop::PowerLoss, &[])?;
         world.roll_back_unspared(&[old])?;
         world.run_for(2 * A_WHILE)?;
@@ -328,11 +330,19 @@ pub fn a_voter_in_doubt_completes_no_quorum_for_an_old_copy() {
         // An operator who does not vouch for the disks leaves them as they are.
         world.inject(Fault::Stop { machine: old, how: Stop::Kill, down: 1 })?;
         world.inject(Fault::Disk { machine: old, fault: DiskFault::Emptied })
-    };
+    }
+    let scenarios: [Scenario; 2] = [
+        |world| with(world, |world, bad| world.damage_last_writes(&[bad])),
+        |world| with(world, |world, bad| world.restart(&[bad], Stop::PowerLoss, &[FILE_BACKUP])),
+    ];
     let plan = Plan::plain(Strict, 3);
-    ends_in(CoverageMark::AwaitsOperator, &plan, scenario);
-    breaks(Promise::Durability, Mutant::ExcuseDoubt, &plan, scenario);
+    for scenario in scenarios {
+        ends_in(CoverageMark::AwaitsOperator, &plan, scenario);
+        breaks(Promise::Durability, Mutant::ExcuseBadDisk, &plan, scenario);
+    }
 }
+
+const FILE_BACKUP: DiskFault = DiskFault::OldCopy { log: Some(Restore::NewFiles), state: true };
 
 /// Returns the two machines whose disks are sound.
 fn cut_power_of_three(world: &mut World, fault: DiskFault) -> Checked<[usize; 2]> {
@@ -347,29 +357,25 @@ fn cut_power_of_three(world: &mut World, fault: DiskFault) -> Checked<[usize; 2]
 
 #[test]
 fn two_of_three_ask_to_be_adopted_if_the_third_cannot_tell_where_its_log_ended() {
-    heals(&Plan::plain(Strict, 3), |world| {
-        let sound = cut_power_of_three(world, DiskFault::Tail(Damage::Deleted, 1))?;
+    fn with(world: &mut World, fault: DiskFault) -> Checked {
+        let sound = cut_power_of_three(world, fault)?;
         world.run_for(A_WHILE)?;
         assert_eq!(world.leader(), None);
         adopt_waiting_nodes(world, &sound)?;
         world.await_service(sound[0])
-    });
+    }
+    heals(&Plan::plain(Strict, 3), |world| with(world, DiskFault::Tail(Damage::Deleted, 1)));
+    heals(&Plan::plain(Strict, 3), |world| with(world, FILE_BACKUP));
 }
 
 #[test]
-fn one_bad_disk_of_three_calls_for_no_operator_after_a_power_cut() {
-    fn with(world: &mut World, fault: DiskFault) -> Checked {
-        let sound = cut_power_of_three(world, fault)?;
+fn one_damaged_tail_of_three_calls_for_no_operator_after_a_power_cut() {
+    fn with(world: &mut World, damage: Damage) -> Checked {
+        let sound = cut_power_of_three(world, DiskFault::Tail(damage, 1))?;
         world.await_service(sound[0])
     }
-    let scenarios: [Scenario; 3] = [
-        |world| with(world, DiskFault::Tail(Damage::Flipped, 1)),
-        |world| with(world, DiskFault::Tail(Damage::Zeroed, 1)),
-        |world| with(world, DiskFault::OldCopy { log: Some(Restore::NewFiles), state: true }),
-    ];
-    for scenario in scenarios {
-        heals(&Plan::plain(Strict, 3), scenario);
-    }
+    heals(&Plan::plain(Strict, 3), |world| with(world, Damage::Flipped));
+    heals(&Plan::plain(Strict, 3), |world| with(world, Damage::Zeroed));
 }
 
 /// Shuts all five down, reboots three of them, and requires them to wait and say why.
@@ -424,7 +430,7 @@ fn neither_a_rolling_reboot_nor_a_restart_of_a_bare_majority_needs_another_voter
 }
 
 #[test]
-fn one_reboot_while_an_old_copy_catches_up_needs_no_operator() {
+fn one_reboot_while_an_old_copy_catches_up_asks_to_be_adopted() {
     heals(&Plan::plain(Strict, 3), |world| {
         let [leader, old, other] = world.come_to_rest::<3>()?;
         world.inject(Fault::Backup { machine: old })?;
@@ -436,9 +442,66 @@ fn one_reboot_while_an_old_copy_catches_up_needs_no_operator() {
             it.replica(old).is_some_and(|it| it.identity().membership.members.len() == 4)
         })?;
         world.restart(&[other], Stop::PowerLoss, &[])?;
-        world.run_for(6 * A_WHILE)?;
+        world.run_for(A_WHILE)?;
+        assert!(matches!(world.node(other).waiting(), Some(Waiting::Unconfirmed { .. })));
+        adopt_waiting_nodes(world, &[other])?;
+        world.run_for(5 * A_WHILE)?;
         let serves = world.replica(other).is_some_and(|it| it.waiting().is_none());
-        require!(serves, Liveness, "it waits for an operator, although every machine is up");
+        require!(serves, Liveness, "it still waits, although it has been adopted");
+        Ok(())
+    });
+}
+
+#[test]
+pub fn a_voter_whose_log_hangs_helps_to_confirm_nobody() {
+    catches(
+        Mutant::ConfirmByUnsavedWitness,
+        Promise::Durability,
+        &Plan::plain(Strict, 3),
+        |world| {
+            let [_, hung, rebooted] = world.come_to_rest::<3>()?;
+            let until = world.now() + 2 * A_WHILE;
+            world.machines[hung].io.hang(Io::Log, until);
+            world.restart(&[rebooted], Stop::PowerLoss, &[])?;
+            world.run_for(A_WHILE)?;
+            let is_confirmed = world.node(rebooted).identity().doubt.is_confirmed();
+            require!(
+                !is_confirmed,
+                Durability,
+                "a majority with it may have no witness of its start"
+            );
+            world.await_service(rebooted)
+        },
+    );
+}
+
+#[test]
+pub fn a_relaxed_cluster_gives_up_no_write_that_a_moved_directory_holds() {
+    catches(Mutant::LongerCopyIsGone, Promise::Durability, &lazy(5), |world| {
+        let [one, two, moved, behind @ ..] = world.come_to_rest::<5>()?;
+        world.isolate(&behind);
+        world.write(one, 5)?;
+        let last = world.last(moved);
+        world.switch_off(&[one, two])?;
+        world.restart(&[moved], Stop::Clean, &[])?;
+        world.inject(Fault::Backup { machine: moved })?;
+        world.restart(&[moved], Stop::Clean, &[FILE_BACKUP])?;
+        world.restart(&[one, two], Stop::PowerLoss, &[])?;
+        world.isolate_only(&[]);
+        if world.last(one).max(world.last(two)) >= last {
+            // This power cut has spared the writes.
+            return Ok(());
+        }
+        world.run_for(2 * A_WHILE)?;
+        require!(world.leader().is_none(), Durability, "a leader lacks writes that still exist");
+        assert_eq!(world.node(one).waiting(), Some(Waiting::LongerCopy(name_of(moved))));
+        adopt(world, moved)?;
+        world.await_service(one)?;
+        require!(
+            world.node(one).identity().losses == tidemark_replica::Losses::default(),
+            Durability,
+            "a write was given up"
+        );
         Ok(())
     });
 }
