@@ -134,6 +134,7 @@ def relaxed_moved_holder(rig):
     while now() < end:
         insist(a.etcd.claim, key := f"slot/{len(sold)}", "alice")
         sold[key] = b"alice"
+    stop([a, b])  # at once, before their next sync
     run.cut_power([a, b])
     c.stop(signal.SIGTERM)
     ends = {n: json.loads(subprocess.check_output([rig.binary, "inspect", n.dir, "--json"]))["last_index"] for n in (a, b, c)}
