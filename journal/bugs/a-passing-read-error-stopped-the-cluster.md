@@ -18,6 +18,7 @@ a node leaves its history, even if that state is empty.
 
 **Tests** `a_state_that_could_not_be_read_for_a_while_is_served_again_unaided` and
 `a_bad_sector_in_the_manifest_or_another_small_file_keeps_no_node_down` in `cli/tests/e2e/repair.rs` were seen to fail without the fix.
-`a_state_that_did_not_open_is_tried_again_and_kept_until_its_replacement_has_caught_up` was not run without it. The last two relatives have no test.
+So were `a_state_that_did_not_open_is_tried_again_and_kept_until_its_replacement_has_caught_up` and `a_damaged_state_is_set_aside_with_the_empty_one_that_has_taken_its_place`.
+No test crashes between the move to `state/damaged` and the making of the empty state.
 
 **Cost** None.

@@ -8,6 +8,6 @@
 
 **Fix** If the rename fails, the file is deleted at once. So is the second link to a table that RocksDB has dropped.
 
-**Tests** `collected_files_are_deleted_although_the_trash_was_removed` was seen to fail without the fix. The link to a table has no test.
+**Tests** `collected_files_are_deleted_although_the_trash_was_removed` and `the_link_to_a_dropped_table_is_deleted_although_the_trash_was_removed` were seen to fail without the fix.
 
 **Cost** None.

@@ -204,6 +204,15 @@ fn a_damaged_state_is_set_aside_although_no_state_has_taken_its_place() {
 }
 
 #[test]
+fn a_damaged_state_is_set_aside_with_the_empty_one_that_has_taken_its_place() {
+    let (_, dir) = stopped_state();
+    flip(&files_named(dir.path(), "CURRENT")[0], 0);
+    let opened = Store::open_or_discard(dir.path(), StoreConfig::small(), Arc::new(|_| true));
+    let aside = opened.unwrap().0.set_aside().unwrap().unwrap();
+    assert!(!Store::keeps_damaged_state(dir.path()) && !files_named(&aside, ".sst").is_empty());
+}
+
+#[test]
 fn a_damaged_state_whose_list_cannot_be_read_for_now_is_not_deleted() {
     let (_, dir) = stopped_state();
     let damaged = dir.path().join("damaged");

@@ -772,6 +772,20 @@ fn collected_files_are_deleted_although_the_trash_was_removed() {
 }
 
 #[test]
+fn the_link_to_a_dropped_table_is_deleted_although_the_trash_was_removed() {
+    let cluster = Cluster::with_keys(10, 1..2);
+    let node = &cluster.nodes[1];
+    fs::remove_dir_all(node.dir.path().join("trash")).unwrap();
+    let link = node.dir.path().join("held/dropped.sst");
+    fs::write(&link, "rows").unwrap();
+    cluster.put(10..20, 1..2);
+    eventually("the link goes", || {
+        node.store().poll().unwrap();
+        !link.exists()
+    });
+}
+
+#[test]
 fn receivers_that_die_leave_a_bounded_number_of_checkpoints() {
     let cluster = Cluster::with_keys(10, 1..2);
     for id in 1..20 {
