@@ -198,6 +198,15 @@ mod tests {
         assert_eq!(compared().compare(PEER, at(65_000), None, 200), Finding::LostTime(59_800));
     }
 
+    /// No system could promise this: two sound clocks can drift that far apart.
+    #[test]
+    #[should_panic(expected = "InStep")]
+    fn five_minutes_are_seen_to_be_lost_against_a_member_that_was_away_for_a_week() {
+        let week = 7 * 86_400_000;
+        let finding = compared().compare(PEER, at(5000 + week + 300_000), None, week);
+        assert!(matches!(finding, Finding::LostTime(_)), "{finding:?}");
+    }
+
     #[test]
     fn neither_a_late_status_nor_drift_nor_a_reboot_looks_like_lost_time() {
         let mut clocks = Clocks::default();
