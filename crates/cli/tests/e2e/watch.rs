@@ -124,7 +124,8 @@ async fn one_stream_carries_filters_cancellation_progress_and_refusals() {
     let progress = next(&mut stream).await;
     assert!(progress.events().is_empty() && progress.header().unwrap().revision() >= deleted);
     stream.cancel(7).await.unwrap();
-    assert!(next(&mut stream).await.canceled());
+    let cancelled = next(&mut stream).await;
+    assert!(cancelled.canceled() && cancelled.header().unwrap().revision() >= deleted);
     stream.watch("quiet", Some(WatchOptions::new().with_progress_notify())).await.unwrap();
     let id = next(&mut stream).await.watch_id();
     client.put("a", "2", None).await.unwrap();

@@ -83,10 +83,9 @@ fn no_event_is_skipped_or_repeated_and_no_report_of_progress_lies() {
                 }
                 _ if watchers.wanted_index() <= applied => {
                     let read = |from: u64| {
-                        // As from the feed's memory, a read may begin early.
+                        // As from the feed's memory, a read may begin early, and end beyond the limit.
                         let (begin, last) =
                             (from.saturating_sub(rng.u64(..4)), from + rng.u64(..30));
-                        let last = last.min(applied);
                         let events = (begin..=last).filter_map(event).collect();
                         let changes = Arc::new(Changes { first: begin, last, events, bytes: 0 });
                         Ok(if from < first {
@@ -137,6 +136,28 @@ fn no_progress_is_reported_below_the_revision_that_a_majority_confirmed() {
         std::iter::from_fn(|| deframer.pop().unwrap()).count()
     };
     assert_eq!([10, 11, 12, 12].map(&mut reports_at), [0, 0, 2, 0]);
+}
+
+/// Another stream, which began its turn later, has filled the feed's memory beyond this turn's limit.
+#[test]
+fn no_report_of_progress_names_a_revision_before_an_event_that_was_sent() {
+    let header = pb::ResponseHeader { revision: 10, ..Default::default() };
+    let create = pb::WatchCreateRequest { key: "1".into(), ..Default::default() };
+    let mut watchers = Watchers::default();
+    watchers.create(&create, header, |_| Ok(())).unwrap();
+    let events = (11..=16).filter_map(event).collect();
+    let cached = Arc::new(Changes { first: 11, last: 16, events, bytes: 0 });
+
+    let mut seen = [Seen { key: "1".into(), through: 10, compacted: false }];
+    for limit in [14, 16] {
+        watchers.schedule_progress(limit);
+        let mut frames = Vec::new();
+        let read = |_| Ok(Read::Changes(Arc::clone(&cached)));
+        watchers.advance(limit, header, read, &mut frames).unwrap();
+        receive(frames, &mut seen);
+        assert!(watchers.wanted_index() > limit, "the report is still due");
+    }
+    assert_eq!(seen[0].through, 16);
 }
 
 #[test]

@@ -4,7 +4,8 @@
 //! streams which share a thread take turns.
 //!
 //! Invariant: a watcher has been sent every matching event below its `next`, in order, and none
-//! from there on. The events of one revision are never split between responses.
+//! from there on. The events of one revision are never split between responses. A turn sends nothing
+//! beyond its limit, which is the revision that its reports of progress name.
 
 use std::collections::BTreeMap;
 
@@ -52,18 +53,23 @@ enum Progress {
 }
 
 impl<Charge> Watcher<Charge> {
-    fn wants(&self, event: &Event) -> bool {
+    fn wants(&self, event: &Event, last: u64) -> bool {
         let Some(kv) = &event.kv else { return false };
         let filtered = if event.r#type() == EventType::Put { self.no_put } else { self.no_delete };
         !filtered
-            && kv.mod_revision.cast_unsigned() >= self.next
+            && (self.next..=last).contains(&kv.mod_revision.cast_unsigned())
             && Span::new(&self.key, &self.range_end).contains(&kv.key)
     }
 
-    /// Moves past `changes`, and returns the events in them that it wants.
-    fn pass(&mut self, changes: &Changes) -> Vec<Event> {
-        let events: Vec<_> = changes.events.iter().filter(|it| self.wants(it)).cloned().collect();
-        self.next = changes.last + 1;
+    /// Moves through `changes` as far as `limit`, and returns the events on the way that it wants.
+    ///
+    /// Another stream, with a later limit, has read up to revision 12. If a turn with the limit 11
+    /// sent event 12, its report of progress would take the client back to 11.
+    fn pass(&mut self, changes: &Changes, limit: u64) -> Vec<Event> {
+        let last = changes.last.min(limit);
+        let events = changes.events.iter().filter(|it| self.wants(it, last));
+        let events: Vec<_> = events.cloned().collect();
+        self.next = last + 1;
         if !events.is_empty() && self.progress != Progress::Unwanted {
             self.progress = Progress::Busy;
         }
@@ -236,9 +242,9 @@ impl<Charge> Watchers<Charge> {
                 match read(watcher.next)? {
                     Read::Changes(changes) => {
                         events_seen += changes.events.len();
-                        let events = watcher.pass(&changes);
+                        let events = watcher.pass(&changes, limit);
                         (!events.is_empty())
-                            .then(|| WatchResponse { events, ..at(id, changes.last) })
+                            .then(|| WatchResponse { events, ..at(id, watcher.next - 1) })
                     }
                     Read::Uncached => break,
                     Read::Compacted { first } => {

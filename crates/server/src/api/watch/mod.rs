@@ -72,6 +72,7 @@ pub(super) fn start(service: &Arc<Service>, call: Call, needs_leader: bool) {
 /// One call of `Watch`, which carries any number of watchers.
 struct Stream {
     service: Arc<Service>,
+    /// As of the last tick, so each response replaces its revision.
     header: pb::ResponseHeader,
     watchers: Watchers<Charge>,
     confirmations: Confirmations,
@@ -173,16 +174,14 @@ impl Stream {
     }
 
     fn handle(&mut self, request: pb::WatchRequest) -> Result<(), Failure> {
+        let shown = self.shown_revision();
         match request.request_union {
             Some(RequestUnion::CreateRequest(create)) if create.start_revision == 0 => {
                 self.starting = Some(StartingNow::new(create, Arc::clone(&self.service)));
             }
-            Some(RequestUnion::CreateRequest(create)) => {
-                let applied = *self.service.backend.applied.borrow();
-                self.create(&create, applied)?;
-            }
+            Some(RequestUnion::CreateRequest(create)) => self.create(&create, shown)?,
             Some(RequestUnion::CancelRequest(cancel)) => {
-                if let Some(reply) = self.watchers.cancel(cancel.watch_id, self.header) {
+                if let Some(reply) = self.watchers.cancel(cancel.watch_id, self.header_at(shown)) {
                     self.replies.send(&reply)?;
                 }
             }
@@ -194,8 +193,19 @@ impl Stream {
         Ok(())
     }
 
+    /// A revision that no event so far is beyond. Events can be sent before the state has applied them.
+    fn shown_revision(&self) -> u64 {
+        let backend = &self.service.backend;
+        let limit = backend.watch_limit.borrow().map_or(0, |limit| limit.position().index.0);
+        limit.max(*backend.applied.borrow())
+    }
+
+    fn header_at(&self, revision: u64) -> pb::ResponseHeader {
+        pb::ResponseHeader { revision: revision.cast_signed(), ..self.header }
+    }
+
     fn create(&mut self, request: &pb::WatchCreateRequest, now: u64) -> Result<(), Failure> {
-        let header = pb::ResponseHeader { revision: now.cast_signed(), ..self.header };
+        let header = self.header_at(now);
         let charge = |bytes| self.replies.account.charge(bytes);
         let reply = self.watchers.create(request, header, charge)?;
         self.replies.send(&reply)
