@@ -15,6 +15,10 @@ pub struct Config {
     /// A directory that outlasts the process and not the machine, such as one under `/run`. It is
     /// created if it is missing, and logs may share it.
     pub runtime_dir: PathBuf,
+    /// Whether an open removes this log's file from every directory beside `runtime_dir`. Those then
+    /// no longer vouch for other copies of the log. Set it if the host keeps a runtime directory for
+    /// each path, all in one parent. Default: false.
+    pub supersedes_copies: bool,
     // Relaxed is off by default, because a power cut then loses acknowledged entries, and the host
     // needs election rules for that. It saves the wait for the fsyncs: at 40,000 writes/s, the
     // median write of an early build of the server took 2.13 ms against 3.84 ms. Turn it on only in
@@ -88,6 +92,7 @@ impl Config {
         Self {
             dir: dir.into(),
             runtime_dir: runtime_dir.into(),
+            supersedes_copies: false,
             mode: Mode::Strict,
             segment_size: 64 << 20,
             batch_bytes_max: 4 << 20,

@@ -7,6 +7,7 @@
 //! "TDMKrunt": log id u64 | nonce u64 | boot id u64 | meta saves u64 | mark 16 | list epoch u64
 //! ```
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -53,6 +54,27 @@ impl RuntimeCopy {
             list_epoch: fields.counter().unwrap_or(0),
         })
     }
+}
+
+/// Removes this log's file from every directory beside `own`.
+///
+/// C is copied to another path, where it acknowledges entry 10. The original is then started again.
+/// If its own runtime directory still vouched for it, it would count in full without entry 10.
+///
+/// A copy that is running goes on writing to a file without a name. Call this once `own` has its
+/// file, so that of two copies which open together at most one keeps a file.
+pub(crate) fn supersede_copies(disk: &dyn Disk, own: &Path, log_id: u64) -> Result<()> {
+    let Some(parent) = own.parent() else { return Ok(()) };
+    let dirs = disk.list(parent).context("list", parent)?.into_iter().map(|name| parent.join(name));
+    let files = dirs.filter(|dir| dir != own).map(|dir| path(&dir, log_id));
+    // A directory that we cannot look into belongs to another user.
+    for file in files.filter(|file| disk.stat(file).is_ok()) {
+        match disk.remove_file(&file) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            removed => removed.context("remove", &file)?,
+        }
+    }
+    Ok(())
 }
 
 #[derive(Debug)]

@@ -18,7 +18,7 @@ use tidemark_log::Mode;
 use tidemark_replica::{ELECTION_TICKS, WINDOW_DEFAULT};
 use tidemark_store::{Store, StoreConfig};
 
-use crate::config::{Config, Durability};
+use crate::config::{Config, Durability, is_default_runtime_dir};
 use crate::workers::apply::ApplyConfig;
 use crate::workers::scrub::ScrubConfig;
 use crate::workers::throttle::{IoThrottle, ThrottleConfig};
@@ -84,6 +84,7 @@ impl Config {
 
     pub(crate) fn for_log(&self) -> tidemark_log::Config {
         let mut config = tidemark_log::Config::new(self.log_dir(), &self.runtime_dir);
+        config.supersedes_copies = is_default_runtime_dir(&self.data_dir, &self.runtime_dir);
         config.mode = self.durability.into();
         config.segment_size = self.segment_bytes;
         // The state keeps most segments of a busy log, so zeroes would double what is written.

@@ -1,14 +1,17 @@
 //! Tests of who may join a cluster. A node of another cluster or another durability mode may not,
 //! and empty disks never create a cluster by themselves.
 
+use std::fs;
 use std::time::Duration;
 
 use etcd_client::GetOptions;
 use futures_util::future::join_all;
+use tidemark_core::status::Status;
+use tidemark_server::config::default_runtime_dir;
 
 use crate::cluster::Cluster;
 use crate::node::Node;
-use crate::program::assert_says;
+use crate::program::{assert_says, copy, tidemark};
 
 /// Watches for a few election timeouts that a node never claims to be ready, and that it refuses
 /// both kinds of read.
@@ -106,4 +109,40 @@ async fn a_wiped_majority_does_not_found_an_empty_cluster() {
     let offers_a_way = |why: &String| why.contains("tidemark recover");
     cluster.nodes[0].await_status("why", |it| it.waiting.iter().any(offers_a_way)).await;
     assert_stays_out(&cluster.nodes[1]).await;
+}
+
+/// `n3` is moved to another path on its machine, and the copy is served or only adopted. `n2` is
+/// down meanwhile, so it is no witness.
+#[tokio::test]
+async fn an_original_counts_as_rebooted_once_its_copy_has_run_on_the_same_machine() {
+    for is_served in [true, false] {
+        let mut cluster = Cluster::plan(3, "127.0.0.1", "");
+        cluster.nodes[2].spec.runtime_dir = None;
+        cluster.start_new("").await;
+        cluster.write(5, 100).await;
+        cluster.assert_nothing_is_lost().await;
+        cluster.nodes.iter_mut().for_each(Node::kill);
+        let [_, behind, moved] = &mut cluster.nodes[..] else { unreachable!() };
+        let paths = [moved.data_dir.clone(), moved.data_dir.with_extension("moved")];
+        copy(&paths[0], &paths[1]).await;
+        if is_served {
+            moved.spec.data_dir.clone_from(&paths[1]);
+            moved.start();
+            moved.await_message(&format!("opened {}", paths[1].display())).await;
+            moved.kill();
+            moved.spec.data_dir.clone_from(&paths[0]);
+        } else {
+            tidemark(&format!("recover {} --adopt", paths[1].display())).await.unwrap();
+        }
+
+        behind.start();
+        moved.start();
+        let waits = |it: &Status| it.waiting.iter().any(|why| why.contains("rebooted"));
+        let status = moved.await_status("a decision", |it| it.ready || waits(it)).await;
+        moved.kill();
+        for path in &paths {
+            fs::remove_dir_all(default_runtime_dir(path).unwrap()).unwrap();
+        }
+        assert!(!status.ready, "the original makes a quorum with a node that is behind");
+    }
 }

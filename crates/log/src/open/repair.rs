@@ -6,7 +6,7 @@
 //! 3. Save a list in which the prefix is sealed and nothing is open. Whatever lay behind a tear is
 //!    now outside the log for good, and new entries go to a new segment under a new salt.
 //!    If the log is damaged, that list also names the segments that are kept for a salvage.
-//! 4. Lower the runtime mark to the end of the prefix.
+//! 4. Lower the runtime mark to the end of the prefix, and supersede other copies of the log.
 //! 5. Put the kept segments into `cut-off/`, as far as the disk allows.
 //!
 //! Step 4 must follow step 3. Otherwise a crash between the two would leave the damage next to a
@@ -28,7 +28,7 @@ use crate::error::{Context, unless_shortage};
 use crate::format::head;
 use crate::format::meta::MetaRecord;
 use crate::layout::is_shared;
-use crate::runtime::{RuntimeCopy, RuntimeFile};
+use crate::runtime::{RuntimeCopy, RuntimeFile, supersede_copies};
 use crate::{Meta, Result, layout};
 
 impl RepairPlan {
@@ -99,6 +99,9 @@ impl RepairPlan {
         survey.list_files.save(&list.encode())?;
         let copy = RuntimeCopy { list_epoch: list.epoch, ..copy };
         let mut runtime = RuntimeFile::create(&*disk, &config.runtime_dir, copy)?;
+        if config.supersedes_copies {
+            supersede_copies(&*disk, &config.runtime_dir, log_id)?;
+        }
         record.earlier_nonce = nonce;
         if record.epoch == 0 {
             // From here on, a missing list is a loss.

@@ -122,6 +122,41 @@ fn logs_share_a_runtime_directory() {
 }
 
 #[test]
+fn an_original_is_not_vouched_for_once_its_copy_has_been_opened() {
+    for original_runs_on in [false, true] {
+        let disk = Rig::new().disk;
+        let at = |name: &str| {
+            let mut config = Rig::new().config;
+            (config.dir, config.runtime_dir) =
+                (["/", name].concat().into(), ["/run/", name].concat().into());
+            config.supersedes_copies = true;
+            Rig { disk: disk.clone(), config }
+        };
+        let [original, copy, unrelated] = ["original", "copy", "unrelated"].map(at);
+        let is_vouched_for = |rig: &Rig| rig.examine().unwrap().is_vouched_for;
+        unrelated.open();
+        let mut log = original.open();
+        fill(&mut log, 1..=10);
+        let image = disk.copy_dir(&original.config.dir).unwrap();
+        disk.restore_dir(&copy.config.dir, &image, Restore::NewFiles).unwrap();
+
+        let running = original_runs_on.then_some(log);
+        copy.open();
+        if let Some(mut log) = running {
+            fill(&mut log, 11..=20);
+        }
+        assert_eq!([&original, &copy, &unrelated].map(is_vouched_for), [false, true, true]);
+        // A copy that was opened by mistake must not condemn the only good disk.
+        assert_eq!(original.examine().unwrap().copied, None);
+
+        original.open();
+        assert_eq!([&original, &copy].map(is_vouched_for), [true, false]);
+        copy.examine().unwrap().under_new_id().accept_stepped(vote(10)).unwrap();
+        assert_eq!([&original, &copy].map(is_vouched_for), [true, true]);
+    }
+}
+
+#[test]
 fn on_real_files_a_copy_is_noticed_and_a_rename_is_not() {
     let root = tempfile::tempdir().unwrap();
     let at = |name: &str| root.path().join(name);

@@ -302,9 +302,18 @@ pub fn default_runtime_dir(data_dir: &Path) -> Result<PathBuf, ConfigError> {
         claim_directory(&shared)?;
         shared
     };
+    Ok(root.join(runtime_folder(data_dir)))
+}
+
+/// Whether this is a default runtime directory, so that those of other paths lie beside it.
+pub(crate) fn is_default_runtime_dir(data_dir: &Path, runtime_dir: &Path) -> bool {
+    runtime_dir.ends_with(runtime_folder(data_dir))
+}
+
+fn runtime_folder(data_dir: &Path) -> String {
     let hash =
         crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, data_dir.as_os_str().as_bytes());
-    Ok(root.join(format!("{}-{hash:016x}", data_dir.file_name().unwrap_or_default().display())))
+    format!("{}-{hash:016x}", data_dir.file_name().unwrap_or_default().display())
 }
 
 /// Creates a directory in a place where every user may, or checks that only this user can write to it.

@@ -29,6 +29,7 @@ use tidemark_store::{ReadableState, Store};
 use self::remains::{
     ReadableLog, Remains, copy_log_aside, emptied_in, last_aside, membership_of, unknown_membership,
 };
+use crate::config::is_default_runtime_dir;
 use crate::error::NodeError;
 use crate::formats::{self, Entries};
 
@@ -459,6 +460,7 @@ impl LogFiles {
         restore::refuse_if_unfinished(data_dir)?;
         formats::check_data_dir(data_dir, Entries::All)?;
         let mut config = tidemark_log::Config::new(data_dir.join("log"), runtime_dir);
+        config.supersedes_copies = is_default_runtime_dir(data_dir, runtime_dir);
         if let Ok(inspection) = Log::inspect(Arc::new(RealDisk), &config.dir) {
             config.mode = inspection.mode;
         }

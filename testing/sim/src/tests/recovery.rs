@@ -21,7 +21,7 @@ use crate::recovery::{accept_loss, rejoin};
 use crate::violation::{Checked, Promise, require};
 use crate::world::World;
 
-fn switch_off(world: &mut World, machines: &[usize]) -> Checked {
+pub fn switch_off(world: &mut World, machines: &[usize]) -> Checked {
     for &machine in machines {
         world.stop(machine, Stop::Clean)?;
         world.machines[machine].boot_at = None;

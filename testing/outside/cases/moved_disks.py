@@ -1,0 +1,58 @@
+"""A disk is moved, and the move is undone before its first machine has rebooted."""
+import signal, time
+from cases import case
+from cases.consensus import Volumes
+from etcd import *
+from rig import *
+
+
+@case("back-on-old-host-same-machine", how="moved", runtime_dir=None)
+@case("back-on-old-host-moved", how="moved")
+@case("back-on-old-host-snapshot", how="snapshot")
+@case("back-on-old-host-hung-witness", how="hung")
+def back_on_old_host(rig, how, **flags):
+    """C's volume goes to another machine, which has a runtime directory of its own, and sells slots with A. B is down and C is adopted,
+    or B's log hangs and nobody is adopted. The move is then undone: C starts on its first machine, on the original directory or on the
+    snapshot from before the move. That machine has not rebooted (disarmed: it has). A is away, and B is restarted. No sale may be forgotten.
+    With the default runtime directory, another path on the same machine is enough."""
+    nodes = rig.nodes(3, election_timeout=None, **flags)
+    volumes = Volumes(rig, nodes)
+    for n in nodes:
+        n.shimmed = True
+    sell(rig.boot(nodes)[0], 20)
+    a, b, c = by_role(nodes)
+    time.sleep(3)
+    c.stop(signal.SIGTERM)
+    b.fault(f"hang:{b.dir}/log") if how == "hung" else b.stop(signal.SIGTERM)
+    first, second = dict(c.flags), rig.root / "run-of-second-machine"
+    second.mkdir()
+    c.flags |= dict(runtime_dir=second) | flags
+    if how == "moved":
+        sh("cp", "-a", c.dir, rig.root / "moved")
+        c.flags["data_dir"] = rig.root / "moved"
+    else:
+        volumes.snapshot([c])
+    if how != "hung":
+        control(rig.attempt("recover", c.flags["data_dir"], *["--runtime-dir", second] * (not flags), "--adopt"), "not adopted")
+    serving(start([c]))
+    sold = sell(a, 40)
+    time.sleep(5)
+    stop(nodes)
+    b.fault_link.unlink(missing_ok=True)
+    c.flags = first
+    if how != "moved":
+        sh("umount", c.disk); sh("rm", volumes.image(c)); sh("cp", "--sparse=always", f"{volumes.image(c)}.old", volumes.image(c))
+        sh("mount", "-oloop", volumes.image(c), c.disk)
+    if not rig.armed:
+        c.power_off()
+        sh("rm", "-rf", "/run/tidemark")
+    start([b, c])
+    try:
+        never_forgets([b, c], sold, 10)
+    except Failed as failure:
+        a.start()
+        time.sleep(5)
+        raise Failed(f"{failure}; once A is back: {[n.says() for n in nodes]}")
+    a.start()
+    still_shows(nodes, sold)
+    return "every sale stands"
