@@ -12,6 +12,7 @@ if the successor has another address on record for that node, and by itself if t
 every member before it takes part.
 
 **Tests.** The simulator's `rehearsals.rs`, `a_successor_stops_a_node_for_good_only_from_its_own_seat_at_the_members_address`, and `resuming_lifts_only_a_halt_for_a_successor_and_vouches_for_nothing`.
+`a_halt_is_lifted_by_the_operator_and_returns_while_the_successor_answers` runs `recover --resume` on real nodes.
 The four cases failed before the fix, and two of the scenarios were seen to fail with their mutants. The model's disks never change their address, and its seats are never removed, so it cannot express these.
 
 **Cost.** The hello has two new fields, and the identity a new kind of halt.

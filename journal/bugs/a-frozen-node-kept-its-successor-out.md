@@ -8,6 +8,6 @@
 
 **Fix.** A node that refuses a caller as a copy dials that name's address once more, at most once a second. It gives up its connections if another process answers.
 
-**Tests.** `a_silent_occupant_is_given_up_once_a_refused_caller_answers_at_its_address`, which was not run without the fix. The case failed before it.
+**Tests.** `a_silent_occupant_is_given_up_once_a_refused_caller_answers_at_its_address`, which was seen to fail without the fix, as was the case.
 
 **Cost.** None.

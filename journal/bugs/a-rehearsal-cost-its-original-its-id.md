@@ -8,6 +8,7 @@
 
 **Fix.** A seed's log gets a new id.
 
-**Tests.** `a_copy_under_a_new_id_leaves_the_runtime_file_of_its_original_alone`, which has its control inside it. The case failed before the fix.
+**Tests.** `a_copy_under_a_new_id_leaves_the_runtime_file_of_its_original_alone`, which has its control inside it, and
+`a_seed_leaves_the_runtime_file_of_its_former_log_alone` in `crates/server/src/recover/mod.rs`, which was seen to fail without the fix. The case failed before the fix.
 
 **Cost.** None.
