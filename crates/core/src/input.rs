@@ -38,6 +38,8 @@ pub enum Input<'a, C> {
     Health {
         /// How much room is left.
         space: Space,
+        /// Whether the entries that this node has missed are known not to fit in that room.
+        lacks_room_for_log: bool,
         /// The work on the state that has stopped making progress, if any has. While there is a
         /// stall, the host should hand back the work that is queued behind it, as
         /// [`Self::NotPrefetched`], [`Self::NotDrafted`] and [`Self::NotRead`].

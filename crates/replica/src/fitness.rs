@@ -18,6 +18,8 @@ const SIT_OUT_TICKS_MAX: u64 = 4 * ELECTION_TICKS;
 pub(crate) struct Fitness {
     stalls: StallHistory,
     space: Space,
+    /// The entries that this node has missed cannot fit on its disk.
+    lacks_room_for_log: bool,
     /// The leader's commit index at the last tick.
     leaders_commit: Index,
     /// For how long the leader has had entries to commit, and has committed none.
@@ -61,6 +63,10 @@ impl Fitness {
         std::mem::replace(&mut self.space, space) != space
     }
 
+    pub fn set_lacks_room_for_log(&mut self, lacks_room: bool) {
+        self.lacks_room_for_log = lacks_room;
+    }
+
     pub fn stall(&self) -> Option<Stall> {
         self.stalls.current()
     }
@@ -96,8 +102,13 @@ impl Fitness {
 
     /// A node takes no new entries while its disk is nearly full and the others do not need it.
     /// They go on taking puts, which would use up the room that it needs to restart.
+    ///
+    /// Nor does it take any if what it has missed cannot fit. C is full and far behind, and B restarts.
+    /// C could help no commit. If it tried, it would be left without the room to record a vote, and
+    /// the next election that needed its vote would never end.
     pub fn is_sitting_out(&self, cx: &Context) -> bool {
-        self.space == Space::Critical && self.majority_has_room(cx) && !self.may_be_needed()
+        let is_spared = self.majority_has_room(cx) && !self.may_be_needed();
+        self.space == Space::Critical && (is_spared || self.lacks_room_for_log)
     }
 
     /// The others have shown that they do not need this node only while they commit without it.
@@ -171,6 +182,15 @@ mod tests {
 
     use super::*;
     use crate::testing::{context, hear};
+
+    #[test]
+    fn a_full_node_that_is_needed_sits_out_only_if_what_it_has_missed_cannot_fit() {
+        let (cx, mut fitness) = (context(Mode::Strict, 3), Fitness::default());
+        fitness.set_space(Space::Critical);
+        assert!(!fitness.is_sitting_out(&cx));
+        fitness.set_lacks_room_for_log(true);
+        assert!(fitness.is_sitting_out(&cx));
+    }
 
     #[test]
     fn a_full_node_sits_out_while_a_majority_has_room_and_refuses_puts_otherwise() {

@@ -263,7 +263,7 @@ impl fmt::Display for Waiting {
             Self::Stalled(stall) => f.write_str(advice_on(*stall)),
             Self::DiskFull => f.write_str(
                 "this node's disk is nearly full, so it takes no new entries while the others \
-                 have room. Make room, and it catches up by itself",
+                 have room, or while those that it has missed cannot fit. Make room, and it catches up by itself",
             ),
             Self::Rejoining => f.write_str("this node is starting again"),
             Self::LogHangs => f.write_str(

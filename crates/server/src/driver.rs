@@ -54,6 +54,8 @@ pub(crate) struct Driver {
     pub write_trace: Option<WriteTrace>,
     pub watchdog: Watchdog,
     pub space: Arc<SpaceMonitor>,
+    /// Whether the log that this node has missed cannot fit on its full disk, as last found.
+    pub lacks_room_for_log: bool,
     pub metrics: Arc<Metrics>,
     /// The applied index, for the API server.
     pub applied: watch::Sender<u64>,
@@ -194,9 +196,22 @@ impl Driver {
         }
     }
 
+    /// What one leader has said of the missed log stands until the next has answered, because the next
+    /// one's entries arrive sooner.
+    fn report_health(&mut self, stall: Option<Stall>) {
+        let (disk, transfer) = (self.space.latest(), self.catch_up.transfer.progress());
+        if !self.space.is_full() || self.core.replica().is_leader() {
+            self.lacks_room_for_log = false;
+        } else if transfer.missed_bytes.is_some() {
+            self.lacks_room_for_log = transfer.missed_log_bytes > disk.log_room_bytes;
+        }
+        let lacks_room_for_log = self.lacks_room_for_log;
+        self.core.handle(Input::Health { space: disk.space, lacks_room_for_log, stall });
+    }
+
     fn tick(&mut self, now: Instant) {
         let stall = self.space.is_exhausted().then_some(Stall::Exhausted).or(self.watchdog.tick());
-        self.core.handle(Input::Health { space: self.space.latest().space, stall });
+        self.report_health(stall);
         self.core.handle(Input::ExtraLogBytes(self.space.latest().extra_log_bytes));
         if stall.is_some() {
             self.readers.return_waiting(&mut self.core, now);
@@ -276,7 +291,7 @@ impl Driver {
             }
             Event::Space(SpaceEvent::Changed) => {
                 let stall = self.core.replica().stall();
-                self.core.handle(Input::Health { space: self.space.latest().space, stall });
+                self.report_health(stall);
             }
             Event::Space(SpaceEvent::RoomFound) => {
                 tracing::warn!("there is room again; reopening the log and the state");

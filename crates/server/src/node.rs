@@ -131,6 +131,7 @@ impl Node {
             outputs: Vec::new(),
             fetched: None,
             held_ops: Vec::new(),
+            lacks_room_for_log: false,
             new_calls: std::collections::VecDeque::new(),
             stepped_down: None,
         };

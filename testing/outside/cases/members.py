@@ -153,3 +153,38 @@ def leader_read_hangs(rig, count):
     rig.tool("status", "--endpoints", endpoints(nodes))
     require(ok, lambda: f"{late.says()}; {leader.says()}; writes {load.outcomes}; read at the follower: {late.etcd.get('x') or None}; term {term(nodes)}")
     return "caught up"
+
+
+@case("full-disk-restart-reboot", steps=("restart", "reboot"))
+@case("full-disk-reboot-reboot", steps=("reboot", "reboot"))
+@case("full-disk-stall-reboot", steps=("stall", "reboot"))
+def full_then(rig, steps):
+    """One disk of three is full, and has missed 150 MB. The other follower restarts or its log stalls, or the leader reboots. Then the
+    leader reboots. After each step, the two with room must serve (D16, D42). Disarmed, no disk is full."""
+    nodes = rig.nodes(3, election_timeout=None, log_retain=None)
+    for n in nodes:
+        n.shimmed = True
+    *good, full = by_role(rig.boot(nodes))
+    sold = sell(good[0])
+    if rig.armed:
+        full.squeeze(3)
+        control(until(lambda: full.http("/readyz")[0] == 503, 20), full.says)
+    churn(good[0], 150)
+    for step in steps:
+        a, b, *_ = by_role(good if rig.armed else nodes)
+        if step == "stall":
+            b.fault(f"hang:{b.dir}/log")
+            a.etcd.delete("slot/x", 1)
+            a.etcd.put("a", "b", 3)
+            b.fault_link.unlink()
+        else:
+            (down := b if step == "restart" else a).stop(signal.SIGTERM)
+            a.etcd.delete("slot/x", 1) if step == "restart" else a.power_off()
+            time.sleep(2)
+            down.start()
+        served = until(lambda: all(n.serves() and n.etcd.put("a", "b") for n in good), 45)
+        require(served, lambda: f"after the {step}: {[n.says() for n in nodes]}")
+        time.sleep(2)
+    full.unsqueeze()
+    still_shows(nodes, sold)
+    return "the two served after each step"

@@ -565,6 +565,32 @@ async fn a_node_that_fills_its_disk_for_a_bare_majority_heals_with_the_room_that
 
 /// The keys never take more than 8 MiB, but the log of their writes is larger than a disk.
 #[tokio::test]
+async fn a_full_node_that_cannot_catch_up_keeps_the_room_to_vote() {
+    let rig = &mut Rig::start_with(3, 512, "--log-retain 1GiB").await;
+    let Some(Rig { disks, cluster }) = rig else { return };
+    let (leader, full) = (cluster.leader().await, cluster.follower().await);
+    let other = 3 - leader - full;
+    disks[full].fill();
+    cluster.nodes[full].await_reason("takes no new entries").await;
+    cluster.write(1500, 64 << 10).await;
+    await_room_asked(&cluster.nodes[full], u64::MAX).await;
+
+    // A rolling reboot. While each is down, the full node is needed, and can commit nothing.
+    for (rebooted, up) in [(other, leader), (leader, other)] {
+        let at = cluster.nodes[up].client.clone();
+        eventually("a put", async || etcdctl(&at, "put spare 1").await).await;
+        cluster.nodes[rebooted].stop().await;
+        etcdctl(&at, "--command-timeout 2s del spare").await.unwrap_err();
+        fs::remove_dir_all(cluster.nodes[rebooted].data_dir.with_extension("run")).unwrap();
+        cluster.nodes[rebooted].start();
+        cluster.nodes[rebooted].await_status("its return", |it| it.ready).await;
+    }
+    cluster.nodes[full].await_reason("takes no new entries").await;
+    disks[full].make_room();
+    cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
 async fn a_full_follower_does_not_fill_the_leaders_disk_with_log() {
     let rig = &mut Rig::start_with(3, 128, "--log-retain 1GiB").await;
     let Some(Rig { disks, cluster }) = rig else { return };

@@ -86,8 +86,9 @@ impl<C: Client> Core<C> {
                 router.handle_messages_lost(replica, peer);
             }
 
-            Input::Health { space, stall } => {
+            Input::Health { space, lacks_room_for_log, stall } => {
                 replica.set_space(space);
+                replica.set_lacks_room_for_log(lacks_room_for_log);
                 replica.set_stall(stall);
             }
             Input::ExtraLogBytes(bytes) => replica.set_extra_log_bytes(bytes),

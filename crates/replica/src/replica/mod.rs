@@ -675,7 +675,7 @@ impl Replica {
     }
 
     /// Whether this node takes no new entries, because its disk is nearly full and the others do
-    /// not need it.
+    /// not need it, or what it has missed cannot fit.
     pub fn is_sitting_out(&self) -> bool {
         self.fitness.is_sitting_out(&self.cx)
     }

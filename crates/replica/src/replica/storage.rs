@@ -313,6 +313,11 @@ impl Replica {
         }
     }
 
+    /// Says whether the entries that this node has missed are known not to fit on its disk.
+    pub fn set_lacks_room_for_log(&mut self, lacks_room: bool) {
+        self.fitness.set_lacks_room_for_log(lacks_room);
+    }
+
     /// Says how much more log than is configured the disk can afford to retain.
     pub fn set_extra_log_bytes(&mut self, bytes: u64) {
         self.state.set_extra_log_bytes(bytes);

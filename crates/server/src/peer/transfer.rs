@@ -48,6 +48,8 @@ pub(crate) struct TransferProgress {
     pub unfit_bytes: Option<u64>,
     /// About how much room it takes to catch up, once the leader has [said](Transfer::ask_what_is_missed).
     pub missed_bytes: Option<u64>,
+    /// How much of that would arrive as entries. It is 0 if the leader's log no longer has them.
+    pub missed_log_bytes: u64,
     /// Whether a fetch was last found to gain little or nothing on the cluster's writes.
     pub is_outpaced: bool,
     /// What all fetches have received since the node started.
@@ -188,7 +190,9 @@ impl Transfer {
             let request = framed(&StateRequest::Summary { after, at_least: None }.encode());
             if let Ok((StateReply::Summary(it), _)) = link.call(&transfer.handshake, &request).await
             {
-                transfer.progress.lock().missed_bytes = Some(it.catch_up_bytes());
+                let mut progress = transfer.progress.lock();
+                progress.missed_bytes = Some(it.catch_up_bytes());
+                progress.missed_log_bytes = it.log_bytes.unwrap_or(0);
             }
         });
     }

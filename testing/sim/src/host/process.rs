@@ -324,7 +324,7 @@ impl World {
             process.lanes.reading.set_busy(false);
         }
         let (space, stall) = (self.machines[machine].space, process.lanes.watchdog.tick());
-        process.core.handle(Input::Health { space, stall });
+        process.core.handle(Input::Health { space, lacks_room_for_log: false, stall });
         let extra_log_bytes = if space == Space::Ample { self.plan.extra_log_bytes } else { 0 };
         process.core.handle(Input::ExtraLogBytes(extra_log_bytes));
         let cpu = self.machines[machine].cpu;

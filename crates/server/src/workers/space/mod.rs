@@ -74,6 +74,9 @@ pub(crate) struct Reading {
     ample_bytes: u64,
     /// The free space where the state is. The log may be on another disk, with less.
     state_free_bytes: u64,
+    /// The most missed log that could fit, with all of the ballast. It includes one segment, because the
+    /// leader counts in whole ones.
+    pub log_room_bytes: u64,
     /// How much log the disk can afford beyond `--log-retain`. It is 0 if that flag is set.
     pub extra_log_bytes: u64,
 }
@@ -269,6 +272,8 @@ impl Worker {
             no_alarm_bytes: budget.reserve_bytes().saturating_add(missing_bytes),
             ample_bytes: budget.ample_bytes().saturating_add(missing_bytes),
             state_free_bytes,
+            log_room_bytes: (log_disk.unwrap_or(disk).free_bytes)
+                .saturating_add(self.ballast.bytes() + self.config.segment_bytes),
             extra_log_bytes,
         };
         *monitor.latest.lock() = reading;

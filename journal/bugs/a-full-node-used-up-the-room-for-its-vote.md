@@ -1,0 +1,20 @@
+# A full node used up the room for its vote, and a reboot then stopped the cluster
+
+**Cases** `full-disk-restart-reboot`, `full-disk-reboot-reboot`, `full-disk-stall-reboot`
+
+**Found by** a tester of the fixes.
+
+**How it showed** One disk of three was nearly full, and had missed 150 MB. Another member was down or stalled for 2 s, and returned. After the leader's next reboot, no leader
+was elected until the operator made room, although two disks were sound and level.
+
+**Cause** A full node took entries whenever the others could not commit without it, also if it was too far behind to help. Within a second it had used its free space and its ballast,
+and its log could record no vote. An election after a reboot needs all three.
+
+**Fix** A full node already asks the leader how much log it has missed. It now takes no entries while that exceeds its free space, its ballast and one segment.
+
+**Tests** `a_full_node_that_cannot_catch_up_keeps_the_room_to_vote` in `crates/cli/tests/e2e/full_disk.rs`, and a unit test in `fitness.rs`. The simulator's disks have no size, so it cannot show this.
+
+**Cost** Such a node waits for room even if the deletes among those entries might have freed enough in time.
+
+**What this does not cover** The leader counts in whole segments, so a backlog within about one segment of the limit can still use up the disk. So can the first entries of a process that is needed as soon as it
+starts, before the leader has answered. A node without any room cannot vote, and says how much room it needs.
