@@ -17,4 +17,4 @@ against its slot. Opening a state of version 2 converts it. A value that is dama
 
 **Cost** Version 3 of the state, which earlier builds refuse. A slot takes 28 bytes and not 24, and about 5 more in a list that is sent.
 The first start reads every value before the node serves or votes, which is over half an hour for 2 TB at 1 GB/s (calculated). It cannot
-notice a value that was misdirected before. The first backup after that reuses no value of its base.
+notice a value that was misdirected before. The first backup after that copies the values of its base, and cannot link them.

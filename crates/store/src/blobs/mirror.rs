@@ -142,7 +142,9 @@ impl Mirror {
                 }
                 let file = self.fetch_file(source, &slots, held)?.ok_or_else(outdated)?;
                 let fetched = Candidate { last: file.last(), file, catalog: self.catalog() };
-                fetched.surplus_over(&slots).ok_or_else(outdated)?;
+                // A value that was listed with a CRC has matched that, and now has its hash.
+                let written: Vec<_> = slots.iter().map(Slot::without_crc).collect();
+                fetched.surplus_over(&written).ok_or_else(outdated)?;
                 assembly.link(&fetched, &slots)?;
             }
             if let Some((ids, links)) = replaced.take()
@@ -229,7 +231,7 @@ impl Mirror {
         let entries = (slots[0].id.index, slots[slots.len() - 1].id.index);
         let copies = self.copies(held, entries)?;
         let (here, wanted): (Vec<_>, Vec<_>) =
-            copies.restore_checks(slots).into_iter().partition(|it| copies.matching(*it).is_some());
+            copies.restore_hashes(slots).into_iter().partition(|it| copies.matching(*it).is_some());
         let mut arrived: Vec<_> = here.iter().map(|slot: &Slot| slot.id).collect();
         let mut here = here.into_iter().peekable();
         let mut copy_up_to = |writer: &mut BlobWriter<'_>, end: ValueId| {
@@ -249,11 +251,17 @@ impl Mirror {
                         copy(writer, slot, &value)
                     }
                     Holding::Collected => Ok(()),
-                    // An installation deletes the copies. A backup leaves them.
-                    _ if !catalog.context().is_of_backup() && copies.may_have(slot) => Err(
-                        StoreError::donor("it lacks a value that this disk cannot read for now"),
-                    ),
-                    missing => self.write_hole(writer, slot, &missing),
+                    // A backup leaves the copies. An installation deletes them.
+                    missing if catalog.context().is_of_backup() => {
+                        self.write_hole(writer, slot, &missing)
+                    }
+                    _ if copies.may_have(slot) => Err(StoreError::donor(
+                        "it lacks a value that this disk cannot read for now",
+                    )),
+                    missing => {
+                        let missing = copies.admitted(slot).map_or(missing, Holding::Unconfirmed);
+                        self.write_hole(writer, slot, &missing)
+                    }
                 }
             })?;
             copy_up_to(writer, slots[slots.len() - 1].id)
@@ -278,7 +286,7 @@ impl Mirror {
         missing: &Holding<Bytes>,
     ) -> Result<(), StoreError> {
         if let Holding::Unconfirmed(copy) = missing {
-            // The installation may delete the log that it is from.
+            // The installation may delete the log or the file that it is from.
             let name = format!("value-{}-{}", slot.id.index, slot.id.ordinal);
             let path = self.catalog().context().directory.write_aside(&name, copy)?;
             tracing::error!(
@@ -322,9 +330,9 @@ fn relist(path: &Path, context: &Arc<BlobContext>) -> Result<BlobList, StoreErro
     list.save(disk, path).map(|()| list)
 }
 
-/// Adds an intact value. It gets a new check if the donor has lost that.
+/// Adds an intact value. It gets its hash if the donor has none.
 fn copy(writer: &mut BlobWriter<'_>, slot: Slot, value: &[u8]) -> Result<(), StoreError> {
-    if slot.has_check() { writer.copy_as(slot, value) } else { writer.copy(slot.id, value) }
+    if slot.has_hash() { writer.copy_as(slot, value) } else { writer.copy(slot.id, value) }
 }
 
 /// Gives what exists of the blob file to which `part` belongs durable names in `replaced/`, and returns those.

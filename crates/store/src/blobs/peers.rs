@@ -17,6 +17,7 @@ use bytes::Bytes;
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
+use super::slot::stronger_check;
 use crate::varint::{numbers, put};
 
 /// One request may ask for this many values.
@@ -113,6 +114,17 @@ impl SlotList {
     pub(super) fn end_at(&mut self, id: ValueId) {
         self.through = self.through.min(id);
         self.slots.retain(|slot| slot.0 <= id);
+    }
+
+    /// One list with the stronger check of each value, unless the two contradict each other.
+    pub(super) fn merge(mut self, other: Self) -> Option<Self> {
+        if (self.through, self.slots.len()) != (other.through, other.slots.len()) {
+            return None;
+        }
+        for (own, (id, len, check)) in self.slots.iter_mut().zip(other.slots) {
+            own.2 = stronger_check(own.2, check).filter(|_| (own.0, own.1) == (id, len))?;
+        }
+        Some(self)
     }
 
     /// Whether it is in order, and can be the answer to a request for `ids`.

@@ -77,9 +77,10 @@ impl Wanted {
             (Holding::Intact(value), None) if value.len() == self.len as usize => {
                 claims.add(value, Bytes::eq).ok_or(Fate::Pending)
             }
-            (Holding::Unconfirmed(_), Some(slot)) if slot.has_hash() => Err(Fate::Lost),
-            // No member has its hash, and the one with this copy may be waiting for our state.
-            (Holding::Unconfirmed(_), _) if self.is_unlisted() => Err(Fate::Lost),
+            // It fails our hash, or we have none. The member with this copy may be waiting for our state.
+            (Holding::Unconfirmed(_), slot) if slot.is_some() || self.is_unlisted() => {
+                Err(Fate::Lost)
+            }
             (Holding::Unconfirmed(_) | Holding::Collected | Holding::Unreadable, _) => {
                 Err(Fate::Pending)
             }
@@ -112,7 +113,7 @@ impl Wanted {
 }
 
 /// What the peers say of something that we have no checksum for. It is believed once two of them agree,
-/// or if every member has answered and only one has it.
+/// or if every member has answered and none contradicts it.
 ///
 /// Our slots are damaged, and B's memory is bad. If we believed B alone, its value would be served.
 #[derive(Clone)]
@@ -129,8 +130,9 @@ impl<T> Claims<T> {
     }
 
     /// A replaced disk is not awaited, since its successor may be waiting for this very repair.
-    fn sole(mut self, answered: Answered) -> Option<T> {
-        self.0.pop().filter(|_| self.0.is_empty() && answered != Answered::NotByAll)
+    fn undisputed(mut self, answered: Answered, merge: impl Fn(T, T) -> Option<T>) -> Option<T> {
+        let last = self.0.pop().filter(|_| answered != Answered::NotByAll)?;
+        self.0.into_iter().try_fold(last, merge)
     }
 }
 
@@ -257,7 +259,7 @@ impl Repair<'_> {
         });
         let settle = |((value, claims), wanted): ((Result<_, _>, Claims<_>), &Wanted)| {
             let fate = |fate| if wanted.has_heard_all(answered) { fate } else { Fate::Pending };
-            value.or_else(|so_far| claims.sole(answered).ok_or(fate(so_far)))
+            value.or_else(|so_far| claims.undisputed(answered, |_, _| None).ok_or(fate(so_far)))
         };
         values.into_iter().zip(claims).zip(wanted).map(settle).collect()
     }
@@ -456,7 +458,7 @@ impl Repair<'_> {
                 if list.is_ok() { Break(()) } else { Continue(()) }
             });
         let fate = |fate| if answered == Answered::NotByAll { Fate::Pending } else { fate };
-        list.or_else(|so_far| claims.sole(answered).ok_or(fate(so_far)))
+        list.or_else(|so_far| claims.undisputed(answered, SlotList::merge).ok_or(fate(so_far)))
     }
 }
 

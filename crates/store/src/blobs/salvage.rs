@@ -133,20 +133,22 @@ impl<'a> Salvage<'a> {
         let (mut slots, mut gaps) = (Vec::<Slot>::new(), Vec::new());
         let mut unlisted = *all_ids.start();
         let (mut is_in_gap, mut has_unreadable_part) = (false, table.has_unreadable_part);
-        for (at, slot) in table.slots.iter().enumerate() {
+        for (at, mut slot) in table.slots.iter().copied().enumerate() {
             if !table.is_sound {
-                let copy = if table.is_in_place(at) { self.read(*slot)? } else { OwnCopy::Absent };
+                let copy = if table.is_in_place(at) { self.read(slot)? } else { OwnCopy::Absent };
                 has_unreadable_part |= matches!(copy, OwnCopy::Unreadable);
-                if !matches!(copy, OwnCopy::Intact(_)) {
+                let OwnCopy::Intact(value) = copy else {
                     is_in_gap = true;
                     continue;
-                }
+                };
+                // Such a file is not converted, and its peers list hashes.
+                slot = slot.upgraded(&value);
             }
             if std::mem::take(&mut is_in_gap) {
                 gaps.push(unlisted..=id_before(slot.id));
             }
             unlisted = id_after(slot.id);
-            slots.push(*slot);
+            slots.push(slot);
         }
         if is_in_gap {
             gaps.push(unlisted..=*all_ids.end());

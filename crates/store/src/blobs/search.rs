@@ -33,24 +33,31 @@ impl Copies {
         Self::in_files(directories.iter().flat_map(|path| files_in(disk, path)).flatten())
     }
 
-    /// Gives back their hashes to those of the `listed` values whose slots the donors have lost, if they are here.
+    /// Gives their hashes to those of the `listed` values for which the donors have none, if they are here.
     ///
-    /// A file is believed only if it also has the slot of a later value in the list. Up to that value, it is then of
+    /// A file is believed only if it also has a later value in the list, or its hash. Up to that value, it is then of
     /// the donors' history.
-    pub(super) fn restore_checks(&self, listed: &[Slot]) -> Vec<Slot> {
+    pub(super) fn restore_hashes(&self, listed: &[Slot]) -> Vec<Slot> {
         let restored = |at: usize, file: &SearchedFile| {
-            let has = |later: &Slot| {
-                let mut own = file.slots_of(later.id, later.len);
-                later.has_hash() && own.any(|own| own.check() == later.check())
-            };
-            let mut own = file.slots_of(listed[at].id, listed[at].len);
-            own.find(|own| self.matching(*own).is_some()).filter(|_| listed[at..].iter().any(has))
+            let value = self.admitted_in(file, listed[at])?;
+            let is_believed = listed[at..].iter().any(|later| file.has_hash_of(*later));
+            is_believed.then(|| Slot::new(listed[at].id, 0, &value))
         };
         let slot = |at: usize| {
-            let files = if listed[at].has_check() { &[] } else { &self.0[..] };
+            let files = if listed[at].has_hash() { &[] } else { &self.0[..] };
             files.iter().find_map(|file| restored(at, file)).unwrap_or(listed[at])
         };
         (0..listed.len()).map(slot).collect()
+    }
+
+    /// A value that may be the one of `slot`, and may also be of another history.
+    pub(super) fn admitted(&self, slot: Slot) -> Option<Bytes> {
+        self.0.iter().find_map(|file| self.admitted_in(file, slot))
+    }
+
+    fn admitted_in(&self, file: &SearchedFile, slot: Slot) -> Option<Bytes> {
+        let value_of = |own| read(&file.file, own).ok().or_else(|| self.matching(own));
+        file.slots_of(slot.id, slot.len).filter_map(value_of).find(|value| slot.admits(value))
     }
 
     /// Whether a file that may have this value cannot be read for now.
@@ -84,6 +91,14 @@ impl SearchedFile {
         let slots = if self.file.ids().contains(&id) { &self.table().0[..] } else { &[] };
         let from_id = slots[slots.partition_point(|slot| slot.id < id)..].iter().copied();
         from_id.take_while(move |slot| slot.id == id).filter(move |slot| slot.len == len)
+    }
+
+    /// Whether `slot` has a hash, and this file has the same for that value. Behind a CRC, it reads the value.
+    fn has_hash_of(&self, slot: Slot) -> bool {
+        let upgraded = |own: Slot| read(&self.file, own).map_or(own, |value| own.upgraded(&value));
+        let mut own = self.slots_of(slot.id, slot.len);
+        let check = |own: Slot| if own.has_hash() { own.check() } else { upgraded(own).check() };
+        slot.has_hash() && own.any(|own| check(own) == slot.check())
     }
 
     /// Gives a value that matches the slot with which it was kept.

@@ -11,6 +11,9 @@
 //! In version 2 of the state, `check` was a CRC-32C of four bytes. A CRC is linear, so all values of one length
 //! that end with their own CRC had the same one. Opening a state [replaces](super::upgrade) those checks. A
 //! blob that is damaged at that time keeps its CRC until it is repaired, as a `check` below 2^32.
+//!
+//! So one member may have a blob's hash, another its CRC, and a third [no check](NO_CHECK). *Only a hash identifies a
+//! blob. A CRC counts as no check, except that it [rules out](Slot::admits) the values that fail it.*
 
 use std::iter::Peekable;
 use std::vec;
@@ -91,6 +94,11 @@ impl Slot {
         self.has_hash() && self.matches(value)
     }
 
+    /// Whether nothing in this slot shows that `value` is another blob.
+    pub fn admits(&self, value: &[u8]) -> bool {
+        if self.has_check() { self.matches(value) } else { value.len() == self.len as usize }
+    }
+
     /// Whether no other value can match it.
     pub fn has_hash(&self) -> bool {
         self.has_check() && !is_crc(self.check)
@@ -98,6 +106,10 @@ impl Slot {
 
     pub fn has_check(&self) -> bool {
         self.check != NO_CHECK
+    }
+
+    pub fn without_crc(&self) -> Self {
+        if self.has_hash() { *self } else { Self { check: NO_CHECK, ..*self } }
     }
 
     /// This slot with a hash in place of its CRC, if it has a CRC and `value` matches that.
@@ -135,6 +147,13 @@ fn number_of(id: ValueId) -> u128 {
 
 fn id_of(number: u128) -> ValueId {
     ValueId { index: Index((number >> 32) as u64), ordinal: number as u32 }
+}
+
+/// The stronger of two members' checks of one blob, unless they are of one kind and differ.
+pub(super) fn stronger_check(one: u64, other: u64) -> Option<u64> {
+    let strength = |check: &u64| (*check != NO_CHECK, !is_crc(*check));
+    (one == other || strength(&one) != strength(&other))
+        .then(|| std::cmp::max_by_key(one, other, strength))
 }
 
 fn is_crc(check: u64) -> bool {

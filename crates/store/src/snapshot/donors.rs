@@ -229,19 +229,15 @@ impl<'a> Session<'a> {
         let mut has_none = true;
         for ((slot, value), holding) in wanted.into_iter().zip(holdings) {
             match holding {
-                Holding::Intact(bytes) | Holding::Unconfirmed(bytes) if slot.has_hash() => {
-                    if slot.matches(&bytes) {
-                        *value = Holding::Intact(bytes);
-                    }
-                }
-                // The donors have lost its slot, so this may be the last copy.
-                Holding::Intact(_) if !slot.has_check() => *value = holding,
+                Holding::Intact(bytes) | Holding::Unconfirmed(bytes) if !slot.admits(&bytes) => {}
+                // This node has applied it, and it may be the last copy.
+                Holding::Intact(_) => *value = holding,
+                Holding::Unconfirmed(bytes) if slot.has_hash() => *value = Holding::Intact(bytes),
                 // Its entry may yet turn out to be committed.
-                Holding::Unconfirmed(_) if !slot.has_check() => {
+                Holding::Unconfirmed(_) => {
                     *value = if is_last_try { holding } else { Holding::Lacking };
                 }
                 Holding::Unreadable => (*value, has_none) = (Holding::Lacking, false),
-                Holding::Intact(_) | Holding::Unconfirmed(_) => has_none = false,
                 Holding::Lacking | Holding::Lost | Holding::Collected => {}
             }
         }

@@ -123,6 +123,26 @@ fn a_value_that_a_base_or_an_earlier_try_has_is_kept_although_the_node_has_lost_
     }
 }
 
+#[test]
+fn a_value_that_was_damaged_before_the_conversion_is_taken_from_a_base_of_either_version() {
+    for is_base_old in [false, true] {
+        let (model, store, dir) = filled();
+        let plan = FetchPlan { takes_what_there_is: true, ..FetchPlan::default() };
+        let works = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let base = Store::back_up(&store, plan, None, works[0].path()).unwrap();
+        if is_base_old {
+            store.view().database().blobs.downgrade_backup(base.path());
+        }
+        store.view().database().blobs.downgrade();
+        drop(store);
+        flip(&files_named(dir.path(), ".values")[0], 7500);
+
+        let backup = Store::back_up(&open(dir.path()), plan, Some(&base), works[1].path()).unwrap();
+        assert_eq!(backup.damage().revisions, []);
+        assert_restores(&backup, &model);
+    }
+}
+
 /// Each of these makes the next try do without the file that the first has fetched.
 #[test]
 fn a_fetched_value_outlasts_damage_beside_it_and_a_node_that_has_forgotten_its_cluster() {

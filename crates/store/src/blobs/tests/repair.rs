@@ -829,10 +829,14 @@ fn a_power_cut_at_any_step_of_a_repair_loses_neither_a_value_nor_the_record_of_a
     assert!(was_known && cluster.node(0).scrub());
 }
 
-impl Node {
+impl BlobStore {
+    pub(crate) fn downgrade_backup(&self, path: &Path) {
+        Self::of_backup(path, self.catalog().context().clone()).unwrap().downgrade();
+    }
+
     /// Rewrites its slots and their list as version 2 of the state had them.
-    fn downgrade(&self) {
-        let (catalog, directory) = (self.blobs.catalog(), Path::new(DATABASE));
+    pub(crate) fn downgrade(&self) {
+        let (catalog, disk) = (self.catalog(), &**self.catalog().context().disk());
         for (at, file) in catalog.files().iter().enumerate() {
             let (values, mut bytes) = (file.open_values().unwrap(), Vec::new());
             for slot in file.slots().unwrap() {
@@ -841,14 +845,16 @@ impl Node {
                 Slot::with_check(slot.id, slot.offset, slot.len, check).encode(&mut bytes);
                 bytes.truncate(bytes.len() - SLOT_BYTES + OLD_SLOT_BYTES);
             }
-            crate::durable::write(&self.disk, file.slots_path(), &bytes).unwrap();
+            crate::durable::write(disk, file.slots_path(), &bytes).unwrap();
             let slots = FileSum { size: bytes.len() as u64, crc: crate::checksum::crc32c(&bytes) };
             let record = BlobRecord { slots, slot_bytes: OLD_SLOT_BYTES, ..file.record() };
             catalog.replace_files(at..at + 1, Index(0), || Some(record));
         }
-        self.blobs.with_list(|list| list.save(&self.disk, directory)).unwrap();
+        self.with_list(|list| list.save(disk, catalog.path())).unwrap();
     }
+}
 
+impl Node {
     fn checks(&self) -> Vec<u64> {
         let files = self.blobs.catalog().files();
         files.iter().flat_map(|file| file.slots().unwrap()).map(|slot| slot.check()).collect()
@@ -864,7 +870,7 @@ fn old_slots_become_those_of_the_peers_whatever_damage_or_power_cut_the_conversi
     }
     let (values, offset, _) = cluster.node(0).place(value(3));
     let slots = cluster.node(0).place(value(23)).0.with_extension("slots");
-    cluster.node(0).downgrade();
+    cluster.node(0).blobs.downgrade();
     cluster.node(0).disk.flip_bit(&values, offset).unwrap();
     cluster.node(0).disk.flip_bit(&slots, 100).unwrap();
     cluster.restart(0);
@@ -882,6 +888,44 @@ fn old_slots_become_those_of_the_peers_whatever_damage_or_power_cut_the_conversi
     }
 }
 
+/// Node 0 has lost a slot, and node 1 cannot convert its file.
+#[test]
+fn a_file_that_could_not_be_converted_lists_the_hashes_that_its_peers_list() {
+    let cluster = Cluster::filled();
+    let slots = cluster.node(1).place(value(3)).0.with_extension("slots");
+    cluster.node(1).blobs.downgrade();
+    cluster.node(1).disk.flip_bit(&slots, 13 * OLD_SLOT_BYTES as u64 + 21).unwrap();
+    cluster.restart(1);
+    cluster.node(1).blobs.upgrade().unwrap();
+
+    let request = ValueRequest::Slots { ids: value(0)..=value(9), horizon: Index(20) };
+    let [unconverted, sound] = [1, 2].map(|node| {
+        let node = cluster.node(node);
+        node.blobs.answer(&request, Index(20), &node.tombstones).unwrap()
+    });
+    assert_eq!(unconverted, sound);
+    cluster.node(0).corrupt_slot(value(3), 21);
+    assert!(!cluster.node(0).scrub());
+    cluster.assert_repairs(0);
+    cluster.assert_repairs(1);
+}
+
+#[test]
+fn a_slot_is_repaired_although_one_peer_lists_a_crc_and_the_other_a_hash() {
+    for with_crc in [1, 2] {
+        let cluster = Cluster::filled();
+        cluster.node(with_crc).blobs.downgrade();
+        cluster.restart(with_crc);
+        cluster.node(with_crc).corrupt(value(3));
+        cluster.node(with_crc).blobs.upgrade().unwrap();
+
+        cluster.node(0).corrupt_slot(value(3), 21);
+        assert!(!cluster.node(0).scrub());
+        cluster.assert_repairs(0);
+        assert_eq!(cluster.node(0).checks(), cluster.node(3 - with_crc).checks());
+    }
+}
+
 #[test]
 fn the_conversion_needs_no_room_for_a_second_set_of_slots() {
     let mut cluster = Cluster::filled();
@@ -891,7 +935,7 @@ fn the_conversion_needs_no_room_for_a_second_set_of_slots() {
             cluster.catch_up();
         }
     }
-    cluster.node(0).downgrade();
+    cluster.node(0).blobs.downgrade();
     cluster.restart(0);
     let node = cluster.node(0);
     node.disk.set_capacity(Some(node.disk.used_bytes() + 5 * 20 * SLOT_BYTES as u64));

@@ -338,6 +338,56 @@ fn lose_a_slot_beside_an_unmounted_volume(rows: Rows) -> Cluster {
     cluster
 }
 
+/// The value of this key is damaged on all nodes but node 0 while they convert their states, so they keep its CRC.
+fn keep_a_crc_on_the_others(cluster: &Cluster, number: usize) {
+    cluster.nodes.iter().for_each(|node| node.is_cut_off.store(true, SeqCst));
+    for node in 1..NODES {
+        cluster.nodes[node].store().view().database().blobs.downgrade();
+        cluster.stop(node);
+        cluster.nodes[node].corrupt(&cluster.value_of(number));
+        assert!(cluster.start(node));
+    }
+    cluster.put(20..21, 1..NODES);
+}
+
+/// No later value in node 0's file speaks for that of key 19.
+#[test]
+fn a_disk_that_returns_keeps_and_supplies_a_value_of_which_the_others_have_only_a_crc() {
+    for number in [7, 19] {
+        let cluster = with_rows(Rows::WithoutHashes, 0..NODES);
+        keep_a_crc_on_the_others(&cluster, number);
+        cluster.install(0, &cluster.wire(&[1]));
+
+        cluster.nodes[1].is_cut_off.store(false, SeqCst);
+        eventually("the repair", || {
+            cluster.nodes[1].store().poll().unwrap();
+            cluster.nodes[1].store().damage().warning().is_none()
+        });
+        assert_eq!(cluster.unreadable(1), []);
+    }
+}
+
+/// Every value here has the same CRC. The copy is in a state that was set aside, or in an earlier try.
+#[test]
+fn a_last_copy_for_which_only_a_crc_speaks_is_saved_for_the_operator_and_holds_up_no_transfer() {
+    for is_set_aside in [true, false] {
+        let cluster = with_rows(Rows::WithoutHashes, usize::from(!is_set_aside)..NODES);
+        if is_set_aside {
+            cluster.stop(0);
+            Store::set_aside_unopened(cluster.nodes[0].dir.path()).unwrap();
+            cluster.start(0);
+        } else {
+            drop(cluster.fetch(0, &cluster.wire(&[1])).unwrap());
+        }
+        keep_a_crc_on_the_others(&cluster, 19);
+        let staged = cluster.fetch(0, &cluster.wire(&[1])).unwrap();
+        assert_eq!(cluster.nodes[0].store().install(staged), Ok(true));
+        let saved = cluster.nodes[0].files("/aside", "value-20-0");
+        assert!(fs::read(&saved[0]).unwrap() == cluster.value_of(19), "{is_set_aside}");
+        assert_eq!(cluster.unreadable(0).len(), 1);
+    }
+}
+
 /// Leaves the values of the first 15 keys.
 fn cut_short(values: &std::path::Path) {
     fs::File::options().write(true).open(values).unwrap().set_len(15 * VALUE_BYTES).unwrap();
