@@ -360,6 +360,11 @@ mod tests {
         );
         let identity = Identity::decode(stored.as_bytes()).unwrap();
         assert_eq!(serde_json::to_string(&identity).unwrap(), stored);
+
+        // Earlier builds wrote one more field.
+        let earlier = stored.replacen(r#""opens":3"#, r#""replaces":5,"opens":3"#, 1);
+        let identity = Identity::decode(earlier.as_bytes()).unwrap();
+        assert_eq!(serde_json::to_string(&identity).unwrap(), stored);
     }
 
     #[test]

@@ -150,7 +150,7 @@ mod tests {
     use tidemark_log::{Mode, Term};
 
     use super::*;
-    use crate::testing::{context, hear, voice};
+    use crate::testing::{context, disk, hear, voice};
 
     #[test]
     fn a_majority_that_needs_an_unconfirmed_voter_needs_one_more_or_all() {
@@ -182,5 +182,21 @@ mod tests {
         assert!(!has_heard_quorum_in_term(&mut cx));
         hear(&mut cx, 4, |status| status.is_confirmed = false);
         assert!(has_heard_quorum_in_term(&mut cx));
+    }
+
+    #[test]
+    fn neither_a_copy_nor_an_empty_disk_stands_in_for_its_voter() {
+        for adoptable_as in [Some(disk(2)), None] {
+            let mut cx = context(Mode::Strict, 3);
+            hear(&mut cx, 1, |_| {});
+            hear(&mut cx, 2, |status| {
+                status.stamp.disk = disk(9);
+                status.adoptable_as = adoptable_as;
+            });
+            assert_eq!(expected_voice(&cx, &cx.membership().members[2]), Voice::Absent);
+            assert!(!has_heard_quorum_in_term(&mut cx));
+            hear(&mut cx, 2, |_| {});
+            assert!(has_heard_quorum_in_term(&mut cx));
+        }
     }
 }

@@ -206,6 +206,7 @@ fn a_damaged_older_segment_names_its_range_and_can_be_truncated_away() {
         );
         assert!(matches!(reader.entries(from, from, 0), Err(Error::Damaged { .. })));
         assert_holds(&reader, through.0 + 1..=400);
+        assert!(missing || from == through, "one bit has cost entries {from} to {through}");
         assert_eq!(rig.inspect().entries().filter(Result::is_err).count(), 1);
 
         // A prefix goes a whole segment at a time.

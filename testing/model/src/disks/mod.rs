@@ -91,16 +91,22 @@ impl Cluster {
     }
 
     /// Any number of power cuts, with disk faults on fewer than half of the nodes, must heal. If a node has
-    /// lost entries that no other log has, an unconfirmed disk may be one more of those faults.
+    /// lost entries that no other log has, an unconfirmed disk may be one more of those faults. The cluster may
+    /// then wait, but must heal once its disks are adopted.
     fn needs_operator(&self, state: &State) -> bool {
         let longest = state.nodes.iter().map(Node::last).max();
         let suspects_a_rollback = self.rules.mode == Mode::Strict
             && state.nodes.iter().any(|node| node.doubt > longest)
             && state.nodes.iter().any(|node| node.is_unconfirmed);
-        let faults = state.promises.disk_faults() + usize::from(suspects_a_rollback);
+        let faults = state.promises.disk_faults();
         self.scenario.budget.changes == 0
             && Self::memberships(state).any(|membership| {
-                2 * faults < membership.voter_count() && !self.rules.can_work(state, &membership)
+                let voters = membership.voter_count();
+                let mut state = state.clone();
+                if suspects_a_rollback && 2 * (faults + 1) >= voters {
+                    state.nodes.iter_mut().for_each(|node| node.is_unconfirmed = false);
+                }
+                2 * faults < voters && !self.rules.can_work(&state, &membership)
             })
     }
 }

@@ -18,7 +18,7 @@ use crate::coverage::CoverageMark;
 use crate::faults::Stop;
 use crate::host::process::{Process, Work};
 use crate::latency::LatencyProfile;
-use crate::machine::{Io, IoDelays, MachineSet, number_of};
+use crate::machine::{Io, IoDelays, MachineSet, name_of, number_of};
 use crate::recovery::{adopt_waiting_nodes, rejoin_contradicted_nodes};
 use crate::trace::{self, note};
 use crate::violation::{Checked, broken, require};
@@ -172,14 +172,14 @@ fn await_healing(
             }
         }
         let blocker = world.operator.disk_that_blocks_init(world.cluster());
-        if let Some(machine) = blocker.or_else(|| old_copy_that_is_awaited(world.cluster())) {
+        if let Some(machine) = blocker.or_else(|| old_copy_that_is_awaited(world)) {
             world.disks[machine].empty_at_next_boot();
             world.stop_and_restart(machine, Stop::Kill)?;
         }
         rejoin_contradicted_nodes(world)?;
         if has_lost_a_voters_disk(world.cluster())
             || has_pair_behind_third(world.cluster())
-            || has_lost_the_longest_log(world.cluster())
+            || (world.plan.mode == Mode::Strict && has_lost_the_longest_log(world.cluster()))
         {
             adopt_waiting_nodes(world, &(0..world.machines.len()).collect::<Vec<_>>())?;
         }
@@ -235,26 +235,37 @@ fn has_pair_behind_third(cluster: Cluster<'_>) -> bool {
     })
 }
 
-/// Whether a damaged disk may have acknowledged more than any other voter holds. The others cannot tell
-/// whether one of them held that too, and was rolled back.
+/// Whether damaged disks may have acknowledged more than any other voter holds, and leave at most a bare
+/// majority. That cannot tell whether one of its own held those entries too, and was rolled back.
 fn has_lost_the_longest_log(cluster: Cluster<'_>) -> bool {
     let voters = || cluster.processes().filter(|it| is_voter(it));
-    voters().filter(|it| cluster.disks[it.machine].is_damaged()).any(|damaged| {
+    let has_lost = |damaged: &&Process| {
         let replica = damaged.core.replica();
         let own = replica.is_leader().then_some(damaged.last);
         let reached = replica.identity().doubt.ack_mark().max(own);
-        voters().all(|it| it.machine == damaged.machine || Some(it.last) < reached)
+        cluster.disks[damaged.machine].is_damaged()
+            && voters().all(|it| it.machine == damaged.machine || Some(it.last) < reached)
+    };
+    voters().filter(has_lost).any(|it| {
+        let membership = &it.core.replica().identity().membership;
+        membership.voters().count() <= membership.majority() + voters().filter(has_lost).count()
     })
 }
 
-/// The operator vouches for no old copy, and so gives up what only it holds.
-fn old_copy_that_is_awaited(cluster: Cluster<'_>) -> Option<usize> {
-    cluster.processes().find_map(|it| match it.core.replica().waiting()? {
-        Waiting::LongerCopy(name) => {
-            Some(number_of(&name)).filter(|machine| cluster.disks[*machine].is_rolled_back())
-        }
-        _ => None,
-    })
+/// The operator vouches for no old copy, and so gives up what only it holds. Only a relaxed cluster without
+/// a leader may ask for that, and only if the copy's log really is longer than every voter's.
+fn old_copy_that_is_awaited(world: &World) -> Option<usize> {
+    let cluster = world.cluster();
+    if world.plan.mode == Mode::Strict || cluster.leader().is_some() {
+        return None;
+    }
+    let longest = cluster.processes().filter(|it| is_voter(it)).map(|it| it.last).max();
+    let is_named = |copy: &Process| {
+        let words = Some(Waiting::LongerCopy(name_of(copy.machine)));
+        cluster.processes().any(|it| it.core.replica().waiting() == words)
+    };
+    let mut copies = cluster.processes().filter(|it| cluster.disks[it.machine].is_rolled_back());
+    copies.find(|it| Some(it.last) > longest && is_named(it)).map(|it| it.machine)
 }
 
 fn is_voter(process: &Process) -> bool {
@@ -359,7 +370,10 @@ fn calls_for_operator(cluster: Cluster<'_>, membership: &Membership) -> bool {
         Some(Waiting::DisksGone { .. }) => {
             !pairs_to_come(cluster, &all_machines(cluster)).is_empty()
         }
-        Some(Waiting::UnreadableEntry(_)) => true,
+        Some(Waiting::UnreadableEntry(index)) => {
+            let entry = |it: &Process| it.log.reader().entries(index, index, 0).ok();
+            cluster.processes().filter(|it| is_voter(it)).all(|it| entry(it).is_none())
+        }
         Some(Waiting::Fetching { donor: None, .. }) => !has_donor,
         _ => false,
     })

@@ -361,11 +361,38 @@ fn two_of_three_ask_to_be_adopted_if_the_third_cannot_tell_where_its_log_ended()
         let sound = cut_power_of_three(world, fault)?;
         world.run_for(A_WHILE)?;
         assert_eq!(world.leader(), None);
+        for machine in sound {
+            let Some(Waiting::Unconfirmed { rebooted, awaited, in_doubt }) =
+                world.node(machine).waiting()
+            else {
+                panic!("n{machine} does not ask to be adopted");
+            };
+            assert!(sound.iter().all(|it| rebooted.contains(&name_of(*it))), "{rebooted:?}");
+            let bad = (0..3).filter(|it| !sound.contains(it)).map(name_of);
+            assert_eq!([awaited, in_doubt].concat(), Vec::from_iter(bad));
+        }
         adopt_waiting_nodes(world, &sound)?;
         world.await_service(sound[0])
     }
     heals(&Plan::plain(Strict, 3), |world| with(world, DiskFault::Tail(Damage::Deleted, 1)));
     heals(&Plan::plain(Strict, 3), |world| with(world, FILE_BACKUP));
+}
+
+/// The other four are one more than a majority, so the wait of a cluster of three has no excuse here.
+#[test]
+fn one_bad_disk_of_five_calls_for_no_operator_after_a_power_cut() {
+    fn with(world: &mut World, fault: DiskFault) -> Checked {
+        let [sound @ .., bad] = world.come_to_rest::<5>()?;
+        world.inject(Fault::Backup { machine: bad })?;
+        world.write(sound[0], 3)?;
+        world.switch_off(&[bad])?;
+        world.restart(&sound, Stop::PowerLoss, &[])?;
+        world.restart(&[bad], Stop::PowerLoss, &[fault])?;
+        world.await_service(sound[0])?;
+        world.catch_up()
+    }
+    heals(&Plan::plain(Strict, 5), |world| with(world, DiskFault::Tail(Damage::Deleted, 1)));
+    heals(&Plan::plain(Strict, 5), |world| with(world, FILE_BACKUP));
 }
 
 #[test]

@@ -427,8 +427,8 @@ fn last_copy_in_a_damaged_state(rows: Rows, slots: u64) -> Cluster {
 
 #[test]
 fn a_last_copy_whose_slot_the_others_have_lost_is_used_if_a_later_slot_of_its_file_agrees() {
-    for slots in [20, 9] {
-        let cluster = last_copy_in_a_damaged_state(Rows::WithoutHashes, slots);
+    for (rows, slots) in ALL_ROWS.into_iter().flat_map(|it| [(it, 20), (it, 9)]) {
+        let cluster = last_copy_in_a_damaged_state(rows, slots);
         cluster.install(0, &cluster.wire(&[1]));
     }
 }
