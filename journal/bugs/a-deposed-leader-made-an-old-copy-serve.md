@@ -2,6 +2,8 @@
 
 **Case.** The simulator's `an_old_copy_that_catches_up_with_a_deposed_leader_shows_no_older_state`.
 
+**Found by** the project's own work on old disks. Its scenario came with the fix, and who first saw it was not recorded.
+
 **How it showed.** A node showed revision 9, was rolled back, and met a deposed leader that had been paused. A serializable read then showed revision 5.
 
 **Cause.** To catch up with any leader let a node serve from its own state.

@@ -2,6 +2,8 @@
 
 **Cases.** The simulator's `forks.rs`. Three of its scenarios were expected failures.
 
+**Found by** the simulator's scenarios for [the earlier fix](a-machine-restored-with-its-memory-loses-writes.md), which left it open. Who wrote each was not recorded.
+
 **How it showed.** A leader was [restored with its memory](a-machine-restored-with-its-memory-loses-writes.md), and no clock showed it. It was elected with its second entries while the holder of the first was away,
 or gave them to a follower that had just booted, or the two histories ended in the same write. Members then applied different entries, and acknowledged sales could be lost.
 

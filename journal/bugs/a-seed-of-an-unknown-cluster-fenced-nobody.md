@@ -2,6 +2,8 @@
 
 **Case.** `an_old_majority_halts_for_a_seed_that_has_lost_its_log_and_its_membership`, an end-to-end test.
 
+**Found by** the developer who [mended the rescue](the-first-rescue-still-left-readable-data-behind.md), and stated it as a limit. A review of the undetectable cases gave it a test.
+
 **How it showed.** A cluster was recovered from a disk that had lost both its log and the table with its membership. The old majority returned, reached the new cluster, and sold its slots again.
 
 **Cause.** Such a seed was given a random root, so it was nobody's successor.

@@ -2,6 +2,8 @@
 
 **Cases** None. It was found by freezing single nodes in `a_new_disk_joins_without_a_value_that_only_the_old_one_has_and_that_still_supplies_it`.
 
+**Found by** a developer, as far as the record shows.
+
 **How it showed** With one node frozen for 12 s or 25 s, that test took 125 s, where it takes about 30 s.
 
 **Cause** A repair that could not finish paused for nine times as long as it had taken, and that included its waiting. So 10 s for a silent member cost 90 s, and a disk that hung for five minutes

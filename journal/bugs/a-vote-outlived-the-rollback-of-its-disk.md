@@ -2,6 +2,8 @@
 
 **Case.** The simulator's `a_vote_does_not_outlive_the_rollback_of_its_disk`.
 
+**Found by** a review of the cases that had been listed as undetectable.
+
 **How it showed.** We had listed this as undetectable, and a reviewer showed that it is not. C votes for D, and boots on a snapshot from before that vote. The old leader confirms it, and it helps to commit a sale.
 E's late vote then elects D without that sale. So one disk lost an acknowledged write.
 

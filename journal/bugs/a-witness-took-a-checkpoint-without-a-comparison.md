@@ -2,6 +2,8 @@
 
 **Cases.** The simulator's `a_witness_halts_beyond_the_terms_that_the_leader_remembers` and `a_witness_halts_although_the_others_have_repeated_its_term`.
 
+**Found by** a review of the cases that had been listed as undetectable. The repeated term was added during the fix.
+
 **How it showed.** A majority was rolled back and adopted, restarted more than 32 times, and trimmed its logs. The one node with the lost sales returned, [gave them up](witnesses-give-up-the-only-copies.md), and raised no alarm.
 
 **Cause.** It compared its last commit with the leader's record of terms. A term that the record had forgotten passed, and so did one that the majority had led a second time. A crash just after a trim could also empty the record.

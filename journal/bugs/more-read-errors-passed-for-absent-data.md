@@ -2,6 +2,8 @@
 
 **Cases** None. They were found by reading each place where the store and the recovery drop an I/O error.
 
+**Found by** a developer, as far as the record shows.
+
 **How it showed** Each of these was seen in its test, which failed without the fix.
 
 | What could not be read | What happened | Test |

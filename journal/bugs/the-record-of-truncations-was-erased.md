@@ -2,6 +2,8 @@
 
 **Cases** None. One cause was found by reading, and the other by its test.
 
+**Found by** a developer, as far as the record shows.
+
 **How it showed** A log that had lost both of its lists was salvaged, and entries that had been truncated came back. Either an earlier open had met a read error in both
 `cuts` files, or the log had been opened twice since it lost its lists.
 

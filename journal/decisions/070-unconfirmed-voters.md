@@ -20,8 +20,8 @@ The third, which is [rule 11](../../docs/doubt.md#11-no-quorum-rests-on-one-rebo
 
 - **The rebooted node confirms itself.** It already gets every voter's term in a status that proves to be later than its start. So
   the leader needs no extra round, and no record of when its campaign began.
-- **A disk that is known to be bad counts as asked.** Otherwise the one fault that the rule is for would stop a cluster of three: the
-  witness exposes the snapshot, and the other two then wait for it for ever. An empty disk does not count, since its volume may be unmounted.
+- **A disk that is known to be bad does not count as asked.** At first a copy did, and so did a disk in doubt, so that one fault would not stop a cluster of three.
+  That was a wrong guess: beside a second disk that was rolled back, it [lost writes](../bugs/a-damaged-tail-excused-a-rollback.md). An empty disk never counted, since its volume may be unmounted.
 - **Three voters shrink to two only on both of those.** The model found that the change could otherwise
   leave a write on one of them alone. We first refused a candidate whose log ends before its membership, and the model broke that too.
 - **raft-rs no longer counts commits.** With its commit groups enabled and none assigned, it commits only what every voter holds. That was [still too much](../bugs/two-voters-and-three-shared-only-an-old-disk.md), so it no longer hears of the leader's own log.
@@ -30,4 +30,4 @@ The third, which is [rule 11](../../docs/doubt.md#11-no-quorum-rests-on-one-rebo
 ## What it costs
 
 After a power cut on every node, four of five must return, or three of three, or the operator runs `recover --adopt`. A cluster
-of three that loses a whole disk in a power cut also needs that command.
+of three also needs that command if, in a power cut, one disk is lost, is restored from a backup, or loses entries that no other log has.
