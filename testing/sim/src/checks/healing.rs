@@ -177,10 +177,7 @@ fn await_healing(
             world.stop_and_restart(machine, Stop::Kill)?;
         }
         rejoin_contradicted_nodes(world)?;
-        if has_lost_a_voters_disk(world.cluster())
-            || has_pair_behind_third(world.cluster())
-            || (world.plan.mode == Mode::Strict && has_lost_the_longest_log(world.cluster()))
-        {
+        if has_only_a_bare_majority(world) || has_pair_behind_third(world.cluster()) {
             adopt_waiting_nodes(world, &(0..world.machines.len()).collect::<Vec<_>>())?;
         }
         world.run_for(ROUND)?;
@@ -235,21 +232,14 @@ fn has_pair_behind_third(cluster: Cluster<'_>) -> bool {
     })
 }
 
-/// Whether damaged disks may have acknowledged more than any other voter holds, and leave at most a bare
-/// majority. That cannot tell whether one of its own held those entries too, and was rolled back.
-fn has_lost_the_longest_log(cluster: Cluster<'_>) -> bool {
-    let voters = || cluster.processes().filter(|it| is_voter(it));
-    let has_lost = |damaged: &&Process| {
-        let replica = damaged.core.replica();
-        let own = replica.is_leader().then_some(damaged.last);
-        let reached = replica.identity().doubt.ack_mark().max(own);
-        cluster.disks[damaged.machine].is_damaged()
-            && voters().all(|it| it.machine == damaged.machine || Some(it.last) < reached)
-    };
-    voters().filter(has_lost).any(|it| {
-        let membership = &it.core.replica().identity().membership;
-        membership.voters().count() <= membership.majority() + voters().filter(has_lost).count()
-    })
+/// Whether this damaged disk may have acknowledged more than any other voter holds. The others cannot tell
+/// whether one of them held that too, and was rolled back.
+fn has_lost_the_longest_log(cluster: Cluster<'_>, damaged: &Process) -> bool {
+    let replica = damaged.core.replica();
+    let own = replica.is_leader().then_some(damaged.last);
+    let reached = replica.identity().doubt.ack_mark().max(own);
+    let mut others = cluster.processes().filter(|it| is_voter(it) && it.machine != damaged.machine);
+    cluster.disks[damaged.machine].is_damaged() && others.all(|it| Some(it.last) < reached)
 }
 
 /// The operator vouches for no old copy, and so gives up what only it holds. Only a relaxed cluster without
@@ -273,15 +263,24 @@ fn is_voter(process: &Process) -> bool {
     identity.membership.is_voter(identity.disk)
 }
 
-/// Otherwise, while every voter still has its disk, no number of reboots may call for an operator.
-fn has_lost_a_voters_disk(cluster: Cluster<'_>) -> bool {
-    let is_lost = |voter: &Member| {
-        cluster.replica(number_of(&voter.name)).is_some_and(|it| it.identity().disk != voter.disk)
+/// Whether bad disks leave at most a bare majority of the voters. Otherwise no number of reboots may call
+/// for an operator.
+fn has_only_a_bare_majority(world: &World) -> bool {
+    let cluster = world.cluster();
+    let is_bad = |voter: &&Member| {
+        cluster.processes().filter(|it| it.machine == number_of(&voter.name)).any(|it| {
+            it.core.replica().identity().disk != voter.disk
+                || (world.plan.mode == Mode::Strict && has_lost_the_longest_log(cluster, it))
+        })
+    };
+    let is_bare = |membership: &Membership| {
+        let bad = membership.voters().filter(is_bad).count();
+        bad > 0 && membership.voters().count() <= membership.majority() + bad
     };
     cluster.processes().map(|it| it.core.replica().identity()).any(|identity| {
         let is_pair = identity.membership.voters().count() == 2;
         let pending = identity.pending.iter().filter(|_| is_pair);
-        pending.chain([&identity.membership]).flat_map(Membership::voters).any(is_lost)
+        pending.chain([&identity.membership]).any(is_bare)
     })
 }
 
