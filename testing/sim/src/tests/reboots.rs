@@ -5,7 +5,7 @@ use tidemark_disk::Restore;
 use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_mutant::Mutant;
 use tidemark_replica::MessageKind::{self, Append, Heartbeat, PreVote, Status, Vote};
-use tidemark_replica::Waiting;
+use tidemark_replica::{Losses, Waiting};
 
 use super::doubt::{catches, lazy};
 use super::recovery::repeat_until_voters;
@@ -369,7 +369,7 @@ fn two_of_three_ask_to_be_adopted_if_the_third_cannot_tell_where_its_log_ended()
             };
             assert!(sound.iter().all(|it| rebooted.contains(&name_of(*it))), "{rebooted:?}");
             let bad = (0..3).filter(|it| !sound.contains(it)).map(name_of);
-            assert_eq!([awaited, in_doubt].concat(), Vec::from_iter(bad));
+            assert_eq!([awaited, in_doubt].concat(), bad.collect::<Vec<_>>());
         }
         adopt_waiting_nodes(world, &sound)?;
         world.await_service(sound[0])
@@ -502,33 +502,48 @@ pub fn a_voter_whose_log_hangs_helps_to_confirm_nobody() {
     );
 }
 
+/// Only a moved directory has the last writes, and the cluster waits. Returns a machine that lost them
+/// and the moved one, unless this power cut has spared the writes.
+fn wait_for_a_moved_directory(world: &mut World) -> Checked<Option<[usize; 2]>> {
+    let [one, two, moved, behind @ ..] = world.come_to_rest::<5>()?;
+    world.isolate(&behind);
+    world.write(one, 5)?;
+    let last = world.last(moved);
+    world.switch_off(&[one, two])?;
+    world.restart(&[moved], Stop::Clean, &[])?;
+    world.inject(Fault::Backup { machine: moved })?;
+    world.restart(&[moved], Stop::Clean, &[FILE_BACKUP])?;
+    world.restart(&[one, two], Stop::PowerLoss, &[])?;
+    world.isolate_only(&[]);
+    if world.last(one).max(world.last(two)) >= last {
+        return Ok(None);
+    }
+    world.run_for(2 * A_WHILE)?;
+    require!(world.leader().is_none(), Durability, "a leader lacks writes that still exist");
+    assert_eq!(world.node(one).waiting(), Some(Waiting::LongerCopy(name_of(moved))));
+    Ok(Some([one, moved]))
+}
+
 #[test]
 pub fn a_relaxed_cluster_gives_up_no_write_that_a_moved_directory_holds() {
     catches(Mutant::LongerCopyIsGone, Promise::Durability, &lazy(5), |world| {
-        let [one, two, moved, behind @ ..] = world.come_to_rest::<5>()?;
-        world.isolate(&behind);
-        world.write(one, 5)?;
-        let last = world.last(moved);
-        world.switch_off(&[one, two])?;
-        world.restart(&[moved], Stop::Clean, &[])?;
-        world.inject(Fault::Backup { machine: moved })?;
-        world.restart(&[moved], Stop::Clean, &[FILE_BACKUP])?;
-        world.restart(&[one, two], Stop::PowerLoss, &[])?;
-        world.isolate_only(&[]);
-        if world.last(one).max(world.last(two)) >= last {
-            // This power cut has spared the writes.
-            return Ok(());
-        }
-        world.run_for(2 * A_WHILE)?;
-        require!(world.leader().is_none(), Durability, "a leader lacks writes that still exist");
-        assert_eq!(world.node(one).waiting(), Some(Waiting::LongerCopy(name_of(moved))));
+        let Some([one, moved]) = wait_for_a_moved_directory(world)? else { return Ok(()) };
         adopt(world, moved)?;
         world.await_service(one)?;
-        require!(
-            world.node(one).identity().losses == tidemark_replica::Losses::default(),
-            Durability,
-            "a write was given up"
-        );
+        let has_lost_none = world.node(one).identity().losses == Losses::default();
+        require!(has_lost_none, Durability, "a write was given up");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_relaxed_cluster_goes_on_and_reports_the_loss_once_the_longer_copy_is_emptied() {
+    heals(&lazy(5), |world| {
+        let Some([one, moved]) = wait_for_a_moved_directory(world)? else { return Ok(()) };
+        world.restart(&[moved], Stop::Kill, &[DiskFault::Emptied])?;
+        world.await_service(one)?;
+        let has_lost_none = world.node(one).identity().losses == Losses::default();
+        require!(!has_lost_none, Voids, "no loss is reported");
         Ok(())
     });
 }
