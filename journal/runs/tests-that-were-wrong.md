@@ -2,8 +2,7 @@
 
 When a fault test fails, we fix the system. These are the times when the test was at fault instead. Somebody
 who did not write the change then read each, and asked what the old test would have caught that the new one
-does not. Five were tightened again. One is still weaker, and one is right only for states up to about 3 GB.
-Each says so.
+does not. Many were tightened again, and some are still weaker. Each verdict says so.
 
 ## The fault runner
 
@@ -604,3 +603,51 @@ The same reader judged the commit "Make the tests that spared the system strict"
 | `rollback.rs`, `old-majority-wakes`, `tables-rot-everywhere` and `etcd-serial-order-whole-log` | They are new beside the old ones | Stricter. Only `old-majority-wakes` exempts nodes from the check of isolation, namely the two that are then a cluster of their own |
 | A full follower that missed the deletes | The old promise is back, as an expected failure | As strict as the audit asked |
 | `fork-erases-former-leader` | Its set-up is tried up to eight times, until the three lead the same term | As strict. The requirement is judged once |
+
+## Bad disks beside a reboot, from `6b8e53b8` on
+
+Someone who wrote none of those commits read every change to an existing test, check, model rule and outside case. A verdict rests on reading, unless it names a run.
+The tightenings are that reader's own. They only add conditions, and no bug was planted to show that each can fail.
+
+**A cluster of three now needs an operator where it used to heal.** The old tests were not wrong. They required what the design then promised, and that promise was
+[given up](../bugs/a-damaged-tail-excused-a-rollback.md), because the rule that kept it lost writes beside a second bad disk. So these tests are milder about availability, and stricter about safety.
+
+| The test | What replaced it | Verdict |
+|---|---|---|
+| `one_bad_disk_of_three_calls_for_no_operator_after_a_power_cut` | Both of its cases, a deleted segment and a restored backup, must now wait and heal once adopted. Only a flipped or zeroed tail, which is new here, must heal unaided | **A weaker promise.** The test also accepted any reason for the wait. **Tightened:** both sound nodes must ask to be adopted, and name the bad disk. A new test requires five nodes to heal unaided from the same two faults |
+| `one_reboot_while_an_old_copy_catches_up_needs_no_operator` | The node must ask to be adopted, and serve within the same time | **A weaker promise,** which undoes [a fix](../bugs/one-reboot-beside-a-copy-needed-an-operator.md). As strict as that allows. No test shows a lost write for this very order of faults, only for a power cut on all three |
+| `a_voter_in_doubt_completes_no_quorum_for_an_old_copy` | It is renamed, and also plays a restored backup | Stricter. Its mutant, `ExcuseBadDisk`, is a wider bug than the rule that was removed, since it counts every vote as confirmed once all disks answer |
+| The tables of `is_quorum` and of the tally | The excused voter is gone, and two rows that won must lose | Stricter |
+| `a_copy_that_holds_no_more_is_excused_and_an_empty_disk_is_not` | Nothing | **It was milder,** since its second half still holds. **Tightened** by `neither_a_copy_nor_an_empty_disk_stands_in_for_its_voter` |
+| The model's `NeedsOperator` | An unconfirmed disk counts as a fault if some node has lost the longest log | Needed, but **it was milder** than it had to be: it required nothing of such a cluster. **Tightened:** that cluster must be able to elect once it is adopted |
+| The model's quorums, commits and confirmations | They follow the server's new rules, each with a mutant | Stricter |
+
+**The simulator's operator and its excuses.**
+
+| The check | What changed | Verdict |
+|---|---|---|
+| The operator adopts if a damaged disk has lost the longest log | It is new | Needed: in a run without it, seeds 142 and 162 fail. **It was milder** than it had to be, since it applied in relaxed mode, and to one such disk of five. So did the older rule for an empty or copied disk. **Both are tightened** to bad disks that leave only a bare majority |
+| The operator empties a rolled-back disk that a node says it waits for | It is new | **Milder,** and it believed the node. **Tightened:** the cluster must be relaxed and have no leader, and that log must be the longest. In a run without this action, seeds 0 to 16,999 and every scenario passed, so nothing shows that it is needed. A new scenario tests that remedy |
+| A leader that cannot read an entry calls for the operator | It is new. Too few disks must still be sound | Needed, as that leader used to cut off the only copies. It believed the node. **Tightened:** no voter may be able to read that entry |
+| `pairs_to_come` | Without a leader, it goes by the longest log of a voter | **Milder,** and it follows the rule that three voters shrink to two only with both. In a run without it, seeds 292 and 296 fail |
+| A bare majority that holds both sides of a fork need not serve | The last reader made this change, so it needed a second | The old check was wrong, since neither side is a majority. In a run without it, seed 90 fails, with two of the three nodes saying that they have forked. With it, 600 seeds of each cluster pass. The excuse needs the checker's own record of both sides, and ends only the first stage of healing. The 24 seeds of `make test` do not need it |
+| `corrupt_entry` | It hits that entry, and not its segment | It had to, since a flipped bit now costs one entry. It is narrower, as it always hits the header. Random runs still hit payloads |
+
+With these tightenings, seeds 0 to 19,999 were run once. Seed 17965 failed, and fails in the same way without them: a member that was added again at its old address never joined.
+
+**Other tests.**
+
+| The test | What changed | Verdict |
+|---|---|---|
+| `corruption_in_the_log_is_lost_only_by_an_operator_…` | It flips two bits, because `recover` now corrects one | As strict. The single bit has a test that requires more |
+| `a_bad_entry_costs_a_missing_span_none_of_…` | Exactly one key is lost, and not up to eight | Stricter |
+| `a_damaged_older_segment_names_its_range_…` | It truncates through the segment's end, which the error no longer names | As strict. **Tightened:** a flipped bit must name one entry |
+| The transfers with lost slots | They run on rows with hashes, without them, or both | A copy that was set aside must now be served, which is stricter. The expected failure is left for old rows. One test ran only on old rows, and is **tightened** to both |
+| The blob files' seeded simulation | Its rows have no hashes | As strict as it was. But it never sees the rows that this build writes, which only the tests of the whole store do |
+| `a_stored_data_directory_and_backup_are_still_read` | The state is version 4 | As strict, with one more archive |
+| `the_stored_form_keeps_its_names` | It gained `openings`, and lost `replaces` | **It was milder,** since it no longer read a record with that field. **Tightened:** it does |
+| openraft's `histories.rs` | Each append and snapshot is checked first | Stricter |
+| The expected failure of an openraft member that is contradicted | It goes through the example host, which calls `check_append` | It now shows that the host is safe, and not that the adapter is. A host that omits the call still has the bug, as `openraft_needs_the_check` shows |
+| The watchers' random test, and the cancelled watch | A read may end beyond the limit, and the revision is checked | Stricter |
+| `relaxed-moved-holder` | It kills the two nodes before it cuts their power | Only its set-up changed, and its control still requires that the cut took writes. It passed in a run |
+| The forged statuses of `security.py` | They did not change, although a status gained a field | `outsider-asks-for-samples` passed with its control that they decode. `squatter-halts-members` passed, but has no such control |
