@@ -580,6 +580,7 @@ async fn a_full_node_that_cannot_catch_up_keeps_the_room_to_vote() {
         let at = cluster.nodes[up].client.clone();
         eventually("a put", async || etcdctl(&at, "put spare 1").await).await;
         cluster.nodes[rebooted].stop().await;
+        cluster.nodes[full].await_status("the loss of room", |it| it.puts_refused).await;
         etcdctl(&at, "--command-timeout 2s del spare").await.unwrap_err();
         fs::remove_dir_all(cluster.nodes[rebooted].data_dir.with_extension("run")).unwrap();
         cluster.nodes[rebooted].start();
