@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_kv::{Draft, Prefetched, Progress};
 use tidemark_log::{Entry, Index, Notice, Position};
-use tidemark_replica::{Name, SeededNode, Space, Stall};
+use tidemark_replica::{Name, RefusedCaller, SeededNode, Space, Stall};
 
 use crate::admission::NewCall;
 use crate::call::{Answer, Origin};
@@ -25,8 +25,8 @@ pub enum Input<'a, C> {
     /// An attempt to connect to this node, at that address, has ended. If a node of a cluster that was
     /// made from a seed answered, this has it. The host dials again if its lineage may have changed.
     Dialled(&'a Name, &'a str, Option<SeededNode>),
-    /// The host has refused a caller of this name, whose cluster has this id and a leader.
-    Refused(&'a Name, u64),
+    /// The host has refused a caller of this name, which may belong to a live cluster.
+    Refused(&'a Name, RefusedCaller),
     /// Messages to this node will now be delivered.
     Connected(&'a Name),
     /// Messages to this node may have been lost, and later ones would be.

@@ -112,6 +112,7 @@ pub use replica::Replica;
 pub use seats::{Change, ChangeError};
 pub use seed::Seed;
 pub use status::{InitRequest, InitToken};
+pub use status_exchange::RefusedCaller;
 pub use term_check::{Electorate, Round, TermCheck, TermCheckStatus, is_worth_a_round};
 pub use tidemark_kv::kind::Kind;
 pub use waiting::Waiting;

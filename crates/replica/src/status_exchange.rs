@@ -22,6 +22,15 @@ const MEMORY_TICKS: u64 = 10 * ELECTION_TICKS;
 /// An outsider calls ten times a second, and is mentioned in the log about twice a minute.
 const WARNING_GAP_TICKS: u64 = 100 * ELECTION_TICKS;
 
+/// What matters about a caller whose connection the host has refused.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RefusedCaller {
+    /// Its cluster, which has this id, has a leader.
+    Live(u64),
+    /// It has no version of some format in common with this build, as this text says.
+    OtherRelease(String),
+}
+
 struct Caller {
     address: String,
     called_at: u64,
@@ -125,16 +134,23 @@ impl StatusExchange {
     ///
     /// A backup is restored on A, beside new machines that are called B and C. The real B and C still
     /// serve, and call A, which takes them for copies. `init` would make a successor, and halt them.
-    pub fn note_refused(&mut self, cx: &Context, caller: &Name, cluster_id: u64) {
+    ///
+    /// Another release may not say whether its cluster has a leader, so any call of one holds up `init`.
+    /// A member that runs one is also the reason to give, and not its silence, if there is no majority.
+    pub fn note_refused(&mut self, cx: &Context, caller: &Name, refused: RefusedCaller) {
         mutant!(IgnoreRefusedCallers => return);
-        if !cx.has_cluster() {
-            let why = format!(
+        let why = match refused {
+            RefusedCaller::Live(cluster_id) if !cx.has_cluster() => format!(
                 "cluster {cluster_id:x} is alive: it has a leader, and calls {} under the name {caller}, \
                  which belongs to another machine here. Check --initial-cluster, or stop that cluster",
                 cx.config.name
-            );
-            self.stranger = Some((why, cx.now));
-        }
+            ),
+            RefusedCaller::OtherRelease(why) if trust::believes(cx, caller) => {
+                format!("refusing {caller}, whose cluster may be serving: {why}")
+            }
+            _ => return,
+        };
+        self.stranger = Some((why, cx.now));
     }
 
     /// Why a stranger was refused lately, if one was.

@@ -321,8 +321,8 @@ impl Driver {
             PeerEvent::Dialled(name, address, found) => {
                 self.core.handle(Input::Dialled(&name, &address, found));
             }
-            PeerEvent::Refused(name, cluster_id) => {
-                self.core.handle(Input::Refused(&name, cluster_id));
+            PeerEvent::Refused(name, refused) => {
+                self.core.handle(Input::Refused(&name, refused));
             }
             PeerEvent::Up(name) => self.core.handle(Input::Connected(&name)),
             PeerEvent::Down(name) => self.core.handle(Input::Disconnected(&name)),

@@ -11,6 +11,7 @@ use tidemark_log::{Config, Entry, Log, Meta, Op, RealDisk};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::cluster::Cluster;
+use crate::node::Node;
 use crate::program::{assert_says, command, repository, run, tidemark, within_limit};
 use crate::tools::{contents, flip_a_bit};
 
@@ -266,12 +267,56 @@ async fn a_newer_backup_is_refused() {
     }
 }
 
+fn call_of_newer_release(name: &str) -> Vec<u8> {
+    let formats = r#"{"peer protocol":{"oldest":98,"newest":99}}"#;
+    let hello = format!(r#"{{"name":"{name}","disk":9,"formats":{formats}}}"#).into_bytes();
+    let length = hello.len() as u32;
+    let header = [length, !length, crc_fast::crc32_iscsi(&hello)].map(u32::to_le_bytes).concat();
+    [b"TIDEMK\x00\x02\x00", &header[..], &hello].concat()
+}
+
+/// Runs `check` while a node of another release keeps calling `node`.
+async fn while_called_by(name: &str, node: &Node, check: impl Future<Output = ()>) {
+    let call = async {
+        loop {
+            if let Ok(mut socket) = tokio::net::TcpStream::connect(&node.peer).await {
+                socket.write_all(&call_of_newer_release(name)).await.unwrap();
+                socket.read_to_end(&mut Vec::new()).await.unwrap();
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        () = check => {}
+        () = call => {}
+    }
+}
+
+#[tokio::test]
+async fn init_is_refused_while_another_release_calls() {
+    let mut cluster = Cluster::plan(1, "127.0.0.1", "");
+    cluster.nodes[0].start();
+    let node = &cluster.nodes[0];
+    let check = async {
+        node.await_message("versions 98 to 99").await;
+        let refusal = crate::program::init(&node.client, "--timeout 5").await.unwrap_err();
+        assert_says(&refusal, "run the same release");
+    };
+    while_called_by("n9", node, check).await;
+}
+
+#[tokio::test]
+async fn a_member_that_was_upgraded_alone_names_the_releases_and_not_a_disaster() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.nodes[1..].iter_mut().for_each(Node::kill);
+    let node = &cluster.nodes[0];
+    let check = async { drop(node.await_reason("run the same release").await) };
+    while_called_by("n2", node, check).await;
+}
+
 #[tokio::test]
 async fn a_peer_with_no_version_in_common_is_refused_with_the_reason() {
-    let hello = br#"{"name":"n9","disk":9,"formats":{"peer protocol":{"oldest":98,"newest":99}}}"#;
-    let length = hello.len() as u32;
-    let header = [length, !length, crc_fast::crc32_iscsi(hello)].map(u32::to_le_bytes).concat();
-    let newer = [b"TIDEMK\x00\x02\x00", &header[..], hello].concat();
+    let newer = call_of_newer_release("n9");
     let older = b"TIDEMK\x00\x01\x00".to_vec();
     for (bytes, words) in
         [(newer, "versions 98 to 99 of the peer"), (older, "version 1 of the peer")]

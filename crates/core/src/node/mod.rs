@@ -71,7 +71,7 @@ impl<C: Client> Core<C> {
             }
             Input::Message(from, message) => router.handle_message(replica, from, message),
             Input::Dialled(peer, address, found) => replica.handle_dialled(peer, address, found),
-            Input::Refused(caller, cluster_id) => replica.handle_refused(caller, cluster_id),
+            Input::Refused(caller, refused) => replica.handle_refused(caller, refused),
             Input::Connected(peer) => {
                 replica.handle_link_up(peer);
                 router.handle_connected(replica, peer);

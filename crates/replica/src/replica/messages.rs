@@ -15,6 +15,7 @@ use crate::hashes::Sample;
 use crate::lost_time::{Finding, Reading};
 use crate::message::{Body, Content, RaftMessage, position};
 use crate::status::{LeaderDirective, PeerStatus, Stamp};
+use crate::status_exchange::RefusedCaller;
 use crate::term_check::{Answer, Round, may_confirm};
 use crate::{
     Action, DiskId, Halt, InitRequest, Membership, Message, Name, Rejoin, SeededNode, adoption,
@@ -59,9 +60,9 @@ impl Replica {
         self.reconcile();
     }
 
-    /// Tells the replica that the host has refused a caller, whose cluster has a leader.
-    pub fn handle_refused(&mut self, caller: &Name, cluster_id: u64) {
-        self.exchange.note_refused(&self.cx, caller, cluster_id);
+    /// Tells the replica that the host has refused a caller that may belong to a live cluster.
+    pub fn handle_refused(&mut self, caller: &Name, refused: RefusedCaller) {
+        self.exchange.note_refused(&self.cx, caller, refused);
     }
 
     fn halt_if_replaced(&mut self) {

@@ -11,7 +11,7 @@ use bytes::{BufMut, BytesMut};
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_formats::Announcement;
-use tidemark_replica::{DiskId, Identity, Lineage, Name, SeededNode};
+use tidemark_replica::{DiskId, Identity, Lineage, Name, RefusedCaller, SeededNode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -149,17 +149,20 @@ impl Handshake {
         Ok(purpose)
     }
 
-    /// Finishes the handshake of an accepted connection. If the caller's cluster has a leader, `live` is
-    /// set to the caller's name and that cluster's id, even if this then fails.
+    /// Finishes the handshake of an accepted connection. If the caller's cluster has a leader, or may have
+    /// one since the caller is of another release, `live` says so even if this then fails.
     pub async fn accept(
         &self,
         socket: TcpStream,
-        live: &mut Option<(Name, u64)>,
+        live: &mut Option<(Name, RefusedCaller)>,
     ) -> io::Result<(Stream, Peer)> {
         self.with_timeout(async {
             let mut stream = self.tls.accept(socket).await?;
             let hello = receive_hello(&mut stream).await?;
-            *live = hello.live_cluster.map(|cluster_id| (hello.name.clone(), cluster_id));
+            let other_release =
+                hello.formats.check_compatible().err().map(RefusedCaller::OtherRelease);
+            let caller = other_release.or(hello.live_cluster.map(RefusedCaller::Live));
+            *live = caller.map(|caller| (hello.name.clone(), caller));
             let admitted = self.occupants.admit(&hello.name, hello.process);
             // Even a peer that we refuse gets our hello, so that it too can say what is wrong.
             self.send_hello(&mut stream, admitted.as_ref().err()).await?;

@@ -104,8 +104,8 @@ impl PeerListener {
         let mut live = None;
         let handshake = Box::pin(self.handshake.accept(socket, &mut live));
         let accepted = hold(&self.handshaking, from.ip(), handshake).await;
-        if let Some((name, cluster_id)) = live.filter(|_| accepted.is_err()) {
-            self.events.post(PeerEvent::Refused(name, cluster_id));
+        if let Some((name, refused)) = live.filter(|_| accepted.is_err()) {
+            self.events.post(PeerEvent::Refused(name, refused));
         }
         let (stream, peer) = accepted?;
         let this = self.clone();

@@ -25,7 +25,7 @@ pub(crate) mod values;
 use std::sync::Arc;
 
 use tidemark_core::PeerMessage;
-use tidemark_replica::{Name, SeededNode};
+use tidemark_replica::{Name, RefusedCaller, SeededNode};
 
 pub(crate) use self::handshake::{Handshake, Purpose};
 pub(crate) use self::inbound::PeerListener;
@@ -39,8 +39,8 @@ pub(crate) enum PeerEvent {
     Messages(Arc<Peer>, Vec<PeerMessage>),
     /// An attempt to connect to that name, at that address, has ended.
     Dialled(Name, String, Option<SeededNode>),
-    /// A caller of that name was refused, and its cluster, which has that id, has a leader.
-    Refused(Name, u64),
+    /// A caller of that name was refused, and may belong to a live cluster.
+    Refused(Name, RefusedCaller),
     /// Both of our connections to that name are up.
     Up(Name),
     /// One of our connections to that name has ended, so messages to it may have been lost.

@@ -12,7 +12,7 @@ use tidemark_core::{
 };
 use tidemark_kv::Cost;
 use tidemark_log::{Index, Position, Step, SteppedLog, Term};
-use tidemark_replica::{Pledge, SeededNode, Space, Stall};
+use tidemark_replica::{Pledge, RefusedCaller, SeededNode, Space, Stall};
 
 use crate::agenda::{TICK, Time, as_duration};
 use crate::checks::replicas::ReplicaSummary;
@@ -373,7 +373,7 @@ impl World {
             && caller.addresses().contains_key(&self.machines[process.machine].name)
             && let Some(cluster_id) = caller.identity().membership.cluster_id()
         {
-            process.core.handle(Input::Refused(&other.name, cluster_id));
+            process.core.handle(Input::Refused(&other.name, RefusedCaller::Live(cluster_id)));
         }
         if !up {
             self.lose_link(process, peer);
