@@ -18,7 +18,7 @@ mistake would make the only good disk look out of date, which `--adopt` cannot o
 **Tests.** `an_original_is_not_vouched_for_once_its_copy_has_been_opened`, and `an_original_counts_as_rebooted_once_its_copy_has_run_on_the_same_machine`.
 
 **Cost.** To start or adopt a copy costs its original the same as a reboot, at the original's next start. In relaxed mode, that is a power cut unless it was stopped cleanly.
-No format or path has changed, so an upgrade costs nothing. An earlier build removes no file, so a copy that only an earlier build has opened goes unnoticed.
+This changes no format or path, so it costs an upgrade nothing. An earlier build removes no file, so a copy that only an earlier build has opened goes unnoticed.
 
 ## What no rule can fix
 

@@ -56,3 +56,21 @@ def back_on_old_host(rig, how, **flags):
     a.start()
     still_shows(nodes, sold)
     return "every sale stands"
+
+
+@case("recover-by-another-spelling-slash", spell=lambda n: f"{n.dir}/")
+@case("recover-by-another-spelling-link", spell=lambda n: n.disk / "link")
+def recover_by_another_spelling(rig, spell):
+    """A node has the default runtime directory. An old copy of its directory is put back without a reboot. `recover --adopt` is given
+    that path with a trailing slash, or through a link (disarmed: as `serve` was). It must refuse."""
+    n, = nodes = rig.boot(rig.nodes(1, runtime_dir=None))
+    n.stop(signal.SIGTERM)
+    sh("cp", "-a", n.dir, old := n.disk / "old")
+    sell(serving(start(nodes))[0])
+    n.stop(signal.SIGTERM)
+    sh("rm", "-r", n.dir)
+    old.rename(n.dir)
+    (n.disk / "link").symlink_to(n.dir)
+    words = rig.tool("recover", spell(n) if rig.armed else n.dir, "--adopt", keep=400)[1]
+    require("remembers a later state" in words, words)
+    return "refused"

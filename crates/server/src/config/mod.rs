@@ -310,7 +310,16 @@ pub(crate) fn is_default_runtime_dir(data_dir: &Path, runtime_dir: &Path) -> boo
     runtime_dir.ends_with(runtime_folder(data_dir))
 }
 
+/// Every spelling of a path has the same folder, whether or not its directory exists yet.
+///
+/// `serve` is given `DIR`, and `recover` is given `DIR/`. With a folder of its own, `recover` would
+/// take a kill for a power cut, and an old copy for the latest.
 fn runtime_folder(data_dir: &Path) -> String {
+    let resolve = |existing: &Path| {
+        let rest = data_dir.strip_prefix(existing).ok()?;
+        Some(existing.canonicalize().ok()?.iter().chain(rest).collect::<PathBuf>())
+    };
+    let data_dir = data_dir.ancestors().find_map(resolve).unwrap_or_else(|| data_dir.to_owned());
     let hash =
         crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, data_dir.as_os_str().as_bytes());
     format!("{}-{hash:016x}", data_dir.file_name().unwrap_or_default().display())

@@ -56,6 +56,20 @@ fn each_data_directory_has_a_runtime_directory_of_its_own() {
 }
 
 #[test]
+fn every_spelling_of_a_data_directory_has_the_same_runtime_directory() {
+    let root = tempfile::tempdir().unwrap();
+    let of = |dir: &str| default_runtime_dir(&root.path().join(dir)).unwrap();
+    std::os::unix::fs::symlink(root.path(), root.path().join("link")).unwrap();
+    let before_creation = of("link/data/n1/");
+    fs::create_dir_all(root.path().join("data/n1")).unwrap();
+    std::os::unix::fs::symlink("data/n1", root.path().join("alias")).unwrap();
+    for spelling in ["data/n1", "data/n1/", "data//n1/.", "data/n1/../n1", "link/data/n1", "alias"]
+    {
+        assert_eq!(of(spelling), before_creation, "{spelling}");
+    }
+}
+
+#[test]
 fn a_contradiction_is_one_line_that_names_the_flag() {
     for (flags, named) in [
         ("--name c", "--name c"),
