@@ -50,7 +50,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     crate::private::restrict_directory(&config.state_dir());
     let stop_request = StopRequest::listen().context("cannot handle signals")?;
     let exit =
-        tidemark_server::run(&config, crate::machine::watch_memory(config.memory_limit_bytes))?;
+        tidemark_server::run(&config, crate::machine::watch_memory(config.cache_limit_bytes))?;
     messages::flush();
     match exit {
         Exit::Stopped => Ok(()),

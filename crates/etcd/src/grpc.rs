@@ -12,12 +12,19 @@ const PREFIX_BYTES: usize = 5;
 
 /// Frames a message, in one allocation.
 pub fn encode(message: &impl Message) -> Bytes {
-    let message_bytes = message.encoded_len();
-    let mut frame = Vec::with_capacity(PREFIX_BYTES + message_bytes);
-    frame.put_u8(0);
-    frame.put_u32(u32::try_from(message_bytes).expect("messages are limited far below 4 GiB"));
-    message.encode(&mut frame).expect("a vector grows as needed");
+    let mut frame = Vec::new();
+    encode_into(&mut frame, message, &[]);
     frame.into()
+}
+
+/// Appends one frame to `frames`. Its message also has `more_fields`, which are already encoded.
+pub fn encode_into(frames: &mut Vec<u8>, message: &impl Message, more_fields: &[u8]) {
+    let message_bytes = message.encoded_len() + more_fields.len();
+    frames.reserve(PREFIX_BYTES + message_bytes);
+    frames.put_u8(0);
+    frames.put_u32(u32::try_from(message_bytes).expect("messages are limited far below 4 GiB"));
+    message.encode(frames).expect("a vector grows as needed");
+    frames.extend_from_slice(more_fields);
 }
 
 /// Cuts the chunks of a stream's body into messages.

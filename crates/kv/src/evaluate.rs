@@ -162,7 +162,12 @@ impl<K: Keys> Evaluation<'_, K> {
             Ok(())
         })?;
         let deleted = effects.len().cast_signed() as i64;
-        self.effects.append(&mut effects);
+        // A copy of a large delete's effects would take 20 MB.
+        if self.effects.is_empty() {
+            self.effects = effects;
+        } else {
+            self.effects.append(&mut effects);
+        }
         Ok(DeleteRangeResponse { header: Some(self.header()), deleted, prev_kvs })
     }
 

@@ -199,7 +199,7 @@ impl<'a> Needs<'a> {
         }
         // Of two copies of a row, the one with its value sorts first and stays.
         let lacks_value = |row: &Fetched| row.value.get().is_none();
-        rows.sort_by(|a, b| (&a.key, lacks_value(a)).cmp(&(&b.key, lacks_value(b))));
+        rows.sort_unstable_by(|a, b| (&a.key, lacks_value(a)).cmp(&(&b.key, lacks_value(b))));
         rows.dedup_by(|later, first| later.key == first.key);
         Ok((Rows(rows), values))
     }

@@ -2,7 +2,8 @@
 //!
 //! The memory limit is shared as follows. Several of the queues hold the same bytes.
 //!
-//! - The state's caches and memtables get 1/2.
+//! - The state's caches and memtables get 1/2. Below 512 MiB they get less, down to 1/4 at 256 MiB,
+//!   because the largest calls do not shrink with the limit.
 //! - The requests and replies in the API server get 1/8.
 //! - The buffers of the clients' connections get 1/8.
 //! - Admitted calls get 1/16, of which their requests may take 3/8.
@@ -103,7 +104,7 @@ impl Config {
     }
 
     pub(crate) fn for_store(&self) -> StoreConfig {
-        let config = StoreConfig::with_memory(self.memory_limit_bytes as usize / 2);
+        let config = StoreConfig::with_memory(self.cache_limit_bytes as usize / 2);
         // A node that retains little log probably has a small disk, so it collects garbage sooner.
         let garbage_bytes_min = config.garbage_bytes_min.min(self.log_retain_bytes);
         // The debt grows by a segment at a time, and one such step must not slow the clients.

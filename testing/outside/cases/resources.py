@@ -1,5 +1,6 @@
 """A node that is short of threads, memory or disk, or whose disk fails."""
-import os, re, shutil, signal, subprocess, time
+import collections, contextlib, os, queue, re, shutil, signal, subprocess, threading, time
+import grpc
 from cases import case
 from etcd import *
 from rig import *
@@ -138,3 +139,45 @@ def failed_fsync_gives_no_advice(rig):
     last = n.log.read_text().splitlines()[-1]
     require(re.search(r"(?i)check|replace|start|runbook", last), f"its last line is: {last}")
     return last
+
+
+@case("bulk-deletes-pass-memory-limit", cached_mb=0)
+@case("bulk-deletes-pass-memory-limit-full-caches", cached_mb=200)
+def bulk_deletes_pass_memory_limit(rig, cached_mb):
+    """Three nodes have the smallest `--memory-limit`, and may first fill their caches. One client fills a prefix with 130,000 keys, and
+    deletes them with one call that returns them (disarmed: 2,000 at a time), ten times. Four watchers replay the history, and one client
+    lists the prefix. No node may pass its limit."""
+    LIMIT, KEYS = 256, 130000
+    nodes = rig.boot(rig.nodes(3, memory_limit=f"{LIMIT}MiB", segment_size=None, log_retain="256MiB"))
+    n, over = by_role(nodes)[0], threading.Event()
+    cached = [bundle([put_op(b"z" + os.urandom(1000), "v") for _ in range(1000)]) for _ in range(cached_mb)]
+    for puts in cached * 2:  # the second round reads every row
+        n.etcd.flood("KV/Txn", [puts], 20)
+    first = insist(n.etcd.put, "start", "x").revision()
+    def key(i):
+        return b"a" + i.to_bytes(3, "big")
+    def watch():
+        while not over.is_set():
+            client, requests = Client(n.address), queue.Queue()
+            requests.put(encode((1, encode((1, "a"), (2, "b"), (3, first)))))
+            with contextlib.suppress(grpc.RpcError):
+                collections.deque(client.channel.stream_stream("/etcdserverpb.Watch/Watch")(iter(requests.get, None), timeout=4), 0)
+            requests.put(None)
+            client.channel.close()
+    def scan():
+        client = Client(n.address)
+        while not over.is_set():
+            client.flood("KV/Range", [encode((1, "a"), (2, "b"))], 20)
+    threads = [background(f) for f in [watch] * 4 + [scan]]
+    fills = [bundle([put_op(key(i), "v" * 120) for i in range(at, min(KEYS, at + 3900))]) for at in range(0, KEYS, 3900)]
+    step, answers = KEYS if rig.armed else 2000, collections.Counter()
+    for _ in range(10):
+        for fill in fills:
+            n.etcd.flood("KV/Txn", [fill], 20)
+        for at in range(0, KEYS, step):
+            answers += n.etcd.flood("KV/DeleteRange", [encode((1, key(at)), (2, key(at + step)), (3, 1))], 20)
+    over.set()
+    each(threading.Thread.join, threads)
+    peaks = [m.peak_memory() for m in nodes]
+    require(max(peaks) <= LIMIT, f"the nodes took {peaks} MiB, with a limit of {LIMIT} MiB")
+    return f"the nodes took {peaks} MiB; the deletes got {dict(answers)}"

@@ -5,11 +5,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_etcd::pb::Event;
 use tidemark_kv::Effects;
 use tidemark_log::{Error, Index, Reader};
 use tidemark_replica::WatchLimit;
 
+use super::events::Events;
 use crate::failure::Failure;
 
 /// The size of one read of the log. A stream's turn also ends once it has produced this much, so
@@ -24,9 +24,7 @@ const KEPT_READS_MAX: usize = 256;
 pub struct Changes {
     pub(super) first: u64,
     pub(super) last: u64,
-    pub(super) events: Vec<Event>,
-    /// The memory that they hold.
-    pub(super) bytes: usize,
+    pub(super) events: Events,
 }
 
 /// What a read of the feed found.
@@ -86,18 +84,17 @@ impl Feed {
             Err(why) => return Err(unreadable(why)),
         };
         let events = entries.iter().flat_map(|entry| Effects::of(entry).events());
-        let events: Vec<_> = events.collect::<Result<_, _>>().map_err(unreadable)?;
+        let events = events.collect::<Result<Events, _>>().map_err(unreadable)?;
         let payload_bytes: usize = entries.iter().map(|entry| entry.payload.len()).sum();
         *old_bytes += if is_old { payload_bytes } else { 0 };
-        let bytes = payload_bytes + events.len() * size_of::<Event>();
         let last = from + entries.len() as u64 - 1;
-        let changes = Arc::new(Changes { first: from, last, events, bytes });
+        let changes = Arc::new(Changes { first: from, last, events });
 
         let mut kept = self.kept.lock();
         kept.push_back(Arc::clone(&changes));
-        let mut kept_bytes: usize = kept.iter().map(|changes| changes.bytes).sum();
+        let mut kept_bytes: usize = kept.iter().map(|changes| changes.events.bytes()).sum();
         while kept.len() > KEPT_READS_MAX || (kept.len() > 1 && kept_bytes > self.kept_bytes_max) {
-            kept_bytes -= kept.pop_front().map_or(0, |oldest| oldest.bytes);
+            kept_bytes -= kept.pop_front().map_or(0, |oldest| oldest.events.bytes());
         }
         Ok(Read::Changes(changes))
     }

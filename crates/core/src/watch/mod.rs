@@ -4,6 +4,7 @@
 //! client stream has come. Neither uses a socket or a clock. They run on the API threads, beside
 //! the core rather than inside it, and read the log only through the reader that they are given.
 
+mod events;
 mod feed;
 #[cfg(test)]
 mod tests;

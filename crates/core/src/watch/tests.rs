@@ -5,6 +5,7 @@ use prost::Message;
 use tidemark_etcd::grpc::Deframer;
 use tidemark_etcd::pb;
 
+use super::events::Events;
 use super::*;
 use crate::Failure;
 
@@ -87,7 +88,7 @@ fn no_event_is_skipped_or_repeated_and_no_report_of_progress_lies() {
                         let (begin, last) =
                             (from.saturating_sub(rng.u64(..4)), from + rng.u64(..30));
                         let events = (begin..=last).filter_map(event).collect();
-                        let changes = Arc::new(Changes { first: begin, last, events, bytes: 0 });
+                        let changes = Arc::new(Changes { first: begin, last, events });
                         Ok(if from < first {
                             Read::Compacted { first }
                         } else {
@@ -126,7 +127,7 @@ fn no_progress_is_reported_below_the_revision_that_a_majority_confirmed() {
     watchers.schedule_periodic_progress(12);
 
     let mut reports_at = |limit: u64| {
-        let nothing = |first| Changes { first, last: limit, events: Vec::new(), bytes: 0 };
+        let nothing = |first| Changes { first, last: limit, events: Events::default() };
         let mut frames = Vec::new();
         let read = |from| Ok(Read::Changes(Arc::new(nothing(from))));
         watchers.advance(limit, header, read, &mut frames).unwrap();
@@ -146,7 +147,7 @@ fn no_report_of_progress_names_a_revision_before_an_event_that_was_sent() {
     let mut watchers = Watchers::default();
     watchers.create(&create, header, |_| Ok(())).unwrap();
     let events = (11..=16).filter_map(event).collect();
-    let cached = Arc::new(Changes { first: 11, last: 16, events, bytes: 0 });
+    let cached = Arc::new(Changes { first: 11, last: 16, events });
 
     let mut seen = [Seen { key: "1".into(), through: 10, compacted: false }];
     for limit in [14, 16] {
@@ -171,4 +172,22 @@ fn a_watcher_that_etcd_would_serve_and_we_cannot_ends_its_stream() {
     let negative = pb::WatchCreateRequest { start_revision: -1, ..plain.clone() };
     assert!(matches!(create(&negative, Ok(())), Err(Failure::Invalid(_))));
     assert_eq!(create(&plain, Err(Failure::Overloaded)), Err(Failure::Overloaded));
+}
+
+#[test]
+fn the_events_of_a_large_delete_take_a_few_times_the_size_of_its_entry() {
+    let delete = |key: u32| pb::Event {
+        r#type: pb::event::EventType::Delete.into(),
+        kv: Some(pb::KeyValue {
+            key: key.to_be_bytes().to_vec().into(),
+            mod_revision: 1 << 40,
+            ..Default::default()
+        }),
+        prev_kv: None,
+    };
+    let events: Events = (0..130_000).map(delete).collect();
+    assert!(events.bytes() < 7 << 20, "{} bytes", events.bytes());
+    let encoded: Vec<u8> = events.iter().flat_map(|it| it.encoded).copied().collect();
+    let response = pb::WatchResponse::decode(&encoded[..]).unwrap();
+    assert!(response.events.into_iter().eq((0..130_000).map(delete)));
 }

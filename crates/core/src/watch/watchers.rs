@@ -11,11 +11,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidemark_etcd::grpc;
-use tidemark_etcd::pb::event::EventType;
 use tidemark_etcd::pb::watch_create_request::FilterType;
-use tidemark_etcd::pb::{Event, ResponseHeader, WatchCreateRequest, WatchResponse};
+use tidemark_etcd::pb::{ResponseHeader, WatchCreateRequest, WatchResponse};
 use tidemark_kv::Span;
 
+use super::events::EncodedEvent;
 use super::feed::{BATCH_BYTES, Changes, Read};
 use crate::failure::Failure;
 
@@ -53,22 +53,23 @@ enum Progress {
 }
 
 impl<Charge> Watcher<Charge> {
-    fn wants(&self, event: &Event, last: u64) -> bool {
-        let Some(kv) = &event.kv else { return false };
-        let filtered = if event.r#type() == EventType::Put { self.no_put } else { self.no_delete };
+    fn wants(&self, event: &EncodedEvent<'_>, last: u64) -> bool {
+        let filtered = if event.is_put { self.no_put } else { self.no_delete };
         !filtered
-            && (self.next..=last).contains(&kv.mod_revision.cast_unsigned())
-            && Span::new(&self.key, &self.range_end).contains(&kv.key)
+            && (self.next..=last).contains(&event.revision)
+            && Span::new(&self.key, &self.range_end).contains(event.key)
     }
 
-    /// Moves through `changes` as far as `limit`, and returns the events on the way that it wants.
+    /// Moves through `changes` as far as `limit`, and returns the encoded events that it wants.
     ///
     /// Another stream, with a later limit, has read up to revision 12. If a turn with the limit 11
     /// sent event 12, its report of progress would take the client back to 11.
-    fn pass(&mut self, changes: &Changes, limit: u64) -> Vec<Event> {
+    fn pass(&mut self, changes: &Changes, limit: u64) -> Vec<u8> {
         let last = changes.last.min(limit);
-        let events = changes.events.iter().filter(|it| self.wants(it, last));
-        let events: Vec<_> = events.cloned().collect();
+        let mut events = Vec::new();
+        for event in changes.events.iter().filter(|it| self.wants(it, last)) {
+            events.extend_from_slice(event.encoded);
+        }
         self.next = last + 1;
         if !events.is_empty() && self.progress != Progress::Unwanted {
             self.progress = Progress::Busy;
@@ -238,26 +239,24 @@ impl<Charge> Watchers<Charge> {
                 break;
             }
             let watcher = self.by_id.get_mut(&id).expect("listed just now");
-            let response = if watcher.next <= limit {
+            if watcher.next <= limit {
                 match read(watcher.next)? {
                     Read::Changes(changes) => {
                         events_seen += changes.events.len();
                         let events = watcher.pass(&changes, limit);
-                        (!events.is_empty())
-                            .then(|| WatchResponse { events, ..at(id, watcher.next - 1) })
+                        if !events.is_empty() {
+                            grpc::encode_into(frames, &at(id, watcher.next - 1), &events);
+                        }
                     }
                     Read::Uncached => break,
                     Read::Compacted { first } => {
                         self.by_id.remove(&id);
                         let compact_revision = first.cast_signed();
-                        Some(WatchResponse { canceled: true, compact_revision, ..at(id, limit) })
+                        let end =
+                            WatchResponse { canceled: true, compact_revision, ..at(id, limit) };
+                        frames.extend_from_slice(&grpc::encode(&end));
                     }
                 }
-            } else {
-                None
-            };
-            if let Some(response) = response {
-                frames.extend_from_slice(&grpc::encode(&response));
             }
             // Under a steady load a watcher is level only here, just after its read.
             if let Some(watcher) = self.by_id.get_mut(&id)

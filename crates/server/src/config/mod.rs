@@ -28,6 +28,9 @@ const SEGMENT_BYTES_MAX: u64 = GIB;
 /// The program, its threads and the smallest queues take about 100 MiB whatever the limit. Under load, a
 /// node took 231% of a limit of 64 MiB, 120% of 128 MiB, and under 90% of this one.
 const MEMORY_LIMIT_BYTES_MIN: u64 = 256 * MIB;
+/// One large delete and one long range take about 130 MiB together, whatever the limit. From this limit
+/// on, that fits beside full caches.
+const ROOMY_LIMIT_BYTES: u64 = 512 * MIB;
 const BUFFER_BYTES_MIN: u64 = 16 * MIB;
 const ELECTION_TIMEOUT_MIN: Duration = Duration::from_millis(50);
 const ELECTION_TIMEOUT_MAX: Duration = Duration::from_mins(1);
@@ -65,6 +68,9 @@ pub struct Config {
     pub disk_reserve_bytes: Option<u64>,
     /// What all caches and queues together may hold.
     pub memory_limit_bytes: u64,
+    /// The same, less the room that a small limit must leave for costly calls. It sizes the state's
+    /// caches, and decides when freed memory goes back to the system.
+    pub cache_limit_bytes: u64,
     /// How long a leader may be silent.
     pub election_timeout: Duration,
     /// The rate to which background I/O is throttled. With 0 it is not throttled.
@@ -188,9 +194,10 @@ impl Config {
             given.memory_limit.is_none() || memory_limit_bytes <= limit_bytes,
             "--buffer-memory is larger than --memory-limit: give only one of them"
         );
+        let room_bytes = ROOMY_LIMIT_BYTES.saturating_sub(limit_bytes) / 2;
+        let cache_limit_bytes = memory_limit_bytes.min(limit_bytes - room_bytes);
         // The state holds a segment's values until it is sealed, or else writes them a second time.
-        let segment_bytes =
-            (memory_limit_bytes / 32 / MIB * MIB).clamp(SEGMENT_BYTES_MIN, 64 * MIB);
+        let segment_bytes = (cache_limit_bytes / 32 / MIB * MIB).clamp(SEGMENT_BYTES_MIN, 64 * MIB);
         let config = Self {
             runtime_dir: match given.runtime_dir {
                 Some(dir) => absolute(&dir, "--runtime-dir")?,
@@ -210,6 +217,7 @@ impl Config {
             log_retain_follows_disk: given.log_retain.is_none(),
             disk_reserve_bytes: given.disk_reserve.map(|size| size.as_u64()),
             memory_limit_bytes,
+            cache_limit_bytes,
             election_timeout: given.election_timeout.map_or(Duration::from_millis(300), Into::into),
             background_bytes_per_second: bytes(given.background_rate, 200 * MIB),
             scrub_bytes_per_second: bytes(given.scrub_rate, 8 * MIB),
