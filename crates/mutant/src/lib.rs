@@ -250,6 +250,8 @@ declare_mutants! {
     CutOnAnothersWord,
     /// A disk that has lost entries stands in for the one more voter that rebooted voters need.
     ExcuseBadDisk,
+    /// A strict node that has lost its state fetches one before it has compared its log with the leader's.
+    FetchWithoutComparing,
     /// A relaxed cluster gives up entries that a moved directory holds.
     LongerCopyIsGone,
     /// A rebooted node is confirmed by voters that would forget its start in a crash.

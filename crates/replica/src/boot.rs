@@ -133,7 +133,7 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
     rollback::note_start(&mut identity, process, (term, vote.is_some()), found.terms.last().index);
     let has_lost_time = rejoin == Some(Rejoin::Unconfirmed);
     identity.clocks.note_start(found.boot_id, has_lost_time || rejoin == Some(Rejoin::NewId));
-    let is_adopted = identity.adopted_in_boot.take() == Some(found.boot_id);
+    let is_adopted = take_adoption(&mut identity, found);
     if (has_lost_time || (!host.is_empty() && !found.is_vouched_for)) && !is_adopted {
         identity.doubt.note_reboot();
     }
@@ -187,6 +187,21 @@ pub fn adopt(found: &Found, mut identity: Identity) -> Result<(DiskId, Meta), Ad
     // Opening the log repairs its tail, so the next start would not see the damage.
     identity.doubt.enter(Doubt::ack_mark_for(found, mode));
     Ok((identity.disk, Meta { term, vote, host: identity.encode() }))
+}
+
+/// An adoption holds for one start, and only while the runtime directory still vouches for the disk.
+///
+/// C is copied, and both directories are adopted. One sells slots with A. If the other's adoption still held,
+/// it would elect a leader with B.
+fn take_adoption(identity: &mut Identity, found: &Found) -> bool {
+    let was_adopted = identity.adopted_in_boot.take() == Some(found.boot_id);
+    if was_adopted && !found.is_vouched_for {
+        tracing::warn!(
+            "this disk's adoption has lapsed: another copy of it has started since, or `recover` was \
+             given another --runtime-dir than this node"
+        );
+    }
+    was_adopted && found.is_vouched_for
 }
 
 /// Why a halt cannot be lifted. Nothing has been changed.

@@ -3,7 +3,7 @@
 //! [`Context`] as an argument, which is called `cx` throughout.
 
 use tidemark_kv::link;
-use tidemark_log::{Index, Mode, Position, Term, Terms, Ticket};
+use tidemark_log::{Index, Mode, Position, Term, Terms};
 
 use crate::action::Action;
 use crate::config::Config;
@@ -18,6 +18,7 @@ use crate::lost_time::{self, Reading};
 use crate::membership::{Member, Membership};
 use crate::message::{Body, Content, Message, position};
 use crate::peers::Peers;
+use crate::rollback::SavedStarts;
 use crate::status::PeerStatus;
 
 /// How soon a change to the [`Identity`] must be saved, from least to most urgent.
@@ -49,8 +50,7 @@ pub(crate) struct Context {
     /// What the host must do after the next poll.
     pub actions: Vec<Action>,
     requested_save: Option<Urgency>,
-    /// The save that holds the latest start which this node has witnessed, or none until that is submitted.
-    pub start_saved_by: Option<Ticket>,
+    pub saved_starts: SavedStarts,
 }
 
 impl Context {
@@ -61,13 +61,14 @@ impl Context {
         vote: Option<u64>,
         terms: Terms,
     ) -> Self {
+        let saved_starts = SavedStarts::new(&identity);
         Self {
             durability: Durability::new(terms.last().index, (term, vote.is_some())),
             raft: Consensus::new(identity.disk, term, vote, terms, config.seed),
             peers: Peers::default(),
             actions: Vec::new(),
             requested_save: None,
-            start_saved_by: Some(Ticket(0)),
+            saved_starts,
             now: 0,
             membership_since: 0,
             clock: 0,

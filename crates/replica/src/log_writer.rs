@@ -154,6 +154,9 @@ impl LogWriter {
             Notice::Synced { ticket } => cx.durability.handle_synced(ticket),
             Notice::Durable { ticket } => {
                 cx.durability.handle_durable(ticket);
+                if cx.saved_starts.handle_durable(ticket, &cx.identity) {
+                    cx.request_save(Urgency::Prompt);
+                }
                 if self.restart_after.take_if(|save| *save <= ticket).is_some() {
                     cx.actions.push(Action::Restart);
                 }
@@ -192,7 +195,7 @@ impl LogWriter {
         } else {
             cx.durability.save(meta, &mut cx.actions)
         };
-        cx.start_saved_by.get_or_insert(ticket);
+        cx.saved_starts.note_save(ticket, &cx.identity);
         ticket
     }
 

@@ -4,7 +4,9 @@
 //! how far along each other has been, and tells it. A node that is remembered further along than it
 //! has ever been rejoins under a new id. [`crate::boot()`] checks the signs that are on the disk.
 
-use tidemark_log::{Index, Term};
+use std::collections::BTreeMap;
+
+use tidemark_log::{Index, Term, Ticket};
 use tidemark_mutant::mutant;
 
 use crate::context::{Context, Urgency};
@@ -138,17 +140,48 @@ pub(crate) fn witness(cx: &mut Context, status: &PeerStatus) {
         let known = cx.identity.witnessed.insert(status.stamp.disk, progress);
         // A start is rare, and to know of it exposes every snapshot from before it.
         let has_started = known.is_none_or(|known| known.process != progress.process);
-        cx.request_save(if has_started { Urgency::Prompt } else { Urgency::Lazy });
-        if has_started {
-            cx.start_saved_by = None;
-        }
+        let is_urgent = has_started && cx.saved_starts.saving.is_none();
+        cx.request_save(if is_urgent { Urgency::Prompt } else { Urgency::Lazy });
     }
 }
 
-/// Whether this node would still know, after a crash, that the process with this stamp has started.
-pub(crate) fn has_saved_start(cx: &Context, stamp: Stamp) -> bool {
-    cx.identity.witnessed.get(&stamp.disk).is_some_and(|it| it.process == stamp.process)
-        && cx.start_saved_by.is_some_and(|save| cx.durability.is_durable(save))
+/// The latest process of each member that this node would still know of after a crash.
+///
+/// One save at a time is made for them. A member that restarts in a loop would otherwise queue up more
+/// saves than a slow disk can make.
+pub(crate) struct SavedStarts {
+    durable: BTreeMap<DiskId, u64>,
+    saving: Option<(Ticket, BTreeMap<DiskId, u64>)>,
+}
+
+impl SavedStarts {
+    /// For the identity that has just been read from the disk.
+    pub fn new(identity: &Identity) -> Self {
+        Self { durable: processes(identity), saving: None }
+    }
+
+    pub fn has(&self, stamp: Stamp) -> bool {
+        self.durable.get(&stamp.disk) == Some(&stamp.process)
+    }
+
+    pub fn note_save(&mut self, ticket: Ticket, identity: &Identity) {
+        if self.saving.is_none() {
+            self.saving = Some((ticket, processes(identity))).filter(|it| it.1 != self.durable);
+        }
+    }
+
+    /// Returns whether another save is due, for a start that was witnessed meanwhile.
+    pub fn handle_durable(&mut self, ticket: Ticket, identity: &Identity) -> bool {
+        let Some((_, saved)) = self.saving.take_if(|(save, _)| *save <= ticket) else {
+            return false;
+        };
+        self.durable = saved;
+        self.durable != processes(identity)
+    }
+}
+
+fn processes(identity: &Identity) -> BTreeMap<DiskId, u64> {
+    identity.witnessed.iter().map(|(disk, progress)| (*disk, progress.process)).collect()
 }
 
 /// How far along this node tells a member that it has been.
@@ -186,6 +219,28 @@ mod tests {
             ballot: (Term(1), false),
             durable_commit: Index(index),
         }
+    }
+
+    #[test]
+    fn starts_that_are_witnessed_during_a_save_wait_for_it_and_withdraw_no_other() {
+        let mut cx = context(Mode::Strict, 3);
+        let start = |cx: &mut Context, node, opens| {
+            let mut status = status(cx, node);
+            status.stamp.process = opens;
+            status.progress = DurableProgress { opens, ..progress(opens, 10) };
+            status.starts = vec![DurableProgress { opens: opens - 1, ..status.progress }];
+            witness(cx, &status);
+            (status.stamp, cx.take_requested_save())
+        };
+        let (quiet, urgency) = start(&mut cx, 1, 1);
+        assert_eq!(urgency, Some(Urgency::Prompt));
+        cx.saved_starts.note_save(Ticket(1), &cx.identity);
+        let (looping, urgency) = start(&mut cx, 2, 1);
+        assert_eq!(urgency, Some(Urgency::Lazy));
+
+        assert!(!cx.saved_starts.has(quiet));
+        assert!(cx.saved_starts.handle_durable(Ticket(1), &cx.identity));
+        assert!(cx.saved_starts.has(quiet) && !cx.saved_starts.has(looping));
     }
 
     #[test]

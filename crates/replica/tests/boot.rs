@@ -204,6 +204,7 @@ fn started(mut found: Found) -> Found {
 
 fn adopted(mut found: Found) -> Result<Found, AdoptError> {
     (_, found.meta) = adopt(&found, Identity::decode(&found.meta.host).unwrap())?;
+    found.is_vouched_for = true;
     Ok(found)
 }
 
@@ -223,7 +224,10 @@ fn a_disk_that_nothing_vouches_for_is_unconfirmed_and_a_restart_does_not_change_
 fn the_operator_vouches_for_one_start_in_the_same_boot() {
     let rebooted = || adopted(started(member(Mode::Strict, |_| {}))).unwrap();
     assert!(is_confirmed_at_start(&rebooted()));
-    assert!(!is_confirmed_at_start(&started(rebooted())));
+    for mut found in [started(rebooted()), rebooted()] {
+        found.is_vouched_for = false;
+        assert!(!is_confirmed_at_start(&found));
+    }
     let mut snapshot = rebooted();
     snapshot.boot_id += 1;
     assert!(!is_confirmed_at_start(&snapshot));

@@ -304,12 +304,18 @@ impl Driver {
 
     fn handle_peer_event(&mut self, event: PeerEvent, now: Instant) {
         match event {
-            PeerEvent::Messages(from, messages) => {
+            PeerEvent::Messages(from, admission, messages) => {
                 for message in messages {
                     // The membership may have changed since the message was read. The connection
                     // sees that too, and closes.
                     if self.roster.update(self.core.replica()).check_name(&from).is_err() {
                         break;
+                    }
+                    let replica = self.core.replica();
+                    if !admission
+                        .still_holds(|| replica.listed_addresses().contains_key(&from.name))
+                    {
+                        return self.core.handle(Input::MessagesLost(&from.name));
                     }
                     self.stage_timer.received(&message, now);
                     if let Some(trace) = &mut self.write_trace {

@@ -74,3 +74,57 @@ def recover_by_another_spelling(rig, spell):
     words = rig.tool("recover", spell(n) if rig.armed else n.dir, "--adopt", keep=400)[1]
     require("remembers a later state" in words, words)
     return "refused"
+
+
+@case("stale-adoption")
+def stale_adoption(rig):
+    """C is copied, and both directories are adopted. The original sells slots with A, and the copy then starts beside B."""
+    nodes = rig.nodes(3, runtime_dir=None)
+    sell(rig.boot(nodes)[0], 20)
+    a, b, c = by_role(nodes)
+    time.sleep(3)
+    stop([b, c], signal.SIGTERM)
+    sh("cp", "-a", c.dir, k := rig.root / "moved")
+    control(rig.attempt("recover", k, "--adopt"), "K")
+    control(rig.attempt("recover", c.dir, "--adopt"), "O")
+    serving(start([c]))
+    sold = sell(a, 40)
+    stop(nodes)
+    c.flags["data_dir"] = k
+    start([b, c])
+    never_forgets([b, c], sold, 10)
+    return "stands"
+
+
+@case("clone-heard-at-start-loses-sales", dials=True)
+@case("clone-control-does-not-dial", dials=False)
+def clone_loses_sales(rig, dials):
+    """Copies of A, B and C run at other addresses, remove D and E, and keep dialling them. The real D is restarted again and again.
+    The real B and C are stopped, and A, D and E sell slots. Then A stops, and B and C start. No slot may be sold again."""
+    nodes = a, b, c, d, e = rig.cluster(5, election_timeout=None)
+    clones = []
+    sell(a, 20)
+    stop(nodes, signal.SIGTERM)
+    for n in a, b, c:
+        clones.append(clone := Node(rig, n.name, election_timeout=None))
+        sh("rm", "-r", clone.dir); sh("cp", "-a", n.dir, clone.dir)
+        control(rig.recover(clone, "--adopt"), "not adopted")
+    sold = sell(serving(start([a, d, e]))[0], 70)
+    serving(start([clone.among([*clones, d, e]) for clone in clones]))
+    remove(e, clones[0]); remove(d, clones[0])
+    if not dials:
+        serving(restart([clone.among(clones) for clone in clones]))
+    end, restarts = now() + (60 if dials else 30), 0
+    while rig.armed and now() < end and "not a member" not in d.says():
+        restart([d]); restarts += 1
+        until(lambda: d.etcd.status(), 3, 0.02)
+    stop(clones)
+    time.sleep(1)
+    a.stop(signal.SIGTERM)
+    start([b, c])
+    try:
+        never_forgets([b, c, d, e], sold, 10)
+    except Failed as failure:
+        time.sleep(2)
+        raise Failed(f"after {restarts} restarts: {failure}; slot/69={b.etcd.get('slot/69').rows()}; members {list(b.etcd.members())}; loss {b.reported_loss()}; {d.says()}")
+    return f"every sale stands after {restarts} restarts"

@@ -1,5 +1,5 @@
 """Old disks meet slow voters, and leaders that remember little."""
-import re, signal, time
+import json, re, signal, time
 from cases import case
 from cases.consensus import Volumes, power_cut
 from etcd import *
@@ -160,6 +160,56 @@ def relaxed_moved_holder(rig):
     return f"every sale stands; logs ended at {ends}"
 
 
+def holders(n, text):
+    return [str(f.relative_to(n.dir)) for f in n.dir.rglob("*") if f.is_file() and text in f.read_bytes()]
+
+
+@case("witness-lost-state-plain", how="plain")
+@case("witness-lost-state-member-off", how="off")
+@case("witness-lost-state-power-cut", how="power")
+def witness_lost_state(rig, how):
+    """A, B and E sell slots while C and D are down, and E is stopped cleanly. A and B boot on older snapshots, and go on with C and D.
+    E's state directory is lost (disarmed: it is not), but its log has every sale. It returns, and must halt and keep them (D8)."""
+    nodes = a, b, c, d, e = rig.nodes(5, election_timeout=None)
+    four = [a, b, c, d]
+    volumes = Volumes(rig, [a, b])
+    rig.boot(nodes)
+    churn(a, 40)
+    sell(a, 20)
+    outrun(nodes)
+    stop([c, d], signal.SIGTERM)
+    serving([a, b, e])
+    volumes.snapshot([a, b])
+    sold = sell(serving([a, b, e])[0], 70)
+    time.sleep(3)
+    e.stop(signal.SIGTERM)
+    power_cut([a, b])
+    armed, rig.armed = rig.armed, True
+    volumes.roll_back([a, b])
+    serving(start(four))
+    control(insist(a.etcd.claim, "slot/69", "bob").one(2), "the rollback lost nothing")
+    outrun(four)
+    lead(c, four)
+    if armed:
+        sh("rm", "-rf", e.dir / "state")
+    before = holders(e, b"slot/55")
+    if how == "off":
+        d.pause()
+    if how == "power":
+        power_cut(nodes)
+        start(four)
+    e.start()
+    until(lambda: "halt" in e.says().lower() or e.serves(), 25)
+    how == "off" and d.resume()
+    time.sleep(8)
+    words = f"{e.says()}; files with a sale before: {before}, after: {holders(e, b'slot/55')}; installed={'installed a checkpoint' in e.log.read_text()}"
+    if e.serves():
+        rows = insist(e.etcd.get, "slot/", LOCAL).rows()
+        raise Failed(f"E is ready, shows {len(rows.items() & sold.items())} of 70 sales, slot/69={rows.get('slot/69')}; loss {e.reported_loss()}; {words}")
+    require(holders(e, b"slot/55"), words)
+    return words
+
+
 @case("witness-meets-leader-killed-in-catch-up", how="kill")
 @case("witness-meets-leader-that-lost-its-log", how="log")
 def witness_meets_short_history(rig, how):
@@ -308,3 +358,25 @@ def relaxed_stop_then_recover(rig, together):
     words = f"loss would start at {says}; {moved} of {len(before)} old sales have a new revision; reported {seed.reported_loss()}"
     require(not moved, words)
     return words
+
+
+@case("loop-0.25-slow-leader", period=0.25, slow=1, reboots=0)
+@case("loop-0.25-slow-reboot", period=0.25, slow=1, reboots=1)
+def crash_loop(rig, period, slow, reboots):
+    """One node of five restarts every `period` seconds. The others' log writes and flushes take 0.1 s. A follower reboots, or the leader is killed."""
+    nodes = rig.nodes(5, election_timeout=None)
+    for n in nodes: n.shimmed = True
+    sell(rig.boot(nodes)[0])
+    *others, sick = by_role(nodes)
+    def loop():
+        while True: sick.stop(); sick.start(); time.sleep(period)
+    period and background(loop)
+    for n in others * slow: n.fault(f"slow:{n.dir}/log")
+    time.sleep(2)
+    n = others[1 if reboots else 0]
+    n.power_off() if reboots else n.stop()
+    t0 = now(); n.start()
+    with Bystanders(others[2:3]) as load:
+        ok = until(lambda: n.serves() and not json.loads(n.http("/status")[1]).get("unconfirmed"), 40)
+    require(ok, lambda: f"{load.outcomes} term {term(nodes)} {n.says()}")
+    return f"{now() - t0:.1f} s {load.outcomes}"

@@ -62,11 +62,22 @@ class Rollbacks(Run):
         self.must_wait([victim, *behind], 3)
         self.end_episode(began)
 
+    def adopt(self, nodes):
+        self.require(until(lambda: any("--adopt" in n.http("/readyz")[1] for n in nodes), 30), lambda: f"no advice: {[n.says() for n in nodes]}")
+        with self.change("adopt", nodes):
+            for n in nodes:
+                self.require(self.rig.recover(n, "--adopt"), f"recover --adopt refused {n}")
+            self.revive(nodes)
+        self.expect_service(nodes)
+        self.crossed["adoptions"] += 1
+
     def black_out(self):
         """All lose power, and a bare majority returns. One more then does, or the operator adopts their disks.
         Or one of their disks has been rolled back, and all return."""
         began, nodes, self.unpowered = now(), self.rng.sample(self.nodes, len(self.nodes)), set()
         way_out, first, cluster = next(self.ways_out), nodes[:self.majority], until(nodes[0].status, 30)["cluster_id"]
+        exposures = lambda: first[0].log.read_text(errors="replace").count("this disk is an old copy")
+        exposures_before = exposures()
         if way_out == "all":
             self.snapshot(first[0])
             time.sleep(self.rng.uniform(0.2, 1.5))
@@ -79,13 +90,12 @@ class Rollbacks(Run):
             self.strike("revive", [nodes[self.majority]])
             self.expect_service(nodes[:self.majority + 1])
         elif way_out == "adopt" and not any(n.etcd.put("probe", "x", 1) for n in first):  # if they serve, the record shows it
-            self.require(until(lambda: any("--adopt" in n.http("/readyz")[1] for n in first), 30), lambda: f"no advice: {[n.says() for n in first]}")
-            with self.change("adopt", first):
-                for n in first:
-                    self.require(self.rig.recover(n, "--adopt"), f"recover --adopt refused {n}")
-                self.revive(first)
-            self.expect_service(first)
-            self.crossed["adoptions"] += 1
+            self.adopt(first)
+        elif way_out == "all" and len(nodes) == 3:
+            # A disk that has been exposed is no third voter, so the other two may have to be adopted. Nothing else excuses a wait.
+            self.strike("revive", nodes[2:])
+            if not until(lambda: all(n.serves() for n in nodes[1:]), 30) and exposures() > exposures_before:
+                self.adopt(nodes[1:])
         self.end_episode(began)
         self.require(until(nodes[0].status, 30)["cluster_id"] == cluster, "the cluster has another id")
 

@@ -279,7 +279,7 @@ impl Replica {
             is_confirmed: cx.identity.doubt.is_confirmed(),
             is_log_stuck: cx.durability.is_stuck(),
             adoptable_as: cx.identity.adoptable_as(),
-            has_saved_start: echo.is_some_and(|echo| rollback::has_saved_start(cx, echo)),
+            has_saved_start: echo.is_some_and(|echo| cx.saved_starts.has(echo)),
             has_data_set_aside: cx.config.has_data_set_aside,
             time_of_day: cx.time_of_day,
             applied: state.offered(),

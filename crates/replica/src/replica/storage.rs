@@ -1,7 +1,7 @@
 //! Routes what arrives from this node's own disk: the log's notices, the state's progress, damage
 //! to either, and checkpoints.
 
-use tidemark_log::{Entry, Index, Notice, Position};
+use tidemark_log::{Entry, Index, Mode, Notice, Position};
 use tidemark_mutant::mutant;
 
 use super::Replica;
@@ -356,6 +356,20 @@ impl Replica {
         let is_leader = self.is_leader();
         self.state.truncate_log(&mut self.cx, self.fitness.space(), is_leader);
         self.state.follow_fetch(&mut self.cx, self.fetch.expected());
-        self.fetch.tick(&mut self.cx, &self.state);
+        if self.may_fetch() {
+            self.fetch.tick(&mut self.cx, &self.state);
+        }
+    }
+
+    /// A checkpoint may replace the log. So a strict node that holds committed entries fetches none until it
+    /// leads, or has compared those with the present leader's record.
+    ///
+    /// E has the only copies of sales that a rolled-back majority has sold again, and has lost its state. If it
+    /// took theirs before it had heard their leader, it would empty its log and never notice.
+    fn may_fetch(&self) -> bool {
+        mutant!(FetchWithoutComparing => return true);
+        let has_compared = self.cx.leader().is_some()
+            && self.target.is_some_and(|it| it.position_in(self.term()).is_some());
+        has_compared || self.cx.mode() == Mode::Relaxed || self.committed().index == Index(0)
     }
 }

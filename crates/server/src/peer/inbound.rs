@@ -171,7 +171,7 @@ impl PeerListener {
         loop {
             frames.fill(&mut stream).await?;
             *was_used = true;
-            caller.admit(self.handshake.timeout).await?;
+            let admission = caller.admit(self.handshake.timeout).await?;
             let is_member = || self.handshake.roster.borrow().is_member(&peer.name);
             let takes_turn = !is_member() && frames.buffered_bytes() > SMALL_READ_BYTES_MAX;
             let _turn = if takes_turn { Some(self.outsiders_turn.lock().await) } else { None };
@@ -191,7 +191,7 @@ impl PeerListener {
                 messages.push(message);
             }
             if !messages.is_empty() {
-                self.events.post(PeerEvent::Messages(peer.clone(), messages));
+                self.events.post(PeerEvent::Messages(peer.clone(), admission, messages));
             }
             if !is_member && bytes > 0 {
                 let rate =

@@ -36,7 +36,7 @@ pub(crate) use self::roster::{Peer, RosterPublisher};
 #[derive(Debug)]
 pub(crate) enum PeerEvent {
     /// Messages have arrived from this peer, in the order in which it sent them.
-    Messages(Arc<Peer>, Vec<PeerMessage>),
+    Messages(Arc<Peer>, occupants::Admission, Vec<PeerMessage>),
     /// An attempt to connect to that name, at that address, has ended.
     Dialled(Name, String, Option<SeededNode>),
     /// A caller of that name was refused, and may belong to a live cluster.

@@ -52,6 +52,26 @@ pub(crate) struct CallerCheck {
     was_occupant: bool,
 }
 
+/// On what grounds a caller's messages were let through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub(crate) enum Admission {
+    /// It answers at its name's address.
+    Occupant,
+    /// Its name was not being dialled.
+    Unchecked,
+}
+
+impl Admission {
+    /// Whether the replica may be given these messages, once their turn has come.
+    ///
+    /// The replica knows a member's address before that is dialled: at each start, and when a membership
+    /// brings a name. A copy that called in between would otherwise pass for that member.
+    pub fn still_holds(self, has_address: impl FnOnce() -> bool) -> bool {
+        self == Self::Occupant || !has_address()
+    }
+}
+
 impl Occupants {
     pub fn new() -> Self {
         Self { own: ProcessId(fastrand::u64(1..)), by_name: Arc::default() }
@@ -100,7 +120,7 @@ impl CallerCheck {
     ///
     /// Clones of A, B and C run as a cluster of their own and remove E, while the real A is down. If
     /// D heard the clone of A, it would take that membership for a committed one and spread it.
-    pub async fn admit(&mut self, wait_max: Duration) -> io::Result<()> {
+    pub async fn admit(&mut self, wait_max: Duration) -> io::Result<Admission> {
         // Once confirmed, a caller is still heard when only our own connection to it has broken.
         if !self.was_occupant {
             let name = &self.name;
@@ -116,7 +136,8 @@ impl CallerCheck {
             };
             self.was_occupant = known.get(name).is_some_and(|it| it.occupant == Some(self.process));
         }
-        self.occupants.admit(&self.name, self.process)
+        self.occupants.admit(&self.name, self.process)?;
+        Ok(if self.was_occupant { Admission::Occupant } else { Admission::Unchecked })
     }
 }
 
@@ -166,9 +187,9 @@ mod tests {
             tokio::task::yield_now().await;
             address.set(Some(MEMBER));
         });
-        admitted.unwrap();
+        assert!(admitted.unwrap().still_holds(|| true));
         address.set(None);
-        member.admit(Duration::ZERO).await.unwrap();
+        assert!(member.admit(Duration::ZERO).await.unwrap().still_holds(|| true));
 
         // Its machine was replaced, but the old process still runs.
         address.set(Some(COPY));
@@ -179,7 +200,12 @@ mod tests {
     async fn a_copy_is_heard_only_while_its_name_has_no_address() {
         let (occupants, name) = (Occupants::new(), Name::from("n1"));
         let mut copy = occupants.check(&name, COPY);
-        copy.admit(Duration::ZERO).await.unwrap();
+        let admission = copy.admit(Duration::ZERO).await.unwrap();
+        assert!(admission.still_holds(|| false));
+        assert!(
+            !admission.still_holds(|| true),
+            "the replica has an address that is yet to be dialled"
+        );
 
         let replaced = occupants.start_dialling(&name);
         let address = occupants.start_dialling(&name);

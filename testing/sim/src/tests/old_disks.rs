@@ -13,7 +13,7 @@ use tidemark_replica::{MessageKind, Replica};
 use super::doubt::{catches, lazy};
 use super::recovery::new_cluster;
 use super::scenario::{A_WHILE, CAUGHT, LONG, Scenario, breaks, heals, is_append};
-use super::undetectable::witness_returns_after;
+use super::undetectable::{witness_returns, witness_returns_after};
 use crate::agenda::TICK;
 use crate::checks::votes::VoteChecker;
 use crate::clients::RequestKind;
@@ -158,6 +158,30 @@ pub fn a_witness_halts_beyond_the_terms_that_the_leader_remembers() {
             Promise::Durability
         );
         CAUGHT.with_borrow_mut(|caught| caught.push(Mutant::TrustForgottenTerms));
+    }
+}
+
+#[test]
+pub fn a_witness_that_has_lost_its_state_fetches_none_before_it_has_heard_the_leader() {
+    let run = || {
+        witness_returns(A_WHILE, 40, 0, |world, witness| {
+            let leader = world.leader().expect("the two serve");
+            world.network.drop_if(move |from, to, _| {
+                [from, to].contains(&leader) && [from, to].contains(&witness)
+            });
+            world.restart(&[witness], Stop::PowerLoss, &[DiskFault::StateLost])?;
+            let last = world.last(witness);
+            world.run_for(2 * A_WHILE)?;
+            require!(world.last(witness) == last, Durability, "it has given up its log");
+            world.network.remove_filter();
+            Ok(())
+        })
+    };
+    run().unwrap();
+    if tidemark_mutant::ENABLED {
+        let _activation = tidemark_mutant::activate(Some(Mutant::FetchWithoutComparing));
+        assert_eq!(run().unwrap_err().promise, Promise::Durability);
+        CAUGHT.with_borrow_mut(|caught| caught.push(Mutant::FetchWithoutComparing));
     }
 }
 

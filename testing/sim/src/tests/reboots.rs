@@ -479,6 +479,22 @@ fn one_reboot_while_an_old_copy_catches_up_asks_to_be_adopted() {
     });
 }
 
+/// The runtime file is removed when another copy of the directory starts on that machine.
+#[test]
+fn an_adoption_lapses_if_the_runtime_file_is_gone_before_the_next_start() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [_, away, adopted] = world.come_to_rest::<3>()?;
+        world.isolate(&[away]);
+        world.restart(&[adopted], Stop::PowerLoss, &[])?;
+        adopt(world, adopted)?;
+        world.disks[adopted].suffer_at_next_boot(DiskFault::RuntimeLost);
+        world.run_for(2 * A_WHILE)?;
+        let is_confirmed = world.node(adopted).identity().doubt.is_confirmed();
+        require!(!is_confirmed, Durability, "another copy may have run since the adoption");
+        Ok(())
+    });
+}
+
 #[test]
 pub fn a_voter_whose_log_hangs_helps_to_confirm_nobody() {
     catches(

@@ -115,6 +115,18 @@ fn an_original_loses_no_write_of_its_adopted_copy_once_its_runtime_directory_is_
 /// Two of three are rolled back and adopted, go on for so many terms, and trim their logs. The third then returns.
 /// It has had this much `rest` in which to save what it knew of the writes.
 pub fn witness_returns_after(rest: Time, terms: usize, seed: u64) -> Checked {
+    witness_returns(rest, terms, seed, |world, witness| {
+        world.restart(&[witness], Stop::PowerLoss, &[])
+    })
+}
+
+/// The same, and `bring_back` starts the witness.
+pub fn witness_returns(
+    rest: Time,
+    terms: usize,
+    seed: u64,
+    bring_back: fn(&mut World, usize) -> Checked,
+) -> Checked {
     let plan = Plan { seed, retain_bytes: 0, snapshot_entries: 8, ..Plan::plain(Strict, 3) };
     let world = &mut World::new(plan);
     world.clients.stop();
@@ -136,7 +148,7 @@ pub fn witness_returns_after(rest: Time, terms: usize, seed: u64) -> Checked {
     }
     // The checks accept a halt on such a machine.
     world.machines[witness].was_restored = true;
-    world.restart(&[witness], Stop::PowerLoss, &[])?;
+    bring_back(world, witness)?;
     world.run_for(2 * A_WHILE)?;
     let has_halted = world.node(witness).identity().halt.is_some();
     require!(has_halted, Durability, "the witness gives up the only copy in silence");

@@ -1,0 +1,15 @@
+# A member's crash loop queued up saves on the others
+
+**Cases.** `loop-0.25-slow-*`.
+
+**Found by** a tester of other fixes.
+
+**How it showed.** One node of five restarted four times a second, and the others' disks took 0.1 s for a write. After the loss of the leader, no write succeeded for 40 s.
+
+**Cause.** A node saves each start of a peer at once. Those saves came faster than the disk took them, and each kept the node from helping to confirm any other peer.
+
+**Fix.** One such save is under way at a time, and a node tracks for each peer which start it has saved.
+
+**Test.** `starts_that_are_witnessed_during_a_save_wait_for_it_and_withdraw_no_other`.
+
+**Cost.** None.

@@ -1,0 +1,15 @@
+# A witness that had lost its state gave up its log
+
+**Cases.** `witness-lost-state-*`.
+
+**Found by** a tester of other fixes, from an earlier tester's lead.
+
+**How it showed.** Two disks were rolled back, and the cluster sold E's slots again. E returned without its state, at a moment when it heard no leader. It installed a peer's checkpoint, emptied the log that had the only copies, and never halted.
+
+**Cause.** A node compares its history with the leader's when it follows the leader's directive. A fetch did not wait for that.
+
+**Fix.** A strict node that holds committed entries starts a fetch only once it leads, or has passed that comparison in the present term.
+
+**Test.** The simulator's `a_witness_that_has_lost_its_state_fetches_none_before_it_has_heard_the_leader`, which fails with the mutant `FetchWithoutComparing`. The model has no states.
+
+**Cost.** Such a node starts no transfer while it has no leader.
