@@ -21,6 +21,8 @@ resets the clock. Each run must also notice a planted loss. It adopts the sound 
 
 **The rig was milder than usual in one way: no file system was frozen.** So `hang_disk` was left out, drives did not hang just before a power cut, and snapshots were taken of paused, synced processes. Hangs through `shim.c` stayed.
 
+The second recorder and the `core-` cases are not in the repository, apart from those that a bug's file names without that prefix.
+
 ## The failures
 
 Each `core-` case passes with its trigger left out. The numbers are failed runs of all runs.

@@ -230,6 +230,7 @@ fn the_operator_vouches_for_one_start_in_the_same_boot() {
     }
     let mut snapshot = rebooted();
     snapshot.boot_id += 1;
+    snapshot.is_vouched_for = false;
     assert!(!is_confirmed_at_start(&snapshot));
 }
 

@@ -34,7 +34,11 @@ def back_on_old_host(rig, how, **flags):
         volumes.snapshot([c])
     if how != "hung":
         control(rig.attempt("recover", c.flags["data_dir"], *["--runtime-dir", second] * (not flags), "--adopt"), "not adopted")
-    serving(start([c]))
+    c.start()
+    if how == "hung" and not until(c.serves, 15):
+        require(not a.etcd.claim("slot/20", "alice"), "A sells with C, whose start B has not saved")
+        return "C is not confirmed, and nothing is sold"
+    serving([c])
     sold = sell(a, 40)
     time.sleep(5)
     stop(nodes)

@@ -86,7 +86,13 @@ pub(crate) struct Election {
 }
 
 impl Election {
-    pub fn new(rng: &mut Rng) -> Self {
+    /// A node that starts in the middle of an election lets the others campaign first. If it restarts in a
+    /// loop, it would otherwise interrupt every campaign, and never live to finish its own.
+    pub fn after_start(cx: &Context, rng: &mut Rng) -> Self {
+        Self { has_abdicated: cx.last().term < cx.raft.term(), ..Self::new(rng) }
+    }
+
+    fn new(rng: &mut Rng) -> Self {
         Self {
             // There is no leader to wait for yet, and a pre-vote cannot disturb one.
             timeout: rng.u64(1..=ELECTION_TICKS / 2),
@@ -481,7 +487,7 @@ mod tests {
     /// Ticks until the node campaigns, and returns how many that took.
     fn campaign(cx: &mut Context, defers: bool) -> (Election, u64) {
         let mut rng = Rng::with_seed(1);
-        let mut election = Election::new(&mut rng);
+        let mut election = Election::after_start(cx, &mut rng);
         let ticks = (1..100).find(|_| {
             election.tick(cx, &mut rng);
             election.campaign_if_due(cx, &mut rng, |_, _| defers);
@@ -553,6 +559,16 @@ mod tests {
         assert!(waits_after(OUTRANKED_TICKS_MAX - 1, false));
         assert!(waits_after(ELECTION_TICKS, true));
         assert!(!waits_after(1, false));
+    }
+
+    #[test]
+    fn a_node_that_starts_in_the_middle_of_an_election_lets_the_others_campaign_first() {
+        let ticks = |term| {
+            let mut cx = context(Mode::Strict, 3);
+            cx.raft.become_follower(Term(term));
+            campaign(&mut cx, false).1
+        };
+        assert_eq!(ticks(2), ticks(1) + EXTRA_DELAY_TICKS);
     }
 
     #[test]

@@ -81,7 +81,7 @@ impl Replica {
         let mut rng = Rng::with_seed(config.seed);
         let mut cx = Context::new(config, identity, term, vote, terms);
         adoption::resume(&mut cx);
-        let election = Election::new(&mut rng);
+        let election = Election::after_start(&cx, &mut rng);
         let rollback = RollbackDetector::new(&cx);
         let mut replica = Self {
             log_writer: LogWriter::new(&cx),
