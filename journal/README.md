@@ -116,4 +116,5 @@ These record measurements and test runs in the order in which they were made, th
 | [The outside check at `6855de0`](runs/outside-check-6855de0.md) | No wrong answer and no lost write. On a starved machine, four runs of the fault runner did not serve in time. |
 | [The outside check at `802d130`](runs/outside-check-802d130.md) | No wrong answer and no lost write. The fault runner met the open bug of shedding, and a bug of its own. |
 | [The outside check at `318923d`](runs/outside-check-318923d.md) | No wrong answer and no lost write. It found a stuck election, a needless restart, and an overload that did not end on very slow disks. |
+| [The outside check at `363cf64`](runs/outside-check-363cf64.md) | No random run lost a write or gave a wrong answer. Cases that were aimed at old and moved disks found four causes of lost writes. |
 | [The outside check at `184aefb`](runs/outside-check-184aefb.md) | Every run passed, and so did `make faults`. A review found a read error that passed for a missing value. |
