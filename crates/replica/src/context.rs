@@ -18,7 +18,7 @@ use crate::lost_time::{self, Reading};
 use crate::membership::{Member, Membership};
 use crate::message::{Body, Content, Message, position};
 use crate::peers::Peers;
-use crate::rollback::SavedStarts;
+use crate::saved_starts::SavedStarts;
 use crate::status::PeerStatus;
 
 /// How soon a change to the [`Identity`] must be saved, from least to most urgent.

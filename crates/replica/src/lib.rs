@@ -82,6 +82,7 @@ mod read_index;
 mod replica;
 mod replication;
 mod rollback;
+mod saved_starts;
 mod seats;
 mod seed;
 mod status;

@@ -4,9 +4,7 @@
 //! how far along each other has been, and tells it. A node that is remembered further along than it
 //! has ever been rejoins under a new id. [`crate::boot()`] checks the signs that are on the disk.
 
-use std::collections::BTreeMap;
-
-use tidemark_log::{Index, Term, Ticket};
+use tidemark_log::{Index, Term};
 use tidemark_mutant::mutant;
 
 use crate::context::{Context, Urgency};
@@ -14,7 +12,7 @@ use crate::identity::Identity;
 use crate::ids::DiskId;
 use crate::membership::Member;
 use crate::progress::DurableProgress;
-use crate::status::{PeerStatus, Stamp};
+use crate::status::PeerStatus;
 
 /// How many of its starts a disk remembers.
 const STARTS_MAX: usize = 32;
@@ -140,48 +138,9 @@ pub(crate) fn witness(cx: &mut Context, status: &PeerStatus) {
         let known = cx.identity.witnessed.insert(status.stamp.disk, progress);
         // A start is rare, and to know of it exposes every snapshot from before it.
         let has_started = known.is_none_or(|known| known.process != progress.process);
-        let is_urgent = has_started && cx.saved_starts.saving.is_none();
+        let is_urgent = has_started && !cx.saved_starts.is_saving();
         cx.request_save(if is_urgent { Urgency::Prompt } else { Urgency::Lazy });
     }
-}
-
-/// The latest process of each member that this node would still know of after a crash.
-///
-/// One save at a time is made for them. A member that restarts in a loop would otherwise queue up more
-/// saves than a slow disk can make.
-pub(crate) struct SavedStarts {
-    durable: BTreeMap<DiskId, u64>,
-    saving: Option<(Ticket, BTreeMap<DiskId, u64>)>,
-}
-
-impl SavedStarts {
-    /// For the identity that has just been read from the disk.
-    pub fn new(identity: &Identity) -> Self {
-        Self { durable: processes(identity), saving: None }
-    }
-
-    pub fn has(&self, stamp: Stamp) -> bool {
-        self.durable.get(&stamp.disk) == Some(&stamp.process)
-    }
-
-    pub fn note_save(&mut self, ticket: Ticket, identity: &Identity) {
-        if self.saving.is_none() {
-            self.saving = Some((ticket, processes(identity))).filter(|it| it.1 != self.durable);
-        }
-    }
-
-    /// Returns whether another save is due, for a start that was witnessed meanwhile.
-    pub fn handle_durable(&mut self, ticket: Ticket, identity: &Identity) -> bool {
-        let Some((_, saved)) = self.saving.take_if(|(save, _)| *save <= ticket) else {
-            return false;
-        };
-        self.durable = saved;
-        self.durable != processes(identity)
-    }
-}
-
-fn processes(identity: &Identity) -> BTreeMap<DiskId, u64> {
-    identity.witnessed.iter().map(|(disk, progress)| (*disk, progress.process)).collect()
 }
 
 /// How far along this node tells a member that it has been.
@@ -198,7 +157,7 @@ pub(crate) fn testimony(cx: &Context, member: DiskId) -> Option<DurableProgress>
 
 #[cfg(test)]
 mod tests {
-    use tidemark_log::Mode;
+    use tidemark_log::{Mode, Ticket};
 
     use super::*;
     use crate::testing::{at, context, disk, hear, status};
