@@ -651,3 +651,6 @@ With these tightenings, seeds 0 to 19,999 were run once. Seed 17965 failed, and 
 | The watchers' random test, and the cancelled watch | A read may end beyond the limit, and the revision is checked | Stricter |
 | `relaxed-moved-holder` | It kills the two nodes before it cuts their power | Only its set-up changed, and its control still requires that the cut took writes. It passed in a run |
 | The forged statuses of `security.py` | They did not change, although a status gained a field | `outsider-asks-for-samples` passed with its control that they decode. `squatter-halts-members` passed, but has no such control |
+| `a_default_segment_fits_twice_…` | It expects 4 MiB, and not 8, at a limit of 256 MiB | The default changed on purpose, and the size is still exact |
+| `a_full_node_that_cannot_catch_up_keeps_the_room_to_vote` | It waits until the full node is needed | The old test was wrong: its author saw it pass without the fix. It only gains a condition |
+| The tests of conversions, of a peer of another version, and of the watchers' events | Their helpers moved, or followed a type | As strict |
