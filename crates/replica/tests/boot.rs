@@ -228,6 +228,9 @@ fn the_operator_vouches_for_one_start_in_the_same_boot() {
         found.is_vouched_for = false;
         assert!(!is_confirmed_at_start(&found));
     }
+    let used = started(rebooted()).meta.host;
+    let used: serde_json::Value = serde_json::from_slice(&used).unwrap();
+    assert_eq!(used.get("adopted_in_boot"), Some(&serde_json::Value::Null));
     let mut snapshot = rebooted();
     snapshot.boot_id += 1;
     snapshot.is_vouched_for = false;

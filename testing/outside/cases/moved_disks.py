@@ -37,7 +37,9 @@ def back_on_old_host(rig, how, **flags):
     c.start()
     if how == "hung" and not until(c.serves, 15):
         require(not a.etcd.claim("slot/20", "alice"), "A sells with C, whose start B has not saved")
-        return "C is not confirmed, and nothing is sold"
+        b.fault_link.unlink(missing_ok=True)
+        serving(nodes, check=require)
+        return "C is not confirmed, and nothing is sold, until B's log works again"
     serving([c])
     sold = sell(a, 40)
     time.sleep(5)
