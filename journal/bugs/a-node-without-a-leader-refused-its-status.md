@@ -13,3 +13,15 @@ That refusal also did not ask whether there was a leader.
 **Tests.** `many_busy_connections_leave_room_for_a_quiet_one` and `a_call_that_finds_no_memory_is_sent_elsewhere_if_there_is_no_leader` fail without the fix. In the two runs above, that client is now never refused.
 
 **Cost.** Busy connections are refused a little sooner: 100 of them can use 93% of the budget. A `Status` that shares a busy connection can still be refused with that connection's other calls.
+
+## With more connections
+
+**Found by** a tester of that fix. With 320 busy connections, 74% of the quiet client's calls were still refused.
+
+**Cause.** What each connection leaves free shrinks as their number grows. Their HTTP/2 tables grow even for a refused call, and that charge cannot be refused, so it took the rest.
+
+**Fix.** A connection may always hold 32 KiB, whatever the others hold.
+
+**Tests.** `a_quiet_connection_is_served_however_far_the_others_have_overdrawn` fails without the fix. With 320, 480 and 900 busy connections, that client is now never refused.
+
+**Cost.** If as many connections as may be open all use that, they overdraw the budget by half, which is 1/16 of `--memory-limit`.

@@ -16,6 +16,9 @@ use tidemark_core::Failure;
 const LIMIT_BYTES_MIN: usize = 8 << 20;
 /// A connection that holds no more than this is never closed to make room.
 const HARMLESS_BYTES: usize = 8 << 10;
+/// A connection may always hold this much, which is enough for a few small calls. If every connection
+/// did so beside a full budget, they would overdraw it by half.
+const GUARANTEED_BYTES: usize = 32 << 10;
 /// Once half of the budget is used, a connection must leave free so many times what it holds.
 const LEFT_FREE_FACTOR: usize = 8;
 
@@ -86,11 +89,13 @@ impl Account {
     ///
     /// A node loses its leader, and the calls that wait on 100 connections fill the budget, although
     /// none of those holds much. An operator must still get its status. So the more a connection
-    /// holds, the more it must leave free.
+    /// holds, the more it must leave free. Charges that cannot be refused may still take all of that, so
+    /// the first few bytes of each connection do not depend on the others.
     pub(super) fn affords(&self, bytes: usize) -> bool {
         let Budget { limit_bytes, held_bytes } = &*self.budget;
         let own_bytes = self.held_bytes.load(Relaxed);
-        !self.budget.is_half_used()
+        own_bytes + bytes <= GUARANTEED_BYTES
+            || !self.budget.is_half_used()
             || (held_bytes.load(Relaxed) + bytes + LEFT_FREE_FACTOR * own_bytes <= *limit_bytes
                 && own_bytes + bytes <= limit_bytes / 64)
     }
@@ -168,6 +173,16 @@ mod tests {
             let quiet = budget.open_account();
             assert!([(); 4].map(|()| quiet.charge(4 << 10)).iter().all(Result::is_ok));
         }
+    }
+
+    #[test]
+    fn a_quiet_connection_is_served_however_far_the_others_have_overdrawn() {
+        let budget = Budget::new(32 << 20);
+        let (busy, quiet) = (budget.open_account(), budget.open_account());
+        let _tables = busy.overdraw(40 << 20);
+        let calls: Vec<_> = std::iter::from_fn(|| quiet.charge(4 << 10).ok()).take(99).collect();
+        assert_eq!(calls.len(), 8);
+        assert!(busy.charge(4 << 10).is_err());
     }
 
     #[test]
