@@ -19,3 +19,9 @@ simulator gives each name one address, so it cannot show this.
 
 **Cost** Each status grows by up to 2 KiB of former seats. They are stored among the former names, so no format changes its version. A seat that an earlier
 release removed is not on record. While a seat is vacant, a removed node that has lost its disk is not told that it was removed.
+
+## The fix kept out a member that returned to its old address
+
+A reviewer found this with the simulator's seed 17965. Any vacancy made the members stop dialling a removed name, also one at that name's old address. If the new node's command line
+named no present member, nobody called anybody. The entry now stands while a seat is vacant at its address.
+`a_removed_name_is_still_dialled_while_a_seat_is_vacant_at_its_old_address` fails without that.

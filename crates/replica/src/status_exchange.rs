@@ -334,6 +334,15 @@ mod tests {
         assert_eq!(exchange.addresses(&cx)[&name(2)], "proxy:1");
     }
 
+    /// Its node's own command line may name no present member, so that it has nobody to call.
+    #[test]
+    fn a_removed_name_is_still_dialled_while_a_seat_is_vacant_at_its_old_address() {
+        let mut cx = context(Mode::Strict, 3);
+        move_n2(&mut cx, false);
+        cx.identity.membership.vacancies[0].peer_address = "n2:1".into();
+        assert_eq!(StatusExchange::default().addresses(&cx)[&name(2)], "n2:1");
+    }
+
     #[test]
     fn a_removed_name_is_not_dialled_at_an_address_that_another_has_taken() {
         let mut cx = context(Mode::Strict, 3);
