@@ -25,3 +25,13 @@ release removed is not on record. While a seat is vacant, a removed node that ha
 A reviewer found this with the simulator's seed 17965. Any vacancy made the members stop dialling a removed name, also one at that name's old address. If the new node's command line
 named no present member, nobody called anybody. The entry now stands while a seat is vacant at its address.
 `a_removed_name_is_still_dialled_while_a_seat_is_vacant_at_its_old_address` fails without that.
+
+## The old machine was never told
+
+A tester of the fixes found this (`removed-returns-after-move`). A member that was down while it was moved came back, was refused as a copy, and pointed to the recovery from a disaster. A node without
+a majority now gives that refusal as its reason. `a_member_that_was_moved_while_it_was_down_is_told_when_it_returns` in `crates/cli/tests/e2e/members.rs` shows it.
+
+## What is still open
+
+If *every* other name on a node's command line has moved, and its disk is replaced, it does not rejoin (`wipe-after-all-others-moved`, which is expected to fail). The members call it under names that do not answer
+at the addresses that it knows, just as a rehearsal's copies would. An empty disk has nothing else to go by, so we keep that refusal. Its status now says to give the new addresses, and it rejoins with them.

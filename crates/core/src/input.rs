@@ -25,7 +25,7 @@ pub enum Input<'a, C> {
     /// An attempt to connect to this node, at that address, has ended. If a node of a cluster that was
     /// made from a seed answered, this has it. The host dials again if its lineage may have changed.
     Dialled(&'a Name, &'a str, Option<SeededNode>),
-    /// The host has refused a caller of this name, which may belong to a live cluster.
+    /// The host has refused a caller of this name, which may belong to a live cluster, or has been refused by it.
     Refused(&'a Name, RefusedCaller),
     /// Messages to this node will now be delivered.
     Connected(&'a Name),

@@ -22,13 +22,15 @@ const MEMORY_TICKS: u64 = 10 * ELECTION_TICKS;
 /// An outsider calls ten times a second, and is mentioned in the log about twice a minute.
 const WARNING_GAP_TICKS: u64 = 100 * ELECTION_TICKS;
 
-/// What matters about a caller whose connection the host has refused.
+/// What matters about a caller whose connection was refused.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RefusedCaller {
     /// Its cluster, which has this id, has a leader.
     Live(u64),
     /// It has no version of some format in common with this build, as this text says.
     OtherRelease(String),
+    /// It is this node, which that peer has refused because another process answers under its name.
+    ThisNode,
 }
 
 struct Caller {
@@ -148,6 +150,12 @@ impl StatusExchange {
             RefusedCaller::OtherRelease(why) if trust::believes(cx, caller) => {
                 format!("refusing {caller}, whose cluster may be serving: {why}")
             }
+            RefusedCaller::ThisNode if cx.membership().has_name(caller) => format!(
+                "this node is not a member as far as {caller} knows: another process answers as {} \
+                 at the address that {caller} has for that name. If this node was removed or is a \
+                 copy, stop it",
+                cx.config.name
+            ),
             _ => return,
         };
         self.stranger = Some((why, cx.now));

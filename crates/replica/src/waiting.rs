@@ -136,7 +136,12 @@ impl fmt::Display for Waiting {
                 if missing.is_empty() {
                     return Ok(());
                 }
-                write!(f, ". No answer from {}", missing.join(", "))
+                write!(
+                    f,
+                    ". No answer from {}. If a member has moved, give its new address in \
+                     --initial-cluster",
+                    missing.join(", ")
+                )
             }
             Self::Claimed { caller, has_leader: true } => write!(
                 f,

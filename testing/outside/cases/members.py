@@ -188,3 +188,39 @@ def full_then(rig, steps):
     full.unsqueeze()
     still_shows(nodes, sold)
     return "the two served after each step"
+
+
+def move(rig, nodes, i):
+    """As Operating's "Members" says. The others keep their command lines. Disarmed, the member takes a new name."""
+    old, via = nodes[i], nodes[0]
+    remove(old, via)
+    old.stop(signal.SIGTERM)
+    nodes[i] = Node(rig, old.name if rig.armed else f"m{i}", election_timeout=None)
+    add(nodes[i].among(nodes), via)
+
+
+@case("removed-returns-after-move")
+def removed_returns(rig):
+    """n3 is down while it is removed and added at another address under its name. The old machine boots. It must be told (D46)."""
+    nodes = rig.cluster(3, election_timeout=None)
+    (old := nodes[2]).power_off()
+    move(rig, nodes, 2)
+    old.start()
+    return require(until(lambda: "not a member" in old.says() and old.says(), 20), old.says)
+
+
+@case("wipe-after-all-others-moved", is_updated=False)
+@case("wipe-after-all-others-moved-with-new-addresses", is_updated=True)
+def wipe_after_moves(rig, is_updated):
+    """n2 and n3 move to other addresses under their names, and n1's disk is replaced. It must rejoin (D6), either with its old
+    command line or with the new addresses."""
+    nodes = rig.cluster(3, election_timeout=None)
+    for i in (1, 2):
+        move(rig, nodes, i)
+    for _ in range(3):
+        serving(nodes)
+        nodes[0].wipe()
+        time.sleep(1)
+        (nodes[0].among(nodes) if is_updated else nodes[0]).start()
+        require(until(nodes[0].serves, 40), lambda: nodes[0].http("/readyz")[1])
+    return "it rejoined"

@@ -103,6 +103,29 @@ async fn a_member_is_added_again_under_its_name_at_another_address() {
 }
 
 #[tokio::test]
+async fn a_member_that_was_moved_while_it_was_down_is_told_when_it_returns() {
+    let mut cluster = Cluster::start(3, "").await;
+    let at = cluster.nodes[0].client.clone();
+    let remove = format!("member remove {:x}", cluster.nodes[2].status().await.member_id);
+    let mut removed = cluster.nodes.remove(2);
+    removed.stop().await;
+    eventually("a removal", async || etcdctl(&at, &remove).await).await;
+
+    let elsewhere = tempfile::tempdir_in(cluster.dir.path()).unwrap();
+    let mut node = Node::new("n3", elsewhere.path(), "127.0.0.1", cluster.ports.base + 30);
+    let add = format!("member add n3 --peer-urls http://{}", node.peer);
+    eventually("an addition", async || etcdctl(&at, &add).await).await;
+    let (first, second) = (&cluster.nodes[0].peer, &cluster.nodes[1].peer);
+    node.flags = format!("--join --initial-cluster n1={first},n2={second},n3={}", node.peer);
+    node.start();
+    cluster.nodes.push(node);
+    await_voters(&cluster, 3).await;
+
+    removed.start();
+    removed.await_reason("not a member").await;
+}
+
+#[tokio::test]
 async fn a_change_that_would_lose_the_majority_is_refused() {
     let mut cluster = Cluster::start(3, "").await;
     let leader = cluster.leader().await;

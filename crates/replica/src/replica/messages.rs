@@ -60,7 +60,7 @@ impl Replica {
         self.reconcile();
     }
 
-    /// Tells the replica that the host has refused a caller that may belong to a live cluster.
+    /// Tells the replica that the host has refused a caller that may belong to a live cluster, or was refused.
     pub fn handle_refused(&mut self, caller: &Name, refused: RefusedCaller) {
         self.exchange.note_refused(&self.cx, caller, refused);
     }

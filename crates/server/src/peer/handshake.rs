@@ -68,6 +68,11 @@ pub(crate) struct Hello {
     refusal: Option<String>,
 }
 
+/// The peer has refused this node, because another process answers at the address of its name.
+#[derive(Debug, thiserror::Error)]
+#[error("it refuses this node: {0}")]
+pub(crate) struct TakenForCopy(String);
+
 /// This node's side of every handshake.
 #[derive(Clone)]
 pub(crate) struct Handshake {
@@ -117,7 +122,7 @@ impl Handshake {
             });
             hello.formats.check_compatible().map_err(invalid)?;
             if let Some(refusal) = hello.refusal {
-                return Err(invalid(format!("it refuses this node: {refusal}")));
+                return Err(io::Error::new(io::ErrorKind::InvalidData, TakenForCopy(refusal)));
             }
             if hello.name != *name {
                 let found = hello.name;

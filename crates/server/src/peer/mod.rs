@@ -39,7 +39,7 @@ pub(crate) enum PeerEvent {
     Messages(Arc<Peer>, occupants::Admission, Vec<PeerMessage>),
     /// An attempt to connect to that name, at that address, has ended.
     Dialled(Name, String, Option<SeededNode>),
-    /// A caller of that name was refused, and may belong to a live cluster.
+    /// A caller of that name was refused, and may belong to a live cluster. Or that name has refused this node.
     Refused(Name, RefusedCaller),
     /// Both of our connections to that name are up.
     Up(Name),

@@ -8,6 +8,7 @@
 //! entry to four followers would otherwise take a quarter of the time of a leader's driver.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::error::Error;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
@@ -18,11 +19,12 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use parking_lot::Mutex;
 use tidemark_core::PeerMessage;
-use tidemark_replica::Name;
+use tidemark_replica::{Name, RefusedCaller};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
+use super::handshake::TakenForCopy;
 use super::occupants::{Occupancy, ProcessId};
 use super::{Handshake, PeerEvent, Purpose, frame};
 use crate::mailbox::Mailbox;
@@ -229,7 +231,11 @@ impl Dialler {
         let mut found = None;
         let dialled = handshake.dial(name, address, Purpose::Control, &mut found).await;
         self.events.post(PeerEvent::Dialled(name.clone(), address.clone(), found));
-        let (control, hello) = dialled?;
+        let (control, hello) = dialled.inspect_err(|error| {
+            if error.get_ref().is_some_and(<dyn Error + Send + Sync>::is::<TakenForCopy>) {
+                self.events.post(PeerEvent::Refused(name.clone(), RefusedCaller::ThisNode));
+            }
+        })?;
         self.occupancy.set(Some(hello.process));
         let (bulk, _) = handshake.dial(name, address, Purpose::Bulk, &mut None).await?;
         Ok((control, bulk, hello.process))
