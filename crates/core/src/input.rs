@@ -72,6 +72,8 @@ pub enum Input<'a, C> {
         /// The entries from there on, or none if they could not be read.
         entries: Vec<Entry>,
     },
+    /// The disk has answered the read from this index, whose result now waits for the limit on background I/O.
+    LogReadThrottled(Index),
     /// The log is unreadable up to this index.
     LogCorrupt(Index),
 

@@ -40,8 +40,10 @@ struct Follower {
     target: Option<Position>,
     /// An entry that it has acknowledged, and that is not in this log, and the tick when it first did.
     foreign_entry: Option<(Position, u64)>,
-    /// The first index of the read of old entries that is under way for it, and the tick when that began.
-    reading: Option<(Index, u64)>,
+    /// The first index of the read of old entries that is under way for it.
+    reading: Option<Index>,
+    /// The tick at which that read began, until the disk has done its part.
+    awaits_disk_since: Option<u64>,
     /// What it had acknowledged when it was last checked for a stall.
     matched_before: Index,
     /// How often it has been asked to take over, and has not.
@@ -274,9 +276,17 @@ impl Leadership {
             }
             let follower = self.followers.entry(disk).or_default();
             if follower.reading.is_none() {
-                follower.reading = Some((from, cx.now));
+                follower.reading = Some(from);
+                follower.awaits_disk_since = Some(cx.now);
                 cx.actions.push(Action::ReadLog { from, through: first_recent - 1 });
             }
+        }
+    }
+
+    /// The disk has answered that read, so however long the host holds it back, it does not hang.
+    pub fn handle_log_read_throttled(&mut self, from: Index) {
+        for follower in self.followers.values_mut().filter(|it| it.reading == Some(from)) {
+            follower.awaits_disk_since = None;
         }
     }
 
@@ -289,7 +299,7 @@ impl Leadership {
         entries: Vec<Entry>,
     ) {
         let waiting: Vec<DiskId> = (self.followers.iter_mut())
-            .filter_map(|(disk, it)| it.reading.take_if(|read| read.0 == from).map(|_| *disk))
+            .filter_map(|(disk, it)| it.reading.take_if(|read| *read == from).map(|_| *disk))
             .collect();
         let blocks_commit = cx.raft.commit_index() < from && from <= state.corrupt_through();
         if entries.is_empty()
@@ -370,10 +380,10 @@ impl Leadership {
             && quorum::is_quorum(cx.membership().voters().map(voice))
     }
 
-    /// For how long the oldest read for a follower has been under way.
+    /// For how long the oldest read for a follower has waited for the disk.
     fn longest_read_ticks(&self, cx: &Context) -> u64 {
-        let reads = self.followers.values().filter_map(|follower| follower.reading);
-        reads.map(|(_, began)| cx.now - began).max().unwrap_or(0)
+        let reads = self.followers.values().filter(|follower| follower.reading.is_some());
+        reads.filter_map(|it| it.awaits_disk_since).map(|began| cx.now - began).max().unwrap_or(0)
     }
 
     /// Hands over if a read for a follower has lasted `ticks_max`, and returns whether it did.
@@ -544,6 +554,20 @@ mod tests {
         assert!(is_due(6, 6, 1), "at a low rate nothing waits");
         assert!(!is_due(8, 80, 9));
         assert!(is_due(8, 80, 10));
+    }
+
+    #[test]
+    fn a_read_that_only_waits_for_the_throttle_does_not_hang() {
+        let mut cx = leader_context(Mode::Strict, 3);
+        let mut leadership = Leadership::begin(&mut cx, false);
+        let (reading, awaits_disk_since) = (Some(Index(3)), Some(cx.now));
+        let follower = Follower { reading, awaits_disk_since, ..Follower::default() };
+        leadership.followers.insert(disk(1), follower);
+        cx.now += STUCK_TICKS;
+        leadership.handle_log_read_throttled(Index(7));
+        assert_eq!(leadership.longest_read_ticks(&cx), STUCK_TICKS);
+        leadership.handle_log_read_throttled(Index(3));
+        assert_eq!(leadership.longest_read_ticks(&cx), 0);
     }
 
     #[test]

@@ -255,6 +255,9 @@ impl Driver {
             Event::CatchUp(CatchUpEvent::LogRead(from, entries)) => {
                 self.core.handle(Input::LogRead { from, entries });
             }
+            Event::CatchUp(CatchUpEvent::LogReadThrottled(from)) => {
+                self.core.handle(Input::LogReadThrottled(from));
+            }
             Event::LogCorrupted(through) | Event::CatchUp(CatchUpEvent::LogCorrupted(through)) => {
                 self.metrics.corruptions.inc();
                 self.core.handle(Input::LogCorrupt(through));

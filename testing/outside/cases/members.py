@@ -224,3 +224,20 @@ def wipe_after_moves(rig, is_updated):
         (nodes[0].among(nodes) if is_updated else nodes[0]).start()
         require(until(nodes[0].serves, 40), lambda: nodes[0].http("/readyz")[1])
     return "it rejoined"
+
+
+@case("throttled-catch-up", rate="1MiB")
+def throttled(rig, rate):
+    """Two followers catch up by log at a low --background-rate, with large entries, beside backups from the leader. No election (B11)."""
+    nodes = a, b, c, d, e = by_role(rig.cluster(5, election_timeout=None, log_retain=None, background_rate=rate, buffer_memory="32MiB"))
+    stop([d, e], signal.SIGTERM)
+    for i in range(40):
+        insist(a.etcd.put, f"big/{i}", os.urandom(1400000))
+    t = term([a, b, c])
+    for i in range(2):
+        background(rig.tool, "backup", "--local", "--endpoints", a.address, rig.root / f"backup{i}")
+    start([d, e])
+    time.sleep(40)
+    words = f"term {t} -> {term(nodes)}; {[m for n in nodes for m in re.findall('giving way.*', n.log.read_text())]}; {d.says()}"
+    require(term(nodes) == t, words)
+    return words

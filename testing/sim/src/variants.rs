@@ -37,7 +37,7 @@ variants! {
     Input<'_, Caller> {
         Call, Message, Dialled, Refused, Connected, Disconnected, MessagesLost,
         Health, ExtraLogBytes, Clock, TimeOfDay, CpuTime, Tick, StoodStill, StepDown,
-        Log, LogRead, LogCorrupt,
+        Log, LogRead, LogReadThrottled, LogCorrupt,
         Applied, Hash, ApplyBlocked, SnapshotBlocked, SnapshotSaved, CompactionPressure, StateCorrupt,
         CheckpointFetched, CheckpointInstalled, CheckpointFailed, CheckpointExpected,
         Prefetched, Drafted, Served, NotPrefetched, NotDrafted, NotRead,

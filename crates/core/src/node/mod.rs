@@ -124,6 +124,7 @@ impl<C: Client> Core<C> {
 
             Input::Log(notice) => replica.handle_notice(&notice),
             Input::LogRead { from, entries } => replica.handle_log_read(from, entries),
+            Input::LogReadThrottled(from) => replica.handle_log_read_throttled(from),
             Input::LogCorrupt(through) => replica.handle_log_corruption(through),
 
             Input::Applied(state) => {

@@ -49,6 +49,13 @@ impl Replica {
         }
     }
 
+    /// The entries from that index on have been read, and wait only for the host's limit on background I/O.
+    pub fn handle_log_read_throttled(&mut self, from: Index) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.handle_log_read_throttled(from);
+        }
+    }
+
     /// Part of the log, ending at `through`, fails its checksums or is missing.
     pub fn handle_log_corruption(&mut self, through: Index) {
         self.state.note_log_corruption(&self.cx, through);

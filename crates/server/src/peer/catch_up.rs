@@ -31,6 +31,8 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) enum CatchUpEvent {
     /// Old entries for a follower, starting at this index. There are none if the read failed.
     LogRead(Index, Vec<Entry>),
+    /// The entries from this index on have been read, and wait for the throttle.
+    LogReadThrottled(Index),
     /// The log is unreadable up to this index.
     LogCorrupted(Index),
     /// A peer's checkpoint has arrived. Dropping it keeps its files for the next fetch.
@@ -113,6 +115,7 @@ impl CatchUp {
                 Vec::new()
             });
             if from < through {
+                events.post(CatchUpEvent::LogReadThrottled(from));
                 throttle.take(entries.iter().map(|entry| entry.payload.len()).sum());
             }
             entries

@@ -216,6 +216,9 @@ impl World {
         let mark =
             if from == through { CoverageMark::OneEntryRead } else { CoverageMark::OldEntriesRead };
         self.coverage.hit(process.machine, mark);
+        if from < through {
+            process.core.handle(Input::LogReadThrottled(from));
+        }
         let work = Work::Input(Input::LogRead { from, entries: read.unwrap_or_default() });
         self.schedule_with(process.machine, self.latency.read, work);
     }
