@@ -14,3 +14,6 @@
 Each test was seen to fail without its fix.
 
 **Cost** A rescue reads each bad sector twice.
+
+**The first fix left out the blob files**, as a tester of the fixes found. If a file had one damaged value, one failed `open` cost a recovery all 48 of its values.
+Each open and read of a salvage is now tried twice too. `one_read_error_hides_no_value_from_a_salvage` was seen to fail without that. It injects only failed reads.

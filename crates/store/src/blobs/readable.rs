@@ -24,7 +24,7 @@ use super::slot::{OLD_SLOT_BYTES, SLOT_BYTES, Slot};
 use super::writer::BlobWriter;
 use crate::checksum::{CheckedFile, crc32c};
 use crate::durable;
-use crate::error::{StoreError, unless_bad};
+use crate::error::{StoreError, twice, unless_bad};
 
 /// What the blob files of a database have for its rows.
 pub(crate) struct ReadableBlobs {
@@ -197,9 +197,10 @@ pub(super) fn list_from_files(
     for number in numbers {
         let sum = |extension, size_max: u64| {
             let file = path.join(file_name(number, extension));
-            let bytes = unless_bad(disk.read(&file), &file)?.unwrap_or_default();
+            let bytes = unless_bad(twice(|| disk.read(&file)), &file)?.unwrap_or_default();
             // A file with a bad sector keeps its size, and so fails its checksum.
-            let size = unless_bad(disk.stat(&file), &file)?.map_or(0, |it| it.len.min(size_max));
+            let size =
+                unless_bad(twice(|| disk.stat(&file)), &file)?.map_or(0, |it| it.len.min(size_max));
             let crc = crc32c(bytes.get(..size as usize).unwrap_or_default());
             Ok::<_, StoreError>(FileSum { size, crc })
         };

@@ -18,7 +18,7 @@ use super::peers::Holding;
 use super::slot::{Slot, id_after, id_before};
 use crate::checksum::crc32c;
 use crate::durable::read_exact;
-use crate::error::{StoreError, is_unreadable, unless_bad};
+use crate::error::{StoreError, is_unreadable, twice, unless_bad};
 
 /// What this node has of one value.
 pub(super) enum OwnCopy {
@@ -67,13 +67,13 @@ impl SlotTable {
     pub fn read(file: &BlobFile) -> Result<Self, StoreError> {
         let (path, sum) = (file.slots_path(), file.record().slots);
         let mut bytes = vec![0; sum.size as usize];
-        let opened = or_bad(file.disk().open(path, OpenMode::Read), path)?;
+        let opened = or_bad(|| file.disk().open(path, OpenMode::Read), path)?;
         let mut has_unreadable_part = matches!(opened, Err(Bad::Unreadable));
         if let Ok(slots) = opened
-            && or_bad(slots.read_at(0, &mut bytes), path)?.is_err()
+            && or_bad(|| slots.read_at(0, &mut bytes), path)?.is_err()
         {
             for (offset, block) in (0..).step_by(BLOCK).zip(bytes.chunks_mut(BLOCK)) {
-                if or_bad(slots.read_at(offset, block), path)?.is_err() {
+                if or_bad(|| slots.read_at(offset, block), path)?.is_err() {
                     has_unreadable_part = true;
                     block.fill(0);
                 }
@@ -109,7 +109,7 @@ impl SlotTable {
 impl<'a> Salvage<'a> {
     pub fn open(catalog: &'a BlobCatalog, file: &'a BlobFile) -> Result<Self, StoreError> {
         let path = file.values_path();
-        let values = or_bad(catalog.context().disk().open(path, OpenMode::Read), path)?;
+        let values = or_bad(|| catalog.context().disk().open(path, OpenMode::Read), path)?;
         Ok(Self { catalog, file, values })
     }
 
@@ -247,7 +247,7 @@ impl<'a> Salvage<'a> {
         let mut bytes = vec![0; slot.len as usize];
         let read = match &self.values {
             Ok(values) => {
-                let read = read_exact(&**values, slot.offset.into(), &mut bytes);
+                let read = || read_exact(&**values, slot.offset.into(), &mut bytes);
                 or_bad(read, self.file.values_path())?
             }
             Err(bad) => Err(*bad),
@@ -261,8 +261,12 @@ impl<'a> Salvage<'a> {
     }
 }
 
-/// Like [`unless_bad`], but says what was wrong.
-fn or_bad<T>(outcome: io::Result<T>, path: &Path) -> Result<Result<T, Bad>, StoreError> {
+/// Like [`unless_bad`], but tries [`twice`], and says what was wrong.
+fn or_bad<T>(
+    read: impl FnMut() -> io::Result<T>,
+    path: &Path,
+) -> Result<Result<T, Bad>, StoreError> {
+    let outcome = twice(read);
     let bad =
         if outcome.as_ref().is_err_and(is_unreadable) { Bad::Unreadable } else { Bad::Absent };
     Ok(unless_bad(outcome, path)?.ok_or(bad))

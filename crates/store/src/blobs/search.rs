@@ -17,7 +17,7 @@ use super::peers::Holding;
 use super::salvage::SlotTable;
 use super::slot::{OLD_SLOT_BYTES, SLOT_BYTES, Slot};
 use crate::durable;
-use crate::error::{At, StoreError};
+use crate::error::{At, StoreError, twice};
 
 /// Blob files that may have a copy of a value. They may be of another history, so only a hash identifies it.
 #[derive(Default)]
@@ -123,8 +123,10 @@ impl SearchedFile {
 }
 
 fn read(file: &BlobFile, slot: Slot) -> Result<Bytes, StoreError> {
-    let (values, slots) = (file.open_values()?, [slot]);
-    Ok(file.read_run(&*values, &slots)?.next().expect("each slot gives a value"))
+    twice(|| {
+        let (values, slots) = (file.open_values()?, [slot]);
+        Ok(file.read_run(&*values, &slots)?.next().expect("each slot gives a value"))
+    })
 }
 
 /// The blob files in a directory. Its list only saves time, since each value is checked against its slot.

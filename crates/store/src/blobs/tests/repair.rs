@@ -18,6 +18,7 @@ use super::{
     DATABASE, MemoryTombstones, apply, blobs_of, create_database, open_blobs_in, write_log,
 };
 use crate::blobs::list::{BlobRecord, FileSum};
+use crate::blobs::salvage::Salvage;
 use crate::blobs::slot::{self, OLD_SLOT_BYTES, SLOT_BYTES, Slot};
 use crate::blobs::{
     Answered, BlobRead, BlobStore, DamageReport, Holding, Peers, ValueReply, ValueRequest, Waiter,
@@ -827,6 +828,20 @@ fn a_power_cut_at_any_step_of_a_repair_loses_neither_a_value_nor_the_record_of_a
         was_known = is_known;
     }
     assert!(was_known && cluster.node(0).scrub());
+}
+
+/// A rescue gives up each value that this does not find.
+#[test]
+fn one_read_error_hides_no_value_from_a_salvage() {
+    let cluster = Cluster::filled();
+    let node = cluster.node(0);
+    node.corrupt(value(3));
+    let file = node.blobs.file_of(value(3));
+    for successes in 0..25 {
+        node.disk.fail_after(Fault::Read, successes);
+        let salvage = Salvage::open(node.blobs.catalog(), &file).unwrap();
+        assert_eq!(salvage.intact_slots().unwrap().len(), 19, "read {successes}");
+    }
 }
 
 impl BlobStore {
