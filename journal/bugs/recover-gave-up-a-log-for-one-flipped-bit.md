@@ -12,3 +12,7 @@ The same flip in the last segment cost nothing.
 **Tests** `a_flipped_bit_in_a_sealed_segment_costs_a_recovery_no_write` fails without the fix. `corruption_in_the_log_is_lost_only_by_an_operator_who_has_been_shown_it` required that loss, and now flips two bits.
 
 **Cost** Such a recovery reads the whole log once more, and copies the entries from the bad one on to `$TMPDIR`.
+
+**The first fix left out emptied logs**, as a tester of the fixes found. One was salvaged only if not even its first entry could be read, so a flip in entry 21 of 610 cost 590.
+Its salvage now goes on from its last readable entry. `a_log_that_was_emptied_to_follow_the_leader_still_continues_the_state` was seen to fail without that.
+Each recovery that needs an emptied log now reads it once more.

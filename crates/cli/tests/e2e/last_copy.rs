@@ -531,6 +531,20 @@ async fn a_log_that_was_emptied_to_follow_the_leader_still_continues_the_state()
         let preview = make_seed(&new.nodes[0]).await;
         assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0], "{preview}");
     }
+    // One bit flips behind some readable entries: in an early segment, or in the last one.
+    for key in ["key/000011", "key/000018"] {
+        let mut new = Cluster::plan(3, "127.0.0.1", "");
+        new.nodes.rotate_left(away);
+        let dir = new.nodes[0].data_dir.clone();
+        copy(&old.nodes[0].data_dir, &dir).await;
+        let places = files_with(&dir.join("log/emptied"), &old.acknowledged[key].1[..32]);
+        assert!(!places.is_empty());
+        for (file, offset) in places {
+            flip_a_bit(&file, offset);
+        }
+        let preview = make_seed(&new.nodes[0]).await;
+        assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0], "{key}: {preview}");
+    }
 }
 
 /// A node does not even open a state whose `VALUES` is damaged, and keeps it in `damaged/`.

@@ -150,13 +150,11 @@ impl Recovery {
         if let Some(salvage) = &salvage {
             remains.go_on_with_salvage(salvage, &mut on_bytes)?;
         }
-        if terms.term(remains.kept.index) != Some(remains.kept.term) && remains.sequel.is_none() {
+        if terms.term(remains.kept.index) != Some(remains.kept.term) {
             let salvages = Salvage::scan_emptied(&(Arc::new(RealDisk) as _), log_dir);
             remains.log_damage = remains.log_damage.take().or(unread);
             match salvages {
-                Ok(all) => {
-                    all.iter().try_for_each(|it| remains.go_on_with_salvage(it, &mut on_bytes))?;
-                }
+                Ok(all) => remains.go_on_with_emptied(&emptied, &all, &mut on_bytes)?,
                 Err(why) => remains.log_damage = Some(why),
             }
         }
@@ -165,7 +163,7 @@ impl Recovery {
             let log = Log::inspect(Arc::new(RealDisk), &aside)?;
             if log.meta.is_none() && remains.state.is_some() {
                 for log in [log].into_iter().chain(emptied_in(&aside).unwrap_or_default()) {
-                    remains.go_on_with(&log, None, &mut on_bytes)?;
+                    remains.go_on_with(&log, &mut on_bytes)?;
                 }
             }
         }
@@ -317,7 +315,7 @@ impl Preview {
         let base = self.log.as_ref().map(|log| log.terms.base());
         match (log_damage, base) {
             (Some(damage), _) => writeln!(f, "Its log cannot be read beyond that: {damage}")?,
-            (None, _) if self.remains.sequel.is_some() => {}
+            (None, _) if !self.remains.sequels.is_empty() => {}
             (None, None) => writeln!(f, "Its log is gone, so only its state would be kept.")?,
             (None, Some(base)) if base.index > kept.index => {
                 writeln!(f, "Its log begins only after {base}, so only its state would be kept.")?;

@@ -57,8 +57,8 @@ pub(super) struct Remains {
     pub log_damage: Option<tidemark_log::Error>,
     /// The state's lost values, apart from those that the log replaces.
     pub lost_values: Vec<LostValue>,
-    /// Where the last entries come from, if not from the node's log.
-    pub sequel: Option<Sequel>,
+    /// Where the last entries come from, if not from the node's log. A second one is a salvage of the first.
+    pub sequels: Vec<Sequel>,
 }
 
 /// Entries that the node's log does not give.
@@ -140,11 +140,11 @@ impl Remains {
             claimed: applied,
             log_damage: None,
             lost_values,
-            sequel: None,
+            sequels: Vec::new(),
         };
         match log.filter(|log| log.terms.term(applied.index) == Some(applied.term)) {
             Some(log) => remains.follow(log, on_bytes)?,
-            None => emptied.iter().try_for_each(|log| remains.go_on_with(log, None, on_bytes))?,
+            None => emptied.iter().try_for_each(|log| remains.go_on_with(log, on_bytes))?,
         }
         Ok(remains)
     }
@@ -199,14 +199,26 @@ impl Remains {
     pub fn go_on_with(
         &mut self,
         log: &Inspection,
+        on_bytes: &mut dyn FnMut(usize),
+    ) -> Result<(), NodeError> {
+        if self.sequels.is_empty() { self.add_sequel(log, None, on_bytes) } else { Ok(()) }
+    }
+
+    fn add_sequel(
+        &mut self,
+        log: &Inspection,
         copy: Option<TempDir>,
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<(), NodeError> {
         let (after, reader) = (self.kept.index, log.reader.bulk());
-        if self.sequel.is_none() && log.terms.term(after) == Some(self.kept.term) {
+        if log.terms.term(after) == Some(self.kept.term) {
             self.claimed = self.claimed.max(log.terms.last()).max(log.synced_mark);
             self.follow(ReadableLog { terms: &log.terms, reader: &reader }, on_bytes)?;
-            self.sequel = (self.kept.index > after).then_some(Sequel { after, reader, copy });
+            self.sequels.extend((self.kept.index > after).then_some(Sequel {
+                after,
+                reader,
+                copy,
+            }));
         }
         Ok(())
     }
@@ -242,7 +254,25 @@ impl Remains {
             }
         }
         if is_base || has(kept.index) || log.terms.term(kept.index + 1) == Some(kept.term) {
-            self.go_on_with(&log, Some(copy), on_bytes)?;
+            self.add_sequel(&log, Some(copy), on_bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Goes on behind damage in the `emptied` logs, of which `salvages` has one each. If one of them is the
+    /// sequel, only its own salvage is used, since an older log may have entries that it replaced.
+    pub fn go_on_with_emptied(
+        &mut self,
+        emptied: &[Inspection],
+        salvages: &[Salvage],
+        on_bytes: &mut dyn FnMut(usize),
+    ) -> Result<(), NodeError> {
+        for (number, salvage) in salvages.iter().enumerate() {
+            let is_of =
+                |it: &Sequel| emptied.get(number).is_some_and(|log| log.terms == it.reader.terms());
+            if self.sequels.iter().all(is_of) {
+                self.go_on_with_salvage(salvage, on_bytes)?;
+            }
         }
         Ok(())
     }
@@ -260,16 +290,15 @@ impl Remains {
         } else {
             replace_state(state_dir, self.state.as_ref())?;
         }
-        let (sequel, last) = (self.sequel.take(), self.kept.index);
+        let (sequels, last) = (std::mem::take(&mut self.sequels), self.kept.index);
         drop(self);
         let store = Store::open(state_dir, StoreConfig::default(), Arc::new(|_| true))?;
         prepare(&store)?;
         while store.progress().position.index < last {
             let next = store.progress().position.index + 1;
-            let (reader, through) = match &sequel {
-                Some(sequel) if next > sequel.after => (&sequel.reader, last),
-                sequel => (log, sequel.as_ref().map_or(last, |it| it.after)),
-            };
+            let (begun, later) = sequels.split_at(sequels.partition_point(|it| it.after < next));
+            let reader = begun.last().map_or(log, |it| &it.reader);
+            let through = later.first().map_or(last, |it| it.after);
             store.apply(&reader.entries(next, through, APPLY_BYTES_MAX)?)?;
         }
         Ok(store)
@@ -277,7 +306,7 @@ impl Remains {
 
     /// Takes the sequel from the copy of the log in `aside`, if it is one of that log's emptied ones.
     pub fn read_emptied_from(&mut self, aside: &Path) -> Result<(), NodeError> {
-        if let Some(Sequel { reader, copy: None, .. }) = &mut self.sequel
+        if let Some(Sequel { reader, copy: None, .. }) = self.sequels.first_mut()
             && let Some(copy) = emptied_in(aside)?.iter().find(|it| it.terms == reader.terms())
         {
             *reader = copy.reader.bulk();
