@@ -13,3 +13,7 @@
 **Tests** `a_local_backup_says_that_it_lacks_an_entry_that_its_node_has_logged` was seen to fail without the fix.
 
 **Cost** A node that is taking writes may cause that advice without need.
+
+**The first fix compared only the log of the node that was copied**, as a tester of the fixes found. It missed a longer log on another endpoint, and entries behind a bad record.
+The command now names each endpoint that has a later entry, is in doubt, or has set data aside. It cannot see every disk, so it also always says to wipe none on its word.
+`a_local_backup_names_another_node_that_has_logged_more` and `a_local_backup_says_that_it_lacks_the_entries_behind_a_bad_record` were seen to fail without that.

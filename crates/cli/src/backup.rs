@@ -14,6 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use tidemark_core::status::{Role, Status};
 use tidemark_etcd::Client;
+use tidemark_log::Position;
 use tidemark_replica::Membership;
 use tidemark_server::api::own::{self, BackupReply, BackupRequest};
 use tidemark_server::recover::local_backup::rescue;
@@ -132,8 +133,8 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let (clients, source) =
         (args.endpoints.clients()?, base.as_ref().map(|it| it.listing().source));
-    let (client, Status { cluster_id: history, written_index, .. }) =
-        runtime.block_on(choose(&clients, args.local, source))?;
+    let answers = runtime.block_on(answers(&clients));
+    let &(client, Status { cluster_id: history, .. }) = choose(&answers, args.local, source)?;
     // In another cluster, the same id may name another value.
     if let Some(other) = base.take_if(|base| cluster_of(base) != Some(history)) {
         eprintln!(
@@ -171,16 +172,29 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
         }
         other => other.map_err(|why| why.to_string()),
     };
-    let revision = taken.as_ref().map_or(0, |it| it.listing().progress.position.index.0);
-    if args.local && revision < written_index {
+    if args.local {
+        let last = taken.as_ref().map(|it| it.listing().progress.position).unwrap_or_default();
+        for (client, _) in answers.iter().filter(|(_, status)| may_have_more(status, last)) {
+            println!(
+                "{} may have later writes than this backup. Keep its disk: `tidemark recover` may get more from it",
+                client.address()
+            );
+        }
         println!(
-            "{} has logged entries that it cannot give as committed. Keep its disk: `tidemark recover` may get more from it",
-            client.address()
+            "A local backup does not show that no later write was acknowledged. Wipe no member's disk on its word"
         );
     }
     let taken =
         taken.map_err(|why| anyhow!("the backup from {} failed: {why}", client.address()))?;
     Ok((taken, node.sent_bytes.into_inner()))
+}
+
+/// Whether a node's disk may have entries after `last`: in its log, behind a bad record, or in a log that it has set aside.
+fn may_have_more(status: &Status, last: Position) -> bool {
+    status.written_index > last.index.0
+        || status.last_entry_term > last.term.0
+        || status.doubt
+        || status.set_aside_bytes > 0
 }
 
 fn cluster_of(backup: &Backup) -> Option<u64> {
@@ -215,21 +229,27 @@ impl Donors for Node {
     }
 }
 
+/// The nodes that give their status.
+async fn answers(clients: &[Client]) -> Vec<(&Client, Status)> {
+    let answers = clients.iter().zip(statuses(clients).await).filter_map(|(client, answer)| {
+        Some((client, answer.inspect_err(|why| eprintln!("{}: {why}", client.address())).ok()?))
+    });
+    answers.collect()
+}
+
 /// Chooses the node to copy from, and returns it with its status. It prefers the one whose state is `source`, since some of its tables
 /// are here, and then a follower, since the leader has the least capacity to spare. A local backup
 /// is of the newest state, whatever that costs.
-async fn choose(
-    clients: &[Client],
+fn choose<'a, 'c>(
+    answers: &'a [(&'c Client, Status)],
     local: bool,
     source: Option<u64>,
-) -> anyhow::Result<(&Client, Status)> {
-    let answers = clients.iter().zip(statuses(clients).await);
-    let usable = answers.filter_map(|(client, answer)| {
-        let status = answer.inspect_err(|why| eprintln!("{}: {why}", client.address())).ok()?;
+) -> anyhow::Result<&'a (&'c Client, Status)> {
+    let usable = answers.iter().filter_map(|answer @ (_, status)| {
         let is_source = !local && Some(status.state_id) == source;
         let spare = !local && status.role != Role::Leader;
         let merit = (is_source, spare, status.applied_index);
-        (status.ready || local).then_some(((client, status), merit))
+        (status.ready || local).then_some((answer, merit))
     });
     let best = usable.max_by_key(|(_, merit)| *merit);
     let refusal = if local {

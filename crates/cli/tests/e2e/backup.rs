@@ -8,6 +8,7 @@ use futures_util::future::join_all;
 
 use crate::cluster::Cluster;
 use crate::formats::write_log;
+use crate::last_copy::files_with;
 use crate::node::Node;
 use crate::program::{assert_says, command, eventually, init, run, tidemark};
 use crate::tools::{contents, flip_a_bit};
@@ -202,6 +203,47 @@ async fn a_local_backup_says_that_it_lacks_an_entry_that_its_node_has_logged() {
     cluster.assert_nothing_is_lost().await;
     cluster.stop_all().await;
     write_log(&cluster, |_| {}, Some((tidemark_kv::kind::EMPTY, &[])));
+    cluster.nodes[0].start();
+    cluster.nodes[0].status().await;
+    let local = format!("{} --local", cluster.dir.path().join("backup").display());
+    assert_says(&back_up(&cluster, Path::new(&local)).await.unwrap(), "Keep its disk");
+}
+
+/// Two nodes have the same state, so the backup is from the second. The first has the longer log.
+#[tokio::test]
+async fn a_local_backup_names_another_node_that_has_logged_more() {
+    let mut cluster = Cluster::start(5, "--segment-size 4MiB").await;
+    cluster.write(5, 1000).await;
+    cluster.assert_nothing_is_lost().await;
+    let leader = cluster.leader().await;
+    cluster.nodes.swap(leader, 4);
+    for node in &mut cluster.nodes[..2] {
+        node.stop().await;
+    }
+    cluster.nodes[2..].iter_mut().for_each(Node::kill);
+    write_log(&cluster, |_| {}, Some((tidemark_kv::kind::EMPTY, &[])));
+    for node in &mut cluster.nodes[..2] {
+        node.start();
+        node.status().await;
+    }
+    let local = format!("{} --local", cluster.dir.path().join("backup").display());
+    let said = back_up(&cluster, Path::new(&local)).await.unwrap();
+    assert_says(&said, &format!("{} ", cluster.nodes[0].client));
+    assert_says(&said, "Keep its disk");
+}
+
+/// The start ends the log at the bad record, and sets the later entries aside.
+#[tokio::test]
+async fn a_local_backup_says_that_it_lacks_the_entries_behind_a_bad_record() {
+    let mut cluster = Cluster::start(1, "--segment-size 4MiB").await;
+    cluster.write(10, 100).await;
+    back_up(&cluster, &cluster.dir.path().join("nightly")).await.unwrap();
+    cluster.write(10, 100).await;
+    cluster.nodes[0].kill();
+    let log = cluster.nodes[0].data_dir.join("log");
+    for (file, offset) in files_with(&log, &cluster.acknowledged["key/000005"].1[..32]) {
+        flip_a_bit(&file, offset);
+    }
     cluster.nodes[0].start();
     cluster.nodes[0].status().await;
     let local = format!("{} --local", cluster.dir.path().join("backup").display());
