@@ -12,7 +12,8 @@ use tokio::task::JoinHandle;
 
 use crate::api::backend::Backend;
 use crate::api::placement::{Answers, ClientThreads};
-use crate::api::{ApiServer, Listeners};
+use crate::api::probes::Probes;
+use crate::api::{ApiServer, ClientListener};
 use crate::config::Config;
 use crate::driver::Driver;
 use crate::error::{Exit, NodeError};
@@ -48,9 +49,13 @@ pub(crate) struct Node {
 
 impl Node {
     /// Opens the data directory, and starts to serve other members and then clients.
-    pub fn start(config: &Config, background: &Handle) -> Result<Self, NodeError> {
+    pub fn start(
+        config: &Config,
+        background: &Handle,
+        probes: Arc<Probes>,
+    ) -> Result<Self, NodeError> {
         // The ports are tried before the disk is touched, so a mistake in the flags changes nothing.
-        drop(Listeners::bind(config)?);
+        drop(ClientListener::bind(config)?);
         let (peer_socket, tls) = listen_for_peers(config)?;
         formats::check_data_dir(&config.data_dir, Entries::Newest)?;
 
@@ -142,10 +147,10 @@ impl Node {
         peer_listener.serve(peer_socket, |socket| peers.run(socket))?;
 
         wait_briefly_until_ready(config, &status);
-        let listeners = Listeners::bind(config)?;
-        let reloader = Reloader::new(listeners.tls(), &tls, metrics.certificates.clone());
+        let listener = ClientListener::bind(config)?;
+        let reloader = Reloader::new(listener.tls(), &tls, metrics.certificates.clone());
         let api_server =
-            ApiServer::start(config, listeners, placement, Arc::new(backend), metrics)?;
+            ApiServer::start(config, (listener, probes), placement, Arc::new(backend), metrics)?;
         Ok(Self {
             api_server,
             peer_listener,

@@ -1,11 +1,13 @@
 //! Runs a node from start to stop, on the thread of the caller.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+use crate::api::probes::Probes;
 use crate::config::Config;
 use crate::error::{Exit, NodeError};
 use crate::node::Node;
@@ -42,8 +44,9 @@ fn start_when_there_is_space(
     background: &Runtime,
     stop_signals: &mut StopSignals,
 ) -> Result<Option<Node>, NodeError> {
+    let probes = Arc::new(Probes::start(config)?);
     loop {
-        let error = match Node::start(config, background.handle()) {
+        let error = match Node::start(config, background.handle(), probes.clone()) {
             Err(error) if error.is_shortage() => error,
             started => return started.map(Some),
         };

@@ -324,3 +324,20 @@ async fn a_leader_stops_without_a_panic_although_its_clients_do_not_leave() {
     let messages = cluster.nodes[leader].messages();
     assert!(!messages.contains("panicked"), "{messages}");
 }
+
+/// A pipe without a writer holds up the start for good, as the conversion of a large state does for long.
+#[tokio::test]
+async fn a_node_is_live_but_not_ready_while_it_opens_its_data_directory() {
+    let mut cluster = Cluster::start(1, "").await;
+    let node = &mut cluster.nodes[0];
+    node.stop().await;
+    let mut files = crate::tools::contents(&node.data_dir).into_iter();
+    let (list, _) = files.find(|(path, _)| path.ends_with("VALUES")).unwrap();
+    std::fs::remove_file(&list).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &list, rustix::fs::Mode::RUSR).unwrap();
+    node.start();
+    for (path, code) in [("/livez", 200), ("/readyz", 503), ("/status", 503)] {
+        assert_eq!(eventually(path, async || node.get(path).await).await.0, code);
+    }
+    node.kill();
+}

@@ -21,7 +21,7 @@ mod inbox;
 mod log_reads;
 pub mod own;
 pub(crate) mod placement;
-mod probes;
+pub(crate) mod probes;
 mod route;
 mod service;
 mod socket;
@@ -37,6 +37,7 @@ use std::time::{Duration, Instant};
 use budget::Budget;
 use connection::Connection;
 use placement::Placement;
+use probes::Probes;
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use service::Service;
@@ -59,20 +60,18 @@ const DRAIN_TIME_MAX: Duration = Duration::from_millis(500);
 const KEEPALIVE_IDLE: Duration = Duration::from_mins(1);
 const DISPLACED: &str = "there are too many connections, and this one has made no call";
 
-/// The API server's sockets, which are bound before it starts.
-pub(crate) struct Listeners {
+/// The client port, which is bound before the API server starts.
+pub(crate) struct ClientListener {
     client: std::net::TcpListener,
-    http: std::net::TcpListener,
     tls: ClientTls,
 }
 
-impl Listeners {
-    /// Binds `--listen-client` and `--listen-http`, and reads the certificates for the first.
+impl ClientListener {
+    /// Binds `--listen-client`, and reads its certificates.
     pub fn bind(config: &Config) -> Result<Self, ListenError> {
         let tls = ClientTls::load(config)?;
         let client = listen("--listen-client", &config.listen_client)?;
-        let http = listen("--listen-http", &config.listen_http)?;
-        Ok(Self { client, http, tls })
+        Ok(Self { client, tls })
     }
 
     /// The credentials that the client port will use.
@@ -86,19 +85,19 @@ pub(crate) struct ApiServer {
     /// Tells connections and streams to end. Each holds a receiver until it has ended.
     stopping: tokio::sync::watch::Sender<bool>,
     readers: RuntimeThread,
-    _other_threads: [RuntimeThread; 2],
+    _other_threads: (RuntimeThread, Arc<Probes>),
 }
 
 impl ApiServer {
     /// Starts to serve.
     pub fn start(
         config: &Config,
-        listeners: Listeners,
+        (listener, probes): (ClientListener, Arc<Probes>),
         placement: Placement,
         backend: Arc<Backend>,
         metrics: Arc<Metrics>,
     ) -> io::Result<Self> {
-        listeners.tls.warn_if_exposed(listeners.client.local_addr()?);
+        listener.tls.warn_if_exposed(listener.client.local_addr()?);
         let readers = RuntimeThread::start("api-readers")?;
         let aside = RuntimeThread::start("api")?;
         let handles = (readers.handle().clone(), aside.handle().clone());
@@ -106,16 +105,14 @@ impl ApiServer {
         let stopping = service.stopping.clone();
         let acceptor = Acceptor {
             service: Arc::clone(&service),
-            tls: listeners.tls,
+            tls: listener.tls,
             placement,
             connections_max: connections_max(config),
             budget: Budget::new(config.memory_limit_bytes as usize / 8),
         };
-        // A supervisor restarts a node whose probe is late, so probes share a thread with no client.
-        let probes = RuntimeThread::start("probes")?;
-        probes.serve(listeners.http, |listener| probes::serve(listener, service))?;
-        aside.serve(listeners.client, |listener| acceptor.run(listener))?;
-        Ok(Self { stopping, readers, _other_threads: [aside, probes] })
+        probes.report_on(service);
+        aside.serve(listener.client, |listener| acceptor.run(listener))?;
+        Ok(Self { stopping, readers, _other_threads: (aside, probes) })
     }
 
     /// Tells clients to go elsewhere, and blocks until the calls under way are answered, or for
