@@ -99,6 +99,16 @@ impl StateTracker {
         self.needed.max(cx.log().base().index).max(floor)
     }
 
+    /// The lowest checkpoint that is of any use. One that gets the state past a gap in this node's own log
+    /// is, even if it does not reach the leader's.
+    ///
+    /// A and B cannot read entry 60, and neither can send C entry 150. C cannot read entry 30. If C refused
+    /// A's state at 59, no node would ever apply entry 60.
+    pub fn useful(&self, cx: &Context) -> Index {
+        let past_gap = self.needed.max(cx.log().base().index);
+        if self.applied < past_gap || self.is_damaged { past_gap } else { self.needed(cx) }
+    }
+
     pub fn is_complete(&self, cx: &Context) -> bool {
         self.applied >= self.needed(cx) && !self.is_damaged
     }

@@ -62,7 +62,7 @@ pub(crate) fn waiting(
         return Some(awaiting_more_voters(cx, Vec::new()));
     }
     if !state.is_complete(cx) {
-        let at_least = state.needed(cx);
+        let at_least = Fetch::wanted(cx, state);
         return Some(Waiting::Fetching { at_least, donor: fetch.current_donor(cx, at_least) });
     }
     if !may_answer {

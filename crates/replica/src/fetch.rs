@@ -55,7 +55,7 @@ impl Fetch {
             *self = Self::default();
             return;
         }
-        let at_least = state.needed(cx);
+        let at_least = Self::wanted(cx, state);
         let donors = self.choose_donors(cx, at_least);
         let Some(&first) = donors.first() else { return };
         if self.donor.replace(first) != Some(first) {
@@ -63,6 +63,12 @@ impl Fetch {
         }
         self.is_running = true;
         cx.actions.push(Action::FetchState { donors, at_least });
+    }
+
+    /// The index that completes the state, if some voter can give that. Otherwise any that is of use.
+    pub fn wanted(cx: &Context, state: &StateTracker) -> Index {
+        let needed = state.needed(cx);
+        if able_donors(cx, needed).next().is_some() { needed } else { state.useful(cx) }
     }
 
     /// The first donor, unless it can no longer give a state that reaches `needed`.

@@ -269,7 +269,7 @@ impl Replica {
     /// The log may have restarted past it meanwhile. Its files are then worth more where they are,
     /// since a newer checkpoint has most of them in common with it.
     pub fn handle_fetched(&mut self, index: Index) -> bool {
-        let is_stale = index < self.state.needed(&self.cx);
+        let is_stale = index < self.state.useful(&self.cx);
         if is_stale {
             tracing::info!(
                 index = index.0,

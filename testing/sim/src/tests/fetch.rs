@@ -1,6 +1,6 @@
 //! What a node drops from its log while it fetches a state.
 
-use tidemark_log::Index;
+use tidemark_log::{Index, Mode};
 use tidemark_mutant::Mutant;
 
 use super::regressions::trimming;
@@ -9,6 +9,7 @@ use crate::agenda::TICK;
 use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
 use crate::latency::LatencyProfile;
+use crate::plan::Plan;
 use crate::violation::{Checked, Promise};
 use crate::world::World;
 
@@ -61,4 +62,30 @@ pub fn a_node_that_fetches_keeps_the_entries_that_only_its_donors_state_has_too(
     };
     heals(&trimming(3), scenario);
     breaks(Promise::Liveness, Mutant::FollowFetchTooFar, &trimming(3), scenario);
+}
+
+/// The holders' states stop at an entry that only `laggard` can read. Its own state stops earlier, and no
+/// leader can send it the next entry. So it must first take a state that does not reach the leader's log.
+#[test]
+fn a_node_that_is_behind_takes_a_state_that_only_gets_it_past_its_own_damage() {
+    heals(&Plan { value_bytes_max: 1500, ..Plan::plain(Mode::Strict, 3) }, |world| {
+        let [one, other, laggard] = world.come_to_rest::<3>()?;
+        let first = world.last(one).index;
+        world.write(one, 120)?;
+        world.catch_up()?;
+        world.isolate(&[laggard]);
+        let missed = world.last(laggard).index + 1;
+        world.write(one, 60)?;
+        let last = world.last(one).index;
+        world.corrupt_entry(laggard, first + 5)?;
+        for (holder, index) in [(one, missed), (other, missed + 1)] {
+            world.corrupt_entry(holder, first + 60)?;
+            world.corrupt_entry(holder, index)?;
+        }
+        world.latency.fetch.usual_max = A_WHILE;
+        world.restart(&[one, other, laggard], Stop::Kill, &[])?;
+        world.isolate_only(&[]);
+        let has_all = |it: &World, machine| it.node(machine).applied().0 >= last.0;
+        world.until("every state has every entry", |it| (0..3).all(|machine| has_all(it, machine)))
+    });
 }
