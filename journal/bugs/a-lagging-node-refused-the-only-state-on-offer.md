@@ -11,3 +11,9 @@
 **Tests** The simulator's `a_node_that_is_behind_takes_a_state_that_only_gets_it_past_its_own_damage` was seen to fail without the fix.
 
 **Cost** Such a node may install two checkpoints. The second reuses the values of the first.
+
+## What is still open
+
+With real processes, 2 runs of 12 stayed stuck, where 7 of 9 had. In the one whose logs we read, C had been killed before it saved its commit index. The leader found its own damage before it had sent C any append,
+and names only its floor as committed, which C does not hold. So C applies nothing, and never finds its gap. Nothing is lost.
+`a_node_that_is_behind_learns_that_its_own_entries_are_committed` shows it, and is expected to fail.

@@ -1,5 +1,6 @@
 //! What a node drops from its log while it fetches a state.
 
+use tidemark_core::Input;
 use tidemark_log::{Index, Mode};
 use tidemark_mutant::Mutant;
 
@@ -65,27 +66,47 @@ pub fn a_node_that_fetches_keeps_the_entries_that_only_its_donors_state_has_too(
 }
 
 /// The holders' states stop at an entry that only `laggard` can read. Its own state stops earlier, and no
-/// leader can send it the next entry. So it must first take a state that does not reach the leader's log.
-#[test]
-fn a_node_that_is_behind_takes_a_state_that_only_gets_it_past_its_own_damage() {
-    heals(&Plan { value_bytes_max: 1500, ..Plan::plain(Mode::Strict, 3) }, |world| {
-        let [one, other, laggard] = world.come_to_rest::<3>()?;
-        let first = world.last(one).index;
+/// leader can send it the next entry.
+pub fn damage_three_logs(world: &mut World, forgets_commit: bool) -> Checked {
+    let [one, other, laggard] = world.come_to_rest::<3>()?;
+    let first = world.last(one).index;
+    if forgets_commit {
+        world.isolate(&[laggard]);
+        world.write(one, 120)?;
+        world.isolate_only(&[]);
+        world.until("it has them", |it| it.node(laggard).progress().durable > first + 100)?;
+        world.isolate(&[laggard]);
+        world.restart(&[laggard], Stop::Kill, &[])?;
+    } else {
         world.write(one, 120)?;
         world.catch_up()?;
         world.isolate(&[laggard]);
-        let missed = world.last(laggard).index + 1;
-        world.write(one, 60)?;
-        let last = world.last(one).index;
-        world.corrupt_entry(laggard, first + 5)?;
+    }
+    let missed = world.last(laggard).index + 1;
+    world.write(one, 60)?;
+    let last = world.last(one).index;
+    world.corrupt_entry(laggard, first + 5)?;
+    for (holder, index) in [(one, missed), (other, missed + 1)] {
+        world.corrupt_entry(holder, first + 60)?;
+        world.corrupt_entry(holder, index)?;
+    }
+    world.latency.fetch.usual_max = A_WHILE;
+    world.restart(&[one, other, laggard], Stop::Kill, &[])?;
+    if forgets_commit {
+        // The holders find their later damage before a leader has sent `laggard` any append.
+        world.run_for(A_WHILE)?;
         for (holder, index) in [(one, missed), (other, missed + 1)] {
-            world.corrupt_entry(holder, first + 60)?;
-            world.corrupt_entry(holder, index)?;
+            let process = world.machines[holder].process.as_mut().expect("it runs");
+            process.core.handle(Input::LogCorrupt(index));
         }
-        world.latency.fetch.usual_max = A_WHILE;
-        world.restart(&[one, other, laggard], Stop::Kill, &[])?;
-        world.isolate_only(&[]);
-        let has_all = |it: &World, machine| it.node(machine).applied().0 >= last.0;
-        world.until("every state has every entry", |it| (0..3).all(|machine| has_all(it, machine)))
-    });
+    }
+    world.isolate_only(&[]);
+    let has_all = |it: &World, machine| it.node(machine).applied().0 >= last.0;
+    world.until("every state has every entry", |it| (0..3).all(|machine| has_all(it, machine)))
+}
+
+#[test]
+fn a_node_that_is_behind_takes_a_state_that_only_gets_it_past_its_own_damage() {
+    let plan = Plan { value_bytes_max: 1500, ..Plan::plain(Mode::Strict, 3) };
+    heals(&plan, |world| damage_three_logs(world, false));
 }
