@@ -12,6 +12,9 @@ But such a disk cannot show that the write never happened, which is all that the
 
 **Fix.** That exception is gone. The status names the bad disk, and says when `recover --adopt` is safe.
 
+That first caused a deadlock, which 4 of 40,000 simulator seeds found. While three voters shrink to two, a candidate needs both of those, and one that was in doubt could never vote.
+It is now enough that such a voter answers. `a_removal_goes_on_although_one_of_the_last_two_voters_is_in_doubt` fails with the mutant `AwaitPairInDoubt`.
+
 **Tests.** The simulator's `a_disk_that_has_lost_entries_completes_no_quorum_for_a_rolled_back_one` fails with the mutant `ExcuseBadDisk`.
 The model's `one_disk_that_is_rolled_back_beside_a_damaged_tail_loses_nothing` fails with `ExcuseDoubt`.
 

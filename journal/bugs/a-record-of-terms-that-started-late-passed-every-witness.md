@@ -13,5 +13,5 @@ The follower waits while a member that is up can complete the leader's record, a
 
 **Tests.** The simulator's `a_witness_halts_although_the_leader_once_lost_its_record` fails without the fix. `a_leader_that_once_lost_its_record_takes_in_a_follower_from_before_then` fails with the mutant `KeepShortRecord`.
 
-**Cost.** A sound node halts, and needs `recover --rejoin`, if it is behind the log and from a term that no member that is up remembers. Builds up to e089171 kept no record, so upgrade while no member is that far behind.
+**Cost.** A sound node halts, and needs `recover --rejoin`, if it is behind the log and from a term that no member remembers. Builds up to e089171 kept no record, so upgrade while no member is that far behind.
 A status is up to 20 bytes longer.

@@ -250,6 +250,8 @@ declare_mutants! {
     CutOnAnothersWord,
     /// A disk that has lost entries stands in for the one more voter that rebooted voters need.
     ExcuseBadDisk,
+    /// While three voters shrink to two, a candidate waits for the vote of one that is in doubt beyond its log.
+    AwaitPairInDoubt,
     /// A strict node that has lost its state fetches one before it has compared its log with the leader's.
     FetchWithoutComparing,
     /// A relaxed cluster gives up entries that a moved directory holds.

@@ -50,13 +50,38 @@ fn take_earlier_part(cx: &mut Context, history: &History, openings: &Openings) {
     }
 }
 
-/// Whether a member that is up is about to complete the leader's `history` as far back as `committed`.
-pub(crate) fn will_be_completed(cx: &Context, history: &History, committed: Position) -> bool {
+/// The members that do not answer.
+pub(crate) fn silent_members(cx: &Context) -> impl Iterator<Item = &Name> {
+    let names = cx.membership().members.iter().map(|member| &member.name);
+    names.filter(|name| **name != cx.config.name && cx.occupant(name).is_none())
+}
+
+/// Whether a member is about to complete the leader's `history` as far back as `committed`, or may do so
+/// once it answers.
+pub(crate) fn may_be_completed(cx: &Context, history: &History, committed: Position) -> bool {
     let Some(start) = history.start().filter(|_| !history.is_full()) else { return false };
     let mut statuses = cx.membership().members.iter().filter_map(|member| cx.status_of(member));
     statuses.any(|status| {
         status.record.start.is_some_and(|it| it.index <= committed.index)
             && status.progress.durable_commit >= start.index
             && !status.has_halted
-    })
+    }) || silent_members(cx).next().is_some()
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_log::Mode;
+
+    use super::*;
+    use crate::testing::{at, context, hear, log_ending_at};
+
+    #[test]
+    fn a_short_record_is_given_up_on_only_once_every_member_has_answered() {
+        let (mut cx, mut history) = (context(Mode::Strict, 3), History::default());
+        history.extend(&log_ending_at(at(5, 50)), at(5, 50));
+        hear(&mut cx, 1, |_| {});
+        assert!(may_be_completed(&cx, &history, at(1, 10)));
+        hear(&mut cx, 2, |_| {});
+        assert!(!may_be_completed(&cx, &history, at(1, 10)));
+    }
 }

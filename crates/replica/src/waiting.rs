@@ -70,6 +70,11 @@ pub enum Waiting {
     PossibleLoss,
     /// It leads, and cannot read this entry, which the others need and cannot do without.
     UnreadableEntry(Index),
+    /// The leader does not remember far enough back to compare its history with this node's.
+    Uncompared {
+        /// The members that may remember, and do not answer.
+        silent: Vec<Name>,
+    },
     /// There is no leader, and this member has other entries at the same positions.
     Forked(Name),
     /// An election is under way.
@@ -230,8 +235,8 @@ impl fmt::Display for Waiting {
             ),
             Self::LongerCopy(name) => write!(
                 f,
-                "{name}'s disk is a copy, and has entries that the others have lost. If its directory \
-                 was moved, and no later copy of it has run, stop it and run `tidemark recover \
+                "{name}'s disk is a copy, and has entries that the others have lost. If no later \
+                 copy of it has run, as when it was only moved, stop it and run `tidemark recover \
                  --adopt` on it. To give those entries up, start it on an empty directory"
             ),
             Self::UnreadableEntry(index) => write!(
@@ -239,6 +244,13 @@ impl fmt::Display for Waiting {
                 "this node cannot read entry {index}, and may have the only copies of the \
                  acknowledged writes from there on. Bring back the other voters. If they are lost \
                  for good, {IF_LOST}"
+            ),
+            Self::Uncompared { silent } => write!(
+                f,
+                "the leader's record of terms does not reach back to this node's last commit, so this \
+                 node cannot check that the cluster has kept its entries. Start {}, which may remember. \
+                 If none can return, copy this node's directory, and run `tidemark recover --rejoin` on it",
+                silent.join(", ")
             ),
             Self::Forked(name) => write!(
                 f,

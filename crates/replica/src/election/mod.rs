@@ -426,11 +426,22 @@ impl Election {
 ///
 /// Only A learns that C's removal has committed. B elects C in term 5, and boots on a snapshot from
 /// before that vote. B then elects A in term 5 too.
+///
+/// One that is in doubt beyond the candidate's log cannot vote for it, and need not. It can then vote for
+/// neither of the two until a leader has brought it up to date.
 fn lacks_one_of_pair(cx: &Context, voices: &[Voice]) -> bool {
     mutant!(ElectWithoutPair => return false);
     let Some(pair) = cx.pending_pair() else { return false };
     let mut voters = cx.membership().voters().zip(voices);
-    voters.any(|(voter, voice)| pair.is_voter(voter.disk) && *voice == Voice::Absent)
+    let cannot_vote = |status: &PeerStatus| {
+        mutant!(AwaitPairInDoubt => return false);
+        cx.mode() == Mode::Strict && status.ack_mark > Some(cx.last()) && status.last <= cx.last()
+    };
+    voters.any(|(voter, voice)| {
+        pair.is_voter(voter.disk)
+            && *voice == Voice::Absent
+            && !cx.status_of(voter).is_some_and(cannot_vote)
+    })
 }
 
 fn hears_longer_log(cx: &Context) -> bool {

@@ -508,8 +508,9 @@ impl Replica {
             );
             return self.handle_contradiction(how);
         }
-        if directive.history.has_forgotten(committed) {
-            if history_exchange::will_be_completed(&self.cx, &directive.history, committed) {
+        self.awaits_record = directive.history.has_forgotten(committed);
+        if self.awaits_record {
+            if history_exchange::may_be_completed(&self.cx, &directive.history, committed) {
                 return;
             }
             let how = format!(

@@ -59,6 +59,8 @@ pub struct Replica {
     read_ticks_max: u64,
     /// The last entry that this node could not read as the leader and left to another, and the tick.
     gave_way_for: Option<(Index, u64)>,
+    /// Whether the last leader's record of terms did not reach back to this node's last commit.
+    awaits_record: bool,
     /// The last target that a leader has named for this process.
     target: Option<CatchUpTarget>,
     term_checks: FollowerChecks,
@@ -91,6 +93,7 @@ impl Replica {
             led_term: None,
             read_ticks_max: STUCK_TICKS,
             gave_way_for: None,
+            awaits_record: false,
             target: None,
             term_checks: FollowerChecks::new(rollback.process()),
             exchange: StatusExchange::default(),
@@ -638,6 +641,12 @@ impl Replica {
                 waiting @ Waiting::Unconfirmed { .. } => waiting,
                 _ => Waiting::UnreadableEntry(index),
             });
+        }
+        if self.awaits_record && cx.leader().is_some() && !self.is_leader() && !cx.has_withdrawn() {
+            let silent: Vec<Name> = crate::history_exchange::silent_members(cx).cloned().collect();
+            if !silent.is_empty() {
+                return Some(Waiting::Uncompared { silent });
+            }
         }
         diagnosis::waiting(
             cx,

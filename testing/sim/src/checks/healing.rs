@@ -19,7 +19,7 @@ use crate::faults::Stop;
 use crate::host::process::{Process, Work};
 use crate::latency::LatencyProfile;
 use crate::machine::{Io, IoDelays, MachineSet, name_of, number_of};
-use crate::recovery::{adopt_waiting_nodes, rejoin_contradicted_nodes};
+use crate::recovery::{adopt, adopt_waiting_nodes, rejoin_contradicted_nodes};
 use crate::trace::{self, note};
 use crate::violation::{Checked, broken, require};
 use crate::world::{Event, World};
@@ -172,7 +172,10 @@ fn await_healing(
             }
         }
         let blocker = world.operator.disk_that_blocks_init(world.cluster());
-        if let Some(machine) = blocker.or_else(|| old_copy_that_is_awaited(world)) {
+        let copy = copy_that_is_awaited(world);
+        if let Some(machine) = copy.filter(|it| !world.disks[*it].is_rolled_back()) {
+            adopt(world, machine)?;
+        } else if let Some(machine) = blocker.or(copy) {
             world.disks[machine].empty_at_next_boot();
             world.stop_and_restart(machine, Stop::Kill)?;
         }
@@ -242,9 +245,9 @@ fn has_lost_the_longest_log(cluster: Cluster<'_>, damaged: &Process) -> bool {
     cluster.disks[damaged.machine].is_damaged() && others.all(|it| Some(it.last) < reached)
 }
 
-/// The operator vouches for no old copy, and so gives up what only it holds. Only a relaxed cluster without
+/// The operator adopts this disk, or empties it if it has been rolled back. Only a relaxed cluster without
 /// a leader may ask for that, and only if the copy's log really is longer than every voter's.
-fn old_copy_that_is_awaited(world: &World) -> Option<usize> {
+fn copy_that_is_awaited(world: &World) -> Option<usize> {
     let cluster = world.cluster();
     if world.plan.mode == Mode::Strict || cluster.leader().is_some() {
         return None;
@@ -254,8 +257,7 @@ fn old_copy_that_is_awaited(world: &World) -> Option<usize> {
         let words = Some(Waiting::LongerCopy(name_of(copy.machine)));
         cluster.processes().any(|it| it.core.replica().waiting() == words)
     };
-    let mut copies = cluster.processes().filter(|it| cluster.disks[it.machine].is_rolled_back());
-    copies.find(|it| Some(it.last) > longest && is_named(it)).map(|it| it.machine)
+    cluster.processes().find(|it| Some(it.last) > longest && is_named(it)).map(|it| it.machine)
 }
 
 fn is_voter(process: &Process) -> bool {
