@@ -19,7 +19,7 @@ use crate::faults::Stop;
 use crate::host::process::{Process, Work};
 use crate::latency::LatencyProfile;
 use crate::machine::{Io, IoDelays, MachineSet, name_of, number_of};
-use crate::recovery::{adopt, adopt_waiting_nodes, rejoin_contradicted_nodes};
+use crate::recovery::{adopt_waiting_nodes, rejoin_contradicted_nodes};
 use crate::trace::{self, note};
 use crate::violation::{Checked, broken, require};
 use crate::world::{Event, World};
@@ -172,10 +172,7 @@ fn await_healing(
             }
         }
         let blocker = world.operator.disk_that_blocks_init(world.cluster());
-        let copy = copy_that_is_awaited(world);
-        if let Some(machine) = copy.filter(|it| !world.disks[*it].is_rolled_back()) {
-            adopt(world, machine)?;
-        } else if let Some(machine) = blocker.or(copy) {
+        if let Some(machine) = blocker.or_else(|| copy_that_is_awaited(world)) {
             world.disks[machine].empty_at_next_boot();
             world.stop_and_restart(machine, Stop::Kill)?;
         }
@@ -245,7 +242,7 @@ fn has_lost_the_longest_log(cluster: Cluster<'_>, damaged: &Process) -> bool {
     cluster.disks[damaged.machine].is_damaged() && others.all(|it| Some(it.last) < reached)
 }
 
-/// The operator adopts this disk, or empties it if it has been rolled back. Only a relaxed cluster without
+/// The operator vouches for no copy, and so gives up what only it holds. Only a relaxed cluster without
 /// a leader may ask for that, and only if the copy's log really is longer than every voter's.
 fn copy_that_is_awaited(world: &World) -> Option<usize> {
     let cluster = world.cluster();

@@ -17,7 +17,7 @@ use super::undetectable::{witness_returns, witness_returns_after};
 use crate::agenda::TICK;
 use crate::checks::votes::VoteChecker;
 use crate::clients::RequestKind;
-use crate::disks::DiskFault;
+use crate::disks::{Damage, DiskFault};
 use crate::faults::{Fault, STANDSTILL, Stop};
 use crate::machine::MachineSet;
 use crate::network::Packet;
@@ -412,7 +412,7 @@ pub fn a_voter_that_is_being_removed_shares_no_term_with_the_two_that_remain() {
     });
 }
 
-/// The leader loses its last entry, which followed the removal and has reached nobody.
+/// The leader loses its last segment, and cannot tell how far it had got.
 #[test]
 pub fn a_removal_goes_on_although_one_of_the_last_two_voters_is_in_doubt() {
     catches(Mutant::AwaitPairInDoubt, Promise::Liveness, &Plan::plain(Strict, 3), |world| {
@@ -422,9 +422,8 @@ pub fn a_removal_goes_on_although_one_of_the_last_two_voters_is_in_doubt() {
         world.inject(Fault::Remove { machine: removed })?;
         world.until("the removal is stored", |it| it.last(other) > before)?;
         world.isolate(&[leader]);
-        world.request(leader, RequestKind::Put);
-        world.until("it has one more", |it| it.last(leader) > it.last(other))?;
-        world.damage_last_write(&[leader], Stop::Kill)?;
+        world.run_for(4 * TICK)?;
+        world.restart(&[leader], Stop::PowerLoss, &[DiskFault::Tail(Damage::Deleted, 1)])?;
         world.network.remove_filter();
         world.isolate_only(&[]);
         world.until("there is a leader", |it| it.leader().is_some())
