@@ -13,3 +13,6 @@
 **Test.** The simulator's `a_relaxed_cluster_gives_up_no_write_that_a_moved_directory_holds`, which fails with the mutant `LongerCopyIsGone`. The model has no copies that are current.
 
 **Cost.** In that case a relaxed cluster now waits for the operator. A status has a new field.
+
+**A holder that loses its log** in the same power cut still counts as gone, even if its state has the writes. Its votes and its id went with the log, so it cannot be adopted. Every holder has then failed, which relaxed mode does not promise to survive.
+The loss is reported, and that node sets its state aside.

@@ -119,3 +119,17 @@ These runs checked [rule 13](../bugs/a-machine-restored-with-its-memory-loses-wr
 |---|---|---|---|
 | Just before the rule | 601,000,000 to 601,099,999 | 901 million | 601057951, [a wait during a promotion](../bugs/a-promotion-holds-up-an-election.md), which is open |
 | With the rule | 603,000,000 to 603,099,999 | 906 million | None |
+
+## With no excuse for bad disks
+
+| The build | Seeds | Failed |
+|---|---|---|
+| `61fcce9` | 96,000,000 to 96,011,999 | None |
+| `2b7250b` | 98,000,000 to 98,039,999 | Nine. Four met [a deadlock](../bugs/a-damaged-tail-excused-a-rollback.md) and one [a false halt](../bugs/a-sound-node-halted-for-members-that-were-only-away.md), and one [a member that was added again](../bugs/a-member-that-was-added-again-elsewhere-never-joined.md), all since fixed. In one the simulated operator did not follow the status. For two, see below. |
+| With those fixes | 98,000,000 to 98,079,999 | The same two, 98054187, and two in which a new action of the simulated operator adopted an old copy. That action was taken out again. |
+| `bdd3354` | 99,000,000 to 99,099,999 | 99035648 |
+
+No seed lost a write or gave a wrong answer. These remain, so a long soak can fail:
+
+- **98019207, 98026292 and 99035648.** An empty node that is being added calls only a member that has since been removed, and nobody calls it. Its status names that member. In the first two its command line is from an earlier `member add`, which the simulated operator never renews.
+- **98054187.** A learner's disk is rolled back to an id that it has given up, and is admitted again under that id. The check calls that an old disk which takes part. A learner has no vote, and is promoted only once it has caught up.

@@ -250,6 +250,10 @@ declare_mutants! {
     CutOnAnothersWord,
     /// A disk that has lost entries stands in for the one more voter that rebooted voters need.
     ExcuseBadDisk,
+    /// A strict node fetches a state once it has a directive, although that had no record to compare.
+    FetchAfterAnyDirective,
+    /// A relaxed leader cuts off the last copies of entries that it cannot read, and the cluster reports their loss.
+    CutForElectionInDoubt,
     /// While three voters shrink to two, a candidate waits for the vote of one that is in doubt beyond its log.
     AwaitPairInDoubt,
     /// A strict node that has lost its state fetches one before it has compared its log with the leader's.

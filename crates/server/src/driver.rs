@@ -311,13 +311,11 @@ impl Driver {
                 for message in messages {
                     // The membership may have changed since the message was read. The connection
                     // sees that too, and closes.
-                    if self.roster.update(self.core.replica()).check_name(&from).is_err() {
+                    let roster = self.roster.update(self.core.replica());
+                    if roster.check_name(&from).is_err() {
                         break;
                     }
-                    let replica = self.core.replica();
-                    if !admission
-                        .still_holds(|| replica.listed_addresses().contains_key(&from.name))
-                    {
+                    if !admission.holds_for(roster.address_of(&from.name)) {
                         return self.core.handle(Input::MessagesLost(&from.name));
                     }
                     self.stage_timer.received(&message, now);

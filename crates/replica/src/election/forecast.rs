@@ -41,13 +41,15 @@ impl Forecast {
     }
 
     /// Whether a leader could be elected without those entries. If no other voter has them, they have then
-    /// never committed.
+    /// never committed. An election in doubt does not show that.
     pub fn can_spare_entries(cx: &Context, from: Index) -> bool {
         mutant!(CutOnlyCopies => return true);
         let Self { ballots, longest, .. } = Self::without_entries(cx, from);
         let voices: Vec<Voice> =
             cx.membership().voters().map(|voter| quorum::expected_voice(cx, voter)).collect();
-        judge(cx.mode(), longest, &ballots, &voices) != Outcome::NotWon
+        let outcome = judge(cx.mode(), longest, &ballots, &voices);
+        mutant!(CutForElectionInDoubt => return outcome != Outcome::NotWon);
+        outcome == Outcome::Won
     }
 
     fn with_own_log(cx: &Context, own_last: Position, own_ack_mark: Option<Position>) -> Self {

@@ -368,15 +368,20 @@ impl Replica {
         }
     }
 
-    /// A checkpoint may replace the log. So a strict node that holds committed entries fetches none until it
-    /// leads, or has compared those with the present leader's record.
+    /// A checkpoint may replace the log. So a strict node that holds committed entries fetches none until those
+    /// have been compared with the present leader's: by an append that matched, or by that leader's record.
     ///
     /// E has the only copies of sales that a rolled-back majority has sold again, and has lost its state. If it
-    /// took theirs before it had heard their leader, it would empty its log and never notice.
+    /// took theirs before that comparison, it would empty its log and never notice.
     fn may_fetch(&self) -> bool {
         mutant!(FetchWithoutComparing => return true);
-        let has_compared = self.cx.leader().is_some()
-            && self.target.is_some_and(|it| it.position_in(self.term()).is_some());
+        let (cx, term) = (&self.cx, self.term());
+        let has_directive = self.target.is_some_and(|it| it.position_in(term).is_some());
+        mutant!(FetchAfterAnyDirective => return has_directive || self.committed().index == Index(0));
+        let is_empty = cx.last() == cx.log().base();
+        let has_compared = cx.leader().is_some()
+            && has_directive
+            && (cx.last().term == term || self.state.is_called_behind() || is_empty);
         has_compared || self.cx.mode() == Mode::Relaxed || self.committed().index == Index(0)
     }
 }

@@ -32,6 +32,7 @@ pub(crate) struct Occupants {
 struct Dialled {
     /// Which [`Occupancy`] this belongs to.
     link: u64,
+    address: Arc<str>,
     occupant: Option<ProcessId>,
     challenged: Arc<Notify>,
 }
@@ -49,26 +50,21 @@ pub(crate) struct CallerCheck {
     occupants: Occupants,
     name: Name,
     process: ProcessId,
-    was_occupant: bool,
+    admission: Admission,
 }
 
-/// On what grounds a caller's messages were let through.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The address at which a caller has been found to answer. It has none if its name was not being dialled.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 #[must_use]
-pub(crate) enum Admission {
-    /// It answers at its name's address.
-    Occupant,
-    /// Its name was not being dialled.
-    Unchecked,
-}
+pub(crate) struct Admission(Option<Arc<str>>);
 
 impl Admission {
-    /// Whether the replica may be given these messages, once their turn has come.
+    /// Whether the replica may be given that caller's messages, if it now has this address for its name.
     ///
     /// The replica knows a member's address before that is dialled: at each start, and when a membership
-    /// brings a name. A copy that called in between would otherwise pass for that member.
-    pub fn still_holds(self, has_address: impl FnOnce() -> bool) -> bool {
-        self == Self::Occupant || !has_address()
+    /// brings a name. A copy that has been let through as an outsider would otherwise pass for that member.
+    pub fn holds_for(&self, listed: Option<&str>) -> bool {
+        listed.is_none() || listed == self.0.as_deref()
     }
 }
 
@@ -82,12 +78,17 @@ impl Occupants {
     }
 
     /// Notes that this node has an address for `name`, at which nobody has answered yet.
-    pub fn start_dialling(&self, name: &Name) -> Occupancy {
+    pub fn start_dialling(&self, name: &Name, address: &str) -> Occupancy {
         let (link, challenged) = (fastrand::u64(..), Arc::<Notify>::default());
         self.by_name.send_modify(|by_name| {
             by_name.insert(
                 name.clone(),
-                Dialled { link, occupant: None, challenged: challenged.clone() },
+                Dialled {
+                    link,
+                    address: address.into(),
+                    occupant: None,
+                    challenged: challenged.clone(),
+                },
             );
         });
         Occupancy { occupants: self.clone(), name: name.clone(), link, challenged }
@@ -109,7 +110,12 @@ impl Occupants {
 
     /// Starts to check a connection from `process`, which calls itself `name`.
     pub fn check(&self, name: &Name, process: ProcessId) -> CallerCheck {
-        CallerCheck { occupants: self.clone(), name: name.clone(), process, was_occupant: false }
+        CallerCheck {
+            occupants: self.clone(),
+            name: name.clone(),
+            process,
+            admission: Admission::default(),
+        }
     }
 }
 
@@ -122,7 +128,8 @@ impl CallerCheck {
     /// D heard the clone of A, it would take that membership for a committed one and spread it.
     pub async fn admit(&mut self, wait_max: Duration) -> io::Result<Admission> {
         // Once confirmed, a caller is still heard when only our own connection to it has broken.
-        if !self.was_occupant {
+        let address = self.occupants.by_name.borrow().get(&self.name).map(|it| it.address.clone());
+        if address != self.admission.0 {
             let name = &self.name;
             let mut by_name = self.occupants.by_name.subscribe();
             let is_known = |it: &BTreeMap<Name, Dialled>| {
@@ -134,10 +141,11 @@ impl CallerCheck {
                      or this node cannot reach it: check the network and --initial-cluster"
                 )));
             };
-            self.was_occupant = known.get(name).is_some_and(|it| it.occupant == Some(self.process));
+            let occupied = known.get(name).filter(|it| it.occupant == Some(self.process));
+            self.admission = Admission(occupied.map(|it| it.address.clone()));
         }
         self.occupants.admit(&self.name, self.process)?;
-        Ok(if self.was_occupant { Admission::Occupant } else { Admission::Unchecked })
+        Ok(self.admission.clone())
     }
 }
 
@@ -175,11 +183,12 @@ mod tests {
 
     const MEMBER: ProcessId = ProcessId(1);
     const COPY: ProcessId = ProcessId(2);
+    const SEAT: &str = "n1:1";
 
     #[tokio::test]
     async fn a_caller_waits_until_it_answers_at_its_address_and_is_then_heard_without_that() {
         let (occupants, name) = (Occupants::new(), Name::from("n1"));
-        let address = occupants.start_dialling(&name);
+        let address = occupants.start_dialling(&name, SEAT);
         let mut member = occupants.check(&name, MEMBER);
         assert!(member.admit(Duration::ZERO).await.is_err());
 
@@ -187,9 +196,9 @@ mod tests {
             tokio::task::yield_now().await;
             address.set(Some(MEMBER));
         });
-        assert!(admitted.unwrap().still_holds(|| true));
+        assert!(admitted.unwrap().holds_for(Some(SEAT)));
         address.set(None);
-        assert!(member.admit(Duration::ZERO).await.unwrap().still_holds(|| true));
+        assert!(member.admit(Duration::ZERO).await.unwrap().holds_for(Some(SEAT)));
 
         // Its machine was replaced, but the old process still runs.
         address.set(Some(COPY));
@@ -201,14 +210,14 @@ mod tests {
         let (occupants, name) = (Occupants::new(), Name::from("n1"));
         let mut copy = occupants.check(&name, COPY);
         let admission = copy.admit(Duration::ZERO).await.unwrap();
-        assert!(admission.still_holds(|| false));
+        assert!(admission.holds_for(None));
         assert!(
-            !admission.still_holds(|| true),
+            !admission.holds_for(Some(SEAT)),
             "the replica has an address that is yet to be dialled"
         );
 
-        let replaced = occupants.start_dialling(&name);
-        let address = occupants.start_dialling(&name);
+        let replaced = occupants.start_dialling(&name, SEAT);
+        let address = occupants.start_dialling(&name, SEAT);
         replaced.set(Some(COPY));
         drop(replaced);
         assert!(copy.admit(Duration::ZERO).await.is_err());
@@ -216,5 +225,18 @@ mod tests {
         assert!(copy.admit(PATIENCE).await.is_err());
         assert!(occupants.admit(&name, COPY).is_err());
         assert!(occupants.admit(&name, MEMBER).is_ok());
+    }
+
+    #[tokio::test]
+    async fn a_copy_that_was_called_back_as_an_outsider_does_not_pass_for_the_member() {
+        let (occupants, name) = (Occupants::new(), Name::from("n1"));
+        let called_back = occupants.start_dialling(&name, "staging:1");
+        called_back.set(Some(COPY));
+        let mut copy = occupants.check(&name, COPY);
+        let admission = copy.admit(Duration::ZERO).await.unwrap();
+        assert!(admission.holds_for(None) && !admission.holds_for(Some(SEAT)));
+
+        let _seat = occupants.start_dialling(&name, SEAT);
+        assert!(copy.admit(Duration::ZERO).await.is_err());
     }
 }

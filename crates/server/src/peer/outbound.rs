@@ -118,7 +118,7 @@ impl Links {
                 let dialler = Dialler {
                     handshake: self.handshake.clone(),
                     events: self.events.clone(),
-                    occupancy: self.handshake.occupants.start_dialling(&name),
+                    occupancy: self.handshake.occupants.start_dialling(&name, &address),
                     name,
                     address: address.clone(),
                     shared: shared.clone(),

@@ -91,6 +91,10 @@ impl Roster {
         self.addresses.contains_key(name)
     }
 
+    pub fn address_of(&self, name: &Name) -> Option<&str> {
+        self.addresses.get(name).map(String::as_str)
+    }
+
     pub fn is_member(&self, name: &Name) -> bool {
         self.members.values().any(|member| member == name)
     }

@@ -342,7 +342,13 @@ fn is_beyond_repair(cluster: Cluster<'_>, mode: Mode, membership: &Membership) -
     let has_lost_every_copy = mode == Mode::Relaxed
         && sound < voters
         && rebuildable(cluster) < cluster.history.last_committed().index;
-    sound < membership.majority() || has_lost_every_copy
+    // Or it may be, for all that the nodes can tell.
+    let replicas = || cluster.processes().filter(|it| is_voter(it)).map(|it| it.core.replica());
+    let sure = replicas().filter(|it| !it.is_leader() && it.identity().doubt.ack_mark().is_none());
+    let may_have_last_copy = mode == Mode::Relaxed
+        && sure.count() < membership.majority()
+        && replicas().any(|it| matches!(it.waiting(), Some(Waiting::UnreadableEntry(_))));
+    sound < membership.majority() || has_lost_every_copy || may_have_last_copy
 }
 
 /// Whether some node says that only an operator can help.

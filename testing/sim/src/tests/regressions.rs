@@ -91,6 +91,37 @@ pub fn a_leader_keeps_the_only_copies_behind_an_entry_that_it_cannot_read() {
     }
 }
 
+/// The other two have lost power, and so may have acknowledged those entries.
+#[test]
+pub fn a_relaxed_leader_keeps_the_last_copies_that_a_power_cut_has_left() {
+    let scenario: Scenario = |world| {
+        let [holder, others @ ..] = world.come_to_rest::<3>()?;
+        let first = world.last(holder).index + 1;
+        world.network.drop_if(|_, _, message| is_append(message));
+        for _ in 0..30 {
+            world.request(holder, RequestKind::Put);
+            world.run_for(TICK)?;
+        }
+        let last = world.last(holder).index;
+        world.switch_off(&others)?;
+        world.corrupt_entry(holder, first)?;
+        world.restart(&[holder], Stop::Kill, &[])?;
+        world.network.remove_filter();
+        world.restart(&others, Stop::PowerLoss, &[])?;
+        world.run_for(3 * A_WHILE)?;
+        let is_kept = world.node(holder).waiting() == Some(Waiting::UnreadableEntry(first));
+        require!(
+            is_kept && world.last(holder).index >= last,
+            Durability,
+            "it has cut off the last copies"
+        );
+        Ok(())
+    };
+    let plan = Plan { value_bytes_max: 1500, ..Plan::plain(Relaxed, 3) };
+    ends_in(CoverageMark::AwaitsOperator, &plan, scenario);
+    breaks(Promise::Durability, Mutant::CutForElectionInDoubt, &plan, scenario);
+}
+
 /// Nothing commits until both of the voters that were cut off have every entry, and neither holder can send all.
 #[test]
 pub fn two_logs_that_are_damaged_in_different_places_take_turns_to_lead() {

@@ -1,0 +1,141 @@
+"""Last copies meet slow leaders and passing read errors, and a copy of a new member meets one that was away."""
+import json, re, signal, time
+from cases import case
+from cases.consensus import Volumes, power_cut
+from cases.old_disks import holders, lead
+from etcd import *
+from rig import *
+
+
+@case("stateless-witness-slow-read", how="read")
+@case("stateless-witness-far", how="far")
+def witness(rig, how, seconds=3):
+    """A, B and E sell slots while C and D are down. A and B are rolled back, and go on with C and D, without trimming their logs.
+    E returns without its state (disarmed: with it). It must halt and keep its sales (D8). slow-read: one old segment of the leader hangs for 3 s."""
+    nodes = a, b, c, d, e = rig.nodes(5, election_timeout=None)
+    four = [a, b, c, d]
+    for n in four:
+        n.shimmed, n.flags["log_retain"] = True, "200MiB"
+    volumes = Volumes(rig, [a, b])
+    link = how in ("far", "dies") and Distance([c])
+    rig.boot(nodes)
+    sell(a, 20)
+    first = insist(a.etcd.put, "x", "x").revision()
+    control(until(lambda: churn(a, 8) or e.has_trimmed(first), 40), "E never trimmed")
+    stop([c, d], signal.SIGTERM)
+    serving([a, b, e])
+    volumes.snapshot([a, b])
+    sold = sell(serving([a, b, e])[0], 70)
+    time.sleep(3)
+    e.stop(signal.SIGTERM)
+    power_cut([a, b])
+    armed, rig.armed = rig.armed, True
+    volumes.roll_back([a, b])
+    serving(start(four))
+    control(insist(a.etcd.claim, "slot/69", "bob").one(2), "the rollback lost nothing")
+    sell_more = each(lambda i: insist(a.etcd.put, f"k{i}", "x"), range(200))
+    churn(a, 6)
+    serving(restart(four))
+    lead(c, four)
+    if armed:
+        sh("rm", "-rf", e.dir / "state")
+    before, leader = holders(e, b"slot/55"), by_role(four)[0]
+    if how == "read":
+        leader.fault(f"hang:{leader.dir}/" + next(f for f in holders(leader, b"slot/69") if f.startswith("log")))
+    if how == "power":
+        power_cut(nodes)
+        start(four)
+    if link:
+        link.delay = 0.15 if how == "far" else 0.05
+    e.start()
+    if how == "dies":
+        until(lambda: "n3 is the leader" in e.log.read_text().rpartition("opened /run")[2] and "applied=0" in e.log.read_text().rpartition("opened /run")[2], 5, 0.005)
+        time.sleep(random.uniform(0.05, 0.15)); c.stop(); time.sleep(2); c.start()
+    if how == "read":
+        time.sleep(seconds)
+        leader.fault_link.unlink()
+    until(lambda: "halt" in e.says().lower() or e.serves(), 25)
+    time.sleep(4)
+    words = f"{e.says()}; met={leader.fault_met.exists()} files with a sale before: {before}, after: {holders(e, b'slot/55')}; installed={'installed a checkpoint' in e.log.read_text()}"
+    if e.serves():
+        rows = insist(e.etcd.get, "slot/", LOCAL).rows()
+        raise Failed(f"E is ready, shows {len(rows.items() & sold.items())} of 70 sales, slot/69={rows.get('slot/69')}; loss {e.reported_loss()}; {words}")
+    require(holders(e, b"slot/55"), words)
+    return words
+
+
+@case("relaxed-last-holder-read-error", how="eio")
+def relaxed_holder(rig, how, seconds=8):
+    """Relaxed. D and E are stopped while A, B and C sell slots. A and B, a minority, lose power. read-error: C is killed and restarted, and one sector
+    of its log cannot be read for 8 s. lost-log: C is stopped cleanly and loses its log, but not its state. Disarmed, C has no such fault."""
+    from cases.record import Machine, Run
+    run = Run(rig, 5, "relaxed", megabytes=400, election_timeout=None)
+    sell(rig.boot(nodes := run.nodes)[0], 20)
+    a, b, c, d, e = by_role(nodes)
+    stop([d, e], signal.SIGTERM)
+    serving([a, b, c])
+    sold, end = {f"slot/{i}": b"alice" for i in range(20)}, now() + 0.5
+    while now() < end:
+        insist(a.etcd.claim, key := f"slot/{len(sold)}", "alice")
+        sold[key] = b"alice"
+    run.rng.random = lambda: 0.9  # the drives do not hang first
+    run.cut_power([a, b])
+    c.stop(signal.SIGTERM if how == "log" else signal.SIGKILL)
+    ends = {n: json.loads(subprocess.check_output([rig.binary, "inspect", n.dir, "--json"]))["last_index"] for n in (a, b, c)}
+    control(ends[c] > max(ends[a], ends[b]) + 1, f"the power cut took nothing: {ends}")
+    if rig.armed and how == "log":
+        sh("rm", "-rf", c.dir / "log")
+    c.start()
+    until(c.etcd.status, 10); time.sleep(1)
+    if rig.armed and how == "eio":
+        key = list(sold)[-2].encode()
+        file = c.dir / next(f for f in holders(c, key) if f.startswith("log"))
+        c.fault(f"eio:{file.stat().st_ino}:{file.read_bytes().find(key) // 4096 * 4096}")
+    start([a, b, d, e])
+    time.sleep(seconds)
+    c.fault_link.unlink(missing_ok=True)
+    try:
+        never_forgets(nodes, sold, 6)
+    except Failed as failure:
+        time.sleep(3)
+        raise Failed(f"{failure}; logs ended at {ends}; loss {a.reported_loss()}; C's files with the last but one sale: {holders(c, list(sold)[-2].encode())}")
+    return f"no sale forgotten; {ends}; met={c.fault_met.exists()}; {c.says()}"
+
+
+@case("copy-of-new-member-sells-twice")
+def copy_sells_twice(rig):
+    """D is down while F is added. Copies of A, B and F run as a staging cluster, which shrinks to F. That keeps dialling D (disarmed: it does not).
+    A, B and C sell slots while F is down. Production restarts: D, and 3 s later the others, with F last. No slot may be sold again."""
+    nodes = a, b, c, d = rig.cluster(4, election_timeout=None)
+    sell(a, 20)
+    d.stop(signal.SIGTERM)
+    nodes.append(f := Node(rig, "n5", election_timeout=None))
+    add(f.among(nodes), a)
+    time.sleep(1)
+    stop(nodes, signal.SIGTERM)
+    clones = []
+    for n in f, a, b:
+        clones.append(clone := Node(rig, n.name, election_timeout=None))
+        sh("rm", "-r", clone.dir); sh("cp", "-a", n.dir, clone.dir)
+        control(rig.recover(clone, "--adopt"), "not adopted")
+    serving(start([clone.among([*clones, c, d]) for clone in clones]))
+    lead(clones[0], clones)
+    for n in d, c, b, a:
+        remove(n, clones[0])
+    stop(clones[1:])
+    if not rig.armed:
+        serving(restart([clones[0].among(clones[:1])]))
+    sold = sell(serving(start([a, b, c]))[0], 70)
+    stop([a, b, c], signal.SIGTERM)
+    d.start()
+    time.sleep(3)
+    start([a, b, c])
+    time.sleep(2)
+    stop(clones)
+    f.start()
+    try:
+        never_forgets(nodes, sold, 6)
+    except Failed as failure:
+        raise Failed(f"{failure}; slot/69={f.etcd.get('slot/69').rows()}; loss {f.reported_loss()}; {[n.says()[:70] for n in nodes]}")
+    still_shows(nodes, sold)
+    return "every sale stands"
