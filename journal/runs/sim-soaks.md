@@ -127,7 +127,8 @@ These runs checked [rule 13](../bugs/a-machine-restored-with-its-memory-loses-wr
 | `61fcce9` | 96,000,000 to 96,011,999 | None |
 | `2b7250b` | 98,000,000 to 98,039,999 | Nine. Four met [a deadlock](../bugs/a-damaged-tail-excused-a-rollback.md) and one [a false halt](../bugs/a-sound-node-halted-for-members-that-were-only-away.md), and one [a member that was added again](../bugs/a-member-that-was-added-again-elsewhere-never-joined.md), all since fixed. In one the simulated operator did not follow the status. For two, see below. |
 | With those fixes | 98,000,000 to 98,079,999 | The same two, 98054187, and two in which a new action of the simulated operator adopted an old copy. That action was taken out again. |
-| `bdd3354` | 99,000,000 to 99,099,999 | 99035648 |
+| Without that action | 99,000,000 to 99,099,999 | 99035648 |
+| With the fixes for late answers | 100,000,000 to 100,059,999 | None |
 
 No seed lost a write or gave a wrong answer. These remain, so a long soak can fail:
 
