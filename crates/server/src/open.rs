@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidemark_core::{Core, LogDirectory, Storage};
 use tidemark_kv::Progress;
 use tidemark_log::{Found, Log, Loss, Position, Verdict};
-use tidemark_replica::Start;
+use tidemark_replica::{Identity, Start};
 use tidemark_store::{SnapshotGuard, Store};
 
 use crate::api::caller::Caller;
@@ -79,6 +79,14 @@ fn shows_damage(found: &Result<Found, tidemark_log::Error>) -> bool {
     has_lost_entries || !found.bad_blocks.is_empty()
 }
 
+/// A copy that starts under another name is another member, and can never again speak for its original.
+/// If it kept the log's id, each of the two would remove the other's runtime file at every start.
+fn part_from_original(found: Found, start: &Start) -> Found {
+    let was_other =
+        Identity::decode(&found.meta.host).is_ok_and(|it| it.name != start.identity.name);
+    if was_other { found.under_new_id() } else { found }
+}
+
 impl LogDirectory for DataDirectory<'_> {
     fn examine(&mut self) -> Result<Found, tidemark_log::Error> {
         let found = self.log.examine();
@@ -137,7 +145,7 @@ impl Storage for DataDirectory<'_> {
             );
         }
         let inbox = self.inbox.clone();
-        let log = found.accept(start.meta(), move |notice| {
+        let log = part_from_original(found, start).accept(start.meta(), move |notice| {
             // The log starts its own threads. This notice comes from the one that writes.
             if let tidemark_log::Notice::Written { .. } = notice {
                 tidemark_task::prefer_short_time_slices();

@@ -146,3 +146,28 @@ async fn an_original_counts_as_rebooted_once_its_copy_has_run_on_the_same_machin
         assert!(!status.ready, "the original makes a quorum with a node that is behind");
     }
 }
+
+#[tokio::test]
+async fn a_member_that_is_made_from_a_copy_of_another_leaves_its_runtime_file_alone() {
+    let mut cluster = Cluster::plan(3, "127.0.0.1", "");
+    cluster.nodes.iter_mut().for_each(|node| node.spec.runtime_dir = None);
+    cluster.start_new("").await;
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    let [original, _, other] = &mut cluster.nodes[..] else { unreachable!() };
+    fs::remove_dir_all(&other.data_dir).unwrap();
+    fs::remove_dir_all(default_runtime_dir(&other.data_dir).unwrap()).unwrap();
+    copy(&original.data_dir, &other.data_dir).await;
+    for node in [other, original] {
+        node.start();
+        node.status().await;
+        node.kill();
+    }
+
+    let take_files = |node: &Node| {
+        let dir = default_runtime_dir(&node.data_dir).unwrap();
+        let files = fs::read_dir(&dir).unwrap().count();
+        fs::remove_dir_all(dir).unwrap();
+        files
+    };
+    assert_eq!(cluster.nodes.iter().map(take_files).collect::<Vec<_>>(), [1, 1, 1]);
+}
