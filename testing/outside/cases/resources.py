@@ -34,7 +34,7 @@ def refused_thread_panics(rig):
     for donor in (leader, other):
         donor.pause()
     n.start()
-    control(until(lambda: n.http("/livez")[0] == 200, 30), n.says)
+    control(until(lambda: n.has_started(), 30), n.says)
     time.sleep(1)
     if rig.armed:
         n.broken.touch()
@@ -72,7 +72,7 @@ def small_memory_limit_is_not_kept(rig):
         for n in nodes:
             n.flags["memory_limit"] = f"{limit}MiB"
         start(nodes)
-        control(until(lambda: all(n.exited() or n.http("/livez")[0] == 200 for n in nodes), 30), nodes[0].says)
+        control(until(lambda: all(n.exited() or n.has_started() for n in nodes), 30), nodes[0].says)
         if not nodes[0].exited():
             break
         control("memory-limit" in nodes[0].log.read_text(), nodes[0].says)
