@@ -17,7 +17,7 @@ A damaged list is made again from the files. (A first fix moved them all to `rep
 A resumed backup keeps `BACKUP.partial` if it lacks anything.
 
 If the donors have lost the value's slot too, a fetch takes it from a file that agrees with them on a later slot, and so is of their history. A rescued backup takes a copy only for its
-hash, so it lacks a value whose slot is gone on the node, although its base may have it.
+hash [or its CRC](a-crc-was-compared-with-a-hash.md#what-is-still-open), so it lacks a value whose slot is gone on the node, although its base may have it.
 
 **Tests** Each was seen to fail without the fix:
 

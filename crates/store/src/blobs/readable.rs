@@ -84,12 +84,15 @@ impl ReadableBlobs {
     }
 
     /// Looks in `copies` for the lacking values. That needs their slots, which have their hashes.
+    /// For a slot with a CRC, a later value in the same file must show that the copy is of our history.
     pub fn supply_from(&mut self, copies: Copies) {
         let mut found = BTreeMap::new();
         for file in self.catalog.files().iter() {
             let searched = SearchedFile::new(file.clone());
             for (&id, &len) in self.lacking.range(file.ids()) {
-                let slot = searched.slots_of(id, len).find(|it| copies.matching(*it).is_some());
+                let with_hash = |slot| copies.restore_hash(slot, searched.slots_after(id));
+                let mut slots = searched.slots_of(id, len).map(with_hash);
+                let slot = slots.find(|it| copies.matching(*it).is_some());
                 found.extend(slot.map(|slot| (id, slot)));
             }
         }

@@ -38,16 +38,18 @@ impl Copies {
     /// A file is believed only if it also has a later value in the list, or its hash. Up to that value, it is then of
     /// the donors' history.
     pub(super) fn restore_hashes(&self, listed: &[Slot]) -> Vec<Slot> {
-        let restored = |at: usize, file: &SearchedFile| {
-            let value = self.admitted_in(file, listed[at])?;
-            let is_believed = listed[at..].iter().any(|later| file.has_hash_of(*later));
-            is_believed.then(|| Slot::new(listed[at].id, 0, &value))
+        (0..listed.len()).map(|at| self.restore_hash(listed[at], &listed[at..])).collect()
+    }
+
+    /// The same for one `slot`, which the `later` ones follow.
+    pub(super) fn restore_hash(&self, slot: Slot, later: &[Slot]) -> Slot {
+        let restored = |file: &SearchedFile| {
+            let value = self.admitted_in(file, slot)?;
+            let is_believed = later.iter().any(|later| file.has_hash_of(*later));
+            is_believed.then(|| Slot::new(slot.id, 0, &value))
         };
-        let slot = |at: usize| {
-            let files = if listed[at].has_hash() { &[] } else { &self.0[..] };
-            files.iter().find_map(|file| restored(at, file)).unwrap_or(listed[at])
-        };
-        (0..listed.len()).map(slot).collect()
+        let files = if slot.has_hash() { &[] } else { &self.0[..] };
+        files.iter().find_map(restored).unwrap_or(slot)
     }
 
     /// A value that may be the one of `slot`, and may also be of another history.
@@ -91,6 +93,12 @@ impl SearchedFile {
         let slots = if self.file.ids().contains(&id) { &self.table().0[..] } else { &[] };
         let from_id = slots[slots.partition_point(|slot| slot.id < id)..].iter().copied();
         from_id.take_while(move |slot| slot.id == id).filter(move |slot| slot.len == len)
+    }
+
+    /// The slots that claim to be those of the values after this one.
+    pub fn slots_after(&self, id: ValueId) -> &[Slot] {
+        let slots = &self.table().0;
+        &slots[slots.partition_point(|slot| slot.id <= id)..]
     }
 
     /// Whether `slot` has a hash, and this file has the same for that value. Behind a CRC, it reads the value.

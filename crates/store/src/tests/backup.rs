@@ -13,7 +13,8 @@ use super::checkpoint::{back_up, receive};
 use super::{History, Serial, files, files_named, flip, open, put};
 use crate::checksum::crc32c;
 use crate::{
-    Backup, Donors, FetchPlan, FileInfo, StateReply, StateRequest, Store, StoreError, ValueRequest,
+    Backup, Donors, FetchPlan, FileInfo, ReadableState, StateReply, StateRequest, Store,
+    StoreError, ValueRequest,
 };
 
 /// A store whose answers are replaced by those of a function.
@@ -141,6 +142,33 @@ fn a_value_that_was_damaged_before_the_conversion_is_taken_from_a_base_of_either
         assert_eq!(backup.damage().revisions, []);
         assert_restores(&backup, &model);
     }
+}
+
+/// Whether a rescue finds this one of the hundred values in a base, if it was damaged before the conversion.
+fn is_rescued_from_a_base(number: u64) -> bool {
+    let (_, store, dir) = filled();
+    let (base, _work) = back_up(&store);
+    store.view().database().blobs.downgrade();
+    drop(store);
+    flip(&files_named(dir.path(), ".values")[0], number * 1000 + 500);
+    drop(open(dir.path()));
+
+    let [live, _] = ReadableState::databases_in(dir.path()).unwrap();
+    let mut readable = ReadableState::read(&live.unwrap(), &[], &mut |_| {}).unwrap();
+    assert_eq!(readable.lost_values().len(), 1);
+    readable.supply_from(&[base.path().into()]).unwrap()
+}
+
+#[test]
+fn a_rescue_takes_a_value_that_has_only_a_crc_from_a_base_that_agrees_on_a_later_one() {
+    assert!(is_rescued_from_a_base(7));
+}
+
+/// A known issue: no later hash shows that the base's copy is of the same history.
+#[test]
+#[should_panic(expected = "it is not taken")]
+fn a_rescue_takes_the_last_value_of_a_file_from_a_base_although_it_has_only_a_crc() {
+    assert!(is_rescued_from_a_base(99), "it is not taken");
 }
 
 /// Each of these makes the next try do without the file that the first has fetched.
