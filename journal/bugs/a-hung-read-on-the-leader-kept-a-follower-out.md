@@ -14,9 +14,14 @@ whenever it hands over for this reason, so that reads which are merely slow on e
 
 **Test** `a_follower_catches_up_although_the_leaders_reads_hang_while_the_others_commit` in the simulator, with the mutant `LeadWithHungLog`. The doubling has no test.
 
-**Cost** A read that takes over 4.8 s by default causes a change of leader. A sole voter has nobody to hand over to, so its learner still waits for the read.
+**Cost** A read that takes over 4.8 s by default causes a change of leader.
 
 ## The fix took a throttled read for a hung one
 
 A tester of the fixes found this (`throttled-catch-up`). With `--background-rate 1MiB`, two backups and two lagging followers, a leader with a sound disk handed over. The wait for the throttle counted as
 part of the read. The server now says when the disk has answered, and only the time until then counts. `a_read_that_only_waits_for_the_throttle_does_not_hang` tests the rule, and only the case covers the server's part.
+
+## What is still open
+
+A sole voter has nobody to hand over to, so its learner waits for as long as the read hangs. The voter could send its state in place of the entries, which was not tried.
+`a_learner_catches_up_although_the_reads_of_the_only_voter_hang` is expected to fail.

@@ -18,3 +18,8 @@ The leader then took 231 to 245 MiB in eight runs. That margin is small, and it 
 
 **Cost.** At 256 MiB the state has 64 MiB and not 128, and the default segment has 4 MiB and not 8. A busy node there returns freed memory from 96 MiB on, and not from 192.
 The feed copies each value once more, at any limit. The effect on speed was not measured.
+
+## What is still open
+
+A tester of the fixes added three more clients that list the prefix, and two that put values of 60 KB. The leader then took 258 to 262 MiB. With a limit of 512 MiB, a like load took 394 MiB.
+The likely cause, which was not profiled, is that the room was sized for one delete and one range. `bulk-deletes-pass-memory-limit-busy` is expected to fail, and may pass by luck.

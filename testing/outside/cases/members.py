@@ -190,6 +190,39 @@ def full_then(rig, steps):
     return "the two served after each step"
 
 
+@case("full-disk-last-stretch")
+def full_last_stretch(rig):
+    """C falls behind the leader's log, and returns with 16 MB free. The others overwrite 150 MB. B is down for 12 s, and then the
+    leader reboots. After each step, the two with room must serve (D16). Disarmed, no disk is full."""
+    nodes = rig.nodes(3, election_timeout=None)
+    *good, full = by_role(rig.boot(nodes))
+    sold = sell(good[0])
+    fill(good[0], 40)
+    full.stop(signal.SIGTERM)
+    outrun(good)
+    churn(good[0], 40)
+    for n in good:
+        n.flags["log_retain"] = None
+        serving(restart([n]))
+    if rig.armed:
+        full.squeeze(16)
+    full.start()
+    time.sleep(3)
+    churn(good[0], 150)
+    for step, seconds in ("restart", 12), ("reboot", 2):
+        a, b, *_ = by_role(good if rig.armed else nodes)
+        (down := b if step == "restart" else a).stop(signal.SIGTERM)
+        a.etcd.delete("slot/x", 1) if step == "restart" else a.power_off()
+        time.sleep(seconds)
+        down.start()
+        served = until(lambda: all(n.serves() and n.etcd.put("a", "b") for n in good), 40)
+        require(served, lambda: f"after the {step}: {[n.says() for n in nodes]}")
+        time.sleep(2)
+    full.unsqueeze()
+    still_shows(nodes, sold)
+    return "the two served after each step"
+
+
 def move(rig, nodes, i):
     """As Operating's "Members" says. The others keep their command lines. Disarmed, the member takes a new name."""
     old, via = nodes[i], nodes[0]

@@ -143,10 +143,11 @@ def failed_fsync_gives_no_advice(rig):
 
 @case("bulk-deletes-pass-memory-limit", cached_mb=0)
 @case("bulk-deletes-pass-memory-limit-full-caches", cached_mb=200)
-def bulk_deletes_pass_memory_limit(rig, cached_mb):
+@case("bulk-deletes-pass-memory-limit-busy", cached_mb=200, scanners=4, writers=2)
+def bulk_deletes_pass_memory_limit(rig, cached_mb, scanners=1, writers=0):
     """Three nodes have the smallest `--memory-limit`, and may first fill their caches. One client fills a prefix with 130,000 keys, and
     deletes them with one call that returns them (disarmed: 2,000 at a time), ten times. Four watchers replay the history, and one client
-    lists the prefix. No node may pass its limit."""
+    lists the prefix (busy: four do, and two more put values of 60 KB). No node may pass its limit."""
     LIMIT, KEYS = 256, 130000
     nodes = rig.boot(rig.nodes(3, memory_limit=f"{LIMIT}MiB", segment_size=None, log_retain="256MiB"))
     n, over = by_role(nodes)[0], threading.Event()
@@ -168,7 +169,11 @@ def bulk_deletes_pass_memory_limit(rig, cached_mb):
         client = Client(n.address)
         while not over.is_set():
             client.flood("KV/Range", [encode((1, "a"), (2, "b"))], 20)
-    threads = [background(f) for f in [watch] * 4 + [scan]]
+    def write():
+        client, value = Client(n.address), os.urandom(60000)
+        while not over.wait(0.01):
+            client.flood("KV/Put", [encode((1, b"zz" + os.urandom(1)), (2, value)) for _ in range(8)], 20)
+    threads = [background(f) for f in [watch] * 4 + [scan] * scanners + [write] * writers]
     fills = [bundle([put_op(key(i), "v" * 120) for i in range(at, min(KEYS, at + 3900))]) for at in range(0, KEYS, 3900)]
     step, answers = KEYS if rig.armed else 2000, collections.Counter()
     for _ in range(10):
