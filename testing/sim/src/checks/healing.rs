@@ -243,7 +243,8 @@ fn has_lost_the_longest_log(cluster: Cluster<'_>, damaged: &Process) -> bool {
 }
 
 /// The operator vouches for no copy, and so gives up what only it holds. Only a relaxed cluster without
-/// a leader may ask for that, and only if the copy's log really is longer than every voter's.
+/// a leader may ask for that, and only if that disk has had a fault, and its log really is longer than
+/// every voter's.
 fn copy_that_is_awaited(world: &World) -> Option<usize> {
     let cluster = world.cluster();
     if world.plan.mode == Mode::Strict || cluster.leader().is_some() {
@@ -254,7 +255,11 @@ fn copy_that_is_awaited(world: &World) -> Option<usize> {
         let words = Some(Waiting::LongerCopy(name_of(copy.machine)));
         cluster.processes().any(|it| it.core.replica().waiting() == words)
     };
-    cluster.processes().find(|it| Some(it.last) > longest && is_named(it)).map(|it| it.machine)
+    let mut copies = cluster.processes().filter(|it| {
+        let disk = &cluster.disks[it.machine];
+        disk.is_rolled_back() || disk.may_be_taken_for_a_copy()
+    });
+    copies.find(|it| Some(it.last) > longest && is_named(it)).map(|it| it.machine)
 }
 
 fn is_voter(process: &Process) -> bool {
@@ -342,13 +347,26 @@ fn is_beyond_repair(cluster: Cluster<'_>, mode: Mode, membership: &Membership) -
     let has_lost_every_copy = mode == Mode::Relaxed
         && sound < voters
         && rebuildable(cluster) < cluster.history.last_committed().index;
-    // Or it may be, for all that the nodes can tell.
+    sound < membership.majority()
+        || has_lost_every_copy
+        || (mode == Mode::Relaxed && sound < voters && may_hold_last_copy(cluster, membership))
+}
+
+/// Whether a leader waits for an entry that no voter can read, and too few of the others are out of doubt
+/// to show that it never committed.
+fn may_hold_last_copy(cluster: Cluster<'_>, membership: &Membership) -> bool {
     let replicas = || cluster.processes().filter(|it| is_voter(it)).map(|it| it.core.replica());
     let sure = replicas().filter(|it| !it.is_leader() && it.identity().doubt.ack_mark().is_none());
-    let may_have_last_copy = mode == Mode::Relaxed
-        && sure.count() < membership.majority()
-        && replicas().any(|it| matches!(it.waiting(), Some(Waiting::UnreadableEntry(_))));
-    sound < membership.majority() || has_lost_every_copy || may_have_last_copy
+    let is_blocked = |it: &Replica| match it.waiting() {
+        Some(Waiting::UnreadableEntry(index)) => no_voter_can_read(cluster, index),
+        _ => false,
+    };
+    sure.count() < membership.majority() && replicas().any(is_blocked)
+}
+
+fn no_voter_can_read(cluster: Cluster<'_>, index: Index) -> bool {
+    let mut voters = cluster.processes().filter(|it| is_voter(it));
+    voters.all(|it| it.log.reader().entries(index, index, 0).is_err())
 }
 
 /// Whether some node says that only an operator can help.
@@ -374,10 +392,7 @@ fn calls_for_operator(cluster: Cluster<'_>, membership: &Membership) -> bool {
         Some(Waiting::DisksGone { .. }) => {
             !pairs_to_come(cluster, &all_machines(cluster)).is_empty()
         }
-        Some(Waiting::UnreadableEntry(index)) => {
-            let entry = |it: &Process| it.log.reader().entries(index, index, 0).ok();
-            cluster.processes().filter(|it| is_voter(it)).all(|it| entry(it).is_none())
-        }
+        Some(Waiting::UnreadableEntry(index)) => no_voter_can_read(cluster, index),
         Some(Waiting::Fetching { donor: None, .. }) => !has_donor,
         _ => false,
     })

@@ -451,6 +451,25 @@ pub fn a_removal_goes_on_although_one_of_the_last_two_voters_is_in_doubt() {
     });
 }
 
+/// The leader loses its last entry, which followed the removal and has reached nobody.
+#[test]
+fn a_removal_goes_on_although_its_leader_has_lost_its_last_write() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [leader, other, removed] = world.come_to_rest()?;
+        let before = world.last(other);
+        world.network.drop_if(|_, _, it| kind(it) == Some(MessageKind::AppendResponse));
+        world.inject(Fault::Remove { machine: removed })?;
+        world.until("the removal is stored", |it| it.last(other) > before)?;
+        world.isolate(&[leader]);
+        world.request(leader, RequestKind::Put);
+        world.until("it has one more", |it| it.last(leader) > it.last(other))?;
+        world.damage_last_write(&[leader], Stop::Kill)?;
+        world.network.remove_filter();
+        world.isolate_only(&[]);
+        world.until("there is a leader", |it| it.leader().is_some())
+    });
+}
+
 /// The second voter leads without knowing that the promotion has committed, and stands still.
 #[test]
 pub fn a_deposed_leader_of_two_commits_nothing_without_the_third_that_they_have_promoted() {
