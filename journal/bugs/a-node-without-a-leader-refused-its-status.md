@@ -22,6 +22,14 @@ That refusal also did not ask whether there was a leader.
 
 **Fix.** A connection may always hold 32 KiB, whatever the others hold.
 
-**Tests.** `a_quiet_connection_is_served_however_far_the_others_have_overdrawn` fails without the fix. With 320, 480 and 900 busy connections, that client is now never refused.
+**Tests.** `a_quiet_connection_is_served_however_far_the_others_have_overdrawn` fails without the fix. With 320, 480 and 900 connections that were busy with small writes, that client was never refused.
 
 **Cost.** If as many connections as may be open all use that, they overdraw the budget by half, which is 1/16 of `--memory-limit`.
+
+## What is still open
+
+A tester of that fix ran the workload `harbor` once, at 3,000 writes/s over 480 connections, with 256 MiB and no leader. `Status` and `MemberList` were never refused, but 159 of 186 serializable reads were, with
+"no room for more calls to wait". No answer was wrong.
+
+The core has its own limit on open `KV` calls, which is 1/16 of `--memory-limit`, and it keeps nothing for a connection that has none. We take that for the cause, but have not traced it in that run, or tried a fix.
+`a_quiet_connection_can_read_while_many_others_wait_for_a_leader` shows that limit, and is expected to fail.

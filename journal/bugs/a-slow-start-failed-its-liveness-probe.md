@@ -10,4 +10,4 @@
 
 **Tests** `a_node_is_live_but_not_ready_while_it_opens_its_data_directory` was seen to fail without the fix.
 
-**Cost** None. A probe in the first 5 s waits for the start to end, where it was refused before.
+**Cost** A start that hangs for good now passes `/livez`, so a supervisor does not restart it. A probe in the first 5 s waits for the start to end, where it was refused before.

@@ -10,4 +10,4 @@
 
 **Test.** `a_short_record_is_given_up_on_only_once_every_member_has_answered`.
 
-**Cost.** None.
+**Cost.** If a silent member never returns, the node waits for good where it used to halt. Its status gives the same remedy, `recover --rejoin`.

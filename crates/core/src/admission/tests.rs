@@ -121,6 +121,20 @@ fn large_requests_leave_room_for_small_ones_and_those_are_bounded_too() {
     assert!((500..600).contains(&admitted), "{admitted}");
 }
 
+/// A known issue: calls that wait for a leader can take all the room, although no connection has many.
+#[test]
+#[should_panic(expected = "the quiet connection is refused")]
+fn a_quiet_connection_can_read_while_many_others_wait_for_a_leader() {
+    let mut admission = Admission::new(LIMITS);
+    for connection in 1..=480 {
+        send(&mut admission, connection, &write(0).operation, 1);
+        send(&mut admission, connection, &read(0).operation, 1);
+    }
+    attempts(&mut admission);
+    send(&mut admission, 0, &read(0).operation, 1);
+    assert_eq!(attempts(&mut admission).len(), 1, "the quiet connection is refused");
+}
+
 #[test]
 fn a_call_keeps_its_room_until_the_router_has_answered_although_its_client_has_left() {
     let mut admission = Admission::new(LIMITS);
