@@ -54,13 +54,14 @@ def witness(rig, how, seconds=3):
     if how == "read":
         time.sleep(seconds)
         leader.fault_link.unlink()
-    until(lambda: "halt" in e.says().lower() or e.serves(), 25)
+    until(lambda: "stopped serving" in e.says() or e.serves(), 25)
     time.sleep(4)
     words = f"{e.says()}; met={leader.fault_met.exists()} files with a sale before: {before}, after: {holders(e, b'slot/55')}; installed={'installed a checkpoint' in e.log.read_text()}"
     if e.serves():
         rows = insist(e.etcd.get, "slot/", LOCAL).rows()
         raise Failed(f"E is ready, shows {len(rows.items() & sold.items())} of 70 sales, slot/69={rows.get('slot/69')}; loss {e.reported_loss()}; {words}")
-    require(holders(e, b"slot/55"), words)
+    require(holders(e, b"slot/55") and "stopped serving" in e.says(), words)
+    control(how != "read" or leader.fault_met.exists(), "no read hung")
     return words
 
 
@@ -99,6 +100,7 @@ def relaxed_holder(rig, how, seconds=8):
     except Failed as failure:
         time.sleep(3)
         raise Failed(f"{failure}; logs ended at {ends}; loss {a.reported_loss()}; C's files with the last but one sale: {holders(c, list(sold)[-2].encode())}")
+    control(not rig.armed or c.fault_met.exists(), "no read failed")
     return f"no sale forgotten; {ends}; met={c.fault_met.exists()}; {c.says()}"
 
 
