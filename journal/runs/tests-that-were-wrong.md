@@ -658,3 +658,22 @@ With these tightenings, seeds 0 to 19,999 were run once. Seed 17965 failed, and 
 | `back-on-old-host-hung-witness` | It passes as soon as the moved node stays unconfirmed, and nothing is sold | The fix makes the rest unreachable. **It was milder,** since a node that never served passed. **Tightened:** all must serve once the log works again, which they did in a run |
 | `the_operator_vouches_for_one_start_in_the_same_boot` | An adoption now also needs the runtime directory's word, so each refusal is tried without that | It gains a case, but **was milder,** since that one cause now explains all three refusals. **Tightened:** a start must use the adoption up. The comparison of boot ids alone is no longer tested |
 | The tests in `occupants.rs`, `witness_returns_after` and the elections' `campaign` | More assertions, and changed helpers | Stricter, or as strict |
+
+## Late answers and last copies, from `94c71faf` on
+
+Someone who wrote none of those commits read every change to an existing test, check, excuse and outside case. A verdict rests on reading, unless it names a run.
+The tightenings are that reader's own. They only add conditions, and no bug was planted to show that each can fail.
+
+| The test or check | What changed | Verdict |
+|---|---|---|
+| The simulator's operator empties an awaited copy | The disk no longer had to be rolled back, since a revealed rollback does not count as one | **It was milder** than it had to be: a sound disk that the nodes took for a copy would have been emptied, and the run would have passed. **Tightened:** that disk must have been rolled back or damaged. Random runs still never adopt such a disk, so only a scenario tests that remedy |
+| `is_beyond_repair` | It also excuses a relaxed leader that cannot read an entry, while too few others are out of doubt | **A weaker promise** about availability. The old check was not wrong: that cluster used to go on, by [cutting off acknowledged writes](../bugs/a-leader-cut-off-the-only-copies.md). The excuse also believed the nodes. **Tightened:** a voter's disk must be damaged, and no voter may be able to read that very entry. It still believes them about their doubt |
+| `a_removal_goes_on_although_one_of_the_last_two_voters_is_in_doubt` | The leader loses its last segment, and not its last write | Stricter. In a run, the first version did not catch its mutant. It does heal, and is kept as `a_removal_goes_on_although_its_leader_has_lost_its_last_write` |
+| The simulator's reads of old entries | They say when the disk has answered, as the server does | As strict. A hung read hangs before that, and its scenarios and their mutant are unchanged |
+| The two tests in `occupants.rs` | An admission names an address | As strict, assertion by assertion. A third test is new |
+| `a_log_that_was_emptied_to_follow_the_leader_…` | It also flips a bit behind readable entries | Stricter |
+| `a_node_that_is_behind_takes_a_state_…` | Its set-up is shared with an expected failure | As strict |
+| `refused-thread-panics`, `small-memory-limit-is-not-kept`, `open-tls-port-is-silent` and `seed-loses-log` | Their set-up waits for `/status`, and not `/livez` | As strict. `/status` gives 200 exactly when `/livez` used to, and the limits are the same |
+| `bulk-deletes-pass-memory-limit*` | They gained a busier variant | The two old cases are unchanged |
+| `lists/open` and `lists/timing` | They gained three new cases | No case that passed was moved there. Two may pass by luck, so `make test` cannot tell when those are fixed |
+| `stateless-witness-*` and `relaxed-last-holder-read-error` | They are new | The first said that the witness must halt, and passed if it only did not serve. **Tightened:** it must say that it has stopped, and an injected read fault must have been met. All three passed in a run, and disarmed |
