@@ -13,6 +13,7 @@
 **Test.** The simulator's `a_witness_that_has_lost_its_state_fetches_none_before_it_has_heard_the_leader`, which fails with the mutant `FetchWithoutComparing`. The model has no states.
 
 That was not enough, as a tester of the fix showed with `stateless-witness-*`. A directive has a record to compare only if the follower is behind the leader's log, so any other passed.
-Such a follower now waits until an append of the present term has matched its log. `a_witness_that_has_lost_its_state_fetches_none_before_an_append_has_matched` fails with the mutant `FetchAfterAnyDirective`.
+The second fix took an entry of the leader's term for a comparison, and the next tester had that term led twice (`stateless-witness-in-repeated-term`).
+A node now records the comparison itself: the leader's record has passed, or an append has matched its log by hash at or after its last commit. `a_witness_that_has_lost_its_state_fetches_none_before_an_append_has_matched` fails with the mutants `FetchAfterAnyDirective` and `FetchInSameTerm`.
 
-**Cost.** Such a node starts no transfer while it has no leader, or can take none of the leader's entries.
+**Cost.** Such a node starts no transfer while it has no leader, or gets no append from it.

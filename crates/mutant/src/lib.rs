@@ -252,6 +252,8 @@ declare_mutants! {
     ExcuseBadDisk,
     /// A strict node fetches a state once it has a directive, although that had no record to compare.
     FetchAfterAnyDirective,
+    /// It takes an entry of the leader's term in its log for such a comparison.
+    FetchInSameTerm,
     /// A relaxed leader cuts off the last copies of entries that it cannot read, and the cluster reports their loss.
     CutForElectionInDoubt,
     /// While three voters shrink to two, a candidate waits for the vote of one that is in doubt beyond its log.

@@ -167,11 +167,6 @@ impl StateTracker {
         self.corrupt_through = self.corrupt_through.min(from - 1);
     }
 
-    /// Whether the leader's last directive said that this node's log does not reach its own.
-    pub fn is_called_behind(&self) -> bool {
-        self.behind.is_some()
-    }
-
     /// Says where the leader's log starts if this node's log does not reach it, and otherwise `None`.
     pub fn set_behind(&mut self, cx: &Context, floor: Option<Index>) {
         let since = self.behind.map_or(cx.now, |(_, since)| since);

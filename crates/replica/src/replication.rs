@@ -220,11 +220,8 @@ impl Leadership {
         let behind = (cx.raft.progress(disk)?.next <= floor.index).then_some(floor);
         let skip_to = behind.and_then(|floor| safe_to_skip(cx, state).filter(|to| *to >= floor));
         let (mut history, mut openings) = (History::default(), Openings::default());
-        let status = cx.membership().member(disk).and_then(|member| cx.peers.latest(member));
-        if behind.is_some() || status.is_none_or(|it| !it.has_complete_state) {
-            openings.clone_from(&cx.identity.openings);
-        }
         if behind.is_some() && cx.mode() == Mode::Strict {
+            openings.clone_from(&cx.identity.openings);
             history.clone_from(&cx.identity.history);
             history.extend(cx.log().terms(), cx.raft.committed());
         }

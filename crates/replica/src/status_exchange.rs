@@ -349,6 +349,12 @@ mod tests {
         move_n2(&mut cx, false);
         cx.identity.membership.vacancies[0].peer_address = "n2:1".into();
         assert_eq!(StatusExchange::default().addresses(&cx)[&name(2)], "n2:1");
+
+        // With a second vacancy, that name may call from there.
+        let mut second = cx.identity.membership.vacancies[0].clone();
+        second.peer_address = "elsewhere:1".into();
+        cx.identity.membership.vacancies.push(second);
+        assert!(!StatusExchange::default().addresses(&cx).contains_key(&name(2)));
     }
 
     #[test]

@@ -141,3 +141,91 @@ def copy_sells_twice(rig):
         raise Failed(f"{failure}; slot/69={f.etcd.get('slot/69').rows()}; loss {f.reported_loss()}; {[n.says()[:70] for n in nodes]}")
     still_shows(nodes, sold)
     return "every sale stands"
+
+
+def look(rig, n):
+    return json.loads(subprocess.run([rig.binary, "inspect", n.dir, "--json"], capture_output=True).stdout)
+
+
+def verdict(e, sold, before, extra=""):
+    until(lambda: "halt" in e.says().lower() or e.serves(), 20)
+    time.sleep(4)
+    text = e.log.read_text().rpartition("opened /run")[2]
+    words = f"{e.says()}; files with a sale before: {before}, after: {holders(e, b'slot/55')}; installed={'installed a checkpoint' in text}; {extra}"
+    if e.serves():
+        rows = insist(e.etcd.get, "slot/", LOCAL).rows()
+        loss = e.reported_loss(); e.stop(signal.SIGTERM); log = look(e.rig, e)
+        raise Failed(f"E is ready, its log is now {log['first_index']}..{log['last_index']}, it shows {len(rows.items() & sold.items())} of 70 sales, slot/69={rows.get('slot/69')}; loss {loss}; {words}")
+    require(not before or holders(e, b"slot/55"), words)
+    return words
+
+
+@case("stateless-witness-in-repeated-term", big=True)
+def same_term(rig, big, clean=None):
+    """A, B and E sell slots in term T. E is killed just after it has stored the first entry of term T+1. A and B are rolled back, and lead T+1 again
+    with C and D. E returns without its state (disarmed: with it). It must keep its sales (D8)."""
+    nodes = a, b, c, d, e = rig.nodes(5, election_timeout=None)
+    four = [a, b, c, d]
+    for n in four:
+        n.flags |= dict(log_retain="200MiB")
+    volumes = Volumes(rig, [a, b])
+    rig.boot(nodes)
+    sell(a, 20)
+    first = insist(a.etcd.put, "x", "x").revision()
+    control(until(lambda: churn(a, 8) or e.has_trimmed(first), 40), "E never trimmed")
+    lead(a, nodes); serving(nodes)
+    stop([c, d], signal.SIGTERM)
+    serving([a, b, e])
+    volumes.snapshot([a, b])
+    sold = sell(a, 70)
+    time.sleep(3)
+    id = insist(a.etcd.members)[b.name][0]
+    a.etcd.call("Maintenance/MoveLeader", encode((1, id)))
+    time.sleep(0.02)
+    if clean:  # E saves the later term as committed too
+        time.sleep(3); e.stop(signal.SIGTERM)
+    stop([e, a, b])
+    print(seen := look(rig, e))
+    armed, rig.armed = rig.armed, True
+    volumes.roll_back([a, b])
+    a.flags["election_timeout"] = b.flags["election_timeout"] = "2s"  # so that C or D wins: E exposes A and B, which would end their term
+    serving(start(four))
+    control(by_role(four)[0] in (c, d) and term(four) == seen["last_term"], "another leader or term than the case needs")
+    control(insist(a.etcd.claim, "slot/69", "bob").one(2), "the rollback lost nothing")
+    each(lambda i: insist(a.etcd.put, f"k{i}", "x"), range(200))
+    if big:
+        put = by_role(four)[0].etcd.channel.unary_unary("/etcdserverpb.KV/Put")
+        for _ in range(134):  # 67,000 small writes: more than the hashes that a node keeps in memory
+            for f in [put.future(encode((1, "k"), (2, "x")), timeout=20) for _ in range(500)]: f.exception()
+    if armed and clean != "kept":
+        sh("rm", "-rf", e.dir / "state")
+    before, t = holders(e, b"slot/55"), term(four)
+    e.start()
+    return verdict(e, sold, before, f"their term {t}; E: { {k: v for k, v in seen.items() if 'term' in k or 'commit' in k or 'last' in k} }")
+
+
+@case("two-vacancies-swap", how="swap")
+@case("two-vacancies-reuse", how="reuse")
+def two_vacancies(rig, how):
+    """n4 and n5 are removed. swap: they are added again at each other's addresses. reuse: n4 is added at a new address, while its old address has been added
+    for a machine that is yet to start. Both are added before either starts (disarmed: one after the other). They must join."""
+    nodes = a, b, c, d, e = rig.cluster(5, election_timeout=None)
+    sell(a, 20); lead(a, nodes)
+    for n in d, e:
+        remove(n, a); n.wipe()
+    if how == "swap":
+        d.name, e.name = e.name, d.name
+        new = [d, e]
+        for n in new: n.flags["name"] = n.name
+    else:
+        new = [Node(rig, "n4", election_timeout=None)]
+    if rig.armed:
+        for n in {*new, d}:
+            r = until(lambda: a.etcd.call("Cluster/MemberAdd", encode((1, f"http://{n.peer}"))), 8)
+            if not r: return f"second vacancy refused: {r}"
+    for n in new:
+        n.among([a, b, c, *new]).flags["join"] = "true"
+        if rig.armed: n.start()
+        else: add(n, a)
+    serving(new, 20, require)
+    return "joined"

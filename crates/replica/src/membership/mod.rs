@@ -152,11 +152,10 @@ impl Membership {
     }
 
     /// Whether that name's seat at that address was removed, and the name or the address is in use
-    /// again, or may be about to be. While a vacancy is at that very address, the name may return there.
+    /// again, or may be about to be. A vacancy at that very address is no reason to think so.
     pub(crate) fn may_have_moved(&self, name: &str, peer_address: &str) -> bool {
         let is_reused = |it: &Member| *it.name == *name || it.peer_address == peer_address;
-        let may_go_elsewhere = !self.vacancies.is_empty()
-            && self.vacancies.iter().all(|it| it.peer_address != peer_address);
+        let may_go_elsewhere = self.vacancies.iter().any(|it| it.peer_address != peer_address);
         self.former_seats.iter().any(|seat| *seat.0 == *name && seat.1 == peer_address)
             && (self.members.iter().any(is_reused) || may_go_elsewhere)
     }

@@ -164,6 +164,7 @@ impl Replica {
         match message.msg_type {
             MessageType::MsgAppend if !self.has_answered(DiskId(message.from)) => {}
             MessageType::MsgAppend if !message.entries.is_empty() && !self.takes_entries() => {}
+            MessageType::MsgAppend => self.handle_append(message),
             MessageType::MsgAppendResponse => self.handle_append_response(message),
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
                 self.election.handle_request(&mut self.cx, message);
@@ -189,6 +190,18 @@ impl Replica {
     fn takes_entries(&self) -> bool {
         self.cx.durability.unwritten_bytes() <= self.cx.config.backlog_bytes_max
             && !self.is_sitting_out()
+    }
+
+    /// The entry that an append follows has been compared by its hash, which covers all before it.
+    fn handle_append(&mut self, append: RaftMessage) {
+        let previous = position(append.log_term, append.index);
+        if self.cx.log().holds(previous)
+            && previous.index >= self.cx.raft.commit_index()
+            && Term(append.term) >= self.term()
+        {
+            self.compared_with = Some((DiskId(append.from), Term(append.term)));
+        }
+        self.cx.raft.step(append);
     }
 
     fn handle_append_response(&mut self, response: RaftMessage) {
@@ -521,6 +534,7 @@ impl Replica {
         }
         if directive.behind.is_some() {
             history_exchange::take_up(&mut self.cx, &directive.history, &directive.openings);
+            self.compared_with = Some((status.stamp.disk, self.term()));
         }
         self.target = Some(CatchUpTarget::new(self.term(), directive.target));
         self.end_doubt_if_caught_up();

@@ -61,6 +61,8 @@ pub struct Replica {
     gave_way_for: Option<(Index, u64)>,
     /// Whether the last leader's record of terms did not reach back to this node's last commit.
     awaits_record: bool,
+    /// The last leader, and its term, whose history this process has found to have its committed entries.
+    compared_with: Option<(crate::DiskId, Term)>,
     /// The last target that a leader has named for this process.
     target: Option<CatchUpTarget>,
     term_checks: FollowerChecks,
@@ -94,6 +96,7 @@ impl Replica {
             read_ticks_max: STUCK_TICKS,
             gave_way_for: None,
             awaits_record: false,
+            compared_with: None,
             target: None,
             term_checks: FollowerChecks::new(rollback.process()),
             exchange: StatusExchange::default(),

@@ -375,13 +375,12 @@ impl Replica {
     /// took theirs before that comparison, it would empty its log and never notice.
     fn may_fetch(&self) -> bool {
         mutant!(FetchWithoutComparing => return true);
-        let (cx, term) = (&self.cx, self.term());
+        let (term, leader) = (self.term(), self.cx.raft.leader());
         let has_directive = self.target.is_some_and(|it| it.position_in(term).is_some());
         mutant!(FetchAfterAnyDirective => return has_directive || self.committed().index == Index(0));
-        let is_empty = cx.last() == cx.log().base();
-        let has_compared = cx.leader().is_some()
-            && has_directive
-            && (cx.last().term == term || self.state.is_called_behind() || is_empty);
+        mutant!(FetchInSameTerm => return has_directive && self.cx.last().term == term);
+        let has_compared = self.is_leader()
+            || (has_directive && leader.is_some_and(|it| self.compared_with == Some((it, term))));
         has_compared || self.cx.mode() == Mode::Relaxed || self.committed().index == Index(0)
     }
 }

@@ -120,7 +120,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::ConfirmByUnsavedWitness => reboots::a_voter_whose_log_hangs_helps_to_confirm_nobody,
         Mutant::FetchWithoutComparing => old_disks::a_witness_that_has_lost_its_state_fetches_none_before_it_has_heard_the_leader,
         Mutant::AwaitPairInDoubt => old_disks::a_removal_goes_on_although_one_of_the_last_two_voters_is_in_doubt,
-        Mutant::FetchAfterAnyDirective => old_disks::a_witness_that_has_lost_its_state_fetches_none_before_an_append_has_matched,
+        Mutant::FetchAfterAnyDirective | Mutant::FetchInSameTerm => old_disks::a_witness_that_has_lost_its_state_fetches_none_before_an_append_has_matched,
         Mutant::CutForElectionInDoubt => regressions::a_relaxed_leader_keeps_the_last_copies_that_a_power_cut_has_left,
         Mutant::ExcuseBadDisk => reboots::a_disk_that_has_lost_entries_completes_no_quorum_for_a_rolled_back_one,
         Mutant::RepeatVote => reboots::a_leader_that_is_rolled_back_does_not_lead_its_term_again,

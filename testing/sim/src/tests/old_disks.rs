@@ -188,22 +188,29 @@ pub fn a_witness_that_has_lost_its_state_fetches_none_before_it_has_heard_the_le
 /// The leader's log reaches back to the node's, so its directive has no record to compare.
 #[test]
 pub fn a_witness_that_has_lost_its_state_fetches_none_before_an_append_has_matched() {
-    let plan = Plan { retain_bytes: 0, snapshot_entries: 8, ..Plan::plain(Strict, 3) };
-    catches(Mutant::FetchAfterAnyDirective, Promise::Durability, &plan, |world| {
+    fn with(world: &mut World, has_later_term: bool) -> Checked {
         let [leader, other, witness] = world.come_to_rest::<3>()?;
         world.write(leader, 40)?;
         world.run_for(A_WHILE)?;
         world.network.drop_if(move |_, to, it| to == witness && is_append(it));
-        let term = world.history.last_committed().term;
-        world.restart(&[leader, other], Stop::Kill, &[])?;
-        world.until("a later term commits", |it| it.history.last_committed().term > term)?;
+        if has_later_term {
+            let term = world.history.last_committed().term;
+            world.restart(&[leader, other], Stop::Kill, &[])?;
+            world.until("a later term commits", |it| it.history.last_committed().term > term)?;
+        } else {
+            // Disks that were rolled back together can lead the node's last term a second time.
+            world.write(leader, 1)?;
+        }
         world.restart(&[witness], Stop::Kill, &[DiskFault::StateLost])?;
         let last = world.last(witness);
         world.run_for(2 * A_WHILE)?;
         require!(world.last(witness) == last, Durability, "it has given up its log unchecked");
         world.network.remove_filter();
         world.catch_up()
-    });
+    }
+    let plan = Plan { retain_bytes: 0, snapshot_entries: 8, ..Plan::plain(Strict, 3) };
+    catches(Mutant::FetchAfterAnyDirective, Promise::Durability, &plan, |world| with(world, true));
+    catches(Mutant::FetchInSameTerm, Promise::Durability, &plan, |world| with(world, false));
 }
 
 /// Two of three are rolled back, and lead the third's term again. The third remembers them further
