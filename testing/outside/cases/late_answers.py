@@ -204,6 +204,14 @@ def same_term(rig, big, clean=None):
     return verdict(e, sold, before, f"their term {t}; E: { {k: v for k, v in seen.items() if 'term' in k or 'commit' in k or 'last' in k} }")
 
 
+@case("witness-in-repeated-term-halts")
+def witness_in_repeated_term_halts(rig):
+    """The same, but E keeps its state, and has saved the repeated term as committed. It must halt and say why (D8)."""
+    words = same_term(rig, big=True, clean="kept")
+    require("stopped serving" in words, words)
+    return words
+
+
 @case("two-vacancies-swap", how="swap")
 @case("two-vacancies-reuse", how="reuse")
 def two_vacancies(rig, how):
