@@ -675,5 +675,11 @@ The tightenings are that reader's own. They only add conditions, and no bug was 
 | `a_node_that_is_behind_takes_a_state_…` | Its set-up is shared with an expected failure | As strict |
 | `refused-thread-panics`, `small-memory-limit-is-not-kept`, `open-tls-port-is-silent` and `seed-loses-log` | Their set-up waits for `/status`, and not `/livez` | As strict. `/status` gives 200 exactly when `/livez` used to, and the limits are the same |
 | `bulk-deletes-pass-memory-limit*` | They gained a busier variant | The two old cases are unchanged |
-| `lists/open` and `lists/timing` | They gained three new cases | No case that passed was moved there. Two may pass by luck, so `make test` cannot tell when those are fixed |
+| `lists/open` and `lists/timing` | They gained four new cases | No case that passed was moved there. Three may pass by luck, so `make test` cannot tell when those are fixed |
 | `stateless-witness-*` and `relaxed-last-holder-read-error` | They are new | The first said that the witness must halt, and passed if it only did not serve. **Tightened:** it must say that it has stopped, and an injected read fault must have been met. All three passed in a run, and disarmed |
+| `a_witness_that_has_lost_its_state_fetches_none_before_an_append_has_matched` | It also runs without a later term, against a second mutant | Stricter. The old run is unchanged |
+| `a_removed_name_is_still_dialled_while_…` | It gained a second vacancy | Stricter |
+| `stateless-witness-in-repeated-term` and `two-vacancies-*` | They are new | Each passed if its premise failed: the witness had no sale, or a vacancy was refused. **Tightened:** those are now errors. All three passed in a run. The first requires only that the data is kept, and in that run the witness [did not halt](../bugs/a-witness-in-a-repeated-term-does-not-halt.md) |
+
+With the tightenings, the simulator's own tests and its mutants passed, and seeds 98,000,000 to 98,039,999 were run once. Both were before `9a413755`. Only 98019207 and 98026292 failed, which [were known](sim-soaks.md#with-no-excuse-for-bad-disks).
+Each of the two changed rules was used in those seeds.

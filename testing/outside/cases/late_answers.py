@@ -156,7 +156,8 @@ def verdict(e, sold, before, extra=""):
         rows = insist(e.etcd.get, "slot/", LOCAL).rows()
         loss = e.reported_loss(); e.stop(signal.SIGTERM); log = look(e.rig, e)
         raise Failed(f"E is ready, its log is now {log['first_index']}..{log['last_index']}, it shows {len(rows.items() & sold.items())} of 70 sales, slot/69={rows.get('slot/69')}; loss {loss}; {words}")
-    require(not before or holders(e, b"slot/55"), words)
+    control(before, "E had no sale to keep")
+    require(holders(e, b"slot/55"), words)
     return words
 
 
@@ -230,7 +231,7 @@ def two_vacancies(rig, how):
     if rig.armed:
         for n in {*new, d}:
             r = until(lambda: a.etcd.call("Cluster/MemberAdd", encode((1, f"http://{n.peer}"))), 8)
-            if not r: return f"second vacancy refused: {r}"
+            control(r, "a vacancy was refused")
     for n in new:
         n.among([a, b, c, *new]).flags["join"] = "true"
         if rig.armed: n.start()
