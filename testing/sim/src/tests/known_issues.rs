@@ -11,6 +11,7 @@ use tidemark_log::Mode::Strict;
 use tidemark_replica::{Message, MessageKind};
 
 use super::fetch::damage_three_logs;
+use super::recovery::repeat_until_voters;
 use super::scenario::{A_WHILE, LONG, heals, is_append};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
@@ -113,5 +114,20 @@ fn a_node_that_is_cut_off_takes_no_membership_from_a_removed_member_that_lies() 
 fn a_node_that_is_behind_learns_that_its_own_entries_are_committed() {
     heals(&Plan { value_bytes_max: 1500, ..Plan::plain(Strict, 3) }, |world| {
         damage_three_logs(world, true)
+    });
+}
+
+/// The members do not dial a vacant seat's address, and the removed one passes no call on.
+#[test]
+#[should_panic(expected = "it never happens that it joins")]
+fn a_new_node_joins_although_its_command_line_names_only_a_removed_member() {
+    heals(&Plan::plain(Strict, 1), |world| {
+        let membership = world.history.membership().expect("there is a cluster").clone();
+        world.operator.configure_spare(2, &membership, &mut world.rng);
+        world.boot_after(2, 1);
+        repeat_until_voters(world, Fault::Add { machine: 1, learner: false }, 2).unwrap();
+        repeat_until_voters(world, Fault::Remove { machine: 0 }, 1).unwrap();
+        world.inject(Fault::Add { machine: 2, learner: false })?;
+        world.until("it joins", |it| it.replica(2).is_some_and(|it| it.identity().has_joined))
     });
 }
