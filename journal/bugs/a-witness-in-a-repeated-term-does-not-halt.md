@@ -1,12 +1,18 @@
-# A witness in a repeated term keeps its data, but does not halt
+# A witness in a repeated term did not halt
 
-**This is open,** and no fix has been tried.
+**Cases.** `witness-in-repeated-term-halts`, `witness-with-empty-log-*` and `forked-witness-is-a-donor`.
 
-**Case.** `witness-in-repeated-term-halts`, which is expected to fail.
+**Found by** two testers of other fixes.
 
-**Found by** a tester of other fixes.
+**How it showed.** Some disks were rolled back, and the others led E's last term a second time. E returned with the only copies of earlier sales, and did not halt.
+It gave its state to a sound node, which then answered from the wrong history. If its own log was empty, it took the others' entries or their state, and so lost those sales.
 
-**How it shows.** Two disks of five are rolled back. The others lead E's last term a second time, and take 67,000 writes. E returns with the only copies of earlier sales.
-It keeps them, and is not ready. But in most runs it does not halt, so no alarm names the loss, and its status says to check the links.
+**Cause.** A status shows a fork only while both sides have the hash of an entry at hand. The first entries of a term were compared only for a node that was behind the leader's log.
 
-**Likely cause.** A status shows a fork only while the leader has the hash of that entry in memory, which it has for 65,536 entries. The first entries of a term are compared only for a node that is behind the leader's log.
+**Fix.** Every directive of a strict leader says who opened the terms in that follower's log.
+
+**Test.** `a_follower_that_is_not_behind_is_told_who_opened_its_terms_too`. The comparison itself has the mutant `TrustRepeatedTerm`. This use of it has no scenario in the simulator, whose short runs keep every hash at hand.
+
+**Cost.** A leader's status grows by about 11 bytes for each term in the follower's log.
+
+**What is left.** If E had not saved that any entry of the repeated term was committed, it still does not halt. It keeps its data and fetches nothing (`stateless-witness-in-repeated-term`), and its status gives another reason for the wait.

@@ -16,4 +16,6 @@ That was not enough, as a tester of the fix showed with `stateless-witness-*`. A
 The second fix took an entry of the leader's term for a comparison, and the next tester had that term led twice (`stateless-witness-in-repeated-term`).
 A node now records the comparison itself: the leader's record has passed, or an append has matched its log by hash at or after its last commit. `a_witness_that_has_lost_its_state_fetches_none_before_an_append_has_matched` fails with the mutants `FetchAfterAnyDirective` and `FetchInSameTerm`.
 
+That in turn kept a nearly full node from fetching, because it dropped each append unread (`nearly-full-node-fetches`). It now compares first: `a_full_node_that_has_missed_a_write_and_lost_its_state_fetches_one`.
+
 **Cost.** Such a node starts no transfer while it has no leader, or gets no append from it.

@@ -110,6 +110,11 @@ impl Openings {
         self.0.drain(..self.0.len().saturating_sub(TERMS_MAX));
     }
 
+    /// Those of `term` and later ones.
+    pub fn since(&self, term: Term) -> Self {
+        Self(self.0.iter().copied().filter(|(opened, _)| *opened >= term).collect())
+    }
+
     /// Whether both know who opened `term`, and disagree.
     pub fn differ_in(&self, other: &Self, term: Term) -> bool {
         mutant!(TrustRepeatedTerm => return false);

@@ -16,7 +16,7 @@ use crate::consensus::{FollowerProgress, RaftRole};
 use crate::context::Context;
 use crate::fitness::Fitness;
 use crate::headway::STUCK_TICKS;
-use crate::history::{History, Openings};
+use crate::history::History;
 use crate::ids::DiskId;
 use crate::membership::{Member, Membership};
 use crate::quorum::{self, Voice};
@@ -219,7 +219,10 @@ impl Leadership {
         let floor = state.readable_floor(cx);
         let behind = (cx.raft.progress(disk)?.next <= floor.index).then_some(floor);
         let skip_to = behind.and_then(|floor| safe_to_skip(cx, state).filter(|to| *to >= floor));
-        let (mut history, mut openings) = (History::default(), Openings::default());
+        // The follower's last commit is no earlier than the start of its log.
+        let status = cx.membership().member(disk).and_then(|member| cx.peers.latest(member));
+        let mut openings = cx.identity.openings.since(status.map_or(Term(0), |it| it.base.term));
+        let mut history = History::default();
         if behind.is_some() && cx.mode() == Mode::Strict {
             openings.clone_from(&cx.identity.openings);
             history.clone_from(&cx.identity.history);
@@ -595,6 +598,19 @@ mod tests {
         };
         assert_eq!([acknowledge(1, true), acknowledge(2, true), acknowledge(3, false)], [0; 3]);
         assert_eq!(acknowledge(4, false), 11);
+    }
+
+    #[test]
+    fn a_follower_that_is_not_behind_is_told_who_opened_its_terms_too() {
+        let mut cx = leader_context(Mode::Strict, 3);
+        let mut leadership = Leadership::begin(&mut cx, false);
+        cx.identity.openings.note(Term(1), 7);
+        hear(&mut cx, 1, |_| {});
+        let directive =
+            leadership.directive_for(&cx, &StateTracker::new(Index(0)), disk(1)).unwrap();
+        let mut theirs = crate::history::Openings::default();
+        theirs.note(Term(1), 8);
+        assert!(directive.behind.is_none() && directive.openings.differ_in(&theirs, Term(1)));
     }
 
     #[test]

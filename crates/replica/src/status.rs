@@ -223,7 +223,7 @@ pub(crate) struct LeaderDirective {
     pub behind: Option<Position>,
     /// What such a follower must compare with its own committed entries. It is empty for any other.
     pub history: History,
-    /// Likewise.
+    /// Likewise, but any other follower gets those of the terms in its log.
     pub openings: Openings,
     /// The follower may restart its log here at once, and fetch its state meanwhile.
     pub skip_to: Option<Position>,

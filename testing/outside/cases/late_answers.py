@@ -238,3 +238,109 @@ def two_vacancies(rig, how):
         else: add(n, a)
     serving(new, 20, require)
     return "joined"
+
+
+@case("witness-with-empty-log-flip", harm="flip")
+@case("witness-with-empty-log-sound", harm=None)
+def empty_log(rig, harm, empty=True):
+    """A, B and C sell in term T+1. E catches up by a checkpoint while they are idle, so its log is empty. A, B and C are rolled back to T, and D
+    leads T+1 again. E returns, with or without a flipped bit in its state. It must keep its sales and not serve (D8)."""
+    nodes = a, b, c, d, e = rig.nodes(5, election_timeout=None)
+    four = [a, b, c, d]
+    volumes = Volumes(rig, [a, b, c])
+    rig.boot(nodes); sell(a, 20); lead(a, nodes); serving(nodes)
+    stop([d, e], signal.SIGTERM); serving([a, b, c])
+    volumes.snapshot([a, b, c])
+    lead(b, [a, b, c])
+    sold = sell(b, 70)
+    each(lambda i: insist(b.etcd.put, f"big/{i}", row(i)[1]), range(4))
+    outrun([a, b, c]); time.sleep(3)
+    c.stop(); e.start()
+    serving([e]); time.sleep(2)
+    if not empty: insist(b.etcd.put, "one", "more"); time.sleep(1)
+    e.stop(signal.SIGTERM)
+    print(seen := look(rig, e))
+    power_cut([a, b, c])
+    armed, rig.armed = rig.armed, True
+    volumes.roll_back([a, b, c])
+    for n in four: n.flags["log_retain"] = "200MiB"
+    for n in a, b, c: n.flags["election_timeout"] = "2s"
+    serving(start(four))
+    control(by_role(four)[0] is d and term(four) == seen["last_term"], f"leader {by_role(four)[0]}, term {term(four)}; {seen}")
+    control(insist(d.etcd.claim, "slot/69", "bob").one(2), "the rollback lost nothing")
+    each(lambda i: insist(d.etcd.put, f"k{i}", "x"), range(seen["last_index"] + 300))
+    SALE = row(1)[1][100:120]  # a value that only the lost history has
+    before = holders(e, SALE)
+    if armed and harm:
+        if harm == "value": flip(*e.find(1)[0])
+        else:
+            f = max((e.dir / "state").rglob("*.sst"), key=lambda f: f.stat().st_size)
+            flip(f, f.stat().st_size - 20 if harm == "flip" else 100)
+    e.start()
+    views, t0 = {}, now()
+    while now() < t0 + 6:
+        r = e.etcd.get("slot/", timeout=0.5); l = e.etcd.get("slot/", LOCAL, timeout=0.5)
+        views.setdefault((e.http("/readyz")[0], r and (len(r.rows()), r.rows().get("slot/69")) or None, l and (len(l.rows()), l.rows().get("slot/69")) or None), round(now() - t0, 2)); time.sleep(.01)
+    time.sleep(6)
+    text = e.log.read_text().rpartition("opened /run")[2]
+    words = f"{e.says()[:130]}; installed={'installed a checkpoint' in text}; files with a lost value: {before} -> {holders(e, SALE)}; log was {seen['first_index']}..{seen['last_index']}; views {views}; loss {e.reported_loss()}"
+    require(not e.serves() and holders(e, SALE) and not any(k[0] == 200 and k[1] for k in views), words)
+    return words
+
+
+@case("forked-witness-is-a-donor")
+def forked_donor(rig):
+    """As stateless-witness-in-repeated-term, but E (n1) keeps its state and has saved its commit. It returns and does not halt (disarmed: it stays down).
+    Then another node loses its state. That node must not take E's."""
+    nodes = e, a, b, c, d = rig.nodes(5, election_timeout=None)
+    four = [a, b, c, d]
+    volumes = Volumes(rig, [a, b])
+    rig.boot(nodes); sell(a, 20); outrun(nodes)
+    lead(a, nodes); serving(nodes)
+    stop([c, d], signal.SIGTERM); serving([a, b, e])
+    volumes.snapshot([a, b])
+    lead(b, [a, b, e])
+    sold = sell(b, 70); time.sleep(3)
+    e.stop(signal.SIGTERM); stop([a, b])
+    print(seen := look(rig, e))
+    armed, rig.armed = rig.armed, True
+    volumes.roll_back([a, b])
+    for n in four: n.flags["log_retain"] = "200MiB"
+    a.flags["election_timeout"] = b.flags["election_timeout"] = "2s"
+    serving(start(four))
+    l = by_role(four)[0]
+    control(l in (c, d) and term(four) == seen["last_term"], "another leader or term than the case needs")
+    control(insist(a.etcd.claim, "slot/69", "bob").one(2), "the rollback lost nothing")
+    put = l.etcd.channel.unary_unary("/etcdserverpb.KV/Put")
+    for _ in range(134):
+        for f in [put.future(encode((1, "k"), (2, "x")), timeout=20) for _ in range(500)]: f.exception()
+    for n in a, b:  # the operator replaces the two disks, so E cannot expose them
+        n.wipe(); serving(start([n]))
+        insist(lambda: (m := l.etcd.members()) and len(m) == 5 and not any(x[1] for x in m.values()))
+    if armed: e.start()
+    time.sleep(6); serving(four); said = e.says()[:140]
+    v = c if l is d else d
+    v.stop(signal.SIGTERM); sh("rm", "-rf", v.dir / "state"); v.start()
+    views, t0 = {}, now()
+    while now() < t0 + 10:
+        r = v.etcd.get("slot/", timeout=0.5)
+        views.setdefault((v.http("/readyz")[0], r and (len(r.rows()), r.rows().get("slot/69")) or None), round(now() - t0, 2)); time.sleep(.01)
+    fetched = [x[28:] for x in v.log.read_text().rpartition("opened /run")[2].splitlines() if "fetching" in x or "installed" in x]
+    words = f"views {views}; {fetched}; {v.says()[:150]}; E: {said}"
+    require(v.serves() and not any(k[1] and k[1][1] != b"bob" for k in views), words)
+    return words
+
+
+@case("nearly-full-node-fetches", spare=1)
+def tight(rig, spare, damage=True):
+    """C misses one write (disarmed: none). It starts on a nearly full disk with a damaged table. Does it mend without more room?"""
+    nodes = a, b, c = rig.cluster(3, election_timeout=None)
+    sold = sell(a, 70); fill(a, 4); outrun(nodes); lead(a, nodes); serving(nodes); time.sleep(1)
+    c.stop(signal.SIGTERM)
+    if rig.armed: insist(a.etcd.put, "x", "y")
+    for f in list((c.dir / "state").glob("db-*/*.sst")) * damage: flip(f, f.stat().st_size - 20)
+    c.squeeze(spare); c.start()
+    ok = until(c.serves, 20); text = c.log.read_text().rpartition("opened /run")[2]
+    words = f"fetched={'installed' in text}; free {shutil.disk_usage(c.disk).free >> 10} KiB; {c.says()}"
+    require(ok, words)
+    return words

@@ -163,7 +163,6 @@ impl Replica {
         }
         match message.msg_type {
             MessageType::MsgAppend if !self.has_answered(DiskId(message.from)) => {}
-            MessageType::MsgAppend if !message.entries.is_empty() && !self.takes_entries() => {}
             MessageType::MsgAppend => self.handle_append(message),
             MessageType::MsgAppendResponse => self.handle_append_response(message),
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
@@ -192,7 +191,8 @@ impl Replica {
             && !self.is_sitting_out()
     }
 
-    /// The entry that an append follows has been compared by its hash, which covers all before it.
+    /// The entry that an append follows has been compared by its hash, which covers all before it. That
+    /// counts on a full disk too, which may need a checkpoint before it can make room.
     fn handle_append(&mut self, append: RaftMessage) {
         let previous = position(append.log_term, append.index);
         if self.cx.log().holds(previous)
@@ -201,7 +201,9 @@ impl Replica {
         {
             self.compared_with = Some((DiskId(append.from), Term(append.term)));
         }
-        self.cx.raft.step(append);
+        if append.entries.is_empty() || self.takes_entries() {
+            self.cx.raft.step(append);
+        }
     }
 
     fn handle_append_response(&mut self, response: RaftMessage) {

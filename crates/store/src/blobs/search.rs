@@ -45,7 +45,9 @@ impl Copies {
     pub(super) fn restore_hash(&self, slot: Slot, later: &[Slot]) -> Slot {
         let restored = |file: &SearchedFile| {
             let value = self.admitted_in(file, slot)?;
-            let is_believed = later.iter().any(|later| file.has_hash_of(*later));
+            // The last one serves for a whole file, and a long run of damaged values is passed over cheaply.
+            let mut with_hashes = later.iter().rev().filter(|later| later.has_hash());
+            let is_believed = with_hashes.any(|later| file.has_hash_of(*later));
             is_believed.then(|| Slot::new(slot.id, 0, &value))
         };
         let files = if slot.has_hash() { &[] } else { &self.0[..] };

@@ -8,7 +8,7 @@ use tidemark_disk::Restore;
 use tidemark_log::Index;
 use tidemark_log::Mode::Strict;
 use tidemark_mutant::Mutant;
-use tidemark_replica::{MessageKind, Replica};
+use tidemark_replica::{MessageKind, Replica, Space};
 
 use super::doubt::{catches, lazy};
 use super::recovery::new_cluster;
@@ -17,6 +17,7 @@ use super::undetectable::{witness_returns, witness_returns_after};
 use crate::agenda::TICK;
 use crate::checks::votes::VoteChecker;
 use crate::clients::RequestKind;
+use crate::coverage::CoverageMark;
 use crate::disks::{Damage, DiskFault};
 use crate::faults::{Fault, STANDSTILL, Stop};
 use crate::machine::MachineSet;
@@ -211,6 +212,26 @@ pub fn a_witness_that_has_lost_its_state_fetches_none_before_an_append_has_match
     let plan = Plan { retain_bytes: 0, snapshot_entries: 8, ..Plan::plain(Strict, 3) };
     catches(Mutant::FetchAfterAnyDirective, Promise::Durability, &plan, |world| with(world, true));
     catches(Mutant::FetchInSameTerm, Promise::Durability, &plan, |world| with(world, false));
+}
+
+#[test]
+fn a_full_node_that_has_missed_a_write_and_lost_its_state_fetches_one() {
+    heals(&Plan { retain_bytes: 0, snapshot_entries: 8, ..Plan::plain(Strict, 3) }, |world| {
+        let [leader, _, full] = world.come_to_rest::<3>()?;
+        world.write(leader, 40)?;
+        world.run_for(A_WHILE)?;
+        world.isolate(&[full]);
+        world.write(leader, 1)?;
+        world.inject(Fault::Room { machine: full, space: Space::Critical })?;
+        world.restart(&[full], Stop::Kill, &[DiskFault::StateLost])?;
+        let failed = world.coverage.count(CoverageMark::FetchFailed);
+        world.network.drop_if(move |_, to, it| to == full && is_append(it));
+        world.isolate_only(&[]);
+        world.until("it sits out", |it| it.node(full).is_sitting_out())?;
+        world.network.remove_filter();
+        // A simulated disk that is this full has no room for any checkpoint.
+        world.until("it fetches", |it| it.coverage.count(CoverageMark::FetchFailed) > failed)
+    });
 }
 
 /// Two of three are rolled back, and lead the third's term again. The third remembers them further

@@ -1,0 +1,13 @@
+# A rescued backup with a base took quadratic time
+
+**Found by** a tester of the fix that caused it.
+
+**How it showed.** With 30,000 damaged values in one file of an earlier build, `backup --local --base` took 35 s, and with 60,000 it was not done after 120 s. The result was right.
+
+**Cause.** For each such value it searched the base for every later one, until it found one with a hash.
+
+**Fix.** It looks only at slots that have a hash, and at the last first. The tester's two runs then took 0.8 s each.
+
+**Test.** None, since only the time has changed. The existing tests of a rescue with a base show that the result has not.
+
+**Cost.** None.
