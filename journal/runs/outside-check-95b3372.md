@@ -19,7 +19,7 @@ The 32 cores also ran other tests, at a load average of 16 to 88. The first buil
 `record-full-rate` offered 39,980 writes/s under faults, of which 23,870 were acknowledged. `record-can-fail` named all 41 planted violations.
 
 **Not run on the second build:** `record-peak`, `record-full-rate`, the two `record-overload-*` cases and the direct checks. **Not run on either:** `make fleet`, `make faults-peak`, the restart behind 50 GB of log,
-and the Rust suites. We wrote no new attacks on the latest fixes.
+and the Rust suites. We wrote no new attacks on the latest fixes. **Later commits were not run,** and `6554a3b3` changes the replica again.
 
 ## The failures
 
