@@ -129,8 +129,10 @@ These runs checked [rule 13](../bugs/a-machine-restored-with-its-memory-loses-wr
 | With those fixes | 98,000,000 to 98,079,999 | The same two, 98054187, and two in which a new action of the simulated operator adopted an old copy. That action was taken out again. |
 | Without that action | 99,000,000 to 99,099,999 | 99035648 |
 | With the fixes for late answers | 100,000,000 to 100,059,999 | None |
+| `6554a3b` | 101,000,000 to 101,029,999 | 101016386 |
 
 No seed lost a write or gave a wrong answer. These remain, so a long soak can fail:
 
 - **98019207, 98026292 and 99035648.** An empty node that is being added calls only a member that has since been removed, and nobody calls it. Its status names that member. In the first two its command line is from an earlier `member add`, which the simulated operator never renews.
 - **98054187.** A learner's disk is rolled back to an id that it has given up, and is admitted again under that id. The check calls that an old disk which takes part. A learner has no vote, and is promoted only once it has caught up.
+- **101016386.** A bare majority does not serve, because its follower [cannot be compared](../bugs/a-sound-node-halted-for-members-that-were-only-away.md) with the leader until the third member returns. It says so. That is a recorded cost, which the check does not excuse.

@@ -213,6 +213,14 @@ def witness_in_repeated_term_halts(rig):
     return words
 
 
+@case("stateless-witness-in-repeated-term-halts")
+def stateless_witness_in_repeated_term_halts(rig):
+    """E has lost its state, and has not saved the repeated term as committed. It must halt and say why (D8)."""
+    words = same_term(rig, big=True)
+    require("stopped serving" in words, words)
+    return words
+
+
 @case("two-vacancies-swap", how="swap")
 @case("two-vacancies-reuse", how="reuse")
 def two_vacancies(rig, how):
