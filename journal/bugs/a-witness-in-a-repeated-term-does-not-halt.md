@@ -15,4 +15,4 @@ It gave its state to a sound node, which then answered from the wrong history. I
 
 **Cost.** A leader's status grows by about 11 bytes for each term in the follower's log.
 
-**What is left.** If E had not saved that any entry of the repeated term was committed, it still does not halt. It keeps its data and fetches nothing (`stateless-witness-in-repeated-term`), and its status gives another reason for the wait. No fix has been tried, and `stateless-witness-in-repeated-term-halts` is expected to fail.
+**What is left.** An append can [overtake the directive](a-witness-with-an-empty-log-appends-before-it-compares.md). If E had not saved that any entry of the repeated term was committed, it still does not halt. It keeps its data and fetches nothing (`stateless-witness-in-repeated-term`), and its status gives another reason for the wait. No fix has been tried, and `stateless-witness-in-repeated-term-halts` is expected to fail.

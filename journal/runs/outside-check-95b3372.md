@@ -85,3 +85,8 @@ The numbers are those of [the saved list](../../testing/outside/PROMISES.md). "H
 First build: `etcd-differential` 1333553563, `etcd-serial-order-whole-log` 2699941464, `etcd-serial-order-relaxed` 790546564, `etcd-serial-order` 4235560358, `record-moves` 36158, `record-1-strict` 891522, `record-3-strict` 394754, `record-5-strict` 139664, `record-busy-strict` 904242, `record-costly-strict` 187092, `record-tight-strict` 493217, `record-1-relaxed` 333833, `record-3-relaxed` 617272, `record-5-relaxed` 828400, `record-busy-relaxed` 131906, `record-costly-relaxed` 597829, `record-tight-relaxed` 258038, `record-go-3` 779489, `record-go-5` 381630, `record-delayed-5-strict` 72360, `record-delayed-3-relaxed` 700420, `record-minority` 374280, `record-rollback-3-strict` 7611, `record-rollback-5-strict` 383022, `record-rollback-5-relaxed` 674953, `record-votes-5-strict` 489989, `record-votes-3-relaxed` 552774, `record-overload-strict` 641920, `record-overload-relaxed` 204152, `record-peak` 752169, `record-full-rate` 185531.
 
 Second build: `etcd-differential` 2255364517, `etcd-serial-order-whole-log` 1671338565, `etcd-serial-order-relaxed` 592211913, `etcd-serial-order` 1670353395, `record-moves` 507760, `record-1-strict` 271179, `record-3-strict` 624065, `record-5-strict` 830277, `record-busy-strict` 7676, `record-costly-strict` 544421, `record-tight-strict` 491444, `record-1-relaxed` 55413, `record-3-relaxed` 318411, `record-5-relaxed` 904165, `record-busy-relaxed` 784110, `record-costly-relaxed` 308783, `record-tight-relaxed` 686939, `record-go-3` 927864, `record-go-5` 261042, `record-delayed-5-strict` 818367, `record-delayed-3-relaxed` 46217, `record-minority` 388156, `record-rollback-3-strict` 760286, `record-rollback-5-strict` 52144, `record-rollback-5-relaxed` 20399, `record-votes-5-strict` 912083, `record-votes-3-relaxed` 96397.
+
+## At `6554a3b`
+
+That commit changed the replica after the runs above. Another tester ran four recorder cases on it, once each, and all passed: `record-3-strict` (seed 156649), `record-5-strict` (888054), `record-rollback-5-strict` (359544) and `record-moves` (637429).
+252 rounds of faults during elections, some after an upgrade or a recovery, gave no false halt and lost no write. A case that was aimed at the change [did lose writes](../bugs/a-witness-with-an-empty-log-appends-before-it-compares.md), which breaks D8, B14 and B15.

@@ -352,3 +352,50 @@ def tight(rig, spare, damage=True):
     words = f"fetched={'installed' in text}; free {shutil.disk_usage(c.disk).free >> 10} KiB; {c.says()}"
     require(ok, words)
     return words
+
+
+@case("witness-with-empty-log-later-terms", over=True)
+def later_term(rig, later=True, empty=True, over=False):
+    """As witness-with-empty-log, but the others have held two more elections when E returns. E must halt, and must not serve."""
+    nodes = a, b, c, d, e = rig.nodes(5, election_timeout=None)
+    four = [a, b, c, d]
+    volumes = Volumes(rig, [a, b, c])
+    rig.boot(nodes); sell(a, 20); lead(a, nodes); serving(nodes)
+    stop([d, e], signal.SIGTERM); serving([a, b, c])
+    volumes.snapshot([a, b, c])
+    lead(b, [a, b, c])
+    sold = sell(b, 70)
+    each(lambda i: insist(b.etcd.put, f"big/{i}", row(i)[1]), range(4))
+    outrun([a, b, c]); time.sleep(3)
+    c.stop(); e.start()
+    serving([e]); time.sleep(2)
+    if not empty: insist(b.etcd.put, "one", "more"); time.sleep(1)
+    e.stop(signal.SIGTERM)
+    print(seen := look(rig, e))
+    power_cut([a, b, c])
+    rig.armed = True
+    volumes.roll_back([a, b, c])
+    for n in four: n.flags["log_retain"] = "200MiB"
+    for n in a, b, c: n.flags["election_timeout"] = "2s"
+    serving(start(four))
+    control(by_role(four)[0] is d and term(four) == seen["last_term"], f"leader {by_role(four)[0]}, term {term(four)}; {seen}")
+    control(insist(d.etcd.claim, "slot/69", "bob").one(2), "the rollback lost nothing")
+    each(lambda i: insist(d.etcd.put, f"k{i}", "x"), range(seen["last_index"] + 50))
+    if over: each(lambda i: insist(d.etcd.put, f"slot/{i}", "bob"), range(20, 70))  # slots that are free in their history
+    if later: lead(a, four); serving(four); lead(d, four); serving(four)
+    time.sleep(1)
+    SALE = row(1)[1][100:120]
+    before = holders(e, SALE)
+    e.start()
+    views, t0 = {}, now()
+    while now() < t0 + (8 if empty else 25):
+        r = e.etcd.get("slot/", timeout=0.5); l = e.etcd.get("slot/", LOCAL, timeout=0.5)
+        views.setdefault((e.http("/readyz")[0], r and (len(r.rows()), r.rows().get("slot/69")) or None, l and (len(l.rows()), l.rows().get("slot/69")) or None), round(now() - t0, 2)); time.sleep(.005)
+    said = e.says(); e.stop(signal.SIGTERM); after = look(rig, e)
+    stop(four); control(rig.recover(e), "recover")
+    for n in four: n.wipe()
+    start(nodes); control(rig.attempt("init", "--from-seed", "--endpoints", endpoints(nodes)), "init"); serving([e])
+    kept = list(insist(e.etcd.get, "slot/").rows().values()).count(b"alice")
+    words = f"a cluster recovered from E has {kept} of alice's 70 sales; {said[70:]}; files with a lost value {before} -> {holders(e, SALE)}; log {seen['first_index']}..{seen['last_index']} -> {after['first_index']}..{after['last_index']}; views {views}"
+    require("stopped serving" in said and kept == 70 and not any(k[1] for k in views), words)
+    return words
