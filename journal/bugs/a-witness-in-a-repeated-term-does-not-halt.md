@@ -15,4 +15,14 @@ It gave its state to a sound node, which then answered from the wrong history. I
 
 **Cost.** A leader's status grows by about 11 bytes for each term in the follower's log.
 
-**What is left.** An append can [overtake the directive](a-witness-with-an-empty-log-appends-before-it-compares.md). If E had not saved that any entry of the repeated term was committed, it still does not halt. It keeps its data and fetches nothing (`stateless-witness-in-repeated-term`), and its status gives another reason for the wait. No fix has been tried, and `stateless-witness-in-repeated-term-halts` is expected to fail.
+## It had not saved the repeated term as committed
+
+**Case.** `stateless-witness-in-repeated-term-halts`. E then compared the opening of an earlier term, on which all agree. It dropped each append for the fork after its last commit, so none ever reached that commit. It kept its data, and did not halt.
+
+**Fix.** Every strict directive also has the leader's record of terms, from the start of that follower's log.
+
+**Test.** `a_witness_that_is_not_behind_halts_by_the_record_of_terms_alone` fails with the mutant `RecordOnlyIfBehind`.
+
+**Cost.** About 5 bytes more for each such term.
+
+An append could also [overtake the directive](a-witness-with-an-empty-log-appends-before-it-compares.md).

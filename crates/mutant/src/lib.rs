@@ -260,6 +260,12 @@ declare_mutants! {
     AwaitPairInDoubt,
     /// A strict node that has lost its state fetches one before it has compared its log with the leader's.
     FetchWithoutComparing,
+    /// A strict node stores entries after one whose hash it lacks, before it has the leader's directive.
+    AppendWithoutComparing,
+    /// A node whose log is empty keeps no hash of its base.
+    ForgetHashOfBase,
+    /// Only a follower that is behind the leader's log is sent the record of terms.
+    RecordOnlyIfBehind,
     /// A relaxed cluster gives up entries that a moved directory holds.
     LongerCopyIsGone,
     /// A rebooted node is confirmed by voters that would forget its start in a crash.

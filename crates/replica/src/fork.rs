@@ -10,11 +10,11 @@
 //! from its own log, so the two sides of a fork never vote for, follow or acknowledge each other.
 
 use tidemark_kv::link;
-use tidemark_log::Position;
+use tidemark_log::{Mode, Position};
 use tidemark_mutant::mutant;
 
 use crate::consensus::RaftRole;
-use crate::context::Context;
+use crate::context::{Context, Urgency};
 use crate::hashes::Sample;
 use crate::ids::Name;
 use crate::log_view::kind_of;
@@ -86,12 +86,40 @@ pub(crate) fn judge_message(cx: &mut Context, content: &Content, theirs: Sample)
 /// would apply its own entry 10.
 fn judge_append(cx: &mut Context, append: &RaftMessage, previous: Sample) -> Verdict {
     mutant!(AppendToFork => return Verdict::Passed);
-    let held = append.entries.iter().take_while(|it| cx.log().holds(position(it.term, it.index)));
-    let theirs = held.last().map_or(previous, |it| Sample {
+    compare(cx, last_shared(cx, append, previous))
+}
+
+/// The entry that the new part of an append follows, as the leader has it.
+pub(crate) fn last_shared(cx: &Context, append: &RaftMessage, previous: Sample) -> Sample {
+    let untrimmed = append.entries.iter().skip_while(|it| it.index < cx.log().base().index.0);
+    let held = untrimmed.take_while(|it| cx.log().holds(position(it.term, it.index)));
+    held.last().map_or(previous, |it| Sample {
         position: position(it.term, it.index),
         hash: Some(link::hash_of_parts(kind_of(it), &it.data)),
-    });
-    compare(cx, theirs)
+    })
+}
+
+/// Whether this log is known to have that very entry. It is not if either side lacks the hash.
+pub(crate) fn is_same(cx: &Context, theirs: Sample) -> bool {
+    theirs.hash.is_some()
+        && cx.log().holds(theirs.position)
+        && cx.log().hash(theirs.position.index) == Ok(theirs.hash)
+}
+
+/// An empty log has no entry to take a hash from, so the identity keeps that of its base.
+///
+/// E takes a checkpoint with a sale as entry 10, and restarts. The others are restored with their memory,
+/// and give entry 10 to another sale. Without that hash, E would apply their entry 11 to its own state.
+pub(crate) fn keep_base(cx: &mut Context, base: Sample) {
+    mutant!(ForgetHashOfBase => return);
+    let is_of_empty_log = [cx.log().base(), cx.last()] == [base.position; 2];
+    let Some(hash) = base.hash.filter(|_| is_of_empty_log && cx.mode() == Mode::Strict) else {
+        return;
+    };
+    cx.raft.hashes_mut().note_base(hash);
+    if is_same(cx, base) && cx.identity.base.replace(base) != Some(base) {
+        cx.request_save(Urgency::Prompt);
+    }
 }
 
 /// A vote counts only if the voter's log is a part of the candidate's, or ends in an entry that Raft
@@ -167,10 +195,11 @@ pub(crate) fn commit_if_same(cx: &mut Context, theirs: Sample) -> bool {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use tidemark_log::{Entry, Index, Mode};
+    use tidemark_log::{Entry, Index};
 
     use super::*;
     use crate::Action;
+    use crate::log_view::raft_entry;
     use crate::testing::{at, context, entries, leader_context, name, store_new_entries};
 
     fn reads(cx: &mut Context) -> Vec<u64> {
@@ -251,6 +280,19 @@ mod tests {
         assert_eq!(cx.log().hash(Index(20)), Ok(None));
         cx.raft.store(&[linked(21)]);
         assert_eq!(cx.log().hash(Index(20)), Ok(Some(21)));
+    }
+
+    #[test]
+    fn an_append_that_begins_before_the_base_is_compared_too() {
+        let mut cx = context(Mode::Strict, 3);
+        cx.raft.commit_if_held(at(1, 8));
+        cx.raft.truncate_prefix(Index(5));
+        let entry = |index| raft_entry(at(1, index), 0, "other".into());
+        let append = RaftMessage { entries: (3..=12).map(entry).collect(), ..Default::default() };
+        let previous = Sample { position: at(1, 2), hash: Some(0) };
+        assert_eq!(judge_append(&mut cx, &append, previous), Verdict::Pending);
+        cx.raft.handle_log_read(Index(10), &entries(1, 10..=10));
+        assert_eq!(judge_append(&mut cx, &append, previous), Verdict::Forked(at(1, 10)));
     }
 
     #[test]

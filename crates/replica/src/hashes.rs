@@ -45,6 +45,13 @@ impl Hashes {
         self.newest.push_back(link::hash_of(entry));
     }
 
+    /// The log is empty, and this is the hash of its base, unless that is known already.
+    pub fn note_base(&mut self, hash: u64) {
+        if self.newest.is_empty() {
+            self.newest.push_back(hash);
+        }
+    }
+
     /// The log, which ended at `last`, loses its entries from `from` on.
     pub fn truncate_suffix(&mut self, from: Index, last: Index) {
         let removed = (last.0 + 1).saturating_sub(from.0) as usize;

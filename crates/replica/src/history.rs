@@ -34,6 +34,12 @@ impl History {
         self.0.drain(..self.0.len().saturating_sub(TERMS_MAX));
     }
 
+    /// Keeps only what tells of `index` and later ones.
+    pub fn forget_before(&mut self, index: Index) {
+        let earlier = self.0.iter().take_while(|end| end.index <= index).count();
+        self.0.drain(..earlier.saturating_sub(1));
+    }
+
     /// The term of the last committed entry that is known.
     pub fn last_term(&self) -> Option<Term> {
         self.0.last().map(|last| last.term)

@@ -13,6 +13,7 @@ use tidemark_log::{Index, Mode, Position, Terms};
 use tidemark_mutant::mutant;
 
 use crate::doubt::Doubt;
+use crate::hashes::Sample;
 use crate::history::{History, Openings};
 use crate::ids::{DiskId, Name};
 use crate::loss::Losses;
@@ -140,6 +141,9 @@ pub struct Identity {
     /// The first entries of those terms. Only a strict node keeps them.
     #[serde(default)]
     pub(crate) openings: Openings,
+    /// The base of the log, when that was last empty. Only a strict node keeps it.
+    #[serde(default)]
+    pub(crate) base: Option<Sample>,
     /// An entry that it has held as committed. It is saved within a few seconds, and tells the next
     /// start or a recovery which entries are certain.
     #[serde(default)]
@@ -199,6 +203,7 @@ impl Identity {
             last_opening: None,
             history: History::default(),
             openings: Openings::default(),
+            base: None,
             committed: Position::default(),
             losses: Losses::default(),
             seed: None,
@@ -354,7 +359,8 @@ mod tests {
             r#""witnessed":{"8":{"boot":1,"tick":5,"opens":2,"ballot":[3,true],"settled":4}},"#,
             r#""starts":[],"clocks":{"boot":1,"members":{"8":{"ours":2,"theirs":{"boot":3,"millis":4,"age_millis":1},"opens":2,"made_at":3}}},"#,
             r#""last_opening":{"term":1,"index":1},"history":[{"term":0,"index":0}],"#,
-            r#""openings":[[1,7]],"committed":{"term":1,"index":1},"losses":[{"from":2,"through":3}],"#,
+            r#""openings":[[1,7]],"base":{"position":{"term":1,"index":1},"hash":7},"#,
+            r#""committed":{"term":1,"index":1},"losses":[{"from":2,"through":3}],"#,
             r#""seed":{"cluster_id":2,"last":{"term":1,"index":2},"first_lost":2,"root":3,"#,
             r#""earlier_losses":[]},"seed_heard":null,"halt":{"Replaced":"n1"},"renewal":"NewId"}"#,
         );

@@ -221,13 +221,15 @@ impl Leadership {
         let skip_to = behind.and_then(|floor| safe_to_skip(cx, state).filter(|to| *to >= floor));
         // The follower's last commit is no earlier than the start of its log.
         let status = cx.membership().member(disk).and_then(|member| cx.peers.latest(member));
-        let mut openings = cx.identity.openings.since(status.map_or(Term(0), |it| it.base.term));
+        let since = status.filter(|_| behind.is_none()).map(|it| it.base).unwrap_or_default();
+        let openings = cx.identity.openings.since(since.term);
         let mut history = History::default();
-        if behind.is_some() && cx.mode() == Mode::Strict {
-            openings.clone_from(&cx.identity.openings);
+        if cx.mode() == Mode::Strict {
             history.clone_from(&cx.identity.history);
             history.extend(cx.log().terms(), cx.raft.committed());
+            history.forget_before(since.index);
         }
+        mutant!(RecordOnlyIfBehind => if behind.is_none() { history = History::default() });
         let follower = self.followers.entry(disk).or_default();
         let target = *follower.target.get_or_insert(cx.last());
         let foreign_entry = follower.foreign_entry;

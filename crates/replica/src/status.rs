@@ -221,9 +221,10 @@ pub(crate) struct LeaderDirective {
     pub target: Position,
     /// Where the leader's log starts, if the follower needs entries from before that.
     pub behind: Option<Position>,
-    /// What such a follower must compare with its own committed entries. It is empty for any other.
+    /// What a strict follower must compare with its own committed entries. One that is behind gets all of
+    /// it, and any other what concerns its log.
     pub history: History,
-    /// Likewise, but any other follower gets those of the terms in its log.
+    /// Likewise.
     pub openings: Openings,
     /// The follower may restart its log here at once, and fetch its state meanwhile.
     pub skip_to: Option<Position>,

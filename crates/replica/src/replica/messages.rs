@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use raft::eraftpb::MessageType;
-use tidemark_log::{Position, Term};
+use tidemark_log::{Index, Mode, Position, Term};
 use tidemark_mutant::mutant;
 
 use super::Replica;
@@ -133,7 +133,7 @@ impl Replica {
             Verdict::Forked(position) => return self.handle_fork(from, position),
         }
         match content {
-            Content::Raft(message, doubt) => self.handle_raft(message, doubt),
+            Content::Raft(message, doubt) => self.handle_raft(message, doubt, sample),
             Content::Confirm { term, round } if may_confirm(&self.cx, term) => {
                 let doubt = self.cx.identity.doubt;
                 self.cx.send(from, Content::Confirmed { term, round, doubt });
@@ -156,14 +156,14 @@ impl Replica {
         }
     }
 
-    fn handle_raft(&mut self, message: RaftMessage, doubt: Doubt) {
+    fn handle_raft(&mut self, message: RaftMessage, doubt: Doubt, sample: Sample) {
         if let Some(leadership) = self.leadership.as_mut().filter(|it| it.term().0 == message.term)
         {
             leadership.note_confirmed(DiskId(message.from), doubt.is_confirmed());
         }
         match message.msg_type {
             MessageType::MsgAppend if !self.has_answered(DiskId(message.from)) => {}
-            MessageType::MsgAppend => self.handle_append(message),
+            MessageType::MsgAppend => self.handle_append(message, sample),
             MessageType::MsgAppendResponse => self.handle_append_response(message),
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
                 self.election.handle_request(&mut self.cx, message);
@@ -191,19 +191,44 @@ impl Replica {
             && !self.is_sitting_out()
     }
 
-    /// The entry that an append follows has been compared by its hash, which covers all before it. That
-    /// counts on a full disk too, which may need a checkpoint before it can make room.
-    fn handle_append(&mut self, append: RaftMessage) {
-        let previous = position(append.log_term, append.index);
-        if self.cx.log().holds(previous)
-            && previous.index >= self.cx.raft.commit_index()
-            && Term(append.term) >= self.term()
-        {
-            self.compared_with = Some((DiskId(append.from), Term(append.term)));
-        }
-        if append.entries.is_empty() || self.takes_entries() {
+    fn handle_append(&mut self, append: RaftMessage, previous: Sample) {
+        // The comparison counts on a full disk too, which may need a checkpoint before it can make room.
+        if self.may_step(&append, previous) && (append.entries.is_empty() || self.takes_entries()) {
             self.cx.raft.step(append);
         }
+    }
+
+    /// An append that continues the committed entries compares them with the leader's, by a hash that covers
+    /// them all. If either side lacks that hash, it must wait until the leader's directive has passed.
+    ///
+    /// E has taken a checkpoint with the only copies of some sales, so its log is empty. A majority that was
+    /// rolled back leads that term again. If E stored their next entries, it would overwrite those sales.
+    fn may_step(&mut self, append: &RaftMessage, previous: Sample) -> bool {
+        let (leader, term) = (DiskId(append.from), Term(append.term));
+        if self.compared_with == Some((leader, term)) || term < self.term() {
+            return true;
+        }
+        let shared = fork::last_shared(&self.cx, append, previous);
+        if !self.cx.log().holds(shared.position) || shared.position.index < self.committed().index {
+            // raft-rs will only tell the leader where to go on.
+            return true;
+        }
+        let is_compared = fork::is_same(&self.cx, shared) || self.has_directive_in(term);
+        if is_compared {
+            self.compared_with = Some((leader, term));
+        }
+        mutant!(AppendWithoutComparing => return true);
+        is_compared || !self.is_witness()
+    }
+
+    /// Whether this node may have the only copies of committed entries, and must not give them up.
+    pub(super) fn is_witness(&self) -> bool {
+        self.cx.mode() == Mode::Strict && self.committed().index > Index(0)
+    }
+
+    /// Whether a directive of that term's leader has contradicted nothing here.
+    pub(super) fn has_directive_in(&self, term: Term) -> bool {
+        self.target.is_some_and(|it| it.position_in(term).is_some())
     }
 
     fn handle_append_response(&mut self, response: RaftMessage) {
@@ -523,7 +548,9 @@ impl Replica {
             );
             return self.handle_contradiction(how);
         }
-        self.awaits_record = directive.history.has_forgotten(committed);
+        // An append compares any other follower, however little the record remembers.
+        self.awaits_record =
+            directive.behind.is_some() && directive.history.has_forgotten(committed);
         if self.awaits_record {
             if history_exchange::may_be_completed(&self.cx, &directive.history, committed) {
                 return;
@@ -539,6 +566,11 @@ impl Replica {
             self.compared_with = Some((status.stamp.disk, self.term()));
         }
         self.target = Some(CatchUpTarget::new(self.term(), directive.target));
+        if self.compared_with == Some((status.stamp.disk, self.term()))
+            && let Some(base) = status.sample_at(self.cx.last())
+        {
+            fork::keep_base(&mut self.cx, base);
+        }
         self.end_doubt_if_caught_up();
         match directive.behind.map(|floor| status.sample_at(floor)) {
             Some(Some(floor)) => self.handle_behind(floor, directive.skip_to),

@@ -40,7 +40,7 @@ use crate::term_check::{Electorate, FollowerChecks, TermCheck, TermCheckStatus};
 use crate::{
     Action, Change, ChangeError, CommitStatus, Config, DiskId, Halt, Identity, Member, Membership,
     Name, Progress, Rejoin, Role, Round, Space, Stall, Start, Waiting, WatchLimit, WatchRefusal,
-    adoption, diagnosis, trust,
+    adoption, diagnosis, fork, trust,
 };
 
 /// One member of a cluster. See the crate's documentation for what its host must do.
@@ -116,6 +116,9 @@ impl Replica {
         } else if replica.cx.has_cluster() {
             replica.take_up_state(state.applied, state.membership.as_deref());
             replica.recall_commit();
+            if let Some(base) = replica.cx.identity.base {
+                fork::keep_base(&mut replica.cx, base);
+            }
         }
         replica.tick_status_exchange();
         replica

@@ -1,7 +1,7 @@
 //! Routes what arrives from this node's own disk: the log's notices, the state's progress, damage
 //! to either, and checkpoints.
 
-use tidemark_log::{Entry, Index, Mode, Notice, Position};
+use tidemark_log::{Entry, Index, Notice, Position};
 use tidemark_mutant::mutant;
 
 use super::Replica;
@@ -197,6 +197,7 @@ impl Replica {
         } else if self.cx.raft.role() != RaftRole::Follower {
             self.step_down();
         }
+        self.cx.identity.base = None;
         self.reconcile();
         self.cx.durability.reset(base, committed, &mut self.cx.actions);
         self.cx.raft.reset_log(base);
@@ -376,11 +377,11 @@ impl Replica {
     fn may_fetch(&self) -> bool {
         mutant!(FetchWithoutComparing => return true);
         let (term, leader) = (self.term(), self.cx.raft.leader());
-        let has_directive = self.target.is_some_and(|it| it.position_in(term).is_some());
+        let has_directive = self.has_directive_in(term);
         mutant!(FetchAfterAnyDirective => return has_directive || self.committed().index == Index(0));
         mutant!(FetchInSameTerm => return has_directive && self.cx.last().term == term);
         let has_compared = self.is_leader()
             || (has_directive && leader.is_some_and(|it| self.compared_with == Some((it, term))));
-        has_compared || self.cx.mode() == Mode::Relaxed || self.committed().index == Index(0)
+        has_compared || !self.is_witness()
     }
 }

@@ -28,3 +28,4 @@ mod senders;
 mod slow_leader;
 mod undetectable;
 mod watchers;
+mod witnesses;

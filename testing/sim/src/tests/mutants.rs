@@ -9,7 +9,7 @@ use super::scenario::CAUGHT;
 use super::seeds::threads;
 use super::{
     doubt, fetch, forks, health, membership, old_disks, outcomes, overload, reads, reboots,
-    recovery, regressions, rehearsals, restores, senders, slow_leader,
+    recovery, regressions, rehearsals, restores, senders, slow_leader, witnesses,
 };
 use crate::soak::Soak;
 
@@ -143,6 +143,9 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::TrustLossesOfLog => old_disks::a_state_that_is_ahead_of_an_old_log_makes_a_seed_that_reports_its_void_entries,
         Mutant::ReplayUnconfirmed => old_disks::an_old_copy_that_catches_up_with_a_deposed_leader_shows_no_older_state,
         Mutant::TrustRepeatedTerm => old_disks::a_witness_halts_although_the_others_have_repeated_its_term,
+        Mutant::AppendWithoutComparing => witnesses::a_witness_with_an_empty_log_takes_no_entry_before_it_has_compared,
+        Mutant::ForgetHashOfBase => witnesses::a_witness_with_an_empty_log_notices_a_fork_within_its_term,
+        Mutant::RecordOnlyIfBehind => witnesses::a_witness_that_is_not_behind_halts_by_the_record_of_terms_alone,
         Mutant::NoLinks => forks::a_fork_is_found_although_it_ends_in_the_same_write,
         Mutant::AppendToFork => forks::the_holder_of_a_first_entry_halts_under_a_leader_that_was_elected_with_the_second,
         Mutant::CountForkedVote => forks::followers_that_have_stored_a_fork_are_not_elected_by_those_that_hold_the_sales,

@@ -49,13 +49,20 @@ impl World {
 
     /// Like [`Self::restore`], but so soon that no clock need show it.
     pub fn restore_at_once(&mut self, machine: usize, images: &mut Self) {
+        self.restore_together(&[machine], images);
+    }
+
+    /// Their clocks go back alike, so none of them shows another that it has lost time.
+    pub fn restore_together(&mut self, machines: &[usize], images: &mut Self) {
         let images_at = images.now();
-        self.take_machines(images, &[machine]);
-        self.machines[machine].was_restored = true;
-        self.machines[machine].lost_time = self.now() - images_at;
-        let process = self.machines[machine].process.as_mut().expect("the image runs");
-        let replica = process.core.replica();
-        process.restored_as_leader_of = replica.is_leader().then(|| replica.term());
+        self.take_machines(images, machines);
+        for &machine in machines {
+            self.machines[machine].was_restored = true;
+            self.machines[machine].lost_time = self.now() - images_at;
+            let process = self.machines[machine].process.as_mut().expect("the image runs");
+            let replica = process.core.replica();
+            process.restored_as_leader_of = replica.is_leader().then(|| replica.term());
+        }
     }
 }
 

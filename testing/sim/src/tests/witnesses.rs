@@ -1,0 +1,164 @@
+//! A majority has gone back in time, and the one node that remembers has no hash to compare.
+
+use tidemark_core::{Operation, PeerMessage};
+use tidemark_log::Mode::Strict;
+use tidemark_log::Position;
+use tidemark_mutant::Mutant;
+use tidemark_replica::MessageKind;
+
+use super::doubt::catches;
+use super::scenario::{A_WHILE, is_append};
+use crate::agenda::TICK;
+use crate::checks::votes::VoteChecker;
+use crate::faults::Stop;
+use crate::plan::Plan;
+use crate::recovery::adopt;
+use crate::violation::{Checked, Promise, require};
+use crate::world::World;
+
+fn is(kind: MessageKind, message: &PeerMessage) -> bool {
+    matches!(message, PeerMessage::Replica(it) if it.kind() == kind)
+}
+
+fn trimming() -> Plan {
+    Plan { retain_bytes: 0, snapshot_entries: 8, ..Plan::plain(Strict, 3) }
+}
+
+/// The witness misses more than the logs keep, and takes a checkpoint while the cluster is idle.
+/// Returns where its empty log starts.
+fn empty_log(world: &mut World, leader: usize, witness: usize) -> Checked<Position> {
+    world.isolate(&[witness]);
+    world.write(leader, 60)?;
+    world.run_for(A_WHILE)?;
+    world.isolate_only(&[]);
+    world.catch_up()?;
+    world.run_for(A_WHILE)?;
+    let base = world.last(witness);
+    assert_eq!(world.node(witness).progress().trimmed, base.index);
+    Ok(base)
+}
+
+/// The checks forget what the others have lost, and accept a halt on the witness.
+fn forget_after(world: &mut World, snapshot: Position, witness: usize) {
+    world.history.forget_after(snapshot);
+    world.calls.forget_revisions();
+    world.votes = VoteChecker::default();
+    world.machines[witness].was_restored = true;
+}
+
+/// Only the second campaigns, so no term is used up.
+fn elect_second(world: &mut World, old @ [first, _]: [usize; 2]) -> Checked {
+    world.network.drop_if(move |from, _, it| from == first && is(MessageKind::PreVote, it));
+    old.iter().try_for_each(|&machine| adopt(world, machine))?;
+    world.run_for(A_WHILE)
+}
+
+/// They restart more often than a disk remembers, so the witness cannot show them to be old copies.
+fn outlive_testimony(world: &mut World, old @ [_, second]: [usize; 2]) -> Checked {
+    for _ in 0..34 {
+        world.restart(&old, Stop::Kill, &[])?;
+        world.until("it leads again", |it| it.node(second).may_evaluate())?;
+    }
+    Ok(())
+}
+
+fn require_halted_at(world: &mut World, witness: usize, last: Position) -> Checked {
+    world.run_for(2 * A_WHILE)?;
+    require!(world.last(witness) == last, Durability, "the witness has taken the others' entries");
+    let has_halted = world.node(witness).identity().halt.is_some();
+    require!(has_halted, Durability, "the witness has the only copies, and tells nobody");
+    Ok(())
+}
+
+/// The witness is cut off before it is told the hash of its base. Two rolled-back disks lead that term
+/// again, and their appends overtake the leader's directive.
+#[test]
+pub fn a_witness_with_an_empty_log_takes_no_entry_before_it_has_compared() {
+    catches(Mutant::AppendWithoutComparing, Promise::Durability, &trimming(), |world| {
+        let [first, second, witness] = world.come_to_rest::<3>()?;
+        let (old, snapshot) = ([first, second], world.history.last_committed());
+        world.back_up(&old)?;
+        world.call(first, Operation::MoveLeader(world.node(second).identity().disk));
+        world.until("the second leads", |it| it.node(second).may_evaluate())?;
+        world.isolate(&[witness]);
+        world.write(second, 60)?;
+        world.run_for(A_WHILE)?;
+        world.isolate_only(&[]);
+        let base = world.last(second);
+        world.until("its log is empty", |it| it.last(witness) == base)?;
+        world.network.drop_if(move |from, to, it| {
+            (from, to) == (second, witness) && is(MessageKind::Status, it)
+        });
+        world.until("it has a state", |it| it.node(witness).applied() == base.index)?;
+        world.isolate(&[witness]);
+        world.run_for(A_WHILE)?;
+
+        world.plan.retain_bytes = 1 << 30;
+        world.roll_back_unspared(&old)?;
+        forget_after(world, snapshot, witness);
+        elect_second(world, old)?;
+        world.write(second, 70)?;
+        assert_eq!(world.node(second).term(), base.term);
+        outlive_testimony(world, old)?;
+
+        world.network.drop_if(move |_, to, it| to == witness && !is(MessageKind::Status, it));
+        world.isolate_only(&[]);
+        world.run_for(20 * TICK)?;
+        world.network.drop_if(move |_, to, it| to == witness && is(MessageKind::Status, it));
+        world.run_for(20 * TICK)?;
+        world.network.remove_filter();
+        require_halted_at(world, witness, base)
+    });
+}
+
+/// The leader and its follower are restored with their memory, so the term and its opening are the same.
+#[test]
+pub fn a_witness_with_an_empty_log_notices_a_fork_within_its_term() {
+    catches(Mutant::ForgetHashOfBase, Promise::Durability, &trimming(), |world| {
+        let ([first, second, witness], mut images) = world.rest_and_take_images::<3>()?;
+        let (old, snapshot) = ([second, first], world.history.last_committed());
+        let base = empty_log(world, first, witness)?;
+        world.isolate(&[witness]);
+        world.restart(&[witness], Stop::Kill, &[])?;
+        world.run_for(A_WHILE)?;
+
+        world.switch_off(&old)?;
+        world.run_for(A_WHILE)?;
+        world.restore_together(&old, &mut images);
+        forget_after(world, snapshot, witness);
+        world.write(first, 60)?;
+        assert_eq!(world.last(first), base);
+        world.plan.retain_bytes = 1 << 30;
+        world.network.drop_if(move |from, _, it| from == second && is(MessageKind::PreVote, it));
+        outlive_testimony(world, old)?;
+
+        world.network.remove_filter();
+        world.isolate_only(&[]);
+        require_halted_at(world, witness, base)
+    });
+}
+
+/// No append arrives, as when each is dropped for a fork that lies after the witness's last commit.
+#[test]
+pub fn a_witness_that_is_not_behind_halts_by_the_record_of_terms_alone() {
+    catches(Mutant::RecordOnlyIfBehind, Promise::Durability, &Plan::plain(Strict, 3), |world| {
+        let [first, second, witness] = world.come_to_rest::<3>()?;
+        let (old, snapshot) = ([first, second], world.history.last_committed());
+        world.back_up(&old)?;
+        world.write(first, 3)?;
+        world.run_for(A_WHILE)?;
+        let sold = world.last(witness);
+        world.isolate(&[witness]);
+        world.roll_back_unspared(&old)?;
+        forget_after(world, snapshot, witness);
+        elect_second(world, old)?;
+        world.write(second, 10)?;
+        outlive_testimony(world, old)?;
+
+        world.network.drop_if(move |_, to, it| to == witness && is_append(it));
+        world.isolate_only(&[]);
+        require_halted_at(world, witness, sold)?;
+        world.network.remove_filter();
+        Ok(())
+    });
+}
