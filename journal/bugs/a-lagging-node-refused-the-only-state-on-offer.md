@@ -12,8 +12,11 @@
 
 **Cost** Such a node may install two checkpoints. The second reuses the values of the first.
 
-## What is still open
+## It had also forgotten its commit index
 
-With real processes, 2 runs of 12 stayed stuck, where 7 of 9 had. In the one whose logs we read, C had been killed before it saved its commit index. The leader found its own damage before it had sent C any append,
-and names only its floor as committed, which C does not hold. So C applies nothing, and never finds its gap. Nothing is lost.
-`a_node_that_is_behind_learns_that_its_own_entries_are_committed` shows it, and is expected to fail.
+**How it showed** With real processes, 2 runs of 12 stayed stuck, where 7 of 9 had. C had been killed before it saved its commit index. The leader found its own damage before it had sent C any append,
+and named only its floor as committed, which C did not hold. So C applied nothing, and never found its gap.
+
+**Fix** The leader's status gives the hash of the entry at which such a node's log ends, even if that takes a read. The node takes that entry for committed, since it lies before the floor.
+
+**Tests** `a_node_that_is_behind_learns_that_its_own_entries_are_committed` was expected to fail until then. Random seeds catch the mutant `CommitAnySample`, which ignores the floor.

@@ -262,6 +262,8 @@ declare_mutants! {
     FetchWithoutComparing,
     /// A strict node stores entries after one whose hash it lacks, before it has the leader's directive.
     AppendWithoutComparing,
+    /// A follower takes its last entry for committed because the leader holds it too.
+    CommitAnySample,
     /// A node whose log is empty keeps no hash of its base.
     ForgetHashOfBase,
     /// Only a follower that is behind the leader's log is sent the record of terms.

@@ -46,12 +46,13 @@ fn is_at_hand(cx: &Context, position: Position) -> bool {
 /// The samples in a status. Only a member gets any, because each may cost a read.
 ///
 /// The one at the end of that member's log lets the shorter log see a fork too. Those at the start
-/// of ours let it take these positions for committed.
+/// of ours let it take these positions for committed. So does its own end, if we cannot send it what follows.
 pub(crate) fn samples_for(cx: &mut Context, to: &Name, floor: Position) -> Vec<Sample> {
     if !cx.membership().has_name(to) {
         return Vec::new();
     }
-    let shared = cx.occupant(to).map(|it| it.last).filter(|it| is_at_hand(cx, *it));
+    let is_wanted = |it: &Position| is_at_hand(cx, *it) || (*it < floor && cx.log().holds(*it));
+    let shared = cx.occupant(to).map(|it| it.last).filter(is_wanted);
     let mut positions = vec![cx.log().base(), floor, shared.unwrap_or(cx.last()), cx.last()];
     positions.dedup();
     positions.into_iter().filter_map(|it| cx.sample(it)).collect()
@@ -290,8 +291,6 @@ mod tests {
         let entry = |index| raft_entry(at(1, index), 0, "other".into());
         let append = RaftMessage { entries: (3..=12).map(entry).collect(), ..Default::default() };
         let previous = Sample { position: at(1, 2), hash: Some(0) };
-        assert_eq!(judge_append(&mut cx, &append, previous), Verdict::Pending);
-        cx.raft.handle_log_read(Index(10), &entries(1, 10..=10));
         assert_eq!(judge_append(&mut cx, &append, previous), Verdict::Forked(at(1, 10)));
     }
 

@@ -567,15 +567,27 @@ impl Replica {
         }
         self.target = Some(CatchUpTarget::new(self.term(), directive.target));
         if self.compared_with == Some((status.stamp.disk, self.term()))
-            && let Some(base) = status.sample_at(self.cx.last())
+            && let Some(last) = status.sample_at(self.cx.last())
         {
-            fork::keep_base(&mut self.cx, base);
+            self.handle_leaders_sample(last, directive);
         }
         self.end_doubt_if_caught_up();
         match directive.behind.map(|floor| status.sample_at(floor)) {
             Some(Some(floor)) => self.handle_behind(floor, directive.skip_to),
             Some(None) => {}
             None => self.state.set_behind(&self.cx, None),
+        }
+    }
+
+    /// The leader holds the entry at which this log ends.
+    ///
+    /// C has the only good copy of entry 60, and has forgotten its commit index. A cannot read C's next entry,
+    /// so it sends no append. If C learned of no commit from the directive, nobody would apply entry 60.
+    fn handle_leaders_sample(&mut self, last: Sample, directive: &LeaderDirective) {
+        fork::keep_base(&mut self.cx, last);
+        mutant!(CommitAnySample => { self.handle_commit(last); });
+        if directive.behind.is_some_and(|floor| last.position.index <= floor.index) {
+            self.handle_commit(last);
         }
     }
 }

@@ -67,7 +67,7 @@ pub fn a_node_that_fetches_keeps_the_entries_that_only_its_donors_state_has_too(
 
 /// The holders' states stop at an entry that only `laggard` can read. Its own state stops earlier, and no
 /// leader can send it the next entry.
-pub fn damage_three_logs(world: &mut World, forgets_commit: bool) -> Checked {
+fn damage_three_logs(world: &mut World, forgets_commit: bool) -> Checked {
     let [one, other, laggard] = world.come_to_rest::<3>()?;
     let first = world.last(one).index;
     if forgets_commit {
@@ -109,4 +109,11 @@ pub fn damage_three_logs(world: &mut World, forgets_commit: bool) -> Checked {
 fn a_node_that_is_behind_takes_a_state_that_only_gets_it_past_its_own_damage() {
     let plan = Plan { value_bytes_max: 1500, ..Plan::plain(Mode::Strict, 3) };
     heals(&plan, |world| damage_three_logs(world, false));
+}
+
+/// The holders find their later damage first, so no append tells the third that its own log is committed.
+#[test]
+fn a_node_that_is_behind_learns_that_its_own_entries_are_committed() {
+    let plan = Plan { value_bytes_max: 1500, ..Plan::plain(Mode::Strict, 3) };
+    heals(&plan, |world| damage_three_logs(world, true));
 }

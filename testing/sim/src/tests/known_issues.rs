@@ -10,7 +10,6 @@ use tidemark_core::{Input, PeerMessage};
 use tidemark_log::Mode::Strict;
 use tidemark_replica::{Message, MessageKind};
 
-use super::fetch::damage_three_logs;
 use super::recovery::repeat_until_voters;
 use super::scenario::{A_WHILE, LONG, heals, is_append};
 use crate::agenda::TICK;
@@ -105,15 +104,6 @@ fn a_node_that_is_cut_off_takes_no_membership_from_a_removed_member_that_lies() 
             world.history.memberships().contains(&world.node(victim).identity().membership);
         require!(is_true, MembersOnly, "it has taken up a membership that never was");
         Ok(())
-    });
-}
-
-/// The holders find their later damage first, so no append tells the third that its own log is committed.
-#[test]
-#[should_panic(expected = "it never happens that every state has every entry")]
-fn a_node_that_is_behind_learns_that_its_own_entries_are_committed() {
-    heals(&Plan { value_bytes_max: 1500, ..Plan::plain(Strict, 3) }, |world| {
-        damage_three_logs(world, true)
     });
 }
 

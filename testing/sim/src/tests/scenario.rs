@@ -228,7 +228,8 @@ impl World {
     /// Corrupts the entry at this index, whose segment must be sealed.
     pub fn corrupt_entry(&mut self, machine: usize, index: Index) -> Checked {
         let reader = self.machines[machine].process.as_ref().expect("it runs").log.reader();
-        for _ in 0..1000 {
+        // Each try picks a segment at random, and there can be hundreds.
+        for _ in 0..10_000 {
             corrupt_log(self, machine, Some(index));
             if reader.entries(index, index, 0).is_err() {
                 return Ok(());
