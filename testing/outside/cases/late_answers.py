@@ -189,9 +189,11 @@ def same_term(rig, big, clean=None):
     print(seen := look(rig, e))
     armed, rig.armed = rig.armed, True
     volumes.roll_back([a, b])
-    a.flags["election_timeout"] = b.flags["election_timeout"] = "2s"  # so that C or D wins: E exposes A and B, which would end their term
+    for n in a, b, d:  # so that C wins: E exposes A and B, which would end their term, and D would split the vote
+        n.flags["election_timeout"] = "2s"
     serving(start(four))
-    control(by_role(four)[0] in (c, d) and term(four) == seen["last_term"], "another leader or term than the case needs")
+    leader, won = by_role(four)[0], term(four)
+    premise(leader in (c, d) and won == seen["last_term"], f"{leader} leads term {won}, and E's last is {seen['last_term']}")
     control(insist(a.etcd.claim, "slot/69", "bob").one(2), "the rollback lost nothing")
     each(lambda i: insist(a.etcd.put, f"k{i}", "x"), range(200))
     if big:
@@ -274,7 +276,7 @@ def empty_log(rig, harm, empty=True):
     for n in four: n.flags["log_retain"] = "200MiB"
     for n in a, b, c: n.flags["election_timeout"] = "2s"
     serving(start(four))
-    control(by_role(four)[0] is d and term(four) == seen["last_term"], f"leader {by_role(four)[0]}, term {term(four)}; {seen}")
+    premise(by_role(four)[0] is d and term(four) == seen["last_term"], f"leader {by_role(four)[0]}, term {term(four)}; {seen}")
     control(insist(d.etcd.claim, "slot/69", "bob").one(2), "the rollback lost nothing")
     each(lambda i: insist(d.etcd.put, f"k{i}", "x"), range(seen["last_index"] + 300))
     SALE = row(1)[1][100:120]  # a value that only the lost history has
@@ -317,7 +319,7 @@ def forked_donor(rig):
     a.flags["election_timeout"] = b.flags["election_timeout"] = "2s"
     serving(start(four))
     l = by_role(four)[0]
-    control(l in (c, d) and term(four) == seen["last_term"], "another leader or term than the case needs")
+    premise(l in (c, d) and term(four) == seen["last_term"], "another leader or term than the case needs")
     control(insist(a.etcd.claim, "slot/69", "bob").one(2), "the rollback lost nothing")
     put = l.etcd.channel.unary_unary("/etcdserverpb.KV/Put")
     for _ in range(134):
@@ -378,7 +380,7 @@ def later_term(rig, later=True, empty=True, over=False):
     for n in four: n.flags["log_retain"] = "200MiB"
     for n in a, b, c: n.flags["election_timeout"] = "2s"
     serving(start(four))
-    control(by_role(four)[0] is d and term(four) == seen["last_term"], f"leader {by_role(four)[0]}, term {term(four)}; {seen}")
+    premise(by_role(four)[0] is d and term(four) == seen["last_term"], f"leader {by_role(four)[0]}, term {term(four)}; {seen}")
     control(insist(d.etcd.claim, "slot/69", "bob").one(2), "the rollback lost nothing")
     each(lambda i: insist(d.etcd.put, f"k{i}", "x"), range(seen["last_index"] + 50))
     if over: each(lambda i: insist(d.etcd.put, f"slot/{i}", "bob"), range(20, 70))  # slots that are free in their history
