@@ -199,7 +199,10 @@ mod tests {
 
         assert!(!cx.saved_starts.has(quiet));
         assert!(cx.saved_starts.handle_durable(Ticket(1), &cx.identity));
+        cx.saved_starts.note_save(Ticket(2), &cx.identity);
         assert!(cx.saved_starts.has(quiet) && !cx.saved_starts.has(looping));
+        assert!(!cx.saved_starts.handle_durable(Ticket(2), &cx.identity));
+        assert!(cx.saved_starts.has(quiet) && cx.saved_starts.has(looping));
     }
 
     #[test]
