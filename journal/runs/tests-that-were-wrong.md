@@ -683,3 +683,12 @@ The tightenings are that reader's own. They only add conditions, and no bug was 
 
 With the tightenings, the simulator's own tests and its mutants passed, and seeds 98,000,000 to 98,039,999 were run once. Both were before `9a413755`. Only 98019207 and 98026292 failed, which [were known](sim-soaks.md#with-no-excuse-for-bad-disks).
 Each of the two changed rules was used in those seeds.
+
+## Two seeds that a check had failed
+
+Each has a scenario in the simulator's `membership.rs`, which failed under the old check as the seed did.
+
+| The check | Why it was wrong | What it requires now |
+|---|---|---|
+| `OldDisk`, in seed 98054187 and `a_disk_that_is_rolled_back_to_a_removed_id_takes_a_seat_again` | A disk was rolled back to before it first joined, and took a seat again under its removed id. The check knew that a witness forgets a removed disk, but let it remember again once that id was back | A witness that has saved a membership without a disk has forgotten it for good. The disk is then one that nobody can expose, and all other checks apply to it |
+| `calls_for_operator`, in seed 811356905 and `a_sole_voter_without_its_disk_calls_for_the_operator_beside_a_learner_that_is_added_again` | The only voter's disk was gone, and that node named `recover`. That counted only if its caller said that it had been removed. A former learner with a vacant seat says that the voter is silent | That caller counts too, if it is no member and names that very node. The disks must still be beyond repair |

@@ -383,11 +383,21 @@ fn calls_for_operator(cluster: Cluster<'_>, membership: &Membership) -> bool {
             | Waiting::Orphaned
             | Waiting::NeedsInit { .. },
         ) if cluster.leader().is_none() => true,
-        // A caller that is still a member must name the remedy itself.
+        // A caller that is a member must name the remedy itself. An outsider cannot see whose disk is gone.
         Some(ref own @ Waiting::Claimed { has_leader: false, ref caller }) => {
-            let says = cluster.replica(number_of(caller)).and_then(Replica::waiting);
+            let is_outsider = cluster.replica(number_of(caller)).is_some_and(|caller| {
+                let identity = caller.identity();
+                match caller.waiting() {
+                    Some(Waiting::Removed) => true,
+                    Some(Waiting::NoMajority { silent }) => {
+                        identity.membership.member(identity.disk).is_none()
+                            && silent.contains(&name_of(process.machine))
+                    }
+                    _ => false,
+                }
+            });
             let names_remedy = own.to_string().contains("tidemark recover");
-            cluster.leader().is_none() && matches!(says, Some(Waiting::Removed)) && names_remedy
+            cluster.leader().is_none() && is_outsider && names_remedy
         }
         Some(Waiting::DisksGone { .. }) => {
             !pairs_to_come(cluster, &all_machines(cluster)).is_empty()

@@ -115,6 +115,9 @@ impl ReplicaChecker<'_> {
         if now == before {
             return Ok(());
         }
+        if now.membership != before.membership {
+            self.disks.forget_removed_disks(machine);
+        }
         if let Some(fork) = self.machines[machine].fork {
             let is_elected = now.leads.is_some() && now.leads != before.leads;
             require!(!is_elected, OneHistory, "n{machine} is elected with a second entry {fork}");

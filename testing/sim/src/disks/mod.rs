@@ -82,6 +82,17 @@ impl Disks {
         Ok(())
     }
 
+    /// A witness that has saved a membership without a disk has forgotten that disk for good, even if
+    /// the same id is admitted again.
+    pub fn forget_removed_disks(&mut self, witness: usize) {
+        let Some(saved) = self[witness].saved_identity() else { return };
+        for rollback in self.0.iter_mut().filter_map(Disk::rollback_mut) {
+            if saved.membership.member(rollback.disk()).is_none() {
+                rollback.forget_witness(saved.disk);
+            }
+        }
+    }
+
     /// Whether that machine's disk is the only one that was rolled back, and most of these voters, of
     /// which there are several, have sound disks. The cluster must then lose nothing by it.
     pub fn is_rollback_tolerated(&self, machine: usize, membership: &Membership) -> bool {

@@ -58,7 +58,7 @@ impl Rollback {
         };
     }
 
-    /// That disk was rolled back too, and what it had witnessed is gone.
+    /// What that disk had witnessed is gone: it was rolled back too, or has seen this one removed.
     pub fn forget_witness(&mut self, witness: DiskId) {
         self.witnesses.retain(|(disk, _)| *disk != witness);
     }

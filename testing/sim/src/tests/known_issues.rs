@@ -121,3 +121,40 @@ fn a_new_node_joins_although_its_command_line_names_only_a_removed_member() {
         world.until("it joins", |it| it.replica(2).is_some_and(|it| it.identity().has_joined))
     });
 }
+
+/// No disk has a fault. The status that told a follower that it was behind arrives again after it has caught up.
+#[test]
+#[should_panic(expected = "it never happens that the third is compared")]
+fn a_majority_serves_although_a_late_status_brings_an_old_record_of_terms() {
+    heals(&Plan { retain_bytes: 0, snapshot_entries: 8, ..Plan::plain(Strict, 3) }, |world| {
+        let [leader, next, third] = world.come_to_rest()?;
+        world.isolate(&[next]);
+        world.write(leader, 40)?;
+        world.run_for(A_WHILE)?;
+        let first = Rc::new(RefCell::new(None));
+        let kept = Rc::clone(&first);
+        world.network.drop_if(move |from, to, message| {
+            if let PeerMessage::Replica(it) = message
+                && (from, to, it.kind()) == (leader, next, MessageKind::Status)
+                && serde_json::to_value(it.header()).unwrap()["Status"]["directive"]["behind"]
+                    .is_object()
+            {
+                kept.borrow_mut().get_or_insert_with(|| it.clone());
+            }
+            false
+        });
+        world.isolate(&[third]);
+        world.restart(&[leader], Stop::Kill, &[])?;
+        world.isolate_only(&[third]);
+        world.await_service(next)?;
+        world.write(leader, 40)?;
+        world.run_for(A_WHILE)?;
+
+        world.isolate_only(&[leader]);
+        let late = PeerMessage::Replica(first.take().expect("it was behind"));
+        let core = &mut world.machines[next].process.as_mut().expect("it runs").core;
+        core.handle(Input::Message(&name_of(leader), late));
+        let last = world.last(next).index;
+        world.until("the third is compared", |it| it.node(third).committed().index > last)
+    });
+}

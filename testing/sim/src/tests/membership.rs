@@ -4,13 +4,14 @@ use tidemark_core::{Operation, PeerMessage};
 use tidemark_disk::Restore;
 use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_mutant::Mutant;
-use tidemark_replica::{Change, Pledge};
+use tidemark_replica::{Change, Pledge, Replica};
 
 use super::doubt::catches;
 use super::recovery::repeat_until_voters;
-use super::scenario::{A_WHILE, LONG, Scenario, breaks, heals, is_append, pledge};
+use super::scenario::{A_WHILE, LONG, Scenario, breaks, ends_in, heals, is_append, pledge};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
+use crate::coverage::CoverageMark;
 use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
 use crate::plan::Plan;
@@ -204,5 +205,54 @@ pub fn a_removal_that_was_acknowledged_outlasts_the_leader() {
         }
         world.run_for(A_WHILE)?;
         world.write(survivor, 1)
+    });
+}
+
+/// The copy is from before the disk first joined, so it cannot know that its id has had a seat. The
+/// witnesses forgot that id when it was removed.
+#[test]
+fn a_disk_that_is_rolled_back_to_a_removed_id_takes_a_seat_again() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [leader, ..] = world.come_to_rest::<3>()?;
+        let (machine, membership) = (3, world.history.membership().expect("it exists").clone());
+        world.operator.configure_spare(machine, &membership, &mut world.rng);
+        world.boot_after(machine, 1);
+        world.run_for(A_WHILE)?;
+        world.back_up(&[machine])?;
+        let first_id = world.node(machine).identity().disk;
+        repeat_until_voters(world, Fault::Add { machine, learner: false }, 4)?;
+        world.run_for(A_WHILE)?;
+
+        // The runtime directory exposes the first rollback. After the second, the disk is cut off
+        // until the first id has been removed.
+        let copy = DiskFault::OldCopy { log: Some(Restore::InPlace), state: true };
+        world.restart(&[machine], Stop::Kill, &[copy])?;
+        let has_seat = |it: &Replica| it.identity().membership.member(first_id).is_some();
+        world.until("the first id is being removed", |it| {
+            it.node(leader).identity().pending.iter().any(|it| it.member(first_id).is_none())
+        })?;
+        world.isolate(&[machine]);
+        world.roll_back(&[machine])?;
+        world.until("it is removed", |it| !has_seat(it.node(leader)))?;
+        world.run_for(A_WHILE)?;
+        world.isolate_only(&[]);
+        world.until("it has a seat again", |it| has_seat(it.node(leader)))
+    });
+}
+
+/// The former learner has a vacant seat, so it does not say that it was removed.
+#[test]
+fn a_sole_voter_without_its_disk_calls_for_the_operator_beside_a_learner_that_is_added_again() {
+    ends_in(CoverageMark::AwaitsOperator, &Plan::plain(Strict, 1), |world| {
+        let [voter] = world.come_to_rest()?;
+        let learner = world.add_learner()?;
+        let first_id = world.node(learner).identity().disk;
+        world.inject(Fault::Remove { machine: learner })?;
+        world.run_for(A_WHILE)?;
+        world.inject(Fault::Add { machine: learner, learner: true })?;
+        world.until("it takes a new id", |it| {
+            it.replica(learner).is_some_and(|it| it.identity().disk != first_id)
+        })?;
+        world.restart(&[voter], Stop::Kill, &[DiskFault::Emptied])
     });
 }
