@@ -11,9 +11,9 @@ use anyhow::Context;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag;
-use tidemark_server::Exit;
 use tidemark_server::config::{Config, LogFormat, Settings};
 use tidemark_server::formats::{self, Entries};
+use tidemark_server::{Exit, Probes};
 use tidemark_task::messages;
 
 #[derive(clap::Args)]
@@ -43,14 +43,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let program = std::env::current_exe().context("cannot find this program's own path")?;
 
     start_logging(&config);
+    let probes = Probes::start(&config)?;
     // The node checks this too, but a directory that it will refuse must keep even its permissions.
     formats::check_data_dir(&config.data_dir, Entries::Newest)?;
     // Not the data directory itself, which may be a mount point that holds other things.
     crate::private::restrict_directory(&config.log_dir());
     crate::private::restrict_directory(&config.state_dir());
     let stop_request = StopRequest::listen().context("cannot handle signals")?;
-    let exit =
-        tidemark_server::run(&config, crate::machine::watch_memory(config.cache_limit_bytes))?;
+    let exit = tidemark_server::run(
+        &config,
+        probes,
+        crate::machine::watch_memory(config.cache_limit_bytes),
+    )?;
     messages::flush();
     match exit {
         Exit::Stopped => Ok(()),

@@ -38,5 +38,6 @@ mod sizing;
 mod storage;
 pub mod workers;
 
+pub use api::probes::Probes;
 pub use error::{Exit, NodeError};
 pub use run::run;

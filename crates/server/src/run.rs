@@ -22,6 +22,7 @@ const START_RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// other work that is never urgent. It also runs the process's own `chores`.
 pub fn run(
     config: &Config,
+    probes: Probes,
     chores: impl Future<Output = ()> + Send + 'static,
 ) -> Result<Exit, NodeError> {
     let background =
@@ -31,7 +32,7 @@ pub fn run(
     let mut stop_signals = StopSignals::install()?;
     let hangup = signal(SignalKind::hangup())?;
 
-    match start_when_there_is_space(config, &background, &mut stop_signals)? {
+    match start_when_there_is_space(config, probes, &background, &mut stop_signals)? {
         Some(node) => node.run_until(stop_signals.recv(), hangup, background),
         None => Ok(Exit::Stopped),
     }
@@ -41,10 +42,11 @@ pub fn run(
 /// Returns `None` if the process is told to stop in the meantime.
 fn start_when_there_is_space(
     config: &Config,
+    probes: Probes,
     background: &Runtime,
     stop_signals: &mut StopSignals,
 ) -> Result<Option<Node>, NodeError> {
-    let probes = Arc::new(Probes::start(config)?);
+    let probes = Arc::new(probes);
     loop {
         let error = match Node::start(config, background.handle(), probes.clone()) {
             Err(error) if error.is_shortage() => error,

@@ -331,13 +331,16 @@ async fn a_node_is_live_but_not_ready_while_it_opens_its_data_directory() {
     let mut cluster = Cluster::start(1, "").await;
     let node = &mut cluster.nodes[0];
     node.stop().await;
-    let mut files = crate::tools::contents(&node.data_dir).into_iter();
-    let (list, _) = files.find(|(path, _)| path.ends_with("VALUES")).unwrap();
-    std::fs::remove_file(&list).unwrap();
-    rustix::fs::mkfifoat(rustix::fs::CWD, &list, rustix::fs::Mode::RUSR).unwrap();
-    node.start();
-    for (path, code) in [("/livez", 200), ("/readyz", 503), ("/status", 503)] {
-        assert_eq!(eventually(path, async || node.get(path).await).await.0, code);
+    let files = crate::tools::contents(&node.data_dir);
+    // The second is the first file that a start reads, before it has looked at `log/`.
+    for name in ["VALUES", "FORMAT"] {
+        let (file, _) = files.iter().find(|(path, _)| path.ends_with(name)).unwrap();
+        std::fs::remove_file(file).unwrap();
+        rustix::fs::mkfifoat(rustix::fs::CWD, file, rustix::fs::Mode::RUSR).unwrap();
+        node.start();
+        for (path, code) in [("/livez", 200), ("/readyz", 503), ("/status", 503)] {
+            assert_eq!(eventually(path, async || node.get(path).await).await.0, code);
+        }
+        node.kill();
     }
-    node.kill();
 }

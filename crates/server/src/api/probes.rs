@@ -32,13 +32,14 @@ const START_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// The thread that serves the HTTP port. A supervisor restarts a node whose probe is late, so probes share
 /// a thread with no client.
-pub(crate) struct Probes {
+pub struct Probes {
     /// It is `None` until the node has started.
     service: watch::Sender<Option<Arc<Service>>>,
     _thread: RuntimeThread,
 }
 
 impl Probes {
+    /// Opens the port. Until a node [runs](crate::run()), it says that the process is live and not ready.
     pub fn start(config: &Config) -> Result<Self, NodeError> {
         let listener = listen("--listen-http", &config.listen_http)?;
         let (thread, (service, watched)) = (RuntimeThread::start("probes")?, watch::channel(None));
