@@ -26,10 +26,15 @@ That refusal also did not ask whether there was a leader.
 
 **Cost.** If as many connections as may be open all use that, they overdraw the budget by half, which is 1/16 of `--memory-limit`.
 
-## What is still open
+## Serializable reads
 
-A tester of that fix ran the workload `harbor` once, at 3,000 writes/s over 480 connections, with 256 MiB and no leader. `Status` and `MemberList` were never refused, but 159 of 186 serializable reads were, with
-"no room for more calls to wait". No answer was wrong.
+**Found by** a tester of that fix, with the workload `harbor` at 3,000 writes/s over 480 connections, 256 MiB and no leader. `Status` and `MemberList` were never refused, but 159 of 186 serializable reads were, with
+"no room for more calls to wait". A second run refused 168 of 196.
 
-The core has its own limit on open `KV` calls, which is 1/16 of `--memory-limit`, and it keeps nothing for a connection that has none. We take that for the cause, but have not traced it in that run, or tried a fix.
-`a_quiet_connection_can_read_while_many_others_wait_for_a_leader` shows that limit, and is expected to fail.
+**Cause.** The core has its own limit on open `KV` calls, which is 1/16 of `--memory-limit`. The calls that waited for a leader took all of it.
+
+**Fix.** A serializable read of under 4 KiB may exceed that limit by an eighth. It waits for no leader, so that room comes free again.
+
+**Tests.** `a_quiet_connection_can_read_while_many_others_wait_for_a_leader` fails without the fix. In the same run, all 195 reads were now served.
+
+**Cost.** Open calls may take 1/128 of `--memory-limit` more. A linearizable read can still be refused at once by a node without a leader, which could not have answered it.

@@ -6,7 +6,7 @@
 //!   because the largest calls do not shrink with the limit.
 //! - The requests and replies in the API server get 1/8.
 //! - The buffers of the clients' connections get 1/8.
-//! - Admitted calls get 1/16, of which their requests may take 3/8.
+//! - Admitted calls get 1/16, of which their requests may take 3/8. Serializable reads may add 1/128.
 //! - The leader's queue, and the queue of each peer connection, get 1/32 each.
 //! - The log's recent entries, its backlog, the overlay and the applier's queue get 1/64 each.
 

@@ -427,18 +427,26 @@ impl<C: Client> Admission<C> {
     /// The other calls of the same connection are counted twice. A connection with many open calls is
     /// therefore refused first, and the last room goes to those with few. Likewise the last eighth of the
     /// room for requests goes to small ones.
+    ///
+    /// Small serializable reads have a ninth eighth of both. All other calls wait while there is no leader,
+    /// and would leave no room for the only ones that can be answered.
     fn has_room_for(&mut self, handle: CallHandle) -> bool {
         let call = &self.calls[handle];
         let used = self.connections[&call.connection][call.kind as usize].used;
         let others = if call.attempts == 0 { used - call.units } else { used };
         let memory_bytes = self.routed_bytes + (self.routed + others) * CALL_OVERHEAD_BYTES;
-        let eighths = if call.request_bytes < UNIT_BYTES { 8 } else { 7 };
+        let is_serializable = matches!(&call.operation, Operation::Kv(it) if it.is_serializable());
+        let (memory_eighths, request_eighths) = match call.request_bytes {
+            UNIT_BYTES.. => (8, 7),
+            _ if is_serializable => (9, 9),
+            _ => (8, 8),
+        };
         let (writes, units) = (self.routed_writes, self.routed_write_units);
         // An operator can act however busy the node is.
         !matches!(call.operation, Operation::Kv(_))
-            || (memory_bytes <= self.limits.open_bytes_max
+            || (memory_bytes <= self.limits.open_bytes_max / 8 * memory_eighths
                 && self.routed_bytes + call.request_bytes
-                    <= self.limits.open_request_bytes_max / 8 * eighths
+                    <= self.limits.open_request_bytes_max / 8 * request_eighths
                 && match (call.kind, call.attempts) {
                     (Kind::Read, _) => true,
                     (_, 0) => self.write_limit.admits(writes, units, others),

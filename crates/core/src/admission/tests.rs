@@ -121,9 +121,8 @@ fn large_requests_leave_room_for_small_ones_and_those_are_bounded_too() {
     assert!((500..600).contains(&admitted), "{admitted}");
 }
 
-/// A known issue: calls that wait for a leader can take all the room, although no connection has many.
+/// Without a leader, only a serializable read can be answered.
 #[test]
-#[should_panic(expected = "the quiet connection is refused")]
 fn a_quiet_connection_can_read_while_many_others_wait_for_a_leader() {
     let mut admission = Admission::new(LIMITS);
     for connection in 1..=480 {
@@ -131,8 +130,14 @@ fn a_quiet_connection_can_read_while_many_others_wait_for_a_leader() {
         send(&mut admission, connection, &read(0).operation, 1);
     }
     attempts(&mut admission);
-    send(&mut admission, 0, &read(0).operation, 1);
+    let range = pb::RangeRequest { key: "a".into(), serializable: true, ..Default::default() };
+    let serializable = Operation::Kv(tidemark_kv::Request::Range(range).into());
+    send(&mut admission, 0, &serializable, 1);
     assert_eq!(attempts(&mut admission).len(), 1, "the quiet connection is refused");
+
+    (500..1000).for_each(|connection| send(&mut admission, connection, &serializable, 1));
+    let eighth = LIMITS.open_bytes_max / 8 / CALL_OVERHEAD_BYTES;
+    assert!(attempts(&mut admission).len() <= eighth, "such reads are bounded too");
 }
 
 #[test]
