@@ -34,8 +34,7 @@ impl Headway {
         let count = |ticks: u64, is_due: bool| if is_due { ticks + 1 } else { 0 };
         let (leader, committed) = (cx.leader(), cx.raft.commit_index());
         let has_moved = std::mem::replace(&mut self.committed, committed) != committed;
-        let leaders_applied = leader.and_then(|it| cx.status_of(it)).map(|it| it.applied);
-        let is_behind = committed < cx.log().last().index.max(leaders_applied.unwrap_or_default());
+        let is_behind = committed < cx.log().last().index || lags_behind_leader(cx);
         // Each leader begins its term with an entry, so that is due even before it has arrived.
         let is_due = is_behind || cx.last().term < cx.raft.term();
         self.uncommitted_ticks = count(self.uncommitted_ticks, is_due && !has_moved);
@@ -61,8 +60,12 @@ impl Headway {
             return Some(Waiting::Unheard { leader });
         }
         let has_moved = self.committed != cx.raft.commit_index();
-        (self.uncommitted_ticks >= STUCK_TICKS && !has_moved)
-            .then_some(Waiting::NoCommits { leader })
+        let why = if lags_behind_leader(cx) {
+            Waiting::Lagging { leader }
+        } else {
+            Waiting::NoCommits { leader }
+        };
+        (self.uncommitted_ticks >= STUCK_TICKS && !has_moved).then_some(why)
     }
 
     /// Puts a wait into words. It reassures the operator only while the wait is young.
@@ -78,12 +81,35 @@ impl Headway {
     }
 }
 
+/// Whether the leader has applied entries that this node does not know to be committed.
+fn lags_behind_leader(cx: &Context) -> bool {
+    let status = cx.leader().and_then(|it| cx.status_of(it));
+    status.is_some_and(|it| it.applied > cx.raft.commit_index())
+}
+
 #[cfg(test)]
 mod tests {
     use tidemark_log::Mode;
 
     use super::*;
-    use crate::testing::context;
+    use crate::testing::{context, hear, message_from};
+
+    #[test]
+    fn a_follower_that_lags_behind_what_has_committed_does_not_blame_hung_logs() {
+        let advice = |leaders_applied| {
+            let (mut cx, mut headway) = (context(Mode::Strict, 3), Headway::default());
+            cx.raft.step(message_from(1, raft::eraftpb::MessageType::MsgHeartbeat, 1));
+            hear(&mut cx, 1, |status| status.applied = Index(leaders_applied));
+            (0..STUCK_TICKS).for_each(|_| headway.tick(&cx, None));
+            headway.why_stuck(&cx).expect("it has made no progress").to_string()
+        };
+        assert!(advice(0).contains("logs hang"), "{}", advice(0));
+        let lagging = advice(50);
+        assert!(
+            lagging.contains("--background-rate") && !lagging.contains("logs hang"),
+            "{lagging}"
+        );
+    }
 
     #[test]
     fn a_node_says_that_no_action_is_needed_only_for_some_seconds_until_it_has_been_ready() {

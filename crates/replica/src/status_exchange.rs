@@ -5,6 +5,7 @@
 //! empty disk. It refuses *strangers*: nodes of another cluster or another durability mode.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use tidemark_mutant::mutant;
 
@@ -19,6 +20,8 @@ use crate::trust;
 const CALLERS_MAX: usize = 16;
 /// How long a caller, or a stranger, is remembered after its last status.
 const MEMORY_TICKS: u64 = 10 * ELECTION_TICKS;
+/// A peer that refuses this node looks again who answers at its address. That takes at most one handshake.
+const RECHECK_TICKS: u64 = 5 * ELECTION_TICKS;
 /// An outsider calls ten times a second, and is mentioned in the log about twice a minute.
 const WARNING_GAP_TICKS: u64 = 100 * ELECTION_TICKS;
 
@@ -55,6 +58,8 @@ pub(crate) struct StatusExchange {
     claimants: BTreeMap<Name, Claimant>,
     /// Why the last stranger was refused, and at which tick.
     stranger: Option<(String, u64)>,
+    /// The ticks at which each member has first and last refused this node as a copy.
+    refusals: BTreeMap<Name, RangeInclusive<u64>>,
     warned_of_outsider_at: Option<u64>,
 }
 
@@ -71,6 +76,7 @@ impl StatusExchange {
     pub fn expire(&mut self, now: u64) {
         self.callers.retain(|_, caller| now < caller.called_at + MEMORY_TICKS);
         self.claimants.retain(|_, claimant| now < claimant.heard_at + MEMORY_TICKS);
+        self.refusals.retain(|_, ticks| now < ticks.end() + MEMORY_TICKS);
         self.stranger.take_if(|(_, heard_at)| now >= *heard_at + MEMORY_TICKS);
     }
 
@@ -150,7 +156,7 @@ impl StatusExchange {
             RefusedCaller::OtherRelease(why) if trust::believes(cx, caller) => {
                 format!("refusing {caller}, whose cluster may be serving: {why}")
             }
-            RefusedCaller::ThisNode if cx.membership().has_name(caller) => format!(
+            RefusedCaller::ThisNode if self.keeps_refusing(cx, caller) => format!(
                 "this node is not a member as far as {caller} knows: another process answers as {} \
                  at the address that {caller} has for that name. If this node was removed or is a \
                  copy, stop it",
@@ -159,6 +165,19 @@ impl StatusExchange {
             _ => return,
         };
         self.stranger = Some((why, cx.now));
+    }
+
+    /// Notes that a peer has refused this node as a copy. Returns whether it is a member, and has done so for long.
+    ///
+    /// C loses power, and boots at once. A's connection to the old process is still open, so A refuses the
+    /// new one until it has dialled again. If C reported that, it would tell its operator to stop a sound node.
+    fn keeps_refusing(&mut self, cx: &Context, peer: &Name) -> bool {
+        if !cx.membership().has_name(peer) {
+            return false;
+        }
+        let since = self.refusals.get(peer).map_or(cx.now, |ticks| *ticks.start());
+        self.refusals.insert(peer.clone(), since..=cx.now);
+        cx.now >= since + RECHECK_TICKS
     }
 
     /// Why a stranger was refused lately, if one was.
@@ -376,6 +395,22 @@ mod tests {
         assert_eq!(exchange.addresses(&cx)[&name(2)], "n2:1");
         exchange.admit(&mut cx, &name(1), &status(&theirs, 1));
         assert_eq!(exchange.addresses(&cx)[&name(2)], "new:1");
+    }
+
+    #[test]
+    fn a_node_is_told_that_it_is_no_member_only_once_a_peer_has_gone_on_refusing_it() {
+        let (mut cx, mut exchange) = (context(Mode::Strict, 3), StatusExchange::default());
+        let mut is_told = |peer, now| {
+            cx.now = now;
+            exchange.expire(now);
+            exchange.note_refused(&cx, &name(peer), RefusedCaller::ThisNode);
+            exchange.stranger().is_some()
+        };
+        assert!(!is_told(1, 0), "the peer may still be connected to the last process");
+        assert!(!is_told(1, 4 * ELECTION_TICKS));
+        assert!(!is_told(2, 5 * ELECTION_TICKS));
+        assert!(!is_told(1, 100 * ELECTION_TICKS), "the earlier refusals have ended");
+        assert!(is_told(1, 105 * ELECTION_TICKS));
     }
 
     #[test]

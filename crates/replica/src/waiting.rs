@@ -69,7 +69,12 @@ pub enum Waiting {
     /// Everybody answers and nobody can win: a committed entry may exist nowhere.
     PossibleLoss,
     /// It leads, and cannot read this entry, which the others need and cannot do without.
-    UnreadableEntry(Index),
+    UnreadableEntry {
+        /// That entry.
+        index: Index,
+        /// The voters that are silent, or whose disks are gone.
+        absent: Vec<Name>,
+    },
     /// The leader does not remember far enough back to compare its history with this node's.
     Uncompared {
         /// The members that may remember, and do not answer.
@@ -103,6 +108,11 @@ pub enum Waiting {
     LogHangs,
     /// It hears the leader, which has not answered it for seconds.
     Unheard {
+        /// That leader.
+        leader: Name,
+    },
+    /// The leader has committed more than it has, and it has come no closer for seconds.
+    Lagging {
         /// That leader.
         leader: Name,
     },
@@ -144,7 +154,8 @@ impl fmt::Display for Waiting {
                 write!(
                     f,
                     ". No answer from {}. If a member has moved, give its new address in \
-                     --initial-cluster",
+                     --initial-cluster. If all have been removed, give the list that `etcdctl \
+                     member add` printed",
                     missing.join(", ")
                 )
             }
@@ -239,11 +250,18 @@ impl fmt::Display for Waiting {
                  copy of it has run, as when it was only moved, stop it and run `tidemark recover \
                  --adopt` on it. To give those entries up, start it on an empty directory"
             ),
-            Self::UnreadableEntry(index) => write!(
+            Self::UnreadableEntry { index, absent } if absent.is_empty() => write!(
                 f,
                 "this node cannot read entry {index}, and may have the only copies of the \
-                 acknowledged writes from there on. Bring back the other voters. If they are lost \
-                 for good, {IF_LOST}"
+                 acknowledged writes from there on, although every voter is up. Check its disk. If \
+                 the error does not pass, copy its directory, and {IF_LOST}"
+            ),
+            Self::UnreadableEntry { index, absent } => write!(
+                f,
+                "this node cannot read entry {index}, and may have the only copies of the \
+                 acknowledged writes from there on. Bring back {}, with their own disks. If they \
+                 are lost for good, {IF_LOST}",
+                absent.join(", ")
             ),
             Self::Uncompared { silent } => write!(
                 f,
@@ -290,6 +308,12 @@ impl fmt::Display for Waiting {
                 f,
                 "this node hears its leader, {leader}, but nothing that it sends there is answered. \
                  Check that it can connect to {leader}'s peer address"
+            ),
+            Self::Lagging { leader } => write!(
+                f,
+                "this node is behind its leader, {leader}, and has come no closer for seconds. \
+                 {leader} reads old entries from its disk at no more than its --background-rate. \
+                 If this lasts, check that rate, that disk, the link from {leader}, and {IF_FAR}"
             ),
             Self::NoCommits { leader } => write!(
                 f,

@@ -643,9 +643,11 @@ impl Replica {
     pub fn waiting(&self) -> Option<Waiting> {
         let Self { cx, state, fitness, headway, exchange, .. } = self;
         if let Some(index) = self.leadership.as_ref().and_then(|it| it.held_up_at(cx)) {
+            let absent = cx.membership().voters().filter(|it| !cx.is_up(it));
+            let absent = absent.map(|it| it.name.clone()).collect();
             return Some(match Forecast::without_entries(cx, index).why_no_leader(cx) {
                 waiting @ Waiting::Unconfirmed { .. } => waiting,
-                _ => Waiting::UnreadableEntry(index),
+                _ => Waiting::UnreadableEntry { index, absent },
             });
         }
         if self.awaits_record && cx.leader().is_some() && !self.is_leader() && !cx.has_withdrawn() {

@@ -358,7 +358,7 @@ fn may_hold_last_copy(cluster: Cluster<'_>, membership: &Membership) -> bool {
     let replicas = || cluster.processes().filter(|it| is_voter(it)).map(|it| it.core.replica());
     let sure = replicas().filter(|it| !it.is_leader() && it.identity().doubt.ack_mark().is_none());
     let is_blocked = |it: &Replica| match it.waiting() {
-        Some(Waiting::UnreadableEntry(index)) => no_voter_can_read(cluster, index),
+        Some(Waiting::UnreadableEntry { index, .. }) => no_voter_can_read(cluster, index),
         _ => false,
     };
     sure.count() < membership.majority() && replicas().any(is_blocked)
@@ -402,7 +402,7 @@ fn calls_for_operator(cluster: Cluster<'_>, membership: &Membership) -> bool {
         Some(Waiting::DisksGone { .. }) => {
             !pairs_to_come(cluster, &all_machines(cluster)).is_empty()
         }
-        Some(Waiting::UnreadableEntry(index)) => no_voter_can_read(cluster, index),
+        Some(Waiting::UnreadableEntry { index, .. }) => no_voter_can_read(cluster, index),
         Some(Waiting::Fetching { donor: None, .. }) => !has_donor,
         _ => false,
     })

@@ -15,6 +15,7 @@ use crate::coverage::CoverageMark;
 use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
 use crate::latency::LatencyProfile;
+use crate::machine::name_of;
 use crate::plan::Plan;
 use crate::recovery::adopt;
 use crate::violation::{Checked, Promise, require};
@@ -81,7 +82,8 @@ pub fn a_leader_keeps_the_only_copies_behind_an_entry_that_it_cannot_read() {
         adopt(world, behind)?;
         world.run_for(3 * A_WHILE)?;
         require!(world.last(holder).index >= last, Durability, "it has cut off the only copies");
-        assert_eq!(world.node(holder).waiting(), Some(Waiting::UnreadableEntry(first)));
+        let waiting = Waiting::UnreadableEntry { index: first, absent: vec![name_of(lost)] };
+        assert_eq!(world.node(holder).waiting(), Some(waiting));
         Ok(())
     };
     for mode in [Strict, Relaxed] {
@@ -109,12 +111,15 @@ pub fn a_relaxed_leader_keeps_the_last_copies_that_a_power_cut_has_left() {
         world.network.remove_filter();
         world.restart(&others, Stop::PowerLoss, &[])?;
         world.run_for(3 * A_WHILE)?;
-        let is_kept = world.node(holder).waiting() == Some(Waiting::UnreadableEntry(first));
+        let waiting = Waiting::UnreadableEntry { index: first, absent: Vec::new() };
+        let is_kept = world.node(holder).waiting() == Some(waiting);
         require!(
             is_kept && world.last(holder).index >= last,
             Durability,
             "it has cut off the last copies"
         );
+        let advice = world.node(holder).explain_waiting().unwrap();
+        assert!(!advice.contains("Bring back"), "every voter is up: {advice}");
         Ok(())
     };
     let plan = Plan { value_bytes_max: 1500, ..Plan::plain(Relaxed, 3) };
