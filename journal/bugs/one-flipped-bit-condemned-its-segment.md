@@ -19,7 +19,7 @@ were seen to fail without the fix. Only the cases cover the node that is down.
 ## What is still open
 
 If each flip is in the *last* segment of its log, the cluster still waits for an operator (`a_cluster_heals_a_different_bad_entry_in_the_last_segment_of_each_log`, an expected failure).
-Opening a log ends it at the first bad record there, so every node is in doubt. Nothing is lost, since `recover` corrects the bit and keeps every entry.
+Opening a log ends it at the first bad record there, so every node is in doubt. `recover` corrects the bit and keeps every entry, [if the next entry vouches for the correction](recover-took-noise-for-one-flipped-bit.md).
 
 No fix was built. The log could keep the records behind the bad one if they have the same term, and report it as in a sealed segment. But an open would then no longer give a
 correct prefix, which both adapters and the rules of doubt rely on.

@@ -11,5 +11,9 @@ Random damage to an entry of 256 KiB does that once in 2,000 times, and to one o
 
 **Tests** `a_recovery_does_not_take_heavier_damage_for_one_flipped_bit` fails without the fix.
 
-**Cost** None. Where no readable entry follows, or that has no link because an earlier build wrote it, nothing can check a correction, and it is still believed.
-Refusing it would lose an acknowledged write for every flipped bit there.
+**The first fix still believed a correction that no link could check**: in the log's last entry, before an entry that cannot be read, and before one that an earlier build wrote.
+The same damage there was served as a value, and the preview named no loss. A correction now counts only if a link vouches for it.
+`a_recovery_believes_no_corrected_bit_that_no_later_entry_vouches_for` was seen to fail without that.
+
+**Cost** In those three places, one flipped bit now costs what two always did: that entry and all later ones. The preview says so, `--after` is needed, and the log is set aside.
+Nothing on the disk tells that bit from heavier damage, so to keep the entry is to risk a value that nobody wrote.

@@ -430,21 +430,41 @@ async fn a_flipped_bit_in_a_sealed_segment_costs_a_recovery_no_write() {
     assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0], "{preview}");
 }
 
-#[tokio::test]
-async fn a_recovery_does_not_take_heavier_damage_for_one_flipped_bit() {
+/// Changes many bits of a write in the log of `node`, so that its checksum is that of one flipped bit.
+fn mimic_one_flipped_bit(node: &Node, cluster: &Cluster, key: &str) {
     // The checksum cannot see its own polynomial, so it sees only the last of these bits.
     const DAMAGE: [u8; 6] = [0xf1, 0x76, 0xec, 0x05, 0x01, 0x01];
-    let old = killed_survivor(100).await;
-    let mut new = with_copy_of(&old).await;
-    let log = new.nodes[0].data_dir.join("log");
-    for (file, offset) in files_with(&log, &old.acknowledged["key/000030"].1[..32]) {
+    let value = &cluster.acknowledged[key].1;
+    for (file, offset) in files_with(&node.data_dir.join("log"), &value[..32]) {
         let file = fs::File::options().write(true).open(file).unwrap();
-        let value = old.acknowledged["key/000030"].1.iter();
-        let damaged: Vec<u8> = value.zip(DAMAGE).map(|(byte, bits)| byte ^ bits).collect();
+        let damaged: Vec<u8> = value.iter().zip(DAMAGE).map(|(byte, bits)| byte ^ bits).collect();
         file.write_all_at(&damaged, offset).unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_recovery_does_not_take_heavier_damage_for_one_flipped_bit() {
+    let old = killed_survivor(100).await;
+    let mut new = with_copy_of(&old).await;
+    mimic_one_flipped_bit(&new.nodes[0], &old, "key/000030");
     let preview = make_seed(&new.nodes[0]).await;
     assert_eq!(unserved(&mut new, &old, &preview).await.len(), 10, "{preview}");
+}
+
+/// The damaged entry is the log's last, or the one after it cannot be read.
+#[tokio::test]
+async fn a_recovery_believes_no_corrected_bit_that_no_later_entry_vouches_for() {
+    let old = killed_survivor(100).await;
+    for (key, spoiled, lost) in [("key/000039", None, 1), ("key/000030", Some("key/000031"), 10)] {
+        let mut new = with_copy_of(&old).await;
+        mimic_one_flipped_bit(&new.nodes[0], &old, key);
+        if let Some(next) = spoiled {
+            spoil(&new.nodes[0].data_dir.join("log"), &old, next);
+        }
+        let preview = make_seed(&new.nodes[0]).await;
+        assert_eq!(unserved(&mut new, &old, &preview).await.len(), lost, "{preview}");
+        assert_eq!(number_after(&preview, "--accept-loss --after "), old.acknowledged[key].0 - 1);
+    }
 }
 
 #[tokio::test]

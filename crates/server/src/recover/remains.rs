@@ -249,7 +249,7 @@ impl Remains {
         };
         let mut log = Log::inspect(Arc::new(RealDisk), &dir)?;
         for &index in salvage.corrected() {
-            if index > kept.index && is_miscorrected(&log, index)? {
+            if index > kept.index && !is_vouched_for(&log, index)? {
                 log.terms.truncate_suffix(index);
             }
         }
@@ -347,17 +347,18 @@ impl Remains {
     }
 }
 
-/// Whether the next entry links to another one than the salvage has made of the bad record at `index`.
+/// Whether the next entry links to the one that the salvage has made of the bad record at `index`.
 ///
 /// A sector of a 256 KiB entry turns to noise. Once in 2,000 times its checksum is then that of one flipped
-/// bit. If that correction were believed, the noise would be served as a part of the value.
-fn is_miscorrected(log: &Inspection, index: Index) -> Result<bool, tidemark_log::Error> {
+/// bit. If that correction were believed, the noise would be served as a part of the value. Only a link can
+/// tell the two apart, so without one the loss begins at that entry.
+fn is_vouched_for(log: &Inspection, index: Index) -> Result<bool, tidemark_log::Error> {
     if index >= log.terms.last().index {
         return Ok(false);
     }
     let entries = log.reader.entries(index, index + 1, usize::MAX)?;
-    let [corrected, next] = &entries[..] else { return Ok(true) };
-    Ok(link::split(&next.payload).0.is_some_and(|link| link != link::hash_of(corrected)))
+    let [corrected, next] = &entries[..] else { return Ok(false) };
+    Ok(link::split(&next.payload).0 == Some(link::hash_of(corrected)))
 }
 
 /// The last membership that a state has applied, if that can be read.
