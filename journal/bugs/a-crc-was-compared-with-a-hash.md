@@ -13,7 +13,7 @@ a value whose check the donors have lost did not apply either, since a CRC count
 has applied, and a file is believed if a later value in it has the listed hash. Any other copy that an installation would delete is saved in `state/aside`.
 Two lists of slots contradict each other only where checks of one kind differ. A slot that has just matched its value is listed or copied with its hash.
 
-A rescued backup believes its base by the same rule.
+A rescued backup believes a base of its cluster by the same rule.
 
 **Tests** Each was seen to fail without the fix:
 
@@ -26,8 +26,34 @@ A rescued backup believes its base by the same rule.
 
 **Cost** A transfer may write a blob file twice if its donor lists a CRC in it.
 
+## What a rescue takes from its base
+
+**Found by** a developer.
+
+**How it showed** A rescued backup lacked a value that its base had, if that was the last one of its file and had only a CRC, or if its slot was damaged or gone.
+And it took a wrong value from a base of another cluster, if that had the same CRC and a later value was the same in both. One script that loads staging and production with self-checked records can give that.
+
+**Cause** The rescue looked only at slots. It ignored the hash in the row and the base's running hash, and applied the rule of the later value to any base, although the tool had said that it was of another cluster.
+
+**Fix** A value is sought by the hash in its row, if that has one. A base whose running hash leads through the log to the state's has applied the same entries, so its values are believed (`descends_from`).
+The rule of the later value applies only to earlier tries, and to a base of the same cluster.
+
+**Tests** `a_rescue_takes_the_last_value_of_a_file_from_a_base_although_it_has_only_a_crc` was an expected failure. Its rows had hashes, which those of version 2 cannot have, so it now removes them. It was seen to fail without the fix, and so were
+`a_rescue_takes_a_value_whose_slot_is_lost_from_a_base_by_the_hash_in_its_row` and `a_rescue_takes_no_value_that_has_only_a_crc_from_another_cluster_that_agrees_on_a_later_one`.
+`a_rescue_takes_no_last_value_from_a_base_that_has_forked_there` guards against a wrong answer.
+
+**Cost** A rescue that lacks values reads its rows once more. If one of those has no hash, it also reads the log from the base on. The rule of the later value no longer
+serves a base from before a recovery, a base whose tables do not open, or a node that has forgotten its cluster.
+
 ## What is still open
 
-If no later value in the node's file has a hash that the base shares, nothing shows that the base's copy is of the same history. That holds for the last value of a file, and for a state
-that was never converted. The rescued backup then lacks the value and names its key, and the base keeps its copy.
-`a_rescue_takes_the_last_value_of_a_file_from_a_base_although_it_has_only_a_crc` is expected to fail.
+A value that has no hash is still not taken from a base if no later value in its file has a hash that the base shares, and no log links the base to the state. The backup then lacks the value and names its key, and the base keeps its copy.
+
+- **The rescued node's log does not lead from the base to its state** (`a_rescue_takes_a_last_value_with_only_a_crc_from_a_base_that_is_older_than_the_log`, an expected failure). The CRC, the length and every other value are then the same
+  for the right base and for one that forked at that value, as `a_rescue_takes_no_last_value_from_a_base_that_has_forked_there` shows. The running hashes differ, but cannot be compared without the entries between them.
+  Only what is left of the damaged bytes could tell, and that may be nothing. So no rule can always take the one and refuse the other.
+- **The state is otherwise sound** (`a_backup_of_a_sound_state_takes_a_last_value_with_only_a_crc_from_its_base`, an expected failure). The same holds there. While the node's log still reaches the base, the node could check the base's running hash for the tool.
+  That needs a new request, and was not built.
+
+The rule of the later value is evidence, and no proof. It could still take a wrong value from a base with the same cluster's id, if the cluster has since lost acknowledged writes unnoticed, and has put the same later value at the same index again.
+So it was not widened to other files.

@@ -75,4 +75,16 @@ Testing this showed that one read of such a value kept a new disk waiting for th
 **Cost** Version 4 of the state, which earlier builds refuse, and version 9 of the peer protocol, since a mend copies a member's rows as they are. A row with a blob takes 8 more bytes, which do not compress: about 36 where we measured 28. Applying hashes each blob once more. Neither has been measured under load.
 
 **What is still open** Rows that earlier builds wrote get no hash until their keys are put again, so for those the copy is still only saved
-(`a_last_copy_that_was_set_aside_is_served_although_neither_slot_nor_row_has_its_hash`, an expected failure). Adding their hashes would take a join of all rows with all slots, which was not built.
+(`a_last_copy_that_was_set_aside_is_served_although_neither_slot_nor_row_has_its_hash`, an expected failure).
+
+We tried believing a file that was set aside if a later value in it has the listed hash, as a receiver believes its own files. That test then passed, but a node served a wrong value in
+`a_copy_from_a_history_that_differs_in_that_value_alone_is_not_served`. So the attempt was dropped, and that test stays.
+
+No rule can always serve the right copy and refuse the wrong one. In those two tests every row and every intact slot is the same, and so is all that was set aside, apart from that value and the running hash.
+Three things could tell them apart, but each may be gone, and none was built:
+
+| Evidence | When it is gone | What it would take |
+|---|---|---|
+| The running hash of the state that was set aside | No member's log reaches back to that state, or only a log was set aside | A new request between members |
+| What is left of the damaged slots, or the others' bytes at that place | A sector of slots is unreadable, since only they say where a value lies | A rule for how near is near enough |
+| A hash that an upgrade adds to each old row | The slots were damaged before that upgrade | A join of all rows with all slots |

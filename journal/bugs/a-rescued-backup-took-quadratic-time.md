@@ -8,6 +8,8 @@
 
 **Fix.** It looks only at slots that have a hash, and at the last first. The tester's two runs then took 0.8 s each.
 
-**Test.** None, since only the time has changed. The existing tests of a rescue with a base show that the result has not.
+That was still quadratic if the base shared none of the later hashes. The last value that a file of the base shares is now sought once, and remembered.
+
+**Test.** `a_rescue_seeks_no_hash_in_its_base_twice` counts the searches, for 50 damaged values of 100. It allows 100, and counted 2,500 with only the first fix.
 
 **Cost.** None.

@@ -22,7 +22,7 @@ use tidemark_disk::RealDisk;
 use tidemark_kv::{Effects, Membership, Progress, ValueId};
 use tidemark_log::{Index, Position, Reader};
 
-use crate::blobs::{BlobContext, BlobList, Copies, ReadableBlobs};
+use crate::blobs::{BlobContext, BlobList, Copies, ReadableBlobs, Slot};
 use crate::checksum::CheckedFile;
 use crate::config::StoreConfig;
 use crate::database::{ReadOnlyDatabase, create_empty, create_rows, open_rows};
@@ -71,6 +71,15 @@ impl KeySpan {
             .contains(&Some(&ROW))
             .then(|| Self { first: key(first).unwrap_or_default(), last: key(last) })
     }
+}
+
+/// An earlier backup, from which a rescue may take values.
+#[derive(Clone, Debug)]
+pub struct Base {
+    pub(crate) path: PathBuf,
+    pub(crate) progress: Progress,
+    /// Whether it is known to be of the cluster of the state that is rescued.
+    pub(crate) is_of_cluster: bool,
 }
 
 /// What can be read of one database.
@@ -149,13 +158,66 @@ impl ReadableState {
         Ok(Self { lost_values: state.find_lost_values()?, ..state })
     }
 
-    /// Takes lost values from the blob files in these `directories`, such as those of an earlier backup. Returns
-    /// whether it has found any.
-    pub fn supply_from(&mut self, directories: &[PathBuf]) -> Result<bool, StoreError> {
-        self.blobs.supply_from(Copies::in_directories(self.context.disk(), directories));
+    /// Takes lost values from a `base`, and from the blob files that earlier `tries` to back it up have left in
+    /// these directories. Returns whether it has found any.
+    pub fn supply_from(
+        &mut self,
+        tries: &[PathBuf],
+        base: Option<&Base>,
+    ) -> Result<bool, StoreError> {
+        let disk = self.context.disk();
+        let tries_and = |base: Option<&Base>| {
+            let paths: Vec<_> = tries.iter().chain(base.map(|it| &it.path)).cloned().collect();
+            Copies::in_directories(disk, &paths)
+        };
+        let (copies, of_cluster) = (tries_and(base), tries_and(base.filter(|it| it.is_of_cluster)));
+        let mut checks = self.blobs.checks(&self.checks_in_rows()?, &copies, &of_cluster);
+        if let Some(base) = base
+            && !checks.iter().all(Slot::has_hash)
+            && self.descends_from(base.progress)
+        {
+            let (values, last) =
+                (Copies::in_backup(disk, &base.path), base.progress.position.index);
+            for slot in checks.iter_mut().filter(|it| !it.has_hash() && it.id.index <= last) {
+                *slot = values.admitted(*slot).map_or(*slot, |it| Slot::new(slot.id, 0, &it));
+            }
+        }
+        self.blobs.supply_from(copies, checks);
         let lost_before = self.lost_values.len();
         self.lost_values = self.find_lost_values()?;
         Ok(self.lost_values.len() < lost_before)
+    }
+
+    /// The checks that the rows have of the lacking values.
+    fn checks_in_rows(&self) -> Result<Vec<Slot>, StoreError> {
+        let (records, lacking, mut checks) = (self.records(), self.blobs.lacking(), Vec::new());
+        for record in records.with_prefix(ROW).take_while(|_| !lacking.is_empty()) {
+            let record = record?;
+            let (row, check) = records.row_and_check(&record)?;
+            let id = row.meta.value_id();
+            checks.extend(lacking.get(&id).map(|len| Slot::with_check(id, 0, *len, check)));
+        }
+        Ok(checks)
+    }
+
+    /// Whether the running hash of an `earlier` state leads to ours through the log. That state has then
+    /// applied the same entries, so its values need no hash of their own.
+    ///
+    /// A record ends with its own CRC, and so does another that a staging cluster has put at the same index. If
+    /// the CRC in our slot were enough, a backup of that cluster would supply the wrong record.
+    fn descends_from(&self, mut earlier: Progress) -> bool {
+        let last = self.progress.position.index;
+        while earlier.position.index < last {
+            let read = |log: &Reader| {
+                twice(|| log.entries(earlier.position.index + 1, last, LOG_BYTES_MAX)).ok()
+            };
+            let Some(entries) = self.context.log.get().and_then(read) else { return false };
+            for entry in &entries {
+                earlier.advance(entry);
+            }
+        }
+        // If the record of our progress is in a gap, the hash is not that of our position.
+        earlier == self.progress && !is_in_a_gap(layout::PROGRESS_KEY, &self.gaps)
     }
 
     fn find_lost_values(&self) -> Result<Vec<LostValue>, StoreError> {
@@ -206,8 +268,7 @@ impl ReadableState {
     ///
     /// An older table may have the seed's mere plan in its place. Taking that would move those revisions back.
     pub fn note_seed(&mut self, first_lost: Index, last: Index, next: Index) {
-        let covers = |(first, last): &Gap| (&**first..=&**last).contains(&layout::RENUMBERING_KEY);
-        if last < next && self.gaps.iter().any(covers) {
+        if last < next && is_in_a_gap(layout::RENUMBERING_KEY, &self.gaps) {
             self.renumbering.catch_up(first_lost, last, next);
         }
     }
@@ -363,6 +424,10 @@ pub(crate) fn recorded_gaps(records: &dyn Records) -> Result<Vec<Gap>, StoreErro
     Ok(gaps.as_deref().and_then(layout::decode_gaps).unwrap_or_default())
 }
 
+fn is_in_a_gap(key: &[u8], gaps: &[Gap]) -> bool {
+    gaps.iter().any(|(first, last)| (&**first..=&**last).contains(&key))
+}
+
 /// Opens the rows with RocksDB, if every table matches its checksum.
 fn read_sound_rows(
     path: &Path,
@@ -386,8 +451,7 @@ fn read_sound_rows(
 fn salvaged_progress(records: &SalvagedRecords, logs: &[Reader]) -> Result<Progress, StoreError> {
     let recorded = records.find(layout::PROGRESS_KEY)?;
     let recorded = recorded.as_deref().and_then(layout::decode_progress).unwrap_or_default();
-    let covers = |(first, last): &Gap| (&**first..=&**last).contains(&layout::PROGRESS_KEY);
-    if !records.gaps().iter().any(covers) {
+    if !is_in_a_gap(layout::PROGRESS_KEY, &records.gaps()) {
         return Ok(recorded);
     }
     let mut index = recorded.position.index;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidemark_log::{Log, RealDisk};
-use tidemark_store::{Backup, Donors, copy_raw_files};
+use tidemark_store::{Backup, Base, Donors, copy_raw_files};
 
 use super::refused;
 use super::remains::{ReadableLog, Remains};
@@ -15,11 +15,12 @@ use crate::error::NodeError;
 
 /// Makes a backup of all that can be read of `node`, somewhere under the new directory `work`. The node's
 /// cluster has this id, unless it no longer knows. A value that is damaged on the node is sought in the
-/// blob files of the directories `copies`.
+/// `base`, and in the directories that earlier `tries` have left.
 pub fn rescue(
     node: &dyn Donors,
     cluster_id: Option<u64>,
-    copies: &[PathBuf],
+    tries: &[PathBuf],
+    base: Option<&Base>,
     work: &Path,
 ) -> Result<Backup, NodeError> {
     let committed = copy_raw_files(node, work)?;
@@ -31,7 +32,7 @@ pub fn rescue(
         Remains::find(&state_dir, Some(readable), &[], cluster_id.as_slice(), &mut |_| {})?;
     remains.note_seed(None);
     if let Some(state) = &mut remains.state
-        && state.supply_from(copies)?
+        && state.supply_from(tries, base)?
     {
         remains.is_usable_as_it_is = false;
     }

@@ -35,7 +35,7 @@ pub(crate) struct ReadableBlobs {
     lacking: BTreeMap<ValueId, u32>,
     /// The values that have lost their rows or their tombstones.
     orphans: Vec<ValueId>,
-    /// Other files, and the slots of the lacking values that those have.
+    /// Other files, and the checks by which the lacking values are sought in those.
     copies: (Copies, BTreeMap<ValueId, Slot>),
 }
 
@@ -83,23 +83,36 @@ impl ReadableBlobs {
         Ok(Self { catalog, unsound, lacking, orphans, copies: Default::default() })
     }
 
-    /// Looks in `copies` for the lacking values. That needs their slots, which have their hashes.
-    /// For a slot with a CRC, a later value in the same file must show that the copy is of our history.
-    pub fn supply_from(&mut self, copies: Copies) {
-        let mut found = BTreeMap::new();
+    /// What is known of each lacking value: the hash in its row, or else the check in its slot. `rows` has the
+    /// checks of their rows. A slot with a CRC gets its hash if `of_cluster` [can restore](Copies::restore_hashes) that.
+    ///
+    /// A slot of an unsound file may be wrong, so it counts only if it identifies one of the `copies`.
+    pub fn checks(&self, rows: &[Slot], copies: &Copies, of_cluster: &Copies) -> Vec<Slot> {
+        let mut checks: BTreeMap<_, _> = rows.iter().map(|slot| (slot.id, *slot)).collect();
         for file in self.catalog.files().iter() {
             let searched = SearchedFile::new(file.clone());
-            for (&id, &len) in self.lacking.range(file.ids()) {
-                let with_hash = |slot| copies.restore_hash(slot, searched.slots_after(id));
-                let mut slots = searched.slots_of(id, len).map(with_hash);
-                let slot = slots.find(|it| copies.matching(*it).is_some());
-                found.extend(slot.map(|slot| (id, slot)));
+            let unhashed = checks.range(file.ids()).filter(|(_, row)| !row.has_hash());
+            let own: Vec<_> =
+                unhashed.flat_map(|(id, row)| searched.slots_of(*id, row.len)).collect();
+            if own.is_empty() {
+                continue;
+            }
+            let is_sound = file.slots().is_ok();
+            for slot in of_cluster.restore_hashes(&own, searched.slots()) {
+                if is_sound || copies.matching(slot).is_some() {
+                    checks.insert(slot.id, slot);
+                }
             }
         }
-        self.copies = (copies, found);
+        checks.into_values().collect()
     }
 
-    /// A lacking value that [`Self::supply_from`] has found.
+    /// From now on, a lacking value is taken from `copies` if its hash is among the `checks`.
+    pub fn supply_from(&mut self, copies: Copies, checks: Vec<Slot>) {
+        self.copies = (copies, checks.into_iter().map(|slot| (slot.id, slot)).collect());
+    }
+
+    /// A lacking value that has been [supplied](Self::supply_from).
     pub fn copy_of(&self, id: ValueId) -> Option<Bytes> {
         let (copies, found) = &self.copies;
         copies.matching(*found.get(&id)?)

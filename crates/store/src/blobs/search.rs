@@ -19,6 +19,12 @@ use super::slot::{OLD_SLOT_BYTES, SLOT_BYTES, Slot};
 use crate::durable;
 use crate::error::{At, StoreError, twice};
 
+#[cfg(test)]
+thread_local! {
+    /// How often this thread has sought a slot's hash in a file.
+    pub(crate) static HASHES_SOUGHT: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
 /// Blob files that may have a copy of a value. They may be of another history, so only a hash identifies it.
 #[derive(Default)]
 pub(crate) struct Copies(Vec<SearchedFile>);
@@ -33,29 +39,35 @@ impl Copies {
         Self::in_files(directories.iter().flat_map(|path| files_in(disk, path)).flatten())
     }
 
-    /// Gives their hashes to those of the `listed` values for which the donors have none, if they are here.
-    ///
-    /// A file is believed only if it also has a later value in the list, or its hash. Up to that value, it is then of
-    /// the donors' history.
-    pub(super) fn restore_hashes(&self, listed: &[Slot]) -> Vec<Slot> {
-        (0..listed.len()).map(|at| self.restore_hash(listed[at], &listed[at..])).collect()
+    /// The blob files of the backup in `path`, if its list can be read. A file may go on beyond what the list says,
+    /// with the values of another history.
+    pub fn in_backup(disk: &Arc<dyn Disk>, path: &Path) -> Self {
+        let records = BlobList::read(&**disk, path).unwrap_or_default().records.into_iter();
+        Self::in_files(records.map(|record| BlobFile::new(disk.clone(), path, record)))
     }
 
-    /// The same for one `slot`, which the `later` ones follow.
-    pub(super) fn restore_hash(&self, slot: Slot, later: &[Slot]) -> Slot {
-        let restored = |file: &SearchedFile| {
-            let value = self.admitted_in(file, slot)?;
-            // The last one serves for a whole file, and a long run of damaged values is passed over cheaply.
-            let mut with_hashes = later.iter().rev().filter(|later| later.has_hash());
-            let is_believed = with_hashes.any(|later| file.has_hash_of(*later));
-            is_believed.then(|| Slot::new(slot.id, 0, &value))
+    /// Gives their hashes to those of the `wanted` values that have none, if they are here. The files must be of
+    /// the same cluster.
+    ///
+    /// A file is believed only if it also has a later value among the `listed` ones, or its hash. Up to that value,
+    /// it is then of their history.
+    pub(super) fn restore_hashes(&self, wanted: &[Slot], listed: &[Slot]) -> Vec<Slot> {
+        let last_shared = vec![OnceCell::new(); self.0.len()];
+        let restore = |&slot: &Slot| {
+            let restored = |(file, last_shared): (&SearchedFile, &OnceCell<_>)| {
+                let value = self.admitted_in(file, slot)?;
+                let last =
+                    last_shared.get_or_init(|| listed.iter().rfind(|it| file.has_hash_of(**it)));
+                last.is_some_and(|last| slot.id < last.id).then(|| Slot::new(slot.id, 0, &value))
+            };
+            let files = if slot.has_hash() { &[] } else { &self.0[..] };
+            files.iter().zip(&last_shared).find_map(restored).unwrap_or(slot)
         };
-        let files = if slot.has_hash() { &[] } else { &self.0[..] };
-        files.iter().find_map(restored).unwrap_or(slot)
+        wanted.iter().map(restore).collect()
     }
 
     /// A value that may be the one of `slot`, and may also be of another history.
-    pub(super) fn admitted(&self, slot: Slot) -> Option<Bytes> {
+    pub fn admitted(&self, slot: Slot) -> Option<Bytes> {
         self.0.iter().find_map(|file| self.admitted_in(file, slot))
     }
 
@@ -97,14 +109,15 @@ impl SearchedFile {
         from_id.take_while(move |slot| slot.id == id).filter(move |slot| slot.len == len)
     }
 
-    /// The slots that claim to be those of the values after this one.
-    pub fn slots_after(&self, id: ValueId) -> &[Slot] {
-        let slots = &self.table().0;
-        &slots[slots.partition_point(|slot| slot.id <= id)..]
+    /// All of its slots, whether they are right or not, in the order of their ids.
+    pub fn slots(&self) -> &[Slot] {
+        &self.table().0
     }
 
     /// Whether `slot` has a hash, and this file has the same for that value. Behind a CRC, it reads the value.
     fn has_hash_of(&self, slot: Slot) -> bool {
+        #[cfg(test)]
+        HASHES_SOUGHT.set(HASHES_SOUGHT.get() + 1);
         let upgraded = |own: Slot| read(&self.file, own).map_or(own, |value| own.upgraded(&value));
         let mut own = self.slots_of(slot.id, slot.len);
         let check = |own: Slot| if own.has_hash() { own.check() } else { upgraded(own).check() };

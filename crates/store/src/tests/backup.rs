@@ -1,20 +1,26 @@
 //! A backup has every value or says which it lacks, and harms no earlier one.
 
 use std::fs;
+use std::ops::Range;
+use std::path::Path;
 use std::sync::mpsc::channel;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tempfile::TempDir;
-use tidemark_kv::ValueId;
-use tidemark_log::Index;
+use tidemark_kv::{ValueId, kind};
+use tidemark_log::{Index, Reader};
 
+use super::blobs::open_log;
 use super::checkpoint::{back_up, receive};
-use super::{History, Serial, files, files_named, flip, open, put};
+use super::{
+    History, Serial, eventually, files, files_named, flip, open, put, remove_hashes_from_rows,
+};
+use crate::blobs::HASHES_SOUGHT;
 use crate::checksum::crc32c;
 use crate::{
     Backup, Donors, FetchPlan, FileInfo, ReadableState, StateReply, StateRequest, Store,
-    StoreError, ValueRequest,
+    StoreError, ValueRequest, replace_state,
 };
 
 /// A store whose answers are replaced by those of a function.
@@ -144,31 +150,170 @@ fn a_value_that_was_damaged_before_the_conversion_is_taken_from_a_base_of_either
     }
 }
 
-/// Whether a rescue finds this one of the hundred values in a base, if it was damaged before the conversion.
-fn is_rescued_from_a_base(number: u64) -> bool {
-    let (_, store, dir) = filled();
-    let (base, _work) = back_up(&store);
+/// A hundred puts of 1,000 bytes, which end with their own CRC and so all have the same one. Those with
+/// the `odd` numbers have other values than usual.
+fn self_checked_history(odd: Range<u8>) -> Serial {
+    let mut model = Serial::default();
+    for number in 0..100 {
+        let mut value = vec![number + 100 * u8::from(odd.contains(&number)); 996];
+        value.extend(crc32c(&value).to_le_bytes());
+        model.run(&put(format!("key{number:03}"), value)).unwrap();
+    }
+    model
+}
+
+/// A state with the hundred values of `model`, of which these were damaged before it was converted from version 2.
+fn damaged_before_the_conversion(model: &Serial, numbers: Range<u64>) -> TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path());
+    store.apply(&model.log).unwrap();
+    store.snapshot_and_wait().unwrap();
+    remove_hashes_from_rows(&store);
     store.view().database().blobs.downgrade();
     drop(store);
-    flip(&files_named(dir.path(), ".values")[0], number * 1000 + 500);
+    for number in numbers {
+        flip(&files_named(dir.path(), ".values")[0], number * 1000 + 500);
+    }
     drop(open(dir.path()));
+    dir
+}
 
-    let [live, _] = ReadableState::databases_in(dir.path()).unwrap();
-    let mut readable = ReadableState::read(&live.unwrap(), &[], &mut |_| {}).unwrap();
-    assert_eq!(readable.lost_values().len(), 1);
-    readable.supply_from(&[base.path().into()]).unwrap()
+/// A backup of the first hundred entries of `model`.
+fn base_of(model: &Serial) -> (Backup, TempDir) {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path());
+    store.apply(&model.log[..100]).unwrap();
+    back_up(&store)
+}
+
+/// The usual history with one more entry, so that only a log can link its state to a base.
+fn longer_history() -> Serial {
+    let mut model = self_checked_history(0..0);
+    model.append(kind::MEMBERSHIP, "members".into());
+    model
+}
+
+fn read_state(state: &Path, logs: &[Reader]) -> ReadableState {
+    let [live, _] = ReadableState::databases_in(state).unwrap();
+    let readable = ReadableState::read(&live.unwrap(), logs, &mut |_| {}).unwrap();
+    assert!(!readable.lost_values().is_empty());
+    readable
+}
+
+/// Like [`read_state`], beside a log that has only the entries of `model` after the first `trimmed` ones.
+fn read_state_with_log(state: &Path, model: &Serial, trimmed: usize) -> (ReadableState, TempDir) {
+    let dir = tempfile::tempdir().unwrap();
+    let (log, last) = (open_log(dir.path()), Index(model.log.len() as u64));
+    log.reset(model.log[trimmed - 1].position()).unwrap();
+    log.append(model.log[trimmed..].to_vec()).unwrap();
+    eventually("the log", || log.reader().entries(last, last, 0).is_ok());
+    (read_state(state, &[log.reader()]), dir)
+}
+
+fn assert_rescues_all(state: &Path, readable: &ReadableState, model: &Serial) {
+    assert_eq!(readable.lost_values(), [], "it is not taken");
+    replace_state(state, Some(readable)).unwrap();
+    assert_eq!(model.assert_prefix(&open(state)), model.log.len() as u64);
 }
 
 #[test]
 fn a_rescue_takes_a_value_that_has_only_a_crc_from_a_base_that_agrees_on_a_later_one() {
-    assert!(is_rescued_from_a_base(7));
+    let model = longer_history();
+    let (state, (base, _work)) = (damaged_before_the_conversion(&model, 7..8), base_of(&model));
+    let mut readable = read_state(state.path(), &[]);
+    assert!(readable.supply_from(&[], Some(&base.to_base(true))).unwrap());
+    assert_rescues_all(state.path(), &readable, &model);
 }
 
-/// A known issue: no later hash shows that the base's copy is of the same history.
+/// The base's running hash is that of the state, or leads to it through the log.
+#[test]
+fn a_rescue_takes_the_last_value_of_a_file_from_a_base_although_it_has_only_a_crc() {
+    for model in [self_checked_history(0..0), longer_history()] {
+        let state = damaged_before_the_conversion(&model, 99..100);
+        let (base, _work) = base_of(&model);
+        let log = (model.log.len() > 100).then(|| read_state_with_log(state.path(), &model, 100));
+        let (mut readable, _dir) = log.unzip();
+        let readable = readable.get_or_insert_with(|| read_state(state.path(), &[]));
+        readable.supply_from(&[], Some(&base.to_base(false))).unwrap();
+        assert_rescues_all(state.path(), readable, &model);
+    }
+}
+
+/// A known issue. The next test has a base that nothing tells from this one.
 #[test]
 #[should_panic(expected = "it is not taken")]
-fn a_rescue_takes_the_last_value_of_a_file_from_a_base_although_it_has_only_a_crc() {
-    assert!(is_rescued_from_a_base(99), "it is not taken");
+fn a_rescue_takes_a_last_value_with_only_a_crc_from_a_base_that_is_older_than_the_log() {
+    let model = longer_history();
+    let (state, (base, _work)) = (damaged_before_the_conversion(&model, 99..100), base_of(&model));
+    let mut readable = read_state(state.path(), &[]);
+    readable.supply_from(&[], Some(&base.to_base(true))).unwrap();
+    assert_rescues_all(state.path(), &readable, &model);
+}
+
+#[test]
+fn a_rescue_takes_no_last_value_from_a_base_that_has_forked_there() {
+    let (model, (base, _work)) = (longer_history(), base_of(&self_checked_history(99..100)));
+    let state = damaged_before_the_conversion(&model, 99..100);
+    let (with_log, _dir) = read_state_with_log(state.path(), &model, 100);
+    for mut readable in [with_log, read_state(state.path(), &[])] {
+        assert!(!readable.supply_from(&[], Some(&base.to_base(true))).unwrap());
+    }
+}
+
+/// One script has loaded both clusters, and only the damaged value differs.
+#[test]
+fn a_rescue_takes_no_value_that_has_only_a_crc_from_another_cluster_that_agrees_on_a_later_one() {
+    let (model, (base, _work)) = (longer_history(), base_of(&self_checked_history(7..8)));
+    let state = damaged_before_the_conversion(&model, 7..8);
+    assert!(!read_state(state.path(), &[]).supply_from(&[], Some(&base.to_base(false))).unwrap());
+}
+
+#[test]
+fn a_rescue_takes_a_value_whose_slot_is_lost_from_a_base_by_the_hash_in_its_row() {
+    for is_file_gone in [false, true] {
+        let (mut model, store, dir) = filled();
+        let (base, _work) = back_up(&store);
+        model.append(kind::MEMBERSHIP, "members".into());
+        store.apply(&model.log[100..]).unwrap();
+        store.snapshot_and_wait().unwrap();
+        drop(store);
+        let slots = &files_named(dir.path(), ".slots")[0];
+        if is_file_gone {
+            fs::remove_file(slots).unwrap();
+        } else {
+            flip(slots, 99 * 28 + 20);
+        }
+
+        let mut readable = read_state(dir.path(), &[]);
+        readable.supply_from(&[], Some(&base.to_base(false))).unwrap();
+        assert_rescues_all(dir.path(), &readable, &model);
+    }
+}
+
+/// A known issue. The tool has no log with which to link the base to a sound state.
+#[test]
+#[should_panic(expected = "it is not taken")]
+fn a_backup_of_a_sound_state_takes_a_last_value_with_only_a_crc_from_its_base() {
+    let model = longer_history();
+    let (state, (base, _work)) = (damaged_before_the_conversion(&model, 99..100), base_of(&model));
+    let plan = FetchPlan { takes_what_there_is: true, ..FetchPlan::default() };
+    let work = tempfile::tempdir().unwrap();
+    let backup = Store::back_up(&open(state.path()), plan, Some(&base), work.path()).unwrap();
+    assert_eq!(backup.damage().revisions, [], "it is not taken");
+}
+
+/// The first half of the values are damaged. The base agrees on the others, or on none of them.
+#[test]
+fn a_rescue_seeks_no_hash_in_its_base_twice() {
+    let state = damaged_before_the_conversion(&longer_history(), 0..50);
+    for (odd, lost) in [(0..0, 0), (50..100, 50)] {
+        let (base, _work) = base_of(&self_checked_history(odd));
+        let mut readable = read_state(state.path(), &[]);
+        HASHES_SOUGHT.set(0);
+        readable.supply_from(&[], Some(&base.to_base(true))).unwrap();
+        assert_eq!(readable.lost_values().len(), lost);
+        assert!((1..=100).contains(&HASHES_SOUGHT.get()), "{} were sought", HASHES_SOUGHT.get());
+    }
 }
 
 /// Each of these makes the next try do without the file that the first has fetched.

@@ -17,6 +17,8 @@ use tidemark_kv::testing::{Requests, Serial, contents, everything, put};
 use tidemark_kv::{MemoryState, View};
 use tidemark_log::Entry;
 
+use crate::rocks::Records;
+use crate::rocks::layout::{Batch, ROW};
 use crate::{Store, StoreConfig};
 
 /// What the store's tests need from the serial model.
@@ -55,6 +57,18 @@ impl History for Serial {
 
 fn open(path: &Path) -> Store {
     Store::open(path, StoreConfig::small(), Arc::new(|_| true)).unwrap()
+}
+
+/// Saves the rows, which must all have blobs, as version 3 of the state wrote them.
+fn remove_hashes_from_rows(store: &Store) {
+    let (view, mut batch) = (store.view(), Batch::default());
+    let rocks = &view.database().rocks;
+    for (key, row) in rocks.db().with_prefix(ROW).map(Result::unwrap) {
+        batch.record(&key, &row[..row.len() - 8]);
+    }
+    batch.progress(view.progress());
+    rocks.write(&batch, view.progress().position.index).unwrap();
+    store.snapshot_and_wait().unwrap();
 }
 
 /// Every file below `path`.

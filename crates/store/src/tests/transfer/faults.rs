@@ -7,9 +7,7 @@ use parking_lot::Condvar;
 use tidemark_kv::Progress;
 
 use super::*;
-use crate::rocks::Records;
-use crate::rocks::layout::{Batch, ROW};
-use crate::tests::make_unreachable;
+use crate::tests::{make_unreachable, remove_hashes_from_rows};
 use crate::{FileInfo, Listing, REQUESTS_MAX};
 
 const KEYS: usize = 300;
@@ -304,14 +302,7 @@ const ALL_ROWS: [Rows; 2] = [Rows::WithHashes, Rows::WithoutHashes];
 fn with_rows(rows: Rows, nodes: Range<usize>) -> Cluster {
     let cluster = Cluster::with_keys(20, nodes.clone());
     for node in cluster.nodes[nodes].iter().filter(|_| rows == Rows::WithoutHashes) {
-        let (view, mut batch) = (node.store().view(), Batch::default());
-        let rocks = &view.database().rocks;
-        for (key, row) in rocks.db().with_prefix(ROW).map(Result::unwrap) {
-            batch.record(&key, &row[..row.len() - 8]);
-        }
-        batch.progress(view.progress());
-        rocks.write(&batch, view.progress().position.index).unwrap();
-        node.store().snapshot_and_wait().unwrap();
+        remove_hashes_from_rows(&node.store());
     }
     cluster
 }
@@ -487,16 +478,13 @@ fn a_last_copy_that_was_set_aside_is_served_although_neither_slot_nor_row_has_it
     assert_eq!(cluster.unreadable(0), [], "it is not served");
 }
 
-/// Node 0 has set aside a state with other values of the same ids and lengths.
-#[test]
-fn a_copy_from_another_history_is_not_served_for_a_value_whose_slot_is_lost() {
-    let (cluster, other) = (Cluster::with_keys(20, 1..NODES), Cluster::new(2));
-    other.put(0..20, 0..1);
-    for it in [&cluster, &other] {
+/// Node 0 has set aside the state of `other`, and the others have lost the slot of key 7.
+fn assert_no_copy_is_served_from(other: &Cluster, cluster: &Cluster) {
+    for it in [cluster, other] {
         it.stop(0);
         Store::set_aside_unopened(it.nodes[0].dir.path()).unwrap();
     }
-    let [ours, theirs] = [&cluster, &other].map(|it| it.nodes[0].dir.path().join("aside"));
+    let [ours, theirs] = [cluster, other].map(|it| it.nodes[0].dir.path().join("aside"));
     let _ = fs::remove_dir_all(&ours);
     fs::rename(theirs, ours).unwrap();
     cluster.start(0);
@@ -506,6 +494,29 @@ fn a_copy_from_another_history_is_not_served_for_a_value_whose_slot_is_lost() {
     let staged = cluster.fetch(0, &cluster.wire(&[1])).unwrap();
     assert_eq!(cluster.nodes[0].store().install(staged), Ok(true));
     assert_eq!([0, 1].map(|node| cluster.unreadable(node).len()), [1, 1]);
+}
+
+/// That history has other values of the same ids and lengths.
+#[test]
+fn a_copy_from_another_history_is_not_served_for_a_value_whose_slot_is_lost() {
+    let (cluster, other) = (Cluster::with_keys(20, 1..NODES), Cluster::new(2));
+    other.put(0..20, 0..1);
+    assert_no_copy_is_served_from(&other, &cluster);
+}
+
+/// One script has loaded both clusters. Every slot that is left agrees with the state that was set aside.
+#[test]
+fn a_copy_from_a_history_that_differs_in_that_value_alone_is_not_served() {
+    for rows in ALL_ROWS {
+        let (cluster, other) = (with_rows(rows, 1..NODES), Cluster::new(2));
+        for number in 0..20 {
+            let mut value = cluster.value_of(number).to_vec();
+            value[0] ^= u8::from(number == 7);
+            other.ledger.lock().run(&put(key(number), value)).unwrap();
+        }
+        other.settle(0).unwrap();
+        assert_no_copy_is_served_from(&other, &cluster);
+    }
 }
 
 /// The read puts the value on record as missing, before any repair has looked at its file.
