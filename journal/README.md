@@ -99,6 +99,7 @@ These record measurements and test runs in the order in which they were made, th
 | [Tests that were wrong](runs/tests-that-were-wrong.md) | Each test that was replaced, why, and who checked it. |
 | [Where the tests spare the system](runs/what-tests-spare.md) | What the tests leave out that an operator or a client could do. |
 | [The fault checks](runs/fault-checks.md) | Every check of the promises on real processes, the failed ones too. |
+| [Tests that were run without their fixes](runs/tests-without-their-fixes.md) | Whether tests that had only been seen to pass can fail. |
 | [Soaks of the simulator](runs/sim-soaks.md) | Long runs, and how many seeds catch each mutant. |
 | [The benchmarks at `15d1cc7`](runs/benchmark-runs.md) | The sweep against etcd, and each short scenario. |
 | [The large scenarios at `15d1cc7`](runs/scale-summary.md) | Restart, trimming, catch-up and a large state, with their plots. |

@@ -48,7 +48,7 @@ ahead. It now waits as soon as half of the marks exceed the winner's log.
 | Where | What it spares | Why |
 |---|---|---|
 | Simulator | A mistaken `init` is left out while no founder has a sound disk, and a majority is not harmed before the first commit | `init` may then rightly create a new cluster |
-| Simulator, fault runner | A rollback in place that no majority witnessed. The simulator empties that disk instead. The runner rolls back one node at a time, to a copy at least a second old | [Nothing reveals it](../../docs/doubt.md#what-stays-undetectable) |
+| Simulator, fault runner | A rollback in place that no majority witnessed, if it is not the only one, or too few other disks are sound. The simulator empties that disk instead. The runner rolls back one node at a time, to a copy at least a second old | [Nothing reveals it](../../docs/doubt.md#what-stays-undetectable) |
 | Simulator | A run ends if a majority's states have gone wrong alike | They outvote the truth |
 | Simulator | One copy of the vote is damaged only after a complete start | Otherwise the other copy may be half written, which is the separate fault of losing both |
 | Simulator, fault runner | Relaxed clusters: a majority loses power, or has failing disks, only where the checker expects a loss | The mode does not promise more |
@@ -67,7 +67,8 @@ ahead. It now waits as soon as half of the marks exceed the winner's log.
 | Fault runner | `accept-loss` lets the clients rest first, shuts the survivor down cleanly if its log has rot, and restarts the others | Its check is that *no* write is lost, which holds only then. End-to-end tests recover with a loss, with rot, and beside running nodes, but not under load |
 | Fault runner, fleet | No TLS, no learner that stays one, and never more than five members | The launcher has five fixed seats. The simulator and the end-to-end tests have these, but not under real load |
 | Fault runner | Every fault is lifted, and the cluster heals, between stories | A failure then names its story. `chaos` and the simulator overlap faults |
-| Simulator | It never runs `recover` or `restore` | They work on RocksDB's files. The fault runner and the end-to-end tests run them |
+| Simulator | It never runs `restore`, and of `recover` only the decisions | The rest works on RocksDB's files. The fault runner and the end-to-end tests run both |
+| Simulator | While any one disk is full, every put that is refused for room is excused | The check cannot tell whether the others seemed silent to that node. The scenarios in `health.rs` require that a majority with room takes puts |
 | Simulator | Rot while running strikes only three offsets of sealed segments, and never changes where the log ends | Damage to the end is a fault of its own, at a restart. The fault runner flips any bit |
 | Simulator | A disk that is rolled back is emptied rather than unmounted, and a remount always loses the runtime directory | The checker tracks one old disk a machine. The fault runner remounts with the runtime directory intact |
 | Fleet on many machines | Its own faults are kills and pauses, after a quiet first period | Power cuts and partitions come from whoever runs it |
