@@ -9,6 +9,8 @@
 **Cause.** A follower that is told that it is behind takes up the leader's record in place of its own. It also did so for a status that arrived after it had caught up.
 That record ended in an earlier term than the one in which the follower's log now began, so the record started again there.
 
-**Test.** The simulator's `a_majority_serves_although_a_late_status_brings_an_old_record_of_terms` is expected to fail.
+**Fix.** A follower does not take up a record that ends before its own last commit.
 
-**What is still open.** The bug is not fixed. The cluster serves again once the third member returns. The test passes if `take_up` ignores a record that ends before the node's own.
+**Test.** The simulator's `a_majority_serves_although_a_late_status_brings_an_old_record_of_terms` failed before the fix, and fails with the mutant `TakeUpOutdatedRecord`.
+
+**Cost.** None.

@@ -134,6 +134,6 @@ These runs checked [rule 13](../bugs/a-machine-restored-with-its-memory-loses-wr
 No seed lost a write or gave a wrong answer. These remain, so a long soak can fail:
 
 - **98019207, 98026292 and 99035648.** An empty node that is being added calls only a member that has since been removed, and nobody calls it. Its status names that member. In the first two its command line is from an earlier `member add`, which the simulated operator never renews.
-- **101016386.** A bare majority does not serve, because [a late status has shortened its leader's record of terms](../bugs/a-late-status-shortened-a-record-of-terms.md).
 
+In 101016386 [a late status had shortened a record of terms](../bugs/a-late-status-shortened-a-record-of-terms.md), which has since been fixed.
 In 98054187, and in 811356905 of [an outside check](outside-check-95b3372.md), [the check was wrong](tests-that-were-wrong.md#two-seeds-that-a-check-had-failed). Both passed once it was replaced.

@@ -244,6 +244,8 @@ declare_mutants! {
     TrustForgottenTerms,
     /// A record of terms that starts late is never completed from another member's.
     KeepShortRecord,
+    /// A follower takes up the record of terms in a status that has arrived late.
+    TakeUpOutdatedRecord,
     /// A leader cuts off an entry that it cannot read, and all later ones, although it has the only copies.
     CutOnlyCopies,
     /// It does so because another voter's log has them, which may be damaged too.

@@ -45,6 +45,11 @@ impl History {
         self.0.last().map(|last| last.term)
     }
 
+    /// The index of the last committed entry that is known.
+    pub fn end(&self) -> Option<Index> {
+        self.0.last().map(|last| last.index)
+    }
+
     /// The oldest position that is known.
     pub fn start(&self) -> Option<Position> {
         self.0.first().copied()

@@ -36,9 +36,21 @@ pub(crate) fn learn_from(cx: &mut Context, status: &PeerStatus) {
 
 /// Takes up the leader's record in place of this node's, except for what only the latter remembers.
 pub(crate) fn take_up(cx: &mut Context, history: &History, openings: &Openings) {
+    if is_outdated(cx, history) {
+        return;
+    }
     let own_history = std::mem::replace(&mut cx.identity.history, history.clone());
     let own_openings = std::mem::replace(&mut cx.identity.openings, openings.clone());
     take_earlier_part(cx, &own_history, &own_openings);
+}
+
+/// A record that ends before this node's last commit has arrived late.
+///
+/// C is told that it is behind, catches up, and trims its log into a later term. If it then took up the
+/// record in a late status, that would not reach its log, and C would forget every earlier term.
+fn is_outdated(cx: &Context, history: &History) -> bool {
+    mutant!(TakeUpOutdatedRecord => return false);
+    history.end().is_some_and(|end| end < cx.raft.commit_index())
 }
 
 fn take_earlier_part(cx: &mut Context, history: &History, openings: &Openings) {

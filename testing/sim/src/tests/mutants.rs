@@ -113,6 +113,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::IgnoreThirdVoter => reboots::two_voters_wait_for_the_third_that_they_have_promoted,
         Mutant::CommitWithoutThird | Mutant::ConfirmWithoutThird => old_disks::a_deposed_leader_of_two_commits_nothing_without_the_third_that_they_have_promoted,
         Mutant::ElectWithoutPair => old_disks::a_voter_that_is_being_removed_shares_no_term_with_the_two_that_remain,
+        Mutant::TakeUpOutdatedRecord => old_disks::a_majority_serves_although_a_late_status_brings_an_old_record_of_terms,
         Mutant::KeepShortRecord => old_disks::a_leader_that_once_lost_its_record_takes_in_a_follower_from_before_then,
         Mutant::CutOnlyCopies => regressions::a_leader_keeps_the_only_copies_behind_an_entry_that_it_cannot_read,
         Mutant::CutOnAnothersWord => regressions::two_logs_that_are_damaged_in_different_places_take_turns_to_lead,

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use tidemark_core::{Operation, PeerMessage};
+use tidemark_core::{Input, Operation, PeerMessage};
 use tidemark_disk::Restore;
 use tidemark_log::Index;
 use tidemark_log::Mode::Strict;
@@ -20,7 +20,7 @@ use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
 use crate::disks::{Damage, DiskFault};
 use crate::faults::{Fault, STANDSTILL, Stop};
-use crate::machine::MachineSet;
+use crate::machine::{MachineSet, name_of};
 use crate::network::Packet;
 use crate::plan::Plan;
 use crate::recovery::adopt;
@@ -534,4 +534,41 @@ pub fn a_deposed_leader_of_two_commits_nothing_without_the_third_that_they_have_
 
 fn is_campaign(message: &PeerMessage) -> bool {
     matches!(kind(message), Some(MessageKind::PreVote | MessageKind::Vote))
+}
+
+/// No disk has a fault. The status that told a follower that it was behind arrives again after it has caught up.
+#[test]
+pub fn a_majority_serves_although_a_late_status_brings_an_old_record_of_terms() {
+    let plan = Plan { retain_bytes: 0, snapshot_entries: 8, ..Plan::plain(Strict, 3) };
+    catches(Mutant::TakeUpOutdatedRecord, Promise::Liveness, &plan, |world| {
+        let [leader, next, third] = world.come_to_rest()?;
+        world.isolate(&[next]);
+        world.write(leader, 40)?;
+        world.run_for(A_WHILE)?;
+        let first = Rc::new(RefCell::new(None));
+        let kept = Rc::clone(&first);
+        world.network.drop_if(move |from, to, message| {
+            if let PeerMessage::Replica(it) = message
+                && (from, to, it.kind()) == (leader, next, MessageKind::Status)
+                && serde_json::to_value(it.header()).unwrap()["Status"]["directive"]["behind"]
+                    .is_object()
+            {
+                kept.borrow_mut().get_or_insert_with(|| it.clone());
+            }
+            false
+        });
+        world.isolate(&[third]);
+        world.restart(&[leader], Stop::Kill, &[])?;
+        world.isolate_only(&[third]);
+        world.await_service(next)?;
+        world.write(leader, 40)?;
+        world.run_for(A_WHILE)?;
+
+        world.isolate_only(&[leader]);
+        let late = PeerMessage::Replica(first.take().expect("it was behind"));
+        let core = &mut world.machines[next].process.as_mut().expect("it runs").core;
+        core.handle(Input::Message(&name_of(leader), late));
+        let last = world.last(next).index;
+        world.until("the third is compared", |it| it.node(third).committed().index > last)
+    });
 }
