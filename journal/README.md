@@ -112,7 +112,8 @@ These record measurements and test runs in the order in which they were made, th
 | [An outside check of the hot path](runs/check-of-the-hot-path.md) | No answer was wrong. The repair of values lost one, and floods of clients stalled writes. Those are fixed. In the repeat, the fault runner failed in two ways on full machines, and both are open. |
 | [The main job at `7bcb26fd`, against `84ff2b0`](runs/main-job-against-84ff2b0.md) | The rebuilt hot path takes less CPU, and misses most of its targets. |
 | [Sparse states of up to 2 TB](runs/sparse-state.md) | Starts and memory meet their targets. The machines were too noisy to judge stalls of 10 ms. |
-| [A return to a sparse state at 40,000 writes/s](runs/return-to-a-sparse-state.md) | It ends at 100 and 250 GB. Larger states needed more disk than we had. |
+| [A return to a sparse state at 40,000 writes/s](runs/return-to-a-sparse-state.md) | It ends at 2 TB with small values. With `harbor`'s, states over 250 GB needed more disk than we had. |
+| [The loss of a leader on a starved machine, and a restart](runs/starved-leader-loss-and-restart.md) | No wrong answer. Three clusters on one or two cores still fail writes through a change of leader. |
 | [What the fixes after `e089171` cost in latency](runs/cost-of-one-way-to-commit.md) | At 40,000 writes/s the p99 rose from 4.9 to 6.9 ms. |
 | [The outside check at `6855de0`](runs/outside-check-6855de0.md) | No wrong answer and no lost write. On a starved machine, four runs of the fault runner did not serve in time. |
 | [The outside check at `802d130`](runs/outside-check-802d130.md) | No wrong answer and no lost write. The fault runner met the open bug of shedding, and a bug of its own. |
