@@ -23,5 +23,6 @@ part of the read. The server now says when the disk has answered, and only the t
 
 ## What is still open
 
-A sole voter has nobody to hand over to, so its learner waits for as long as the read hangs. The voter could send its state in place of the entries, which was not tried.
+A sole voter has nobody to hand over to, so its learner waits for as long as the read hangs. The voter could send its state in place of the entries, which was not tried: the leader would have to treat a slow read as damage, and the
+state shares its values with the log's segments, so the transfer could hang on the same file.
 `a_learner_catches_up_although_the_reads_of_the_only_voter_hang` is expected to fail.

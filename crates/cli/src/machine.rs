@@ -31,6 +31,14 @@ pub fn tune_process() {
     tidemark_task::keep_off_disk_interrupts();
 }
 
+/// Has the allocator give freed memory back at once. It must be called before the first thread is started.
+///
+/// Large deletes and long ranges can free tens of MB between two [checks](watch_memory), and a small
+/// `--memory-limit` has no room for that.
+pub fn keep_no_freed_memory() {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+}
+
 /// Grows the kernel's table of descriptors now, by using a high one for a moment. It must be called
 /// before the first thread is started.
 ///

@@ -37,8 +37,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     crate::machine::reserve_descriptors();
-    messages::start()?;
     let config = Config::new(args.settings)?;
+    if config.is_short_of_memory() {
+        crate::machine::keep_no_freed_memory();
+    }
+    messages::start()?;
     // Asked now, because once an upgrade has replaced the file, the answer names a deleted one.
     let program = std::env::current_exe().context("cannot find this program's own path")?;
 

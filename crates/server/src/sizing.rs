@@ -49,6 +49,11 @@ impl From<Durability> for Mode {
 }
 
 impl Config {
+    /// Whether `--memory-limit` is so small that the caches must leave room for the largest calls.
+    pub fn is_short_of_memory(&self) -> bool {
+        self.cache_limit_bytes < self.memory_limit_bytes
+    }
+
     /// One queue's share of the memory limit. The largest entry must fit.
     pub(crate) fn queue_bytes_max(&self) -> usize {
         (self.memory_limit_bytes as usize / 64).max(2 * MIB)

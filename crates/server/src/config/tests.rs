@@ -45,6 +45,13 @@ fn a_small_memory_limit_takes_the_room_for_the_largest_calls_from_the_state() {
     assert_eq!(state_mib("--buffer-memory 256MiB"), 128);
 }
 
+#[test]
+fn only_a_limit_below_512_mib_is_too_small_to_keep_freed_memory() {
+    let is_short = |more| config(more).unwrap().is_short_of_memory();
+    assert!(is_short("--memory-limit 511MiB"));
+    assert!(!is_short("--memory-limit 512MiB") && !is_short("--buffer-memory 64MiB"));
+}
+
 /// The reserve is counted in segments, and a rewrite of one blob file must fit into it.
 #[test]
 fn a_state_ends_its_blob_files_at_the_size_of_a_segment() {
