@@ -17,6 +17,9 @@
 **How it showed** With real processes, 2 runs of 12 stayed stuck, where 7 of 9 had. C had been killed before it saved its commit index. The leader found its own damage before it had sent C any append,
 and named only its floor as committed, which C did not hold. So C applied nothing, and never found its gap.
 
-**Fix** The leader's status gives the hash of the entry at which such a node's log ends, even if that takes a read. The node takes that entry for committed, since it lies before the floor.
+**Fix** The leader's status gives the hash of the last entry that it may share with such a node, even if that takes a read. The node takes that entry for committed, since it lies before the floor.
+At first that was only the entry at which the node's log ends, and a tester of the fix got it stuck again with one write that had never committed.
 
-**Tests** `a_node_that_is_behind_learns_that_its_own_entries_are_committed` was expected to fail until then. Random seeds catch the mutant `CommitAnySample`, which ignores the floor.
+**Tests** `a_node_that_is_behind_learns_that_its_own_entries_are_committed` was expected to fail until then. `a_member_whose_last_entry_was_replaced_is_told_of_the_one_before` has the second case. Random seeds catch the mutant `CommitAnySample`, which ignores the floor.
+
+From the code, the wait can still happen if that node's log ends in a term of which the leader has no entry at all. We have not reproduced that. A restart of all the nodes ended the tester's wait.

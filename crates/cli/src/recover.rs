@@ -84,7 +84,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return Ok(());
     }
     if args.adopt {
-        println!("Adopted as member {}. Start the node as usual.", recovery.adopt()?);
+        println!(
+            "Adopted as member {}. Start the node as usual. No other copy of this disk may run again.",
+            recovery.adopt()?
+        );
         return Ok(());
     }
     let mut progress = Progress::start("reading what would be kept", None);

@@ -20,7 +20,7 @@ pub(crate) fn init(replica: &mut Replica, request: InitRequest) -> Answer {
 /// What became of a request to change the membership.
 pub(crate) enum ChangeOutcome {
     /// The reply holds once the entry at this position has committed, and a majority knows that.
-    Proposed(Position, Reply),
+    Proposed(Position, Box<Reply>),
     /// The leader cannot take a change yet, so the call should wait.
     Busy,
     Failed(Failure),
@@ -28,7 +28,7 @@ pub(crate) enum ChangeOutcome {
 
 pub(crate) fn change_membership(leader: &mut Replica, change: Change) -> ChangeOutcome {
     match leader.change_membership(change) {
-        Ok(next) => ChangeOutcome::Proposed(next.position, Reply::Members(next)),
+        Ok(next) => ChangeOutcome::Proposed(next.position, Reply::Members(next).into()),
         Err(ChangeError::Busy) => ChangeOutcome::Busy,
         Err(ChangeError::NotFound) => ChangeOutcome::Failed(Failure::NoSuchMember),
         Err(error) => ChangeOutcome::Failed(Failure::Rejected(error.to_string())),

@@ -6,7 +6,7 @@
 //! crash at any step, the next boot reaches the same result.
 
 use bytes::Bytes;
-use tidemark_kv::Progress;
+use tidemark_kv::{Opening, Progress};
 use tidemark_log::{Error, Found, Position};
 use tidemark_replica::{Boot, BootError, Config, Replica, Start, StateFound};
 
@@ -29,6 +29,9 @@ pub trait Storage: LogDirectory {
     /// Returns what the state has applied, and the payload of the last membership entry among that.
     /// The first call comes after the log has been examined, and may open the state.
     fn state(&mut self) -> Result<(Progress, Option<Bytes>), Self::Error>;
+
+    /// The first entry of the latest term that the state has applied, if that can be read.
+    fn opening(&mut self) -> Option<Opening>;
 
     /// Replaces the state by an empty one.
     fn set_state_aside(&mut self) -> Result<(), Self::Error>;
@@ -64,7 +67,9 @@ pub(crate) fn recover<S: Storage>(
     let mut found = examine_log(storage)?;
     let (start, progress) = loop {
         let (progress, membership) = storage.state()?;
-        let state = StateFound { applied: progress.position, membership };
+        let is_ahead = progress.position.index > found.terms.last().index;
+        let opening = if is_ahead { storage.opening() } else { None };
+        let state = StateFound { applied: progress.position, membership, opening };
         match tidemark_replica::boot(&config, &found, state)? {
             Boot::Start(start) => break (*start, progress),
             Boot::DiscardState => storage.set_state_aside()?,

@@ -166,6 +166,10 @@ impl Storage for MemoryStorage {
         Ok((self.state.progress(), self.state.membership().map(|it| it.payload)))
     }
 
+    fn opening(&mut self) -> Option<tidemark_kv::Opening> {
+        self.state.opening()
+    }
+
     fn set_state_aside(&mut self) -> Result<(), Self::Error> {
         self.steps.push("set state aside");
         self.state = MemoryState::default();

@@ -57,7 +57,7 @@ pub use evaluate::{read, read_within};
 pub use memory::MemoryState;
 pub use meter::{Cancellation, Cost, Meter};
 pub use prefetch::{Prefetched, prefetch, prefetch_within};
-pub use progress::{HASH_INTERVAL, Membership, Progress};
+pub use progress::{HASH_INTERVAL, Membership, Opening, Progress};
 pub use range::NOT_COUNTED;
 pub use receipt::{RECEIPT_REPLY_BYTES_MAX, Receipt};
 pub use recent::{Patch, RecentRows};

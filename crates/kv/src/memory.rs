@@ -8,8 +8,8 @@ use bytes::Bytes;
 use tidemark_log::{Entry, Position};
 
 use crate::{
-    Effects, Keys, Membership, Meta, Progress, Refusal, Row, Span, UnreadableEffects, View,
-    Visitor, kind,
+    Effects, Keys, Membership, Meta, Opening, Progress, Refusal, Row, Span, UnreadableEffects,
+    View, Visitor, kind,
 };
 
 /// A whole state. A clone is a snapshot: it shares the keys until one side applies a write.
@@ -18,6 +18,7 @@ pub struct MemoryState {
     keys: Arc<BTreeMap<Bytes, (Meta, Bytes)>>,
     progress: Progress,
     membership: Option<Membership>,
+    opening: Option<Opening>,
 }
 
 impl MemoryState {
@@ -35,6 +36,7 @@ impl MemoryState {
                 self.membership =
                     Some(Membership { index: entry.index, payload: entry.payload.clone() });
             }
+            self.opening = Opening::of(entry).or(self.opening);
             self.progress.advance(entry);
         }
         Ok(())
@@ -48,6 +50,11 @@ impl MemoryState {
     /// The latest membership entry applied.
     pub fn membership(&self) -> Option<Membership> {
         self.membership.clone()
+    }
+
+    /// The first entry of the latest term applied.
+    pub fn opening(&self) -> Option<Opening> {
+        self.opening
     }
 }
 

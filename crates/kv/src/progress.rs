@@ -1,8 +1,10 @@
 //! The last entry that a state has applied, and a hash of all the entries up to it.
 
 use bytes::Bytes;
-use tidemark_log::{Entry, Index, Position};
+use tidemark_log::{Entry, Index, Position, Term};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::{kind, link};
 
 /// Replicas compare their hashes at every index that is a multiple of this.
 pub const HASH_INTERVAL: u64 = 4096;
@@ -40,4 +42,20 @@ pub struct Membership {
     pub index: Index,
     /// The entry's payload.
     pub payload: Bytes,
+}
+
+/// The first entry of the latest term that a state has applied. Its leader has put a random number in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Opening {
+    /// The entry's term.
+    pub term: Term,
+    /// The entry's [hash](link::hash_of).
+    pub hash: u64,
+}
+
+impl Opening {
+    /// `None` unless that entry opens a term.
+    pub fn of(entry: &Entry) -> Option<Self> {
+        (entry.kind == kind::EMPTY).then(|| Self { term: entry.term, hash: link::hash_of(entry) })
+    }
 }

@@ -266,6 +266,14 @@ declare_mutants! {
     AppendWithoutComparing,
     /// A follower takes its last entry for committed because the leader holds it too.
     CommitAnySample,
+    /// A node takes a membership from a disk that it knows to be an old copy.
+    LearnFromOldCopy,
+    /// It believes anybody who says that its members have moved.
+    BelieveUnknownMove,
+    /// A node that has lost its log no longer knows who opened the last term of its state.
+    ForgetOpeningWithLog,
+    /// A sole voter ignores the former members that show its disk to be a copy.
+    IgnoreOutsidersTestimony,
     /// A node whose log is empty keeps no hash of its base.
     ForgetHashOfBase,
     /// Only a follower that is behind the leader's log is sent the record of terms.

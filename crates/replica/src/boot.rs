@@ -15,6 +15,7 @@
 //! [unconfirmed](crate::quorum). So is one whose machine has [lost time](crate::lost_time).
 
 use bytes::Bytes;
+use tidemark_kv::Opening;
 use tidemark_log::{Copied, Found, Meta, Mode, Position, Term, Verdict};
 use tidemark_mutant::mutant;
 
@@ -27,6 +28,8 @@ pub struct StateFound {
     pub applied: Position,
     /// The payload of the last membership entry applied.
     pub membership: Option<Bytes>,
+    /// The first entry of the last term applied. It is needed only if the state is ahead of the log.
+    pub opening: Option<Opening>,
 }
 
 impl StateFound {
@@ -129,6 +132,7 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
     if let Some(why) = copied {
         tracing::warn!("this disk may be an old copy ({why}); rejoining under a new id");
     }
+    recall_opening(&mut identity, &state);
     note_verdict(config.mode, found, &mut identity);
     rollback::note_start(&mut identity, process, (term, vote.is_some()), found.terms.last().index);
     let has_lost_time = rejoin == Some(Rejoin::Unconfirmed);
@@ -250,6 +254,17 @@ fn stay_in_cluster_of_state(identity: &mut Identity, state: &StateFound) {
     if let Some(membership) = state.decoded_membership().filter(|_| has_forgotten) {
         identity.membership = membership;
         identity.ever_used = true;
+    }
+}
+
+/// A strict node that has lost its log still knows who opened the last term of its state.
+///
+/// E has the only copies of some sales, and loses its log. A majority that was rolled back leads that term
+/// again. If E had nothing to compare, it would take their entries or their state, and tell nobody.
+fn recall_opening(identity: &mut Identity, state: &StateFound) {
+    mutant!(ForgetOpeningWithLog => return);
+    if let Some(opening) = state.opening.filter(|_| identity.mode() == Some(Mode::Strict)) {
+        identity.openings.note(opening.term, opening.hash);
     }
 }
 

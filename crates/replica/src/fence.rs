@@ -136,7 +136,9 @@ pub(crate) fn is_lifted_by(cx: &Context, later: &Membership) -> bool {
         return false;
     };
     mutant!(LiftHaltOnAnyChange => return later.supersedes(cx.membership()));
-    later.supersedes(cx.membership()) && !later.has_name(name)
+    let dialled = trust::listed_addresses(cx).remove(name);
+    let has_left = dialled.is_some_and(|address| later.may_have_moved(name, &address));
+    later.supersedes(cx.membership()) && (!later.has_name(name) || has_left)
 }
 
 #[cfg(test)]
@@ -144,7 +146,7 @@ mod tests {
     use tidemark_log::{Index, Mode};
 
     use super::*;
-    use crate::testing::{context, name};
+    use crate::testing::{at, context, name};
 
     #[test]
     fn only_a_later_cluster_of_the_same_root_at_a_members_address_stops_a_node() {
@@ -183,6 +185,17 @@ mod tests {
         assert_eq!(halt("n1:1", "n1:1"), Some(Halt::Replaced(name(1))));
         assert_eq!(halt("n1:1", "rehearsal:1"), Some(Halt::MaybeReplaced(name(1))));
         assert_eq!(halt("squatter:1", "n1:1"), None);
+    }
+
+    #[test]
+    fn a_halt_ends_if_that_member_was_added_again_at_another_address() {
+        let mut cx = context(Mode::Strict, 3);
+        cx.identity.halt = Some(Halt::Replaced(name(1)));
+        let mut later = Membership { position: at(1, 9), ..cx.membership().clone() };
+        assert!(!is_lifted_by(&cx, &later));
+        later.members[1].peer_address = "elsewhere:1".into();
+        later.note_former_seats(cx.membership());
+        assert!(is_lifted_by(&cx, &later));
     }
 
     #[test]

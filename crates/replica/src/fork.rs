@@ -46,22 +46,36 @@ fn is_at_hand(cx: &Context, position: Position) -> bool {
 /// The samples in a status. Only a member gets any, because each may cost a read.
 ///
 /// The one at the end of that member's log lets the shorter log see a fork too. Those at the start
-/// of ours let it take these positions for committed. So does its own end, if we cannot send it what follows.
+/// of ours let it take these positions for committed. So does the last that it may share with ours, if we
+/// cannot send it what follows.
 pub(crate) fn samples_for(cx: &mut Context, to: &Name, floor: Position) -> Vec<Sample> {
     if !cx.membership().has_name(to) {
         return Vec::new();
     }
-    let is_wanted = |it: &Position| is_at_hand(cx, *it) || (*it < floor && cx.log().holds(*it));
-    let shared = cx.occupant(to).map(|it| it.last).filter(is_wanted);
+    let theirs = cx.occupant(to).map(|it| it.last);
+    let committed = theirs.and_then(|it| last_within(cx, it)).filter(|it| *it < floor);
+    let shared = committed.or(theirs.filter(|it| is_at_hand(cx, *it)));
     let mut positions = vec![cx.log().base(), floor, shared.unwrap_or(cx.last()), cx.last()];
     positions.dedup();
     positions.into_iter().filter_map(|it| cx.sample(it)).collect()
 }
 
+/// Our last entry that a log which ends at `end` may hold too.
+fn last_within(cx: &Context, end: Position) -> Option<Position> {
+    let terms = cx.log().terms().ends().iter();
+    let last = terms.take_while(|it| it.term <= end.term).last()?;
+    cx.log().position(last.index.min(end.index))
+}
+
+/// The samples in a member's status. Each may cost a read, so any beyond the usual number are ignored.
+pub(crate) fn samples_in(status: &PeerStatus) -> impl Iterator<Item = Sample> {
+    status.samples.iter().copied().take(SAMPLES_MAX)
+}
+
 /// Where a member's status shows that its log has forked from ours, if it does.
 pub(crate) fn find_in(cx: &mut Context, status: &PeerStatus) -> Option<Position> {
     let last = Sample { position: status.last, hash: None };
-    let mut samples = status.samples.iter().copied().take(SAMPLES_MAX).chain([last]);
+    let mut samples = samples_in(status).chain([last]);
     samples.find(|it| matches!(judge(cx, *it), Verdict::Forked(_))).map(|it| it.position)
 }
 
@@ -262,6 +276,15 @@ mod tests {
         assert_eq!((samples_for(&mut cx, &name(7), at(1, 5)), reads(&mut cx)), (vec![], vec![]));
         samples_for(&mut cx, &name(1), at(1, 5));
         assert_eq!(reads(&mut cx), [5]);
+    }
+
+    #[test]
+    fn a_member_whose_last_entry_was_replaced_is_told_of_the_one_before() {
+        let mut cx = context(Mode::Strict, 3);
+        cx.raft.store(&entries(2, 11..=20));
+        crate::testing::hear(&mut cx, 1, |status| status.last = at(1, 11));
+        let samples = samples_for(&mut cx, &name(1), at(2, 15));
+        assert!(samples.iter().any(|it| it.position == at(1, 10) && it.hash.is_some()));
     }
 
     #[test]

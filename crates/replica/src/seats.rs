@@ -183,6 +183,7 @@ impl<'a> ChangePlanner<'a> {
         let member = &cx.membership().members[at];
         if member.disk == cx.disk() {
             next.members[at].client_address.clone_from(&cx.config.client_address);
+            next.note_address(member, cx.peer_address());
             return Some(next);
         }
         if member.name == cx.config.name {
@@ -199,6 +200,7 @@ impl<'a> ChangePlanner<'a> {
                 }
             } else {
                 next.members[at].client_address.clone_from(&status.client_address);
+                next.note_address(member, &status.peer_address);
             }
         } else if cx.membership().member(status.stamp.disk).is_some() {
             // The seat's own disk is back, so its stand-in is not needed.
@@ -339,6 +341,17 @@ mod tests {
         assert!(!admits(&cx));
         offer(&mut cx);
         assert!(admits(&cx));
+    }
+
+    #[test]
+    fn the_membership_records_a_move_until_that_member_is_back_at_its_seat() {
+        let mut cx = committed_context();
+        for (address, is_recorded) in [("elsewhere:1", true), ("n1:1", false)] {
+            hear(&mut cx, 1, |status| status.peer_address = address.into());
+            let next = ChangePlanner::new(&cx, Index(8)).unwrap().next_automatic_change().unwrap();
+            assert_eq!(next.moves.values().collect::<Vec<_>>(), vec![address; is_recorded.into()]);
+            cx.identity.membership = next;
+        }
     }
 
     #[test]

@@ -13,6 +13,7 @@ use tidemark_mutant::mutant;
 use crate::context::Context;
 use crate::ids::{DiskId, Name};
 use crate::quorum::{expected_voice, is_quorum};
+use crate::rollback;
 use crate::status::PeerStatus;
 
 /// The peer address of each member, and of each name on the command line.
@@ -54,16 +55,42 @@ pub(crate) fn believes(cx: &Context, name: &Name) -> bool {
     !cx.has_cluster() || cx.membership().has_name(name)
 }
 
-/// A member takes no membership from a disk that is a member neither of that one nor of its own.
+/// A member takes no membership from a disk that it can expose, or that is neither a member of that one
+/// nor one of its own voters.
 ///
 /// A's disk is replaced by a copy while the cluster is down. A staging cluster calls A first, and the
 /// copy takes up its membership. If the others believed A when they return, they would all
 /// give up their seats.
 pub(crate) fn is_hearsay(cx: &Context, status: &PeerStatus) -> bool {
     let sender = status.stamp.disk;
-    cx.me().is_some()
-        && cx.membership().member(sender).is_none()
-        && status.membership.member(sender).is_none()
+    let has_no_seat =
+        !cx.membership().is_voter(sender) && status.membership.member(sender).is_none();
+    mutant!(LearnFromOldCopy => return cx.me().is_some() && has_no_seat);
+    (cx.me().is_some() && has_no_seat) || rollback::exposes(cx, status)
+}
+
+/// Whether a status may come from a *staging cluster*, which runs on adopted copies of this cluster's disks
+/// at other addresses. It has the same ids, but its membership records moves that this node does not know of.
+/// Such news is taken only from a voter that is no old copy, or by an empty disk from a name on its command line.
+///
+/// Copies of A, B and C add S and remove C and E. S calls D, which has no leader just then. If D believed
+/// it, D and B would count as a majority, and sell again what A, C and E have sold.
+pub(crate) fn may_be_from_staging(cx: &Context, from: &Name, status: &PeerStatus) -> bool {
+    mutant!(BelieveUnknownMove => return false);
+    let ours = cx.membership();
+    let is_unknown = |(name, address): (&Name, &String)| {
+        let given = given_address(cx, name);
+        let is_listed = *name != cx.config.name && (given.is_some() || ours.has_name(name));
+        is_listed && given != Some(address) && ours.moves.get(name) != Some(address)
+    };
+    let is_reliable = || {
+        if cx.has_cluster() {
+            ours.is_voter(status.stamp.disk) && !rollback::exposes(cx, status)
+        } else {
+            given_address(cx, from).is_some()
+        }
+    };
+    status.membership.moves.iter().any(is_unknown) && !is_reliable()
 }
 
 /// After a reboot, a node listens before it takes part, unless a confirmed voter has a leader.
@@ -106,6 +133,19 @@ pub(crate) fn may_be_claimed_by(cx: &Context, caller: &Name, status: &PeerStatus
     let is_new_to_sole_member =
         cx.me().is_some() && ours.seats().count() == 1 && !cx.identity.known_names.contains(caller);
     has_seats_for_both && (may_be_behind || is_new_to_sole_member)
+}
+
+/// While a sole voter listens after a reboot, it believes even an outsider that remembers a start which this
+/// disk has never made. A member that was really removed remembers none.
+///
+/// A copy of A removes all the others, and its volume is later mounted in place of A's. It needs nobody's
+/// vote, and would sell A's slots again although the other members call it.
+pub(crate) fn may_be_exposed_by_outsider(cx: &Context, status: &PeerStatus) -> bool {
+    mutant!(IgnoreOutsidersTestimony => return false);
+    cx.is_voter()
+        && cx.membership().voters().count() == 1
+        && !has_listened(cx)
+        && status.witnessed.is_some_and(|it| rollback::has_never_run(&cx.identity.starts, &it))
 }
 
 #[cfg(test)]

@@ -73,7 +73,7 @@ fn only_a_disk_that_never_held_anything_is_new() {
     let mut set_aside = empty();
     set_aside.had_predecessor = true;
     assert!(start(Mode::Strict, &set_aside, StateFound::default()).identity.ever_used);
-    let state = StateFound { applied: at(1, 1), membership: None };
+    let state = StateFound { applied: at(1, 1), membership: None, opening: None };
     assert!(start(Mode::Strict, &empty(), state).identity.ever_used);
 }
 
@@ -155,7 +155,7 @@ fn a_wrong_history_is_wiped_and_a_foreign_state_discarded() {
 
     let cluster = Some(ClusterConfig { cluster_id: 2, mode: Mode::Strict, window: 8 });
     let membership = Some(Membership { cluster, ..Membership::default() }.encode());
-    let foreign = StateFound { applied: at(1, 2), membership };
+    let foreign = StateFound { applied: at(1, 2), membership, opening: None };
     assert!(matches!(
         boot(&config, &member(Mode::Strict, |_| {}), foreign.clone()),
         Ok(Boot::DiscardState)
@@ -184,7 +184,7 @@ fn a_seed_that_has_created_a_cluster_moves_its_state_on_and_is_a_seed_again_with
         identity.membership.seeded = Some(lineage);
         identity.membership.position = at(100, 100);
     });
-    let state = |applied| StateFound { applied, membership: None };
+    let state = |applied| StateFound { applied, membership: None, opening: None };
     let begins = boot(&config(Mode::Strict), &found, state(at(4, 20)));
     assert!(matches!(begins, Ok(Boot::BeginCluster(_))));
     assert!(start(Mode::Strict, &found, state(at(100, 100))).identity.mode().is_some());

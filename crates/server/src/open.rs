@@ -110,6 +110,11 @@ impl Storage for DataDirectory<'_> {
         Ok((store.progress(), store.membership()?.map(|membership| membership.payload)))
     }
 
+    /// After an error the state counts as damaged, which the node deals with once it runs.
+    fn opening(&mut self) -> Option<tidemark_kv::Opening> {
+        self.store().ok()?.opening().ok()?
+    }
+
     /// The old state may be the only copy of some writes, so its files are kept. A damaged one goes
     /// too, or a later start could bring it back.
     fn set_state_aside(&mut self) -> Result<(), NodeError> {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use tidemark_kv::{Effects, Membership, Progress, View, kind};
+use tidemark_kv::{Effects, Membership, Opening, Progress, View, kind};
 use tidemark_log::{Entry, Index, Position, Reader};
 
 use crate::blobs::{BlobBuffer, BlobContext, BlobList, BlobStore, DamageReport, Peers};
@@ -230,6 +230,11 @@ impl Store {
         self.view().membership()
     }
 
+    /// The first entry of the latest term applied.
+    pub fn opening(&self) -> Result<Option<Opening>, StoreError> {
+        self.view().opening()
+    }
+
     /// The last entry that would survive a crash, as of the last [`Self::poll`].
     pub fn snapshot_position(&self) -> Position {
         self.stats().snapshot
@@ -343,6 +348,9 @@ impl Store {
             blobs.add_entry(entry);
             if entry.kind == kind::MEMBERSHIP {
                 batch.membership(entry.index, &entry.payload);
+            }
+            if let Some(opening) = Opening::of(entry) {
+                batch.opening(opening);
             }
             progress.advance(entry);
             if progress.is_milestone() {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rust_rocksdb::{DBPinnableSlice, ErrorKind, ReadOptions, Snapshot};
 use tidemark_kv::{
-    Cost, Keys, Membership, Meta, Meter, Progress, Refusal, Row, Span, View, Visitor,
+    Cost, Keys, Membership, Meta, Meter, Opening, Progress, Refusal, Row, Span, View, Visitor,
 };
 use tidemark_log::{Index, Position};
 
@@ -114,6 +114,10 @@ impl StoreView {
         let decode =
             |bytes: &[u8]| layout::decode_membership(bytes).ok_or_else(|| self.corrupt_record());
         bytes.as_deref().map(decode).transpose()
+    }
+
+    pub(crate) fn opening(&self) -> Result<Option<Opening>, StoreError> {
+        Ok(self.get(layout::OPENING_KEY)?.as_deref().and_then(layout::decode_opening))
     }
 
     /// The records from the key `from` on, as far as they can be read. An error fails nothing.

@@ -123,7 +123,8 @@ impl Machine {
         let (found, store) = (self.examine(), self.store());
         loop {
             let membership = store.membership().unwrap().map(|it| it.payload);
-            let state = StateFound { applied: store.progress().position, membership };
+            let state =
+                StateFound { applied: store.progress().position, membership, opening: None };
             match boot(&replica_config(), &found, state) {
                 Ok(Boot::Start(start)) => return (*start, found.terms.last(), store),
                 Ok(Boot::BeginCluster(first)) => {

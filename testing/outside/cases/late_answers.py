@@ -401,3 +401,43 @@ def later_term(rig, later=True, empty=True, over=False):
     words = f"a cluster recovered from E has {kept} of alice's 70 sales; {said[70:]}; files with a lost value {before} -> {holders(e, SALE)}; log {seen['first_index']}..{seen['last_index']} -> {after['first_index']}..{after['last_index']}; views {views}"
     require("stopped serving" in said and kept == 70 and not any(k[1] for k in views), words)
     return words
+
+
+@case("witness-without-log")
+@case("witness-without-log-trimmed", trim=True)
+def without_log(rig, trim=False):
+    """A, B and E sell in term T+1, and E stops cleanly. A and B are rolled back, and the four lead T+1 again. E returns with its state, but without its log.
+    It must halt and keep its sales (D8). trimmed: the others no longer have those entries."""
+    nodes = a, b, c, d, e = rig.nodes(5, election_timeout=None)
+    four = [a, b, c, d]
+    for n in four * (not trim): n.flags["log_retain"] = "200MiB"
+    volumes = Volumes(rig, [a, b])
+    rig.boot(nodes); sell(a, 20); lead(a, nodes); serving(nodes)
+    stop([c, d], signal.SIGTERM); serving([a, b, e])
+    volumes.snapshot([a, b])
+    lead(b, [a, b, e])
+    sell(b, 70); time.sleep(3)
+    e.stop(signal.SIGTERM); stop([a, b]); print(seen := look(rig, e))
+    armed, rig.armed = rig.armed, True
+    volumes.roll_back([a, b])
+    a.flags["election_timeout"] = b.flags["election_timeout"] = "2s"
+    serving(start(four)); l = by_role(four)[0]
+    premise(term(four) == seen["last_term"], "another term than the case needs")
+    control(insist(l.etcd.claim, "slot/69", "bob").one(2), "the rollback lost nothing")
+    each(lambda i: insist(l.etcd.put, f"k{i}", "x"), range(200))
+    each(lambda i: insist(l.etcd.put, f"slot/{i}", "bob"), range(20, 60))
+    if trim: outrun(four)
+    lead(a, four); serving(four); lead(d, four); serving(four)
+    if armed: sh("rm", "-rf", e.dir / "log")
+    e.start(); views, t0 = {}, now()
+    while now() < t0 + 12:
+        r = e.etcd.get("slot/", timeout=0.5)
+        views.setdefault((e.http("/readyz")[0], r and (len(r.rows()), r.rows().get("slot/69")) or None), round(now() - t0, 2)); time.sleep(.005)
+    said = e.says() + f"; loss {e.reported_loss()}; in its directory {sorted(f.name for f in e.dir.iterdir())}"; e.stop(signal.SIGTERM)
+    stop(four); control(rig.recover(e), "recover")
+    for n in four: n.wipe()
+    start(nodes); control(rig.attempt("init", "--from-seed", "--endpoints", endpoints(nodes)), "init"); serving([e])
+    kept = list(insist(e.etcd.get, "slot/").rows().values()).count(b"alice")
+    words = f"a cluster recovered from E has {kept} of alice's 70 sales; {said}; linearizable views of E {views}"
+    require("stopped serving" in said and kept == 70 and not any(k[1] and k[1][1] != b"bob" for k in views), words)
+    return words

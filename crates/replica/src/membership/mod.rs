@@ -9,6 +9,8 @@
 
 mod stored;
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_log::{Index, Mode, Position};
@@ -129,6 +131,8 @@ pub struct Membership {
     pub former_names: Vec<Name>,
     /// The name and peer address of each seat that was removed, the latest first.
     pub former_seats: Vec<(Name, String)>,
+    /// The peer address of each member that has last answered at another than its seat's.
+    pub moves: BTreeMap<Name, String>,
 }
 
 /// Every status carries the former names, so the oldest are dropped beyond this size.
@@ -149,6 +153,14 @@ impl Membership {
             }
         }
         self.former_seats = former;
+    }
+
+    /// Records at which peer address a member answers.
+    pub(crate) fn note_address(&mut self, member: &Member, address: &str) {
+        self.moves.remove(&member.name);
+        if address != member.peer_address {
+            self.moves.insert(member.name.clone(), address.to_owned());
+        }
     }
 
     /// Whether that name's seat at that address was removed, and the name or the address is in use

@@ -361,7 +361,9 @@ impl Replica {
         {
             self.note_seed(seed.last);
         }
-        if trust::believes(&self.cx, from)
+        if trust::may_be_from_staging(&self.cx, from, &status) {
+            self.exchange.note_staging(&self.cx, from);
+        } else if trust::believes(&self.cx, from)
             || (echoed.is_some() && trust::may_be_claimed_by(&self.cx, from, &status))
         {
             self.rejoin_if_rolled_back(from, &status, echoed.is_some());
@@ -373,6 +375,10 @@ impl Replica {
                 replies_at_once |= self.note_answer(from, echoed, status);
             }
         } else {
+            if echoed.is_some() && trust::may_be_exposed_by_outsider(&self.cx, &status) {
+                let why = format!("this disk is a copy: {from} remembers another start of it");
+                self.rejoin(Rejoin::NewId, &why);
+            }
             self.exchange.handle_outsider(&mut self.cx, from, status, echoed);
         }
         if replies_at_once {
@@ -566,10 +572,8 @@ impl Replica {
             self.compared_with = Some((status.stamp.disk, self.term()));
         }
         self.target = Some(CatchUpTarget::new(self.term(), directive.target));
-        if self.compared_with == Some((status.stamp.disk, self.term()))
-            && let Some(last) = status.sample_at(self.cx.last())
-        {
-            self.handle_leaders_sample(last, directive);
+        if self.compared_with == Some((status.stamp.disk, self.term())) {
+            fork::samples_in(status).for_each(|it| self.handle_leaders_sample(it, directive));
         }
         self.end_doubt_if_caught_up();
         match directive.behind.map(|floor| status.sample_at(floor)) {
@@ -579,15 +583,15 @@ impl Replica {
         }
     }
 
-    /// The leader holds the entry at which this log ends.
+    /// Whatever the leader holds before its floor is committed.
     ///
     /// C has the only good copy of entry 60, and has forgotten its commit index. A cannot read C's next entry,
     /// so it sends no append. If C learned of no commit from the directive, nobody would apply entry 60.
-    fn handle_leaders_sample(&mut self, last: Sample, directive: &LeaderDirective) {
-        fork::keep_base(&mut self.cx, last);
-        mutant!(CommitAnySample => { self.handle_commit(last); });
-        if directive.behind.is_some_and(|floor| last.position.index <= floor.index) {
-            self.handle_commit(last);
+    fn handle_leaders_sample(&mut self, sample: Sample, directive: &LeaderDirective) {
+        fork::keep_base(&mut self.cx, sample);
+        mutant!(CommitAnySample => { self.handle_commit(sample); });
+        if directive.behind.is_some_and(|floor| sample.position.index <= floor.index) {
+            self.handle_commit(sample);
         }
     }
 }

@@ -486,6 +486,7 @@ impl Replica {
         let names = current.members.iter().map(|it| &it.name).chain(&current.former_names);
         next.note_former_names(names.chain(&self.cx.identity.known_names).cloned());
         next.note_former_seats(current);
+        next.moves.retain(|name, _| next.members.iter().any(|it| it.name == *name));
         next.losses.merge(&self.cx.identity.losses);
         next.position = Position { term: self.term(), index: self.next_index() };
         let leadership = self.leadership.as_mut().expect("only a leader proposes");

@@ -5,6 +5,7 @@
 //! 'd' index ordinal  index               a blob tombstone
 //! 'p'                term index hash     the progress, written with every batch
 //! 'm'                index payload       the latest membership entry
+//! 'o'                term hash           the first entry of the latest term; earlier builds wrote none
 //! 'r'                (first last by)*    after a recovery: the revisions that are shown higher
 //! 's'                index               in a seed only: the first revision that may be lost
 //! 'u'                (len first len last)*   in a seed only: the keys among which a rescue could not read
@@ -20,7 +21,7 @@
 use bytes::Bytes;
 use prost::encoding::encode_varint;
 use rust_rocksdb::WriteBatch;
-use tidemark_kv::{Effect, Membership, Meta, Progress, Row, ValueId};
+use tidemark_kv::{Effect, Membership, Meta, Opening, Progress, Row, ValueId};
 use tidemark_log::{Index, Position, Term};
 
 use crate::blobs::{NO_CHECK, Slot, is_blob};
@@ -30,6 +31,7 @@ pub(crate) const ROW: u8 = b'k';
 pub(crate) const BLOB_TOMBSTONE: u8 = b'd';
 pub(crate) const PROGRESS_KEY: &[u8] = b"p";
 pub(crate) const MEMBERSHIP_KEY: &[u8] = b"m";
+pub(crate) const OPENING_KEY: &[u8] = b"o";
 pub(crate) const RENUMBERING_KEY: &[u8] = b"r";
 pub(crate) const FIRST_LOST_KEY: &[u8] = b"s";
 pub(crate) const GAPS_KEY: &[u8] = b"u";
@@ -115,6 +117,10 @@ pub(crate) fn decode_progress(mut bytes: &[u8]) -> Option<Progress> {
 pub(crate) fn decode_membership(mut bytes: &[u8]) -> Option<Membership> {
     let [index] = numbers(&mut bytes)?;
     Some(Membership { index: Index(index), payload: Bytes::copy_from_slice(bytes) })
+}
+
+pub(crate) fn decode_opening(mut bytes: &[u8]) -> Option<Opening> {
+    numbers(&mut bytes).map(|[term, hash]| Opening { term: Term(term), hash })
 }
 
 /// One atomic write. Its buffers are reused, so applying allocates nothing.
@@ -214,6 +220,11 @@ impl Batch {
     pub fn membership(&mut self, index: Index, payload: &[u8]) {
         self.fill(&[index.0], payload);
         self.rocks.put(MEMBERSHIP_KEY, &self.value);
+    }
+
+    pub fn opening(&mut self, Opening { term, hash }: Opening) {
+        self.fill(&[term.0, hash], &[]);
+        self.rocks.put(OPENING_KEY, &self.value);
     }
 
     pub fn progress(&mut self, Progress { position, hash }: Progress) {

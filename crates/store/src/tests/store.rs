@@ -42,6 +42,7 @@ fn rocksdb_and_memory_give_the_same_answers_across_snapshots_and_restarts() {
         }
     }
     model.assert_prefix(&store);
+    assert!(store.opening().unwrap().is_some_and(|it| Some(it) == model.state.opening()));
     assert!(store.snapshot_position().index > Index(0), "no snapshot was ever taken");
     assert!(milestones.len() >= 2);
     for milestone in milestones {

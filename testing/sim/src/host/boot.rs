@@ -79,6 +79,10 @@ impl Storage for MachineStorage<'_> {
         Ok((state.progress(), state.membership().map(|membership| membership.payload)))
     }
 
+    fn opening(&mut self) -> Option<tidemark_kv::Opening> {
+        self.world.disks[self.machine].snapshot.memory.opening()
+    }
+
     fn set_state_aside(&mut self) -> Result<(), BootFailure> {
         self.world.disks[self.machine].snapshot = State::default();
         Ok(())

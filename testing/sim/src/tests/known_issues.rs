@@ -8,16 +8,16 @@ use std::rc::Rc;
 use serde_json::json;
 use tidemark_core::{Input, PeerMessage};
 use tidemark_log::Mode::Strict;
-use tidemark_replica::{Message, MessageKind};
+use tidemark_replica::MessageKind;
 
 use super::recovery::repeat_until_voters;
 use super::scenario::{A_WHILE, LONG, heals, is_append};
+use super::staging::{last_status, require_disbelief};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
 use crate::faults::{Fault, Stop};
 use crate::machine::{Io, name_of};
 use crate::plan::Plan;
-use crate::violation::require;
 use crate::world::World;
 
 /// Three of five are up, but only the leader knew that the fifth had become a voter.
@@ -77,33 +77,15 @@ fn a_learner_catches_up_although_the_reads_of_the_only_voter_hang() {
 fn a_node_that_is_cut_off_takes_no_membership_from_a_removed_member_that_lies() {
     heals(&Plan::plain(Strict, 4), |world| {
         let [_, _, victim, removed] = world.come_to_rest()?;
-        let last = Rc::new(RefCell::new(None));
-        let kept = Rc::clone(&last);
-        world.network.drop_if(move |from, to, message| {
-            if let PeerMessage::Replica(it) = message
-                && (from, to, it.kind()) == (removed, victim, MessageKind::Status)
-            {
-                kept.replace(Some(serde_json::to_value(it.header()).unwrap()));
-            }
-            false
-        });
-        world.run_for(10 * TICK)?;
+        let mut status = last_status(world, removed, victim)?;
         world.switch_off(&[removed])?;
         world.inject(Fault::Remove { machine: removed })?;
         world.run_for(A_WHILE)?;
         world.isolate(&[victim]);
         world.run_for(A_WHILE)?;
 
-        let mut status = last.take().expect("it has reported");
-        status["Status"]["membership"]["position"]["index"] = json!(1000);
-        let message =
-            Message::from_parts(serde_json::from_value(status).unwrap(), std::iter::empty());
-        let core = &mut world.machines[victim].process.as_mut().expect("it runs").core;
-        core.handle(Input::Message(&name_of(removed), PeerMessage::Replica(message.unwrap())));
-        let is_true =
-            world.history.memberships().contains(&world.node(victim).identity().membership);
-        require!(is_true, MembersOnly, "it has taken up a membership that never was");
-        Ok(())
+        status["membership"]["position"]["index"] = json!(1000);
+        require_disbelief(world, removed, victim, &status)
     });
 }
 

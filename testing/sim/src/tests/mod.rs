@@ -26,6 +26,7 @@ mod scenario;
 mod seeds;
 mod senders;
 mod slow_leader;
+mod staging;
 mod undetectable;
 mod watchers;
 mod witnesses;

@@ -9,7 +9,7 @@ use super::scenario::CAUGHT;
 use super::seeds::threads;
 use super::{
     doubt, fetch, forks, health, membership, old_disks, outcomes, overload, reads, reboots,
-    recovery, regressions, rehearsals, restores, senders, slow_leader, witnesses,
+    recovery, regressions, rehearsals, restores, senders, slow_leader, staging, witnesses,
 };
 use crate::soak::Soak;
 
@@ -147,6 +147,10 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::AppendWithoutComparing => witnesses::a_witness_with_an_empty_log_takes_no_entry_before_it_has_compared,
         Mutant::ForgetHashOfBase => witnesses::a_witness_with_an_empty_log_notices_a_fork_within_its_term,
         Mutant::RecordOnlyIfBehind => witnesses::a_witness_that_is_not_behind_halts_by_the_record_of_terms_alone,
+        Mutant::BelieveUnknownMove => staging::a_node_without_a_leader_believes_no_outsider_whose_members_are_elsewhere,
+        Mutant::LearnFromOldCopy => staging::a_leader_takes_no_membership_from_a_copy_of_a_member_that_it_can_expose,
+        Mutant::IgnoreOutsidersTestimony => staging::a_sole_voter_that_boots_on_a_copy_believes_the_member_that_the_copy_has_removed,
+        Mutant::ForgetOpeningWithLog => witnesses::a_witness_that_has_lost_its_log_halts_although_the_others_have_repeated_its_term,
         Mutant::NoLinks => forks::a_fork_is_found_although_it_ends_in_the_same_write,
         Mutant::AppendToFork => forks::the_holder_of_a_first_entry_halts_under_a_leader_that_was_elected_with_the_second,
         Mutant::CountForkedVote => forks::followers_that_have_stored_a_fork_are_not_elected_by_those_that_hold_the_sales,

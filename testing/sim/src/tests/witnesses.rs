@@ -10,6 +10,7 @@ use super::doubt::catches;
 use super::scenario::{A_WHILE, is_append};
 use crate::agenda::TICK;
 use crate::checks::votes::VoteChecker;
+use crate::disks::DiskFault;
 use crate::faults::Stop;
 use crate::plan::Plan;
 use crate::recovery::adopt;
@@ -44,6 +45,15 @@ fn forget_after(world: &mut World, snapshot: Position, witness: usize) {
     world.calls.forget_revisions();
     world.votes = VoteChecker::default();
     world.machines[witness].was_restored = true;
+}
+
+/// No status from before the rollback is still on its way, by which one of them could expose the other.
+fn roll_back_apart(world: &mut World, old: [usize; 2], witness: usize) -> Checked {
+    world.isolate(&old[..1]);
+    world.run_for(4 * TICK)?;
+    world.roll_back_unspared(&old)?;
+    world.isolate_only(&[witness]);
+    Ok(())
 }
 
 /// Only the second campaigns, so no term is used up.
@@ -94,7 +104,7 @@ pub fn a_witness_with_an_empty_log_takes_no_entry_before_it_has_compared() {
         world.run_for(A_WHILE)?;
 
         world.plan.retain_bytes = 1 << 30;
-        world.roll_back_unspared(&old)?;
+        roll_back_apart(world, old, witness)?;
         forget_after(world, snapshot, witness);
         elect_second(world, old)?;
         world.write(second, 70)?;
@@ -149,7 +159,7 @@ pub fn a_witness_that_is_not_behind_halts_by_the_record_of_terms_alone() {
         world.run_for(A_WHILE)?;
         let sold = world.last(witness);
         world.isolate(&[witness]);
-        world.roll_back_unspared(&old)?;
+        roll_back_apart(world, old, witness)?;
         forget_after(world, snapshot, witness);
         elect_second(world, old)?;
         world.write(second, 10)?;
@@ -160,5 +170,37 @@ pub fn a_witness_that_is_not_behind_halts_by_the_record_of_terms_alone() {
         require_halted_at(world, witness, sold)?;
         world.network.remove_filter();
         Ok(())
+    });
+}
+
+/// Its record of who opened each term is lost with the log, and only its state still knows.
+#[test]
+pub fn a_witness_that_has_lost_its_log_halts_although_the_others_have_repeated_its_term() {
+    let plan = Plan { snapshot_entries: 1, ..Plan::plain(Strict, 3) };
+    catches(Mutant::ForgetOpeningWithLog, Promise::Durability, &plan, |world| {
+        let [first, second, witness] = world.come_to_rest::<3>()?;
+        let (old, snapshot) = ([first, second], world.history.last_committed());
+        world.back_up(&old)?;
+        world.call(first, Operation::MoveLeader(world.node(second).identity().disk));
+        world.until("the second leads", |it| it.node(second).may_evaluate())?;
+        world.write(second, 3)?;
+        world.run_for(A_WHILE)?;
+        let sold = world.last(witness);
+        world.isolate(&[witness]);
+        world.run_for(A_WHILE)?;
+        world.restart(&[witness], Stop::Kill, &[DiskFault::MetaLost])?;
+        world.run_for(A_WHILE)?;
+
+        roll_back_apart(world, old, witness)?;
+        forget_after(world, snapshot, witness);
+        elect_second(world, old)?;
+        world.write(second, 10)?;
+        assert_eq!(world.node(second).term(), sold.term);
+        // The leader no longer has the hash of the witness's last position at hand.
+        world.restart(&old, Stop::Kill, &[])?;
+        world.until("it leads again", |it| it.node(second).may_evaluate())?;
+        world.network.remove_filter();
+        world.isolate_only(&[]);
+        require_halted_at(world, witness, sold)
     });
 }

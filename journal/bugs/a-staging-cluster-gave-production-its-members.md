@@ -1,0 +1,21 @@
+# A staging cluster gave production its members
+
+**Cases.** `staging-newcomer-*`, `staging-takes-empty-disk` and `staging-volume-*`.
+
+**Found by** a tester of the core.
+
+**How it showed.** Copies of A, B and C were adopted, and ran at other addresses. That cluster added S, and removed C and E. S called D while D had no leader. D and B then counted as a majority, and sold a slot twice.
+S also captured D's empty replacement disk. And when A booted on its copy's volume, the four sound members took up that membership, or gave up their ids on its word.
+
+**Cause.** Adopted copies keep the ids of the cluster and the disks. A copy that calls is refused for its address, but S has no original, and a volume has no address. A node also took a membership from a disk before it checked whether it could expose it.
+
+**Fix.** The membership now records each member that answers at another address than its seat's, so a staging cluster marks itself. A node that does not know of such a move ignores that status, unless it is from a voter that it cannot expose.
+No node takes a membership from a disk that it can expose. A sole voter that has just booted believes a former member which remembers a start that the disk has never made.
+
+**Tests.** In the simulator's `staging.rs`, with the mutants `BelieveUnknownMove`, `LearnFromOldCopy` and `IgnoreOutsidersTestimony`. They alter real statuses, since no simulated machine can be in two clusters. The model has no addresses.
+
+**Cost.** A move writes one membership entry. A node that has missed both a move and a change of members believes no new member until its command line has the new address, and logs that.
+A removed member that lies can make a sole voter give up its id in the 1.5 s after a reboot, in which it could already give it a false membership.
+
+**What no rule can fix.** A staging cluster that has replaced all its copies, or has run at production's addresses in another network, shows no move. Its new member says just what a real one would to a node that was away,
+and [that node must believe a real one](../../docs/doubt.md#8-an-old-copy-of-a-disk-is-replaced-like-an-empty-one). `a_node_without_a_leader_believes_no_staging_cluster_that_shows_no_move` is expected to fail.

@@ -1,0 +1,188 @@
+"""A staging cluster that runs on adopted copies of production's disks, and a rehearsal at a former address."""
+import re, signal, time
+from cases import case
+from cases.old_disks import lead
+from etcd import *
+from rig import *
+
+
+def view(nodes):
+    def one(n):
+        lines = re.findall(r"members: (.*?)(?: index|$)", n.log.read_text(), re.M)
+        return f"{n}@{n.ip}: [{re.sub('=[0-9a-f]+', '', lines[-1]) if lines else ''}] {n.http('/readyz')[1].strip()[:60] if n.proc else 'down'}"
+    return [one(n) for n in nodes]
+
+
+def stage(rig, nodes, count=3):
+    """Copies of the first members, taken while production is stopped, run at other addresses. The rest of their command line is production's."""
+    clones = []
+    stop(nodes, signal.SIGTERM)
+    for n in nodes[:count]:
+        clones.append(clone := Node(rig, n.name, election_timeout=None))
+        sh("rm", "-r", clone.dir); sh("cp", "-a", n.dir, clone.dir)
+        control(rig.recover(clone, "--adopt"), "not adopted")
+    serving(start(nodes))
+    return serving(start([clone.among([*clones, *nodes[count:]]) for clone in clones]))
+
+
+def newcomer(rig, clones, others, learner=False):
+    s = Node(rig, "s6", election_timeout=None, join="true").among([])
+    s.among([*clones, *others, s])
+    if learner:
+        insist(clones[0].etcd.call, "Cluster/MemberAdd", encode((1, f"http://{s.peer}"), (2, 1)))
+        serving(start([s]))
+    else:
+        add(s, clones[0])
+    return s
+
+
+@case("staging-newcomer-sells-twice")
+def newcomer_sells_twice(rig):
+    """Staging, from copies of A, B and C, adds a learner, and removes E and C. Production's A, C and E sell slots while B and D are down. They
+    stop, and B and D start. Two of five must not serve. Disarmed, staging's learner is stopped before."""
+    nodes = a, b, c, d, e = rig.cluster(5, election_timeout=None)
+    sell(a, 20)
+    clones = stage(rig, nodes)
+    s = newcomer(rig, clones, [d, e], learner=True)
+    lead(clones[0], clones)
+    remove(e, clones[0]); remove(c, clones[0])
+    time.sleep(1)
+    if not rig.armed:
+        s.stop()
+    stop([b, d], signal.SIGTERM)
+    sold = sell(serving([a, c, e])[0], 70)
+    stop([a, c, e], signal.SIGTERM)
+    start([b, d])
+    try:
+        never_forgets([b, d], sold, 6)
+    except Failed as failure:
+        raise Failed(f"{failure}; slot/69={b.etcd.get('slot/69').rows()}; loss {b.reported_loss()}; {view(nodes)}")
+    still_shows([b, d, *start([a, c, e])], sold)
+    return view(nodes)
+
+
+@case("staging-newcomer-restart", how="restart")
+@case("staging-newcomer-pause", how="pause")
+@case("staging-newcomer-pause-unlisted", how="pause", lists=False)
+@case("staging-newcomer-powercut", how="powercut")
+@case("staging-newcomer-wipe", how="wipe")
+def newcomer_plain(rig, how, lists=True):
+    """Staging, from copies of A, B and C, adds a voter, which leads it. Production then has one ordinary fault. It must keep its
+    five members and its sales, and show none of staging's writes. Disarmed, staging's new member is stopped before the fault."""
+    nodes = a, b, c, d, e = rig.cluster(5, election_timeout=None)
+    sell(a, 20)
+    clones = stage(rig, nodes)
+    if not lists:  # no command line of staging has an address of production
+        serving(restart([clone.among(clones) for clone in clones]))
+    s = newcomer(rig, clones, [d, e] * lists)
+    lead(s, [*clones, s])
+    each(lambda i: insist(s.etcd.put, f"staging/{i}", "test"), range(300))
+    sold = sell(a, 70)
+    if not rig.armed:
+        s.stop()
+    for _ in range(6):
+        if how == "restart":
+            d.stop(signal.SIGTERM); d.start()
+        elif how == "wipe":
+            d.wipe(); time.sleep(1); d.start()
+        elif how == "pause":
+            for n in a, b, c: n.pause()
+            time.sleep(2)
+            for n in a, b, c: n.resume()
+        else:
+            for n in nodes: n.power_off()
+            start([d, e]); time.sleep(2); start([a, b, c])
+        ok = until(lambda: all(n.serves() for n in nodes), 25)
+        require(ok, lambda: view(nodes))
+        for n in nodes:
+            require(not (r := n.etcd.get("staging/")) or not r.rows(), lambda: f"{n} shows staging's rows; {view(nodes)}")
+            require("s6" not in n.etcd.members(), lambda: view(nodes))
+        still_shows(nodes, sold)
+    return "unharmed"
+
+
+@case("staging-volume-5", left=5)
+@case("staging-volume-3", left=3)
+@case("staging-volume-1", left=1)
+def staging_volume(rig, left):
+    """Staging, from copies of A, B and C, shrinks to `left` members, and is shut down. Production is healthy. A boots with staging's volume in place
+    of its own (disarmed: with an empty one), and is stopped after 6 s. The other four must go on, and no node may forget a sale."""
+    nodes = a, *rest = rig.cluster(5, election_timeout=None)
+    sell(a, 20)
+    clones = stage(rig, nodes)
+    lead(clones[0], clones)
+    for n in reversed(nodes[left:]):
+        remove(n, clones[0])
+    time.sleep(1)
+    stop(clones, signal.SIGTERM)
+    sold = sell(a, 70)
+    lead(rest[-1], nodes)
+    own = a.swap_disk(clones[0].swap_disk() if rig.armed else None)
+    a.start()
+    try:
+        never_forgets(nodes, sold, 6)
+        words = ""
+    except Failed as failure:
+        words = f"{failure}; "
+    a.swap_disk(own)
+    a.start()
+    require(until(lambda: all(n.serves() for n in nodes), 20) and not words, lambda: f"{words}with A's own disk back: {view(nodes)}")
+    still_shows(nodes, sold)
+    return "unharmed"
+
+
+@case("staging-takes-empty-disk")
+def takes_empty(rig):
+    """Staging's new member leads it. Production is healthy, and D's disk is replaced, up to 80 times. Disarmed, that member is stopped first."""
+    nodes = a, b, c, d, e = rig.cluster(5, election_timeout=None)
+    sell(a, 20)
+    clones = stage(rig, nodes)
+    s = newcomer(rig, clones, [d, e])
+    lead(s, [*clones, s])
+    each(lambda i: insist(s.etcd.put, f"staging/{i}", "test"), range(1000))
+    insist(s.etcd.call, "Cluster/MemberRemove", encode((1, s.etcd.members()["n5"][0])))
+    sold = sell(a, 70)
+    lead(a, nodes)
+    if not rig.armed:
+        s.stop()
+    for i in range(80):
+        t = term([a])
+        d.wipe(); time.sleep(0.3 + i % 5 / 10); d.start()
+        until(lambda: all(n.serves() for n in nodes), 10)
+        staged = [n for n in nodes if (r := n.etcd.get("staging/", timeout=1)) and r.rows()]
+        require(all(n.serves() for n in nodes) and not staged and "s6" not in a.etcd.members(),
+                lambda: f"wipe {i + 1}: staging's rows at {staged}; {view(nodes)}")
+    return "unharmed"
+
+
+@case("rehearsal-halts-absentee-after-move")
+def absentee_after_move(rig):
+    """As rehearsal-halts-absentee, but n5 is added again at another address under its name. Its old machine is
+    used for a rehearsal (disarmed: that has ended). n3 returns, and must serve, at the latest once the rehearsal is over and n3 has been restarted."""
+    nodes = a, b, away, d, old = rig.cluster(5, election_timeout=None)
+    sold = sell(a)
+    away.stop(signal.SIGTERM)
+    remove(old, a)
+    time.sleep(1)
+    old.stop(signal.SIGTERM)
+    new = Node(rig, "n5", election_timeout=None)
+    add(new.among([a, b, away, d, new]), a)
+    time.sleep(4)
+    control(rig.recover(old.among([old])), "no seed")
+    old.start()
+    rig.found([old])
+    serving([old])
+    stop([old] * (not rig.armed))
+    for n in a, b, d, new:  # so that the rehearsal is the first to answer
+        n.pause()
+    away.start()
+    time.sleep(0.5)
+    for n in a, b, d, new:
+        n.resume()
+    if until(away.serves, 10):
+        return "it served"
+    first = away.says()
+    old.stop()
+    restart([away])
+    require(until(away.serves, 20), lambda: f"{first}; after the rehearsal has ended, and a restart: {away.says()}")
+    return first

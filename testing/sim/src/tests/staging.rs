@@ -1,0 +1,134 @@
+//! A staging cluster runs on copies of the disks, so its statuses have this cluster's id. No simulated
+//! machine can be in two clusters, so these are real statuses that were altered.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use serde_json::{Value, json};
+use tidemark_core::{Input, PeerMessage};
+use tidemark_log::Mode::Strict;
+use tidemark_mutant::Mutant;
+use tidemark_replica::{Message, MessageKind};
+
+use super::doubt::catches;
+use super::scenario::{A_WHILE, heals};
+use crate::agenda::TICK;
+use crate::faults::{Fault, Stop};
+use crate::machine::name_of;
+use crate::plan::Plan;
+use crate::violation::{Checked, Promise, require};
+use crate::world::World;
+
+/// A status that `sender` sends to `receiver` in the next few ticks.
+pub fn last_status(world: &mut World, sender: usize, receiver: usize) -> Checked<Value> {
+    let last = Rc::new(RefCell::new(None));
+    let kept = Rc::clone(&last);
+    world.network.drop_if(move |from, to, message| {
+        if let PeerMessage::Replica(it) = message
+            && (from, to, it.kind()) == (sender, receiver, MessageKind::Status)
+        {
+            kept.replace(Some(serde_json::to_value(it.header()).unwrap()));
+        }
+        false
+    });
+    world.run_for(10 * TICK)?;
+    Ok(last.take().expect("it has reported")["Status"].take())
+}
+
+/// Delivers that status, whose membership the receiver must not take up.
+pub fn require_disbelief(
+    world: &mut World,
+    sender: usize,
+    receiver: usize,
+    status: &Value,
+) -> Checked {
+    let header = serde_json::from_value(json!({ "Status": status })).unwrap();
+    let message = PeerMessage::Replica(Message::from_parts(header, std::iter::empty()).unwrap());
+    let core = &mut world.machines[receiver].process.as_mut().expect("it runs").core;
+    core.handle(Input::Message(&name_of(sender), message));
+    let is_true = world.history.memberships().contains(&world.node(receiver).identity().membership);
+    require!(is_true, MembersOnly, "it has taken up a membership that never was");
+    Ok(())
+}
+
+/// A member that staging has added calls a node that has no leader. With `has_copy`, staging still has a
+/// copy of a member, which answers at another address.
+fn newcomer_calls(world: &mut World, has_copy: bool) -> Checked {
+    let [copied, _, victim, outsider] = world.come_to_rest()?;
+    let mut status = last_status(world, outsider, victim)?;
+    world.switch_off(&[outsider])?;
+    world.inject(Fault::Remove { machine: outsider })?;
+    world.run_for(A_WHILE)?;
+    world.isolate(&[victim]);
+    world.run_for(A_WHILE)?;
+
+    status["membership"]["position"]["index"] = json!(1000);
+    if has_copy {
+        status["membership"]["former_names"] = json!([format!("n{copied}=>staging:1")]);
+    }
+    require_disbelief(world, outsider, victim, &status)
+}
+
+#[test]
+pub fn a_node_without_a_leader_believes_no_outsider_whose_members_are_elsewhere() {
+    catches(Mutant::BelieveUnknownMove, Promise::MembersOnly, &Plan::plain(Strict, 4), |world| {
+        newcomer_calls(world, true)
+    });
+}
+
+/// It sees what it would if its own cluster had changed its members while it was away.
+#[test]
+#[should_panic(expected = "a membership that never was")]
+fn a_node_without_a_leader_believes_no_staging_cluster_that_shows_no_move() {
+    heals(&Plan::plain(Strict, 4), |world| newcomer_calls(world, false));
+}
+
+#[test]
+pub fn a_leader_takes_no_membership_from_a_copy_of_a_member_that_it_can_expose() {
+    catches(Mutant::LearnFromOldCopy, Promise::MembersOnly, &Plan::plain(Strict, 3), |world| {
+        let [leader, copied, _] = world.come_to_rest()?;
+        let mut status = last_status(world, copied, leader)?;
+        status["membership"]["position"]["index"] = json!(1000);
+        // The copy has been started as often as the original, but as another process.
+        for process in ["/stamp/process", "/progress/boot", "/starts/0/boot"] {
+            *status.pointer_mut(process).expect("it has that field") = json!(7);
+        }
+        require_disbelief(world, copied, leader, &status)
+    });
+}
+
+/// The other member still calls it, and has seen the original start again.
+#[test]
+pub fn a_sole_voter_that_boots_on_a_copy_believes_the_member_that_the_copy_has_removed() {
+    /// Returns whether it keeps its id.
+    fn boots(world: &mut World, is_copy: bool) -> Checked<bool> {
+        let [voter, removed] = world.come_to_rest()?;
+        let mut status = last_status(world, removed, voter)?;
+        world.inject(Fault::Remove { machine: removed })?;
+        world.run_for(A_WHILE)?;
+        world.switch_off(&[removed])?;
+        world.restart(&[voter], Stop::PowerLoss, &[])?;
+
+        let identity = serde_json::to_value(world.node(voter).identity()).unwrap();
+        let start = identity["starts"].as_array().and_then(|it| it.last()).expect("it has started");
+        status["echo"]["process"] = start["boot"].clone();
+        status["echo"]["tick"] = json!(0);
+        if is_copy {
+            status["witnessed"]["boot"] = json!(7);
+        }
+        require_disbelief(world, removed, voter, &status)?;
+        let keeps_id = world.node(voter).identity().rejoin.is_none();
+        // The disk is no copy in truth, so it loses power before it has saved that.
+        world.restart(&[voter], Stop::PowerLoss, &[])?;
+        Ok(keeps_id)
+    }
+    let plan = Plan::plain(Strict, 2);
+    heals(&plan, |world| {
+        require!(boots(world, false)?, NoFalseAlarm, "a removed member has unseated it");
+        Ok(())
+    });
+    catches(Mutant::IgnoreOutsidersTestimony, Promise::OldDisk, &plan, |world| {
+        require!(!boots(world, true)?, OldDisk, "it goes on under the original's id");
+        Ok(())
+    });
+}
