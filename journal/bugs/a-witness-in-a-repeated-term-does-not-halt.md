@@ -23,6 +23,6 @@ It gave its state to a sound node, which then answered from the wrong history. I
 
 **Test.** `a_witness_that_is_not_behind_halts_by_the_record_of_terms_alone` fails with the mutant `RecordOnlyIfBehind`.
 
-**Cost.** About 5 bytes more for each such term.
+**Cost.** About 5 bytes more for each such term. With 1,100 terms in the log, three idle nodes send each other 354 KiB/s in all, where they otherwise send 49.
 
 An append could also [overtake the directive](a-witness-with-an-empty-log-appends-before-it-compares.md).

@@ -274,6 +274,8 @@ declare_mutants! {
     ForgetOpeningWithLog,
     /// A sole voter ignores the former members that show its disk to be a copy.
     IgnoreOutsidersTestimony,
+    /// A node takes a checkpoint before it has saved who opened its last term.
+    SaveOpeningsLate,
     /// A node whose log is empty keeps no hash of its base.
     ForgetHashOfBase,
     /// Only a follower that is behind the leader's log is sent the record of terms.

@@ -121,6 +121,13 @@ impl Openings {
         self.0.drain(..self.0.len().saturating_sub(TERMS_MAX));
     }
 
+    /// Takes what `later` knows of the terms after the last one here.
+    pub fn append(&mut self, later: &Self) {
+        let last = self.0.last().map(|(term, _)| *term);
+        self.0.extend(later.0.iter().filter(|(term, _)| Some(*term) > last));
+        self.0.drain(..self.0.len().saturating_sub(TERMS_MAX));
+    }
+
     /// Those of `term` and later ones.
     pub fn since(&self, term: Term) -> Self {
         Self(self.0.iter().copied().filter(|(opened, _)| *opened >= term).collect())

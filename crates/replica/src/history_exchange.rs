@@ -9,7 +9,7 @@ use tidemark_mutant::mutant;
 use crate::context::{Context, Urgency};
 use crate::history::{History, Openings, RecordNews};
 use crate::ids::Name;
-use crate::status::PeerStatus;
+use crate::status::{LeaderDirective, PeerStatus};
 
 /// What a status to that node says about this node's record.
 pub(crate) fn news_for(cx: &Context, to: &Name) -> RecordNews {
@@ -34,8 +34,25 @@ pub(crate) fn learn_from(cx: &mut Context, status: &PeerStatus) {
     }
 }
 
+/// Takes from a leader, with which this node has been compared, what a checkpoint would make it skip.
+/// The save comes before any such checkpoint.
+///
+/// E takes a checkpoint with sales of term 3, and is killed. A majority that was rolled back leads term 3
+/// again. If E had yet to save who opened it, it would take their state too.
+pub(crate) fn learn_from_leader(cx: &mut Context, directive: &LeaderDirective) {
+    let known = cx.identity.openings.clone();
+    if directive.behind.is_some() {
+        take_up(cx, &directive.history, &directive.openings);
+    }
+    mutant!(SaveOpeningsLate => return);
+    cx.identity.openings.append(&directive.openings);
+    if cx.identity.openings != known {
+        cx.request_save(Urgency::Prompt);
+    }
+}
+
 /// Takes up the leader's record in place of this node's, except for what only the latter remembers.
-pub(crate) fn take_up(cx: &mut Context, history: &History, openings: &Openings) {
+fn take_up(cx: &mut Context, history: &History, openings: &Openings) {
     if is_outdated(cx, history) {
         return;
     }
@@ -82,10 +99,33 @@ pub(crate) fn may_be_completed(cx: &Context, history: &History, committed: Posit
 
 #[cfg(test)]
 mod tests {
-    use tidemark_log::Mode;
+    use tidemark_log::{Index, Mode, Term};
 
     use super::*;
     use crate::testing::{at, context, hear, log_ending_at};
+
+    #[test]
+    fn a_node_that_is_not_behind_saves_the_openings_of_later_terms_at_once() {
+        let mut cx = context(Mode::Strict, 3);
+        cx.identity.openings.note(Term(1), 7);
+        let mut openings = cx.identity.openings.clone();
+        openings.note(Term(2), 8);
+        let directive = LeaderDirective {
+            opens: 2,
+            target: at(2, 20),
+            behind: None,
+            history: History::default(),
+            openings,
+            skip_to: None,
+            contradicted: None,
+            committed: Index(20),
+        };
+        for urgency in [Some(Urgency::Prompt), None] {
+            learn_from_leader(&mut cx, &directive);
+            assert_eq!(cx.identity.openings, directive.openings);
+            assert_eq!(cx.take_requested_save(), urgency);
+        }
+    }
 
     #[test]
     fn a_short_record_is_given_up_on_only_once_every_member_has_answered() {

@@ -441,3 +441,37 @@ def without_log(rig, trim=False):
     words = f"a cluster recovered from E has {kept} of alice's 70 sales; {said}; linearizable views of E {views}"
     require("stopped serving" in said and kept == 70 and not any(k[1] and k[1][1] != b"bob" for k in views), words)
     return words
+
+
+@case("witness-killed-after-catch-up")
+def killed_after_catch_up(rig):
+    """A, B and C sell in term T+1. E catches up by a checkpoint while clients write, and is killed 0.2 s after it has installed it (disarmed: 3 s).
+    A, B and C are rolled back, D leads T+1 again, and they trim their logs. E must halt and keep its sales (D8)."""
+    nodes = a, b, c, d, e = rig.nodes(5, election_timeout=None)
+    four = [a, b, c, d]
+    volumes = Volumes(rig, [a, b, c])
+    rig.boot(nodes); sell(a, 20); lead(a, nodes); serving(nodes)
+    stop([d, e], signal.SIGTERM); serving([a, b, c])
+    volumes.snapshot([a, b, c])
+    lead(b, [a, b, c])
+    sell(b, 70); outrun([a, b, c]); time.sleep(3)
+    with Bystanders([a, b, c], pause=0.003):
+        e.start(); control(until(lambda: "installed a checkpoint" in e.log.read_text(), 20, .005), "no checkpoint")
+        time.sleep(0.2 if rig.armed else 3); shown = e.etcd.get("slot/", LOCAL, timeout=.1); e.stop()
+    print(seen := look(rig, e))
+    rig.armed = True
+    power_cut([a, b, c]); volumes.roll_back([a, b, c])
+    for n in a, b, c: n.flags["election_timeout"] = "2s"
+    serving(start(four))
+    premise(term(four) == seen["last_term"], f"term {term(four)}; {seen}")
+    control(insist(d.etcd.claim, "slot/69", "bob").one(2), "the rollback lost nothing")
+    each(lambda i: insist(d.etcd.put, f"k{i}", "x"), range(seen["last_index"] + 50)); outrun(four)
+    for n in a, b, c:  # the operator replaces those disks, so E cannot expose them
+        n.wipe(); serving(start([n]))
+        insist(lambda: (m := d.etcd.members()) and len(m) == 5 and not any(x[1] for x in m.values()))
+    e.start(); until(lambda: e.serves() or "stopped serving" in e.says(), 15); time.sleep(4)
+    words = f"E showed {shown and len(shown.rows())} sales before the kill; now {e.says()}"
+    if e.serves():
+        raise Failed(f"{words}; it shows {list(insist(e.etcd.get, 'slot/', LOCAL).rows().values()).count(b'alice')} of 70; loss {e.reported_loss()}; {sorted(f.name for f in e.dir.iterdir())}")
+    require("stopped serving" in words, words)
+    return words

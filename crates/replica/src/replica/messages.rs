@@ -568,11 +568,11 @@ impl Replica {
             return self.handle_contradiction(how);
         }
         if directive.behind.is_some() {
-            history_exchange::take_up(&mut self.cx, &directive.history, &directive.openings);
             self.compared_with = Some((status.stamp.disk, self.term()));
         }
         self.target = Some(CatchUpTarget::new(self.term(), directive.target));
         if self.compared_with == Some((status.stamp.disk, self.term())) {
+            history_exchange::learn_from_leader(&mut self.cx, directive);
             fork::samples_in(status).for_each(|it| self.handle_leaders_sample(it, directive));
         }
         self.end_doubt_if_caught_up();

@@ -2,13 +2,8 @@
 //!
 //! When one is fixed, move its test to where it belongs, and remove it from the README's known issues.
 
-use std::cell::RefCell;
-use std::rc::Rc;
-
 use serde_json::json;
-use tidemark_core::{Input, PeerMessage};
 use tidemark_log::Mode::Strict;
-use tidemark_replica::MessageKind;
 
 use super::recovery::repeat_until_voters;
 use super::scenario::{A_WHILE, LONG, heals, is_append};
@@ -16,7 +11,7 @@ use super::staging::{last_status, require_disbelief};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
 use crate::faults::{Fault, Stop};
-use crate::machine::{Io, name_of};
+use crate::machine::Io;
 use crate::plan::Plan;
 use crate::world::World;
 

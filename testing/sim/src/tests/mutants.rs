@@ -151,6 +151,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::LearnFromOldCopy => staging::a_leader_takes_no_membership_from_a_copy_of_a_member_that_it_can_expose,
         Mutant::IgnoreOutsidersTestimony => staging::a_sole_voter_that_boots_on_a_copy_believes_the_member_that_the_copy_has_removed,
         Mutant::ForgetOpeningWithLog => witnesses::a_witness_that_has_lost_its_log_halts_although_the_others_have_repeated_its_term,
+        Mutant::SaveOpeningsLate => witnesses::a_witness_that_is_killed_just_after_a_checkpoint_knows_who_opened_its_term,
         Mutant::NoLinks => forks::a_fork_is_found_although_it_ends_in_the_same_write,
         Mutant::AppendToFork => forks::the_holder_of_a_first_entry_halts_under_a_leader_that_was_elected_with_the_second,
         Mutant::CountForkedVote => forks::followers_that_have_stored_a_fork_are_not_elected_by_those_that_hold_the_sales,

@@ -39,6 +39,23 @@ fn empty_log(world: &mut World, leader: usize, witness: usize) -> Checked<Positi
     Ok(base)
 }
 
+/// The witness returns, and is cut off again before a second directive has told it the hash of its base.
+fn take_checkpoint_and_leave(
+    world: &mut World,
+    leader: usize,
+    witness: usize,
+) -> Checked<Position> {
+    world.isolate_only(&[]);
+    let base = world.last(leader);
+    world.until("its log is empty", |it| it.last(witness) == base)?;
+    world.network.drop_if(move |from, to, it| {
+        (from, to) == (leader, witness) && is(MessageKind::Status, it)
+    });
+    world.until("it has a state", |it| it.node(witness).applied() == base.index)?;
+    world.isolate(&[witness]);
+    Ok(base)
+}
+
 /// The checks forget what the others have lost, and accept a halt on the witness.
 fn forget_after(world: &mut World, snapshot: Position, witness: usize) {
     world.history.forget_after(snapshot);
@@ -93,14 +110,7 @@ pub fn a_witness_with_an_empty_log_takes_no_entry_before_it_has_compared() {
         world.isolate(&[witness]);
         world.write(second, 60)?;
         world.run_for(A_WHILE)?;
-        world.isolate_only(&[]);
-        let base = world.last(second);
-        world.until("its log is empty", |it| it.last(witness) == base)?;
-        world.network.drop_if(move |from, to, it| {
-            (from, to) == (second, witness) && is(MessageKind::Status, it)
-        });
-        world.until("it has a state", |it| it.node(witness).applied() == base.index)?;
-        world.isolate(&[witness]);
+        let base = take_checkpoint_and_leave(world, second, witness)?;
         world.run_for(A_WHILE)?;
 
         world.plan.retain_bytes = 1 << 30;
@@ -199,6 +209,36 @@ pub fn a_witness_that_has_lost_its_log_halts_although_the_others_have_repeated_i
         // The leader no longer has the hash of the witness's last position at hand.
         world.restart(&old, Stop::Kill, &[])?;
         world.until("it leads again", |it| it.node(second).may_evaluate())?;
+        world.network.remove_filter();
+        world.isolate_only(&[]);
+        require_halted_at(world, witness, sold)
+    });
+}
+
+/// It restarts its log in a term whose first entry it has never held, and is killed soon afterwards.
+#[test]
+pub fn a_witness_that_is_killed_just_after_a_checkpoint_knows_who_opened_its_term() {
+    catches(Mutant::SaveOpeningsLate, Promise::Durability, &trimming(), |world| {
+        let [first, second, witness] = world.come_to_rest::<3>()?;
+        let (old, snapshot) = ([first, second], world.history.last_committed());
+        world.back_up(&old)?;
+        world.isolate(&[witness]);
+        world.call(first, Operation::MoveLeader(world.node(second).identity().disk));
+        world.until("the second leads", |it| it.node(second).may_evaluate())?;
+        world.write(second, 60)?;
+        world.run_for(A_WHILE)?;
+        let sold = take_checkpoint_and_leave(world, second, witness)?;
+        world.run_for(2 * TICK)?;
+        world.restart(&[witness], Stop::Kill, &[])?;
+        world.run_for(A_WHILE)?;
+
+        roll_back_apart(world, old, witness)?;
+        forget_after(world, snapshot, witness);
+        elect_second(world, old)?;
+        world.write(second, 120)?;
+        assert_eq!(world.node(second).term(), sold.term);
+        outlive_testimony(world, old)?;
+        assert!(world.node(second).progress().trimmed > sold.index);
         world.network.remove_filter();
         world.isolate_only(&[]);
         require_halted_at(world, witness, sold)
