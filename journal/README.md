@@ -113,7 +113,7 @@ These record measurements and test runs in the order in which they were made, th
 | [The main job at `7bcb26fd`, against `84ff2b0`](runs/main-job-against-84ff2b0.md) | The rebuilt hot path takes less CPU, and misses most of its targets. |
 | [Sparse states of up to 2 TB](runs/sparse-state.md) | Starts and memory meet their targets. The machines were too noisy to judge stalls of 10 ms. |
 | [A return to a sparse state at 40,000 writes/s](runs/return-to-a-sparse-state.md) | It ends at 2 TB with small values. With `harbor`'s, states over 250 GB needed more disk than we had. |
-| [The loss of a leader on a starved machine, and a restart](runs/starved-leader-loss-and-restart.md) | No wrong answer. Three clusters on one or two cores still fail writes through a change of leader. |
+| [The loss of a leader on a starved machine, a restart, and the peak load](runs/starved-leader-loss-and-restart.md) | No wrong answer. Three clusters on one or two cores still fail writes through a change of leader. `make faults-peak` did not fit in 37 GiB. |
 | [What the fixes after `e089171` cost in latency](runs/cost-of-one-way-to-commit.md) | At 40,000 writes/s the p99 rose from 4.9 to 6.9 ms. |
 | [The outside check at `6855de0`](runs/outside-check-6855de0.md) | No wrong answer and no lost write. On a starved machine, four runs of the fault runner did not serve in time. |
 | [The outside check at `802d130`](runs/outside-check-802d130.md) | No wrong answer and no lost write. The fault runner met the open bug of shedding, and a bug of its own. |

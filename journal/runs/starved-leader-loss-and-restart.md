@@ -1,6 +1,6 @@
-# The loss of a leader on a starved machine, and a restart behind 20 GB
+# The loss of a leader on a starved machine, a restart, and the peak load
 
-These ran at `6554a3b3`, on a 32-core VM whose load average was 60 to 110. No answer was wrong, and no write was lost.
+These ran at `6554a3b3`, on a 32-core VM whose load average was 60 to 110. No record that was checked had a wrong answer or a lost write.
 
 ## The loss of a leader
 
@@ -30,3 +30,9 @@ The disk had no room for 50 GB, so we ran `tidemark-perf scenario restart --rate
 |---|---|---|---|---|
 | Kept its state | 20.3 GB | 0.73 s | 3.8 s | 236 MiB |
 | Lost its state | 20.6 GB | 0.55 s | 85 s | 506 MiB |
+
+## A trial of `make faults-peak`
+
+We ran its strict half with the seed 7200000, on eight cores and in 37 GiB. **It gave no verdict:** the runner ran out of that memory after 385 s, in its seventh scenario, so its record was not checked.
+`rot-everywhere` reads every key through each node in turn, while the load goes on adding keys. Those scans had not ended after 310 s, in which the runner grew by about 100 MB a second.
+The nodes found all 15 damaged files, and logged the rewrite of 14. The collector may have replaced the other, which we could not confirm.
