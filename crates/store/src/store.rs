@@ -568,7 +568,8 @@ impl Store {
         base: Option<&Backup>,
         work: &Path,
     ) -> Result<Backup, StoreError> {
-        let store = Self::open(work, StoreConfig::default(), Arc::new(|_| true))?;
+        // This state is empty, and only receives. A try that was killed may have removed half of it.
+        let (store, _) = Self::open_or_discard(work, StoreConfig::default(), Arc::new(|_| true))?;
         let open = |base: &Backup| BlobStore::of_backup(base.path(), store.factory.context.clone());
         let held = base.map(open).transpose()?;
         let staged = snapshot::fetch(

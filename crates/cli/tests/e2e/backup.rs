@@ -143,6 +143,25 @@ async fn a_backup_that_was_interrupted_before_its_last_step_restores_once_it_is_
     assert_restores(&backup, &cluster).await;
 }
 
+/// A try is killed while it removes its working directory, which has an empty database of its own.
+#[tokio::test]
+async fn a_backup_resumes_in_a_directory_that_was_half_removed() {
+    let mut cluster = Cluster::start(1, "").await;
+    let backup = cluster.dir.path().join("backup");
+    let partial = backup.with_extension("partial");
+    cluster.write(10, 10).await;
+    let config = tidemark_store::StoreConfig::default();
+    drop(tidemark_store::Store::open(&partial, config, std::sync::Arc::new(|_| true)).unwrap());
+    for (path, _) in contents(&partial) {
+        if path.file_name().unwrap().as_encoded_bytes().starts_with(b"MANIFEST") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    bytes_sent(&cluster, &backup, "--resume").await;
+    assert!(!partial.exists());
+    assert_restores(&backup, &cluster).await;
+}
+
 /// Every blob list has the same CRC, since it ends with its own.
 #[tokio::test]
 async fn verify_opens_a_backup_and_changes_nothing() {
