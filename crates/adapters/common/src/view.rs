@@ -45,6 +45,11 @@ impl View {
         self.recent.lock().terms.term(index)
     }
 
+    /// The terms of all its entries.
+    pub fn terms(&self) -> Terms {
+        self.recent.lock().terms.clone()
+    }
+
     /// As [`entries`](Self::entries), if that needs no file.
     pub fn in_memory(&self, from: Index, through: Index, bytes_max: usize) -> Option<Vec<Entry>> {
         let recent = self.recent.lock();

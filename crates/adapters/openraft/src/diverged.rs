@@ -43,23 +43,33 @@ pub async fn check_append<C: RaftTypeConfig, SM: RaftStateMachine<C>>(
     request: &AppendEntriesRequest<C>,
 ) -> Result<(), Diverged<C>> {
     let entries = request.entries.iter().map(RaftEntry::log_id);
-    check(raft, &request.vote, request.prev_log_id.iter().cloned().chain(entries).collect()).await
+    let named = request.prev_log_id.iter().cloned().chain(entries).collect();
+    check(raft, &request.vote, Named::Appended(named)).await
 }
 
-/// Call it before a snapshot goes to `Raft::install_full_snapshot`.
+/// As [`Outlines::check_snapshot`](crate::Outlines::check_snapshot), for a transport that carries no
+/// outline. **It passes a snapshot of another history that lies beyond this member's commit index**,
+/// and openraft then replaces the member's state and log.
 pub async fn check_snapshot<C: RaftTypeConfig, SM: RaftStateMachine<C>>(
     raft: &Raft<C, SM>,
     vote: &VoteOf<C>,
     meta: &SnapshotMetaOf<C>,
 ) -> Result<(), Diverged<C>> {
-    check(raft, vote, meta.last_log_id.iter().cloned().collect()).await
+    check(raft, vote, Named::Committed(meta.last_log_id.iter().cloned().collect())).await
+}
+
+/// The entries that a leader's request names, in order.
+pub(crate) enum Named<C: RaftTypeConfig> {
+    Appended(Vec<LogIdOf<C>>),
+    /// They are under a snapshot.
+    Committed(Vec<LogIdOf<C>>),
 }
 
 /// A request passes if openraft is going to refuse it anyway, because it has stopped or has a later vote.
-async fn check<C: RaftTypeConfig, SM: RaftStateMachine<C>>(
+pub(crate) async fn check<C: RaftTypeConfig, SM: RaftStateMachine<C>>(
     raft: &Raft<C, SM>,
     leader: &VoteOf<C>,
-    named: Vec<LogIdOf<C>>,
+    named: Named<C>,
 ) -> Result<(), Diverged<C>> {
     let mut found = compare(raft, leader.clone(), named).await;
     if let Comparison::FollowsAnother(named) = found {
@@ -80,14 +90,14 @@ enum Comparison<C: RaftTypeConfig> {
     Agrees,
     Contradicts(LogIdOf<C>),
     /// It gives back the entries, which it has not compared.
-    FollowsAnother(Vec<LogIdOf<C>>),
+    FollowsAnother(Named<C>),
     Stopped,
 }
 
 async fn compare<C: RaftTypeConfig, SM: RaftStateMachine<C>>(
     raft: &Raft<C, SM>,
     leader: VoteOf<C>,
-    named: Vec<LogIdOf<C>>,
+    named: Named<C>,
 ) -> Comparison<C> {
     let comparison = raft.with_raft_state(move |state| {
         if *state.vote_ref() != leader {
@@ -99,8 +109,19 @@ async fn compare<C: RaftTypeConfig, SM: RaftStateMachine<C>>(
             // An entry before the last purged one cannot be of a later leader than that.
             None => state.log_ids.purged().is_some_and(|purged| entry > purged),
         };
-        let mut named = named.into_iter().take_while(|entry| Some(entry.index()) <= committed);
-        named.find(contradicts).map_or(Comparison::Agrees, Comparison::Contradicts)
+        let is_comparable = |entry: &LogIdOf<C>| Some(entry.index()) <= committed;
+        let found = match named {
+            Named::Appended(ids) => ids.into_iter().take_while(is_comparable).find(contradicts),
+            // An entry behind the last committed one cannot be of an earlier leader than that.
+            Named::Committed(ids) => ids.into_iter().find(|entry| {
+                if is_comparable(entry) {
+                    contradicts(entry)
+                } else {
+                    Some(entry) < state.local_committed()
+                }
+            }),
+        };
+        found.map_or(Comparison::Agrees, Comparison::Contradicts)
     });
     comparison.await.unwrap_or(Comparison::Stopped)
 }

@@ -20,7 +20,8 @@
 //!
 //! A leader may then lack entries that another member has committed, and neither openraft nor the
 //! store notices. So the host must always pass a leader's requests to [`check_append`] or
-//! [`check_snapshot`] first. They stop such a member with [`Diverged`].
+//! [`Outlines::check_snapshot`] first. They stop such a member with [`Diverged`]. The second needs
+//! the leader's [`Outlines::of`] that snapshot, which the host's transport must carry.
 //!
 //! # If the disk is empty or a copy
 //!
@@ -44,6 +45,7 @@ mod doubt;
 mod entry;
 mod fingerprint;
 mod health;
+mod outline;
 mod reader;
 mod record;
 mod store;
@@ -52,6 +54,7 @@ pub use diverged::{Diverged, check_append, check_snapshot};
 pub use doubt::Doubt;
 pub use health::Health;
 pub use openraft;
+pub use outline::{Outline, Outlines};
 pub use reader::LogReader;
 pub use store::{LogStore, Opened};
 pub use tidemark_log::{self, Config, Disk, Log, RealDisk, Stats, Verdict};

@@ -25,11 +25,14 @@ pub(crate) struct Record<C: RaftTypeConfig> {
     /// Whose log this is, once a host has said so.
     #[serde(default)]
     pub member: Option<C::NodeId>,
+    /// The outline of the purged entries. A build that does not know this field drops it.
+    #[serde(default)]
+    pub outline: Vec<LogIdOf<C>>,
 }
 
 impl<C: RaftTypeConfig> Record<C> {
     pub fn empty() -> Self {
-        Self { vote: None, purged: None, floor: None, member: None }
+        Self { vote: None, purged: None, floor: None, member: None, outline: Vec::new() }
     }
 
     pub fn encode(&self) -> io::Result<Meta> {

@@ -18,7 +18,7 @@ use tokio::sync::watch;
 
 use crate::entry::{decode, encode};
 use crate::record::{Record, place};
-use crate::{Doubt, Error, Health, LogReader, Result, Start};
+use crate::{Doubt, Error, Health, LogReader, Outlines, Result, Start};
 
 /// What [`LogStore::open_as`] found.
 #[must_use]
@@ -37,6 +37,7 @@ pub struct LogStore<C: RaftTypeConfig> {
     /// The first entry at the open, if a salvage has left out entries before it that were not purged.
     salvaged_from: Option<LogIdOf<C>>,
     reader: LogReader<C>,
+    outlines: Outlines<C>,
     doubt_over: watch::Sender<bool>,
 }
 
@@ -85,7 +86,9 @@ impl<C: RaftTypeConfig> LogStore<C> {
         let vote = Arc::new(Mutex::new(record.vote.clone()));
         let reader = LogReader { view: log.view().clone(), vote };
         let (doubt_over, over) = watch::channel(false);
-        let mut store = Self { log, verdict, record, salvaged_from: None, reader, doubt_over };
+        let outlines = Outlines::new(reader.clone(), record.outline.clone());
+        let mut store =
+            Self { log, verdict, record, salvaged_from: None, reader, outlines, doubt_over };
         store.drop_purged()?;
 
         let base = store.log.view().base();
@@ -121,6 +124,12 @@ impl<C: RaftTypeConfig> LogStore<C> {
     /// A view of the log's health that stays usable after the store is given to `Raft::new`.
     pub fn health(&self) -> Health {
         Health(self.log.handle().clone())
+    }
+
+    /// What the host's transport needs for snapshots. It stays usable after the store is given to
+    /// `Raft::new`.
+    pub fn outlines(&self) -> Outlines<C> {
+        self.outlines.clone()
     }
 
     /// Ends the doubt once the log is submitted that far. It need not be durable yet: the next save
@@ -212,8 +221,13 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
         self.durably(|log| log.truncate_suffix(from)).await
     }
 
-    /// It does not wait: if a crash undoes a purge, openraft repeats it.
+    /// It does not wait for a sync: if a crash undoes a purge, openraft repeats it.
     async fn purge(&mut self, log_id: LogIdOf<C>) -> io::Result<()> {
+        let mut known = self.outlines.known.clone().lock_owned().await;
+        if self.record.purged.as_ref() < Some(&log_id) {
+            known.purged = self.outlines.after_purge(&known, &log_id).await;
+            self.record.outline.clone_from(&known.purged);
+        }
         self.note_reached(&log_id);
         self.salvaged_from.take_if(|first| first.index() <= log_id.index().saturating_add(1));
         self.record.purged = self.record.purged.take().max(Some(log_id));

@@ -13,6 +13,7 @@ use raft::eraftpb::{Entry, EntryType, Message, MessageType, Snapshot};
 use raft::{RawNode, ReadState, Ready, StateRole};
 use tidemark_log::{Config, Disk, Index, Position, Term, Ticket};
 
+use crate::outline::Outline;
 use crate::{Error, Result, Settings, Start, Store};
 
 /// The most that one poll hands out, unless a single entry is larger.
@@ -166,6 +167,7 @@ impl Node {
                 self.deferred_snapshot = Some(message);
                 return Ok(());
             }
+            MessageType::MsgSnapshot => return self.step_snapshot(message),
             MessageType::MsgTimeoutNow if !self.may_campaign() => return Ok(()),
             // The leader believes that we have more than we do. Rejecting an append tells it.
             MessageType::MsgHeartbeat if message.commit > last => {
@@ -187,6 +189,13 @@ impl Node {
     ///
     /// An old entry that turns out to be corrupt is reported here, as the log's `Damaged` error.
     pub fn poll(&mut self) -> Result<Option<Output>> {
+        if self.applied == self.handed_out
+            && let Some(message) = self.deferred_snapshot.take()
+        {
+            // It is compared again, since more may have committed while it waited. raft-rs refuses
+            // only proposals, local messages and responses.
+            self.step(message).expect("a snapshot is never refused");
+        }
         if let Some(entry) = self.diverged_at {
             return Err(Error::Diverged { entry });
         }
@@ -195,12 +204,6 @@ impl Node {
         self.durable = self.store().durable_ticket()?;
         if let Some((_, output)) = self.withheld.take_if(|(ticket, _)| *ticket <= self.durable) {
             return Ok(Some(self.hand_out(output)));
-        }
-        if self.applied == self.handed_out
-            && let Some(message) = self.deferred_snapshot.take()
-        {
-            // raft-rs refuses only proposals, local messages and responses.
-            self.raw.step(message).expect("a snapshot is never refused");
         }
         while let Some(&(ticket, number)) = self.persisting.front()
             && ticket <= self.durable
@@ -213,7 +216,12 @@ impl Node {
 
         let output = self.take_ready().map(|ready| self.handle_ready(ready)).transpose()?;
         let free = self.held.extract_if(.., |(ticket, _)| *ticket <= self.durable);
-        let messages: Vec<_> = free.map(|(_, message)| message).collect();
+        let mut messages: Vec<_> = free.map(|(_, message)| message).collect();
+        for message in &mut messages {
+            if message.get_msg_type() == MessageType::MsgSnapshot {
+                self.store().record.outline.attach_to(message);
+            }
+        }
         let wants_snapshot = self.raw.mut_store().take_snapshot_request();
         let any = output.is_some() || !messages.is_empty() || wants_snapshot;
         Ok(any.then(|| Output { messages, wants_snapshot, ..output.unwrap_or_default() }))
@@ -280,6 +288,10 @@ impl Node {
             _ if message.term < self.raft.term => return None,
             MessageType::MsgAppend => (position(message.log_term, message.index), message.commit),
             MessageType::MsgSnapshot => {
+                let (index, term) = self.raft.raft_log.commit_info();
+                if let Some(entry) = Outline::of(message).contradiction_of(position(term, index)) {
+                    return Some((entry, true));
+                }
                 let snapshot = message.get_snapshot().get_metadata();
                 (position(snapshot.term, snapshot.index), snapshot.index)
             }
@@ -302,6 +314,17 @@ impl Node {
             .take_while(|entry| entry.index.0 <= log.committed)
             .find(contradicts)
             .map(|entry| (entry, entry.index.0 <= leader_commit))
+    }
+
+    /// If raft-rs accepts a leader's snapshot, the store saves its outline with it.
+    fn step_snapshot(&mut self, message: Message) -> raft::Result<()> {
+        let (outline, offered) =
+            (Outline::of(&message), message.get_snapshot().get_metadata().clone());
+        self.raw.step(message)?;
+        if self.snap().is_some_and(|accepted| *accepted.get_metadata() == offered) {
+            self.raw.mut_store().incoming_outline = outline;
+        }
+        Ok(())
     }
 
     fn may_compact_to(&self, index: u64) -> bool {

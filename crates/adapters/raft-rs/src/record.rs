@@ -1,17 +1,21 @@
 //! What is kept beside the term and vote.
 //!
 //! ```text
-//! "raft-rs2" | member u64 | commit u64 | floor term u64 | floor index u64 | snapshot, as protobuf
+//! "raft-rs3" | member u64 | commit u64 | floor | count u64 | outline | snapshot, as protobuf
 //! ```
 //!
-//! A record that begins with "raft-rs1" names no member, and is otherwise the same.
+//! The floor is a position, `term u64 | index u64`, and the outline is `count` of them. A record that
+//! begins with "raft-rs2" has no count and no outline. One with "raft-rs1" also names no member.
 
 use bytes::{Buf, BufMut};
 use protobuf::Message;
 use raft::eraftpb::{HardState, Snapshot};
 use tidemark_log::{Index, Meta, Position, Term};
 
-const MAGIC: &[u8] = b"raft-rs2";
+use crate::outline::Outline;
+
+const MAGIC: &[u8] = b"raft-rs3";
+const MAGIC_WITHOUT_OUTLINE: &[u8] = b"raft-rs2";
 const MAGIC_WITHOUT_MEMBER: &[u8] = b"raft-rs1";
 
 #[derive(Clone, Debug, Default)]
@@ -24,6 +28,8 @@ pub(crate) struct Record {
     pub floor: Position,
     /// The latest. Before the first, it is at index 0 and has the founding members.
     pub snapshot: Snapshot,
+    /// Of the history under the snapshot.
+    pub outline: Outline,
 }
 
 impl Record {
@@ -38,7 +44,16 @@ impl Record {
         for field in [self.member, commit, self.floor.term.0, self.floor.index.0] {
             host.put_u64_le(field);
         }
-        host.extend(self.snapshot.write_to_bytes().expect("a vector takes any message"));
+        let snapshot = self.snapshot.write_to_bytes().expect("a vector takes any message");
+        // The outline gives way to a snapshot that nearly fills the record.
+        let room = Meta::HOST_BYTES_MAX.saturating_sub(host.len() + 8 + snapshot.len()) / 16;
+        let outline = &self.outline.0[self.outline.0.len().saturating_sub(room)..];
+        host.put_u64_le(outline.len() as u64);
+        for entry in outline {
+            host.put_u64_le(entry.term.0);
+            host.put_u64_le(entry.index.0);
+        }
+        host.extend(snapshot);
         let vote = (vote != raft::INVALID_ID).then_some(vote);
         Meta { term: Term(term), vote, host: host.into() }
     }
@@ -49,7 +64,7 @@ impl Record {
         let mut field = || bytes.try_get_u64_le().ok();
         let (term, vote) = (meta.term.0, meta.vote.unwrap_or(raft::INVALID_ID));
         let member = match magic {
-            MAGIC => field()?,
+            MAGIC | MAGIC_WITHOUT_OUTLINE => field()?,
             MAGIC_WITHOUT_MEMBER => opener,
             _ => return None,
         };
@@ -58,6 +73,10 @@ impl Record {
         record.hard_state.vote = vote;
         record.hard_state.commit = field()?;
         record.floor = Position { term: Term(field()?), index: Index(field()?) };
+        let count = if magic == MAGIC { field()? } else { 0 };
+        for _ in 0..count {
+            record.outline.0.push(Position { term: Term(field()?), index: Index(field()?) });
+        }
         record.snapshot.merge_from_bytes(bytes).ok()?;
         Some(record)
     }

@@ -13,6 +13,7 @@ use raft::{GetEntriesContext, RaftState, Ready, StorageError};
 use tidemark_log::{Config, Disk, Index, Position, Stats, Term, Ticket, Verdict};
 use tidemark_log_member::MemberLog;
 
+use crate::outline::Outline;
 use crate::record::Record;
 use crate::{Error, Result, Settings, Start, entry};
 
@@ -28,6 +29,8 @@ pub struct Store {
     pub(crate) voted: Ticket,
     /// The state from which this run began: the host's own, or the snapshot if that is later.
     pub(crate) origin: SnapshotMetadata,
+    /// The outline that came with the latest snapshot that raft-rs has accepted.
+    pub(crate) incoming_outline: Outline,
     /// A read that failed. raft-rs would panic on the error, so the node's next poll reports it.
     read_error: Mutex<Option<Error>>,
     /// A follower needs a snapshot, and the stored one is too old for it.
@@ -111,6 +114,10 @@ impl Store {
         if !holds_applied && could_follow(found.terms.last(), applied) {
             return Err(Error::StateContradictsLog { applied, last: found.terms.last() });
         }
+        // Nothing shows that such a state is of the snapshot's history.
+        if !holds_applied && state.is_some() {
+            record.outline = Outline::default();
+        }
         let last = if holds_applied { found.terms.last() } else { applied };
         // The saved commit index vouches for the log's own entries, so the state must not raise it.
         // If a power loss undid the reset and took the state, replaced entries would be applied.
@@ -118,8 +125,18 @@ impl Store {
         let verdict = found.verdict.clone();
         let mut log = MemberLog::accept(found, record.encode(), wake)?;
         let submitted = if holds_applied { Ticket(0) } else { log.reset(applied)? };
-        let (voted, read_error, snapshot_wanted) = Default::default();
-        Ok(Self { log, verdict, record, submitted, voted, origin, read_error, snapshot_wanted })
+        let (voted, incoming_outline, read_error, snapshot_wanted) = Default::default();
+        Ok(Self {
+            log,
+            verdict,
+            record,
+            submitted,
+            voted,
+            origin,
+            incoming_outline,
+            read_error,
+            snapshot_wanted,
+        })
     }
 
     /// Fails if a read has failed. What raft-rs has decided since then rests on missing entries,
@@ -143,6 +160,7 @@ impl Store {
         let installs = !ready.snapshot().is_empty();
         if installs {
             self.record.snapshot = ready.snapshot().clone();
+            self.record.outline = std::mem::take(&mut self.incoming_outline);
             let snapshot = self.record.snapshot_position();
             let view = self.log.view();
             // Entries behind one that contradicts a snapshot can never commit.
@@ -190,7 +208,8 @@ impl Store {
     /// Makes `snapshot`, which is of this log, the latest, and prefix truncations all but `kept`
     /// entries under it.
     pub(crate) fn compact(&mut self, snapshot: Snapshot, kept: u64) -> Result<()> {
-        let record = Record { snapshot, ..self.record.clone() };
+        let mut record = Record { snapshot, ..self.record.clone() };
+        record.outline.extend(&self.log.view().terms(), record.snapshot_position().index);
         self.log.save(record.encode())?;
         self.record = record;
         let through = self.record.snapshot_position().index.0.saturating_sub(kept);

@@ -15,7 +15,7 @@ use openraft::{BasicNode, ChangeMembers, SnapshotPolicy};
 use parking_lot::Mutex;
 use tidemark_log::Disk;
 use tidemark_log_openraft::{
-    Config, Diverged, Doubt, LogStore, Opened, Start, check_append, check_snapshot,
+    Config, Diverged, Doubt, LogStore, Opened, Outlines, Start, check_append,
 };
 
 use crate::machine::{Machine, Types};
@@ -28,6 +28,7 @@ pub type Raft = openraft::Raft<Types, Machine>;
 pub struct Member {
     pub raft: Raft,
     pub doubt: Option<Doubt<Types>>,
+    pub outlines: Outlines<Types>,
 }
 
 #[derive(Clone, Default)]
@@ -51,8 +52,9 @@ impl Cluster {
             snapshot_policy: SnapshotPolicy::Never,
             ..Default::default()
         };
-        let raft =
-            Raft::new(id, Arc::new(settings), self.clone(), store, Machine::default()).await?;
+        let outlines = store.outlines();
+        let network = Network { cluster: self.clone(), outlines: outlines.clone() };
+        let raft = Raft::new(id, Arc::new(settings), network, store, Machine::default()).await?;
         if let Some(mut doubt) = doubt.clone() {
             eprintln!("member {id}: {doubt}");
             let raft = raft.clone();
@@ -61,7 +63,7 @@ impl Cluster {
                 raft.runtime_config().elect(over);
             });
         }
-        let member = Member { raft, doubt };
+        let member = Member { raft, doubt, outlines };
         self.0.lock().insert(id, member.clone());
         Ok(member)
     }
@@ -111,11 +113,19 @@ impl Cluster {
     }
 }
 
-pub struct Link(Cluster, u64);
+/// One member's side of the network.
+#[derive(Clone)]
+pub struct Network {
+    pub cluster: Cluster,
+    pub outlines: Outlines<Types>,
+}
+
+pub struct Link(Network, u64);
 
 impl Link {
     fn member(&self) -> Result<Member, Unreachable<Types>> {
-        self.0.0.lock().get(&self.1).cloned().ok_or_else(|| Unreachable::from_string("down"))
+        let member = self.0.cluster.0.lock().get(&self.1).cloned();
+        member.ok_or_else(|| Unreachable::from_string("down"))
     }
 }
 
@@ -124,7 +134,7 @@ fn report(diverged: Diverged<Types>) -> Unreachable<Types> {
     Unreachable::from_string(diverged)
 }
 
-impl RaftNetworkFactory<Types> for Cluster {
+impl RaftNetworkFactory<Types> for Network {
     type Network = Link;
 
     async fn new_client(&mut self, target: u64, _: &BasicNode) -> Link {
@@ -140,7 +150,7 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        let Member { raft, doubt } = self.member()?;
+        let Member { raft, doubt, .. } = self.member()?;
         // Duty 2: do not vote in doubt. The same goes for `pre_vote` and `transfer_leader`.
         if let Some(doubt) = doubt.filter(|doubt| !doubt.is_over()) {
             return Err(Unreachable::from_string(doubt).into());
@@ -166,9 +176,10 @@ impl RaftNetworkV2<Types> for Link {
         _: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let raft = self.member()?.raft;
-        // Duty 3 again.
-        check_snapshot(&raft, &vote, &snapshot.meta).await.map_err(report)?;
+        // Duty 4: the sender outlines the history under a snapshot, and the recipient checks that.
+        let outline = self.0.outlines.of(&snapshot.meta).await;
+        let Member { raft, outlines, .. } = self.member()?;
+        outlines.check_snapshot(&raft, &vote, &snapshot.meta, outline).await.map_err(report)?;
         let installed = raft.install_full_snapshot(vote, snapshot).await;
         Ok(installed.map_err(Unreachable::from_string)?)
     }

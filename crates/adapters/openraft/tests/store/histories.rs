@@ -30,7 +30,7 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use tidemark_log::{FaultDisk, Log};
-use tidemark_log_openraft::{Doubt, LogStore, Opened, Start, check_append, check_snapshot};
+use tidemark_log_openraft::{Doubt, LogStore, Opened, Outlines, Start, check_append};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -142,6 +142,7 @@ impl RaftStateMachine<Types> for Machine {
 struct Member {
     raft: Raft,
     doubt: Option<Doubt<Types>>,
+    outlines: Outlines<Types>,
     disk: FaultDisk,
     snapshot: Arc<Mutex<Option<SnapshotOf<Types, Writes>>>>,
     is_cut_off: bool,
@@ -153,6 +154,8 @@ type Members = Arc<Mutex<BTreeMap<u64, Member>>>;
 struct Link {
     members: Members,
     record: Arc<Mutex<Record>>,
+    /// The sender's.
+    outlines: Outlines<Types>,
     from: u64,
     to: u64,
 }
@@ -208,8 +211,10 @@ impl RaftNetworkV2<Types> for Link {
         _: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let raft = self.recipient()?.raft;
-        if let Err(diverged) = check_snapshot(&raft, &vote, &snapshot.meta).await {
+        let outline = self.outlines.of(&snapshot.meta).await;
+        let Member { raft, outlines, .. } = self.recipient()?;
+        if let Err(diverged) = outlines.check_snapshot(&raft, &vote, &snapshot.meta, outline).await
+        {
             self.record.lock().violations.push(diverged.to_string());
         }
         let installed = raft.install_full_snapshot(vote, snapshot).await;
@@ -288,7 +293,8 @@ impl History {
         let snapshot = Arc::new(Mutex::new(snapshot));
         let machine =
             Machine { snapshot: snapshot.clone(), record: record.clone(), ..Machine::default() };
-        let network = Link { members, record, from: id, to: id };
+        let outlines = store.outlines();
+        let network = Link { members, record, outlines: outlines.clone(), from: id, to: id };
         let raft = Raft::new(id, Arc::new(settings), network, store, machine).await.unwrap();
         if let Some(mut doubt) = doubt.clone() {
             let raft = raft.clone();
@@ -297,7 +303,8 @@ impl History {
                 raft.runtime_config().elect(is_over);
             });
         }
-        self.members.lock().insert(id, Member { raft, doubt, disk, snapshot, is_cut_off: false });
+        let member = Member { raft, doubt, outlines, disk, snapshot, is_cut_off: false };
+        self.members.lock().insert(id, member);
     }
 
     /// Kills these members at once, does `harm` to each disk, and starts them again.

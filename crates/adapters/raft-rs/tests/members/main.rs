@@ -248,6 +248,19 @@ fn log_that_names_no_member_belongs_to_the_first_that_opens_it() {
     assert!(matches!(opened, Err(Error::OtherMember { .. })));
 }
 
+/// This is the record of builds that stored no outline. Never change it.
+#[test]
+fn log_without_an_outline_opens() {
+    let snapshot = b"\x12\x08\x0a\x06\x08\x01\x08\x02\x08\x03";
+    let host = [&b"raft-rs2"[..], &2u64.to_le_bytes(), &[0; 24], snapshot].concat().into();
+    let disk = FaultDisk::new(1);
+    let found = Log::examine(Arc::new(disk.clone()), Config::new("/log", "/run")).unwrap();
+    found.open(Meta { term: Term(4), vote: Some(3), host }).unwrap().close().unwrap();
+
+    let node = open(&disk, 1, Start::Restart);
+    assert_eq!((node.raft.term, node.raft.vote, node.raft.promotable()), (4, 3, true));
+}
+
 #[test]
 fn failed_sync_stops_the_node_and_acknowledges_nothing() {
     let mut cluster = Cluster::new(1);
