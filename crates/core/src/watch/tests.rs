@@ -139,6 +139,26 @@ fn no_progress_is_reported_below_the_revision_that_a_majority_confirmed() {
     assert_eq!([10, 11, 12, 12].map(&mut reports_at), [0, 0, 2, 0]);
 }
 
+#[test]
+fn a_requested_report_waits_for_a_watcher_that_starts_in_the_future() {
+    let header = pb::ResponseHeader { revision: 10, ..Default::default() };
+    let mut watchers = Watchers::default();
+    for start_revision in [0, 15] {
+        let create = pb::WatchCreateRequest { start_revision, ..Default::default() };
+        watchers.create(&create, header, |_| Ok(())).unwrap();
+    }
+    watchers.schedule_progress(10);
+
+    let reports_at = |limit: u64| {
+        let nothing = |first| Changes { first, last: limit, events: Events::default() };
+        let mut frames = Vec::new();
+        let read = |from| Ok(Read::Changes(Arc::new(nothing(from))));
+        watchers.advance(limit, header, read, &mut frames).unwrap();
+        !frames.is_empty()
+    };
+    assert_eq!([10, 13, 14, 15].map(reports_at), [false, false, true, false]);
+}
+
 /// Another stream, which began its turn later, has filled the feed's memory beyond this turn's limit.
 #[test]
 fn no_report_of_progress_names_a_revision_before_an_event_that_was_sent() {

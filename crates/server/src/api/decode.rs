@@ -87,4 +87,17 @@ mod tests {
         let large = of(128, Some(Op::RequestPut(put)));
         assert_eq!(txn(large.encode_to_vec().into()), Ok(large));
     }
+
+    #[test]
+    fn transactions_nest_as_deeply_as_documented() {
+        for value_bytes in [1, 10_000] {
+            let put = PutRequest { value: vec![0; value_bytes].into(), ..PutRequest::default() };
+            let innermost = of(1, Some(Op::RequestPut(put)));
+            let decodes = |levels| {
+                let wrap = |inner, _| of(1, Some(Op::RequestTxn(inner)));
+                txn((1..levels).fold(innermost.clone(), wrap).encode_to_vec().into()).is_ok()
+            };
+            assert!(decodes(49) && !decodes(51));
+        }
+    }
 }
