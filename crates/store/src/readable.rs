@@ -144,7 +144,7 @@ impl ReadableState {
         let renumbering = records.get().find(layout::RENUMBERING_KEY)?;
         let renumbering = renumbering.as_deref().and_then(Renumbering::decode).unwrap_or_default();
         let lost_values = Vec::new();
-        let state = Self {
+        let mut state = Self {
             records,
             gaps,
             earlier_gaps,
@@ -155,6 +155,9 @@ impl ReadableState {
             faults,
             lost_values,
         };
+        if state.blobs.is_relisted() {
+            state.blobs.supply_from_unlisted(&state.checks_in_rows()?);
+        }
         Ok(Self { lost_values: state.find_lost_values()?, ..state })
     }
 

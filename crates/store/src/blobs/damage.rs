@@ -30,8 +30,8 @@ use crate::error::{At, StoreError};
 use crate::varint::{numbers, put};
 
 pub(crate) const DAMAGE_FILE: &str = "DAMAGE";
-/// No more missing values than this are recorded. The files of any others stay damaged.
-const MISSING_MAX: usize = 1 << 20;
+/// Reads and repairs record no more missing values than this. The files of any others stay damaged.
+const MISSING_MAX: usize = if cfg!(test) { 1 << 12 } else { 1 << 20 };
 /// A report names the revisions of this many missing values.
 const REVISIONS_MAX: usize = 16;
 /// A repair that could not finish is tried again after nine times as long as it took, within these bounds.
@@ -183,13 +183,18 @@ impl Damage {
 
     /// Returns the fate that is on record afterwards. A lost value stays so until it is forgotten.
     pub fn note_missing(&self, id: ValueId, len: u32, fate: Fate) -> Fate {
-        let missing = &mut self.state.lock().known.missing;
-        if missing.len() >= MISSING_MAX && !missing.contains_key(&id) {
+        let known = &mut self.state.lock().known;
+        if known.missing.len() >= MISSING_MAX && !known.missing.contains_key(&id) {
             return Fate::Pending;
         }
-        let (_, recorded) = missing.entry(id).or_insert((len, fate));
-        *recorded = fate.max(*recorded);
-        *recorded
+        known.note_missing(id, len, fate)
+    }
+
+    /// Notes that a transfer has written zeroes for a value. Its file is sound, so nothing else would show that.
+    ///
+    /// This has no limit. If it had, no member could copy a seed that has lost more, and the cluster would never serve.
+    pub fn note_hole(&self, id: ValueId, len: u32, fate: Fate) {
+        self.state.lock().known.note_missing(id, len, fate);
     }
 
     pub fn forget_value(&self, id: ValueId) {
@@ -256,6 +261,12 @@ impl KnownDamage {
                 Self::default()
             }
         }
+    }
+
+    fn note_missing(&mut self, id: ValueId, len: u32, fate: Fate) -> Fate {
+        let (_, recorded) = self.missing.entry(id).or_insert((len, fate));
+        *recorded = fate.max(*recorded);
+        *recorded
     }
 
     pub fn is_empty(&self) -> bool {

@@ -297,11 +297,7 @@ impl Mirror {
             );
         }
         let fate = if *missing == Holding::Lost { Fate::Lost } else { Fate::Pending };
-        let damage = self.catalog().damage();
-        damage.note_missing(slot.id, slot.len, fate);
-        if damage.fate(slot.id).is_none() {
-            return Err(StoreError::donor("too many values are lost"));
-        }
+        self.catalog().damage().note_hole(slot.id, slot.len, fate);
         writer.copy_as(slot, &vec![0; slot.len as usize])
     }
 

@@ -36,7 +36,9 @@ pub(crate) struct ReadableBlobs {
     /// The values that have lost their rows or their tombstones.
     orphans: Vec<ValueId>,
     /// Other files, and the checks by which the lacking values are sought in those.
-    copies: (Copies, BTreeMap<ValueId, Slot>),
+    copies: Vec<(Copies, BTreeMap<ValueId, Slot>)>,
+    /// Whether the list had to be [made from the files](list_from_files), and so may leave some out.
+    is_relisted: bool,
 }
 
 impl ReadableBlobs {
@@ -49,9 +51,13 @@ impl ReadableBlobs {
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<Self, StoreError> {
         let disk = context.disk().clone();
+        let mut is_relisted = false;
         let list = BlobList::load(&*disk, path, index).or_else(|error| {
             faults.push(error.into_fault()?);
-            let list = BlobList::read(&*disk, path).or_else(|_| list_from_files(path, &context));
+            let list = BlobList::read(&*disk, path).or_else(|_| {
+                is_relisted = true;
+                list_from_files(path, &context)
+            });
             list.map(|list| list.cut_to(index))
         })?;
         let ends: Vec<_> = list.records.iter().map(|record| record.last).collect();
@@ -80,7 +86,24 @@ impl ReadableBlobs {
             let detail = format!("a row of revision {} has no intact value", id.index);
             faults.push(StoreError::damaged(path, detail));
         }
-        Ok(Self { catalog, unsound, lacking, orphans, copies: Default::default() })
+        Ok(Self { catalog, unsound, lacking, orphans, copies: Vec::new(), is_relisted })
+    }
+
+    /// Takes lacking values from the database's own files that a lost list has left out. `rows` has the checks of
+    /// their rows.
+    ///
+    /// A crash leaves a file with the entries 1 to 20 beside rows of entry 10, and the replay writes 11 to 30. Only
+    /// the list said that the first ends at 10. One that is made from the files has no room for both.
+    pub fn supply_from_unlisted(&mut self, rows: &[Slot]) {
+        let own =
+            Copies::in_directories(self.catalog.context().disk(), &[self.catalog.path().into()]);
+        let checks = rows.iter().filter_map(|row| Some(Slot::new(row.id, 0, &own.admitted(*row)?)));
+        let checks = checks.collect();
+        self.supply_from(own, checks);
+    }
+
+    pub fn is_relisted(&self) -> bool {
+        self.is_relisted
     }
 
     /// What is known of each lacking value: the hash in its row, or else the check in its slot. `rows` has the
@@ -109,13 +132,12 @@ impl ReadableBlobs {
 
     /// From now on, a lacking value is taken from `copies` if its hash is among the `checks`.
     pub fn supply_from(&mut self, copies: Copies, checks: Vec<Slot>) {
-        self.copies = (copies, checks.into_iter().map(|slot| (slot.id, slot)).collect());
+        self.copies.push((copies, checks.into_iter().map(|slot| (slot.id, slot)).collect()));
     }
 
     /// A lacking value that has been [supplied](Self::supply_from).
     pub fn copy_of(&self, id: ValueId) -> Option<Bytes> {
-        let (copies, found) = &self.copies;
-        copies.matching(*found.get(&id)?)
+        self.copies.iter().find_map(|(copies, checks)| copies.matching(*checks.get(&id)?))
     }
 
     /// The values that rows refer to, and that the files cannot give.
@@ -199,7 +221,8 @@ fn read_whole(
 /// Makes a list of the blob files in `path`, in place of one that cannot be read.
 ///
 /// After a crash, both the inputs and the output of a rewrite may be there. The inputs have the lower
-/// numbers, and are complete, so they are preferred.
+/// numbers, and are complete, so they are preferred. A file that is left out may still have values that no
+/// other has, so the caller must search those.
 pub(super) fn list_from_files(
     path: &Path,
     context: &Arc<BlobContext>,

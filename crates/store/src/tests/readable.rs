@@ -13,9 +13,10 @@ use tidemark_etcd::pb::{DeleteRangeRequest, KeyValue, RangeRequest};
 use tidemark_kv::{Refusal, Request, Response, View, kind, read};
 use tidemark_log::{Config, Index, Log, Op, Position, Term};
 
-use super::checkpoint::fetch;
+use super::checkpoint::{back_up, fetch};
 use super::{
     History, Serial, contents, copy, files, files_named, flip, make_unreachable, open, put,
+    remove_hashes_from_rows,
 };
 use crate::rocks::{Records, SalvagedRecords};
 use crate::{KeySpan, ReadableState, replace_state, verify_state};
@@ -285,4 +286,67 @@ fn a_rescue_without_a_manifest_passes_over_no_table_that_it_cannot_examine() {
     flip(&files_named(dir.path(), "MANIFEST")[0], 60);
     let _undo = make_unreachable(&files_named(dir.path(), ".sst")[0]);
     assert!(ReadableState::read(&live_database(dir.path()), &[], &mut |_| {}).is_err());
+}
+
+/// A crash leaves a blob file that goes on beyond the rows' snapshot. The replay begins the next one there.
+#[test]
+fn a_lost_list_costs_no_value_of_blob_files_that_overlap() {
+    for has_hashes in [true, false] {
+        let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+        for number in 0..30 {
+            model.run(&put(key(number), vec![number as u8; 200])).unwrap();
+        }
+        let store = open(dir.path());
+        store.apply(&model.log[..10]).unwrap();
+        store.snapshot_and_wait().unwrap();
+        drop(store);
+        // These rows stand for a snapshot that began at entry 10, and whose blobs were flushed at entry 20.
+        let (ahead, database) = (tempfile::tempdir().unwrap(), live_database(dir.path()));
+        let store = open(ahead.path());
+        store.apply(&model.log[..20]).unwrap();
+        store.snapshot_and_wait().unwrap();
+        drop(store);
+        for file in [".values", ".slots", "VALUES"].map(|it| files_named(ahead.path(), it)).concat()
+        {
+            fs::copy(&file, database.join(file.file_name().unwrap())).unwrap();
+        }
+        let store = open(dir.path());
+        store.apply(&model.log[10..]).unwrap();
+        store.snapshot_and_wait().unwrap();
+        if !has_hashes {
+            remove_hashes_from_rows(&store);
+        }
+        drop(store);
+        let slots = files_named(&database, ".slots")
+            .into_iter()
+            .map(|it| it.metadata().unwrap().len() / 28);
+        assert_eq!(slots.collect::<Vec<_>>(), [20, 20], "they do not overlap");
+
+        let cost = rescue(&model, dir.path(), "VALUES".as_ref(), |list| flip(list, 3));
+        assert_eq!(cost, Cost::default());
+    }
+}
+
+/// In tests, a node's own repairs record at most 4,096 missing values.
+#[test]
+fn a_seed_can_be_copied_however_many_values_it_has_lost() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+    for number in 0..5000 {
+        model.run(&put(key(number), vec![1; 200])).unwrap();
+    }
+    let store = open(dir.path());
+    store.apply(&model.log).unwrap();
+    store.snapshot_and_wait().unwrap();
+    drop(store);
+    for file in files_named(dir.path(), ".values") {
+        fs::remove_file(file).unwrap();
+    }
+    let readable = ReadableState::read(&live_database(dir.path()), &[], &mut |_| {}).unwrap();
+    replace_state(dir.path(), Some(&readable)).unwrap();
+
+    let (seed, other) = (open(dir.path()), tempfile::tempdir().unwrap());
+    let other = open(other.path());
+    other.install(fetch(&seed, &other)).unwrap();
+    assert_eq!(other.damage().lost_values, 5000);
+    assert_eq!(back_up(&other).0.damage().lost_values, 5000);
 }
