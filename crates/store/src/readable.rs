@@ -256,6 +256,13 @@ impl ReadableState {
         Ok(bytes.as_deref().and_then(layout::decode_membership))
     }
 
+    /// Whether a later membership may have been in a block that could not be read, now or by an earlier rescue.
+    pub fn may_have_lost_membership(&self) -> bool {
+        [&self.gaps, &self.earlier_gaps]
+            .iter()
+            .any(|gaps| is_in_a_gap(layout::MEMBERSHIP_KEY, gaps))
+    }
+
     /// The first revision that a cluster which is made from it must report as possibly lost, if that is
     /// among those that it has applied. A row that cannot be read may be of any revision.
     pub fn first_lost(&self) -> Result<Option<Index>, StoreError> {

@@ -482,6 +482,37 @@ async fn a_state_that_has_lost_its_log_and_its_membership_makes_a_seed() {
     assert!(unserved(&mut new, &old, &preview).await.len() < 40);
 }
 
+/// One table has the recovered cluster's membership, and no rows. An older table has the old cluster's.
+#[tokio::test]
+async fn a_recovered_state_that_has_lost_its_latest_membership_is_not_taken_for_another_clusters() {
+    let mut first = Cluster::start(1, "").await;
+    first.write(20, 100).await;
+    first.nodes[0].stop().await;
+    let mut old = Cluster::plan(1, "127.0.0.1", "");
+    copy(&first.nodes[0].data_dir, &old.nodes[0].data_dir).await;
+    make_seed(&old.nodes[0]).await;
+    old.start_new("").await;
+    old.acknowledged = first.acknowledged.clone();
+    old.assert_nothing_is_lost().await;
+    old.nodes[0].stop().await;
+    old.start_all().await;
+    old.write(20, 100).await;
+    old.nodes[0].stop().await;
+
+    let mut new = with_copy_of(&old).await;
+    let mut tables = files_with(&new.nodes[0].data_dir, old.nodes[0].peer.as_bytes());
+    tables.retain(|(path, _)| path.extension().is_some_and(|it| it == "sst"));
+    assert!(!tables.is_empty());
+    for (table, offset) in tables {
+        flip_a_bit(&table, offset);
+    }
+    let preview = make_seed(&new.nodes[0]).await;
+    assert!(!preview.contains("MISSING SPANS"), "{preview}");
+    // A second run reads the state that the first has written.
+    let preview = make_seed(&new.nodes[0]).await;
+    assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0], "{preview}");
+}
+
 /// The log then ends at the entry before, and only its ack mark shows that there were more. A start
 /// lowers that mark and leaves it in the node's doubt, or sets the log aside if it has lost its identity.
 #[tokio::test]

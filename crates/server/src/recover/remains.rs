@@ -379,7 +379,8 @@ pub(super) fn unknown_membership() -> Membership {
 fn is_foreign(state: &ReadableState, clusters: &[u64]) -> Result<bool, StoreError> {
     let cluster = membership_of(state)?.and_then(|it| it.cluster);
     let is_other = cluster.is_some_and(|it| !clusters.contains(&it.cluster_id));
-    Ok(is_other && !clusters.is_empty() && state.missing_spans().is_empty())
+    let has_gap = state.may_have_lost_membership() || !state.missing_spans().is_empty();
+    Ok(is_other && !clusters.is_empty() && !has_gap)
 }
 
 /// The log that was set aside last in `log_dir`, if there is one.
