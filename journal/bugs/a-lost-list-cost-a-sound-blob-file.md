@@ -7,9 +7,24 @@
 **Cause** After a crash, the last blob file may go on beyond the rows' snapshot, and the replay writes those entries to the next file again. Only the list says where the first one ends.
 A list that was made from the files took the two for the input and the output of a rewrite, and left the later one out.
 
-**Fix** A rescue that has lost the list searches all of the database's files for each value that it then lacks. A copy must match its own slot, and its row's hash if there is one.
+**Fix** A rescue searches all of the database's files for each value that it lacks. A copy must match the hash in its own slot, and that in its row if there is one. A value that has a tombstone is not sought, since its row is an old one.
 That covers any overlap, also that of a rewrite whose inputs were partly deleted. A transfer's mirror already searched the files that it had left out.
 
-**Test** `a_lost_list_costs_no_value_of_blob_files_that_overlap` was seen to fail without the fix.
+**Test** `a_lost_list_costs_no_value_of_blob_files_that_overlap` was seen to fail without the fix. `a_rescue_gives_no_value_to_a_row_that_is_known_to_be_replaced` failed with its first version.
 
-**Cost** Such a rescue writes those values again, where it links the other files.
+**Cost** Such a rescue writes those values again, where it links the other files. A state that lacks values has its rows and tombstones read once more.
+The search passes over slots that have only a CRC, so it does not help a state of version 2 that was never converted.
+
+## A damaged slot cost its neighbour too
+
+**Found by** the same tester.
+
+**How it showed** One bit flipped in a slot's offset or length. `recover` gave up that value and also the next one, which was intact. So did a running cluster in which no member had a sound copy of that slot.
+
+**Cause** A slot of an unsound file was read only if it lay between its neighbours, and the damaged one seemed to overlap it.
+
+**Fix** A slot whose value matches its hash is right, wherever it lies. A rescue finds it by the search above, and a repair tries it.
+
+**Tests** `a_flipped_bit_in_a_slot_costs_no_other_value` and `a_slot_that_is_damaged_on_every_member_costs_no_other_value` were seen to fail without the fix.
+
+**Cost** None. Until the repair has rewritten the file, a read of the neighbour still needs a peer or the log.

@@ -155,9 +155,8 @@ impl ReadableState {
             faults,
             lost_values,
         };
-        if state.blobs.is_relisted() {
-            state.blobs.supply_from_unlisted(&state.checks_in_rows()?);
-        }
+        let checks = state.checks_in_rows()?;
+        state.blobs.search_own_files(&state.records.get(), checks)?;
         Ok(Self { lost_values: state.find_lost_values()?, ..state })
     }
 

@@ -37,8 +37,6 @@ pub(crate) struct ReadableBlobs {
     orphans: Vec<ValueId>,
     /// Other files, and the checks by which the lacking values are sought in those.
     copies: Vec<(Copies, BTreeMap<ValueId, Slot>)>,
-    /// Whether the list had to be [made from the files](list_from_files), and so may leave some out.
-    is_relisted: bool,
 }
 
 impl ReadableBlobs {
@@ -51,13 +49,9 @@ impl ReadableBlobs {
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<Self, StoreError> {
         let disk = context.disk().clone();
-        let mut is_relisted = false;
         let list = BlobList::load(&*disk, path, index).or_else(|error| {
             faults.push(error.into_fault()?);
-            let list = BlobList::read(&*disk, path).or_else(|_| {
-                is_relisted = true;
-                list_from_files(path, &context)
-            });
+            let list = BlobList::read(&*disk, path).or_else(|_| list_from_files(path, &context));
             list.map(|list| list.cut_to(index))
         })?;
         let ends: Vec<_> = list.records.iter().map(|record| record.last).collect();
@@ -86,24 +80,32 @@ impl ReadableBlobs {
             let detail = format!("a row of revision {} has no intact value", id.index);
             faults.push(StoreError::damaged(path, detail));
         }
-        Ok(Self { catalog, unsound, lacking, orphans, copies: Vec::new(), is_relisted })
+        Ok(Self { catalog, unsound, lacking, orphans, copies: Vec::new() })
     }
 
-    /// Takes lacking values from the database's own files that a lost list has left out. `rows` has the checks of
-    /// their rows.
+    /// Takes each lacking value that matches a hash anywhere in the database's own files. `checks` has those of
+    /// their `rows`. A value with a tombstone stays lacking, since its row is an old one.
     ///
     /// A crash leaves a file with the entries 1 to 20 beside rows of entry 10, and the replay writes 11 to 30. Only
-    /// the list said that the first ends at 10. One that is made from the files has no room for both.
-    pub fn supply_from_unlisted(&mut self, rows: &[Slot]) {
+    /// the list said that the first ends at 10, and one that is made from the files has no room for both. Or a slot
+    /// is intact, but its damaged neighbour seems to overlap it.
+    pub fn search_own_files(
+        &mut self,
+        rows: &dyn Rows,
+        checks: Vec<Slot>,
+    ) -> Result<(), StoreError> {
+        if checks.is_empty() {
+            return Ok(());
+        }
+        let mut checks: BTreeMap<_, _> = checks.into_iter().map(|slot| (slot.id, slot)).collect();
+        for replaced in rows.replaced() {
+            checks.remove(&replaced?);
+        }
         let own =
             Copies::in_directories(self.catalog.context().disk(), &[self.catalog.path().into()]);
-        let checks = rows.iter().filter_map(|row| Some(Slot::new(row.id, 0, &own.admitted(*row)?)));
-        let checks = checks.collect();
-        self.supply_from(own, checks);
-    }
-
-    pub fn is_relisted(&self) -> bool {
-        self.is_relisted
+        let found = checks.into_values().filter_map(|row| own.hashed_slot_for(row)).collect();
+        self.supply_from(own, found);
+        Ok(())
     }
 
     /// What is known of each lacking value: the hash in its row, or else the check in its slot. `rows` has the

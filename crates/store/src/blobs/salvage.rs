@@ -135,7 +135,13 @@ impl<'a> Salvage<'a> {
         let (mut is_in_gap, mut has_unreadable_part) = (false, table.has_unreadable_part);
         for (at, mut slot) in table.slots.iter().copied().enumerate() {
             if !table.is_sound {
-                let copy = if table.is_in_place(at) { self.read(slot)? } else { OwnCopy::Absent };
+                // A slot that matches by its hash is right, although a damaged neighbour may overlap it.
+                let has_hash = slot.has_hash() && all_ids.contains(&slot.id);
+                let copy = if has_hash || table.is_in_place(at) {
+                    self.read(slot)?
+                } else {
+                    OwnCopy::Absent
+                };
                 has_unreadable_part |= matches!(copy, OwnCopy::Unreadable);
                 let OwnCopy::Intact(value) = copy else {
                     is_in_gap = true;

@@ -66,6 +66,14 @@ impl Copies {
         wanted.iter().map(restore).collect()
     }
 
+    /// A slot that has a hash, and whose value matches that and is admitted by `wanted`.
+    pub(super) fn hashed_slot_for(&self, wanted: Slot) -> Option<Slot> {
+        self.0.iter().find_map(|file| {
+            let mut hashed = file.slots_of(wanted.id, wanted.len).filter(Slot::has_hash);
+            hashed.find(|own| read(&file.file, *own).is_ok_and(|value| wanted.admits(&value)))
+        })
+    }
+
     /// A value that may be the one of `slot`, and may also be of another history.
     pub fn admitted(&self, slot: Slot) -> Option<Bytes> {
         self.0.iter().find_map(|file| self.admitted_in(file, slot))

@@ -10,7 +10,7 @@ use fastrand::Rng;
 use tempfile::TempDir;
 use tidemark_disk::{Fault, FaultDisk};
 use tidemark_etcd::pb::{DeleteRangeRequest, KeyValue, RangeRequest};
-use tidemark_kv::{Refusal, Request, Response, View, kind, read};
+use tidemark_kv::{Refusal, Request, Response, ValueId, View, kind, read};
 use tidemark_log::{Config, Index, Log, Op, Position, Term};
 
 use super::checkpoint::{back_up, fetch};
@@ -18,6 +18,7 @@ use super::{
     History, Serial, contents, copy, files, files_named, flip, make_unreachable, open, put,
     remove_hashes_from_rows,
 };
+use crate::rocks::layout::Batch;
 use crate::rocks::{Records, SalvagedRecords};
 use crate::{KeySpan, ReadableState, replace_state, verify_state};
 
@@ -349,4 +350,42 @@ fn a_seed_can_be_copied_however_many_values_it_has_lost() {
     other.install(fetch(&seed, &other)).unwrap();
     assert_eq!(other.damage().lost_values, 5000);
     assert_eq!(back_up(&other).0.damage().lost_values, 5000);
+}
+
+/// The bit is in the offset or in the length of a slot, which then seems to overlap the next one.
+#[test]
+fn a_flipped_bit_in_a_slot_costs_no_other_value() {
+    for place in [14, 17] {
+        let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+        for number in 0..100 {
+            model.run(&put(key(number), vec![number as u8; 1000])).unwrap();
+        }
+        let store = open(dir.path());
+        store.apply(&model.log).unwrap();
+        store.snapshot_and_wait().unwrap();
+        drop(store);
+        let slots = &files_named(dir.path(), ".slots")[0];
+        let name = slots.file_name().unwrap().as_ref();
+        let cost = rescue(&model, dir.path(), name, |slots| flip(slots, 50 * 28 + place));
+        assert_eq!(cost, Cost { lost_values: 1, wrong_rows: 0 });
+    }
+}
+
+/// A row that has a tombstone is an old one, which a bad block has brought back.
+#[test]
+fn a_rescue_gives_no_value_to_a_row_that_is_known_to_be_replaced() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+    model.run(&put(key(0), vec![1; 200])).unwrap();
+    let store = open(dir.path());
+    store.apply(&model.log).unwrap();
+    store.snapshot_and_wait().unwrap();
+    let mut batch = Batch::default();
+    batch.blob_tombstone(ValueId { index: Index(1), ordinal: 0 }, Index(2));
+    batch.progress(store.progress());
+    store.view().database().rocks.write(&batch, Index(1)).unwrap();
+    store.snapshot_and_wait().unwrap();
+    drop(store);
+    flip(&live_database(dir.path()).join("VALUES"), 3);
+    let readable = ReadableState::read(&live_database(dir.path()), &[], &mut |_| {}).unwrap();
+    assert_eq!(readable.lost_values().len(), 1);
 }

@@ -535,6 +535,18 @@ fn a_read_of_a_value_whose_slot_is_lost_keeps_no_new_disk_waiting() {
     }
 }
 
+/// The bit is in the slot's offset, so that it seems to overlap the next one.
+#[test]
+fn a_slot_that_is_damaged_on_every_member_costs_no_other_value() {
+    let cluster = Cluster::with_keys(20, 1..NODES);
+    for node in &cluster.nodes[1..] {
+        flip(&node.files("/db-", ".slots")[0], 7 * 28 + 14);
+    }
+    let staged = cluster.fetch(0, &cluster.wire(&[1])).unwrap();
+    assert_eq!(cluster.nodes[0].store().install(staged), Ok(true));
+    assert_eq!([0, 1].map(|node| cluster.unreadable(node).len()), [1, 1]);
+}
+
 /// Node 1 can list that value only with the others' help, and no member can supply it.
 #[test]
 fn a_donor_that_has_lost_the_slot_of_a_value_that_the_others_have_lost_gives_its_state() {
