@@ -8,6 +8,6 @@
 
 **Fix** A transfer records every hole that it writes.
 
-**Test** `a_seed_can_be_copied_however_many_values_it_has_lost` was seen to fail without the fix. In the store's tests that limit is 4,096.
+**Test** `a_seed_can_be_copied_however_many_values_it_has_lost` was seen to fail without the fix. In the store's tests that limit is 8,192.
 
 **Cost** A receiver needs memory for each missing value, as the seed does. We calculate about 100 bytes each, which `--memory-limit` does not count.

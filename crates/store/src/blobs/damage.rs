@@ -31,7 +31,7 @@ use crate::varint::{numbers, put};
 
 pub(crate) const DAMAGE_FILE: &str = "DAMAGE";
 /// Reads and repairs record no more missing values than this. The files of any others stay damaged.
-const MISSING_MAX: usize = if cfg!(test) { 1 << 12 } else { 1 << 20 };
+const MISSING_MAX: usize = if cfg!(test) { 1 << 13 } else { 1 << 20 };
 /// A report names the revisions of this many missing values.
 const REVISIONS_MAX: usize = 16;
 /// A repair that could not finish is tried again after nine times as long as it took, within these bounds.

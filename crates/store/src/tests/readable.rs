@@ -328,11 +328,11 @@ fn a_lost_list_costs_no_value_of_blob_files_that_overlap() {
     }
 }
 
-/// In tests, a node's own repairs record at most 4,096 missing values.
+/// In tests, a node's own repairs record at most 8,192 missing values.
 #[test]
 fn a_seed_can_be_copied_however_many_values_it_has_lost() {
     let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
-    for number in 0..5000 {
+    for number in 0..9000 {
         model.run(&put(key(number), vec![1; 200])).unwrap();
     }
     let store = open(dir.path());
@@ -348,8 +348,8 @@ fn a_seed_can_be_copied_however_many_values_it_has_lost() {
     let (seed, other) = (open(dir.path()), tempfile::tempdir().unwrap());
     let other = open(other.path());
     other.install(fetch(&seed, &other)).unwrap();
-    assert_eq!(other.damage().lost_values, 5000);
-    assert_eq!(back_up(&other).0.damage().lost_values, 5000);
+    assert_eq!(other.damage().lost_values, 9000);
+    assert_eq!(back_up(&other).0.damage().lost_values, 9000);
 }
 
 /// The bit is in the offset or in the length of a slot, which then seems to overlap the next one.
