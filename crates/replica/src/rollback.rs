@@ -46,12 +46,6 @@ fn has_forgotten(starts: &[DurableProgress], witnessed: &DurableProgress) -> boo
         || next.is_none_or(|next| !next.covers(witnessed))
 }
 
-/// Whether a disk with these starts would remember the witnessed process, and does not.
-pub(crate) fn has_never_run(starts: &[DurableProgress], witnessed: &DurableProgress) -> bool {
-    starts.first().is_some_and(|oldest| oldest.opens < witnessed.opens)
-        && starts.iter().all(|start| start.process != witnessed.process)
-}
-
 /// Whether this node remembers the sender further along than its disk has been. The sender will give
 /// up its id as soon as it hears that, and must not lead this node astray meanwhile.
 pub(crate) fn exposes(cx: &Context, status: &PeerStatus) -> bool {

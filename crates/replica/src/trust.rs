@@ -8,12 +8,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidemark_log::Mode;
 use tidemark_mutant::mutant;
 
 use crate::context::Context;
 use crate::ids::{DiskId, Name};
 use crate::quorum::{expected_voice, is_quorum};
-use crate::rollback;
+use crate::rollback::{self, RollbackDetector};
 use crate::status::PeerStatus;
 
 /// The peer address of each member, and of each name on the command line.
@@ -56,7 +57,7 @@ pub(crate) fn believes(cx: &Context, name: &Name) -> bool {
 }
 
 /// A member takes no membership from a disk that it can expose, or that is neither a member of that one
-/// nor one of its own voters.
+/// nor one of its own voters. While it has a leader, it takes from others only one that is in its log.
 ///
 /// A's disk is replaced by a copy while the cluster is down. A staging cluster calls A first, and the
 /// copy takes up its membership. If the others believed A when they return, they would all
@@ -66,12 +67,15 @@ pub(crate) fn is_hearsay(cx: &Context, status: &PeerStatus) -> bool {
     let has_no_seat =
         !cx.membership().is_voter(sender) && status.membership.member(sender).is_none();
     mutant!(LearnFromOldCopy => return cx.me().is_some() && has_no_seat);
-    (cx.me().is_some() && has_no_seat) || rollback::exposes(cx, status)
+    let is_leaders_to_tell =
+        has_other_leader(cx, status) && !cx.log().holds(status.membership.position);
+    (cx.me().is_some() && (has_no_seat || is_leaders_to_tell)) || rollback::exposes(cx, status)
 }
 
 /// Whether a status may come from a *staging cluster*, which runs on adopted copies of this cluster's disks
 /// at other addresses. It has the same ids, but its membership records moves that this node does not know of.
-/// Such news is taken only from a voter that is no old copy, or by an empty disk from a name on its command line.
+/// A node takes such news only from its leader, or without one from a voter that is no old copy. An empty disk
+/// takes it only from a name on its command line.
 ///
 /// Copies of A, B and C add S and remove C and E. S calls D, which has no leader just then. If D believed
 /// it, D and B would count as a majority, and sell again what A, C and E have sold.
@@ -85,7 +89,9 @@ pub(crate) fn may_be_from_staging(cx: &Context, from: &Name, status: &PeerStatus
     };
     let is_reliable = || {
         if cx.has_cluster() {
-            ours.is_voter(status.stamp.disk) && !rollback::exposes(cx, status)
+            ours.is_voter(status.stamp.disk)
+                && !rollback::exposes(cx, status)
+                && !has_other_leader(cx, status)
         } else {
             given_address(cx, from).is_some()
         }
@@ -135,23 +141,40 @@ pub(crate) fn may_be_claimed_by(cx: &Context, caller: &Name, status: &PeerStatus
     has_seats_for_both && (may_be_behind || is_new_to_sole_member)
 }
 
-/// While a sole voter listens after a reboot, it believes even an outsider that remembers a start which this
-/// disk has never made. A member that was really removed remembers none.
+/// While a strict sole voter listens after a reboot, it believes even an outsider that shows its disk to be an
+/// old copy. A member that was really removed remembers no more than this disk has, and has not committed
+/// past its own removal without learning of it.
 ///
 /// A copy of A removes all the others, and its volume is later mounted in place of A's. It needs nobody's
 /// vote, and would sell A's slots again although the other members call it.
-pub(crate) fn may_be_exposed_by_outsider(cx: &Context, status: &PeerStatus) -> bool {
+pub(crate) fn is_exposed_by_outsider(
+    cx: &Context,
+    rollback: &RollbackDetector,
+    status: &PeerStatus,
+) -> bool {
     mutant!(IgnoreOutsidersTestimony => return false);
-    cx.is_voter()
-        && cx.membership().voters().count() == 1
+    let ours = cx.membership();
+    let has_gone_on_without_it = ours.supersedes(&status.membership)
+        && status.membership.is_voter(status.stamp.disk)
+        && status.progress.durable_commit >= ours.position.index;
+    cx.mode() == Mode::Strict
+        && ours.voters().all(|voter| voter.disk == cx.disk())
         && !has_listened(cx)
-        && status.witnessed.is_some_and(|it| rollback::has_never_run(&cx.identity.starts, &it))
+        && (has_gone_on_without_it
+            || status.witnessed.is_some_and(|it| rollback.is_old_copy(cx, it)))
+}
+
+/// Whether this node has a leader other than the sender, and so need not take that sender's word.
+fn has_other_leader(cx: &Context, status: &PeerStatus) -> bool {
+    mutant!(BelieveBesideLeader => return false);
+    // A sole voter always leads, even if it is an old copy.
+    cx.membership().voters().count() > 1
+        && cx.leader().is_some_and(|leader| leader.disk != status.stamp.disk)
 }
 
 #[cfg(test)]
 mod tests {
     use raft::eraftpb::MessageType;
-    use tidemark_log::Mode;
 
     use super::*;
     use crate::testing::{at, context, disk, hear, message_from, name, status};

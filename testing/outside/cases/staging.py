@@ -1,5 +1,5 @@
 """A staging cluster that runs on adopted copies of production's disks, and a rehearsal at a former address."""
-import re, signal, time
+import contextlib, re, signal, socket, subprocess, time
 from cases import case
 from cases.old_disks import lead
 from etcd import *
@@ -186,3 +186,132 @@ def absentee_after_move(rig):
     restart([away])
     require(until(away.serves, 20), lambda: f"{first}; after the rehearsal has ended, and a restart: {away.says()}")
     return first
+
+
+def relay(ip, port, target):
+    l = socket.create_server((ip, port))
+    def pump(a, b):
+        with contextlib.suppress(OSError):
+            while d := a.recv(1 << 18): b.sendall(d)
+        for s in a, b:
+            with contextlib.suppress(OSError): s.shutdown(socket.SHUT_RDWR)
+    def accept():
+        while near := l.accept()[0]:
+            try: far = socket.create_connection((target.ip, PEER))
+            except OSError: near.close(); continue
+            for s in near, far: s.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            background(pump, near, far); background(pump, far, near)
+    background(accept)
+    return f"{ip}:{port}"
+
+
+def line(n, table): n.flags["initial_cluster"] = ",".join(f"{k}={v}" for k, v in table.items())
+
+
+def proxied(nodes):
+    for i, n in enumerate(nodes):
+        line(n, {m: m.peer if m is n else relay(f"127.0.1.{i + 1}", 3000 + j, m) for j, m in enumerate(nodes)})
+
+
+def why(n): return [l[-260:] for l in n.log.read_text().splitlines() if "other addresses" in l][-1:]
+
+
+@case("proxies-empty-disk")
+def proxies_empty(rig):
+    """Three members behind per-node proxies (disarmed: none). n4, n5, n6 are added and n3 removed. n2 is down, and n1's disk is replaced. It must rejoin."""
+    nodes = a, b, c = rig.nodes(3, election_timeout=None)
+    if rig.armed: proxied(nodes)
+    rig.boot(nodes); sold = sell(a)
+    grow(rig, nodes, 6); remove(c, a); c.stop(); nodes.remove(c)
+    lead(nodes[-1], nodes)
+    b.stop(); a.wipe(); a.start()
+    ok = until(a.serves, 30)
+    first = f"{a.says()} {why(a)}"
+    b.start()
+    require(ok, lambda: f"{first}; once n2 is back it serves: {bool(until(a.serves, 20))}")
+    return "rejoined"
+
+
+@case("staging-of-one")
+def staging_of_one(rig):
+    """Production is one node. Its adopted copy runs elsewhere and adds S, then T with the line that `member add` prints (disarmed: with the copy's address)."""
+    a, = rig.cluster(1, election_timeout=None)
+    sell(a, 20); a.stop(signal.SIGTERM)
+    clone = Node(rig, "n1", election_timeout=None)
+    sh("rm", "-r", clone.dir); sh("cp", "-a", a.dir, clone.dir)
+    control(rig.recover(clone, "--adopt"), "not adopted")
+    serving(start([a, clone.among([clone])]))
+    sold = sell(a, 70)
+    s, t = Node(rig, "s2", election_timeout=None), Node(rig, "s3", election_timeout=None, join="true")
+    add(s.among([clone, s]), clone); lead(s, [clone, s])
+    each(lambda i: insist(s.etcd.put, f"staging/{i}", "test"), range(100))
+    out = subprocess.run(["etcdctl", "--endpoints", s.address, "member", "add", "s3", "--peer-urls", f"http://{t.peer}"], capture_output=True, text=True)
+    t.flags["initial_cluster"] = re.search('ETCD_INITIAL_CLUSTER="(.*)"', out.stdout)[1]
+    if not rig.armed: t.among([clone, s, t])
+    t.start(); time.sleep(10)
+    r = a.etcd.get("slot/", timeout=2)
+    require(r and r.rows() == sold and "s2" not in a.etcd.members(), lambda: f"{r and len(r.rows())} sales; {view([a, clone, s, t])}; {a.says()}")
+    return "unharmed"
+
+
+def stage_live(rig, nodes, count=3):
+    """As `stage`, but from snapshots of running nodes. Production is not restarted."""
+    clones = [Node(rig, n.name, election_timeout=None) for n in nodes[:count]]
+    time.sleep(1)
+    for n in nodes: n.pause()
+    for n, clone in zip(nodes, clones): sh("rm", "-r", clone.dir); sh("cp", "-a", n.dir, clone.dir)
+    for n in nodes: n.resume()
+    for clone in clones: control(rig.recover(clone, "--adopt"), "not adopted")
+    serving(nodes)
+    return serving(start([clone.among([*clones, *nodes[count:]]) for clone in clones]))
+
+
+@case("staging-volume-live-1", left=1)
+@case("staging-volume-live-3", left=3)
+@case("staging-volume-live-5", left=5)
+@case("staging-volume-live-3-idle", left=3, idle=True)
+def live_volume(rig, left, idle=False):
+    """staging-volume-*, with copies that were taken while production ran. Disarmed, production's A is restarted once after the copy."""
+    nodes = a, *rest = rig.cluster(5, election_timeout=None)
+    sold = sell(a, 20); lead(rest[-1], nodes)
+    clones = stage_live(rig, nodes)
+    if not rig.armed: serving(restart([a]))
+    lead(clones[0], clones)
+    for n in reversed(nodes[left:]): remove(n, clones[0])
+    time.sleep(1)
+    stop(clones, signal.SIGTERM)
+    if not idle: sold = sell(a, 70)
+    time.sleep(2)
+    own = a.swap_disk(clones[0].swap_disk())
+    a.start()
+    try: never_forgets(nodes, sold, 6); words = ""
+    except Failed as failure: words = f"{failure}; A has slot/69={a.etcd.get('slot/69').rows()}, B has {rest[0].etcd.get('slot/69').rows()}; "
+    a.swap_disk(own); a.start()
+    require(until(lambda: all(n.serves() for n in nodes), 20) and not words, lambda: f"{words}with A's own disk back: {view(nodes)}")
+    still_shows(nodes, sold)
+    return "unharmed"
+
+
+@case("staging-volume-down-1", left=1)
+@case("staging-volume-down-3", left=3)
+@case("staging-volume-down-5", left=5)
+def down_volume(rig, left):
+    """staging-volume-*, but A stays down after its disk was copied, while the other four sell. Disarmed, A runs meanwhile."""
+    nodes = a, *rest = rig.cluster(5, election_timeout=None)
+    sell(a, 20); stop(nodes, signal.SIGTERM)
+    clones = [Node(rig, n.name, election_timeout=None) for n in nodes[:3]]
+    for n, clone in zip(nodes, clones):
+        sh("rm", "-r", clone.dir); sh("cp", "-a", n.dir, clone.dir); control(rig.recover(clone, "--adopt"), "not adopted")
+    serving(start(rest if rig.armed else nodes))
+    serving(start([clone.among([*clones, *nodes[3:]]) for clone in clones]))
+    lead(clones[0], clones)
+    for n in reversed(nodes[left:]): remove(n, clones[0])
+    time.sleep(1); stop(clones, signal.SIGTERM)
+    sold = sell(rest[0], 70); time.sleep(1)
+    own = a.swap_disk(clones[0].swap_disk()); a.start()
+    try: never_forgets(nodes, sold, 6); words = ""
+    except Failed as failure: words = f"{failure}; "
+    a.swap_disk(own); a.start()
+    require(until(lambda: all(n.serves() for n in nodes), 20) and not words, lambda: f"{words}with A's own disk back: {view(nodes)}")
+    still_shows(nodes, sold)
+    return "unharmed"

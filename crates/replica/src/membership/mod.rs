@@ -155,14 +155,6 @@ impl Membership {
         self.former_seats = former;
     }
 
-    /// Records at which peer address a member answers.
-    pub(crate) fn note_address(&mut self, member: &Member, address: &str) {
-        self.moves.remove(&member.name);
-        if address != member.peer_address {
-            self.moves.insert(member.name.clone(), address.to_owned());
-        }
-    }
-
     /// Whether that name's seat at that address was removed, and the name or the address is in use
     /// again, or may be about to be. A vacancy at that very address is no reason to think so.
     pub(crate) fn may_have_moved(&self, name: &str, peer_address: &str) -> bool {

@@ -375,8 +375,9 @@ impl Replica {
                 replies_at_once |= self.note_answer(from, echoed, status);
             }
         } else {
-            if echoed.is_some() && trust::may_be_exposed_by_outsider(&self.cx, &status) {
-                let why = format!("this disk is a copy: {from} remembers another start of it");
+            if echoed.is_some() && trust::is_exposed_by_outsider(&self.cx, &self.rollback, &status)
+            {
+                let why = format!("this disk is an old copy: its cluster has gone on with {from}");
                 self.rejoin(Rejoin::NewId, &why);
             }
             self.exchange.handle_outsider(&mut self.cx, from, status, echoed);

@@ -94,6 +94,8 @@ pub fn a_removal_leaves_no_write_on_one_disk_alone() {
         world.inject(Fault::Backup { machine: leader })?;
         world.network.drop_if(move |from, to, _| (from, to) == (leader, behind));
         world.write(leader, 1)?;
+        // It takes a membership from the others only once it has no leader.
+        world.break_connection(behind, leader);
         world.inject(Fault::Remove { machine: removed })?;
         world.run_for(6 * TICK)?;
         if world.node(behind).identity().membership.members.len() == 3 {

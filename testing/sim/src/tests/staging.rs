@@ -11,7 +11,7 @@ use tidemark_mutant::Mutant;
 use tidemark_replica::{Message, MessageKind};
 
 use super::doubt::catches;
-use super::scenario::{A_WHILE, heals};
+use super::scenario::{A_WHILE, Scenario, heals};
 use crate::agenda::TICK;
 use crate::faults::{Fault, Stop};
 use crate::machine::name_of;
@@ -84,24 +84,47 @@ fn a_node_without_a_leader_believes_no_staging_cluster_that_shows_no_move() {
 }
 
 #[test]
-pub fn a_leader_takes_no_membership_from_a_copy_of_a_member_that_it_can_expose() {
+pub fn a_node_takes_no_membership_from_a_copy_of_a_member_that_it_can_expose() {
     catches(Mutant::LearnFromOldCopy, Promise::MembersOnly, &Plan::plain(Strict, 3), |world| {
-        let [leader, copied, _] = world.come_to_rest()?;
-        let mut status = last_status(world, copied, leader)?;
+        let [_, copied, victim] = world.come_to_rest()?;
+        let mut status = last_status(world, copied, victim)?;
+        world.isolate(&[victim]);
+        world.run_for(A_WHILE)?;
         status["membership"]["position"]["index"] = json!(1000);
         // The copy has been started as often as the original, but as another process.
         for process in ["/stamp/process", "/progress/boot", "/starts/0/boot"] {
             *status.pointer_mut(process).expect("it has that field") = json!(7);
         }
-        require_disbelief(world, copied, leader, &status)
+        require_disbelief(world, copied, victim, &status)
     });
 }
 
-/// The other member still calls it, and has seen the original start again.
+/// The original has been down since it was copied, so nobody remembers more of it than the copy has.
+#[test]
+pub fn a_node_that_has_a_leader_believes_no_copy_of_a_member() {
+    catches(Mutant::BelieveBesideLeader, Promise::MembersOnly, &Plan::plain(Strict, 3), |world| {
+        let [leader, copied, follower] = world.come_to_rest()?;
+        for victim in [leader, follower] {
+            let mut status = last_status(world, copied, victim)?;
+            status["membership"]["position"]["index"] = json!(1000);
+            require_disbelief(world, copied, victim, &status)?;
+
+            status["membership"]["former_names"] =
+                json!([format!("n{leader}=>staging:1"), format!("n{follower}=>staging:2")]);
+            status["witnessed"]["boot"] = json!(7);
+            require_disbelief(world, copied, victim, &status)?;
+            let keeps_id = world.node(victim).identity().rejoin.is_none();
+            require!(keeps_id, NoFalseAlarm, "it gives up its id for what its own copy has done");
+        }
+        Ok(())
+    });
+}
+
+/// The other member still calls it. It has seen the original start again, or get further, or has gone on itself.
 #[test]
 pub fn a_sole_voter_that_boots_on_a_copy_believes_the_member_that_the_copy_has_removed() {
     /// Returns whether it keeps its id.
-    fn boots(world: &mut World, is_copy: bool) -> Checked<bool> {
+    fn boots(world: &mut World, alter: fn(&mut Value)) -> Checked<bool> {
         let [voter, removed] = world.come_to_rest()?;
         let mut status = last_status(world, removed, voter)?;
         world.inject(Fault::Remove { machine: removed })?;
@@ -113,22 +136,28 @@ pub fn a_sole_voter_that_boots_on_a_copy_believes_the_member_that_the_copy_has_r
         let start = identity["starts"].as_array().and_then(|it| it.last()).expect("it has started");
         status["echo"]["process"] = start["boot"].clone();
         status["echo"]["tick"] = json!(0);
-        if is_copy {
-            status["witnessed"]["boot"] = json!(7);
-        }
+        alter(&mut status);
         require_disbelief(world, removed, voter, &status)?;
         let keeps_id = world.node(voter).identity().rejoin.is_none();
         // The disk is no copy in truth, so it loses power before it has saved that.
         world.restart(&[voter], Stop::PowerLoss, &[])?;
         Ok(keeps_id)
     }
+    fn gives_up_id(world: &mut World, alter: fn(&mut Value)) -> Checked {
+        require!(!boots(world, alter)?, OldDisk, "it goes on under the original's id");
+        Ok(())
+    }
     let plan = Plan::plain(Strict, 2);
     heals(&plan, |world| {
-        require!(boots(world, false)?, NoFalseAlarm, "a removed member has unseated it");
+        require!(boots(world, |_| {})?, NoFalseAlarm, "a removed member has unseated it");
         Ok(())
     });
-    catches(Mutant::IgnoreOutsidersTestimony, Promise::OldDisk, &plan, |world| {
-        require!(!boots(world, true)?, OldDisk, "it goes on under the original's id");
-        Ok(())
-    });
+    let scenarios: [Scenario; 3] = [
+        |world| gives_up_id(world, |status| status["witnessed"]["boot"] = json!(7)),
+        |world| gives_up_id(world, |status| status["witnessed"]["settled"] = json!(1000)),
+        |world| gives_up_id(world, |status| status["progress"]["settled"] = json!(1000)),
+    ];
+    for scenario in scenarios {
+        catches(Mutant::IgnoreOutsidersTestimony, Promise::OldDisk, &plan, scenario);
+    }
 }
