@@ -17,3 +17,7 @@
 **The first fix compared only the log of the node that was copied**, as a tester of the fixes found. It missed a longer log on another endpoint, and entries behind a bad record.
 The command now names each endpoint that has a later entry, is in doubt, or has set data aside. It cannot see every disk, so it also always says to wipe none on its word.
 `a_local_backup_names_another_node_that_has_logged_more` and `a_local_backup_says_that_it_lacks_the_entries_behind_a_bad_record` were seen to fail without that.
+
+**It still missed the last tick's writes**, as another tester found. A node's state and its status are each up to a tick old, so a backup just after a write lacked that write and named no node.
+The node now waits for its next status before it answers, and the command asks for the statuses again after the copy. `a_local_backup_has_the_write_that_was_just_acknowledged_or_names_its_node` was seen to fail
+without that. A local backup takes a few ticks longer. Another endpoint whose tick is late can still go unnamed for its last writes.

@@ -176,7 +176,7 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
     };
     if args.local {
         let last = taken.as_ref().map(|it| it.listing().progress.position).unwrap_or_default();
-        for (client, _) in answers.iter().filter(|(_, status)| may_have_more(status, last)) {
+        for client in node.runtime.block_on(those_with_more(&answers, last)) {
             println!(
                 "{} may have later writes than this backup. Keep its disk: `tidemark recover` may get more from it",
                 client.address()
@@ -189,6 +189,17 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
     let taken =
         taken.map_err(|why| anyhow!("the backup from {} failed: {why}", client.address()))?;
     Ok((taken, node.sent_bytes.into_inner()))
+}
+
+/// The nodes whose disks may have entries after `last`. Each is asked again, since its `earlier` status
+/// may have been from before its last writes.
+async fn those_with_more(earlier: &[(&Client, Status)], last: Position) -> Vec<Client> {
+    let clients: Vec<Client> = earlier.iter().map(|(client, _)| (*client).clone()).collect();
+    let both = earlier.iter().zip(statuses(&clients).await);
+    let with_more = both.filter(|((_, earlier), later)| {
+        may_have_more(earlier, last) || later.as_ref().is_ok_and(|it| may_have_more(it, last))
+    });
+    with_more.map(|((client, _), _)| (*client).clone()).collect()
 }
 
 /// Whether a node's disk may have entries after `last`: in its log, behind a bad record, or in a log that it has set aside.

@@ -228,6 +228,20 @@ async fn a_local_backup_says_that_it_lacks_an_entry_that_its_node_has_logged() {
     assert_says(&back_up(&cluster, Path::new(&local)).await.unwrap(), "Keep its disk");
 }
 
+/// The state and the status follow the log once a tick, which is long here.
+#[tokio::test]
+async fn a_local_backup_has_the_write_that_was_just_acknowledged_or_names_its_node() {
+    let mut cluster = Cluster::start(1, "--election-timeout 5s").await;
+    for round in 0..3 {
+        cluster.write(1, 1000).await;
+        let (revision, _) = cluster.acknowledged.values().next_back().unwrap();
+        let local = format!("{} --local", cluster.dir.path().join(format!("b{round}")).display());
+        let said = back_up(&cluster, Path::new(&local)).await.unwrap();
+        let has_it = said.contains(&format!("as of revision {revision},"));
+        assert!(has_it || said.contains("Keep its disk"), "it lacks revision {revision}: {said}");
+    }
+}
+
 /// Two nodes have the same state, so the backup is from the second. The first has the longer log.
 #[tokio::test]
 async fn a_local_backup_names_another_node_that_has_logged_more() {

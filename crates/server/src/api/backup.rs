@@ -36,12 +36,17 @@ pub(super) async fn start(service: &Arc<Service>, mut call: Call) {
         let busy = || Failure::Unavailable("this node is sending other backups".to_owned());
         let permit = permit.ok().and_then(Result::ok).ok_or_else(busy)?;
         let mut acknowledged = 0;
-        if !local
-            && let StateRequest::Summary { at_least: Some(at_least), .. }
-            | StateRequest::Checkpoint(_, at_least) = &mut request
+        if let StateRequest::Summary { at_least: Some(at_least), .. }
+        | StateRequest::Checkpoint(_, at_least) = &mut request
         {
-            acknowledged = service.latest_revision().await?;
-            *at_least = Index(acknowledged).max(*at_least);
+            if local {
+                // The state and the status are both up to a tick old. Without this wait, the backup would
+                // lack the last writes, and the status would not show that.
+                let _ = timeout(CATCH_UP_TIME_MAX, service.backend.status.renewed()).await;
+            } else {
+                acknowledged = service.latest_revision().await?;
+                *at_least = Index(acknowledged).max(*at_least);
+            }
         }
         Ok((permit, request, acknowledged))
     };

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use tidemark_core::status::Status;
 use tidemark_etcd::pb::ResponseHeader;
 use tidemark_replica::{Membership, Replica};
+use tokio::sync::Notify;
 
 /// Holds the latest status. Reading it waits neither for the driver nor for other nodes.
 #[derive(Default)]
@@ -19,6 +20,7 @@ pub(crate) struct SharedStatus {
     has_leader: AtomicBool,
     has_replayed: AtomicBool,
     membership: Mutex<Membership>,
+    published: Notify,
 }
 
 impl SharedStatus {
@@ -27,6 +29,12 @@ impl SharedStatus {
         self.member_id.store(status.member_id, Relaxed);
         self.term.store(status.term, Relaxed);
         *self.status.lock() = status;
+        self.published.notify_waiters();
+    }
+
+    /// Completes once the status has been published again, which the driver does at each tick.
+    pub async fn renewed(&self) {
+        self.published.notified().await;
     }
 
     /// Notes what the API server needs of the replica beyond its [`Status`].
