@@ -33,8 +33,12 @@ That refusal also did not ask whether there was a leader.
 
 **Cause.** The core has its own limit on open `KV` calls, which is 1/16 of `--memory-limit`. The calls that waited for a leader took all of it.
 
-**Fix.** A serializable read of under 4 KiB may exceed that limit by an eighth. It waits for no leader, so that room comes free again.
+**Fix.** While there is no leader, a serializable read of under 4 KiB may exceed that limit by an eighth. It waits for no leader, so that room comes free again.
 
 **Tests.** `a_quiet_connection_can_read_while_many_others_wait_for_a_leader` fails without the fix. In the same run, all 195 reads were now served.
 
 **Cost.** Open calls may take 1/128 of `--memory-limit` more. A linearizable read can still be refused at once by a node without a leader, which could not have answered it.
+During an election, a flood of serializable reads that fills the node makes it refuse writes that would otherwise have waited.
+
+**The first version gave that eighth with a leader too**, as a tester of the fixes found. A flood of serializable transactions of 3 KB then kept a healthy node over its limit, and it refused all of a quiet client's 211 puts.
+`a_flood_of_serializable_reads_leaves_room_for_a_quiet_write` fails with that version.

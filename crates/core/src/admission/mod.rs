@@ -428,8 +428,9 @@ impl<C: Client> Admission<C> {
     /// therefore refused first, and the last room goes to those with few. Likewise the last eighth of the
     /// room for requests goes to small ones.
     ///
-    /// Small serializable reads have a ninth eighth of both. All other calls wait while there is no leader,
-    /// and would leave no room for the only ones that can be answered.
+    /// While there is no leader, small serializable reads have a ninth eighth of both. All other calls wait
+    /// then, and would leave no room for the only ones that can be answered. With a leader, a flood of such
+    /// reads would use that eighth to keep the node over the limit for everybody else.
     fn has_room_for(&mut self, handle: CallHandle) -> bool {
         let call = &self.calls[handle];
         let used = self.connections[&call.connection][call.kind as usize].used;
@@ -438,7 +439,7 @@ impl<C: Client> Admission<C> {
         let is_serializable = matches!(&call.operation, Operation::Kv(it) if it.is_serializable());
         let (memory_eighths, request_eighths) = match call.request_bytes {
             UNIT_BYTES.. => (8, 7),
-            _ if is_serializable => (9, 9),
+            _ if is_serializable && !self.write_limit.has_leader() => (9, 9),
             _ => (8, 8),
         };
         let (writes, units) = (self.routed_writes, self.routed_write_units);

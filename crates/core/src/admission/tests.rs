@@ -121,10 +121,23 @@ fn large_requests_leave_room_for_small_ones_and_those_are_bounded_too() {
     assert!((500..600).contains(&admitted), "{admitted}");
 }
 
+#[test]
+fn a_flood_of_serializable_reads_leaves_room_for_a_quiet_write() {
+    let key = vec![0; 3000].into();
+    let range = pb::RangeRequest { key, serializable: true, ..Default::default() };
+    let serializable = Operation::Kv(tidemark_kv::Request::Range(range).into());
+    let mut admission = Admission::new(Limits { open_request_bytes_max: 256 << 10, ..LIMITS });
+    (1..200).for_each(|connection| send(&mut admission, connection, &serializable, 1));
+    assert!(attempts(&mut admission).len() < 199, "the flood has filled the room");
+    send(&mut admission, 0, &write(0).operation, 1);
+    assert_eq!(attempts(&mut admission).len(), 1, "the quiet connection is refused");
+}
+
 /// Without a leader, only a serializable read can be answered.
 #[test]
 fn a_quiet_connection_can_read_while_many_others_wait_for_a_leader() {
     let mut admission = Admission::new(LIMITS);
+    admission.set_leader(None, false);
     for connection in 1..=480 {
         send(&mut admission, connection, &write(0).operation, 1);
         send(&mut admission, connection, &read(0).operation, 1);
