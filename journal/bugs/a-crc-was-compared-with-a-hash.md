@@ -52,6 +52,8 @@ A value that has no hash is still not taken from a base if no later value in its
 - **The rescued node's log does not lead from the base to its state** (`a_rescue_takes_a_last_value_with_only_a_crc_from_a_base_that_is_older_than_the_log`, an expected failure). The CRC, the length and every other value are then the same
   for the right base and for one that forked at that value, as `a_rescue_takes_no_last_value_from_a_base_that_has_forked_there` shows. The running hashes differ, but cannot be compared without the entries between them.
   Only what is left of the damaged bytes could tell, and that may be nothing. So no rule can always take the one and refuse the other.
+- **The base is newer than the node's last snapshot** (`a_rescue_takes_a_last_value_with_only_a_crc_from_a_base_that_is_newer_than_the_state`, an expected failure, found by a tester of the fix). The state's hash could be advanced to the base's.
+  But the value may be garbage in such a base, and nothing has compared the garbage in a linked file with its history. A fix must also check that the base's rows still refer to it, and was not built. An older base serves.
 - **The state is otherwise sound** (`a_backup_of_a_sound_state_takes_a_last_value_with_only_a_crc_from_its_base`, an expected failure). The same holds there. While the node's log still reaches the base, the node could check the base's running hash for the tool.
   That needs a new request, and was not built.
 

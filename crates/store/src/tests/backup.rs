@@ -290,6 +290,20 @@ fn a_rescue_takes_a_value_whose_slot_is_lost_from_a_base_by_the_hash_in_its_row(
     }
 }
 
+/// A known issue. The log leads from the state to the base, but only the other way is followed.
+#[test]
+#[should_panic(expected = "it is not taken")]
+fn a_rescue_takes_a_last_value_with_only_a_crc_from_a_base_that_is_newer_than_the_state() {
+    let (model, dir) = (longer_history(), tempfile::tempdir().unwrap());
+    let state = damaged_before_the_conversion(&self_checked_history(0..0), 99..100);
+    let ahead = open(dir.path());
+    ahead.apply(&model.log).unwrap();
+    let (base, _work) = back_up(&ahead);
+    let (mut readable, _dir) = read_state_with_log(state.path(), &model, 100);
+    readable.supply_from(&[], Some(&base.to_base(true))).unwrap();
+    assert_eq!(readable.lost_values(), [], "it is not taken");
+}
+
 /// A known issue. The tool has no log with which to link the base to a sound state.
 #[test]
 #[should_panic(expected = "it is not taken")]
