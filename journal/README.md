@@ -121,3 +121,4 @@ These record measurements and test runs in the order in which they were made, th
 | [The outside check at `363cf64`](runs/outside-check-363cf64.md) | No random run lost a write or gave a wrong answer. Cases that were aimed at old and moved disks found four causes of lost writes. |
 | [The outside check at `184aefb`](runs/outside-check-184aefb.md) | Every run passed, and so did `make faults`. A review found a read error that passed for a missing value. |
 | [The outside check at `95b3372`](runs/outside-check-95b3372.md) | No random run lost a write or gave a wrong answer. One simulator seed and one case's set-up failed, both through the tests. |
+| [The outside check at `aaf51c1`](runs/outside-check-aaf51c1.md) | No random run lost a write or gave a wrong answer. A staging cluster on adopted copies did both. |
