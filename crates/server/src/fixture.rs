@@ -17,9 +17,14 @@ pub const PATIENCE: Duration = Duration::from_mins(2);
 
 /// `count` puts of incompressible values, about 2 KB each, on `keys` keys.
 pub fn history(count: u64, keys: u32) -> Vec<Entry> {
+    history_below(4000, count, keys)
+}
+
+/// The same, with values of less than `value_bytes`.
+pub fn history_below(value_bytes: usize, count: u64, keys: u32) -> Vec<Entry> {
     let (mut state, mut rng) = (MemoryState::default(), fastrand::Rng::with_seed(count));
     let mut entry = |index| {
-        let mut value = vec![0; rng.usize(..4000)];
+        let mut value = vec![0; rng.usize(..value_bytes)];
         rng.fill(&mut value);
         let (key, value) = (rng.u32(..keys).to_string().into(), value.into());
         let put = Request::Put(PutRequest { key, value, ..PutRequest::default() });

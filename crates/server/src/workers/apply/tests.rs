@@ -1,12 +1,15 @@
 use std::sync::{Arc, mpsc};
 
-use tidemark_core::watchdog::Watchdog;
+use parking_lot::Mutex;
+use tidemark_core::watchdog::{LONG_WORK_TICKS, SHORT_WORK_TICKS, Watchdog};
 use tidemark_kv::{HASH_INTERVAL, kind};
 use tidemark_log::{Entry, Index, Log};
-use tidemark_store::{StagedCheckpoint, Store};
+use tidemark_store::{StagedCheckpoint, Store, StoreConfig};
 
 use super::{Applier, ApplyConfig, Report};
-use crate::fixture::{Home, PATIENCE, append, assert_applied, eventually, flip, history};
+use crate::fixture::{
+    Home, PATIENCE, append, assert_applied, eventually, flip, history, history_below,
+};
 use crate::workers::throttle::{IoThrottle, ThrottleConfig};
 
 struct Node {
@@ -181,4 +184,55 @@ fn effects_that_cannot_be_read_stop_the_node_and_change_nothing() {
     node.applier.apply(Index(2), entries);
     node.until(|report| matches!(report, Report::Failed(_)));
     assert_applied(&node.store, &[]);
+}
+
+/// For how many ticks applying one entry may last before it counts as a stall.
+fn ticks_allowed(is_from_log: bool, has_pressure: bool) -> u64 {
+    let (home, directory) = (Home::new(), tempfile::tempdir().unwrap());
+    let flushes = Arc::new(Mutex::new(()));
+    let gate = flushes.clone();
+    let gate = Arc::new(move |_| {
+        drop(gate.lock());
+        true
+    });
+    let store = Arc::new(Store::open(directory.path(), StoreConfig::small(), gate).unwrap());
+    let held = flushes.lock();
+    // Such values stay in their rows, and so fill the memtables.
+    let entries = history_below(128, 50_000, u32::MAX);
+    let mut batches = entries.chunks(100);
+    while has_pressure && store.poll().unwrap().pressure == 0.0 {
+        store.apply(batches.next().unwrap()).unwrap();
+    }
+    let (log, next) = (home.log(), &entries[store.progress().position.index.0 as usize..][..1]);
+    log.reset(store.progress().position).unwrap();
+    append(&log, next);
+
+    // A report is made within the step, so these ticks pass while that step lasts.
+    let (watchdog, (sender, allowed)) = (Watchdog::default(), mpsc::channel());
+    let clock = watchdog.clone();
+    let report = move |report| {
+        if matches!(report, Report::Applied(_)) {
+            sender.send((0..1000).find(|_| clock.tick().is_some())).unwrap();
+        }
+    };
+    let throttle = Arc::new(IoThrottle::new(ThrottleConfig::default()));
+    let config = ApplyConfig::default();
+    let applier =
+        Applier::start(store, &log.reader(), throttle, config, &watchdog, report).unwrap();
+    applier.apply(next[0].index, if is_from_log { Vec::new() } else { next.to_vec() });
+    let allowed = allowed.recv_timeout(PATIENCE);
+    drop(held);
+    applier.stop();
+    allowed.unwrap().expect("it never counts as a stall")
+}
+
+#[test]
+fn a_backlog_that_has_outrun_the_flushes_may_wait_for_one_without_a_stall() {
+    assert_eq!(ticks_allowed(true, true), LONG_WORK_TICKS);
+}
+
+#[test]
+fn any_other_batch_that_takes_long_is_soon_a_stall() {
+    assert_eq!(ticks_allowed(true, false), SHORT_WORK_TICKS);
+    assert_eq!(ticks_allowed(false, true), SHORT_WORK_TICKS);
 }
