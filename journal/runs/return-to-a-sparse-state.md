@@ -39,9 +39,9 @@ We ended one more run after a minute, because its tables were in the wrong place
 tables 7.5 GB, and the follower's log about 20 GB, beside what five nodes add to their states. So **it has still not been completed with `harbor`'s values.**
 
 In the last run, the follower compared lists of values for about 115 s, and copied tables for 40 s. It then checked for 120 s that every row has its value, and applied 15 million entries in 110 s.
-Two things that it said were misleading, and neither has been changed:
+Two things that it said were misleading. We have since changed [the first](../bugs/a-long-check-looked-like-a-stuck-transfer.md) and [the second](../bugs/a-backlog-looked-like-a-hung-disk.md):
 
-- During that check, its status says that the state is being fetched, with 0 s left. The check takes 0.55 to 0.7 µs a row on one core, which scales to 11 to 14 minutes for 1.2 billion rows. The node keeps all of its log meanwhile.
+- During that check, its status said that the state was being fetched, with 0 s left. The check takes 0.55 to 0.7 µs a row on one core, which scales to 11 to 14 minutes for 1.2 billion rows. The node keeps all of its log meanwhile.
 - While it applied the log, 5 of its last 17 statuses said that applying hangs and that its disk should be checked, and it was then not ready. It held 370 to 400 MB unwritten, and a snapshot took 2 to 4 s.
   So it probably waited for its own flushes for longer than the watchdog's 0.9 s.
 
@@ -52,6 +52,6 @@ Three nodes had disks of 900 MB in memory, `--memory-limit 256MiB` and `--backgr
 - **It said so** after 100 s, in its log and its status, and gave no time left.
 - **Its donor's disk did not fill.** The donor gave up its checkpoint with 108 MiB free at least, where its reserve was 59 MiB. No write failed, and no answer was wrong.
 - The node caught up unaided, two minutes after the load had ended.
-- **Its advice was stale.** Two tries had failed for lack of room, which it then made by itself. All through the next try, for 3.5 minutes, its status still said "Make room". That reason is cleared only when a try ends. This has not been changed.
+- **Its advice was stale.** Two tries had failed for lack of room, which it then made by itself. All through the next try, for 3.5 minutes, its status still said "Make room". That has since been [fixed](../bugs/a-node-asked-for-room-that-it-had.md).
 
 With 1,500 MB, 3 MiB/s and 4,000 writes/s, the transfer gained at first, warned for a while, and ended 20 s after the load.

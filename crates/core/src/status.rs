@@ -238,7 +238,8 @@ pub struct TransferStatus {
     pub bytes_done: u64,
     /// The size of the checkpoint being received.
     pub bytes_total: u64,
-    /// How long the rest would take at the rate so far, once there is a rate.
+    /// How long the rest would take at the rate so far, once there is a rate. It is absent while what has
+    /// arrived is being checked.
     pub seconds_left: Option<u64>,
 }
 

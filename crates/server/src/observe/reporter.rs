@@ -18,6 +18,9 @@ use crate::workers::space::SpaceMonitor;
 const FIRST_WARNING_TICKS: u64 = 4 * ELECTION_TICKS;
 const WARNING_INTERVAL_TICKS: u64 = 100 * ELECTION_TICKS;
 
+const CHECKING: &str = ". All of it has arrived, and this node is checking that every row has its \
+    value, which takes about a minute for 100 million keys";
+
 /// Runs on the driver's thread. It never waits for the disk.
 pub(crate) struct StatusReporter {
     name: String,
@@ -141,6 +144,12 @@ impl StatusReporter {
             }
         });
         status.warnings.extend(transfer.is_outpaced.then(|| OUTPACED.to_owned()));
+        if let (Some(Waiting::Fetching { .. }), Some(why)) =
+            (replica.waiting(), &mut status.waiting)
+            && transfer.fetching.is_some_and(|it| it.is_checking)
+        {
+            why.push_str(CHECKING);
+        }
 
         let damage = self.sources.store.damage();
         status.damaged_files = damage.damaged_files;

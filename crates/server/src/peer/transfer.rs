@@ -44,7 +44,7 @@ const MENDING_PAUSE_MAX: Duration = Duration::from_mins(1);
 pub(crate) struct TransferProgress {
     /// The fetch that is running, if its donor has answered.
     pub fetching: Option<Fetching>,
-    /// How much the last fetch had no room for.
+    /// How much the last fetch had no room for, until a later one finds that room.
     pub unfit_bytes: Option<u64>,
     /// About how much room it takes to catch up, once the leader has [said](Transfer::ask_what_is_missed).
     pub missed_bytes: Option<u64>,
@@ -69,12 +69,18 @@ pub(crate) struct Fetching {
     pub done_bytes: u64,
     /// About how much is still to come. It grows with the writes that the cluster takes meanwhile.
     pub left_bytes: u64,
+    /// Whether all has arrived, and is being [checked](Donors::note_checking).
+    pub is_checking: bool,
     began: Instant,
 }
 
 impl Fetching {
-    /// How long the rest would take at this try's rate so far, once anything has arrived.
+    /// How long the rest would take at this try's rate so far, once anything has arrived. That rate says
+    /// nothing of the check.
     pub fn time_left(&self) -> Option<Duration> {
+        if self.is_checking {
+            return None;
+        }
         let ratio = self.left_bytes as f64 / self.done_bytes as f64;
         Duration::try_from_secs_f64(self.began.elapsed().as_secs_f64() * ratio).ok()
     }
@@ -375,16 +381,81 @@ impl<E: Fn(Index) + Sync> Donors for Members<E> {
 
     fn note_progress(&self, index: Index, left_bytes: u64) {
         (self.expect)(index);
-        let fetching = &mut self.transfer.progress.lock().fetching;
-        let done_bytes = fetching.map_or(0, |it| it.done_bytes);
-        *fetching =
-            Some(Fetching { donor: self.links[0].disk, done_bytes, left_bytes, began: self.began });
+        let Transfer { store, progress, reserve_bytes, .. } = &*self.transfer;
+        let mut progress = progress.lock();
+        let (donor, began) = (self.links[0].disk, self.began);
+        let done_bytes = progress.fetching.map_or(0, |it| it.done_bytes);
+        progress.fetching =
+            Some(Fetching { donor, done_bytes, left_bytes, is_checking: false, began });
+        // A try can last for hours, so its end is too late to stop asking for room.
+        let plan = FetchPlan { reserve_bytes: reserve_bytes.load(Relaxed), ..FetchPlan::default() };
+        progress.unfit_bytes.take_if(|bytes| store.has_space_for(plan.room_for(*bytes)));
+    }
+
+    fn note_checking(&self) {
+        let mut progress = self.transfer.progress.lock();
+        progress.unfit_bytes = None;
+        if let Some(fetching) = &mut progress.fetching {
+            fetching.is_checking = true;
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::fixture::{Home, PATIENCE};
+    use crate::net::tls::PeerTls;
+    use crate::peer::occupants::Occupants;
+    use crate::workers::throttle::ThrottleConfig;
+
+    const MIB: u64 = 1 << 20;
+
+    /// A try that has yet to ask its donor anything.
+    fn begin_try(home: &Home) -> Members<fn(Index)> {
+        let handshake = Handshake {
+            name: "n1".into(),
+            disk: DiskId(1),
+            tls: PeerTls::default(),
+            roster: tokio::sync::watch::channel(Arc::default()).1,
+            occupants: Occupants::new(),
+            timeout: PATIENCE,
+        };
+        let throttle = Arc::new(IoThrottle::new(ThrottleConfig::default()));
+        let transfer = Transfer::start(&handshake, &home.store(), &throttle, &Handle::current());
+        let link = Link::new((DiskId(2), "n2".into(), String::new()), Purpose::Transfer);
+        let links = vec![Arc::new(link)];
+        Members { transfer, links, has_choice: false, expect: |_| {}, began: Instant::now() }
+    }
+
+    #[tokio::test]
+    async fn a_try_asks_for_room_only_until_there_is_what_the_last_one_lacked() {
+        let home = Home::new();
+        let members = begin_try(&home);
+        let transfer = &members.transfer;
+        transfer.update(400 * MIB, false);
+        transfer.progress.lock().unfit_bytes = Some(1000 * MIB);
+        let unfit_bytes_with = |free_bytes| {
+            transfer.store.set_free_space(free_bytes, false);
+            members.note_progress(Index(1), MIB);
+            transfer.progress().unfit_bytes
+        };
+        assert_eq!(unfit_bytes_with(1090 * MIB), Some(1000 * MIB));
+        assert_eq!(unfit_bytes_with(1200 * MIB), None);
+        assert_eq!(unfit_bytes_with(500 * MIB), None, "the try itself uses that room");
+    }
+
+    #[tokio::test]
+    async fn a_try_that_checks_what_has_arrived_gives_no_time_left() {
+        let home = Home::new();
+        let members = begin_try(&home);
+        let time_left = || members.transfer.progress().fetching.unwrap().time_left();
+        members.note_progress(Index(1), 0);
+        members.transfer.progress.lock().fetching.as_mut().unwrap().done_bytes = MIB;
+        assert_eq!(time_left(), Some(Duration::ZERO));
+        members.note_checking();
+        assert_eq!(time_left(), None);
+    }
 
     #[test]
     fn a_mend_waits_minutes_for_no_member_while_it_has_another_to_ask() {

@@ -49,6 +49,10 @@ pub trait Donors: Sync {
 
     /// Is told from time to time whether the copy of the values gains on the writes.
     fn note_gaining(&self, _is_gaining: bool) {}
+
+    /// Is told that all has arrived. The fetch then checks that every row has its value, which takes
+    /// minutes in a large state.
+    fn note_checking(&self) {}
 }
 
 /// The donors of one fetch.

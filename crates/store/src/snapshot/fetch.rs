@@ -45,6 +45,13 @@ pub struct FetchPlan {
     pub takes_what_there_is: bool,
 }
 
+impl FetchPlan {
+    /// The free space that the fetch requires while `bytes` are still to come.
+    pub fn room_for(&self, bytes: u64) -> u64 {
+        bytes.saturating_add(self.reserve_bytes / 4)
+    }
+}
+
 /// Fetches a state from `donors`. It uses the `held` values, and the tables of `base`, where it can.
 /// A node also passes its `own` store.
 pub(crate) fn fetch(
@@ -68,6 +75,7 @@ pub(crate) fn fetch(
         fetch.assemble(&incoming, base, target).map(|()| listing)
     });
     let checked = assembled.and_then(|listing| {
+        donors.note_checking();
         let database = ReadOnlyDatabase::open(target, &factory.context.config, &factory.cache)?;
         if database.progress != listing.progress {
             return Err(StoreError::damaged(target, "it is not at the position announced"));
@@ -199,7 +207,7 @@ impl Fetch<'_> {
 
     fn require_room(&self, bytes: u64) -> Result<(), StoreError> {
         let space = &self.factory.context.free_space;
-        let fits = space.fits(bytes.saturating_add(self.plan.reserve_bytes / 4));
+        let fits = space.fits(self.plan.room_for(bytes));
         if fits { Ok(()) } else { Err(StoreError::NoRoom { bytes }) }
     }
 }

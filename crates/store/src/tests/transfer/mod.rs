@@ -352,6 +352,8 @@ struct Traffic {
     lost_values: usize,
     /// Each time that it said whether it gains on the writes.
     is_gaining: Vec<bool>,
+    /// The `bytes` that it had when it began its check.
+    checked_bytes: Option<u64>,
 }
 
 impl Traffic {
@@ -424,6 +426,11 @@ impl Donors for Wire<'_> {
 
     fn note_gaining(&self, is_gaining: bool) {
         self.traffic.lock().is_gaining.push(is_gaining);
+    }
+
+    fn note_checking(&self) {
+        let mut traffic = self.traffic.lock();
+        traffic.checked_bytes = Some(traffic.bytes);
     }
 
     fn ask(&self, donor: usize, request: &StateRequest) -> Result<StateReply, String> {

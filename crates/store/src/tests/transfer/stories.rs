@@ -147,6 +147,14 @@ fn a_copy_says_whether_it_gains_on_the_writes() {
 }
 
 #[test]
+fn a_copy_says_when_only_its_check_remains() {
+    let cluster = Cluster::with_keys(KEYS, 1..2);
+    let wire = cluster.wire(&[1]);
+    cluster.install(0, &wire);
+    assert_eq!(wire.traffic().checked_bytes, Some(wire.traffic().bytes));
+}
+
+#[test]
 fn more_values_than_one_list_holds_arrive_whole() {
     let cluster = Cluster::new(1);
     let write = |keys: Range<usize>, step| {
