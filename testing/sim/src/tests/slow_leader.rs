@@ -1,6 +1,6 @@
 //! A slow leader gives way, and leadership stays where it is when every node would be as slow.
 
-use tidemark_core::{CpuShares, Limits};
+use tidemark_core::{CpuShares, Failure, Limits};
 use tidemark_log::Mode::Strict;
 use tidemark_mutant::Mutant;
 
@@ -119,6 +119,43 @@ fn starved_leaders_give_way_one_after_another_as_long_as_that_helps() {
             expect_it_to_give_way(world, |it, at| it.machines[at].cpu = STARVED)?;
             world.run_for(4 * SECOND)?;
         }
+        Ok(())
+    });
+}
+
+/// A known issue: every node is starved, so the leader finds itself slow. A follower takes its loss for
+/// its giving way, and keeps the limit that it had.
+#[test]
+#[should_panic(expected = "were refused after the leader was given up")]
+fn an_overloaded_node_refuses_no_write_once_it_has_given_up_a_starved_leader() {
+    heals(&Plan { limits: Plan::limits(1024, 64), ..Plan::plain(Strict, 5) }, |world| {
+        let [leader, follower, a, b, c] = world.leader_first();
+        let count_refused = |world: &World, calls: Vec<CallId>| {
+            let answers = calls.into_iter().map(|call| &world.calls[call].answer);
+            answers
+                .filter(|it| matches!(it, Some(Err(Failure::Overloaded | Failure::Unavailable(_)))))
+                .count()
+        };
+        (0..5).for_each(|machine| world.machines[machine].cpu = STARVED);
+        world.hang_syncs(&[a, b, c], 5 * SECOND)?;
+        let calls = write_for(world, follower, 5 * SECOND - 10 * TICK)?;
+        assert!(count_refused(world, calls) > 0, "the follower is not overloaded");
+
+        world.network.drop_if(move |from, to, _| from == leader || to == leader);
+        let term = world.node(follower).term();
+        while world.node(follower).leader().is_some() && world.node(follower).term() == term {
+            world.step()?;
+        }
+        world.run_for(TICK)?;
+        let calls = (0..32).map(|_| world.request(follower, RequestKind::Put)).collect();
+        world.run_for(2 * SECOND)?;
+        world.network.drop_if(|_, _, _| false);
+        let refused = count_refused(world, calls);
+        require!(
+            refused == 0,
+            Liveness,
+            "{refused} writes were refused after the leader was given up"
+        );
         Ok(())
     });
 }
