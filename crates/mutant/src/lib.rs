@@ -276,7 +276,7 @@ declare_mutants! {
     IgnoreOutsidersTestimony,
     /// A node takes a checkpoint before it has saved who opened its last term.
     SaveOpeningsLate,
-    /// A node that has a leader takes a membership, or news of a move, from any other voter.
+    /// A node that has a leader takes a membership from any other voter.
     BelieveBesideLeader,
     /// A node whose log is empty keeps no hash of its base.
     ForgetHashOfBase,

@@ -235,10 +235,12 @@ impl StatusExchange {
     }
 
     /// That node is ignored, because it [may belong to a staging cluster](trust::may_be_from_staging).
-    pub fn note_staging(&mut self, cx: &Context, from: &Name) {
+    pub fn note_staging(&mut self, cx: &Context, from: &Name, theirs: &Membership) {
         if self.warned_of_outsider_at.is_none_or(|at| cx.now >= at + WARNING_GAP_TICKS) {
             self.warned_of_outsider_at = Some(cx.now);
+            let moves: Vec<_> = theirs.moves.iter().map(|(it, at)| format!("{it}={at}")).collect();
             tracing::warn!(
+                moves = moves.join(","),
                 "{from} has members at other addresses than this node knows, so it is ignored. If \
                  it belongs to a copy of this cluster, stop it. If those members have moved, give \
                  this node their addresses in --initial-cluster"

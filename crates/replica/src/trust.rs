@@ -68,14 +68,14 @@ pub(crate) fn is_hearsay(cx: &Context, status: &PeerStatus) -> bool {
         !cx.membership().is_voter(sender) && status.membership.member(sender).is_none();
     mutant!(LearnFromOldCopy => return cx.me().is_some() && has_no_seat);
     let is_leaders_to_tell =
-        has_other_leader(cx, status) && !cx.log().holds(status.membership.position);
+        has_other_leader(cx, status) && !cx.identity.pending.contains(&status.membership);
     (cx.me().is_some() && (has_no_seat || is_leaders_to_tell)) || rollback::exposes(cx, status)
 }
 
 /// Whether a status may come from a *staging cluster*, which runs on adopted copies of this cluster's disks
 /// at other addresses. It has the same ids, but its membership records moves that this node does not know of.
-/// A node takes such news only from its leader, or without one from a voter that is no old copy. An empty disk
-/// takes it only from a name on its command line.
+/// A node hears such a status only from its leader or a voter, which may be a witness, unless it is an old copy.
+/// An empty disk hears it only from a name on its command line.
 ///
 /// Copies of A, B and C add S and remove C and E. S calls D, which has no leader just then. If D believed
 /// it, D and B would count as a majority, and sell again what A, C and E have sold.
@@ -89,9 +89,9 @@ pub(crate) fn may_be_from_staging(cx: &Context, from: &Name, status: &PeerStatus
     };
     let is_reliable = || {
         if cx.has_cluster() {
-            ours.is_voter(status.stamp.disk)
+            let sender = status.stamp.disk;
+            (ours.is_voter(sender) || cx.raft.leader() == Some(sender))
                 && !rollback::exposes(cx, status)
-                && !has_other_leader(cx, status)
         } else {
             given_address(cx, from).is_some()
         }
@@ -249,6 +249,32 @@ mod tests {
         assert!(is_hearsay(&cx, &status));
         status.membership.members[1].disk = disk(9);
         assert!(!is_hearsay(&cx, &status));
+    }
+
+    #[test]
+    fn news_of_a_move_is_heard_from_any_voter_and_from_a_leader_that_was_a_learner() {
+        let mut cx = context(Mode::Strict, 4);
+        cx.identity.membership.members[1].role = crate::Role::Learner;
+        let is_ignored = |cx: &Context, node| {
+            let mut theirs = status(cx, node);
+            theirs.membership.moves.insert(name(3), "elsewhere:1".into());
+            may_be_from_staging(cx, &name(node), &theirs)
+        };
+        assert!(is_ignored(&cx, 1));
+        cx.raft.step(message_from(1, MessageType::MsgHeartbeat, 1));
+        assert!(!is_ignored(&cx, 1), "it could never learn of its leader's promotion");
+        assert!(!is_ignored(&cx, 2), "a witness must be heard beside a leader");
+    }
+
+    #[test]
+    fn beside_a_leader_another_voter_is_believed_only_about_the_very_membership_in_the_log() {
+        let mut cx = context(Mode::Strict, 3);
+        cx.raft.step(message_from(1, MessageType::MsgHeartbeat, 1));
+        let mut theirs = status(&cx, 2);
+        theirs.membership.position = at(1, 9);
+        assert!(cx.log().holds(at(1, 9)) && is_hearsay(&cx, &theirs));
+        cx.identity.pending.push(theirs.membership.clone());
+        assert!(!is_hearsay(&cx, &theirs));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 """A staging cluster that runs on adopted copies of production's disks, and a rehearsal at a former address."""
 import contextlib, re, signal, socket, subprocess, time
 from cases import case
-from cases.old_disks import lead
+from cases.old_disks import Volumes, lead
 from etcd import *
 from rig import *
 
@@ -223,7 +223,7 @@ def proxies_empty(rig):
     if rig.armed: proxied(nodes)
     rig.boot(nodes); sold = sell(a)
     grow(rig, nodes, 6); remove(c, a); c.stop(); nodes.remove(c)
-    lead(nodes[-1], nodes)
+    lead(nodes[-1], nodes); time.sleep(2)  # it dials the others directly
     b.stop(); a.wipe(); a.start()
     ok = until(a.serves, 30)
     first = f"{a.says()} {why(a)}"
@@ -313,5 +313,54 @@ def down_volume(rig, left):
     except Failed as failure: words = f"{failure}; "
     a.swap_disk(own); a.start()
     require(until(lambda: all(n.serves() for n in nodes), 20) and not words, lambda: f"{words}with A's own disk back: {view(nodes)}")
+    still_shows(nodes, sold)
+    return "unharmed"
+
+
+def move(n, port):
+    n.peer = n.flags["listen_peer"] = f"{n.ip}:{port}"
+
+
+@case("witness-knows-of-a-move")
+def witness_two(rig):
+    """C and E are down. D moves for a while (disarmed: not), and A, B and D sell. The power fails, and A and B boot on snapshots.
+    D returns later at its usual address, and everybody has the first command line. The cluster must stop. Nothing is adopted."""
+    nodes = a, b, c, d, e = rig.nodes(5, election_timeout=None)
+    volumes = Volumes(rig, [a, b]); sell(rig.boot(nodes)[0], 20); time.sleep(1)
+    stop([c, e], signal.SIGTERM); serving([a, b, d]); time.sleep(3); volumes.snapshot([a, b])
+    if rig.armed: move(d, 2390)
+    serving(restart([n.among(nodes) for n in (a, b, d)])); time.sleep(1)
+    sell(a, 70); time.sleep(5)
+    for n in a, b, d: n.power_off()
+    volumes.roll_back([a, b]); move(d, PEER)
+    serving(start([n.among(nodes) for n in (a, b, c, e)])); time.sleep(1); d.among(nodes).start(); time.sleep(15)
+    r = a.etcd.get("slot/", timeout=2)
+    require(not r or len(r.rows()) == 70, lambda: f"A serves {len(r.rows())} of 70 sales 15 s after D's return; bob buys: {a.etcd.claim('slot/69', 'bob').one(2)}; {d.says()} {rig.tool('status', '--endpoints', endpoints(nodes), keep=100)}")
+    return f"{a.says()}"
+
+
+@case("staging-volume-same-term", left=1)
+def same_term(rig, left):
+    """staging-volume-down-*, but staging ran at production's addresses, and each side has had one election since the copy (disarmed: production three)."""
+    nodes = rig.cluster(5, election_timeout=None); sell(nodes[0], 20); time.sleep(1); stop(nodes, signal.SIGTERM)
+    clones = [Node(rig, n.name, election_timeout=None) for n in nodes]
+    for n, clone in zip(nodes, clones):
+        sh("rm", "-r", clone.dir); sh("cp", "-a", n.dir, clone.dir); control(rig.recover(clone, "--adopt"), "not adopted")
+        clone.ip, clone.peer, clone.address, clone.etcd = n.ip, n.peer, n.address, n.etcd
+        clone.flags |= {k: v for k, v in n.flags.items() if k.startswith("listen")}
+    serving(start([c.among(clones) for c in clones])); time.sleep(1)
+    order = by_role(clones)
+    for n in order[left:]: remove(n, order[0])
+    time.sleep(1); t = term(order[:1]); stop(clones)
+    a = nodes[clones.index(order[0])]; rest = [n for n in nodes if n is not a]
+    serving(start(rest)); premise(term(rest) == t, "another term")
+    if not rig.armed:
+        for _ in range(2): lead(by_role(rest)[1], rest)
+    sold = sell(rest[0], 70); time.sleep(1)
+    own = a.swap_disk(order[0].swap_disk()); a.start()
+    try: never_forgets(nodes, sold, 6); words = ""
+    except Failed as failure: words = f"{failure}; "
+    a.swap_disk(own); a.start()
+    require(until(lambda: all(n.serves() for n in nodes), 20) and not words, lambda: f"{words}with A's ({a}) own disk back: {view(nodes)}")
     still_shows(nodes, sold)
     return "unharmed"

@@ -362,7 +362,7 @@ impl Replica {
             self.note_seed(seed.last);
         }
         if trust::may_be_from_staging(&self.cx, from, &status) {
-            self.exchange.note_staging(&self.cx, from);
+            self.exchange.note_staging(&self.cx, from, &status.membership);
         } else if trust::believes(&self.cx, from)
             || (echoed.is_some() && trust::may_be_claimed_by(&self.cx, from, &status))
         {

@@ -108,13 +108,6 @@ pub fn a_node_that_has_a_leader_believes_no_copy_of_a_member() {
             let mut status = last_status(world, copied, victim)?;
             status["membership"]["position"]["index"] = json!(1000);
             require_disbelief(world, copied, victim, &status)?;
-
-            status["membership"]["former_names"] =
-                json!([format!("n{leader}=>staging:1"), format!("n{follower}=>staging:2")]);
-            status["witnessed"]["boot"] = json!(7);
-            require_disbelief(world, copied, victim, &status)?;
-            let keeps_id = world.node(victim).identity().rejoin.is_none();
-            require!(keeps_id, NoFalseAlarm, "it gives up its id for what its own copy has done");
         }
         Ok(())
     });
