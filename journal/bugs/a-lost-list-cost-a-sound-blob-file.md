@@ -28,3 +28,17 @@ The search passes over slots that have only a CRC, so it does not help a state o
 **Tests** `a_flipped_bit_in_a_slot_costs_no_other_value` and `a_slot_that_is_damaged_on_every_member_costs_no_other_value` were seen to fail without the fix.
 
 **Cost** None. Until the repair has rewritten the file, a read of the neighbour still needs a peer or the log.
+
+## That fix cost a whole file of equal values
+
+**Found by** a tester of the fixes.
+
+**How it showed** A cluster of one had 200 keys with the same value, and a trimmed log. One bit flipped in a slot's offset, and the repair gave up all 200.
+
+**Cause** The hash does not cover the offset, so the damaged slot matched another key's value. An unsound table without a gap is taken for one that was written over, and none of its slots is believed.
+
+**Fix** A slot that matches but is out of place is kept, and has a gap on each side, which the peers or the rows fill.
+
+**Test** `a_damaged_slot_among_equal_values_costs_no_value` was seen to fail without the fix.
+
+**Cost** None.

@@ -150,9 +150,13 @@ impl<'a> Salvage<'a> {
                 // Such a file is not converted, and its peers list hashes.
                 slot = slot.upgraded(&value);
             }
-            if std::mem::take(&mut is_in_gap) {
+            // A slot that is out of place shows where the damage is, even if it has found an equal value.
+            // It is kept, but does not vouch that no blob lies on either side of it.
+            let is_displaced = !table.is_sound && !table.is_in_place(at);
+            if is_in_gap || is_displaced {
                 gaps.push(unlisted..=id_before(slot.id));
             }
+            is_in_gap = is_displaced;
             unlisted = id_after(slot.id);
             slots.push(slot);
         }

@@ -984,3 +984,21 @@ fn several_requests_are_under_way_at_a_time() {
     let gate = Gate(&donor, Mutex::new(0), Condvar::new());
     Store::back_up(&gate, FetchPlan::default(), None, work.path()).unwrap();
 }
+
+/// The flipped offset points at an equal value, so every slot still matches.
+#[test]
+fn a_damaged_slot_among_equal_values_costs_no_value() {
+    for (slot, byte) in [(0, 13), (50, 13), (51, 13), (95, 13), (50, 12)] {
+        let cluster = Cluster::new(1);
+        for number in 0..100 {
+            cluster.ledger.lock().run(&put(key(number), vec![7; 256])).unwrap();
+        }
+        for node in 1..NODES {
+            cluster.settle(node).unwrap();
+            flip(&cluster.nodes[node].files("/db-", ".slots")[0], slot * 28 + byte);
+        }
+        let staged = cluster.fetch(0, &cluster.wire(&[1])).unwrap();
+        assert_eq!(cluster.nodes[0].store().install(staged), Ok(true));
+        assert_eq!([0, 1].map(|node| cluster.unreadable(node).len()), [0, 0], "slot {slot}");
+    }
+}
