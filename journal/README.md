@@ -106,7 +106,7 @@ These record measurements and test runs in the order in which they were made, th
 | [Two failures of the harness](runs/flaky-harness.md) | Test failures that the harness caused, and their fixes. |
 | [The main job before and after the restructure](runs/restructure-speed.md) | Eight runs in turn on a busy host. |
 | [An outside check of the safety fixes](runs/check-of-the-safety-fixes.md) | Six holes that the developers' own tests had missed. |
-| [An outside check of the work on speed and failover](runs/check-of-speed-and-failover.md) | No promise was broken. One bug in `recover` is open. |
+| [An outside check of the work on speed and failover](runs/check-of-speed-and-failover.md) | No promise was broken. One bug in `recover` was left open, and has since been fixed. |
 | [The main job at `94142aa`, against `47201f2`](runs/main-job-against-47201f2.md) | Reads and failover are faster, and writes are slower. |
 | [An outside check of recovery by seeds](runs/check-of-recovery-by-seeds.md) | No promise of the data was broken. `init` once reported a refusal after it had created a cluster. |
 | [An outside check of the hot path](runs/check-of-the-hot-path.md) | No answer was wrong. The repair of values lost one, and floods of clients stalled writes. Those are fixed. In the repeat, the fault runner failed in two ways on full machines, and both are open. |

@@ -692,3 +692,38 @@ Each has a scenario in the simulator's `membership.rs`, which failed under the o
 |---|---|---|
 | `OldDisk`, in seed 98054187 and `a_disk_that_is_rolled_back_to_a_removed_id_takes_a_seat_again` | A disk was rolled back to before it first joined, and took a seat again under its removed id. The check knew that a witness forgets a removed disk, but let it remember again once that id was back | A witness that has saved a membership without a disk has forgotten it for good. The disk is then one that nobody can expose, and all other checks apply to it |
 | `calls_for_operator`, in seed 811356905 and `a_sole_voter_without_its_disk_calls_for_the_operator_beside_a_learner_that_is_added_again` | The only voter's disk was gone, and that node named `recover`. That counted only if its caller said that it had been removed. A former learner with a vacant seat says that the voter is silent | That caller counts too, if it is no member and names that very node. The disks must still be beyond repair |
+
+## Witnesses and staging clusters, from `b49cba8` to `77d8ae8`
+
+Someone who wrote none of those commits read every change to a test, a check and an outside case. A verdict rests on reading, unless it names a run.
+No seed changed, and no limit on a promise was raised. Only the four cases below went from passing to expected failures.
+
+**These are milder.**
+
+| The test or check | What changed | Verdict |
+|---|---|---|
+| The simulator's `OldDisk` | [A witness forgets a removed disk for good](#two-seeds-that-a-check-had-failed) | **Milder, and justified:** a node forgets it too (`adopt`), and every other check still applies. The excuse is a little wider than that, since it can also fire when a witness first admits a disk that it had already heard |
+| `calls_for_operator` | A second kind of caller counts | **Milder, and justified.** The node must still name `recover`, and the disks must be beyond repair |
+| `staging-volume-down-3`, `-down-5`, `-live-3-idle` and `proxies-empty-disk` | They went on `lists/open`. `a_node_that_has_a_leader_believes_no_copy_of_a_member` no longer requires that the node keeps its id | **Milder.** The tests were not wrong: these are [open bugs](../bugs/a-staging-cluster-gave-production-its-members.md#what-is-still-open). Any failure of such a case now counts as expected, even a slot that is sold twice. None gave a wrong answer in the one run whose reasons were read in full |
+| Those four and `staging-of-one` | They went on `lists/timing` too | **Milder:** `make test` cannot tell when they are fixed. Each failed in three runs of three, so we have not seen that they need it |
+| `premise`, at seven places in the outside cases | A case is set up again, up to four times in all, if another node or term has won | **Milder in one thing:** a missed premise used to end the run at once. Each comes before any check of a promise, and no `FAIL` is repeated. In `same_term`, D now waits as long as A and B, so C nearly always leads |
+| `a_quiet_connection_can_read_while_many_others_wait_for_a_leader` | It was an expected failure with a linearizable read. It now passes with a serializable one, on a node that knows that it has no leader | **Milder, and justified.** The known issue was about serializable reads, and such a node can answer no other. The old assertion would still fail. The bound on those reads is new |
+| The openraft tests and example | They call `Outlines::check_snapshot` | The assertions are the same. **Milder in one thing:** no test now shows that the free `check_snapshot` refuses anything. It is one call of the same `check` |
+| `MISSING_MAX` | It is 8,192 in the store's own tests, and 1,048,576 otherwise | **Milder in one thing:** those tests no longer run with the shipped limit. It lets a new one pass that limit |
+
+**These are as strict, or stricter.**
+
+| The test or check | What changed |
+|---|---|
+| The two tests of a rescue that takes a value with only a CRC | Their rows have no hashes, as in version 2, and the whole rescued state is compared. The base of the later value must now be of the same cluster, on purpose. A new test has rows with hashes |
+| `a_removal_leaves_no_write_on_one_disk_alone` | The lagging voter loses its leader, or the new rule would have hidden the mutant |
+| `a_node_takes_no_membership_from_a_copy_of_a_member_that_it_can_expose` | Its node is cut off, for the same reason. A new test has the leader |
+| Two scenarios in `witnesses.rs` | Old statuses arrive before the rollback. They must still catch their mutants |
+| `corrupt_entry` | It tries 10,000 times, and not 1,000, to plant its damage |
+| `proxies-empty-disk` | It waits 2 s after the hand-over. Without that it had passed by luck |
+| `stateless-witness-in-repeated-term` and `two-vacancies-*` | A failed premise is an error, as [above](#late-answers-and-last-copies-from-94c71faf-on) |
+| The two tests of a leader's only copies, the start that is live but not ready, the saved starts, and the stored forms of an identity and a membership | They gained assertions or fields |
+| The lying removed member, the copy from another history, and `restore_at_once` | Their bodies moved into helpers |
+
+Five expected failures were fixed without a change to what they require: `a_node_that_is_behind_learns_that_its_own_entries_are_committed`, `witness-in-repeated-term-halts`, its stateless twin, `witness-with-empty-log-later-terms` and `bulk-deletes-pass-memory-limit-busy`.
+`make test` no longer runs those four cases, and the last two [had passed without their fixes](outside-check-aaf51c1.md) at times. Scenarios hold the witnesses' rules, but nothing in `make test` fails if a small node keeps its freed memory again.
