@@ -20,6 +20,13 @@ Without the fix, such a snapshot was installed 15 times in 2,429 histories of ra
 **Cost.** Format: the raft-rs record begins with `raft-rs3`, so an earlier build refuses a log once this one has opened it. The openraft record has one more field, which an earlier build drops.
 Each save of a vote also writes the outline, which is up to 512 positions. Under openraft, a purge and the sending of a snapshot read two entries, and search for each change of leader between them. We have not measured either.
 
+## The new record did not fit beside the largest snapshot
+
+**Found by** a tester of the fixes.
+
+A raft-rs log of the build before no longer opened if its snapshot was within 8 bytes of the limit, because `raft-rs3` has a count even without an outline. The adapter now writes `raft-rs2` if there is no room for that count.
+`log_whose_snapshot_fills_the_record_opens` was seen to fail without the fix, which costs nothing.
+
 ## What is still open
 
 In these cases a member still gives up the last copy of entries whose loss was accepted. The members agree afterwards. [The guide](../../docs/embedding.md#2-say-how-the-member-starts) says to copy each member first.

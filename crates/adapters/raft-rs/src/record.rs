@@ -5,7 +5,8 @@
 //! ```
 //!
 //! The floor is a position, `term u64 | index u64`, and the outline is `count` of them. A record that
-//! begins with "raft-rs2" has no count and no outline. One with "raft-rs1" also names no member.
+//! begins with "raft-rs2" has no count and no outline, and is still written if the snapshot leaves no
+//! room for the count. One with "raft-rs1" also names no member.
 
 use bytes::{Buf, BufMut};
 use protobuf::Message;
@@ -46,12 +47,15 @@ impl Record {
         }
         let snapshot = self.snapshot.write_to_bytes().expect("a vector takes any message");
         // The outline gives way to a snapshot that nearly fills the record.
-        let room = Meta::HOST_BYTES_MAX.saturating_sub(host.len() + 8 + snapshot.len()) / 16;
-        let outline = &self.outline.0[self.outline.0.len().saturating_sub(room)..];
-        host.put_u64_le(outline.len() as u64);
-        for entry in outline {
-            host.put_u64_le(entry.term.0);
-            host.put_u64_le(entry.index.0);
+        if let Some(room) = Meta::HOST_BYTES_MAX.checked_sub(host.len() + 8 + snapshot.len()) {
+            let outline = &self.outline.0[self.outline.0.len().saturating_sub(room / 16)..];
+            host.put_u64_le(outline.len() as u64);
+            for entry in outline {
+                host.put_u64_le(entry.term.0);
+                host.put_u64_le(entry.index.0);
+            }
+        } else {
+            host[..MAGIC.len()].copy_from_slice(MAGIC_WITHOUT_OUTLINE);
         }
         host.extend(snapshot);
         let vote = (vote != raft::INVALID_ID).then_some(vote);

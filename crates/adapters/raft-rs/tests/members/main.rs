@@ -293,3 +293,24 @@ fn node_waits_for_a_full_queue_instead_of_failing() {
         std::thread::yield_now();
     }
 }
+
+/// An earlier build accepted such a snapshot, since its record had no count of an outline.
+#[test]
+fn log_whose_snapshot_fills_the_record_opens() {
+    let members = b"\x12\x08\x0a\x06\x08\x01\x08\x02\x08\x03";
+    for spare in [0, 7, 8] {
+        let mut host = [&b"raft-rs2"[..], &2u64.to_le_bytes(), &[0; 24], members].concat();
+        let len = Meta::HOST_BYTES_MAX - host.len() - 4 - spare;
+        host.extend([0x0a, len as u8 | 0x80, (len >> 7) as u8 | 0x80, (len >> 14) as u8]);
+        host.resize(host.len() + len, 7);
+        let disk = FaultDisk::new(1);
+        let found = Log::examine(Arc::new(disk.clone()), Config::new("/log", "/run")).unwrap();
+        let meta = Meta { term: Term(4), vote: Some(3), host: host.into() };
+        found.open(meta).unwrap().close().unwrap();
+
+        for _ in 0..2 {
+            let node = open(&disk, 1, Start::Restart);
+            assert_eq!((node.raft.term, node.raft.vote, node.raft.promotable()), (4, 3, true));
+        }
+    }
+}
