@@ -12,7 +12,16 @@
 
 **Cost** A receiver needs memory for each missing value, as the seed does. We calculate about 100 bytes each, which `--memory-limit` does not count.
 
-## What is still open
+## One more bad value then stopped backups
 
-A tester of the fix recovered a node with 1.1 million lost values, and then flipped a bit in one more. That key answered `UNAVAILABLE` and not `DATA_LOSS`, and `backup` failed without naming it, until the key was put again.
-The holes count towards the limit on what reads and repairs record, so that value is never called lost. By the code, a transfer from that node fails too. No fix was tried, and no test shows it.
+**Found by** a tester of the fixes.
+
+**How it showed** On such a node, one bit flipped in another value. Its reads answered `UNAVAILABLE` for good, and a backup failed without naming the key.
+
+**Cause** The values that the node had begun with used up the limit, so the new one was never recorded as lost.
+
+**Fix** The limit leaves out the missing values that a database was opened or copied with.
+
+**Test** `holes_do_not_count_towards_the_limit_on_missing_values` was seen to fail without the fix.
+
+**Cost** Each start allows another 1,048,576 missing values, with the memory for them.

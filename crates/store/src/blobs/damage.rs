@@ -30,7 +30,8 @@ use crate::error::{At, StoreError};
 use crate::varint::{numbers, put};
 
 pub(crate) const DAMAGE_FILE: &str = "DAMAGE";
-/// Reads and repairs record no more missing values than this. The files of any others stay damaged.
+/// Reads and repairs add no more missing values than this to those that a database was opened or copied with.
+/// The files of any others stay damaged.
 const MISSING_MAX: usize = if cfg!(test) { 1 << 13 } else { 1 << 20 };
 /// A report names the revisions of this many missing values.
 const REVISIONS_MAX: usize = 16;
@@ -121,6 +122,8 @@ struct State {
     known: KnownDamage,
     /// What the file `DAMAGE` says.
     saved: KnownDamage,
+    /// How many missing values it was opened or copied with. They do not count towards [`MISSING_MAX`].
+    inherited_values: usize,
     report: DamageReport,
     found_files: u64,
     /// What `found_files` was when the last finished repair began.
@@ -141,6 +144,7 @@ impl Damage {
         let state = State {
             report: known.report(found_files),
             saved: known.clone(),
+            inherited_values: known.missing.len(),
             known,
             found_files,
             tried_files: 0,
@@ -183,8 +187,10 @@ impl Damage {
 
     /// Returns the fate that is on record afterwards. A lost value stays so until it is forgotten.
     pub fn note_missing(&self, id: ValueId, len: u32, fate: Fate) -> Fate {
-        let known = &mut self.state.lock().known;
-        if known.missing.len() >= MISSING_MAX && !known.missing.contains_key(&id) {
+        let State { known, inherited_values, .. } = &mut *self.state.lock();
+        if known.missing.len() >= MISSING_MAX + *inherited_values
+            && !known.missing.contains_key(&id)
+        {
             return Fate::Pending;
         }
         known.note_missing(id, len, fate)
@@ -194,7 +200,9 @@ impl Damage {
     ///
     /// This has no limit. If it had, no member could copy a seed that has lost more, and the cluster would never serve.
     pub fn note_hole(&self, id: ValueId, len: u32, fate: Fate) {
-        self.state.lock().known.note_missing(id, len, fate);
+        let mut state = self.state.lock();
+        state.inherited_values += usize::from(!state.known.missing.contains_key(&id));
+        state.known.note_missing(id, len, fate);
     }
 
     pub fn forget_value(&self, id: ValueId) {
@@ -328,6 +336,18 @@ impl KnownDamage {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn holes_do_not_count_towards_the_limit_on_missing_values() {
+        let id = |number: usize| ValueId { index: Index(number as u64), ordinal: 0 };
+        let copied = Damage::new(KnownDamage::default());
+        (0..=MISSING_MAX).for_each(|number| copied.note_hole(id(number), 200, Fate::Lost));
+        for damage in [Damage::new(copied.known()), copied] {
+            let note = |number| damage.note_missing(id(2 * MISSING_MAX + number), 200, Fate::Lost);
+            assert!((0..MISSING_MAX).all(|number| note(number) == Fate::Lost));
+            assert_eq!(note(MISSING_MAX), Fate::Pending);
+        }
+    }
 
     #[test]
     fn a_repair_that_was_held_up_for_minutes_is_tried_again_within_one() {
