@@ -780,6 +780,49 @@ async fn a_recovery_joins_no_state_to_the_log_of_another_cluster() {
     assert!(is_all_of(&old) || is_all_of(&other), "the ledgers are mixed");
 }
 
+/// Puts another cluster's state beside a complete log of `writes` keys. That state is further on, and its
+/// membership is in a bad block. Returns whether the recovered cluster serves any of its rows.
+async fn serves_a_foreign_state_beside_a_log_of(writes: usize) -> bool {
+    let (mut other, mut old) = (Cluster::start(1, "").await, Cluster::start(1, "").await);
+    other.nodes[0].stop().await;
+    other.start_all().await;
+    let mut client = other.nodes[0].connect().await;
+    for number in 0..40 {
+        eventually("a put", async || client.put(format!("other/{number}"), "", None).await).await;
+    }
+    other.nodes[0].stop().await;
+    old.write(writes, 100).await;
+    old.nodes[0].stop().await;
+
+    let mut new = with_copy_of(&old).await;
+    let state = new.nodes[0].data_dir.join("state");
+    fs::remove_dir_all(&state).unwrap();
+    copy(&other.nodes[0].data_dir.join("state"), &state).await;
+    let mut tables = files_with(&state, other.nodes[0].peer.as_bytes());
+    tables.retain(|(path, _)| path.extension().is_some_and(|it| it == "sst"));
+    assert!(!tables.is_empty());
+    for (table, offset) in tables {
+        flip_a_bit(&table, offset);
+    }
+    make_seed(&new.nodes[0]).await;
+    new.start_new("").await;
+    let mut client = new.nodes[0].connect().await;
+    client.get("other/", Some(GetOptions::new().with_prefix())).await.unwrap().count() > 0
+}
+
+#[tokio::test]
+async fn a_recovery_takes_no_state_with_a_row_that_its_log_contradicts() {
+    assert!(!Box::pin(serves_a_foreign_state_beside_a_log_of(20)).await);
+}
+
+/// An open bug. The log has no committed entry at the revision of any row, so the state might be its own.
+#[tokio::test]
+#[should_panic(expected = "it serves another cluster's rows")]
+async fn a_recovery_takes_no_foreign_state_whose_rows_are_all_beyond_its_log() {
+    let is_served = Box::pin(serves_a_foreign_state_beside_a_log_of(0)).await;
+    assert!(!is_served, "it serves another cluster's rows");
+}
+
 /// Reading a directory fails, as reading a bad sector does.
 #[tokio::test]
 async fn a_recovery_says_how_to_get_past_a_vote_that_cannot_be_read() {

@@ -28,8 +28,14 @@ pub fn rescue(
     let (state_dir, reader) = (work.join("state"), log.reader.bulk());
     log.terms.truncate_suffix(committed + 1);
     let readable = ReadableLog { terms: &log.terms, reader: &reader };
-    let mut remains =
-        Remains::find(&state_dir, Some(readable), &[], cluster_id.as_slice(), &mut |_| {})?;
+    let mut remains = Remains::find(
+        &state_dir,
+        Some(readable),
+        &[],
+        cluster_id.as_slice(),
+        committed,
+        &mut |_| {},
+    )?;
     remains.note_seed(None);
     if let Some(state) = &mut remains.state
         && state.supply_from(tries, base)?

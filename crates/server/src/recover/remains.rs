@@ -79,12 +79,13 @@ pub(super) struct ReadableLog<'a> {
 
 impl Remains {
     /// Reads all that could be kept. `clusters` has the ids of those that the state may be of, if the log
-    /// still says. `on_bytes` is called with the size of each piece.
+    /// still says. The log's entries up to `committed` are certain. `on_bytes` is called with the size of each piece.
     pub fn find(
         state_dir: &Path,
         log: Option<ReadableLog<'_>>,
         emptied: &[Inspection],
         clusters: &[u64],
+        committed: Index,
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<Self, NodeError> {
         let [live, damaged] = ReadableState::databases_in(state_dir)?;
@@ -98,7 +99,7 @@ impl Remains {
             let Some(path) = path else { continue };
             let state = ReadableState::read(&path, &readers, on_bytes)?;
             faults.extend_from_slice(state.faults());
-            if !is_foreign(&state, clusters)? {
+            if !is_foreign(&state, clusters, log, committed)? {
                 let is_usable_as_it_is =
                     is_live && state.faults().is_empty() && !state.has_values_elsewhere();
                 candidates.push(Self {
@@ -375,12 +376,38 @@ pub(super) fn unknown_membership() -> Membership {
     Membership { cluster, seeded, ..Membership::default() }
 }
 
-/// Whether the state is of another cluster than the log. Beside a gap, an old membership proves nothing.
-fn is_foreign(state: &ReadableState, clusters: &[u64]) -> Result<bool, StoreError> {
+/// Whether the state is of another cluster than the log. Beside a gap, an old membership proves nothing, and
+/// there may be none. A row then decides.
+fn is_foreign(
+    state: &ReadableState,
+    clusters: &[u64],
+    log: Option<ReadableLog<'_>>,
+    committed: Index,
+) -> Result<bool, StoreError> {
     let cluster = membership_of(state)?.and_then(|it| it.cluster);
-    let is_other = cluster.is_some_and(|it| !clusters.contains(&it.cluster_id));
+    if clusters.is_empty() || cluster.is_some_and(|it| clusters.contains(&it.cluster_id)) {
+        return Ok(false);
+    }
     let has_gap = state.may_have_lost_membership() || !state.missing_spans().is_empty();
-    Ok(is_other && !clusters.is_empty() && !has_gap)
+    if cluster.is_some() && !has_gap {
+        return Ok(true);
+    }
+    log.map_or(Ok(false), |log| has_row_of_another_history(state, log, committed))
+}
+
+/// Whether a row names a committed entry of the log that did not write its key. One row is tried.
+///
+/// Only a committed entry can tell. A follower that has just installed a leader's state may still have
+/// entries in its log which that leader has replaced.
+fn has_row_of_another_history(
+    state: &ReadableState,
+    log: ReadableLog<'_>,
+    committed: Index,
+) -> Result<bool, StoreError> {
+    let certain = log.terms.base().index + 1..=committed.min(log.terms.last().index);
+    let Some((key, index)) = state.any_row_put_by(certain)? else { return Ok(false) };
+    let Ok(entries) = log.reader.entries(index, index, 0) else { return Ok(false) };
+    Ok(entries.first().is_some_and(|it| Effects::of(it).all(|it| it.is_ok_and(|it| it.key != key))))
 }
 
 /// The log that was set aside last in `log_dir`, if there is one.
