@@ -36,6 +36,3 @@ In these cases a member still gives up the last copy of entries whose loss was a
 - **The outline does not reach back to them** (`member_stops_although_it_has_missed_300_leaders`). It is bounded, because it is saved with every vote. It also starts afresh where the member cannot vouch for it, as the guide lists.
   Refusing such a snapshot would stop sound members that have been away for long.
 - **An openraft host sends no outline** (`openraft_member_stops_although_its_transport_carries_no_outline`). openraft's requests have no field in which the adapter could put one.
-
-A tester of the fix also found that the raft-rs record is 8 bytes longer even without an outline. So an earlier build's log does not open if its snapshot is within 8 bytes of the limit. Nothing is lost, and the earlier build still opens it.
-No fix was tried, and no test shows it.
