@@ -44,13 +44,10 @@ pub(super) struct Worker<R> {
     throttle: Arc<IoThrottle>,
     config: ApplyConfig,
     report: R,
-    /// These three let the watchdog notice a step, or a snapshot, that hangs.
+    /// These two let the watchdog notice a step, or a snapshot, that hangs.
     step_lane: Lane,
-    slow_step_lane: Lane,
     snapshot_lane: Lane,
     applied: Index,
-    /// Whether it has had to read entries from the log since it last had nothing to apply.
-    is_catching_up: bool,
     /// The store's statistics as of the last poll, with the pressure that was last reported.
     stats: StoreStats,
     bytes_since_snapshot: usize,
@@ -83,10 +80,8 @@ impl<R: FnMut(Report)> Worker<R> {
             config,
             report,
             step_lane: watchdog.lane(Stall::Applying, SHORT_WORK_TICKS),
-            slow_step_lane: watchdog.lane(Stall::Applying, LONG_WORK_TICKS),
             snapshot_lane: watchdog.lane(Stall::Snapshotting, LONG_WORK_TICKS),
             applied,
-            is_catching_up: false,
             stats,
             bytes_since_snapshot: 0,
             snapshot_target: Index(0),
@@ -110,8 +105,7 @@ impl<R: FnMut(Report)> Worker<R> {
         let work = self.next_work();
         let stop = matches!(work, Work::Command(Command::Stop));
         // An install takes as long as the state is large, and the node does not serve meanwhile.
-        let lane = if self.may_wait_for_a_flush() { &self.slow_step_lane } else { &self.step_lane };
-        lane.set_busy(!matches!(work, Work::Command(Command::Install(_))));
+        self.step_lane.set_busy(!matches!(work, Work::Command(Command::Install(_))));
         let result = match work {
             Work::Entries(entries) => self.apply(&entries),
             Work::Read { through } => self.read(through),
@@ -129,17 +123,8 @@ impl<R: FnMut(Report)> Worker<R> {
             (self.report)(report(error));
         }
         self.step_lane.set_busy(false);
-        self.slow_step_lane.set_busy(false);
         self.snapshot_lane.set_busy(self.is_snapshot_running() && !self.halted);
         !stop
-    }
-
-    /// Whether a step may take as long as a snapshot, on a sound disk.
-    ///
-    /// The store's pressure slows the clients, but not a backlog in the log. That is applied until the
-    /// memtables are full, and the next batch then waits for a flush.
-    fn may_wait_for_a_flush(&self) -> bool {
-        self.is_catching_up && self.stats.pressure > 0.0
     }
 
     /// Waits until there is work, and returns the most urgent.
@@ -173,8 +158,7 @@ impl<R: FnMut(Report)> Worker<R> {
 
             let through = queue.entries.front().map_or(queue.through, |first| first.index - 1);
             let mut wake_at = self.poll_at;
-            self.is_catching_up = through > self.applied;
-            if self.is_catching_up {
+            if through > self.applied {
                 if now >= self.read_at {
                     return Work::Read { through };
                 }
