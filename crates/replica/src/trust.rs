@@ -74,7 +74,7 @@ pub(crate) fn is_hearsay(cx: &Context, status: &PeerStatus) -> bool {
 
 /// Whether a status may come from a *staging cluster*, which runs on adopted copies of this cluster's disks
 /// at other addresses. It has the same ids, but its membership records moves that this node does not know of.
-/// A node hears such a status only from its leader or a voter, which may be a witness, unless it is an old copy.
+/// A node hears such a status only from a member's name, which may be a witness's, unless it is an old copy.
 /// An empty disk hears it only from a name on its command line.
 ///
 /// Copies of A, B and C add S and remove C and E. S calls D, which has no leader just then. If D believed
@@ -90,8 +90,11 @@ pub(crate) fn may_be_from_staging(cx: &Context, from: &Name, status: &PeerStatus
     let is_reliable = || {
         if cx.has_cluster() {
             let sender = status.stamp.disk;
-            (ours.is_voter(sender) || cx.raft.leader() == Some(sender))
-                && !rollback::exposes(cx, status)
+            // An old copy that has been exposed goes on under a new id, which has no seat.
+            let is_seated = ours.member(sender).or(status.membership.member(sender)).is_some();
+            let is_old_copy =
+                rollback::exposes(cx, status) || (!is_seated && status.adoptable_as.is_none());
+            ours.has_name(from) && !is_old_copy
         } else {
             given_address(cx, from).is_some()
         }
@@ -252,18 +255,25 @@ mod tests {
     }
 
     #[test]
-    fn news_of_a_move_is_heard_from_any_voter_and_from_a_leader_that_was_a_learner() {
+    fn news_of_a_move_is_heard_from_any_disk_under_a_members_name_but_an_old_copy() {
         let mut cx = context(Mode::Strict, 4);
         cx.identity.membership.members[1].role = crate::Role::Learner;
-        let is_ignored = |cx: &Context, node| {
-            let mut theirs = status(cx, node);
+        cx.raft.step(message_from(3, MessageType::MsgHeartbeat, 1));
+        let is_ignored = |node, alter: fn(&mut PeerStatus)| {
+            let mut theirs = status(&cx, node);
             theirs.membership.moves.insert(name(3), "elsewhere:1".into());
-            may_be_from_staging(cx, &name(node), &theirs)
+            alter(&mut theirs);
+            may_be_from_staging(&cx, &name(node), &theirs)
         };
-        assert!(is_ignored(&cx, 1));
-        cx.raft.step(message_from(1, MessageType::MsgHeartbeat, 1));
-        assert!(!is_ignored(&cx, 1), "it could never learn of its leader's promotion");
-        assert!(!is_ignored(&cx, 2), "a witness must be heard beside a leader");
+        assert!(is_ignored(4, |_| {}), "an outsider");
+        assert!(is_ignored(2, |it| it.stamp.disk = disk(9)), "an old copy under a new id");
+        assert!(!is_ignored(2, |_| {}), "a witness must be heard beside a leader");
+        assert!(!is_ignored(1, |_| {}), "it may have been promoted");
+        let replace = |it: &mut PeerStatus| {
+            it.stamp.disk = disk(9);
+            it.membership.members[2].disk = disk(9);
+        };
+        assert!(!is_ignored(2, replace), "its disk may have been replaced");
     }
 
     #[test]

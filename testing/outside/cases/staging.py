@@ -364,3 +364,40 @@ def same_term(rig, left):
     require(until(lambda: all(n.serves() for n in nodes), 20) and not words, lambda: f"{words}with A's ({a}) own disk back: {view(nodes)}")
     still_shows(nodes, sold)
     return "unharmed"
+
+
+@case("sole-voter-restored")
+def sole_restored(rig):
+    """B and C are removed and left running. A is restored from a snapshot (disarmed: copied as it is) and adopted, serves, and later reboots."""
+    nodes = a, b, c = rig.cluster(3, election_timeout=None); sell(a)
+    lead(a, nodes); remove(c, a); remove(b, a); time.sleep(1)
+    a.stop(signal.SIGTERM); sh("cp", "-a", a.dir, f"{a.dir}.old")
+    if rig.armed: serving(start([a])); sell(a, 60); time.sleep(1)
+    a.power_off(); sh("rm", "-r", a.dir); sh("mv", f"{a.dir}.old", a.dir); control(rig.recover(a, "--adopt"), "adopt")
+    serving(start([a]), 10); sold = sell(a, 90); time.sleep(2)
+    out = []
+    for _ in range(2):
+        a.stop(signal.SIGTERM); a.power_off(); a.start()
+        if not until(a.serves, 8): out.append(a.says()); rig.recover(a, "--adopt"); a.start(); out.append(bool(until(a.serves, 8)))
+    require(not out, out)
+    return "ok"
+
+
+@case("witness-knows-of-a-move-promoted")
+def witness_promoted(rig):
+    """A, B, C and learner D. C is down. A and B are snapshotted. D moves for a while, and sees 70 sales. A and B boot on the snapshots, D returns."""
+    nodes = a, b, c = rig.nodes(3, election_timeout=None)
+    volumes = Volumes(rig, [a, b]); sell(rig.boot(nodes)[0], 20)
+    d = Node(rig, "n4", join="true", election_timeout=None); nodes.append(d)
+    insist(a.etcd.call, "Cluster/MemberAdd", encode((1, f"http://{d.peer}"), (2, 1))); serving(start([d.among(nodes)])); time.sleep(1)
+    stop([c], signal.SIGTERM); serving([a, b, d]); time.sleep(3); volumes.snapshot([a, b])
+    insist(a.etcd.call, "Cluster/MemberPromote", encode((1, a.etcd.members()["n4"][0])))
+    if rig.armed: move(d, 2390)
+    serving(restart([n.among(nodes) for n in (a, b, d)])); time.sleep(1)
+    sell(a, 70); time.sleep(5)
+    for n in a, b, d: n.power_off()
+    volumes.roll_back([a, b]); move(d, PEER)
+    serving(start([n.among(nodes) for n in (a, b, c)])); time.sleep(1); d.among(nodes).start(); time.sleep(12)
+    r = a.etcd.get("slot/", timeout=2)
+    require(not r or len(r.rows()) == 70, lambda: f"A serves {len(r.rows())} of 70 sales 12 s after D's return; bob buys: {a.etcd.claim('slot/69', 'bob').one(2)}; {d.says()} {why(a)}")
+    return f"{a.says()}"

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use serde_json::{Value, json};
 use tidemark_core::{Input, PeerMessage};
-use tidemark_log::Mode::Strict;
+use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Message, MessageKind};
 
@@ -113,33 +113,35 @@ pub fn a_node_that_has_a_leader_believes_no_copy_of_a_member() {
     });
 }
 
+/// A sole voter boots, and is sent an altered status of the member that it removed. Returns whether it keeps its id.
+fn boots(world: &mut World, alter: fn(&mut Value)) -> Checked<bool> {
+    let [voter, removed] = world.come_to_rest()?;
+    let mut status = last_status(world, removed, voter)?;
+    world.inject(Fault::Remove { machine: removed })?;
+    world.run_for(A_WHILE)?;
+    world.switch_off(&[removed])?;
+    world.restart(&[voter], Stop::PowerLoss, &[])?;
+
+    let identity = serde_json::to_value(world.node(voter).identity()).unwrap();
+    let start = identity["starts"].as_array().and_then(|it| it.last()).expect("it has started");
+    status["echo"]["process"] = start["boot"].clone();
+    status["echo"]["tick"] = json!(0);
+    alter(&mut status);
+    require_disbelief(world, removed, voter, &status)?;
+    let keeps_id = world.node(voter).identity().rejoin.is_none();
+    // The disk is no copy in truth, so it loses power before it has saved that.
+    world.restart(&[voter], Stop::PowerLoss, &[])?;
+    Ok(keeps_id)
+}
+
+fn gives_up_id(world: &mut World, alter: fn(&mut Value)) -> Checked {
+    require!(!boots(world, alter)?, OldDisk, "it goes on under the original's id");
+    Ok(())
+}
+
 /// The other member still calls it. It has seen the original start again, or get further, or has gone on itself.
 #[test]
 pub fn a_sole_voter_that_boots_on_a_copy_believes_the_member_that_the_copy_has_removed() {
-    /// Returns whether it keeps its id.
-    fn boots(world: &mut World, alter: fn(&mut Value)) -> Checked<bool> {
-        let [voter, removed] = world.come_to_rest()?;
-        let mut status = last_status(world, removed, voter)?;
-        world.inject(Fault::Remove { machine: removed })?;
-        world.run_for(A_WHILE)?;
-        world.switch_off(&[removed])?;
-        world.restart(&[voter], Stop::PowerLoss, &[])?;
-
-        let identity = serde_json::to_value(world.node(voter).identity()).unwrap();
-        let start = identity["starts"].as_array().and_then(|it| it.last()).expect("it has started");
-        status["echo"]["process"] = start["boot"].clone();
-        status["echo"]["tick"] = json!(0);
-        alter(&mut status);
-        require_disbelief(world, removed, voter, &status)?;
-        let keeps_id = world.node(voter).identity().rejoin.is_none();
-        // The disk is no copy in truth, so it loses power before it has saved that.
-        world.restart(&[voter], Stop::PowerLoss, &[])?;
-        Ok(keeps_id)
-    }
-    fn gives_up_id(world: &mut World, alter: fn(&mut Value)) -> Checked {
-        require!(!boots(world, alter)?, OldDisk, "it goes on under the original's id");
-        Ok(())
-    }
     let plan = Plan::plain(Strict, 2);
     heals(&plan, |world| {
         require!(boots(world, |_| {})?, NoFalseAlarm, "a removed member has unseated it");
@@ -153,4 +155,13 @@ pub fn a_sole_voter_that_boots_on_a_copy_believes_the_member_that_the_copy_has_r
     for scenario in scenarios {
         catches(Mutant::IgnoreOutsidersTestimony, Promise::OldDisk, &plan, scenario);
     }
+}
+
+/// What a former member remembers may have been lost since, so it is not believed.
+#[test]
+#[should_panic(expected = "it goes on under the original's id")]
+fn a_relaxed_sole_voter_that_boots_on_a_copy_believes_a_former_member() {
+    heals(&Plan::plain(Relaxed, 2), |world| {
+        gives_up_id(world, |status| status["witnessed"]["boot"] = json!(7))
+    });
 }

@@ -7,7 +7,7 @@ use tidemark_mutant::Mutant;
 use tidemark_replica::MessageKind;
 
 use super::doubt::catches;
-use super::scenario::{A_WHILE, is_append};
+use super::scenario::{A_WHILE, heals, is_append};
 use crate::agenda::TICK;
 use crate::checks::votes::VoteChecker;
 use crate::disks::DiskFault;
@@ -132,30 +132,45 @@ pub fn a_witness_with_an_empty_log_takes_no_entry_before_it_has_compared() {
 }
 
 /// The leader and its follower are restored with their memory, so the term and its opening are the same.
+fn fork_within_term(world: &mut World, trims: bool) -> Checked {
+    let ([first, second, witness], mut images) = world.rest_and_take_images::<3>()?;
+    let (old, snapshot) = ([second, first], world.history.last_committed());
+    let base = empty_log(world, first, witness)?;
+    world.isolate(&[witness]);
+    world.restart(&[witness], Stop::Kill, &[])?;
+    world.run_for(A_WHILE)?;
+
+    world.switch_off(&old)?;
+    world.run_for(A_WHILE)?;
+    world.restore_together(&old, &mut images);
+    forget_after(world, snapshot, witness);
+    world.write(first, 60)?;
+    assert_eq!(world.last(first), base);
+    if trims {
+        world.write(first, 60)?;
+    } else {
+        world.plan.retain_bytes = 1 << 30;
+    }
+    world.network.drop_if(move |from, _, it| from == second && is(MessageKind::PreVote, it));
+    outlive_testimony(world, old)?;
+
+    world.network.remove_filter();
+    world.isolate_only(&[]);
+    require_halted_at(world, witness, base)
+}
+
 #[test]
 pub fn a_witness_with_an_empty_log_notices_a_fork_within_its_term() {
     catches(Mutant::ForgetHashOfBase, Promise::Durability, &trimming(), |world| {
-        let ([first, second, witness], mut images) = world.rest_and_take_images::<3>()?;
-        let (old, snapshot) = ([second, first], world.history.last_committed());
-        let base = empty_log(world, first, witness)?;
-        world.isolate(&[witness]);
-        world.restart(&[witness], Stop::Kill, &[])?;
-        world.run_for(A_WHILE)?;
-
-        world.switch_off(&old)?;
-        world.run_for(A_WHILE)?;
-        world.restore_together(&old, &mut images);
-        forget_after(world, snapshot, witness);
-        world.write(first, 60)?;
-        assert_eq!(world.last(first), base);
-        world.plan.retain_bytes = 1 << 30;
-        world.network.drop_if(move |from, _, it| from == second && is(MessageKind::PreVote, it));
-        outlive_testimony(world, old)?;
-
-        world.network.remove_filter();
-        world.isolate_only(&[]);
-        require_halted_at(world, witness, base)
+        fork_within_term(world, false)
     });
+}
+
+/// No member still has a hash at the witness's last position. It sees what it would if it had only been away.
+#[test]
+#[should_panic(expected = "the witness has taken the others' entries")]
+fn a_witness_notices_a_fork_within_its_term_that_the_others_have_trimmed() {
+    heals(&trimming(), |world| fork_within_term(world, true));
 }
 
 /// No append arrives, as when each is dropped for a fork that lies after the witness's last commit.
