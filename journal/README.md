@@ -122,3 +122,4 @@ These record measurements and test runs in the order in which they were made, th
 | [The outside check at `184aefb`](runs/outside-check-184aefb.md) | Every run passed, and so did `make faults`. A review found a read error that passed for a missing value. |
 | [The outside check at `95b3372`](runs/outside-check-95b3372.md) | No random run lost a write or gave a wrong answer. One simulator seed and one case's set-up failed, both through the tests. |
 | [The outside check at `aaf51c1`](runs/outside-check-aaf51c1.md) | No random run lost a write or gave a wrong answer. A staging cluster on adopted copies did both. |
+| [The outside check at `1a1f2cf`](runs/outside-check-1a1f2cf.md) | No random run lost a write or gave a wrong answer. In a recovered cluster, one flipped bit kept a node from starting. Three simulator seeds failed, one on a known bug. |
