@@ -23,11 +23,11 @@ The search passes over slots that have only a CRC, so it does not help a state o
 
 **Cause** A slot of an unsound file was read only if it lay between its neighbours, and the damaged one seemed to overlap it.
 
-**Fix** A slot whose value matches its hash is right, wherever it lies. A rescue finds it by the search above, and a repair tries it.
+**Fix** A slot whose value matches its hash is right, wherever it lies. A rescue finds it by the search above, and a repair tries it. So does a read, which at first gave `DATA_LOSS` until the repair had ended.
 
-**Tests** `a_flipped_bit_in_a_slot_costs_no_other_value` and `a_slot_that_is_damaged_on_every_member_costs_no_other_value` were seen to fail without the fix.
+**Tests** `a_flipped_bit_in_a_slot_costs_no_other_value`, `a_slot_that_is_damaged_on_every_member_costs_no_other_value` and `the_first_read_beside_a_slot_that_is_damaged_on_every_member_finds_its_value` were seen to fail without the fix.
 
-**Cost** None. Until the repair has rewritten the file, a read of the neighbour still needs a peer or the log.
+**Cost** None.
 
 ## That fix cost a whole file of equal values
 

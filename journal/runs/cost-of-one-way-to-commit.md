@@ -99,3 +99,22 @@ The median write takes 1.2 ms longer than at `e089171`, and the p99 is 2.1 ms hi
 | Reads, p99 | 2.64, 2.51, 2.58, 2.72, 2.72 | 2.83, 2.59, 3.07, 2.65, 2.91 |
 | Floor, p99 | 1.44, 1.43, 1.46, 1.57, 1.34 | 1.55, 1.24, 1.99, 1.70, 1.71 |
 | CPU time of a write, in µs | 218, 213, 215, 221, 219 | 220, 215, 221, 214, 219 |
+
+## The last measurement: `1a1f2cf`
+
+The builds ran in turn, three times each, on a host that other tenants kept busy. The VM's cores waited for the host's for 41, 29 and 14 s in the runs of `e089171`, and for 25, 7 and 5 s in those of `1a1f2cf`.
+Both builds were slower than on the quiet host above. At 40,000 writes/s the median write takes 1.4 ms longer than at `e089171`, and the p99 is 1.9 ms higher. Later commits change nothing on the path of a write.
+
+| Load | Figure | `e089171` | `1a1f2cf` |
+|---|---|---|---|
+| 100 writes/s | Writes, p50 | 1.82, 2.11, 2.08 | 2.61, 2.24, 2.24 |
+| | Writes, p99 | 2.85, 3.21, 2.99 | 3.66, 3.23, 3.31 |
+| 40,000 writes/s | Writes, p50 | 3.62, 3.68, 3.57 | 5.25, 4.77, 4.99 |
+| | Writes, p99 | 5.50, 6.56, 6.88 | 9.66, 7.97, 8.45 |
+| | Writes, p99.9 | 7.49, 9.28, 10.30 | 14.02, 41.47, 11.65 |
+| | Reads, p99 | 2.80, 3.15, 3.12 | 3.50, 3.10, 3.29 |
+| | Floor, p99 | 2.13, 1.99, 1.79 | 1.81, 1.79, 1.66 |
+| The same, 1 ms apart | Writes, p50 | 8.45, 7.04, 6.43 | 8.96, 7.71, 7.68 |
+| | Writes, p99 | 18.82, 13.44, 11.90 | 19.33, 11.97, 11.07 |
+
+In the second run at 40,000 writes/s, reads and writes both waited for up to 72 ms. We did not find out why. With the members 1 ms apart, the host's noise hides any difference in the p99.

@@ -137,3 +137,14 @@ No seed lost a write or gave a wrong answer. These remain, so a long soak can fa
 
 In 101016386 [a late status had shortened a record of terms](../bugs/a-late-status-shortened-a-record-of-terms.md), which has since been fixed.
 In 98054187, and in 811356905 of [an outside check](outside-check-95b3372.md), [the check was wrong](tests-that-were-wrong.md#two-seeds-that-a-check-had-failed). Both passed once it was replaced.
+
+## With the rules for witnesses and staging clusters
+
+| The build | Seeds | Failed |
+|---|---|---|
+| `aaf51c1` | 940,000,000 to 940,029,999 | None |
+| `db63123` | 941,000,000 to 941,099,999 | 941021641, in which [a new node calls only removed members](../bugs/a-new-node-calls-only-removed-members.md) |
+| `1a1f2cf` | 814,240,000 to 814,269,999 | 814257754 likewise, and 814248160 and 814257304 |
+
+We judge the checks too strict in those last two, and have not changed them. In 814248160 a relaxed leader rightly waits for an entry that no voter can read, but names an earlier one, which is the only one that the check tries.
+In 814257304 a witness discounts an index that lies within a reported loss, as it must, and the check does not.

@@ -768,7 +768,8 @@ fn open_view(factory: &DatabaseFactory, generation: &Generation) -> Result<Store
     let database = factory.open(generation)?;
     let progress = database.rocks.snapshot_progress()?;
     let view = StoreView::first(Arc::new(database), progress)?;
-    // A corrupt membership is found now, while the caller can still discard the state.
+    // Every start needs these, so any damage is found now, while the caller can still discard the state.
     view.membership()?;
+    view.first_lost()?;
     Ok(view)
 }

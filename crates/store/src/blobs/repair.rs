@@ -175,8 +175,11 @@ impl Repair<'_> {
 
         let salvage = Salvage::open(self.catalog, file)?;
         let table = salvage.slot_table()?;
-        let values: Vec<_> =
+        let mut values: Vec<_> =
             wanted.iter().map(|it| Wanted::in_table(&table, it.id, it.len as u32)).collect();
+        for it in values.iter_mut().filter(|it| it.slot.is_none() && !table.is_sound) {
+            it.slot = salvage.displaced_slot(&table, it.id)?.filter(|slot| slot.len == it.len);
+        }
         if let Some(Wanted { id, .. }) = values.iter().find(|it| it.is_absent()) {
             // The rows and the blob files do not belong together, which no single value can mend.
             return Err(StoreError::damaged(file.slots_path(), format!("{id:?} has no slot")));

@@ -196,6 +196,20 @@ impl<'a> Salvage<'a> {
         Ok(if let OwnCopy::Intact(value) = self.read(slot)? { Some(value) } else { None })
     }
 
+    /// A slot that a damaged neighbour seems to overlap, if its hash identifies the bytes that it points at.
+    pub fn displaced_slot(
+        &self,
+        table: &SlotTable,
+        id: ValueId,
+    ) -> Result<Option<Slot>, StoreError> {
+        for &slot in table.slots.iter().filter(|slot| slot.id == id && slot.has_hash()) {
+            if self.intact_value(slot)?.is_some() {
+                return Ok(Some(slot));
+            }
+        }
+        Ok(None)
+    }
+
     fn is_reliable(&self, table: &SlotTable, at: usize) -> Result<bool, StoreError> {
         Ok(table.is_in_place(at) && matches!(self.read(table.slots[at])?, OwnCopy::Intact(_)))
     }

@@ -286,6 +286,27 @@ fn a_second_opener_is_turned_away_and_discards_nothing() {
     assert!(matches!(second, Err(StoreError::Busy { .. })));
 }
 
+/// A start asks whether the state is a seed's, and could only exit if that read failed afterwards.
+#[test]
+fn a_state_whose_record_of_a_seed_is_corrupt_is_discarded_when_it_is_opened() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut model, store) = (Serial::default(), open(dir.path()));
+    store.note_first_lost(Index(1), Index(1)).unwrap();
+    store.snapshot_and_wait().unwrap();
+    let table = files_named(dir.path(), ".sst").remove(0);
+    model.append(kind::MEMBERSHIP, "members".into());
+    store.apply(&model.log).unwrap();
+    store.snapshot_and_wait().unwrap();
+    drop(store);
+    let mut bytes = std::fs::read(&table).unwrap();
+    bytes[4] ^= 1;
+    std::fs::write(&table, bytes).unwrap();
+
+    let opened = Store::open_or_discard(dir.path(), StoreConfig::small(), Arc::new(|_| true));
+    let (store, damage) = opened.unwrap();
+    assert_eq!((damage.is_some(), store.first_lost()), (true, Ok(None)));
+}
+
 /// A donor and the collector ask for snapshots too, however many are waiting for the log.
 #[test]
 fn a_snapshot_that_is_asked_for_while_every_memtable_waits_fails_nothing() {

@@ -547,6 +547,17 @@ fn a_slot_that_is_damaged_on_every_member_costs_no_other_value() {
     assert_eq!([0, 1].map(|node| cluster.unreadable(node).len()), [1, 1]);
 }
 
+/// No repair has run yet, and no log has the value.
+#[test]
+fn the_first_read_beside_a_slot_that_is_damaged_on_every_member_finds_its_value() {
+    let cluster = Cluster::with_keys(20, 0..NODES);
+    for node in cluster.nodes.iter() {
+        flip(&node.files("/db-", ".slots")[0], 7 * 28 + 14);
+    }
+    let found = get(&cluster.nodes[1].store().view(), &key(8).into());
+    assert!(found.is_ok(), "an intact value is called lost: {found:?}");
+}
+
 /// Node 1 can list that value only with the others' help, and no member can supply it.
 #[test]
 fn a_donor_that_has_lost_the_slot_of_a_value_that_the_others_have_lost_gives_its_state() {
