@@ -42,3 +42,17 @@ The search passes over slots that have only a CRC, so it does not help a state o
 **Test** `a_damaged_slot_among_equal_values_costs_no_value` was seen to fail without the fix.
 
 **Cost** None.
+
+## A slot that was written over another cost the whole file too
+
+**Found by** a tester of that fix.
+
+**How it showed** In a cluster of one, a slot or a sector of slots was copied over another. Most keys still read right, and the repair then gave up all 200. For a whole sector, earlier builds did so too.
+
+**Cause** Slots that are out of order do not show which others are missing, so the peers or the rows list all of the file's values. The repair then no longer looked for those in the file itself.
+
+**Fix** A listed value is taken from the file if one of its slots still matches.
+
+**Test** `a_slot_that_is_written_over_another_on_every_member_costs_only_that_value` was seen to fail without the fix.
+
+**Cost** None.

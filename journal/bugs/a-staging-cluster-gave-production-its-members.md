@@ -21,7 +21,7 @@ So can an honest one that was left running, if the operator has adopted an older
 
 ## What is still open
 
-A volume that nobody can expose remembers the staging copies of B and C further along than the originals, so those give up their ids. We tried to ignore such a status beside a live leader. That also ignored a real witness which knew of a move,
+A volume cannot be exposed if its original has got no further, or if staging has replaced that disk. It remembers the staging copies of B and C further along than the originals, so those give up their ids. We tried to ignore such a status beside a live leader. That also ignored a real witness which knew of a move,
 and a slot was sold twice, so we undid it. `staging-volume-down-3`, `-down-5` and `-live-3-idle` are expected to fail.
 
 This fix has caused one wait. A member that dials directly takes a seat with a proxy's address for a move. An empty disk then joins only on the word of a member on its command line, and logs the addresses that it lacks.

@@ -186,7 +186,7 @@ impl<T: BlobTombstones> Donor<'_, T> {
         let mut wanted = Vec::new();
         let holds_some = |file: &&Arc<BlobFile>| overlap(&file.ids(), ids);
         for file in files.iter().filter(holds_some) {
-            let SalvagedSlots { slots, gaps, has_unreadable_part } =
+            let SalvagedSlots { slots, gaps, has_unreadable_part, .. } =
                 Salvage::open(self.catalog, file)?.slots()?;
             if gaps.iter().any(|gap| overlap(gap, ids)) {
                 return Ok(if has_unreadable_part {

@@ -466,7 +466,7 @@ impl Repair<'_> {
 }
 
 /// Where our slots cannot be relied on, `list` gives the blobs that are live. Those get places beyond
-/// the end of the file, so that a rewrite fetches them.
+/// the end of the file, so that a rewrite fetches them, unless a stray slot of ours says where they are.
 fn fill_gaps(
     file: &BlobFile,
     salvaged: &SalvagedSlots,
@@ -478,7 +478,11 @@ fn fill_gaps(
             let list = list(&gap)?;
             for (id, len, check) in list.slots {
                 let place = offset.try_into().unwrap_or(u32::MAX);
-                slots.push(Slot::with_check(id, place, len, check));
+                let listed = Slot::with_check(id, place, len, check);
+                let stray = salvaged.strays.binary_search_by_key(&id, |slot| slot.id).ok();
+                let is_same =
+                    |own: &Slot| own.len == len && (own.check() == check || !listed.has_hash());
+                slots.push(stray.map(|at| salvaged.strays[at]).filter(is_same).unwrap_or(listed));
                 offset += u64::from(len);
             }
             gap = id_after(list.through)..=*gap.end();

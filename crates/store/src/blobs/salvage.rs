@@ -36,6 +36,8 @@ pub(super) struct SalvagedSlots {
     pub slots: Vec<Slot>,
     /// The file may also hold blobs with any of these ids.
     pub gaps: Vec<RangeInclusive<ValueId>>,
+    /// Slots within the gaps that match their values, in order. Any of them may be all that is left of others.
+    pub strays: Vec<Slot>,
     /// Whether the disk did not give some bytes, so that the gaps may close again.
     pub has_unreadable_part: bool,
 }
@@ -165,7 +167,9 @@ impl<'a> Salvage<'a> {
         }
         // Slots that match their values can still have been written over others.
         if !table.is_sound && (gaps.is_empty() || !slots.is_sorted_by(|a, b| a.id < b.id)) {
+            slots.sort_by_key(|slot| slot.id);
             return Ok(SalvagedSlots {
+                strays: slots,
                 slots: Vec::new(),
                 gaps: vec![all_ids],
                 has_unreadable_part,
@@ -175,7 +179,7 @@ impl<'a> Salvage<'a> {
         slots.retain(|slot| all_ids.contains(&slot.id));
         let clip = |gap: RangeInclusive<ValueId>| *gap.start()..=*gap.end().min(all_ids.end());
         let gaps = gaps.into_iter().map(clip).filter(|gap| !gap.is_empty()).collect();
-        Ok(SalvagedSlots { slots, gaps, has_unreadable_part })
+        Ok(SalvagedSlots { slots, gaps, strays: Vec::new(), has_unreadable_part })
     }
 
     /// The slots whose values match them, in order. Unlike [`Self::slots`], it does not say what is missing.

@@ -996,6 +996,21 @@ fn several_requests_are_under_way_at_a_time() {
     Store::back_up(&gate, FetchPlan::default(), None, work.path()).unwrap();
 }
 
+/// Every slot still matches its value, so nothing shows which ones are missing.
+#[test]
+fn a_slot_that_is_written_over_another_on_every_member_costs_only_that_value() {
+    let cluster = Cluster::with_keys(20, 1..NODES);
+    for node in &cluster.nodes[1..] {
+        let path = &node.files("/db-", ".slots")[0];
+        let mut slots = std::fs::read(path).unwrap();
+        slots.copy_within(3 * 28..4 * 28, 12 * 28);
+        std::fs::write(path, slots).unwrap();
+    }
+    let staged = cluster.fetch(0, &cluster.wire(&[1])).unwrap();
+    assert_eq!(cluster.nodes[0].store().install(staged), Ok(true));
+    assert_eq!([0, 1].map(|node| cluster.unreadable(node).len()), [1, 1]);
+}
+
 /// The flipped offset points at an equal value, so every slot still matches.
 #[test]
 fn a_damaged_slot_among_equal_values_costs_no_value() {
