@@ -145,6 +145,7 @@ In 98054187, and in 811356905 of [an outside check](outside-check-95b3372.md), [
 | `aaf51c1` | 940,000,000 to 940,029,999 | None |
 | `db63123` | 941,000,000 to 941,099,999 | 941021641, in which [a new node calls only removed members](../bugs/a-new-node-calls-only-removed-members.md) |
 | `1a1f2cf` | 814,240,000 to 814,269,999 | 814257754 likewise, and 814248160 and 814257304 |
+| `858e36d` | 942,000,000 to 942,049,999 | 942029415, whose new node also fails to join, and 942044496, which looks like 814257304. We traced neither to its end |
 
-We judge the checks too strict in those last two, and have not changed them. In 814248160 a relaxed leader rightly waits for an entry that no voter can read, but names an earlier one, which is the only one that the check tries.
+We judge the checks too strict in 814248160 and 814257304, and have not changed them. In 814248160 a relaxed leader rightly waits for an entry that no voter can read, but names an earlier one, which is the only one that the check tries.
 In 814257304 a witness discounts an index that lies within a reported loss, as it must, and the check does not.
