@@ -124,3 +124,4 @@ These record measurements and test runs in the order in which they were made, th
 | [The outside check at `aaf51c1`](runs/outside-check-aaf51c1.md) | No random run lost a write or gave a wrong answer. A staging cluster on adopted copies did both. |
 | [The outside check at `1a1f2cf`](runs/outside-check-1a1f2cf.md) | No random run lost a write or gave a wrong answer. In a recovered cluster, one flipped bit kept a node from starting. Three simulator seeds failed, one on a known bug. |
 | [The outside check at `8f9fc7a`](runs/outside-check-8f9fc7a.md) | No new bug. No random run lost a write or gave a wrong answer, and the 13 cases of open bugs still fail. |
+| [The large runs at `8f9fc7a`](runs/large-runs-at-8f9fc7a.md) | The fleet and the peak load kept every promise. The restart behind 50 GB ran out of disk. |
