@@ -11,6 +11,6 @@ entries commit, and the hash of the new entry is asked for. The later entries ta
 
 **Fix** An entry that the log no longer holds gives no hash, and its index may be read again. A late read that *fails* names no entry. It still counts as a read error, which leaves that one hash unknown.
 
-**Tests** `a_read_that_was_overtaken_by_a_truncation_gives_no_hash` in `crates/replica/src/fork.rs`, which was seen to fail without the fix.
+**Tests** `a_read_that_was_overtaken_by_a_truncation_gives_no_hash` in `crates/replica/src/safety/fork.rs`, which was seen to fail without the fix.
 
 **Cost** None.

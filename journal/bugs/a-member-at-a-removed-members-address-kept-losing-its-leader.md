@@ -13,6 +13,6 @@ of any connection from the leader for the loss of the leader.
 **Fix** The end of a connection counts only if something has arrived on it. And a removed name is no longer dialled at an address that another member has taken.
 
 **Tests** `only_the_end_of_a_connection_that_was_used_counts_as_a_loss` in `crates/server/src/peer/inbound.rs`, and
-`a_removed_name_is_not_dialled_at_an_address_that_another_has_taken` in `crates/replica/src/status_exchange.rs`.
+`a_removed_name_is_not_dialled_at_an_address_that_another_has_taken` in `crates/replica/src/cluster/status_exchange.rs`.
 
 **Cost** If a connection breaks with its very first message on the way, the receiver is not told. A forwarded call then waits until it is overdue.

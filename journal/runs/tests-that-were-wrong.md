@@ -409,7 +409,7 @@ These tests changed.
 | `has_found_bad_values` in `store/src/tests/corruption.rs` | It runs the collector in place of a checkpoint | It ignored the collector's error. Tightened |
 | `open_blobs` and `can_be_copied` in `store/src/blobs/tests` | They ask whether any file is damaged | As strict for files. That a damaged state is not passed on is now `no_value_is_given_up_that_its_only_donor_cannot_repair_yet` |
 | The power cuts in `faults/tests/state.rs` | They call `fetch` | As strict, and they still notice each of the five missing syncs. A fetch that prunes has a new test |
-| Three in `replica/src/fetch.rs` that kept or awaited a donor | A silent donor is replaced at once | Right. They protected what had arrived, and the test of a change of donor now counts that |
+| Three in `replica/src/serving/fetch.rs` that kept or awaited a donor | A silent donor is replaced at once | Right. They protected what had arrived, and the test of a change of donor now counts that |
 | `a_transfer_that_the_log_has_overtaken_is_topped_up_and_not_repeated` | It counts the bytes, and not a log message | Stricter |
 | `a_removal_ends_a_state_transfer_and_allows_no_other` | The next request must fail | As strict, since a donor sends nothing unasked |
 | `a_full_node_keeps_the_only_sound_state` | The donors have corrupt tables, and not a corrupt value | As strict for the node. The backup may now fail for any reason |

@@ -12,14 +12,15 @@
 //! | Has a clean or torn log | the same | no |
 //!
 //! Whatever the row, a disk that neither its runtime directory nor the operator vouches for is
-//! [unconfirmed](crate::quorum). So is one whose machine has [lost time](crate::lost_time).
+//! [unconfirmed](crate::safety::quorum). So is one whose machine has [lost time](crate::saved::lost_time).
 
 use bytes::Bytes;
 use tidemark_kv::Opening;
 use tidemark_log::{Copied, Found, Meta, Mode, Position, Term, Verdict};
 use tidemark_mutant::mutant;
 
-use crate::{Config, DiskId, Doubt, Halt, Identity, Membership, Name, Rejoin, rollback};
+use crate::safety::rollback;
+use crate::{Config, DiskId, Doubt, Halt, Identity, Membership, Name, Rejoin};
 
 /// What the host found in the state directory.
 #[derive(Clone, Debug, Default)]

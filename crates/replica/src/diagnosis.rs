@@ -1,15 +1,15 @@
 //! Works out why a node cannot serve from its own state, if it cannot.
 
-use crate::bootstrap;
-use crate::catch_up::StateTracker;
-use crate::context::Context;
-use crate::election::{Forecast, awaiting_more_voters};
-use crate::fetch::Fetch;
-use crate::fitness::Fitness;
-use crate::headway::Headway;
-use crate::quorum;
-use crate::status_exchange::StatusExchange;
-use crate::waiting::Waiting;
+use crate::agreement::election::{Forecast, awaiting_more_voters};
+use crate::cluster::bootstrap;
+use crate::cluster::status_exchange::StatusExchange;
+use crate::node::context::Context;
+use crate::safety::quorum;
+use crate::serving::catch_up::StateTracker;
+use crate::serving::fetch::Fetch;
+use crate::serving::fitness::Fitness;
+use crate::serving::headway::Headway;
+use crate::serving::waiting::Waiting;
 
 /// The most basic thing that this node is waiting for, if there is any.
 pub(crate) fn waiting(

@@ -6,16 +6,17 @@ use bytes::Bytes;
 use raft::eraftpb::MessageType;
 use tidemark_log::{Entry, Index, Mode, Position, Term, Terms};
 
-use crate::context::Context;
-use crate::message::RaftMessage;
-use crate::quorum::Voice;
-use crate::status::PeerStatus;
-use crate::{ClusterConfig, Config, DiskId, Identity, Member, Membership, Name, Sample, adoption};
+use crate::cluster::adoption;
+use crate::node::context::Context;
+use crate::protocol::message::RaftMessage;
+use crate::protocol::status::PeerStatus;
+use crate::safety::quorum::Voice;
+use crate::{ClusterConfig, Config, DiskId, Identity, Member, Membership, Name, Sample};
 
 pub const ACK_WINDOW: u64 = 8;
 
 pub fn at(term: u64, index: u64) -> Position {
-    crate::message::position(term, index)
+    crate::protocol::message::position(term, index)
 }
 
 pub fn name(node: u64) -> Name {

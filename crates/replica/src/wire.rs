@@ -8,10 +8,10 @@ use raft::eraftpb::MessageType;
 use serde::{Deserialize, Serialize};
 use tidemark_log::{Index, Position, Term};
 
-use crate::log_view::{kind_of, raft_entry};
-use crate::lost_time::Reading;
-use crate::message::{Body, Content, RaftMessage};
-use crate::status::PeerStatus;
+use crate::node::log_view::{kind_of, raft_entry};
+use crate::protocol::message::{Body, Content, RaftMessage};
+use crate::protocol::status::PeerStatus;
+use crate::saved::lost_time::Reading;
 use crate::{DiskId, Doubt, Message, Sample};
 
 /// No index or term comes near this, so arithmetic on what a peer sent cannot overflow.

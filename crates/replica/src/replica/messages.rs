@@ -7,20 +7,20 @@ use tidemark_log::{Index, Mode, Position, Term};
 use tidemark_mutant::mutant;
 
 use super::Replica;
-use crate::consensus::RaftRole;
-use crate::context::{Context, Urgency};
-use crate::doubt::{CatchUpTarget, Doubt};
-use crate::fork::{self, Verdict};
-use crate::hashes::Sample;
-use crate::lost_time::{Finding, Reading};
-use crate::message::{Body, Content, RaftMessage, position};
-use crate::status::{LeaderDirective, PeerStatus, Stamp};
-use crate::status_exchange::RefusedCaller;
-use crate::term_check::{Answer, Round, may_confirm};
-use crate::{
-    Action, DiskId, Halt, InitRequest, Membership, Message, Name, Rejoin, SeededNode, adoption,
-    bootstrap, election, fence, history_exchange, rollback, trust,
-};
+use crate::agreement::election;
+use crate::agreement::term_check::{Answer, Round, may_confirm};
+use crate::cluster::status_exchange::RefusedCaller;
+use crate::cluster::{adoption, bootstrap};
+use crate::node::consensus::RaftRole;
+use crate::node::context::{Context, Urgency};
+use crate::protocol::message::{Body, Content, RaftMessage, position};
+use crate::protocol::status::{LeaderDirective, PeerStatus, Stamp};
+use crate::safety::fork::{self, Verdict};
+use crate::safety::{fence, history_exchange, rollback, trust};
+use crate::saved::doubt::{CatchUpTarget, Doubt};
+use crate::saved::hashes::Sample;
+use crate::saved::lost_time::{Finding, Reading};
+use crate::{Action, DiskId, Halt, InitRequest, Membership, Message, Name, Rejoin, SeededNode};
 
 /// Connections and Raft messages.
 impl Replica {

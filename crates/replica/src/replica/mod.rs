@@ -16,31 +16,33 @@ use tidemark_kv::kind::Kind;
 use tidemark_log::{Index, Mode, Position, Term, Terms};
 use tidemark_mutant::mutant;
 
-use crate::audit::Audit;
-use crate::bootstrap::{self, InitError, RollCall};
-use crate::catch_up::StateTracker;
+use crate::agreement::election::{Election, Forecast};
+use crate::agreement::log_writer::{LogWriter, NewEntries};
+use crate::agreement::outbox::Outbox;
+use crate::agreement::replication::{self, Leadership};
+use crate::agreement::term_check::{Electorate, FollowerChecks, TermCheck, TermCheckStatus};
+use crate::cluster::adoption;
+use crate::cluster::bootstrap::{self, InitError, RollCall};
+use crate::cluster::seats::ChangePlanner;
+use crate::cluster::status_exchange::StatusExchange;
 use crate::config::{HEARTBEAT_TICKS, STATUS_TICKS};
-use crate::consensus::RaftRole;
-use crate::context::{Context, Urgency};
-use crate::doubt::CatchUpTarget;
-use crate::election::{Election, Forecast};
-use crate::fence::Fence;
-use crate::fetch::Fetch;
-use crate::fitness::Fitness;
-use crate::hashes::Sample;
-use crate::headway::{Headway, STUCK_TICKS};
-use crate::log_writer::{LogWriter, NewEntries};
-use crate::outbox::Outbox;
-use crate::replication::{self, Leadership};
-use crate::rollback::RollbackDetector;
-use crate::seats::ChangePlanner;
-use crate::status::InitRequest;
-use crate::status_exchange::StatusExchange;
-use crate::term_check::{Electorate, FollowerChecks, TermCheck, TermCheckStatus};
+use crate::node::consensus::RaftRole;
+use crate::node::context::{Context, Urgency};
+use crate::protocol::status::InitRequest;
+use crate::safety::audit::Audit;
+use crate::safety::fence::Fence;
+use crate::safety::rollback::RollbackDetector;
+use crate::safety::{fork, trust};
+use crate::saved::doubt::CatchUpTarget;
+use crate::saved::hashes::Sample;
+use crate::serving::catch_up::StateTracker;
+use crate::serving::fetch::Fetch;
+use crate::serving::fitness::Fitness;
+use crate::serving::headway::{Headway, STUCK_TICKS};
 use crate::{
     Action, Change, ChangeError, CommitStatus, Config, DiskId, Halt, Identity, Member, Membership,
     Name, Progress, Rejoin, Role, Round, Space, Stall, Start, Waiting, WatchLimit, WatchRefusal,
-    adoption, diagnosis, fork, trust,
+    diagnosis,
 };
 
 /// One member of a cluster. See the crate's documentation for what its host must do.
@@ -336,7 +338,7 @@ impl Replica {
         self.rollback.is_verified() && !self.cx.has_withdrawn() && self.cx.me().is_some()
     }
 
-    /// [`Durability`](crate::durability::Durability) asserts the order of durable and written.
+    /// [`Durability`](crate::node::durability::Durability) asserts the order of durable and written.
     fn assert_invariants(&self) {
         let cx = &self.cx;
         let (committed, last) = (cx.raft.commit_index(), cx.last());
@@ -548,7 +550,7 @@ impl Replica {
 
     /// Whether this node leads, or has heard back from its leader lately.
     pub fn has_leader(&self) -> bool {
-        self.is_leader() || crate::watch_limit::is_in_touch_with_leader(&self.cx)
+        self.is_leader() || crate::serving::watch_limit::is_in_touch_with_leader(&self.cx)
     }
 
     /// Whether this node has no leader, or has missed two of its heartbeats.
@@ -652,7 +654,8 @@ impl Replica {
             });
         }
         if self.awaits_record && cx.leader().is_some() && !self.is_leader() && !cx.has_withdrawn() {
-            let silent: Vec<Name> = crate::history_exchange::silent_members(cx).cloned().collect();
+            let silent: Vec<Name> =
+                crate::safety::history_exchange::silent_members(cx).cloned().collect();
             if !silent.is_empty() {
                 return Some(Waiting::Uncompared { silent });
             }

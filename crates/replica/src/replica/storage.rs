@@ -5,13 +5,15 @@ use tidemark_log::{Entry, Index, Notice, Position};
 use tidemark_mutant::mutant;
 
 use super::Replica;
+use crate::agreement::election::Forecast;
 use crate::config::ELECTION_TICKS;
-use crate::consensus::RaftRole;
-use crate::context::Urgency;
-use crate::election::Forecast;
-use crate::fork;
-use crate::hashes::Sample;
-use crate::{DiskId, Membership, Space, Stall, doubt, quorum, rollback};
+use crate::node::consensus::RaftRole;
+use crate::node::context::Urgency;
+use crate::safety::fork;
+use crate::safety::{quorum, rollback};
+use crate::saved::doubt;
+use crate::saved::hashes::Sample;
+use crate::{DiskId, Membership, Space, Stall};
 
 /// How long a leader waits before it gives way a second time for the same entry: 30 s by default.
 const GIVE_WAY_AGAIN_TICKS: u64 = 100 * ELECTION_TICKS;
@@ -147,7 +149,7 @@ impl Replica {
         (first <= cx.last().index).then_some(first)
     }
 
-    /// A member's log has [forked](crate::fork) from ours. This node is contradicted if it made the fork,
+    /// A member's log has [forked](crate::safety::fork) from ours. This node is contradicted if it made the fork,
     /// or if that member has since been elected without it. Otherwise the two only ignore each other.
     ///
     /// It keeps its entries even so. A sells slots in term 5, and crashes before it has saved its commit

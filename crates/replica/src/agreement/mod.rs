@@ -1,0 +1,17 @@
+//! Elects a leader, commits its entries, and confirms its reads.
+//!
+//! | Module | What it decides or holds |
+//! |---|---|
+//! | `election` | When to campaign, and whose votes count |
+//! | `log_writer` | In which order changes go to the log, and when it syncs |
+//! | `outbox` | When a Raft message may leave |
+//! | `read_index` | The leader's work for reads |
+//! | `replication` | The leader's work for writes |
+//! | `term_check` | Whether a majority confirms the leader's term, for a read on any node |
+
+pub(crate) mod election;
+pub(crate) mod log_writer;
+pub(crate) mod outbox;
+pub(crate) mod read_index;
+pub(crate) mod replication;
+pub(crate) mod term_check;

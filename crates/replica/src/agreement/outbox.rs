@@ -1,0 +1,147 @@
+//! Holds each outgoing Raft message until the disk has caught up with what the message says.
+//!
+//! - Nothing is sent while a term, vote or membership is on its way to the disk.
+//! - An acknowledgement also waits for its entries. No other message waits with it, so that a slow
+//!   disk does not look like a dead node.
+
+use tidemark_log::{Index, Term};
+use tidemark_mutant::mutant;
+
+use crate::ids::DiskId;
+use crate::node::consensus::Outgoing;
+use crate::node::context::Context;
+use crate::protocol::message::Content;
+
+/// Raft resends what matters, so a hung disk need not make messages pile up.
+const HELD_MAX: usize = 1024;
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    /// Messages that wait for a save.
+    held: Vec<(DiskId, Content)>,
+    /// The leader that `pending_acks` are for, and its term.
+    ack_to: Option<(DiskId, Term)>,
+    /// Indexes to acknowledge once the log has got that far.
+    pending_acks: Vec<Index>,
+}
+
+impl Outbox {
+    /// Acknowledges `index` to the leader of `term`, as soon as the log allows.
+    pub fn queue_ack(&mut self, leader: DiskId, term: Term, index: Index) {
+        if self.ack_to != Some((leader, term)) {
+            self.ack_to = Some((leader, term));
+            self.pending_acks.clear();
+        }
+        if self.pending_acks.last() != Some(&index) {
+            self.pending_acks.push(index);
+        }
+    }
+
+    /// Takes what raft-rs wants to send, and sends all that may go now.
+    pub fn poll(&mut self, cx: &mut Context) {
+        let (term, doubt) = (cx.raft.term(), cx.identity.doubt);
+        cx.raft.drain_messages(|outgoing| match outgoing {
+            Outgoing::AckDue { leader, index } => self.queue_ack(leader, term, index),
+            Outgoing::Message(message) => {
+                self.hold(DiskId(message.to), Content::Raft(message, doubt));
+            }
+        });
+        // An acknowledgement of an earlier term may be about entries that have been replaced.
+        match self.ack_to {
+            Some((leader, ack_term)) if ack_term == term => {
+                self.acknowledge(cx, leader);
+            }
+            _ => self.pending_acks.clear(),
+        }
+        if may_send(cx) {
+            for (to, content) in self.held.drain(..) {
+                cx.send(to, content);
+            }
+        }
+    }
+
+    /// Acknowledges as much as the log allows, with one message.
+    fn acknowledge(&mut self, cx: &Context, leader: DiskId) {
+        let limit = cx.durability.acknowledgeable();
+        let highest = self.pending_acks.extract_if(.., |index| *index <= limit.index()).max();
+        let held = highest.and_then(|index| limit.narrow_to(index));
+        if let Some(message) = held.and_then(|held| cx.raft.acknowledgement(leader, held)) {
+            self.hold(leader, Content::Raft(message, cx.identity.doubt));
+        }
+    }
+
+    fn hold(&mut self, to: DiskId, content: Content) {
+        if self.held.len() < HELD_MAX {
+            self.held.push((to, content));
+        }
+    }
+}
+
+/// No Raft message leaves before the term, vote and membership that it rests on are durable.
+///
+/// C votes for A and loses power before the vote is on its disk. It restarts and votes for B in the
+/// same term, so that both could be elected.
+fn may_send(cx: &Context) -> bool {
+    mutant!(SendBeforeVoteSynced => return true);
+    !cx.durability.is_saving()
+}
+
+#[cfg(test)]
+mod tests {
+    use raft::eraftpb::MessageType;
+    use tidemark_log::{Mode, Notice, Ticket};
+
+    use super::*;
+    use crate::Action;
+    use crate::agreement::log_writer::{LogWriter, NewEntries};
+    use crate::node::log_view::raft_entry;
+    use crate::protocol::message::{Pledge, RaftMessage};
+    use crate::testing::{at, context, disk, message_from};
+
+    /// Steps one message, and returns what is sent then and after each notice.
+    fn sent(message: RaftMessage, notices: &[Notice]) -> Vec<Vec<Pledge>> {
+        let mut cx = context(Mode::Strict, 3);
+        let (mut writer, mut outbox) = (LogWriter::new(&cx), Outbox::default());
+        cx.raft.step(message);
+        let entries = NewEntries::take(&mut cx);
+        writer.write(&mut cx, entries);
+        let poll = |notice: Option<&Notice>| {
+            if let Some(notice) = notice {
+                writer.handle_notice(&mut cx, notice);
+            }
+            outbox.poll(&mut cx);
+            let pledge = |it| if let Action::Send(_, it) = it { Some(it.pledge()) } else { None };
+            cx.actions.drain(..).filter_map(pledge).collect()
+        };
+        [None].into_iter().chain(notices.iter().map(Some)).map(poll).collect()
+    }
+
+    const STAGES: [Notice; 3] = [
+        Notice::Written { ticket: Ticket(1) },
+        Notice::Synced { ticket: Ticket(1) },
+        Notice::Durable { ticket: Ticket(1) },
+    ];
+
+    #[test]
+    fn an_entry_is_acknowledged_only_when_it_is_durable() {
+        let append = RaftMessage {
+            log_term: 1,
+            index: 10,
+            entries: vec![raft_entry(at(1, 11), 0, "".into())].into(),
+            ..message_from(1, MessageType::MsgAppend, 1)
+        };
+        let held = Pledge::Entries(Term(1), at(1, 11));
+        assert_eq!(sent(append, &STAGES), [vec![], vec![], vec![], vec![held]]);
+    }
+
+    #[test]
+    fn a_vote_is_sent_only_when_it_is_durable() {
+        let request = RaftMessage {
+            log_term: 1,
+            index: 10,
+            ..message_from(1, MessageType::MsgRequestVote, 2)
+        };
+        let vote = Pledge::Vote(Term(2), disk(1));
+        assert_eq!(sent(request, &STAGES), [vec![], vec![], vec![], vec![vote]]);
+    }
+}

@@ -1,0 +1,390 @@
+//! Plans the leader's changes to the membership: those that an operator asks for, and those that
+//! replace a seat's disk.
+//!
+//! A new disk that answers at a seat's address is admitted as a learner. Once it has caught up, the
+//! seat's old voter is removed, and then the learner is promoted. The old voter is dead, so neither
+//! step makes a majority harder to find.
+
+use fastrand::Rng;
+use tidemark_log::{Index, Mode, Position};
+use tidemark_mutant::mutant;
+
+use crate::ids::{DiskId, Name};
+use crate::node::context::Context;
+use crate::protocol::status::PeerStatus;
+use crate::safety::quorum::{Voice, expected_voice, is_quorum};
+use crate::safety::trust;
+use crate::saved::membership::{Member, Membership, Role, Vacancy};
+use crate::serving::catch_up::StateTracker;
+
+/// The identity, which holds the membership more than once, must fit beside the vote.
+const MEMBERS_MAX: usize = 16;
+
+/// An operator's change to the membership. Ids are those of [`Member::public_id`].
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Change {
+    /// A new seat. It never counts towards a majority before its node has caught up.
+    Add {
+        /// Where its node will answer.
+        peer_address: String,
+        /// Whether it stays a learner until it is promoted.
+        learner: bool,
+    },
+    /// Make a learner a voter.
+    Promote(DiskId),
+    /// Remove a seat.
+    Remove(DiskId),
+}
+
+/// Why a change was refused. It did not happen.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum ChangeError {
+    #[error("another membership change or an election is under way; try again")]
+    Busy,
+    #[error("member not found")]
+    NotFound,
+    #[error("a member with that peer address exists already")]
+    AddressExists,
+    #[error("a cluster has at most {MEMBERS_MAX} members")]
+    TooMany,
+    #[error("can only promote a learner member")]
+    NotLearner,
+    #[error("can only promote a learner member which is in sync with leader")]
+    NotCaughtUp,
+    #[error("the members that would be left and that answer are not a majority")]
+    WouldLoseMajority,
+    #[error("none of the voters that would be left has the state yet")]
+    WouldLoseState,
+    #[error("no majority of the voters would have room for puts; free some disk space first")]
+    WouldLoseRoom,
+}
+
+/// Proof that the leader may propose one change now.
+pub(crate) struct ChangePlanner<'a> {
+    cx: &'a Context,
+    /// The last of the entries that open the leader's term.
+    opening: Index,
+}
+
+impl<'a> ChangePlanner<'a> {
+    /// There is no planner while an earlier change may be uncommitted, because only memberships
+    /// that are one change apart have majorities that overlap.
+    pub fn new(cx: &'a Context, opening: Index) -> Option<Self> {
+        let may_change = has_committed_in_own_term(cx, opening)
+            && !cx.raft.is_transferring_leadership()
+            && cx.pending_memberships().next().is_none();
+        may_change.then_some(Self { cx, opening })
+    }
+
+    /// The membership that an operator's change would make.
+    pub fn apply(
+        &self,
+        change: Change,
+        state: &StateTracker,
+        rng: &mut Rng,
+    ) -> Result<Membership, ChangeError> {
+        let mut next = self.cx.membership().clone();
+        match change {
+            Change::Add { peer_address, learner } => {
+                if next.seats().any(|(_, address)| address == peer_address) {
+                    return Err(ChangeError::AddressExists);
+                }
+                if next.seats().count() >= MEMBERS_MAX {
+                    return Err(ChangeError::TooMany);
+                }
+                let id = DiskId::random(rng);
+                next.vacancies.push(Vacancy { id, peer_address, promote: !learner });
+            }
+            Change::Promote(id) if self.is_vacant(id) => return Err(ChangeError::NotCaughtUp),
+            Change::Remove(id) if self.is_vacant(id) => {
+                next.vacancies.retain(|vacancy| vacancy.id != id);
+                self.check_majority_answers(&next)?;
+            }
+            Change::Promote(id) => {
+                let at = self.find(id)?;
+                let learner = &next.members[at];
+                if learner.role == Role::Voter {
+                    return Err(ChangeError::NotLearner);
+                }
+                if !self.has_caught_up(learner) || self.voter_in_seat_of(learner).is_some() {
+                    return Err(ChangeError::NotCaughtUp);
+                }
+                promote(&mut next, at);
+            }
+            Change::Remove(id) => {
+                let removed = next.members.remove(self.find(id)?);
+                if removed.role == Role::Voter {
+                    next.members.retain(|member| member.name != removed.name);
+                }
+                self.check_majority_answers(&next)?;
+                if removed.role == Role::Voter {
+                    self.check_state_remains(&next, state)?;
+                }
+            }
+        }
+        Ok(next)
+    }
+
+    /// The membership after the next change that the disks at the seats call for, if any.
+    pub fn next_automatic_change(&self) -> Option<Membership> {
+        let current = self.cx.membership();
+        let next = (0..current.members.len())
+            .find_map(|at| self.updated_seat(at).filter(|next| next != current))
+            .or_else(|| current.vacancies.iter().find_map(|vacancy| self.filled(vacancy)));
+        // The first membership goes into the log too, and so does each loss. So a state, or a backup
+        // of it, names its cluster and says what that has lost. A relaxed leader also writes one if
+        // there is no new loss, which shows a seed that it has missed none.
+        next.or_else(|| {
+            let has_new_loss = current.losses.clone().merge(&self.cx.identity.losses);
+            let opens_term =
+                self.cx.mode() == Mode::Relaxed && current.position.term < self.cx.raft.term();
+            (has_new_loss || opens_term || current.position == Position::default())
+                .then(|| current.clone())
+        })
+    }
+
+    fn check_majority_answers(&self, next: &Membership) -> Result<(), ChangeError> {
+        let cx = self.cx;
+        let voice = |it: &Member| if cx.is_up(it) { expected_voice(cx, it) } else { Voice::Absent };
+        if is_quorum(next.voters().map(voice)) {
+            Ok(())
+        } else {
+            Err(ChangeError::WouldLoseMajority)
+        }
+    }
+
+    /// Some voter that remains must have the state, since only voters give it to others.
+    ///
+    /// A leads B, and has just told it to restart its log and fetch the state. B's last status, from
+    /// before that, still says that its state is complete. If A then removed itself, B could never
+    /// get a state. So a status counts only if it shows a state that this leader's log can still
+    /// bring up to date, and from this term, so that no earlier leader's directive can be on its way.
+    fn check_state_remains(
+        &self,
+        next: &Membership,
+        state: &StateTracker,
+    ) -> Result<(), ChangeError> {
+        let cx = self.cx;
+        if next.is_voter(cx.disk()) && state.is_complete(cx) {
+            return Ok(());
+        }
+        let statuses = next.voters().filter_map(|voter| cx.status_of(voter));
+        match statuses.filter(|it| it.has_complete_state).map(|it| it.applied).max() {
+            Some(applied) if applied >= self.opening.max(state.readable_floor(cx).index) => Ok(()),
+            Some(_) => Err(ChangeError::Busy),
+            None => Err(ChangeError::WouldLoseState),
+        }
+    }
+
+    /// The membership with any change that one member calls for.
+    fn updated_seat(&self, at: usize) -> Option<Membership> {
+        let cx = self.cx;
+        let mut next = cx.membership().clone();
+        let member = &cx.membership().members[at];
+        if member.disk == cx.disk() {
+            next.members[at].client_address.clone_from(&cx.config.client_address);
+            self.note_address(&mut next, member, cx.peer_address());
+            return Some(next);
+        }
+        if member.name == cx.config.name {
+            // It stood in for this very disk, which is back and leads.
+            next.members.remove(at);
+            return Some(next);
+        }
+        let status = cx.occupant(&member.name)?;
+        if status.stamp.disk == member.disk {
+            if member.promote && self.has_caught_up(member) {
+                match self.voter_in_seat_of(member) {
+                    Some(old) => drop(next.members.remove(old)),
+                    None => promote(&mut next, at),
+                }
+            } else {
+                next.members[at].client_address.clone_from(&status.client_address);
+                self.note_address(&mut next, member, &status.peer_address);
+            }
+        } else if cx.membership().member(status.stamp.disk).is_some() {
+            // The seat's own disk is back, so its stand-in is not needed.
+            next.members.retain(|it| it.disk != member.disk || it.role == Role::Voter);
+        } else if status.wants_to_join {
+            // It takes the place of any other disk in that seat that is no voter.
+            next.members.retain(|it| it.role == Role::Voter || it.name != member.name);
+            let promote = member.promote || member.role == Role::Voter;
+            next.members
+                .push(Member { promote, ..learner(&member.name, &member.peer_address, status) });
+        }
+        Some(next)
+    }
+
+    /// Records whether a member has moved. Behind proxies or a NAT, a member's own address differs from its
+    /// seat's although it has not. So a move counts only if we dial each member at its own address.
+    fn note_address(&self, next: &mut Membership, member: &Member, address: &str) {
+        let cx = self.cx;
+        let is_dialled_directly = |it: &Member| {
+            let dialled = trust::given_address(cx, &it.name).unwrap_or(&it.peer_address);
+            cx.status_of(it).is_none_or(|status| status.peer_address == *dialled)
+        };
+        if address == member.peer_address {
+            next.moves.remove(&member.name);
+        } else if cx.membership().members.iter().all(is_dialled_directly) {
+            next.moves.insert(member.name.clone(), address.to_owned());
+        }
+    }
+
+    /// The membership without that vacancy, if a disk that can take it answers at its address.
+    fn filled(&self, vacancy: &Vacancy) -> Option<Membership> {
+        let mut next = self.cx.membership().clone();
+        let (name, status) = (self.cx.peers.occupants(self.cx.now))
+            .find(|(_, status)| status.peer_address == vacancy.peer_address)?;
+        next.vacancies.retain(|it| it != vacancy);
+        if next.member(status.stamp.disk).is_some() {
+            // That disk has a seat already.
+            return Some(next);
+        }
+        // An older status may be from before that disk joined and was removed. An id joins only once.
+        let is_current = self.cx.peers.has_echoed(name, self.cx.membership_since);
+        if !is_current || !status.wants_to_join || next.has_name(name) {
+            return None;
+        }
+        let (alias, promote) = (Some(vacancy.id), vacancy.promote);
+        next.members.push(Member {
+            alias,
+            promote,
+            ..learner(name, &vacancy.peer_address, status)
+        });
+        Some(next)
+    }
+
+    fn is_vacant(&self, id: DiskId) -> bool {
+        self.cx.membership().vacancies.iter().any(|vacancy| vacancy.id == id)
+    }
+
+    fn find(&self, id: DiskId) -> Result<usize, ChangeError> {
+        let members = &self.cx.membership().members;
+        members.iter().position(|member| member.public_id() == id).ok_or(ChangeError::NotFound)
+    }
+
+    fn voter_in_seat_of(&self, learner: &Member) -> Option<usize> {
+        let members = &self.cx.membership().members;
+        members.iter().position(|it| it.role == Role::Voter && it.name == learner.name)
+    }
+
+    fn has_caught_up(&self, learner: &Member) -> bool {
+        let cx = self.cx;
+        let near_commit = Index(cx.raft.commit_index().0.saturating_sub(cx.config.lag_entries_max));
+        let needed = near_commit.max(cx.membership().position.index);
+        let matched = cx.raft.matched(learner.disk).unwrap_or_default();
+        cx.status_of(learner).is_some_and(|status| {
+            status.is_verified
+                && status.is_confirmed
+                && status.is_intact()
+                && matched.min(status.applied) >= needed
+        })
+    }
+}
+
+/// A leader changes the membership only after it has committed an entry of its own term.
+///
+/// Until then its commit index may be behind its own membership, so the append that carries the
+/// next change would not tell a follower that the last one is committed. That follower could fall
+/// two changes behind, as [`crate::cluster::adoption::commit_superseded_memberships`] describes.
+fn has_committed_in_own_term(cx: &Context, opening: Index) -> bool {
+    mutant!(ChangeBeforeCommit => return true);
+    cx.raft.commit_index() >= opening
+}
+
+/// The disk that sent this status, as a learner in the seat with that name and address.
+fn learner(name: &Name, peer_address: &str, status: &PeerStatus) -> Member {
+    Member {
+        client_address: status.client_address.clone(),
+        role: Role::Learner,
+        ..Member::voter(status.stamp.disk, name.clone(), peer_address.to_owned())
+    }
+}
+
+fn promote(membership: &mut Membership, at: usize) {
+    membership.members[at].role = Role::Voter;
+    membership.members[at].promote = false;
+    if membership.voters().count() >= membership.voters_min {
+        membership.voters_min = 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{at, context, disk, hear, name};
+
+    fn committed_context() -> Context {
+        let mut cx = context(Mode::Strict, 3);
+        cx.raft.commit_if_held(at(1, 8));
+        cx
+    }
+
+    #[test]
+    fn nothing_changes_before_the_term_and_the_last_change_have_committed() {
+        let mut cx = committed_context();
+        assert!(ChangePlanner::new(&cx, Index(9)).is_none());
+        assert!(ChangePlanner::new(&cx, Index(8)).is_some());
+        cx.identity.pending.push(Membership { position: at(1, 10), ..Membership::default() });
+        assert!(ChangePlanner::new(&cx, Index(8)).is_none());
+    }
+
+    #[test]
+    fn a_voter_is_removed_only_if_a_majority_of_the_rest_answers() {
+        let mut cx = committed_context();
+        hear(&mut cx, 1, |_| {});
+        let planner = ChangePlanner::new(&cx, Index(8)).unwrap();
+        let state = StateTracker::new(Index(8));
+        let remove = |node| planner.apply(Change::Remove(disk(node)), &state, &mut Rng::new());
+        assert_eq!(remove(1), Err(ChangeError::WouldLoseMajority));
+        assert_eq!(remove(2).map(|next| next.members.len()), Ok(2));
+    }
+
+    #[test]
+    fn a_vacancy_is_not_filled_on_a_status_from_before_it_was_made() {
+        let mut cx = committed_context();
+        let offer = |cx: &mut Context| hear(cx, 3, |status| status.wants_to_join = true);
+        let admits = |cx: &Context| {
+            let next = ChangePlanner::new(cx, Index(8)).unwrap().next_automatic_change();
+            next.is_some_and(|next| next.member(disk(3)).is_some())
+        };
+        offer(&mut cx);
+        let mut next = Membership { position: at(1, 8), ..cx.membership().clone() };
+        next.vacancies.push(Vacancy { id: disk(9), peer_address: "n3:1".into(), promote: false });
+        crate::cluster::adoption::adopt(&mut cx, next);
+        cx.now += 1;
+        assert!(!admits(&cx));
+        offer(&mut cx);
+        assert!(admits(&cx));
+    }
+
+    #[test]
+    fn the_membership_records_a_move_until_that_member_is_back_at_its_seat() {
+        let mut cx = committed_context();
+        for (address, is_recorded) in [("elsewhere:1", true), ("n1:1", false)] {
+            hear(&mut cx, 1, |status| status.peer_address = address.into());
+            if is_recorded {
+                let planner = ChangePlanner::new(&cx, Index(8)).unwrap();
+                assert_eq!(planner.next_automatic_change(), None, "it may be behind a proxy");
+            }
+            cx.config.initial_cluster.insert(name(1), address.into());
+            let next = ChangePlanner::new(&cx, Index(8)).unwrap().next_automatic_change().unwrap();
+            assert_eq!(next.moves.values().collect::<Vec<_>>(), vec![address; is_recorded.into()]);
+            cx.identity.membership = next;
+        }
+    }
+
+    #[test]
+    fn a_replacement_disk_joins_as_a_learner_beside_the_old_voter() {
+        let mut cx = committed_context();
+        hear(&mut cx, 1, |status| {
+            status.stamp.disk = disk(9);
+            status.wants_to_join = true;
+        });
+        let next = ChangePlanner::new(&cx, Index(8)).unwrap().next_automatic_change().unwrap();
+        let learner = next.member(disk(9)).unwrap();
+        assert_eq!((learner.role, learner.promote), (Role::Learner, true));
+        assert!(next.is_voter(disk(1)));
+    }
+}

@@ -1,0 +1,207 @@
+//! The log as raft-rs sees it: every term, and the entries that are still in memory.
+//!
+//! Nothing here waits for the disk. Older entries are reported as not yet available, and the
+//! replica has its host read them for the follower that needs them.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
+use tidemark_log::{Entry, Index, Position, Term, Terms};
+
+use crate::node::durability::weight;
+use crate::saved::hashes::Hashes;
+
+/// Every value of a byte, so that an entry's kind can ride in a `Bytes` without an allocation.
+static KINDS: [u8; 256] = {
+    let mut kinds = [0; 256];
+    let mut kind = 0;
+    while kind < 256 {
+        kinds[kind] = kind as u8;
+        kind += 1;
+    }
+    kinds
+};
+
+/// An entry in raft-rs's form, which carries the kind as its context.
+pub(crate) fn raft_entry(position: Position, kind: u8, payload: Bytes) -> eraftpb::Entry {
+    eraftpb::Entry {
+        term: position.term.0,
+        index: position.index.0,
+        data: payload,
+        context: Bytes::from_static(std::slice::from_ref(&KINDS[usize::from(kind)])),
+        ..Default::default()
+    }
+}
+
+pub(crate) fn kind_of(entry: &eraftpb::Entry) -> u8 {
+    entry.context.first().copied().unwrap_or_default()
+}
+
+/// The reverse of [`raft_entry`].
+pub(crate) fn log_entry(entry: &eraftpb::Entry) -> Entry {
+    Entry {
+        index: Index(entry.index),
+        term: Term(entry.term),
+        kind: kind_of(entry),
+        payload: entry.data.clone(),
+    }
+}
+
+/// The term of every entry in the log, and the newest entries themselves.
+pub(crate) struct LogView {
+    terms: Terms,
+    /// The end of the log, without gaps. It always holds what is not yet written.
+    recent: VecDeque<Entry>,
+    recent_bytes: usize,
+    /// Older entries, which are here only for the one call that sends them.
+    old: Vec<Entry>,
+    pub hashes: Hashes,
+}
+
+impl LogView {
+    pub fn new(terms: Terms) -> Self {
+        Self {
+            terms,
+            recent: VecDeque::new(),
+            recent_bytes: 0,
+            old: Vec::new(),
+            hashes: Hashes::default(),
+        }
+    }
+
+    pub fn terms(&self) -> &Terms {
+        &self.terms
+    }
+
+    /// The position after which the log starts. It is committed.
+    pub fn base(&self) -> Position {
+        self.terms.base()
+    }
+
+    pub fn last(&self) -> Position {
+        self.terms.last()
+    }
+
+    /// Offers raft-rs entries that were read back from the log, in place of any offered before.
+    pub fn offer_old_entries(&mut self, entries: Vec<Entry>) {
+        self.old = entries;
+    }
+
+    /// Whether the log has this entry, or starts just after it.
+    pub fn holds(&self, position: Position) -> bool {
+        self.terms.term(position.index) == Some(position.term)
+    }
+
+    pub fn position(&self, index: Index) -> Option<Position> {
+        Some(Position { term: self.terms.term(index)?, index })
+    }
+
+    /// The hash of an entry that the log holds, if it can be known. The error is the entry that must
+    /// be read first.
+    pub fn hash(&self, index: Index) -> Result<Option<u64>, Index> {
+        self.hashes.get(index, self.base().index, self.last().index)
+    }
+
+    /// The first index that is still in memory.
+    pub fn first_recent(&self) -> Index {
+        self.terms.last().index + 1 - self.recent.len() as u64
+    }
+
+    /// The entries of that range that are in memory.
+    pub fn recent(&self, from: Index, through: Index) -> impl Iterator<Item = &Entry> {
+        let offset = |index: Index| index.0.saturating_sub(self.first_recent().0) as usize;
+        let end = offset(through + 1).min(self.recent.len());
+        self.recent.range(offset(from).min(end)..end)
+    }
+
+    pub fn append(&mut self, entry: Entry) {
+        self.hashes.append(&entry, self.base() == self.last());
+        self.terms.push(entry.position());
+        self.recent_bytes += weight(&entry);
+        self.recent.push_back(entry);
+    }
+
+    pub fn truncate_suffix(&mut self, from: Index) {
+        self.hashes.truncate_suffix(from, self.last().index);
+        self.terms.truncate_suffix(from);
+        while let Some(entry) = self.recent.pop_back_if(|entry| entry.index >= from) {
+            self.recent_bytes -= weight(&entry);
+        }
+    }
+
+    pub fn truncate_prefix(&mut self, base: Index) {
+        self.terms.truncate_prefix(base);
+        self.evict(base, 0);
+    }
+
+    /// Forgets the oldest entries, up to `through`, while more than `bytes_max` are held.
+    pub fn evict(&mut self, through: Index, bytes_max: usize) {
+        while self.recent_bytes > bytes_max
+            && let Some(entry) = self.recent.pop_front_if(|entry| entry.index <= through)
+        {
+            self.recent_bytes -= weight(&entry);
+        }
+    }
+}
+
+/// At least one of the entries, and then as many as fit.
+fn take_fitting<'a>(
+    entries: impl Iterator<Item = &'a Entry>,
+    bytes_max: u64,
+) -> Vec<eraftpb::Entry> {
+    let mut bytes = 0;
+    let fitting = entries.take_while(|entry| {
+        let first = bytes == 0;
+        bytes += weight(entry) as u64;
+        first || bytes <= bytes_max
+    });
+    fitting.map(|entry| raft_entry(entry.position(), entry.kind, entry.payload.clone())).collect()
+}
+
+impl raft::Storage for LogView {
+    /// Empty: the replica sets the term, vote, commit index and members itself.
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(RaftState::default())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        context: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        // raft-rs also reads entries, without a bound, to look for membership changes.
+        assert!(context.can_async(), "entries are read only to be sent");
+        let bytes_max = max_size.into().unwrap_or(u64::MAX);
+        if Index(low) >= self.first_recent() {
+            Ok(take_fitting(self.recent(Index(low), Index(high - 1)), bytes_max))
+        } else if self.old.first().is_some_and(|entry| entry.index.0 == low) {
+            Ok(take_fitting(self.old.iter(), bytes_max))
+        } else {
+            Err(StorageError::LogTemporarilyUnavailable.into())
+        }
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match self.terms.term(Index(index)) {
+            Some(term) => Ok(term.0),
+            None if Index(index) < self.terms.base().index => Err(StorageError::Compacted.into()),
+            None => Err(StorageError::Unavailable.into()),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.terms.base().index.0 + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.terms.last().index.0)
+    }
+
+    /// Never: a follower that is behind the log is told so, and pulls a checkpoint itself.
+    fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<eraftpb::Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}

@@ -1,0 +1,11 @@
+//! What replicas say to each other. [`crate::wire`] has the form in which it travels.
+//!
+//! | Module | What it decides or holds |
+//! |---|---|
+//! | `health` | Whether a node's state answers, and whether its disk has room |
+//! | `message` | Every message |
+//! | `status` | What each node tells every other, whoever leads |
+
+pub(crate) mod health;
+pub(crate) mod message;
+pub(crate) mod status;

@@ -1,0 +1,209 @@
+//! Stops the nodes of a cluster that has been replaced.
+//!
+//! Three volumes of five fail to mount. The operator makes a new cluster from a survivor, and it
+//! sells slots. The three then reboot with their real disks. They are a majority of the old cluster,
+//! and a new id alone would not keep them from electing a leader and selling those slots again.
+//!
+//! Only a node's own dialling counts, and only at the address of a member. So a copy that is served
+//! on other ports, for a rehearsal, stops nobody. If the old nodes cannot reach any node of the new
+//! cluster, nothing stops them but the operator.
+//!
+//! A rehearsal is a successor too, and may come to answer at a member's address by mistake. A node
+//! then stops all the same, but not for good:
+//!
+//! | The successor | The halt ends |
+//! |---|---|
+//! | Has another address on record for the node that answered, which has another name or was not started for that address | When the process is restarted without a reboot |
+//! | Is at the address of a member that [has been removed since](is_lifted_by) | When a member says so |
+//! | Is any other | With [`recover --resume`](crate::resume) |
+//!
+//! Each of these leads to a start, at which the node dials every member again.
+
+use std::collections::BTreeMap;
+
+use tidemark_mutant::mutant;
+
+use crate::ids::Name;
+use crate::node::context::Context;
+use crate::safety::trust;
+use crate::saved::identity::Halt;
+use crate::saved::membership::{Lineage, Member, Membership};
+
+/// A node of a cluster that was made from a seed, as it introduces itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SeededNode {
+    /// Its cluster's lineage.
+    pub lineage: Lineage,
+    /// The peer address that its cluster has on record for it, if any.
+    pub seat: Option<String>,
+    /// Whether it has the name that was dialled, and its own command line gives it that address too.
+    pub is_started_for_seat: bool,
+}
+
+impl SeededNode {
+    /// Whether it has not come to answer at one of these addresses of a member merely by mistake.
+    ///
+    /// A real successor has a host name where the old members have an IP address. If they took it for a
+    /// stray rehearsal, a restart would end their halt, and they would serve while they cannot reach it.
+    fn is_at_home(&self, addresses: [&String; 2]) -> bool {
+        let has_same_address = self.seat.as_ref().is_none_or(|it| addresses.contains(&it));
+        mutant!(FenceByAddressAlone => return has_same_address);
+        has_same_address || self.is_started_for_seat
+    }
+}
+
+/// The last attempt to connect to a name.
+struct Dialled {
+    address: String,
+    found: Option<SeededNode>,
+}
+
+#[derive(Default)]
+pub(crate) struct Fence {
+    dialled: BTreeMap<Name, Dialled>,
+    /// The tick at which this process last woke from standing still.
+    woke_at: Option<u64>,
+}
+
+impl Fence {
+    pub fn note_dialled(&mut self, name: &Name, address: &str, found: Option<SeededNode>) {
+        self.dialled.insert(name.clone(), Dialled { address: address.to_owned(), found });
+    }
+
+    /// What was found under a member's name counts only if it was found at that member's address.
+    ///
+    /// A removed machine calls as "F", and says that it is a successor when it is called back. The real
+    /// F is then added on another host. If the name were enough, every member would halt.
+    fn dialled_at(&self, cx: &Context, member: &Member) -> Option<&Dialled> {
+        let dialled = self.dialled.get(&member.name)?;
+        mutant!(FenceByNameAlone => return Some(dialled));
+        let address = trust::given_address(cx, &member.name).unwrap_or(&member.peer_address);
+        (dialled.address == *address).then_some(dialled)
+    }
+
+    /// A starting node dials every member once before it takes part.
+    ///
+    /// In the example above, the three could otherwise find each other, and sell a slot, before any
+    /// of them had reached the new cluster.
+    pub fn has_dialled_all(&self, cx: &Context) -> bool {
+        mutant!(ServeBeforeDialling => return true);
+        let needs_dialling = |it: &&Member| it.name != cx.config.name;
+        let mut members = cx.membership().members.iter().filter(needs_dialling);
+        members.all(|member| self.dialled_at(cx, member).is_some())
+    }
+
+    pub fn note_standstill(&mut self, now: u64) {
+        self.woke_at = Some(now);
+    }
+
+    /// A node that has stood still waits until every member has answered again. For one that does not,
+    /// it waits for as long as it takes to dial that address again.
+    ///
+    /// Three machines of five are frozen, and the operator makes a new cluster from the other two.
+    /// The three wake, still connected to each other, and would sell a slot before they had redialled.
+    pub fn is_waking(&self, cx: &Context) -> bool {
+        mutant!(ServeOnWaking => return false);
+        self.woke_at.filter(|at| cx.now < at + cx.config.listen_ticks).is_some_and(|at| {
+            let mut others = cx.membership().members.iter().filter(|it| it.name != cx.config.name);
+            others.any(|member| !cx.peers.has_echoed(&member.name, at + 1))
+        })
+    }
+
+    /// A node stops if a successor of its cluster answers at the address of a member.
+    ///
+    /// This is asked again whenever the membership changes, because a connection outlasts that.
+    pub fn successor(&self, cx: &Context) -> Option<(Halt, Lineage)> {
+        mutant!(NoFence => return None);
+        let ours = cx.membership().lineage()?;
+        let successors = cx.membership().members.iter().filter_map(|member| {
+            let Dialled { address, found } = self.dialled_at(cx, member)?;
+            let found = found.as_ref().filter(|it| it.lineage.succeeds(ours))?;
+            let is_at_home = found.is_at_home([address, &member.peer_address]);
+            let halt = if is_at_home { Halt::Replaced } else { Halt::MaybeReplaced };
+            Some((halt(member.name.clone()), found.lineage))
+        });
+        successors.max_by_key(|(halt, _)| matches!(halt, Halt::Replaced(_)))
+    }
+}
+
+/// A halt was a mistake if the cluster has removed the member at whose address the successor answered.
+///
+/// C is away while E is removed, and E's machine is then used for a rehearsal. C returns, and dials E
+/// before it has heard of that. Any other change shows nothing: an old majority that has not reached
+/// its successor changes its membership too.
+pub(crate) fn is_lifted_by(cx: &Context, later: &Membership) -> bool {
+    let Some(Halt::Replaced(name) | Halt::MaybeReplaced(name)) = &cx.identity.halt else {
+        return false;
+    };
+    mutant!(LiftHaltOnAnyChange => return later.supersedes(cx.membership()));
+    let dialled = trust::listed_addresses(cx).remove(name);
+    let has_left = dialled.is_some_and(|address| later.may_have_moved(name, &address));
+    later.supersedes(cx.membership()) && (!later.has_name(name) || has_left)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_log::{Index, Mode};
+
+    use super::*;
+    use crate::testing::{at, context, name};
+
+    #[test]
+    fn only_a_later_cluster_of_the_same_root_at_a_members_address_stops_a_node() {
+        let cx = context(Mode::Strict, 3);
+        let ours = cx.membership().lineage().unwrap();
+        let is_replaced_by = |name: &Name, lineage| {
+            let mut fence = Fence::default();
+            fence.note_dialled(
+                name,
+                &format!("{name}:1"),
+                Some(SeededNode { lineage, seat: None, is_started_for_seat: false }),
+            );
+            fence.successor(&cx).is_some()
+        };
+        let successor = Lineage { first_index: Index(100), ..ours };
+        assert!(is_replaced_by(&name(1), successor));
+        assert!(!is_replaced_by(&name(7), successor));
+        assert!(!is_replaced_by(&name(1), ours));
+        assert!(!is_replaced_by(&name(1), Lineage { root: 9, ..successor }));
+        assert!(is_replaced_by(&name(1), Lineage { root: Lineage::UNKNOWN_ROOT, ..successor }));
+    }
+
+    #[test]
+    fn a_successor_stops_a_node_for_good_only_from_its_own_seat_at_the_members_address() {
+        let cx = context(Mode::Strict, 3);
+        let lineage = Lineage { first_index: Index(100), ..cx.membership().lineage().unwrap() };
+        let halt = |dialled, seat: &str| {
+            let mut fence = Fence::default();
+            fence.note_dialled(
+                &name(1),
+                dialled,
+                Some(SeededNode { lineage, seat: Some(seat.into()), is_started_for_seat: false }),
+            );
+            fence.successor(&cx).map(|(halt, _)| halt)
+        };
+        assert_eq!(halt("n1:1", "n1:1"), Some(Halt::Replaced(name(1))));
+        assert_eq!(halt("n1:1", "rehearsal:1"), Some(Halt::MaybeReplaced(name(1))));
+        assert_eq!(halt("squatter:1", "n1:1"), None);
+    }
+
+    #[test]
+    fn a_halt_ends_if_that_member_was_added_again_at_another_address() {
+        let mut cx = context(Mode::Strict, 3);
+        cx.identity.halt = Some(Halt::Replaced(name(1)));
+        let mut later = Membership { position: at(1, 9), ..cx.membership().clone() };
+        assert!(!is_lifted_by(&cx, &later));
+        later.members[1].peer_address = "elsewhere:1".into();
+        later.note_former_seats(cx.membership());
+        assert!(is_lifted_by(&cx, &later));
+    }
+
+    #[test]
+    fn every_other_member_has_to_be_dialled() {
+        let (cx, mut fence) = (context(Mode::Strict, 3), Fence::default());
+        fence.note_dialled(&name(1), "n1:1", None);
+        assert!(!fence.has_dialled_all(&cx));
+        fence.note_dialled(&name(2), "n2:1", None);
+        assert!(fence.has_dialled_all(&cx));
+    }
+}

@@ -1,0 +1,19 @@
+//! Decides which disks, logs and peers may be believed, and which voters are enough.
+//!
+//! | Module | What it decides or holds |
+//! |---|---|
+//! | `audit` | Whether this node's state differs from a majority's |
+//! | `fence` | When a node of a replaced cluster stops |
+//! | `fork` | Whether two logs have different entries at one position |
+//! | `history_exchange` | Whether a node that is behind the leader's log holds the same history |
+//! | `quorum` | Which voters are enough, when some have rebooted |
+//! | `rollback` | Whether this disk is an old copy |
+//! | `trust` | Whose messages count |
+
+pub(crate) mod audit;
+pub(crate) mod fence;
+pub(crate) mod fork;
+pub(crate) mod history_exchange;
+pub(crate) mod quorum;
+pub(crate) mod rollback;
+pub(crate) mod trust;

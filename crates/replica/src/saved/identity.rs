@@ -1,0 +1,384 @@
+//! What a disk knows about itself. The log saves it with the term and vote, as `Meta::host`.
+//!
+//! The names in the JSON are a stored format, and do not follow the names in the code.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::path::Path;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_formats::{ENTRY, IDENTITY, UnknownFormat};
+use tidemark_log::{Index, Mode, Position, Terms};
+use tidemark_mutant::mutant;
+
+use crate::ids::{DiskId, Name};
+use crate::saved::doubt::Doubt;
+use crate::saved::hashes::Sample;
+use crate::saved::history::{History, Openings};
+use crate::saved::loss::Losses;
+use crate::saved::lost_time::Clocks;
+use crate::saved::membership::Membership;
+use crate::saved::progress::DurableProgress;
+use crate::saved::seed::{Seed, first_unaccounted};
+
+/// What the next boot must do before the node can take part again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rejoin {
+    /// Keep the id and the data. The disk has just joined a cluster with a state that it had before,
+    /// or has ended a halt, and only a boot can fit such a state to the log.
+    WithState,
+    /// Keep the id and the data, and count as rebooted. The machine may have been restored from a
+    /// snapshot with its memory.
+    Unconfirmed,
+    /// Take a new id and keep the data: it is right, but the disk may have forgotten promises.
+    NewId,
+    /// Set the log and the state aside as well: they hold writes that a relaxed cluster has lost.
+    Wipe,
+}
+
+/// Why a node has stopped serving. It keeps its data until the operator decides.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Halt {
+    /// A successor of its cluster answered at the address of this member.
+    Replaced(Name),
+    /// What it holds as committed is contradicted, in this way.
+    Contradicted(String),
+    /// A successor answered at the address of this member, but belongs at another. This lasts only
+    /// until the process is restarted without a reboot.
+    MaybeReplaced(Name),
+}
+
+impl fmt::Display for Halt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("this node has stopped serving, and keeps its data: ")?;
+        match self {
+            Self::Replaced(name) => write!(
+                f,
+                "its cluster has been replaced by a recovered one, which answers at {name}'s \
+                 address. To join that cluster, stop this node and run `tidemark recover --rejoin` \
+                 on its data directory. If that is only a rehearsal, see \"A node has halted\" in the \
+                 runbook"
+            ),
+            Self::MaybeReplaced(name) => write!(
+                f,
+                "its cluster has been replaced, unless the recovered one at {name}'s address is a \
+                 rehearsal or the wrong volume: it was made for another address. If so, stop it and \
+                 restart this node. Otherwise see \"A node has halted\" in the runbook"
+            ),
+            Self::Contradicted(how) => write!(
+                f,
+                "{how}. Either this machine has corrupted its data, or the other members were \
+                 rolled back and acknowledged writes are lost. Find out which before you run \
+                 `tidemark recover --rejoin` here: see \"A node has halted\" in the runbook"
+            ),
+        }
+    }
+}
+
+/// What `recover --adopt` gives back to a directory that was moved on purpose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerIdentity {
+    /// Its id.
+    pub disk: DiskId,
+    /// Its vote, in the term that is still on the disk.
+    pub vote: Option<u64>,
+    /// Its ack mark, if it was in doubt.
+    #[serde(rename = "doubt")]
+    pub ack_mark: Option<Position>,
+    /// Whether the disk was shown to have been further along, or to have lost its seat.
+    #[serde(default)]
+    pub is_outdated: bool,
+}
+
+/// A disk's record of who it is, which cluster it belongs to, and what it may have lost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// The seat that this disk was started for.
+    pub name: Name,
+    /// This disk's id.
+    pub disk: DiskId,
+    /// Who it was until it was taken for a copy, for as long as the new id has not joined.
+    pub former: Option<FormerIdentity>,
+    /// How often it has been opened. Peers ignore what an earlier open sent.
+    pub opens: u64,
+    /// Whether it has ever held anything. A used disk never helps to create a cluster.
+    #[serde(rename = "used")]
+    pub ever_used: bool,
+    /// Whether this id has ever been a member. An id joins only once.
+    #[serde(rename = "seated")]
+    pub has_joined: bool,
+    /// The newest membership known to be committed; it is empty until there is a cluster.
+    pub membership: Membership,
+    /// Memberships in the log that are not yet known to be committed. With them here, a restart
+    /// never has to search the log.
+    pub pending: Vec<Membership>,
+    /// The names of the members past and present, and those that were on the command line at any
+    /// change of membership. So a removed member is known for one after a restart.
+    #[serde(default)]
+    pub(crate) known_names: BTreeSet<Name>,
+    /// What it may have lost.
+    #[serde(flatten)]
+    pub doubt: Doubt,
+    /// The boot of the machine in which the operator vouched for this disk, until the next start. A
+    /// snapshot that is taken meanwhile is therefore not believed after a reboot.
+    #[serde(default)]
+    pub(crate) adopted_in_boot: Option<u64>,
+    /// How far along each other member has been seen.
+    pub(crate) witnessed: BTreeMap<DiskId, DurableProgress>,
+    /// How far along this disk was at each of its latest starts, oldest first.
+    #[serde(default)]
+    pub(crate) starts: Vec<DurableProgress>,
+    /// How the other members' clocks have stood to this machine's.
+    #[serde(default)]
+    pub(crate) clocks: Clocks,
+    /// The last of the entries that opened the last term which this disk has led.
+    #[serde(default)]
+    pub(crate) last_opening: Option<Position>,
+    /// The terms of the committed entries. Only a strict node keeps them.
+    #[serde(default)]
+    pub(crate) history: History,
+    /// The first entries of those terms. Only a strict node keeps them.
+    #[serde(default)]
+    pub(crate) openings: Openings,
+    /// The base of the log, when that was last empty. Only a strict node keeps it.
+    #[serde(default)]
+    pub(crate) base: Option<Sample>,
+    /// An entry that it has held as committed. It is saved within a few seconds, and tells the next
+    /// start or a recovery which entries are certain.
+    #[serde(default)]
+    pub committed: Position,
+    /// Every loss that the cluster has reported.
+    #[serde(default)]
+    pub losses: Losses,
+    /// Present while the disk is a seed, and until the log of the cluster made from it has begun.
+    #[serde(default)]
+    pub seed: Option<Seed>,
+    /// The last entry of another disk's seed, if one has been heard that came from this cluster. It
+    /// serves only to tell the operator what that seed lacks.
+    #[serde(default)]
+    pub seed_heard: Option<Position>,
+    /// Why the node has stopped serving, if it has.
+    #[serde(default)]
+    pub halt: Option<Halt>,
+    /// What the next boot must do.
+    #[serde(rename = "renewal")]
+    pub rejoin: Option<Rejoin>,
+}
+
+/// The two fields that every version of the identity record has, beside its own.
+#[derive(Serialize, Deserialize)]
+#[serde(default)]
+struct RecordedVersions {
+    version: u32,
+    /// No entry in the log has a later version. So a node need not read its whole log to find out.
+    entry_version: u32,
+}
+
+impl Default for RecordedVersions {
+    /// What the last builds that recorded no versions wrote.
+    fn default() -> Self {
+        Self { version: 1, entry_version: 2 }
+    }
+}
+
+impl Identity {
+    /// The identity of a disk that belongs to no cluster yet.
+    pub fn blank(name: Name, disk: DiskId, used: bool) -> Self {
+        Self {
+            name,
+            disk,
+            former: None,
+            opens: 0,
+            ever_used: used,
+            has_joined: false,
+            membership: Membership::default(),
+            pending: Vec::new(),
+            known_names: BTreeSet::new(),
+            doubt: Doubt::default(),
+            adopted_in_boot: None,
+            witnessed: BTreeMap::new(),
+            starts: Vec::new(),
+            clocks: Clocks::default(),
+            last_opening: None,
+            history: History::default(),
+            openings: Openings::default(),
+            base: None,
+            committed: Position::default(),
+            losses: Losses::default(),
+            seed: None,
+            seed_heard: None,
+            halt: None,
+            rejoin: None,
+        }
+    }
+
+    /// The identity of a disk that has become a seed. It has a new id, and has promised nothing.
+    pub fn of_seed(name: Name, disk: DiskId, seed: Seed) -> Self {
+        Self { seed: Some(seed), ..Self::blank(name, disk, true) }
+    }
+
+    /// The seed that this disk makes, if its state is at `applied` and its `log` can take that
+    /// as far as `last`. Returns `None` if the disk holds no data.
+    ///
+    /// Entries that are not known to have committed are kept, because they may have been
+    /// acknowledged. But the reported loss covers them. A is cut off while it leads, with a claim at
+    /// index 10 that never commits, and the others sell the slot at index 10. If A were recovered and
+    /// reported a loss from 11 on, nothing would tell that buyer that the sale is gone.
+    pub fn to_seed(&self, log: &Terms, applied: Position, last: Position) -> Option<Seed> {
+        let first_lost = self.first_uncertain(log, applied, last);
+        if let Some(seed) = self.unused_seed(last) {
+            return Some(Seed { last, first_lost, ..seed.clone() });
+        }
+        let mut seed = Seed::of_state(&self.membership, last).filter(|_| last.index.0 > 0)?;
+        seed.earlier_losses.merge(&self.losses);
+        mutant!(ReportLossFromLogEnd => return Some(seed));
+        seed.first_lost = first_lost;
+        mutant!(TrustLossesOfLog => return Some(seed));
+        // Only a log that has stored a term's void entries has noted their loss. An old copy has not.
+        let has_stored_later_terms = self.has_joined
+            && log.base().term <= self.membership.position.term
+            && log.term(applied.index) == Some(applied.term);
+        if !has_stored_later_terms {
+            seed.first_lost = first_lost.min(first_unaccounted(&self.membership, applied));
+        }
+        Some(seed)
+    }
+
+    /// The first of that seed's revisions which the old cluster may have given to another write.
+    pub fn first_uncertain(&self, log: &Terms, applied: Position, last: Position) -> Index {
+        if let Some(seed) = self.unused_seed(last) {
+            // This seed's state has applied entries that may never have committed, so `applied`
+            // says nothing new.
+            return seed.first_lost.min(last.index + 1);
+        }
+        let saved = Some(self.committed).filter(|it| log.term(it.index) == Some(it.term));
+        let committed = applied.index.max(saved.unwrap_or_default().index);
+        // A contradicted node cannot tell where the other history left its own.
+        let is_contradicted = matches!(self.halt, Some(Halt::Contradicted(_)));
+        if is_contradicted { Index(1) } else { committed.min(last.index) + 1 }
+    }
+
+    /// What this disk already is, unless the cluster that was made from it has begun by `last`.
+    fn unused_seed(&self, last: Position) -> Option<&Seed> {
+        let has_begun =
+            self.membership.cluster.is_some() && last.index >= self.membership.position.index;
+        self.seed.as_ref().filter(|_| !has_begun)
+    }
+
+    /// Becomes a disk that has promised nothing, with the same data.
+    pub(crate) fn take_new_id(
+        &mut self,
+        name: Name,
+        disk: DiskId,
+        vote: Option<u64>,
+        is_outdated: bool,
+    ) {
+        let ack_mark = self.doubt.give_up_ack_mark();
+        if name != self.name {
+            self.former = None;
+        } else if self.has_joined {
+            self.former = Some(FormerIdentity { disk: self.disk, vote, ack_mark, is_outdated });
+        }
+        self.name = name;
+        self.disk = disk;
+        self.ever_used = true;
+        self.has_joined = false;
+    }
+
+    /// The id that `recover --adopt` would give back to this disk, which was taken for a copy.
+    pub(crate) fn adoptable_as(&self) -> Option<DiskId> {
+        self.former.filter(|former| !former.is_outdated).map(|former| former.disk)
+    }
+
+    /// The highest index that another member has been seen to hold as committed.
+    pub fn seen_committed(&self, member: DiskId) -> Option<Index> {
+        self.witnessed.get(&member).map(|progress| progress.durable_commit)
+    }
+
+    /// The cluster's durability mode, once there is a cluster.
+    pub fn mode(&self) -> Option<Mode> {
+        self.membership.cluster.map(|cluster| cluster.mode)
+    }
+
+    /// Encodes it as JSON, so that a person can read it and a later version can add to it.
+    pub fn encode(&self) -> Bytes {
+        #[derive(Serialize)]
+        struct Record<'a> {
+            #[serde(flatten)]
+            versions: RecordedVersions,
+            #[serde(flatten)]
+            identity: &'a Identity,
+        }
+        let versions =
+            RecordedVersions { version: IDENTITY.newest(), entry_version: ENTRY.newest() };
+        serde_json::to_vec(&Record { versions, identity: self })
+            .expect("an identity has no value that JSON lacks")
+            .into()
+    }
+
+    /// Refuses an encoded identity, found in `place`, if this build cannot read it or the entries
+    /// that were written under it. JSON alone would not: it ignores the fields that it lacks.
+    pub fn check_format(bytes: &[u8], place: &Path) -> Result<(), UnknownFormat> {
+        // Without versions to read, it is for `decode` to say what is wrong.
+        let Ok(recorded) = serde_json::from_slice::<RecordedVersions>(bytes) else { return Ok(()) };
+        IDENTITY.check(recorded.version, place)?;
+        if was_recovered_in_place(bytes) {
+            IDENTITY.check(0, place)?;
+        }
+        ENTRY.check(recorded.entry_version, place)
+    }
+
+    /// The reverse of [`Identity::encode`]. Call [`Identity::check_format`] first.
+    pub fn decode(bytes: &[u8]) -> Result<Self, serde_json::Error> {
+        serde_json::from_slice(bytes)
+    }
+}
+
+/// Version 1 let a recovery keep the cluster's id. This build takes one id for one history, so it
+/// would mix that disk's history with the one before the recovery.
+fn was_recovered_in_place(identity: &[u8]) -> bool {
+    let identity: serde_json::Value = serde_json::from_slice(identity).unwrap_or_default();
+    identity["membership"]["era"]["number"].as_u64() > Some(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_stored_form_keeps_its_names() {
+        let stored = concat!(
+            r#"{"name":"n0","disk":7,"former":{"disk":6,"vote":null,"doubt":{"term":1,"index":2},"#,
+            r#""is_outdated":true},"#,
+            r#""opens":3,"used":true,"seated":true,"membership":{"charter":{"cluster_id":1,"#,
+            r#""tier":"strict","window":8},"position":{"term":0,"index":0},"seeded":null,"#,
+            r#""losses":[],"voters_min":0,"members":[],"former_names":[]},"pending":[],"#,
+            r#""known_names":[],"doubt":{"term":4,"index":18446744073709551615},"#,
+            r#""unconfirmed":true,"adopted_in_boot":5,"#,
+            r#""witnessed":{"8":{"boot":1,"tick":5,"opens":2,"ballot":[3,true],"settled":4}},"#,
+            r#""starts":[],"clocks":{"boot":1,"members":{"8":{"ours":2,"theirs":{"boot":3,"millis":4,"age_millis":1},"opens":2,"made_at":3}}},"#,
+            r#""last_opening":{"term":1,"index":1},"history":[{"term":0,"index":0}],"#,
+            r#""openings":[[1,7]],"base":{"position":{"term":1,"index":1},"hash":7},"#,
+            r#""committed":{"term":1,"index":1},"losses":[{"from":2,"through":3}],"#,
+            r#""seed":{"cluster_id":2,"last":{"term":1,"index":2},"first_lost":2,"root":3,"#,
+            r#""earlier_losses":[]},"seed_heard":null,"halt":{"Replaced":"n1"},"renewal":"NewId"}"#,
+        );
+        let identity = Identity::decode(stored.as_bytes()).unwrap();
+        assert_eq!(serde_json::to_string(&identity).unwrap(), stored);
+
+        // Earlier builds wrote one more field.
+        let earlier = stored.replacen(r#""opens":3"#, r#""replaces":5,"opens":3"#, 1);
+        let identity = Identity::decode(earlier.as_bytes()).unwrap();
+        assert_eq!(serde_json::to_string(&identity).unwrap(), stored);
+    }
+
+    #[test]
+    fn a_disk_that_was_recovered_under_its_old_cluster_id_is_refused() {
+        let check = |number: u64| {
+            let stored = format!(r#"{{"membership":{{"era":{{"number":{number}}}}}}}"#);
+            Identity::check_format(stored.as_bytes(), Path::new("here"))
+        };
+        assert!(check(0).is_ok() && check(1).is_err());
+    }
+}

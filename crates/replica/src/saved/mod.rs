@@ -1,0 +1,23 @@
+//! What a disk knows about itself and its cluster, and saves beside the term and vote.
+//!
+//! | Module | What it decides or holds |
+//! |---|---|
+//! | `doubt` | What a node does when its log may have lost acknowledged entries |
+//! | `hashes` | The hashes by which two logs are compared |
+//! | `history` | The term of every committed entry |
+//! | `identity` | The record that holds the rest |
+//! | `loss` | Where acknowledged writes may have been lost |
+//! | `lost_time` | Whether this machine was restored with its memory |
+//! | `membership` | Who the members are |
+//! | `progress` | How far along a node is |
+//! | `seed` | What a recovery hands to a new cluster |
+
+pub(crate) mod doubt;
+pub(crate) mod hashes;
+pub(crate) mod history;
+pub(crate) mod identity;
+pub(crate) mod loss;
+pub(crate) mod lost_time;
+pub(crate) mod membership;
+pub(crate) mod progress;
+pub(crate) mod seed;

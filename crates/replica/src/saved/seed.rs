@@ -1,0 +1,160 @@
+//! How data gets from one cluster into another, after a disaster.
+//!
+//! A cluster id names one history, so a recovery never goes on under the old id. The operator turns
+//! one disk, or a backup, into a *seed*: a state that belongs to no cluster, serves nothing, and
+//! asks nothing of anybody. `init` then [creates a new cluster](crate::cluster::bootstrap) from it, and the
+//! [fence](crate::safety::fence) stops the nodes of the old cluster that find the new one.
+
+use serde::{Deserialize, Serialize};
+use tidemark_log::{Index, Mode, Position, Term};
+use tidemark_mutant::mutant;
+
+use crate::saved::loss::{Loss, Losses};
+use crate::saved::membership::{Lineage, Membership};
+
+/// How far the revisions jump if the clock is too far behind to supply a first index.
+const JUMP_WITHOUT_CLOCK: u64 = 1 << 32;
+
+/// What a seed knows about the state that it holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seed {
+    /// The id of the cluster that the state came from.
+    pub cluster_id: u64,
+    /// The last entry in the state. A seed whose state ends anywhere else cannot be used.
+    pub last: Position,
+    /// The first revision that the new cluster will report as possibly lost.
+    pub first_lost: Index,
+    /// The [root](Lineage::root) of that cluster.
+    pub(crate) root: u64,
+    /// What was lost before this recovery.
+    pub(crate) earlier_losses: Losses,
+}
+
+impl Seed {
+    /// The seed that a state makes, if it has applied `membership` and ends at `last`. Returns
+    /// `None` if that membership is of no cluster.
+    pub fn of_state(membership: &Membership, last: Position) -> Option<Self> {
+        Some(Self {
+            cluster_id: membership.cluster?.cluster_id,
+            last,
+            first_lost: first_unaccounted(membership, last),
+            root: membership.lineage()?.root,
+            earlier_losses: membership.losses.clone(),
+        })
+    }
+
+    /// Where the new cluster's log begins. Its revisions jump there, so that no revision which a
+    /// client has seen can match a new write. Its terms jump likewise, so that none seems to fall.
+    ///
+    /// The state shows the seed's writes that may never have committed at revisions just before this one.
+    ///
+    /// `unused_index` is the time of day in microseconds. No cluster takes a write every
+    /// microsecond, so neither the old cluster nor any other that was made from it has got so far.
+    pub(crate) fn first_position(&self, unused_index: Index, term: Term) -> Position {
+        mutant!(NoRevisionJump => return Position { term: Term(unused_index.0), index: self.last.index + 1 });
+        let is_ahead = unused_index > self.last.index;
+        let index = if is_ahead { unused_index } else { self.last.index + JUMP_WITHOUT_CLOCK };
+        Position { term: Term(index.0.max(term.max(self.last.term).0 + 1)), index }
+    }
+
+    /// The lineage of a cluster that is made from this seed, and begins at `first_index`.
+    pub(crate) fn lineage(&self, first_index: Index) -> Lineage {
+        Lineage { root: self.root, first_index, seed_last: self.last }
+    }
+
+    /// Every loss that such a cluster reports.
+    pub(crate) fn losses(&self, first_index: Index) -> Losses {
+        let mut losses = Losses::from(Loss { from: self.first_lost, through: first_index - 1 });
+        mutant!(ForgetEarlierLosses => return losses);
+        losses.merge(&self.earlier_losses);
+        losses
+    }
+}
+
+/// The first revision of whose fate a state that ends at `last` knows nothing.
+///
+/// A relaxed leader voids the revisions that a power cut has taken, and only then writes that loss
+/// into the membership. A backup that falls between the two holds the void entries, and would report no
+/// loss there. Every relaxed leader writes the membership, so one of an earlier term shows that case.
+pub(crate) fn first_unaccounted(membership: &Membership, last: Position) -> Index {
+    mutant!(TrustLossesOfEarlierTerm => return last.index + 1);
+    let is_relaxed = membership.cluster.is_some_and(|it| it.mode == Mode::Relaxed);
+    let may_lack_a_loss = is_relaxed && membership.position.term < last.term;
+    if may_lack_a_loss { membership.position.index.min(last.index) + 1 } else { last.index + 1 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::saved::identity::{Halt, Identity};
+    use crate::testing::{at, blank_context, context, log_ending_at};
+
+    fn seed_of(identity: &Identity, last: u64, applied: u64) -> Option<Seed> {
+        identity.to_seed(&log_ending_at(at(1, last)), at(1, applied), at(1, last))
+    }
+
+    fn ranges(losses: &Losses) -> Vec<(u64, u64)> {
+        losses.iter().map(|loss| (loss.from.0, loss.through.0)).collect()
+    }
+
+    /// The leader has handed over at a stop, and its successor had yet to write the membership.
+    #[test]
+    fn a_relaxed_stop_just_after_an_election_puts_no_committed_write_in_doubt() {
+        let mut identity = context(Mode::Relaxed, 3).identity;
+        let mut log = log_ending_at(at(1, 200));
+        log.push(at(2, 201));
+        (identity.has_joined, identity.membership.position) = (true, at(1, 2));
+        let seed = identity.to_seed(&log, at(2, 201), at(2, 201)).unwrap();
+        assert_eq!(seed.first_lost, Index(202));
+
+        // Beside an old log the report is wider, but the writes keep their revisions.
+        let log = log_ending_at(at(1, 150));
+        assert_eq!(identity.to_seed(&log, at(2, 201), at(2, 201)).unwrap().first_lost, Index(3));
+        assert_eq!(identity.first_uncertain(&log, at(2, 201), at(2, 201)), Index(202));
+    }
+
+    #[test]
+    fn the_loss_starts_after_the_last_commit_and_earlier_losses_are_kept() {
+        let mut identity = context(Mode::Strict, 3).identity;
+        identity.losses = Loss { from: Index(2), through: Index(4) }.into();
+        let seed = seed_of(&identity, 10, 7).unwrap();
+        assert_eq!(ranges(&seed.losses(Index(100))), [(2, 4), (8, 99)]);
+        identity.committed = at(1, 9);
+        assert_eq!(seed_of(&identity, 10, 7).unwrap().first_lost, Index(10));
+        identity.committed = at(2, 9);
+        assert_eq!(seed_of(&identity, 10, 7).unwrap().first_lost, Index(8));
+        identity.halt = Some(Halt::Contradicted(String::new()));
+        assert_eq!(seed_of(&identity, 10, 7).unwrap().first_lost, Index(1));
+    }
+
+    #[test]
+    fn a_relaxed_state_vouches_for_nothing_after_a_membership_of_an_earlier_term() {
+        let first_lost =
+            |mode, last| Seed::of_state(context(mode, 3).membership(), last).unwrap().first_lost;
+        assert_eq!(first_lost(Mode::Relaxed, at(2, 50)), Index(2));
+        assert_eq!(first_lost(Mode::Relaxed, at(1, 50)), Index(51));
+        assert_eq!(first_lost(Mode::Strict, at(2, 50)), Index(51));
+    }
+
+    #[test]
+    fn recovering_a_seed_again_never_narrows_its_loss() {
+        let seed = seed_of(&context(Mode::Strict, 3).identity, 10, 7);
+        let identity = Identity { seed: seed.clone(), ..blank_context(3).identity };
+        assert_eq!(seed_of(&identity, 10, 10), seed);
+        assert_eq!(seed_of(&identity, 5, 5).unwrap().first_lost, Index(6));
+    }
+
+    #[test]
+    fn a_disk_without_data_makes_no_seed() {
+        assert_eq!(seed_of(&blank_context(3).identity, 10, 7), None);
+        assert_eq!(seed_of(&context(Mode::Strict, 3).identity, 0, 0), None);
+    }
+
+    #[test]
+    fn revisions_jump_to_the_clock_or_past_the_seed_if_the_clock_is_behind() {
+        let seed = seed_of(&context(Mode::Strict, 3).identity, 10, 7).unwrap();
+        assert_eq!(seed.first_position(Index(500), Term(3)), at(500, 500));
+        assert_eq!(seed.first_position(Index(500), Term(700)), at(701, 500));
+        assert_eq!(seed.first_position(Index(10), Term(3)).index.0, 10 + JUMP_WITHOUT_CLOCK);
+    }
+}
