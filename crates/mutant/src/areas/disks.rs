@@ -1,0 +1,62 @@
+//! Bugs in what a damaged, rebooted or rolled-back disk may do.
+
+macro_rules! disks {
+    ($($others:tt)*) => {
+        declare_mutants! { $($others)* Disks {
+            /// A node whose log may have lost entries is not put in doubt.
+            NeverDoubt,
+            /// A restart ends a doubt.
+            ForgetDoubt,
+            /// A doubt ends before the log has reached the leader's target.
+            EndDoubtEarly,
+            /// A doubt ends when the target is in the log, but not yet durable.
+            EndDoubtBeforeDurable,
+            /// In strict mode, a node votes for a log that ends before its ack mark.
+            VoteBelowMark,
+            /// A candidate counts its own vote as if it were not in doubt.
+            OwnVoteBelowMark,
+            /// The ack mark on disk is trusted although it may be too low.
+            TrustStaleMark,
+            /// A disk is trusted although its files show that it is a copy.
+            IgnoreCopiedFiles,
+            /// A disk is trusted although a peer remembers it further along.
+            IgnoreWitness,
+            /// A disk compares what a peer remembers only with its latest start.
+            CompareLatestStart,
+            /// A starting node takes part before it has heard from a majority.
+            SkipVerification,
+            /// In strict mode, an entry is acknowledged after its own fsync, before the ack mark covers it.
+            AckBeforeMark,
+            /// A disk counts in full after a reboot, although nothing vouches for it.
+            TrustRebootedDisk,
+            /// A second start confirms a disk, because its runtime directory now vouches for it.
+            RestartConfirms,
+            /// Any leader confirms a rebooted voter, even one that has been replaced.
+            ConfirmByAnyLeader,
+            /// Two voters elect a leader after a reboot, without the third that their log promotes.
+            IgnoreThirdVoter,
+            /// One of two voters is confirmed after a reboot, without that third.
+            ConfirmWithoutThird,
+            /// A member's restart is noticed only by its count of opens, or once it has got further.
+            IgnoreNewProcess,
+            /// A late message from before a member's rollback hides all that the member sends afterwards.
+            KeepOutlivedOpen,
+            /// A node whose machine has lost time goes on as it was.
+            IgnoreLostTime,
+            /// A member is heard after a long silence, before it has seen the listener's clock.
+            HearAfterSilence,
+            /// A member that has rebooted never shows that a node has lost time.
+            IgnoreAgeOfProcess,
+            /// A late message from before a member's rollback, or one from its clone, is taken for a later process's.
+            BelieveAgeOfAnyCopy,
+            /// A node that has lost its log no longer knows who opened the last term of its state.
+            ForgetOpeningWithLog,
+            /// A relaxed cluster gives up entries that a moved directory holds.
+            LongerCopyIsGone,
+            /// A rebooted node is confirmed by voters that would forget its start in a crash.
+            ConfirmByUnsavedWitness,
+            /// An empty disk comes back under the id of the one that it replaces.
+            ReuseDiskId,
+        } }
+    };
+}

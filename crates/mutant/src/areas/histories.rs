@@ -1,0 +1,62 @@
+//! Bugs in how two logs are compared, and in how a node catches up.
+
+macro_rules! histories {
+    ($($others:tt)*) => {
+        declare_mutants! { $($others)* Histories {
+            /// A state that is ahead of the log is not treated as a snapshot.
+            IgnoreStateAhead,
+            /// A node drops the log that its fetch will cover, although no majority has a state that far.
+            FollowFetchTooFar,
+            /// A node keeps committed entries that contradict the leader's log.
+            KeepDiverged,
+            /// A strict node sets its data aside when its committed entries are contradicted.
+            WipeWhenContradicted,
+            /// Such a node keeps the uncommitted entries that it has proposed.
+            KeepProposalsAfterLostTime,
+            /// A new process takes entries from a leader that has yet to see its clock.
+            AppendBeforeAnswer,
+            /// Two entries at one position are taken for the same, whatever their hashes.
+            NeverCompareEntries,
+            /// An entry's hash does not cover the entries before it.
+            NoLinks,
+            /// A follower stores entries after a fork of the leader's log.
+            AppendToFork,
+            /// A candidate counts the vote of a log that has forked from its own.
+            CountForkedVote,
+            /// A leader counts the acknowledgement of a log that has forked from its own.
+            CountForkedAck,
+            /// A rebooted voter is confirmed on the word of one whose entries the leader has forgotten.
+            ConfirmBesideFork,
+            /// A node takes a checkpoint although the leader has forgotten the term of its last commit.
+            TrustForgottenTerms,
+            /// A record of terms that starts late is never completed from another member's.
+            KeepShortRecord,
+            /// A follower takes up the record of terms in a status that has arrived late.
+            TakeUpOutdatedRecord,
+            /// A strict node fetches a state once it has a directive, although that had no record to compare.
+            FetchAfterAnyDirective,
+            /// It takes an entry of the leader's term in its log for such a comparison.
+            FetchInSameTerm,
+            /// A strict node that has lost its state fetches one before it has compared its log with the leader's.
+            FetchWithoutComparing,
+            /// A strict node stores entries after one whose hash it lacks, before it has the leader's directive.
+            AppendWithoutComparing,
+            /// A follower takes its last entry for committed because the leader holds it too.
+            CommitAnySample,
+            /// A node takes a checkpoint before it has saved who opened its last term.
+            SaveOpeningsLate,
+            /// A node whose log is empty keeps no hash of its base.
+            ForgetHashOfBase,
+            /// A node takes a checkpoint from a majority that has led the term of its last commit a second time.
+            TrustRepeatedTerm,
+            /// A rebooted node serves from its own state once it has caught up with any leader.
+            ReplayUnconfirmed,
+            /// A node takes a peer's word that a position is committed, whichever entry it holds there.
+            CommitByPosition,
+            /// A node that finds a fork of its term gives up its own entries.
+            GiveWayAtFork,
+            /// A leader goes on although a member has more entries of its term than it has itself.
+            IgnoreLongerLog,
+        } }
+    };
+}

@@ -1,0 +1,20 @@
+//! Bugs in how requests are evaluated, and in what a read is shown.
+
+macro_rules! ledger {
+    ($($others:tt)*) => {
+        declare_mutants! { $($others)* Ledger {
+            /// A request does not see the entries that are sequenced but not yet applied.
+            IgnoreOverlay,
+            /// An applied entry leaves the overlay while an older read is outstanding.
+            PruneUnderRead,
+            /// Pruning an entry from the overlay also drops later changes to the same key.
+            PruneLaterWrites,
+            /// A read sees recent rows although the store lacks an entry before them.
+            ShowRowsPastGap,
+            /// A read sees recent rows in place of the store's later ones.
+            PatchOverLaterView,
+            /// What was read for one term's sequencer is judged by another's.
+            AcceptForeignTicket,
+        } }
+    };
+}

@@ -1,0 +1,68 @@
+//! Bugs in how a cluster is created, changed or replaced, and in whom a node believes.
+
+macro_rules! members {
+    ($($others:tt)*) => {
+        declare_mutants! { $($others)* Members {
+            /// In relaxed mode, a node acknowledges any number of entries past its last fsync.
+            NoAckWindow,
+            /// A cluster is created although some initial members are missing.
+            InitWithMajority,
+            /// Empty disks create a cluster without the operator's request.
+            InitUnasked,
+            /// An empty disk gives an existing cluster no time to call it.
+            InitWithoutListening,
+            /// A leader changes the membership before it has committed an entry of its own term.
+            ChangeBeforeCommit,
+            /// A node that holds two new memberships does not take the earlier one as committed.
+            IgnoreSupersededMembership,
+            /// A node ignores the members that were added while it was away.
+            IgnoreLaterMembers,
+            /// A node that has rebooted takes part before members that it has forgotten can call.
+            ServeWithoutListening,
+            /// An empty disk takes up the membership of any cluster that it hears.
+            JoinUnadmitted,
+            /// A cluster is created from a seed whose state is not what the recovery said.
+            InitFromPartialSeed,
+            /// An empty cluster is created although the operator expects a seed.
+            InitWithoutSeed,
+            /// A cluster is made from a seed although its members' clocks disagree.
+            IgnoreClocks,
+            /// A cluster is created from a seed although another that has a leader is heard.
+            InitBesideLiveCluster,
+            /// A recovery reports a loss that starts after its log, and not after its last known commit.
+            ReportLossFromLogEnd,
+            /// A recovery reports only its own loss.
+            ForgetEarlierLosses,
+            /// A relaxed state is taken to know every loss, although its membership is of an earlier term.
+            TrustLossesOfEarlierTerm,
+            /// A cluster that is made from a seed goes on with the next revision.
+            NoRevisionJump,
+            /// A node goes on although a successor of its cluster answers at a member's address.
+            NoFence,
+            /// A starting node takes part before it has dialled every member.
+            ServeBeforeDialling,
+            /// A node that has stood still goes on at once.
+            ServeOnWaking,
+            /// A change of membership is acknowledged while only the leader knows that it has committed.
+            AnswerChangeAtCommit,
+            /// A successor that answered under a member's name counts, whatever address was dialled.
+            FenceByNameAlone,
+            /// Any later membership lifts a halt for a successor.
+            LiftHaltOnAnyChange,
+            /// `init` overlooks a live cluster whose calls are refused.
+            IgnoreRefusedCallers,
+            /// A node takes a membership from a disk that it knows to be an old copy.
+            LearnFromOldCopy,
+            /// It believes anybody who says that its members have moved.
+            BelieveUnknownMove,
+            /// A sole voter ignores the former members that show its disk to be a copy.
+            IgnoreOutsidersTestimony,
+            /// A node that has a leader takes a membership from any other voter.
+            BelieveBesideLeader,
+            /// A seed reports only the losses that its log has noted, although its state may be further on.
+            TrustLossesOfLog,
+            /// A restart ends the halt for a real successor that spells its addresses differently.
+            FenceByAddressAlone,
+        } }
+    };
+}

@@ -1,0 +1,14 @@
+//! The list of mutants, with a file for each area. Each file's macro adds its area to the others.
+
+#[macro_use]
+mod agreement;
+#[macro_use]
+mod calls;
+#[macro_use]
+mod disks;
+#[macro_use]
+mod histories;
+#[macro_use]
+mod ledger;
+#[macro_use]
+mod members;

@@ -1,0 +1,27 @@
+//! The scenarios that catch the mutants of `Area::Disks`.
+
+use tidemark_mutant::Mutant;
+
+use crate::tests::{doubt, old_disks, reboots, restores, witnesses};
+
+pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
+    Some(match mutant {
+        Mutant::TrustStaleMark => doubt::a_log_that_lost_its_marks_may_have_acknowledged_more_than_those_that_are_left,
+        Mutant::TrustRebootedDisk | Mutant::RestartConfirms => reboots::an_old_copy_that_nobody_witnessed_elects_no_leader_with_two_that_are_behind,
+        Mutant::ConfirmByAnyLeader => reboots::a_deposed_leader_regains_no_majority_from_a_disk_that_forgot_the_later_term,
+        Mutant::IgnoreThirdVoter => reboots::two_voters_wait_for_the_third_that_they_have_promoted,
+        Mutant::ConfirmWithoutThird => old_disks::a_deposed_leader_of_two_commits_nothing_without_the_third_that_they_have_promoted,
+        Mutant::LongerCopyIsGone => reboots::a_relaxed_cluster_gives_up_no_write_that_a_moved_directory_holds,
+        Mutant::ConfirmByUnsavedWitness => reboots::a_voter_whose_log_hangs_helps_to_confirm_nobody,
+        Mutant::KeepOutlivedOpen => reboots::a_late_message_from_before_a_rollback_strands_no_member,
+        Mutant::BelieveAgeOfAnyCopy => reboots::a_late_message_from_before_a_rollback_shows_a_rebooted_node_no_lost_time,
+        Mutant::IgnoreNewProcess => reboots::a_follower_that_repeats_its_count_of_opens_is_sent_the_write_again,
+        Mutant::CompareLatestStart => reboots::a_witness_exposes_an_old_copy_that_has_overtaken_it_and_restarted,
+        Mutant::EndDoubtBeforeDurable => doubt::a_doubt_lasts_until_the_entries_that_end_it_are_durable,
+        Mutant::ForgetOpeningWithLog => witnesses::a_witness_that_has_lost_its_log_halts_although_the_others_have_repeated_its_term,
+        Mutant::IgnoreLostTime => restores::one_machine_that_is_restored_with_its_memory_loses_no_write,
+        Mutant::HearAfterSilence => restores::a_leader_that_is_restored_with_its_memory_gives_no_index_to_a_second_write,
+        Mutant::IgnoreAgeOfProcess => restores::members_that_have_rebooted_show_a_restored_leader_that_it_has_lost_time,
+        _ => return None,
+    })
+}

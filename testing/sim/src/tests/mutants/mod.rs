@@ -1,0 +1,43 @@
+//! Every mutant, a deliberate bug that breaks one safety rule, must be caught by some check.
+//!
+//! Random seeds catch most of them. One that takes them thousands of runs has a scenario instead. A
+//! new mutant fails the test here until it has one or the other.
+
+mod agreement;
+mod calls;
+mod disks;
+mod histories;
+mod members;
+
+use tidemark_mutant::{Area, Mutant};
+
+use super::scenario::CAUGHT;
+use super::seeds::threads;
+use crate::soak::Soak;
+
+/// The test whose scenario catches this mutant, if random seeds are not expected to.
+fn scenario_test(mutant: Mutant) -> Option<fn()> {
+    match mutant.area() {
+        Area::Agreement => agreement::scenario_test(mutant),
+        Area::Calls => calls::scenario_test(mutant),
+        Area::Disks => disks::scenario_test(mutant),
+        Area::Histories => histories::scenario_test(mutant),
+        Area::Ledger => None,
+        Area::Members => members::scenario_test(mutant),
+    }
+}
+
+fn is_caught(mutant: Mutant) -> bool {
+    let Some(test) = scenario_test(mutant) else {
+        return !Soak::run(0..10_000, Some(mutant), threads(), 1, |_| {}).failures.is_empty();
+    };
+    test();
+    CAUGHT.take().contains(&mutant)
+}
+
+#[test]
+#[cfg_attr(not(feature = "mutants"), ignore = "needs --features mutants")]
+fn every_mutant_is_caught() {
+    let survivors: Vec<_> = Mutant::ALL.iter().filter(|mutant| !is_caught(**mutant)).collect();
+    assert!(survivors.is_empty(), "nothing catches {survivors:?}");
+}
