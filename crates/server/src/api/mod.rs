@@ -5,7 +5,7 @@
 //! elsewhere: handshakes, watches, backups, probes and the rarer methods.
 //!
 //! A request passes through these modules in order: `socket`, `connection`, `call`, `route`, `decode`
-//! and `service`. Its answer comes back through `caller`, and its memory is counted in `budget`. A call
+//! and `services`. Its answer comes back through `caller`, and its memory is counted in `budget`. A call
 //! that is served on another thread reads its bytes from an `inbox`. The
 //! change feed is served by `watch`, backups by `backup`, and the HTTP port by `probes`. [`own`]
 //! defines the methods that etcd does not have.
@@ -17,6 +17,7 @@ mod call;
 pub(crate) mod caller;
 mod connection;
 mod decode;
+mod handler;
 mod inbox;
 mod log_reads;
 pub mod own;
@@ -24,6 +25,7 @@ pub(crate) mod placement;
 pub(crate) mod probes;
 mod route;
 mod service;
+mod services;
 mod socket;
 mod url_authority;
 pub mod watch;

@@ -1,0 +1,107 @@
+//! etcd's `Cluster` service, which lists and changes the members.
+
+use std::sync::Arc;
+
+use tidemark_core::status::MemberStatus;
+use tidemark_core::{CALL_TICKS_MAX, Failure, Operation};
+use tidemark_etcd::{method, pb};
+use tidemark_replica::{Change, DiskId};
+
+use crate::api::handler::Handler;
+use crate::api::service::Service;
+
+pub(in crate::api) fn method(path: &str) -> Option<Handler> {
+    Some(match path {
+        method::MEMBER_LIST => Handler::unary(member_list),
+        method::MEMBER_ADD => Handler::unary(member_add).changing_cluster(),
+        method::MEMBER_PROMOTE => Handler::unary(member_promote).changing_cluster(),
+        method::MEMBER_REMOVE => Handler::unary(member_remove).changing_cluster(),
+        _ => return None,
+    })
+}
+
+async fn member_list(
+    service: Arc<Service>,
+    request: pb::MemberListRequest,
+) -> Result<pb::MemberListResponse, Failure> {
+    if request.linearizable || !service.backend.status.has_replayed() {
+        let revision = service.latest_revision().await?;
+        await_status_at(&service, revision).await?;
+    }
+    let members = describe_all(&service, &MemberStatus::list(&service.backend.status.membership()));
+    if members.is_empty() {
+        return Err(Failure::Unavailable("this node has not joined a cluster yet".to_owned()));
+    }
+    Ok(pb::MemberListResponse { header: Some(service.header()), members })
+}
+
+/// Waits until the published status covers `revision`. The status is published once a tick, and
+/// the leader may have served the read that returned that revision.
+async fn await_status_at(service: &Service, revision: u64) -> Result<(), Failure> {
+    for _ in 0..CALL_TICKS_MAX {
+        if service.backend.status.latest().applied_index >= revision {
+            return Ok(());
+        }
+        tokio::time::sleep(service.tick).await;
+    }
+    Err(Failure::Unavailable("this node has not caught up yet".to_owned()))
+}
+
+async fn member_add(
+    service: Arc<Service>,
+    request: pb::MemberAddRequest,
+) -> Result<pb::MemberAddResponse, Failure> {
+    let [url] = request.peer_urls.as_slice() else {
+        return Err(Failure::Invalid("give exactly one peer URL".to_owned()));
+    };
+    let peer_address: crate::config::Address = url.parse().map_err(Failure::Invalid)?;
+    if peer_address.is_unspecified() || peer_address.port == 0 {
+        return Err(Failure::Invalid(format!("nobody can dial {peer_address}")));
+    }
+    let address = peer_address.to_string();
+    let add = Change::Add { peer_address: address.clone(), learner: request.is_learner };
+    let members = service.backend.admin(Operation::Change(add)).await?;
+    let added = members.iter().find(|member| member.peer_address == address).ok_or_else(|| {
+        Failure::OutcomeUnknown("the new member is not in this node's list".to_owned())
+    })?;
+    Ok(pb::MemberAddResponse {
+        header: Some(service.header()),
+        member: Some(describe(&service, added)),
+        members: describe_all(&service, &members),
+    })
+}
+
+async fn member_promote(
+    service: Arc<Service>,
+    request: pb::MemberPromoteRequest,
+) -> Result<pb::MemberPromoteResponse, Failure> {
+    let promote = Operation::Change(Change::Promote(DiskId(request.id)));
+    let members = describe_all(&service, &service.backend.admin(promote).await?);
+    Ok(pb::MemberPromoteResponse { header: Some(service.header()), members })
+}
+
+async fn member_remove(
+    service: Arc<Service>,
+    request: pb::MemberRemoveRequest,
+) -> Result<pb::MemberRemoveResponse, Failure> {
+    let remove = Operation::Change(Change::Remove(DiskId(request.id)));
+    let members = describe_all(&service, &service.backend.admin(remove).await?);
+    Ok(pb::MemberRemoveResponse { header: Some(service.header()), members })
+}
+
+fn describe_all(service: &Service, members: &[MemberStatus]) -> Vec<pb::Member> {
+    members.iter().map(|member| describe(service, member)).collect()
+}
+
+fn describe(service: &Service, member: &MemberStatus) -> pb::Member {
+    let urls = |scheme, address: &str| {
+        (!address.is_empty()).then(|| format!("{scheme}://{address}")).into_iter().collect()
+    };
+    pb::Member {
+        id: member.id,
+        name: member.name.clone(),
+        peer_urls: urls(service.peer_scheme, &member.peer_address),
+        client_urls: urls(service.client_scheme, &member.client_address),
+        is_learner: member.learner,
+    }
+}

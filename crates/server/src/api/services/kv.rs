@@ -1,0 +1,112 @@
+//! etcd's `KV` service. Its calls go to the driver without a task of their own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::HeaderValue;
+use http::request::Parts;
+use tidemark_core::Failure;
+use tidemark_etcd::method;
+use tidemark_kv::Request;
+
+use crate::api::call::Call;
+use crate::api::decode;
+use crate::api::service::Service;
+use crate::config::RangeCount;
+
+// `skip` is off by default, because etcd's clients expect a true count. With it, `etcdctl` got a
+// page of ten keys among a million in 21 to 25 ms, against 326 to 347 ms. Send it with each page
+// whose count is not needed. See journal/decisions/045-paging-without-a-count.md.
+/// The metadata with which a caller overrides `--range-count`.
+const RANGE_COUNT_KEY: &str = "tidemark-range-count";
+
+/// A transaction that is wide and larger than this is validated on another thread than the driver's.
+const QUICK_TXN_BYTES_MAX: usize = 2 << 10;
+
+type Decode = fn(Bytes) -> Result<Request, Failure>;
+
+/// A method of the `KV` service.
+pub(in crate::api) struct Kv {
+    decode: Decode,
+    timeout: Option<Duration>,
+}
+
+pub(in crate::api) fn method(head: &Parts, service: &Service) -> Result<Option<Kv>, Failure> {
+    let decode: Decode = match head.uri.path() {
+        method::PUT => |bytes| decode::flat(bytes).map(Request::Put),
+        method::TXN => |bytes| decode::txn(bytes).map(Request::Txn),
+        method::RANGE => match range_count(head, service.range_count)? {
+            RangeCount::Exact => |bytes| decode::flat(bytes).map(Request::Range),
+            RangeCount::Skip => |bytes| decode::flat(bytes).map(Request::Page),
+        },
+        method::DELETE_RANGE => |bytes| decode::flat(bytes).map(Request::DeleteRange),
+        _ => return Ok(None),
+    };
+    Ok(Some(Kv { decode, timeout: head.headers.get("grpc-timeout").and_then(parse_timeout) }))
+}
+
+fn range_count(head: &Parts, default: RangeCount) -> Result<RangeCount, Failure> {
+    match head.headers.get(RANGE_COUNT_KEY).map(HeaderValue::as_bytes) {
+        None => Ok(default),
+        Some(b"exact") => Ok(RangeCount::Exact),
+        Some(b"skip") => Ok(RangeCount::Skip),
+        Some(_) => Err(Failure::Invalid(format!("{RANGE_COUNT_KEY} must be `exact` or `skip`"))),
+    }
+}
+
+/// Reads a `grpc-timeout` header: up to eight digits and a unit.
+fn parse_timeout(header: &HeaderValue) -> Option<Duration> {
+    let (unit, digits) = header.as_bytes().split_last().filter(|(_, digits)| digits.len() <= 8)?;
+    let count: u64 = std::str::from_utf8(digits).ok()?.parse().ok()?;
+    Some(match unit {
+        b'H' => Duration::from_hours(count),
+        b'M' => Duration::from_mins(count),
+        b'S' => Duration::from_secs(count),
+        b'm' => Duration::from_millis(count),
+        b'u' => Duration::from_micros(count),
+        b'n' => Duration::from_nanos(count),
+        _ => return None,
+    })
+}
+
+impl Kv {
+    /// Takes a call whose request has arrived, or has failed to.
+    pub(in crate::api) fn serve(
+        self,
+        service: &Arc<Service>,
+        connection: u64,
+        call: Call,
+        request: Result<Bytes, Failure>,
+    ) {
+        let is_large = request.as_ref().is_ok_and(|bytes| bytes.len() > QUICK_TXN_BYTES_MAX);
+        match request.and_then(self.decode) {
+            Ok(request @ Request::Txn(_)) if is_large && request.is_wide() => {
+                let moved = Arc::clone(service);
+                service
+                    .aside
+                    .spawn(async move { moved.submit(call, request, connection, self.timeout) });
+            }
+            Ok(request) => service.submit(call, request, connection, self.timeout),
+            Err(Failure::Overloaded) => {
+                call.fail(&Failure::no_room(service.backend.status.has_leader()), &service.metrics);
+            }
+            Err(why) => call.fail(&why, &service.metrics),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_timeout_is_read_as_grpc_defines_it() {
+        let parse = |text| parse_timeout(&HeaderValue::from_static(text));
+        assert_eq!(parse("250m"), Some(Duration::from_millis(250)));
+        assert_eq!(parse("99999999H"), Some(Duration::from_hours(99_999_999)));
+        for malformed in ["", "S", "5", "5s", "-5S", "123456789S"] {
+            assert_eq!(parse(malformed), None, "{malformed}");
+        }
+    }
+}

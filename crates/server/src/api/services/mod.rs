@@ -1,0 +1,8 @@
+//! The gRPC services, one to a file. Each has a function `method`, which finds a method by its path.
+//!
+//! To add a service, give it a file here and a line in `route`.
+
+pub(super) mod cluster;
+pub(super) mod kv;
+pub(super) mod maintenance;
+pub(super) mod node;
