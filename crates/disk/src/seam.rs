@@ -8,6 +8,7 @@ use std::fmt::Debug;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// How to open a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,8 +88,8 @@ pub trait File: Debug + Send + Sync {
     }
 }
 
-/// A file system. It also supplies random numbers and the boot id, so that a simulation controls
-/// everything that is not deterministic.
+/// A file system. It also supplies random numbers, the boot id and the uptime, so that a simulation
+/// controls everything that is not deterministic.
 pub trait Disk: Debug + Send + Sync {
     /// Opens a file.
     fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>>;
@@ -115,6 +116,12 @@ pub trait Disk: Debug + Send + Sync {
     fn nonce(&self) -> u64;
     /// A number that changes when the machine restarts.
     fn boot_id(&self) -> u64;
+
+    /// The time since the machine started, including any for which it was suspended.
+    fn uptime(&self) -> Duration {
+        let now = rustix::time::clock_gettime(crate::platform::UPTIME_CLOCK);
+        now.try_into().expect("an uptime is not negative")
+    }
 
     /// Creates a directory and its missing parents, syncing none of them.
     fn create_dir_all(&self, path: &Path) -> io::Result<()> {

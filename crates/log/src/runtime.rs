@@ -5,11 +5,13 @@
 //!
 //! ```text
 //! "TDMKrunt": log id u64 | nonce u64 | boot id u64 | meta saves u64 | mark 16 | list epoch u64
+//!             | uptime in ms u64
 //! ```
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::BufMut;
 use tidemark_disk::{Disk, File, OpenMode};
@@ -32,6 +34,8 @@ pub(crate) struct RuntimeCopy {
     /// A list of segments with this epoch has been durable. Every suffix truncation and reset
     /// raises the epoch.
     pub list_epoch: u64,
+    /// The machine's uptime when the log's process was last known to run.
+    pub ran_at: Duration,
 }
 
 fn path(dir: &Path, log_id: u64) -> PathBuf {
@@ -50,9 +54,16 @@ impl RuntimeCopy {
             boot_id: fields.u64()?,
             meta_saves: fields.counter()?,
             mark: fields.position()?,
-            // Earlier versions did not write this field.
+            // Earlier versions did not write these fields.
             list_epoch: fields.counter().unwrap_or(0),
+            ran_at: Duration::from_millis(fields.u64().unwrap_or(0)),
         })
+    }
+
+    /// How long ago the log's process last ran, at most. A time in the future comes from another
+    /// clock, and proves nothing.
+    pub fn age(&self, disk: &dyn Disk) -> Duration {
+        disk.uptime().checked_sub(self.ran_at).unwrap_or(Duration::MAX)
     }
 }
 
@@ -110,15 +121,21 @@ impl RuntimeFile {
         self.write()
     }
 
+    pub fn set_ran_at(&mut self, now: Duration) -> Result<()> {
+        if std::mem::replace(&mut self.copy.ran_at, now) == now { Ok(()) } else { self.write() }
+    }
+
     /// One write within one page, which the death of a process cannot tear.
     fn write(&self) -> Result<()> {
-        let RuntimeCopy { log_id, nonce, boot_id, meta_saves, mark, list_epoch } = self.copy;
+        let RuntimeCopy { log_id, nonce, boot_id, meta_saves, mark, list_epoch, ran_at } =
+            self.copy;
         let bytes = frame::encode(MAGIC, |body| {
             for field in [log_id, nonce, boot_id, meta_saves] {
                 body.put_u64_le(field);
             }
             frame::put_position(body, mark);
             body.put_u64_le(list_epoch);
+            body.put_u64_le(ran_at.as_millis() as u64);
         });
         self.file.write_at(0, &bytes).context("write", &self.path)
     }

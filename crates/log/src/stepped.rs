@@ -23,7 +23,7 @@ pub enum Step {
 
 /// The same log as [`Log`](crate::Log), which works only when it is told to.
 ///
-/// It reads no clock, and takes its randomness from the disk. Dropping it is a crash. It cannot
+/// It takes its clock and its randomness from the disk. Dropping it is a crash. It cannot
 /// wait, so it stops at once where a `Log` would wait for space or for a file descriptor.
 #[derive(Debug)]
 pub struct SteppedLog {
@@ -100,6 +100,12 @@ impl SteppedLog {
             notices.extend(self.step(step));
         }
         notices
+    }
+
+    /// Records the disk's uptime for [`Found::stopped_for`](crate::Found::stopped_for), as a
+    /// [`Log`](crate::Log) does every second.
+    pub fn note_running(&self) {
+        self.engine.attempt(|| self.engine.note_running());
     }
 
     /// See [`Handle::reader`](crate::Handle::reader).

@@ -2,8 +2,9 @@
 //!
 //! In strict mode the writer's thread also calls fsync, which saves a hand-off for every batch:
 //! whatever arrives during one fsync forms the next batch. The syncer's thread sleeps, unless
-//! writing must continue during an fsync, which is in relaxed mode and under a backlog. The
-//! allocator's thread manages segment files, and the watchdog's thread reports stalls.
+//! writing must continue during an fsync, which is in relaxed mode and under a backlog. It also
+//! records every second that the process is running. The allocator's thread manages segment files,
+//! and the watchdog's thread reports stalls.
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -25,6 +26,9 @@ const BACKLOG_BYTES: u64 = 256 << 10;
 
 /// How soon background work is tried again after a shortage of space or file descriptors.
 const POSTPONED_WORK_PAUSE: Duration = Duration::from_millis(100);
+
+/// How often the runtime directory is told that the process is running.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 thread_local! {
     /// The log that this thread works for, if it is one of a log's own. It is only ever compared.
@@ -204,7 +208,12 @@ impl Shared {
     }
 
     pub fn run_syncer(&self) -> Result<()> {
+        let mut heartbeat_at = Instant::now() + HEARTBEAT_INTERVAL;
         while !self.is_closing()? {
+            if heartbeat_at <= Instant::now() {
+                self.engine.note_running()?;
+                heartbeat_at = Instant::now() + HEARTBEAT_INTERVAL;
+            }
             let mark_at = self.mark_at.lock().filter(|_| !self.writer_marks());
             if self.syncer_has_work.swap(false, Ordering::SeqCst) {
                 self.sync()?;
@@ -212,7 +221,7 @@ impl Shared {
             } else if mark_at.is_some_and(|at| at <= Instant::now()) {
                 self.sync_mark(mark_at)?;
             } else {
-                self.syncer_wakeup.wait(mark_at);
+                self.syncer_wakeup.wait(mark_at.into_iter().chain([heartbeat_at]).min());
             }
         }
         Ok(())

@@ -5,6 +5,7 @@ use std::io;
 use std::panic::Location;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::MutexGuard;
 use rustix::io::Errno;
@@ -121,6 +122,10 @@ impl Disk for FaultDisk {
 
     fn boot_id(&self) -> u64 {
         self.0.lock().boot
+    }
+
+    fn uptime(&self) -> Duration {
+        self.0.lock().uptime
     }
 }
 

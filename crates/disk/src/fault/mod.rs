@@ -11,6 +11,7 @@ use std::io;
 use std::panic::Location;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fastrand::Rng;
 use parking_lot::Mutex;
@@ -47,6 +48,7 @@ struct State {
     /// Handles and locks of an earlier process are dead.
     process: u64,
     boot: u64,
+    uptime: Duration,
     locked: BTreeSet<u64>,
     changes: u64,
     halt_at: Option<u64>,
@@ -69,6 +71,7 @@ impl FaultDisk {
             rng: Rng::with_seed(seed),
             process: 0,
             boot: 1,
+            uptime: Duration::ZERO,
             locked: BTreeSet::new(),
             changes: 0,
             halt_at: None,
@@ -125,6 +128,11 @@ impl FaultDisk {
     /// a replicated write takes several disks at their worst at once, which chance seldom gives.
     pub fn set_forgetting(&self, forgetting: bool) {
         self.0.lock().forgetting = forgetting;
+    }
+
+    /// Sets the machine's [uptime](crate::Disk::uptime), which nothing else changes.
+    pub fn set_uptime(&self, uptime: Duration) {
+        self.0.lock().uptime = uptime;
     }
 
     /// Creates a directory that stands for `/run`: a crash keeps its files, a power loss does not.

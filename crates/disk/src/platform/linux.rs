@@ -4,8 +4,10 @@ use std::{fs, io};
 
 use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom};
 use rustix::io::retry_on_intr;
+use rustix::time::ClockId;
 
 pub(crate) const DIRECT_FLAG: Option<i32> = Some(OFlags::DIRECT.bits().cast_signed());
+pub(crate) const UPTIME_CLOCK: ClockId = ClockId::Boottime;
 
 pub(crate) fn disable_read_ahead(file: &fs::File) {
     // It is only advice.

@@ -1,6 +1,6 @@
 //! What macOS does in place of Linux's calls. **This has never been compiled for macOS, or run on it.**
 //!
-//! It uses only the standard library. There is no direct I/O, and nothing is evicted from the page
+//! There is no direct I/O, and nothing is evicted from the page
 //! cache. So after a failed fsync, restart the machine before opening the log again: the cache may
 //! hold entries that the disk does not.
 
@@ -8,7 +8,11 @@ use std::process::Command;
 use std::sync::OnceLock;
 use std::{fs, io};
 
+use rustix::time::ClockId;
+
 pub(crate) const DIRECT_FLAG: Option<i32> = None;
+/// Unlike on Linux, this clock runs on while the machine sleeps.
+pub(crate) const UPTIME_CLOCK: ClockId = ClockId::Monotonic;
 
 pub(crate) fn disable_read_ahead(_file: &fs::File) {}
 

@@ -109,6 +109,11 @@ impl Engine {
         std::mem::take(&mut self.catalog.lock().allocator_has_work)
     }
 
+    /// Records in the runtime directory that this process is running now.
+    pub fn note_running(&self) -> Result<()> {
+        self.runtime.lock().set_ran_at(self.disk.uptime())
+    }
+
     pub fn stats(&self) -> Stats {
         let mut stats = self.stats.lock().clone();
         stats.queued_bytes = self.queued_bytes();

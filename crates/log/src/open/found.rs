@@ -3,6 +3,7 @@
 use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_disk::{Disk, Lock};
 
@@ -63,6 +64,12 @@ pub struct Found {
     /// Whether the runtime directory vouches for this log. After a reboot it does not, and a volume
     /// that was restored from a snapshot, or a disk that lied about an fsync, then goes unnoticed.
     pub is_vouched_for: bool,
+    /// How long ago the process that last had this log open was running, if the runtime directory
+    /// vouches for the log. It includes any time for which the machine was suspended.
+    ///
+    /// It is never too short. An open log records the time every second, so it is up to a second too
+    /// long, or more if an fsync hung. Accepting the log starts it afresh.
+    pub stopped_for: Option<Duration>,
     /// Identifies the present boot of this machine.
     pub boot_id: u64,
     /// The file and the offset of each block of the tail that the disk could not read. The verdict
@@ -182,6 +189,7 @@ impl Found {
             terms,
             copied,
             is_vouched_for: trusted.is_some(),
+            stopped_for: trusted.map(|copy| copy.age(&*plan.disk)),
             boot_id: plan.disk.boot_id(),
             bad_blocks,
             plan,
@@ -220,6 +228,7 @@ impl Found {
             terms,
             copied: None,
             is_vouched_for: false,
+            stopped_for: None,
             boot_id: plan.disk.boot_id(),
             bad_blocks: Vec::new(),
             plan,

@@ -92,6 +92,7 @@ impl RepairPlan {
             meta_saves,
             mark: list.mark,
             list_epoch: old_epoch,
+            ran_at: disk.uptime(),
         };
         if let Some(mark) = exact_mark {
             RuntimeFile::create(&*disk, &config.runtime_dir, RuntimeCopy { mark, ..copy })?;

@@ -11,6 +11,7 @@ mod last_write;
 mod refusals;
 mod reservations;
 mod rig;
+mod runtime_dir;
 mod salvage;
 mod segments;
 mod shared_segments;
