@@ -18,9 +18,10 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use tidemark_kv::{EncodedResponse, Refusal, Request};
 use tidemark_log::Term;
-use tidemark_replica::{
-    Change, DiskId, Electorate, Membership, Message, MessageHeader, Sample, WireEntry, WireError,
+use tidemark_replica::wire::{
+    Carries, Change, Electorate, Membership, MessageHeader, Sample, WireEntry, WireError,
 };
+use tidemark_replica::{DiskId, Message};
 
 use crate::call::{Allowance, Operation, Reply};
 use crate::failure::Failure;
@@ -90,7 +91,9 @@ impl PeerMessage {
             Self::Replica(ref message) => Header::Replica(message.header()),
             Self::Forward { id, to, term, ref operation, allowance } => match operation {
                 Operation::Kv(_) => Header::Request { id, to, term, allowance },
-                Operation::Change(change) => Header::Change { id, to, change: change.clone() },
+                Operation::Change(change) => {
+                    Header::Change { id, to, change: Change::pack(change) }
+                }
                 Operation::MoveLeader(successor) => {
                     Header::MoveLeader { id, to, successor: *successor }
                 }
@@ -106,7 +109,9 @@ impl PeerMessage {
                 Ok(Reply::Drafted(..)) => {
                     unreachable!("the core has a draft's reply encoded first")
                 }
-                Ok(Reply::Members(members)) => Header::Members { id, members: members.clone() },
+                Ok(Reply::Members(members)) => {
+                    Header::Members { id, members: Membership::pack(members) }
+                }
                 Err(failure) => Header::Failed { id, failure: WireFailure::of(failure) },
             },
             Self::Unreadable { id } => Header::Request {
@@ -120,13 +125,15 @@ impl PeerMessage {
             Self::Part { id, .. } => Header::Part { id },
             Self::NextPart { id } => Header::NextPart { id },
             Self::Fence { to, first, through } => Header::Fence { to, first, through },
-            Self::Fenced { through, cutoff } => Header::Fenced { through, cutoff },
+            Self::Fenced { through, cutoff } => {
+                Header::Fenced { through, cutoff: Sample::pack(&cutoff) }
+            }
             Self::NotLeader { id } => Header::NotLeader { id },
             Self::ReadIndexRequest { id, to, electorate } => {
-                Header::ReadIndexRequest { id, to, electorate }
+                Header::ReadIndexRequest { id, to, electorate: Electorate::pack(&electorate) }
             }
             Self::ReadIndexResponse { id, read_index } => {
-                Header::ReadIndexResponse { id, read_index }
+                Header::ReadIndexResponse { id, read_index: Carries::pack(&read_index) }
             }
         }
     }
@@ -180,7 +187,7 @@ impl PeerMessage {
                 id,
                 to,
                 term: Term(0),
-                operation: Operation::Change(change),
+                operation: Operation::Change(change.unpack()),
                 allowance: Allowance::default(),
             },
             Header::MoveLeader { id, to, successor } => {
@@ -200,19 +207,19 @@ impl PeerMessage {
             Header::Part { id } => Self::Part { id, bytes: Bytes::copy_from_slice(&bytes) },
             Header::NextPart { id } => Self::NextPart { id },
             Header::Members { id, members } => {
-                Self::Answer { id, answer: Ok(Reply::Members(members)), hash: None }
+                Self::Answer { id, answer: Ok(Reply::Members(members.unpack())), hash: None }
             }
             Header::Failed { id, failure } => {
                 Self::Answer { id, answer: Err(failure.into_failure()), hash: None }
             }
             Header::Fence { to, first, through } => Self::Fence { to, first, through },
-            Header::Fenced { through, cutoff } => Self::Fenced { through, cutoff },
+            Header::Fenced { through, cutoff } => Self::Fenced { through, cutoff: cutoff.unpack() },
             Header::NotLeader { id } => Self::NotLeader { id },
             Header::ReadIndexRequest { id, to, electorate } => {
-                Self::ReadIndexRequest { id, to, electorate }
+                Self::ReadIndexRequest { id, to, electorate: electorate.unpack() }
             }
             Header::ReadIndexResponse { id, read_index } => {
-                Self::ReadIndexResponse { id, read_index }
+                Self::ReadIndexResponse { id, read_index: read_index.unpack() }
             }
         })
     }
@@ -283,8 +290,8 @@ mod tests {
     fn messages_keep_their_bytes() {
         let (id, to, allowance) = (5, DiskId(6), Allowance::default());
         let operation = Operation::MoveLeader(DiskId(7));
-        let electorate = Electorate::default();
-        let read_index = Some(Sample { position: at(2, 3), hash: Some(4) });
+        let electorate = tidemark_replica::Electorate::default();
+        let read_index = Some(tidemark_replica::Sample { position: at(2, 3), hash: Some(4) });
         for (message, bytes) in [
             (
                 PeerMessage::Forward { id, to, term: Term(1), operation, allowance },
@@ -300,6 +307,30 @@ mod tests {
         ] {
             assert_eq!(encoded(&message), bytes, "{message:?}");
             assert_eq!(encoded(&PeerMessage::decode(bytes.to_vec().into()).unwrap()), bytes);
+        }
+    }
+
+    #[test]
+    fn changes_fences_and_pings_keep_their_bytes() {
+        for (bytes, meaning) in [
+            (&[2, 5, 6, 0, 1, b'a', 1][..], r#"Add { peer_address: "a", learner: true }"#),
+            (&[2, 5, 6, 1, 7], "Promote("),
+            (&[2, 5, 6, 2, 7], "Remove("),
+            (&[4, 5, 12, 1, 7, b'a'], "revision: 6"),
+            (&[13, 6, 1, 2], "first: 1, through: 2"),
+            (&[14, 2, 3, 4, 1, 5], "Fenced { through: 2"),
+            (&[15, 0, 1, 0, 2, 0, 0], "Ping { sent: 1s, padding: 2 }"),
+            (&[15, 1, 1, 0], "Pong { sent: 1s }"),
+            (
+                &[15, 2, 1, 0, 2, 0, 3, 4, 5, 6, 1],
+                "since: 1s, pace: Pace { round_trip: 2s, sent_bytes_per_second: 3, cpu: CpuShares \
+                 { running: 4, waiting: 5, rounds_per_second: 6 }, has_overdue_write: true }",
+            ),
+            (&[15, 3, 1, 0], "Offer { since: 1s }"),
+        ] {
+            let message = PeerMessage::decode(bytes.to_vec().into()).unwrap();
+            assert!(format!("{message:?}").contains(meaning), "{message:?}");
+            assert_eq!(encoded(&message), bytes);
         }
     }
 

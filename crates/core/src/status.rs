@@ -20,6 +20,8 @@ pub struct Status {
     pub member_id: u64,
     /// Its cluster's id; 0 until it has created or joined one.
     pub cluster_id: u64,
+    /// The cluster's version, which chooses the formats that its members write.
+    pub cluster_version: u32,
     /// The cluster's durability mode.
     pub tier: Mode,
     /// What it does in the cluster.
@@ -115,6 +117,7 @@ impl Status {
         Self {
             member_id: me.map_or(identity.disk, Member::public_id).0,
             cluster_id: membership.cluster_id().unwrap_or(0),
+            cluster_version: membership.version.0,
             role: Role::of(replica, me),
             leader: replica.leader().map(|leader| leader.public_id().0),
             term: progress.durable_term.0,

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BACKUP, ENTRY, Format, PEER, STATE, Versions};
+use crate::{BACKUP, CLUSTER, ENTRY, Format, PEER, STATE, Versions};
 
 /// The formats that pass between members. Two members must have a version of each in common.
-const EXCHANGED: [Format; 4] = [PEER, ENTRY, STATE, BACKUP];
+const EXCHANGED: [Format; 5] = [PEER, ENTRY, STATE, BACKUP, CLUSTER];
 
 impl Versions {
     fn overlaps(self, other: Self) -> bool {
@@ -31,7 +31,7 @@ impl Announcement {
     /// Otherwise a member could acknowledge entries that it cannot apply, or install a state that
     /// it cannot read. A format that only the peer names is left for the peer to judge.
     pub fn check_compatible(&self) -> Result<(), String> {
-        for Format { name, versions: ours } in EXCHANGED {
+        for Format { name, versions: ours, .. } in EXCHANGED {
             let theirs = match self.0.get(name) {
                 Some(theirs) if theirs.overlaps(ours) => continue,
                 Some(theirs) => theirs.to_string(),
@@ -64,8 +64,19 @@ mod tests {
     }
 
     #[test]
+    fn a_peer_from_before_there_were_cluster_versions_is_refused_for_its_protocol() {
+        let mut earlier = announcing("peer protocol", 9, 9);
+        earlier.0.remove("cluster");
+        assert_eq!(
+            earlier.check_compatible().unwrap_err(),
+            "it has version 9 of the peer protocol format, and this build has version 10: \
+             run the same release of Tidemark on every member"
+        );
+    }
+
+    #[test]
     fn a_peer_that_is_too_old_or_too_new_in_any_format_is_refused() {
-        for Format { name, versions } in EXCHANGED {
+        for Format { name, versions, .. } in EXCHANGED {
             for version in [versions.oldest - 1, versions.newest + 1] {
                 let refusal = announcing(name, version, version).check_compatible().unwrap_err();
                 assert!(refusal.contains(&format!("version {version} of the {name}")), "{refusal}");

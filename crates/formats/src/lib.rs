@@ -4,6 +4,7 @@
 //! are the exception: `tidemark-log` is a library that stands alone, and checks its own version.
 
 mod announcement;
+mod cluster_version;
 
 use std::fmt;
 use std::path::{Path, PathBuf};
@@ -11,33 +12,44 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 
 pub use self::announcement::Announcement;
+pub use self::cluster_version::ClusterVersion;
+
+// Each has the oldest version that is read, and the one that is written at each cluster version.
 
 /// The messages between members, including those of a state transfer.
-pub const PEER: Format = Format::new("peer protocol", 9, 9);
+pub const PEER: Format = Format::new("peer protocol", 10, [10]);
 /// The kinds of log entry, and the encoding of each kind's payload.
-pub const ENTRY: Format = Format::new("entry", 2, 4);
+pub const ENTRY: Format = Format::new("entry", 2, [4]);
 /// The record that a node keeps beside its term and vote.
-pub const IDENTITY: Format = Format::new("identity", 1, 2);
+pub const IDENTITY: Format = Format::new("identity", 1, [2]);
 /// The state directory, whose files are also what a state transfer and a backup carry.
-pub const STATE: Format = Format::new("state", 2, 4);
+pub const STATE: Format = Format::new("state", 2, [4]);
 /// The list of files that heads a backup or a state transfer.
-pub const BACKUP: Format = Format::new("backup", 1, 2);
+pub const BACKUP: Format = Format::new("backup", 1, [2]);
+
+/// The cluster's version itself, which is checked and announced like that of a format.
+const CLUSTER: Format =
+    Format::new("cluster", ClusterVersion::OLDEST.0, [ClusterVersion::NEWEST.0]);
 
 /// A format, with the versions of it that this build can read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Format {
     name: &'static str,
     versions: Versions,
+    written: [u32; ClusterVersion::COUNT],
 }
 
 impl Format {
-    const fn new(name: &'static str, oldest: u32, newest: u32) -> Self {
-        Self { name, versions: Versions { oldest, newest } }
+    const fn new(name: &'static str, oldest: u32, written: [u32; ClusterVersion::COUNT]) -> Self {
+        let newest = written[ClusterVersion::COUNT - 1];
+        Self { name, versions: Versions { oldest, newest }, written }
     }
 
-    /// The version that this build writes.
-    pub const fn newest(self) -> u32 {
-        self.versions.newest
+    /// The version that a member of a cluster of that version writes. A cluster version that this build
+    /// lacks counts as the nearest that it has. [`ClusterVersion::check`] refuses to serve at one.
+    pub const fn written_at(self, cluster: ClusterVersion) -> u32 {
+        let column = cluster.0.saturating_sub(ClusterVersion::OLDEST.0) as usize;
+        if column < ClusterVersion::COUNT { self.written[column] } else { self.versions.newest }
     }
 
     /// Refuses a `version`, found in `place`, that this build cannot read.
@@ -49,6 +61,13 @@ impl Format {
             return Ok(());
         }
         Err(UnknownFormat { format: self, version, place: place.to_owned() })
+    }
+}
+
+impl ClusterVersion {
+    /// Refuses a version, found in `place`, at which this build cannot be a member.
+    pub fn check(self, place: &Path) -> Result<(), UnknownFormat> {
+        CLUSTER.check(self.0, place)
     }
 }
 
@@ -80,7 +99,7 @@ pub struct UnknownFormat {
 
 impl fmt::Display for UnknownFormat {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { format: Format { name, versions }, version, place } = self;
+        let Self { format: Format { name, versions, .. }, version, place } = self;
         let remedy = if *version > versions.newest {
             "A newer release of Tidemark wrote it: use that release, or a later one"
         } else {
@@ -104,7 +123,7 @@ mod tests {
 
     #[test]
     fn a_version_outside_the_range_is_refused_with_the_release_to_use() {
-        let check = |version| Format::new("test", 2, 3).check(version, Path::new("here"));
+        let check = |version| Format::new("test", 2, [3]).check(version, Path::new("here"));
         assert_eq!((check(2), check(3)), (Ok(()), Ok(())));
         assert!(check(1).unwrap_err().to_string().contains("An older release"));
         assert!(check(4).unwrap_err().to_string().contains("A newer release"));
@@ -113,7 +132,7 @@ mod tests {
     #[test]
     fn the_documented_table_has_the_same_versions() {
         let document = include_str!("../../../docs/formats.md");
-        for Format { name, versions } in [PEER, ENTRY, IDENTITY, STATE, BACKUP] {
+        for Format { name, versions, .. } in [CLUSTER, PEER, ENTRY, IDENTITY, STATE, BACKUP] {
             let row = format!("| {name} | {} | {} |", versions.oldest, versions.newest);
             assert!(document.contains(&row), "docs/formats.md lacks the row `{row}`");
         }

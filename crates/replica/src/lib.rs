@@ -22,11 +22,11 @@
 //! | `saved` | What a disk knows about itself and its cluster |
 //! | `protocol` | What replicas say to each other |
 //! | `node` | raft-rs, the log's progress, and the context that the components share |
-//! | `wire` | The form in which a message travels |
 //! | `safety` | Which disks, logs and peers may be believed, and which voters are enough |
 //! | `serving` | Keeping the state level with the log, and whether it is fit to serve from |
 //! | `cluster` | Creating the cluster, and changing its members |
 //! | `agreement` | Elections, commits and reads |
+//! | `wire` | The form in which a message travels |
 //! | `boot` | What a starting node makes of its disk |
 //! | `diagnosis` | Why a node cannot serve |
 
@@ -44,7 +44,7 @@ mod saved;
 mod serving;
 #[cfg(test)]
 mod testing;
-mod wire;
+pub mod wire;
 
 pub use agreement::term_check::{Electorate, Round, TermCheck, TermCheckStatus, is_worth_a_round};
 pub use boot::{AdoptError, Boot, BootError, ResumeError, Start, StateFound, adopt, boot, resume};
@@ -68,5 +68,5 @@ pub use saved::progress::{CommitStatus, Progress};
 pub use saved::seed::Seed;
 pub use serving::waiting::Waiting;
 pub use serving::watch_limit::{WatchLimit, WatchRefusal};
+pub use tidemark_formats::ClusterVersion;
 pub use tidemark_kv::kind::Kind;
-pub use wire::{MessageHeader, WireEntry, WireError};

@@ -16,7 +16,7 @@ use std::io::ErrorKind::{NotADirectory, NotFound};
 use std::path::Path;
 
 use tidemark_disk::RealDisk;
-use tidemark_formats::STATE;
+use tidemark_formats::{ClusterVersion, STATE};
 
 use crate::StoreError;
 use crate::blobs::LIST_FILE;
@@ -24,6 +24,14 @@ use crate::checksum::crc32c;
 use crate::directory::StateDirectory;
 use crate::durable;
 use crate::error::{disk_answers, is_unreadable};
+
+/// The version of every state that is open. Opening never raises a state beyond what the oldest cluster
+/// version allows, because the release before could then not serve it again.
+pub(crate) const STATE_WRITTEN: u32 = STATE.written_at(ClusterVersion::OLDEST);
+const _: () = assert!(
+    STATE_WRITTEN == STATE.written_at(ClusterVersion::NEWEST),
+    "raise FORMAT before applying the membership that raises the cluster's version"
+);
 
 const FORMAT_FILE: &str = "FORMAT";
 const PREFIX: &str = "tidemark state ";
@@ -51,7 +59,7 @@ pub fn check_state_format(path: &Path) -> Result<FormatFileStatus, StoreError> {
     let is_bad_sector =
         |error: &_| is_unreadable(error) && live.as_ref().is_some_and(|it| disk_answers(&it.path));
     let status = match fs::read(&file).map(|bytes| decode(&bytes)) {
-        Ok(Some(version)) if version == STATE.newest() => FormatFileStatus::Intact,
+        Ok(Some(version)) if version == STATE_WRITTEN => FormatFileStatus::Intact,
         Ok(Some(version)) => STATE.check(version, path).map(|()| FormatFileStatus::Older)?,
         Ok(None) => FormatFileStatus::Damaged,
         Err(error) if matches!(error.kind(), NotFound | NotADirectory) => FormatFileStatus::Missing,
@@ -84,7 +92,7 @@ fn is_version_1(database: &Path) -> bool {
 /// Writes the file `FORMAT` in `path`. A crash leaves either the old file or the new one.
 pub(crate) fn write_format_file(path: &Path) -> Result<(), StoreError> {
     let next = path.join(format!("{FORMAT_FILE}.next"));
-    durable::write(&RealDisk, &next, encode(STATE.newest()).as_bytes())?;
+    durable::write(&RealDisk, &next, encode(STATE_WRITTEN).as_bytes())?;
     durable::rename(&RealDisk, &next, &path.join(FORMAT_FILE))
 }
 
@@ -111,8 +119,8 @@ mod tests {
 
     #[test]
     fn no_flipped_bit_or_truncation_turns_the_file_into_another_version() {
-        let good = encode(STATE.newest()).into_bytes();
-        assert_eq!(decode(&good), Some(STATE.newest()));
+        let good = encode(STATE_WRITTEN).into_bytes();
+        assert_eq!(decode(&good), Some(STATE_WRITTEN));
         for bit in 0..8 * good.len() {
             let mut flipped = good.clone();
             flipped[bit / 8] ^= 1 << (bit % 8);
@@ -135,7 +143,7 @@ mod tests {
     #[test]
     fn an_unknown_version_is_not_discarded_as_damage() {
         let dir = tempfile::tempdir().unwrap();
-        fs::write(dir.path().join(FORMAT_FILE), encode(STATE.newest() + 1)).unwrap();
+        fs::write(dir.path().join(FORMAT_FILE), encode(STATE_WRITTEN + 1)).unwrap();
         assert!(matches!(open(dir.path()), Err(StoreError::Format(_))));
         assert_eq!(durable::list(&RealDisk, dir.path()).unwrap().len(), 1);
     }

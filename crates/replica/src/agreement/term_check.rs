@@ -12,7 +12,6 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
 use tidemark_log::{Position, Term};
 use tidemark_mutant::mutant;
 
@@ -136,10 +135,10 @@ impl Survey {
 }
 
 /// The term that a follower asks about, and the membership whose majority it counts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Electorate {
-    term: Term,
-    membership: Position,
+    pub(crate) term: Term,
+    pub(crate) membership: Position,
 }
 
 impl Electorate {

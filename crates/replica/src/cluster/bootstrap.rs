@@ -12,6 +12,7 @@
 //! grew to five, and that A's disk is replaced. If A concluded that all its initial members are new,
 //! it would serve an empty ledger and sell every slot again.
 
+use tidemark_formats::ClusterVersion;
 use tidemark_log::{Index, Position};
 use tidemark_mutant::mutant;
 
@@ -328,6 +329,7 @@ pub(crate) fn first_membership(cx: &Context, request: InitRequest) -> Membership
         (request.token.cluster_id(cx.disk()), cx.mode(), cx.config.window);
     let mut first = Membership {
         cluster: Some(ClusterConfig { cluster_id, mode, window }),
+        version: seed.map_or_else(|| newest_common_version(cx), |seed| seed.version),
         members: cx.config.initial_cluster.iter().filter_map(seat).collect(),
         ..Membership::default()
     };
@@ -341,6 +343,12 @@ pub(crate) fn first_membership(cx: &Context, request: InitRequest) -> Membership
         first.voters_min = if seats > 1 { seats / 2 + 1 } else { 0 };
     }
     first
+}
+
+/// The latest cluster version that every initial member has.
+fn newest_common_version(cx: &Context) -> ClusterVersion {
+    let others = other_initial_members(cx).filter_map(|name| cx.occupant(name));
+    others.map(|status| status.newest_version).fold(ClusterVersion::NEWEST, Ord::min)
 }
 
 /// Whether the first membership may not be on this disk yet. Until it is, nobody is told of it:
@@ -390,6 +398,18 @@ mod tests {
 
     fn seed() -> Option<Seed> {
         Seed::of_state(&old_membership(), at(1, 10))
+    }
+
+    #[test]
+    fn a_new_cluster_has_the_version_of_its_oldest_build_or_of_its_seed() {
+        let (mut cx, _) = three_new_disks();
+        hear(&mut cx, 1, |status| status.newest_version = ClusterVersion(99));
+        assert_eq!(first_membership(&cx, REQUEST).version, ClusterVersion::NEWEST);
+        hear(&mut cx, 2, |status| status.newest_version = ClusterVersion(8));
+        assert_eq!(first_membership(&cx, REQUEST).version, ClusterVersion(8));
+        let old = Membership { version: ClusterVersion(7), ..old_membership() };
+        cx.identity.seed = Seed::of_state(&old, at(1, 10));
+        assert_eq!(first_membership(&cx, REQUEST).version, ClusterVersion(7));
     }
 
     #[test]

@@ -21,7 +21,7 @@ use crate::serving::catch_up::StateTracker;
 const MEMBERS_MAX: usize = 16;
 
 /// An operator's change to the membership. Ids are those of [`Member::public_id`].
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Change {
     /// A new seat. It never counts towards a majority before its node has caught up.
     Add {

@@ -47,7 +47,7 @@ impl Space {
 }
 
 /// What a node tells the others about its health.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Health {
     pub stalled: bool,
     /// It is stalled, or was not long ago.

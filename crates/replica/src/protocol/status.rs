@@ -1,9 +1,8 @@
 //! The status that every node sends to every other about ten times a second, whoever leads and
 //! whether or not the node is a member. [`crate::cluster::status_exchange`] decides whose status counts.
-//!
-//! The order of the fields is the wire format.
 
 use serde::{Deserialize, Serialize};
+use tidemark_formats::ClusterVersion;
 use tidemark_log::{Index, Mode, Position, Term};
 use tidemark_mutant::mutant;
 
@@ -19,7 +18,7 @@ use crate::saved::seed::Seed;
 
 /// Identifies one status of one process. A status that *echoes* a stamp of ours was made after
 /// that stamp, by a process that receives what we send to its address.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Stamp {
     pub disk: DiskId,
     /// A random number that the process drew when it started.
@@ -28,7 +27,7 @@ pub(crate) struct Stamp {
 }
 
 /// What a node on a new disk, or on a seed, offers to a request to create a cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct BootstrapOffer {
     /// The names that it would create a cluster with.
     pub names: Vec<Name>,
@@ -41,7 +40,7 @@ pub(crate) struct BootstrapOffer {
 }
 
 /// What a node without a cluster has heard from a node that has one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Claim {
     pub caller: Name,
     pub cluster_id: u64,
@@ -52,7 +51,7 @@ pub(crate) struct Claim {
 }
 
 /// One node's account of itself, made for one other.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(clippy::struct_excessive_bools, reason = "they are independent facts")]
 pub(crate) struct PeerStatus {
     pub stamp: Stamp,
@@ -61,6 +60,8 @@ pub(crate) struct PeerStatus {
     /// How far along the sender has seen the disk of `echo`.
     pub witnessed: Option<DurableProgress>,
 
+    /// The latest cluster version that the sender's build has.
+    pub newest_version: ClusterVersion,
     pub mode: Mode,
     pub peer_address: String,
     pub client_address: String,
@@ -143,6 +144,7 @@ impl PeerStatus {
             stamp: Stamp { disk, process: 0, tick: 0 },
             echo: None,
             witnessed: None,
+            newest_version: ClusterVersion::NEWEST,
             mode,
             peer_address: String::new(),
             client_address: String::new(),
@@ -201,7 +203,7 @@ impl InitToken {
 }
 
 /// One repetition of the operator's request to create a cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct InitRequest {
     /// The same in every repetition.
     pub token: InitToken,
@@ -213,7 +215,7 @@ pub struct InitRequest {
 }
 
 /// What the leader tells one follower.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct LeaderDirective {
     /// The open of the follower's disk that this is meant for. A later process must ignore it.
     pub opens: u64,

@@ -28,6 +28,11 @@ pub struct Doubt {
 }
 
 impl Doubt {
+    /// The doubt that a peer reports of itself.
+    pub(crate) fn of_peer(ack_mark: Option<Position>, is_unconfirmed: bool) -> Self {
+        Self { ack_mark, is_unconfirmed }
+    }
+
     /// The highest position that the node may have acknowledged, while it is in doubt.
     pub fn ack_mark(&self) -> Option<Position> {
         self.ack_mark

@@ -142,7 +142,7 @@ impl Openings {
 }
 
 /// What a status says about its sender's record.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct RecordNews {
     /// Where the record starts. A relaxed node has none.
     pub start: Option<Position>,

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_formats::{ENTRY, IDENTITY, UnknownFormat};
+use tidemark_formats::{ClusterVersion, ENTRY, IDENTITY, UnknownFormat};
 use tidemark_log::{Index, Mode, Position, Terms};
 use tidemark_mutant::mutant;
 
@@ -301,6 +301,15 @@ impl Identity {
         self.membership.cluster.map(|cluster| cluster.mode)
     }
 
+    /// The latest cluster version that this disk may hold data of. A membership that is only pending
+    /// counts, since the entries after it are in its formats.
+    fn cluster_version(&self) -> ClusterVersion {
+        let pending = self.pending.iter().map(|it| it.version);
+        pending
+            .chain(self.seed.as_ref().map(|it| it.version))
+            .fold(self.membership.version, Ord::max)
+    }
+
     /// Encodes it as JSON, so that a person can read it and a later version can add to it.
     pub fn encode(&self) -> Bytes {
         #[derive(Serialize)]
@@ -310,8 +319,11 @@ impl Identity {
             #[serde(flatten)]
             identity: &'a Identity,
         }
-        let versions =
-            RecordedVersions { version: IDENTITY.newest(), entry_version: ENTRY.newest() };
+        let cluster = self.cluster_version();
+        let versions = RecordedVersions {
+            version: IDENTITY.written_at(cluster),
+            entry_version: ENTRY.written_at(cluster),
+        };
         serde_json::to_vec(&Record { versions, identity: self })
             .expect("an identity has no value that JSON lacks")
             .into()
@@ -326,7 +338,8 @@ impl Identity {
         if was_recovered_in_place(bytes) {
             IDENTITY.check(0, place)?;
         }
-        ENTRY.check(recorded.entry_version, place)
+        ENTRY.check(recorded.entry_version, place)?;
+        Self::decode(bytes).map_or(Ok(()), |identity| identity.cluster_version().check(place))
     }
 
     /// The reverse of [`Identity::encode`]. Call [`Identity::check_format`] first.
@@ -371,6 +384,14 @@ mod tests {
         let earlier = stored.replacen(r#""opens":3"#, r#""replaces":5,"opens":3"#, 1);
         let identity = Identity::decode(earlier.as_bytes()).unwrap();
         assert_eq!(serde_json::to_string(&identity).unwrap(), stored);
+    }
+
+    #[test]
+    fn a_disk_with_a_pending_membership_of_a_later_cluster_version_is_refused() {
+        let mut identity = Identity::blank("n1".into(), DiskId(1), true);
+        identity.pending.push(Membership { version: ClusterVersion(99), ..Membership::default() });
+        let refusal = Identity::check_format(&identity.encode(), Path::new("here")).unwrap_err();
+        assert!(refusal.to_string().contains("version 99 of the cluster"), "{refusal}");
     }
 
     #[test]

@@ -6,6 +6,7 @@
 //! [fence](crate::safety::fence) stops the nodes of the old cluster that find the new one.
 
 use serde::{Deserialize, Serialize};
+use tidemark_formats::ClusterVersion;
 use tidemark_log::{Index, Mode, Position, Term};
 use tidemark_mutant::mutant;
 
@@ -28,6 +29,9 @@ pub struct Seed {
     pub(crate) root: u64,
     /// What was lost before this recovery.
     pub(crate) earlier_losses: Losses,
+    /// The version of that cluster, which the new one keeps.
+    #[serde(default = "ClusterVersion::first", skip_serializing_if = "ClusterVersion::is_first")]
+    pub(crate) version: ClusterVersion,
 }
 
 impl Seed {
@@ -40,6 +44,7 @@ impl Seed {
             first_lost: first_unaccounted(membership, last),
             root: membership.lineage()?.root,
             earlier_losses: membership.losses.clone(),
+            version: membership.version,
         })
     }
 

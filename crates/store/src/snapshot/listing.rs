@@ -14,7 +14,7 @@ use std::path::Path;
 
 use prost::encoding::encode_varint;
 use rust_rocksdb::Cache;
-use tidemark_formats::{BACKUP, STATE};
+use tidemark_formats::{BACKUP, ClusterVersion, STATE};
 use tidemark_kv::Progress;
 use tidemark_log::{Index, Position, Term};
 
@@ -23,6 +23,7 @@ use crate::checksum::{FileInfo, crc32c};
 use crate::config::StoreConfig;
 use crate::database::{PRUNED_FILE, ReadOnlyDatabase};
 use crate::error::StoreError;
+use crate::format::STATE_WRITTEN;
 use crate::varint::numbers;
 
 pub(super) const LISTING: &str = "LISTING";
@@ -95,7 +96,7 @@ impl Listing {
     pub fn encode(&self) -> Vec<u8> {
         let Progress { position: Position { term, index }, hash } = self.progress;
         let mut out = MAGIC.to_vec();
-        for version in [BACKUP.newest(), STATE.newest()] {
+        for version in [BACKUP.written_at(ClusterVersion::OLDEST), STATE_WRITTEN] {
             encode_varint(version.into(), &mut out);
         }
         for number in [self.id, self.source, term.0, index.0, hash, self.files.len() as u64] {

@@ -64,7 +64,7 @@ fn newcomer_calls(world: &mut World, has_copy: bool) -> Checked {
 
     status["membership"]["position"]["index"] = json!(1000);
     if has_copy {
-        status["membership"]["former_names"] = json!([format!("n{copied}=>staging:1")]);
+        status["membership"]["moves"] = json!({ format!("n{copied}"): "staging:1" });
     }
     require_disbelief(world, outsider, victim, &status)
 }
@@ -92,7 +92,7 @@ pub fn a_node_takes_no_membership_from_a_copy_of_a_member_that_it_can_expose() {
         world.run_for(A_WHILE)?;
         status["membership"]["position"]["index"] = json!(1000);
         // The copy has been started as often as the original, but as another process.
-        for process in ["/stamp/process", "/progress/boot", "/starts/0/boot"] {
+        for process in ["/stamp/process", "/progress/process", "/starts/0/process"] {
             *status.pointer_mut(process).expect("it has that field") = json!(7);
         }
         require_disbelief(world, copied, victim, &status)
@@ -148,9 +148,9 @@ pub fn a_sole_voter_that_boots_on_a_copy_believes_the_member_that_the_copy_has_r
         Ok(())
     });
     let scenarios: [Scenario; 3] = [
-        |world| gives_up_id(world, |status| status["witnessed"]["boot"] = json!(7)),
-        |world| gives_up_id(world, |status| status["witnessed"]["settled"] = json!(1000)),
-        |world| gives_up_id(world, |status| status["progress"]["settled"] = json!(1000)),
+        |world| gives_up_id(world, |status| status["witnessed"]["process"] = json!(7)),
+        |world| gives_up_id(world, |status| status["witnessed"]["durable_commit"] = json!(1000)),
+        |world| gives_up_id(world, |status| status["progress"]["durable_commit"] = json!(1000)),
     ];
     for scenario in scenarios {
         catches(Mutant::IgnoreOutsidersTestimony, Promise::OldDisk, &plan, scenario);
@@ -162,6 +162,6 @@ pub fn a_sole_voter_that_boots_on_a_copy_believes_the_member_that_the_copy_has_r
 #[should_panic(expected = "it goes on under the original's id")]
 fn a_relaxed_sole_voter_that_boots_on_a_copy_believes_a_former_member() {
     heals(&Plan::plain(Relaxed, 2), |world| {
-        gives_up_id(world, |status| status["witnessed"]["boot"] = json!(7))
+        gives_up_id(world, |status| status["witnessed"]["process"] = json!(7))
     });
 }

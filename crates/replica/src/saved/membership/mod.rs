@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidemark_formats::ClusterVersion;
 use tidemark_log::{Index, Mode, Position};
 
 use crate::{DiskId, Losses, Name};
@@ -114,6 +115,8 @@ pub struct Vacancy {
 pub struct Membership {
     /// `None` until there is a cluster.
     pub cluster: Option<ClusterConfig>,
+    /// What the members may write and do, whatever their builds could.
+    pub version: ClusterVersion,
     /// Where this membership is in the log. For the first one that is zero, unless the cluster was
     /// made from a seed.
     pub position: Position,

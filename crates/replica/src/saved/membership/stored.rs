@@ -1,11 +1,12 @@
-//! A [`Membership`] as it is stored and sent: one list of seats, in which a vacancy has no name.
+//! A [`Membership`] as it is stored: one list of seats, in which a vacancy has no name.
 //!
-//! A former seat is kept among the former names, as `name=address`. A release that knows nothing of
-//! former seats takes that for a name, and passes it on. A move is kept there too, as `name=>address`.
+//! A former seat is kept among the former names, as `name=address`. A move
+//! is kept there too, as `name=>address`.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tidemark_formats::ClusterVersion;
 use tidemark_log::Position;
 
 use super::{ClusterConfig, Lineage, Member, Membership, Role, Vacancy};
@@ -16,6 +17,8 @@ use crate::ids::{DiskId, EmptyName, Name};
 pub(super) struct StoredMembership {
     #[serde(rename = "charter")]
     cluster: Option<ClusterConfig>,
+    #[serde(default = "ClusterVersion::first", skip_serializing_if = "ClusterVersion::is_first")]
+    version: ClusterVersion,
     position: Position,
     #[serde(default)]
     seeded: Option<Lineage>,
@@ -67,6 +70,7 @@ impl From<Membership> for StoredMembership {
     fn from(membership: Membership) -> Self {
         let Membership {
             cluster,
+            version,
             position,
             seeded,
             losses,
@@ -83,7 +87,7 @@ impl From<Membership> for StoredMembership {
         former_names.extend(former_seats.into_iter().chain(moves).map(spell));
         let members = members.into_iter().map(Seat::from);
         let members = members.chain(vacancies.into_iter().map(Seat::from)).collect();
-        Self { cluster, position, seeded, losses, voters_min, members, former_names }
+        Self { cluster, version, position, seeded, losses, voters_min, members, former_names }
     }
 }
 
@@ -93,6 +97,7 @@ impl TryFrom<StoredMembership> for Membership {
     fn try_from(stored: StoredMembership) -> Result<Self, EmptyName> {
         let StoredMembership {
             cluster,
+            version,
             position,
             seeded,
             losses,
@@ -123,6 +128,7 @@ impl TryFrom<StoredMembership> for Membership {
         }
         Ok(Self {
             cluster,
+            version,
             position,
             seeded,
             losses,
@@ -176,6 +182,15 @@ mod tests {
         assert_eq!(membership.former_seats, [("n0".into(), "c:1".to_owned())]);
         assert_eq!(membership.moves, [("n1".into(), "d:1".to_owned())].into());
         assert_eq!(membership.encode(), stored);
+    }
+
+    #[test]
+    fn a_membership_has_the_first_version_unless_it_records_another() {
+        let version_of = |stored: &str| Membership::decode(stored.as_bytes()).unwrap().version;
+        assert_eq!(version_of(WITH_A_VACANCY), ClusterVersion(10));
+        let later = WITH_A_VACANCY.replace(r#""position""#, r#""version":11,"position""#);
+        assert_eq!(version_of(&later), ClusterVersion(11));
+        assert_eq!(Membership::decode(later.as_bytes()).unwrap().encode(), later);
     }
 
     #[test]

@@ -6,13 +6,14 @@
 use bytes::Bytes;
 use raft::eraftpb::MessageType;
 use serde::{Deserialize, Serialize};
+use tidemark_formats::ClusterVersion;
 use tidemark_log::{Index, Position, Term};
 
+use super::carry::{Carries, WireError, wire_struct};
+use super::status::{PeerStatus, Reading, Sample};
+use crate::DiskId;
 use crate::node::log_view::{kind_of, raft_entry};
-use crate::protocol::message::{Body, Content, RaftMessage};
-use crate::protocol::status::PeerStatus;
-use crate::saved::lost_time::Reading;
-use crate::{DiskId, Doubt, Message, Sample};
+use crate::protocol::message::{Body, Content, Message, RaftMessage};
 
 /// No index or term comes near this, so arithmetic on what a peer sent cannot overflow.
 const NUMBER_MAX: u64 = 1 << 62;
@@ -29,11 +30,6 @@ const RAFT_TYPES: [MessageType; 9] = [
     MessageType::MsgRequestVoteResponse,
     MessageType::MsgTimeoutNow,
 ];
-
-/// Bytes that are not a message.
-#[derive(Debug, thiserror::Error)]
-#[error("malformed peer message: {0}")]
-pub struct WireError(pub &'static str);
 
 /// Everything in a [`Message`] but its entries.
 #[derive(Serialize, Deserialize)]
@@ -86,20 +82,51 @@ struct RaftHeader {
     doubt: Doubt,
 }
 
+wire_struct! {
+    /// An [electorate](crate::Electorate) on the wire.
+    pub Electorate carries crate::Electorate { term: Term, membership: Position }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Doubt {
+    ack_mark: Option<Position>,
+    is_unconfirmed: bool,
+}
+
+impl Carries<crate::Doubt> for Doubt {
+    fn pack(doubt: &crate::Doubt) -> Self {
+        Self { ack_mark: doubt.ack_mark(), is_unconfirmed: !doubt.is_confirmed() }
+    }
+
+    fn unpack(self) -> crate::Doubt {
+        crate::Doubt::of_peer(self.ack_mark, self.is_unconfirmed)
+    }
+}
+
 impl Message {
     /// Everything in this message but its entries.
     pub fn header(&self) -> MessageHeader {
         let (cluster_id, from, opens, to, content, clock, sample) = match &self.0 {
-            Body::Status(status) => return MessageHeader(Header::Status(status.clone())),
-            Body::Addressed { cluster_id, from, opens, to, content, clock, sample } => {
-                (*cluster_id, *from, *opens, *to, content, *clock, *sample)
+            Body::Status(status) => {
+                return MessageHeader(Header::Status(PeerStatus::pack(status).into()));
             }
+            Body::Addressed { cluster_id, from, opens, to, content, clock, sample } => (
+                *cluster_id,
+                *from,
+                *opens,
+                *to,
+                content,
+                Reading::pack(clock),
+                Sample::pack(sample),
+            ),
         };
         let content = match *content {
-            Content::Raft(ref raft, doubt) => ContentHeader::Raft(RaftHeader::of(raft, doubt)),
+            Content::Raft(ref raft, doubt) => {
+                ContentHeader::Raft(RaftHeader::of(raft, Doubt::pack(&doubt)))
+            }
             Content::Confirm { term, round } => ContentHeader::Confirm { term, round },
             Content::Confirmed { term, round, doubt } => {
-                ContentHeader::Confirmed { term, round, doubt }
+                ContentHeader::Confirmed { term, round, doubt: Doubt::pack(&doubt) }
             }
             Content::Recount { term, round } => ContentHeader::Recount { term, round },
             Content::Recounted { term, round } => ContentHeader::Recounted { term, round },
@@ -122,23 +149,33 @@ impl Message {
         entries: impl Iterator<Item = Result<WireEntry, WireError>>,
     ) -> Result<Self, WireError> {
         let (cluster_id, from, opens, to, content, clock, sample) = match header.0 {
-            Header::Status(status) => return Ok(Self(Body::Status(status))),
+            Header::Status(status) => return Self::from_status(*status),
             Header::Addressed { cluster_id, from, opens, to, content, clock, sample } => {
-                (cluster_id, from, opens, to, content, clock, sample)
+                (cluster_id, from, opens, to, content, clock.unpack(), sample.unpack())
             }
         };
         let content = match content {
             ContentHeader::Raft(header) => {
-                Content::Raft(header.message(from, to, entries)?, header.doubt)
+                Content::Raft(header.message(from, to, entries)?, header.doubt.unpack())
             }
             ContentHeader::Confirm { term, round } => Content::Confirm { term, round },
             ContentHeader::Confirmed { term, round, doubt } => {
-                Content::Confirmed { term, round, doubt }
+                Content::Confirmed { term, round, doubt: doubt.unpack() }
             }
             ContentHeader::Recount { term, round } => Content::Recount { term, round },
             ContentHeader::Recounted { term, round } => Content::Recounted { term, round },
         };
         Ok(Self(Body::Addressed { cluster_id, from, opens, to, content, clock, sample }))
+    }
+
+    /// A node takes its membership from any status. If it saved one of a later cluster version than it
+    /// has, it would go on in the old formats, and its next start would refuse its own disk.
+    fn from_status(status: PeerStatus) -> Result<Self, WireError> {
+        let status = status.unpack();
+        if status.membership.version > ClusterVersion::NEWEST {
+            return Err(WireError("its cluster has a later version than this build"));
+        }
+        Ok(Self(Body::Status(status.into())))
     }
 }
 

@@ -1,0 +1,45 @@
+//! The one number by which the members of a cluster agree on what to write.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The version of a cluster, which its membership carries. It chooses the version of each format.
+///
+/// A node writes what its cluster's version allows, and not what its build could. Otherwise the first
+/// member to be upgraded would write entries that the others cannot apply, and could not go back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClusterVersion(pub u32);
+
+impl ClusterVersion {
+    /// The earliest version at which this build can be a member.
+    pub const OLDEST: Self = Self::first();
+    /// The latest.
+    pub const NEWEST: Self = Self(10);
+
+    /// How many versions this build has.
+    pub(crate) const COUNT: usize = (Self::NEWEST.0 + 1 - Self::OLDEST.0) as usize;
+
+    /// The first version that there was. It is not stored, so data that records none has this one.
+    pub const fn first() -> Self {
+        Self(10)
+    }
+
+    /// Whether it is [the first](Self::first).
+    pub fn is_first(&self) -> bool {
+        *self == Self::first()
+    }
+}
+
+impl Default for ClusterVersion {
+    /// A disk that belongs to no cluster yet writes only what every cluster allows.
+    fn default() -> Self {
+        Self::OLDEST
+    }
+}
+
+impl fmt::Display for ClusterVersion {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(out)
+    }
+}

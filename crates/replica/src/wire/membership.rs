@@ -1,0 +1,74 @@
+//! A membership as it is sent, and an operator's change to one.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tidemark_formats::ClusterVersion;
+use tidemark_log::{Index, Position};
+
+use super::carry::{Carries, wire_enum, wire_struct};
+use crate::{DiskId, Losses, Name};
+
+wire_struct! {
+    /// A [membership](crate::Membership) on the wire.
+    pub Membership carries crate::Membership {
+        cluster: Option<ClusterConfig>,
+        position: Position,
+        seeded: Option<Lineage>,
+        losses: Losses,
+        voters_min: usize,
+        members: Vec<Member>,
+        vacancies: Vec<Vacancy>,
+        former_names: Vec<Name>,
+        former_seats: Vec<(Name, String)>,
+        moves: BTreeMap<Name, String>,
+        version: ClusterVersion,
+    }
+}
+
+wire_struct!(ClusterConfig carries crate::ClusterConfig { cluster_id: u64, mode: Mode, window: u64 });
+
+wire_enum!(pub(super) Mode carries tidemark_log::Mode { Strict, Relaxed });
+
+wire_struct!(Lineage carries crate::Lineage { root: u64, first_index: Index, seed_last: Position });
+
+wire_struct!(Member carries crate::Member {
+    disk: DiskId,
+    alias: Option<DiskId>,
+    name: Name,
+    peer_address: String,
+    client_address: String,
+    role: Role,
+    promote: bool,
+});
+
+wire_enum!(Role carries crate::Role { Voter, Learner });
+
+wire_struct!(Vacancy carries crate::Vacancy { id: DiskId, peer_address: String, promote: bool });
+
+/// A [change](crate::Change) on its way to the leader.
+#[derive(Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the type that it carries describes them")]
+pub enum Change {
+    Add { peer_address: String, learner: bool },
+    Promote(DiskId),
+    Remove(DiskId),
+}
+
+impl Carries<crate::Change> for Change {
+    fn pack(change: &crate::Change) -> Self {
+        match change.clone() {
+            crate::Change::Add { peer_address, learner } => Self::Add { peer_address, learner },
+            crate::Change::Promote(id) => Self::Promote(id),
+            crate::Change::Remove(id) => Self::Remove(id),
+        }
+    }
+
+    fn unpack(self) -> crate::Change {
+        match self {
+            Self::Add { peer_address, learner } => crate::Change::Add { peer_address, learner },
+            Self::Promote(id) => crate::Change::Promote(id),
+            Self::Remove(id) => crate::Change::Remove(id),
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! The bytes of every message. Members of two releases talk to each other during an upgrade, so bytes
+//! that a release has sent must never change.
+//!
+//! Each sample is also written as JSON, which names the fields in their order. That notices two fields
+//! that have changed places although their values are the same.
+
+use std::fmt::Write;
+
+use super::*;
+use crate::Message;
+
+const STATUS: &str = include_str!("samples/status.json");
+
+fn received(json: &str) -> Result<Message, WireError> {
+    let header: MessageHeader = serde_json::from_str(json).expect("the sample has every field");
+    let bytes = postcard::to_stdvec(&header).unwrap();
+    Message::from_parts(postcard::from_bytes(&bytes).unwrap(), std::iter::empty())
+}
+
+/// Receives the message and sends it again.
+fn assert_sent_as(json: &str, expected_hex: &str) {
+    let compact = |text: &str| text.split_whitespace().collect::<String>();
+    let header = received(json).unwrap().header();
+    assert_eq!(serde_json::to_string(&header).unwrap(), compact(json));
+    let mut hex = String::new();
+    for line in postcard::to_stdvec(&header).unwrap().chunks(32) {
+        for byte in line {
+            write!(hex, "{byte:02x}").unwrap();
+        }
+        hex.push('\n');
+    }
+    assert!(compact(&hex) == compact(expected_hex), "the bytes have changed to:\n{hex}");
+}
+
+#[test]
+fn a_status_keeps_its_bytes() {
+    assert_sent_as(STATUS, include_str!("samples/status.hex"));
+}
+
+#[test]
+fn a_status_of_a_cluster_with_a_later_version_is_refused() {
+    received(&STATUS.replace(r#""version": 10"#, r#""version": 99"#)).unwrap_err();
+}
+
+fn assert_content_sent_as(content: &str, hex: &str) {
+    let json = format!(
+        r#"{{"Addressed": {{"cluster_id": 1, "from": 2, "opens": 3, "to": 4, "content": {content},
+            "clock": {{"boot": 5, "millis": 6, "age_millis": 7}},
+            "sample": {{"position": {{"term": 8, "index": 9}}, "hash": 300}}}}}}"#
+    );
+    assert_sent_as(&json, &format!("01 01020304 {hex} 050607 0809 01ac02"));
+}
+
+#[test]
+fn the_rounds_of_reads_and_elections_keep_their_bytes() {
+    assert_content_sent_as(r#"{"Confirm": {"term": 1, "round": 2}}"#, "01 0102");
+    assert_content_sent_as(
+        r#"{"Confirmed": {"term": 1, "round": 2,
+            "doubt": {"ack_mark": {"term": 3, "index": 4}, "is_unconfirmed": true}}}"#,
+        "02 0102 010304 01",
+    );
+    assert_content_sent_as(r#"{"Recount": {"term": 1, "round": 2}}"#, "03 0102");
+    assert_content_sent_as(r#"{"Recounted": {"term": 1, "round": 2}}"#, "04 0102");
+}
+
+#[test]
+fn rafts_messages_keep_their_bytes() {
+    for raft_type in 0..9 {
+        let content = format!(
+            r#"{{"Raft": {{"raft_type": {raft_type}, "term": 6, "index": 5, "log_term": 4, "commit": 3,
+                "commit_term": 2, "reject_hint": 7, "transfer": true,
+                "doubt": {{"ack_mark": null, "is_unconfirmed": false}}}}}}"#
+        );
+        assert_content_sent_as(&content, &format!("00 0{raft_type} 0605040302 0107 01 0000"));
+    }
+}
