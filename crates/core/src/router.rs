@@ -372,7 +372,7 @@ impl Router {
                 // These states last long, and the client has other members to try.
                 (
                     Origin::Client(_),
-                    Some(Waiting::Joining | Waiting::Removed | Waiting::Fetching { .. }),
+                    Some(Waiting::Joining | Waiting::NoSeat { .. } | Waiting::Fetching { .. }),
                 ) => self.answer(call.origin, Err(unavailable(replica))),
                 _ => self.park(call),
             };

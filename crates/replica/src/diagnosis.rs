@@ -33,7 +33,7 @@ pub(crate) fn waiting(
         });
     }
     if !cx.has_seat_in(cx.membership()) {
-        return Some(Waiting::Removed);
+        return Some(no_seat(cx, cx.membership().vacant_addresses()));
     }
     if let Some(stall) = fitness.stall() {
         return Some(Waiting::Stalled(stall));
@@ -82,6 +82,10 @@ pub(crate) fn waiting(
     headway.why_stuck(cx)
 }
 
+fn no_seat(cx: &Context, vacant: Vec<String>) -> Waiting {
+    Waiting::NoSeat { address: cx.peer_address().to_owned(), vacant }
+}
+
 /// Nothing commits while three voters shrink to two, unless both of those answer.
 fn why_no_pair(cx: &Context) -> Option<Waiting> {
     let missing = cx.pending_pair()?.voters().find(|voter| !cx.is_up(voter))?;
@@ -105,7 +109,7 @@ fn why_no_cluster(cx: &Context, exchange: &StatusExchange, state: &StateTracker)
             Waiting::Claimed { caller: claim.caller, has_leader: claim.has_leader }
         }
         (None, Some(claim)) if cx.config.initial_cluster.contains_key(&claim.caller) => {
-            Waiting::Removed
+            no_seat(cx, exchange.vacant_addresses(&claim.caller))
         }
         _ if bootstrap::offer(cx, exchange, state).is_some() => {
             Waiting::NeedsInit { missing: bootstrap::missing_initial_members(cx) }

@@ -30,6 +30,7 @@
 //! | `boot` | What a starting node makes of its disk |
 //! | `diagnosis` | Why a node cannot serve |
 
+mod address;
 mod agreement;
 mod boot;
 mod cluster;
@@ -46,6 +47,7 @@ mod serving;
 mod testing;
 pub mod wire;
 
+pub use address::is_same_address;
 pub use agreement::term_check::{Electorate, Round, TermCheck, TermCheckStatus, is_worth_a_round};
 pub use boot::{AdoptError, Boot, BootError, ResumeError, Start, StateFound, adopt, boot, resume};
 pub use cluster::bootstrap::InitError;

@@ -11,6 +11,7 @@ mod paging;
 mod program;
 mod sales;
 
+mod addresses;
 mod backup;
 mod bad_input;
 mod by_value;

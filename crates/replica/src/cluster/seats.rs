@@ -9,6 +9,7 @@ use fastrand::Rng;
 use tidemark_log::{Index, Mode, Position};
 use tidemark_mutant::mutant;
 
+use crate::address::is_same_address;
 use crate::ids::{DiskId, Name};
 use crate::node::context::Context;
 use crate::protocol::status::PeerStatus;
@@ -87,7 +88,7 @@ impl<'a> ChangePlanner<'a> {
         let mut next = self.cx.membership().clone();
         match change {
             Change::Add { peer_address, learner } => {
-                if next.seats().any(|(_, address)| address == peer_address) {
+                if next.seats().any(|(_, address)| is_same_address(address, &peer_address)) {
                     return Err(ChangeError::AddressExists);
                 }
                 if next.seats().count() >= MEMBERS_MAX {
@@ -235,7 +236,7 @@ impl<'a> ChangePlanner<'a> {
     fn filled(&self, vacancy: &Vacancy) -> Option<Membership> {
         let mut next = self.cx.membership().clone();
         let (name, status) = (self.cx.peers.occupants(self.cx.now))
-            .find(|(_, status)| status.peer_address == vacancy.peer_address)?;
+            .find(|(_, status)| is_same_address(&status.peer_address, &vacancy.peer_address))?;
         next.vacancies.retain(|it| it != vacancy);
         if next.member(status.stamp.disk).is_some() {
             // That disk has a seat already.

@@ -1,7 +1,7 @@
 //! Decides which nodes are sent this node's [status](crate::protocol::status), and when.
 //!
-//! Besides the members and the names on the command line, a node answers *callers*: nodes that claim
-//! a vacant seat, that have yet to learn of their removal, or whose cluster has a seat for this
+//! Besides the members and the names on the command line, a node answers *callers*: nodes that look
+//! for a seat, that have yet to learn of their removal, or whose cluster has a seat for this
 //! empty disk. It refuses *strangers*: nodes of another cluster or another durability mode.
 
 use std::collections::BTreeMap;
@@ -46,6 +46,8 @@ struct Claimant {
     cluster_id: u64,
     /// That cluster's membership, if it has a seat for this node.
     with_our_seat: Option<Membership>,
+    /// The addresses of its vacant seats.
+    vacant: Vec<String>,
     heard_at: u64,
     had_leader_at: Option<u64>,
 }
@@ -127,13 +129,20 @@ impl StatusExchange {
         self.claimants.iter().map(claim).collect()
     }
 
+    /// While this node has no cluster: the addresses of the vacant seats in that caller's.
+    pub fn vacant_addresses(&self, caller: &Name) -> Vec<String> {
+        self.claimants.get(caller).map(|it| it.vacant.clone()).unwrap_or_default()
+    }
+
     fn note_claim(&mut self, cx: &Context, from: &Name, status: &PeerStatus) {
         let earlier = self.claimants.remove(from).and_then(|it| it.had_leader_at);
         let Some(cluster_id) = status.membership.cluster_id() else { return };
         let with_our_seat = cx.has_seat_in(&status.membership).then(|| status.membership.clone());
         if self.claimants.len() < CALLERS_MAX {
             let had_leader_at = status.has_leader.then_some(cx.now).or(earlier);
-            let claimant = Claimant { cluster_id, with_our_seat, heard_at: cx.now, had_leader_at };
+            let vacant = status.membership.vacant_addresses();
+            let claimant =
+                Claimant { cluster_id, with_our_seat, vacant, heard_at: cx.now, had_leader_at };
             self.claimants.insert(from.clone(), claimant);
         }
     }
@@ -209,8 +218,9 @@ impl StatusExchange {
     fn admit_caller(&mut self, cx: &Context, from: &Name, status: &PeerStatus) -> bool {
         let claims_seat = claims_seat(cx, from, status);
         let address = if cx.has_cluster() {
-            let is_welcome = claims_seat
-                || (status.membership.cluster.is_some() && !is_in_successors_way(cx, from, status));
+            let needs_telling = status.membership.cluster.is_some() || status.wants_to_join;
+            let is_welcome =
+                claims_seat || (needs_telling && !is_in_successors_way(cx, from, status));
             is_welcome.then(|| status.peer_address.clone())
         } else {
             address_of_claimant(cx, from, &status.membership)

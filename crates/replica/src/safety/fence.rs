@@ -23,6 +23,7 @@ use std::collections::BTreeMap;
 
 use tidemark_mutant::mutant;
 
+use crate::address::is_same_address;
 use crate::ids::Name;
 use crate::node::context::Context;
 use crate::safety::trust;
@@ -46,7 +47,10 @@ impl SeededNode {
     /// A real successor has a host name where the old members have an IP address. If they took it for a
     /// stray rehearsal, a restart would end their halt, and they would serve while they cannot reach it.
     fn is_at_home(&self, addresses: [&String; 2]) -> bool {
-        let has_same_address = self.seat.as_ref().is_none_or(|it| addresses.contains(&it));
+        let has_same_address = self
+            .seat
+            .as_ref()
+            .is_none_or(|seat| addresses.iter().any(|it| is_same_address(it, seat)));
         mutant!(FenceByAddressAlone => return has_same_address);
         has_same_address || self.is_started_for_seat
     }
@@ -78,7 +82,7 @@ impl Fence {
         let dialled = self.dialled.get(&member.name)?;
         mutant!(FenceByNameAlone => return Some(dialled));
         let address = trust::given_address(cx, &member.name).unwrap_or(&member.peer_address);
-        (dialled.address == *address).then_some(dialled)
+        is_same_address(&dialled.address, address).then_some(dialled)
     }
 
     /// A starting node dials every member once before it takes part.

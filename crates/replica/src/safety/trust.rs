@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidemark_log::Mode;
 use tidemark_mutant::mutant;
 
+use crate::address::is_same_address;
 use crate::ids::{DiskId, Name};
 use crate::node::context::Context;
 use crate::protocol::status::PeerStatus;
@@ -128,7 +129,8 @@ pub(crate) fn may_be_claimed_by(cx: &Context, caller: &Name, status: &PeerStatus
     let (ours, theirs) = (cx.membership(), &status.membership);
     let is_listed = given_address(cx, caller).is_some();
     let calls_from_its_seat = theirs.members.iter().any(|member| {
-        member.name == *caller && (is_listed || member.peer_address == status.peer_address)
+        member.name == *caller
+            && (is_listed || is_same_address(&member.peer_address, &status.peer_address))
     });
     let has_seats_for_both =
         theirs.supersedes(ours) && calls_from_its_seat && cx.has_seat_in(theirs);

@@ -36,8 +36,13 @@ pub enum Waiting {
     Orphaned,
     /// A peer belongs to another cluster, or is configured for one.
     Stranger(String),
-    /// It has no seat in the cluster.
-    Removed,
+    /// It has no seat in the cluster: it was removed, or has not been added at its address.
+    NoSeat {
+        /// Its own peer address.
+        address: String,
+        /// The addresses of the vacant seats.
+        vacant: Vec<String>,
+    },
     /// Too few of the voters answer.
     NoMajority {
         /// The voters that are silent.
@@ -193,9 +198,17 @@ impl fmt::Display for Waiting {
                  use it, stop it, run `tidemark recover --rejoin`, and start it without --join",
             ),
             Self::Stranger(why) => f.write_str(why),
-            Self::Removed => f.write_str(
-                "this node is not a member of the cluster: stop it, or add it with `etcdctl \
-                 member add`",
+            Self::NoSeat { address, vacant } if vacant.is_empty() => write!(
+                f,
+                "this node is not a member of the cluster, and no seat is vacant: stop it, or add \
+                 {address} with `etcdctl member add`"
+            ),
+            Self::NoSeat { address, vacant } => write!(
+                f,
+                "this node is not a member of the cluster: no seat has its address, {address}. The \
+                 vacant seats are at {}. If one is meant for it, give it that address in \
+                 --initial-cluster. Otherwise stop it, or add it with `etcdctl member add`",
+                vacant.join(", ")
             ),
             Self::NoMajority { silent } => write!(
                 f,

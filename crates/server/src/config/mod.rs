@@ -378,7 +378,10 @@ fn initial_cluster(list: &str) -> Result<Vec<InitialMember>, ConfigError> {
         for other in &members {
             require!(other.name != name, "--initial-cluster names {name} twice: rename one");
             require!(
-                other.peer_address != peer_address,
+                !tidemark_replica::is_same_address(
+                    &other.peer_address.to_string(),
+                    &peer_address.to_string()
+                ),
                 "--initial-cluster gives {peer_address} to both {} and {name}: change one",
                 other.name
             );

@@ -71,7 +71,8 @@ impl Roster {
             version,
             seat: seat.map(|member| member.peer_address.clone()),
             is_started_for_seat: seat.is_some_and(|member| {
-                replica.listed_addresses().get(&member.name) == Some(&member.peer_address)
+                let given = replica.listed_addresses().remove(&member.name);
+                given.is_some_and(|it| tidemark_replica::is_same_address(&it, &member.peer_address))
             }),
             live_cluster: replica
                 .identity()

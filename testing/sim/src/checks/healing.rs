@@ -388,7 +388,7 @@ fn calls_for_operator(cluster: Cluster<'_>, membership: &Membership) -> bool {
             let is_outsider = cluster.replica(number_of(caller)).is_some_and(|caller| {
                 let identity = caller.identity();
                 match caller.waiting() {
-                    Some(Waiting::Removed) => true,
+                    Some(Waiting::NoSeat { .. }) => true,
                     Some(Waiting::NoMajority { silent }) => {
                         identity.membership.member(identity.disk).is_none()
                             && silent.contains(&name_of(process.machine))

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_formats::ClusterVersion;
 use tidemark_log::{Index, Mode, Position};
 
+use crate::address::is_same_address;
 use crate::{DiskId, Losses, Name};
 
 /// What is fixed when a cluster is created.
@@ -149,7 +150,8 @@ impl Membership {
         let (mut former, mut bytes) = (Vec::new(), 0);
         for seat in previous.addresses().chain(previous.former_seats.iter().cloned()) {
             let size = seat.0.len() + seat.1.len() + 2;
-            let is_gone = self.addresses().all(|present| present != seat);
+            let is_gone =
+                !self.addresses().any(|it| it.0 == seat.0 && is_same_address(&it.1, &seat.1));
             if is_gone && !former.contains(&seat) && bytes + size <= FORMER_SEATS_BYTES_MAX {
                 bytes += size;
                 former.push(seat);
@@ -161,9 +163,10 @@ impl Membership {
     /// Whether that name's seat at that address was removed, and the name or the address is in use
     /// again, or may be about to be. A vacancy at that very address is no reason to think so.
     pub(crate) fn may_have_moved(&self, name: &str, peer_address: &str) -> bool {
-        let is_reused = |it: &Member| *it.name == *name || it.peer_address == peer_address;
-        let may_go_elsewhere = self.vacancies.iter().any(|it| it.peer_address != peer_address);
-        self.former_seats.iter().any(|seat| *seat.0 == *name && seat.1 == peer_address)
+        let is_there = |address: &str| is_same_address(address, peer_address);
+        let is_reused = |it: &Member| *it.name == *name || is_there(&it.peer_address);
+        let may_go_elsewhere = self.vacancies.iter().any(|it| !is_there(&it.peer_address));
+        self.former_seats.iter().any(|seat| *seat.0 == *name && is_there(&seat.1))
             && (self.members.iter().any(is_reused) || may_go_elsewhere)
     }
 
@@ -208,6 +211,11 @@ impl Membership {
         self.members.iter().map(|member| (member.name.clone(), member.peer_address.clone()))
     }
 
+    /// The peer address of each vacancy.
+    pub(crate) fn vacant_addresses(&self) -> Vec<String> {
+        self.vacancies.iter().map(|vacancy| vacancy.peer_address.clone()).collect()
+    }
+
     /// Whether a member has this name.
     pub(crate) fn has_name(&self, name: &str) -> bool {
         self.members.iter().any(|member| *member.name == *name)
@@ -215,7 +223,8 @@ impl Membership {
 
     /// Whether there is a seat for a node with this name and address, whichever disk is in it.
     pub(crate) fn has_seat_for(&self, name: &str, peer_address: &str) -> bool {
-        self.has_name(name) || self.vacancies.iter().any(|it| it.peer_address == peer_address)
+        self.has_name(name)
+            || self.vacancies.iter().any(|it| is_same_address(&it.peer_address, peer_address))
     }
 
     /// How many voters make a majority.
