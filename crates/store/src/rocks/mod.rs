@@ -11,10 +11,12 @@ mod instance;
 pub(crate) mod layout;
 mod manifest;
 pub(crate) mod options;
+mod pace;
 mod records;
 mod repair;
 mod salvage;
 mod table;
+mod write_hook;
 
 pub(crate) use self::files::{TableFiles, check_tables, snapshot_progress, table_checksums};
 pub(crate) use self::instance::Rocks;
