@@ -7,6 +7,7 @@ build:
 lint:
 	scripts/setup test
 	scripts/check-cycles
+	scripts/check-python
 	cargo fmt --all --check
 	cargo clippy --release --workspace --all-targets --locked -- -D warnings
 
