@@ -211,3 +211,24 @@ fn the_events_of_a_large_delete_take_a_few_times_the_size_of_its_entry() {
     let response = pb::WatchResponse::decode(&encoded[..]).unwrap();
     assert!(response.events.into_iter().eq((0..130_000).map(delete)));
 }
+
+#[test]
+fn no_header_is_ahead_of_what_its_watcher_has_been_sent() {
+    let header = pb::ResponseHeader { revision: 90, ..Default::default() };
+    let revision = |response: pb::WatchResponse| response.header.unwrap().revision;
+    let mut watchers = Watchers::default();
+    let create = |(watch_id, start_revision)| {
+        let request = pb::WatchCreateRequest { start_revision, watch_id, ..Default::default() };
+        revision(watchers.create(&request, header, |_| Ok(())).unwrap())
+    };
+    let (past, compacted, now, future, duplicate) = ((1, 10), (2, 5), (3, 0), (4, 200), (3, 0));
+    assert_eq!([past, compacted, now, future, duplicate].map(create), [9, 4, 90, 90, 4]);
+    assert_eq!(revision(watchers.cancel(1, header).unwrap()), 9);
+
+    let mut frames = Vec::new();
+    watchers.advance(90, header, |_| Ok(Read::Compacted { first: 8 }), &mut frames).unwrap();
+    let mut deframer = Deframer::new(usize::MAX);
+    deframer.push(frames.into());
+    let end = pb::WatchResponse::decode(deframer.pop().unwrap().unwrap()).unwrap();
+    assert_eq!((end.compact_revision, revision(end)), (8, 4));
+}

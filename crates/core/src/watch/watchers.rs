@@ -6,6 +6,8 @@
 //! Invariant: a watcher has been sent every matching event below its `next`, in order, and none
 //! from there on. The events of one revision are never split between responses. A turn sends nothing
 //! beyond its limit, which is the revision that its reports of progress name.
+//!
+//! No header of any response [runs ahead](not_beyond) of what its watcher has been sent.
 
 use std::collections::BTreeMap;
 
@@ -24,6 +26,14 @@ const TURN_EVENTS_MAX: usize = 20_000;
 const WATCHER_BYTES: usize = 256;
 /// Stands for no watcher in a refusal, and for all of them in a report of progress.
 const NO_ID: i64 = -1;
+
+/// The header for a watcher that has been sent everything up to revision `sent`, and no more.
+///
+/// A client watches from revision 10, and is told `created` at the present revision, 90. Its node stops.
+/// Node's and Java's clients resume after the last header that they saw, and would skip 10 to 90.
+fn not_beyond(header: ResponseHeader, sent: u64) -> ResponseHeader {
+    ResponseHeader { revision: header.revision.min(sent.cast_signed()), ..header }
+}
 
 struct Watcher<Charge> {
     key: Bytes,
@@ -121,17 +131,14 @@ impl<Charge> Watchers<Charge> {
         if request.start_revision < 0 || request.watch_id < 0 {
             return Err(Failure::Invalid("a watch's revision and id cannot be negative".into()));
         }
-        let created = WatchResponse { header: Some(header), created: true, ..Default::default() };
-        let refused = |reason: &str| WatchResponse {
-            watch_id: NO_ID,
-            canceled: true,
-            cancel_reason: reason.to_owned(),
-            ..created.clone()
+        let floor = match request.start_revision {
+            0 => header.revision.cast_unsigned(),
+            start => start.cast_unsigned() - 1,
         };
         // etcd takes an empty key for the lowest one.
         let key = if request.key.is_empty() { &[0][..] } else { &request.key };
         if matches!(Span::new(key, &request.range_end), Span::Between(start, end) if start == end) {
-            return Ok(refused("mvcc: watcher range is empty"));
+            return Ok(self.refusal(header, floor, "mvcc: watcher range is empty"));
         }
         let id = match request.watch_id {
             0 => {
@@ -142,32 +149,50 @@ impl<Charge> Watchers<Charge> {
                 self.next_id - 1
             }
             id if self.by_id.contains_key(&id) => {
-                return Ok(refused("mvcc: duplicate watch ID provided on the WatchStream"));
+                return Ok(self.refusal(
+                    header,
+                    floor,
+                    "mvcc: duplicate watch ID provided on the WatchStream",
+                ));
             }
             id => id,
         };
         let charge = charge(WATCHER_BYTES + key.len() + request.range_end.len())?;
-        let floor =
-            if request.start_revision == 0 { header.revision } else { request.start_revision - 1 };
         let watcher = Watcher {
             // Copied, or each would keep a whole read buffer alive.
             key: Bytes::copy_from_slice(key),
             range_end: Bytes::copy_from_slice(&request.range_end),
             no_put: request.filters().any(|filter| filter == FilterType::Noput),
             no_delete: request.filters().any(|filter| filter == FilterType::Nodelete),
-            next: floor.cast_unsigned() + 1,
-            floor: floor.cast_unsigned(),
+            next: floor + 1,
+            floor,
             progress: if request.progress_notify { Progress::Quiet } else { Progress::Unwanted },
             _charge: charge,
         };
         self.by_id.insert(id, watcher);
-        Ok(WatchResponse { watch_id: id, ..created })
+        let header = Some(not_beyond(header, floor));
+        Ok(WatchResponse { header, watch_id: id, created: true, ..Default::default() })
+    }
+
+    /// Refuses a watcher that was to start after `floor`. A refusal has the id of a report on the whole
+    /// stream, so its header is ahead of no other watcher either.
+    fn refusal(&self, header: ResponseHeader, floor: u64, reason: &str) -> WatchResponse {
+        let sent_to_all = self.by_id.values().map(|it| it.next - 1).fold(floor, u64::min);
+        WatchResponse {
+            header: Some(not_beyond(header, sent_to_all)),
+            watch_id: NO_ID,
+            created: true,
+            canceled: true,
+            cancel_reason: reason.to_owned(),
+            ..Default::default()
+        }
     }
 
     /// As in etcd, an id that we do not know gets no answer.
     pub fn cancel(&mut self, watch_id: i64, header: ResponseHeader) -> Option<WatchResponse> {
-        self.by_id.remove(&watch_id)?;
-        Some(WatchResponse { header: Some(header), watch_id, canceled: true, ..Default::default() })
+        let watcher = self.by_id.remove(&watch_id)?;
+        let header = Some(not_beyond(header, watcher.next - 1));
+        Some(WatchResponse { header, watch_id, canceled: true, ..Default::default() })
     }
 
     /// The client asked how far the stream has come, and a linearizable read has since returned
@@ -250,10 +275,11 @@ impl<Charge> Watchers<Charge> {
                     }
                     Read::Uncached => break,
                     Read::Compacted { first } => {
+                        let sent = watcher.next - 1;
                         self.by_id.remove(&id);
                         let compact_revision = first.cast_signed();
                         let end =
-                            WatchResponse { canceled: true, compact_revision, ..at(id, limit) };
+                            WatchResponse { canceled: true, compact_revision, ..at(id, sent) };
                         frames.extend_from_slice(&grpc::encode(&end));
                     }
                 }
