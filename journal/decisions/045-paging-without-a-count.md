@@ -13,6 +13,7 @@ etcd's `count` is of the whole range, so a page of ten keys visited every key af
 | **End the scan after the page, and give a count of -1** | No true count is negative, and `more` stays exact |
 
 The caller chooses with gRPC metadata, and the operator sets the default with `--range-count`. It is `exact` unless set.
+That flag [was later removed](../bugs/a-nodes-default-cut-lists-short.md).
 
 ## The result
 

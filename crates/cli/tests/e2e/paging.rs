@@ -1,4 +1,4 @@
-//! The caller or the operator chooses whether a page counts the keys beyond it.
+//! The caller chooses whether a page counts the keys beyond it.
 
 use tidemark_bench::attack;
 use tidemark_etcd::{Client, pb};
@@ -11,8 +11,8 @@ const KEYS: usize = COUNT as usize;
 const SKIP: &[(&str, &str)] = &[("tidemark-range-count", "skip")];
 const EXACT: &[(&str, &str)] = &[("tidemark-range-count", "exact")];
 
-async fn filled_cluster(flags: &str) -> (Cluster, Client) {
-    let cluster = Cluster::start(3, &format!("--durability relaxed {flags}")).await;
+async fn filled_cluster() -> (Cluster, Client) {
+    let cluster = Cluster::start(3, "--durability relaxed").await;
     let follower = &cluster.nodes[cluster.follower().await];
     let client = Client::new(&follower.client).with_timeout(TIME_LIMIT);
     attack::put_many_keys(&client, KEYS).await.unwrap();
@@ -30,7 +30,7 @@ async fn count_on_first_page(client: &Client) -> i64 {
 
 #[tokio::test]
 async fn a_caller_that_skips_the_count_still_gets_every_key_once() {
-    let (_cluster, client) = filled_cluster("").await;
+    let (_cluster, client) = filled_cluster().await;
     let all = client.range(&pb::RangeRequest { limit: 0, ..page_from(b"\0") }).await.unwrap();
     assert_eq!((all.kvs.len(), count_on_first_page(&client).await), (KEYS, COUNT));
 
@@ -52,10 +52,10 @@ async fn a_caller_that_skips_the_count_still_gets_every_key_once() {
 }
 
 #[tokio::test]
-async fn a_caller_gets_an_exact_count_whatever_the_operator_chose() {
-    let (_cluster, client) = filled_cluster("--range-count skip").await;
-    assert_eq!(count_on_first_page(&client).await, -1);
+async fn a_caller_that_asks_for_the_count_gets_it() {
+    let (_cluster, client) = filled_cluster().await;
+    assert_eq!(count_on_first_page(&client.with_metadata(SKIP)).await, -1);
     assert_eq!(count_on_first_page(&client.with_metadata(EXACT)).await, COUNT);
     let count_only = pb::RangeRequest { count_only: true, ..page_from(b"\0") };
-    assert_eq!(client.range(&count_only).await.unwrap().count, COUNT);
+    assert_eq!(client.with_metadata(SKIP).range(&count_only).await.unwrap().count, COUNT);
 }

@@ -32,7 +32,7 @@ impl Method {
         {
             return Self::Other(Handler::refusing(Failure::NoLeader));
         }
-        match kv::method(head, service) {
+        match kv::method(head) {
             Ok(Some(kv)) => Self::Kv(kv),
             Ok(None) => Self::Other(other(head.uri.path(), needs_leader)),
             Err(why) => Self::Other(Handler::refusing(why)),

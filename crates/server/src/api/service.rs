@@ -17,7 +17,7 @@ use super::caller::{Caller, encoded};
 use super::log_reads::LogReads;
 use super::watch_relay::Relay;
 use crate::api::backend::Backend;
-use crate::config::{Config, RangeCount};
+use crate::config::Config;
 use crate::observe::metrics::Metrics;
 
 /// The state that all connections share.
@@ -41,8 +41,6 @@ pub(super) struct Service {
     pub(super) tick: Duration,
     /// The thread for every method that need not be quick, which keeps those off the driver's.
     pub(super) aside: Handle,
-    /// What a `Range` does about `count` if its caller does not say.
-    pub(super) range_count: RangeCount,
     unreserved_reply_bytes: usize,
     pub(super) client_scheme: &'static str,
     pub(super) peer_scheme: &'static str,
@@ -70,7 +68,6 @@ impl Service {
             call_timeout: config.call_timeout(),
             tick: config.tick(),
             aside,
-            range_count: config.range_count,
             unreserved_reply_bytes: config.unreserved_reply_bytes(),
             client_scheme: scheme(config.client_tls.is_some()),
             peer_scheme: scheme(config.peer_tls.is_some()),

@@ -81,8 +81,6 @@ pub struct Config {
     pub client_tls: Option<TlsFiles>,
     /// Mutual TLS between members. Its `ca` is always given.
     pub peer_tls: Option<TlsFiles>,
-    /// What a `Range` does about `count` if its caller does not say.
-    pub range_count: RangeCount,
     /// How log messages are written.
     pub log_format: LogFormat,
     /// The least severe log message shown.
@@ -131,16 +129,6 @@ impl fmt::Display for Durability {
     }
 }
 
-/// Whether a `Range` with a limit counts the keys beyond it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
-pub enum RangeCount {
-    /// Count every key in the range, as etcd does
-    #[default]
-    Exact,
-    /// Stop once the page is full, and give a count of -1
-    Skip,
-}
-
 /// How log messages are written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum LogFormat {
@@ -169,6 +157,12 @@ impl Config {
     /// Applies the file and the defaults to `settings`, and checks the result.
     pub fn new(settings: Settings) -> Result<Self, ConfigError> {
         let given = settings.over_file()?;
+        require!(
+            given.range_count.is_none(),
+            "--range-count has been removed, because clients that read the count missed keys with it. \
+             Delete it from the flags, the file or TIDEMARK_RANGE_COUNT. A caller that needs no count \
+             can send the metadata `tidemark-range-count: skip`"
+        );
         let name = required(given.name, "--name NAME")?;
         let data_dir = absolute(&required(given.data_dir, "--data-dir DIR")?, "--data-dir")?;
         let members = required(given.initial_cluster, "--initial-cluster NAME=HOST:PORT,...")?;
@@ -228,7 +222,6 @@ impl Config {
                 given.peer_key_file,
                 given.peer_ca_file,
             )?,
-            range_count: given.range_count.unwrap_or_default(),
             log_format: given.log_format.unwrap_or_default(),
             log_level: given.log_level.unwrap_or(tracing::Level::INFO),
             trace_writes: given.trace_writes,

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use bytesize::ByteSize;
 use clap::{Args, Command, FromArgMatches};
 
-use super::{Address, ConfigError, Durability, LogFormat, RangeCount};
+use super::{Address, ConfigError, Durability, LogFormat};
 
 /// The flags of `tidemark serve`.
 #[derive(Args, Clone, Debug, Default)]
@@ -86,14 +86,9 @@ pub struct Settings {
     /// Bytes a second that are reread to find corruption; 0 turns that off [default: 8MiB]
     #[arg(long, env = "TIDEMARK_SCRUB_RATE", value_name = "SIZE", value_parser = rate)]
     pub scrub_rate: Option<ByteSize>,
-    // `skip` is off by default, because etcd's clients expect a true count. With it, `etcdctl` got
-    // a page of ten keys among a million in 21 to 25 ms, against 326 to 347 ms. Turn it on if
-    // clients page through large ranges, and none of them reads the count. See
-    // journal/decisions/045-paging-without-a-count.md.
-    /// Whether a range with a limit counts the keys beyond it, unless its caller says so in the
-    /// metadata `tidemark-range-count` [default: exact]
-    #[arg(long, env = "TIDEMARK_RANGE_COUNT")]
-    pub range_count: Option<RangeCount>,
+    /// No longer a setting. It is read only so that it can be refused with a reason
+    #[arg(long, env = "TIDEMARK_RANGE_COUNT", hide = true)]
+    pub range_count: Option<String>,
     // Off by default, because it needs the operator's certificates. It keeps clients' traffic from
     // being read or changed. Together with TLS between members, it took a write's p99 from 4.67 to
     // 5.92 ms in one run of an earlier build. Turn it on whenever clients connect from beyond

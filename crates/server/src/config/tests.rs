@@ -100,6 +100,7 @@ fn a_contradiction_is_one_line_that_names_the_flag() {
         ("--buffer-memory 1MiB", "--buffer-memory"),
         ("--election-timeout 1ms", "--election-timeout"),
         ("--join --initial-cluster b=h:1", "--join"),
+        ("--range-count skip", "--range-count has been removed"),
         ("--cert-file c", "--key-file"),
         ("--peer-cert-file c --peer-key-file k", "--peer-ca-file"),
         ("--config /no/such/file", "--config"),
@@ -120,6 +121,7 @@ fn flags_override_the_file() {
     assert_eq!(config.log_retain_bytes, GIB);
     assert!(!config.log_retain_follows_disk);
     assert_eq!((config.background_bytes_per_second, config.join), (0, true));
+    assert!(with("range-count = 'skip'").unwrap_err().to_string().contains("has been removed"));
     assert!(with("log-retian = 1").unwrap_err().to_string().contains("log-retian"));
     assert!(with("join = true\n= 1").unwrap_err().to_string().contains("line 2"));
 }

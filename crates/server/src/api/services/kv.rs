@@ -13,12 +13,11 @@ use tidemark_kv::Request;
 use crate::api::call::Call;
 use crate::api::decode;
 use crate::api::service::Service;
-use crate::config::RangeCount;
 
 // `skip` is off by default, because etcd's clients expect a true count. With it, `etcdctl` got a
 // page of ten keys among a million in 21 to 25 ms, against 326 to 347 ms. Send it with each page
 // whose count is not needed. See journal/decisions/045-paging-without-a-count.md.
-/// The metadata with which a caller overrides `--range-count`.
+/// The metadata with which a caller says whether it needs a range's count.
 const RANGE_COUNT_KEY: &str = "tidemark-range-count";
 
 /// A transaction that is wide and larger than this is validated on another thread than the driver's.
@@ -32,11 +31,11 @@ pub(in crate::api) struct Kv {
     timeout: Option<Duration>,
 }
 
-pub(in crate::api) fn method(head: &Parts, service: &Service) -> Result<Option<Kv>, Failure> {
+pub(in crate::api) fn method(head: &Parts) -> Result<Option<Kv>, Failure> {
     let decode: Decode = match head.uri.path() {
         method::PUT => |bytes| decode::flat(bytes).map(Request::Put),
         method::TXN => |bytes| decode::txn(bytes).map(Request::Txn),
-        method::RANGE => match range_count(head, service.range_count)? {
+        method::RANGE => match range_count(head)? {
             RangeCount::Exact => |bytes| decode::flat(bytes).map(Request::Range),
             RangeCount::Skip => |bytes| decode::flat(bytes).map(Request::Page),
         },
@@ -46,10 +45,17 @@ pub(in crate::api) fn method(head: &Parts, service: &Service) -> Result<Option<K
     Ok(Some(Kv { decode, timeout: head.headers.get("grpc-timeout").and_then(parse_timeout) }))
 }
 
-fn range_count(head: &Parts, default: RangeCount) -> Result<RangeCount, Failure> {
+/// Whether a `Range` with a limit counts the keys beyond it.
+enum RangeCount {
+    /// It counts every key in the range, as etcd does.
+    Exact,
+    /// It stops once the page is full, and gives a count of -1.
+    Skip,
+}
+
+fn range_count(head: &Parts) -> Result<RangeCount, Failure> {
     match head.headers.get(RANGE_COUNT_KEY).map(HeaderValue::as_bytes) {
-        None => Ok(default),
-        Some(b"exact") => Ok(RangeCount::Exact),
+        None | Some(b"exact") => Ok(RangeCount::Exact),
         Some(b"skip") => Ok(RangeCount::Skip),
         Some(_) => Err(Failure::Invalid(format!("{RANGE_COUNT_KEY} must be `exact` or `skip`"))),
     }
