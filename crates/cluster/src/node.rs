@@ -114,7 +114,17 @@ impl NodeSpec {
             System::Etcd => command_that_dies_with_parent(binary),
         };
         command.args(self.arguments(system));
+        if !self.is_on_loopback() {
+            // A variable, because a build that is measured for comparison may not know the flag.
+            command.env("TIDEMARK_INSECURE", "true");
+        }
         command
+    }
+
+    fn is_on_loopback(&self) -> bool {
+        [&self.client, &self.peer].iter().all(|address| {
+            address.parse::<std::net::SocketAddr>().is_ok_and(|it| it.ip().is_loopback())
+        })
     }
 
     /// The arguments of [`Self::command`].

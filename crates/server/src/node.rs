@@ -14,12 +14,12 @@ use crate::api::backend::Backend;
 use crate::api::placement::{Answers, ClientThreads};
 use crate::api::probes::Probes;
 use crate::api::{ApiServer, ClientListener};
-use crate::config::Config;
+use crate::config::{Config, Port};
 use crate::driver::Driver;
 use crate::error::{Exit, NodeError};
 use crate::event::{Event, Inbox};
 use crate::formats::{self, Entries};
-use crate::net::listen::listen;
+use crate::net::listen::listen_on;
 use crate::net::tls::{self, PeerTls, Reloader};
 use crate::observe::metrics::Metrics;
 use crate::observe::reporter::{StatusReporter, StatusSources};
@@ -199,7 +199,7 @@ impl Node {
 }
 
 fn listen_for_peers(config: &Config) -> Result<(std::net::TcpListener, PeerTls), NodeError> {
-    let listener = listen("--listen-peer", &config.listen_peer)?;
+    let listener = listen_on(Port::Peer, config)?;
     let tls = PeerTls::load(config)?;
     tls::warn_if_exposed("--listen-peer", listener.local_addr()?, tls.is_on());
     Ok((listener, tls))

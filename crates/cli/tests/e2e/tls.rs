@@ -163,15 +163,22 @@ async fn only_a_members_certificate_can_act_as_a_peer() {
 }
 
 #[tokio::test]
-async fn plain_text_beyond_loopback_is_loudly_warned_of() {
+async fn plain_text_beyond_loopback_is_refused_until_it_is_allowed_and_then_warned_of() {
     let mut cluster = Cluster::start(1, "").await;
     let base = cluster.ports.base;
     let node = &mut cluster.nodes[0];
     node.stop().await;
     assert!(!node.messages().contains("INSECURE"));
     let exposed = format!(" --listen-client 0.0.0.0:{base} --listen-peer 0.0.0.0:{}", base + 1);
+    for (flag, port) in [("--listen-client", base), ("--listen-peer", base + 1)] {
+        let open = format!("{flag} 0.0.0.0:{port}");
+        let refusal = tidemark(&format!("{} {open}", node.arguments())).await.unwrap_err();
+        assert!(refusal.contains(&open) && refusal.contains("--insecure"), "{refusal}");
+    }
     node.flags += &exposed;
-    node.start();
+    let mut allowed = std::process::Command::new(crate::program::TIDEMARK);
+    allowed.env("TIDEMARK_INSECURE", "true");
+    node.start_with(allowed);
     node.await_message("INSECURE: --listen-client").await;
     node.await_message("INSECURE: --listen-peer").await;
 }

@@ -46,9 +46,9 @@ use service::Service;
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::api::backend::Backend;
-use crate::config::Config;
+use crate::config::{Config, Port};
 use crate::net::connection_pool::{ConnectionPool, Slot};
-use crate::net::listen::{ListenError, accept, listen};
+use crate::net::listen::{ListenError, accept, listen_on};
 use crate::net::tls::{ClientTls, Stream};
 use crate::observe::metrics::Metrics;
 use crate::runtime_thread::RuntimeThread;
@@ -72,7 +72,7 @@ impl ClientListener {
     /// Binds `--listen-client`, and reads its certificates.
     pub fn bind(config: &Config) -> Result<Self, ListenError> {
         let tls = ClientTls::load(config)?;
-        let client = listen("--listen-client", &config.listen_client)?;
+        let client = listen_on(Port::Client, config)?;
         Ok(Self { client, tls })
     }
 

@@ -4,6 +4,7 @@
 //! the flag to change.
 
 mod address;
+mod exposure;
 mod settings;
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,8 @@ use rustix::fs::Access;
 use rustix::process::getuid;
 use serde::{Deserialize, Serialize};
 pub use settings::Settings;
+
+pub(crate) use self::exposure::Port;
 
 /// The largest request must fit in one segment, with its framing.
 const SEGMENT_BYTES_MIN: u64 = 2 * MIB;
@@ -81,6 +84,8 @@ pub struct Config {
     pub client_tls: Option<TlsFiles>,
     /// Mutual TLS between members. Its `ca` is always given.
     pub peer_tls: Option<TlsFiles>,
+    /// Whether plain text is allowed beyond loopback.
+    pub insecure: bool,
     /// How log messages are written.
     pub log_format: LogFormat,
     /// The least severe log message shown.
@@ -222,6 +227,7 @@ impl Config {
                 given.peer_key_file,
                 given.peer_ca_file,
             )?,
+            insecure: given.insecure.unwrap_or(false),
             log_format: given.log_format.unwrap_or_default(),
             log_level: given.log_level.unwrap_or(tracing::Level::INFO),
             trace_writes: given.trace_writes,

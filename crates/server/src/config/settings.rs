@@ -6,6 +6,7 @@
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
+use clap::builder::BoolishValueParser;
 use clap::{Args, Command, FromArgMatches};
 
 use super::{Address, ConfigError, Durability, LogFormat};
@@ -46,7 +47,7 @@ pub struct Settings {
     // journal/decisions/024-init.md.
     /// This member was added with `etcdctl member add`: `tidemark init` refuses it
     #[arg(long, env = "TIDEMARK_JOIN", num_args = 0..=1, default_missing_value = "true")]
-    #[arg(require_equals = true, value_name = "BOOL")]
+    #[arg(require_equals = true, value_name = "BOOL", value_parser = BoolishValueParser::new())]
     pub join: Option<bool>,
     // `relaxed` is off by default, because a power cut on a majority can then lose acknowledged
     // writes. It saves the wait for the fsyncs: at 40,000 writes/s, an early build's median write
@@ -120,6 +121,13 @@ pub struct Settings {
     /// The authority that signs members' certificates, and nobody else's
     #[arg(long, env = "TIDEMARK_PEER_CA_FILE", value_name = "FILE")]
     pub peer_ca_file: Option<PathBuf>,
+    // Off by default, because anyone who can connect could then read and change the ledger. It saves
+    // the certificates, and the cost of TLS that is given above. Turn it on only where the network
+    // itself admits nobody else. See journal/decisions/076-safe-settings-and-tools.md.
+    /// Allow plain text on a client or peer port that other machines can reach
+    #[arg(long, env = "TIDEMARK_INSECURE", num_args = 0..=1, default_missing_value = "true")]
+    #[arg(require_equals = true, value_name = "BOOL", value_parser = BoolishValueParser::new())]
+    pub insecure: Option<bool>,
     /// How log messages are written to standard error [default: text]
     #[arg(long, env = "TIDEMARK_LOG_FORMAT")]
     pub log_format: Option<LogFormat>,
@@ -156,7 +164,7 @@ impl Settings {
             initial_cluster join durability segment_size log_retain memory_limit election_timeout
             background_rate scrub_rate range_count cert_file key_file client_ca_file peer_cert_file
             peer_key_file peer_ca_file log_format log_level trace_writes disk_reserve
-            buffer_memory
+            buffer_memory insecure
         ))
     }
 

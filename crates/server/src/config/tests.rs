@@ -2,6 +2,8 @@ use clap::Parser;
 
 use super::*;
 
+const PEER_TLS: &str = "--peer-cert-file c --peer-key-file k --peer-ca-file a";
+
 #[derive(Parser)]
 #[command(no_binary_name = true, args_override_self = true)]
 struct Serve {
@@ -107,6 +109,25 @@ fn a_contradiction_is_one_line_that_names_the_flag() {
     ] {
         let error = config(flags).unwrap_err().to_string();
         assert!(error.contains(named) && !error.contains('\n'), "{flags}: {error}");
+    }
+}
+
+#[test]
+fn plain_text_beyond_loopback_must_be_allowed_on_each_port_that_lacks_tls() {
+    let allows = |flags, bound: &str| {
+        let (config, bound) = (config(flags).unwrap(), bound.parse().unwrap());
+        [Port::Client, Port::Peer].map(|port| config.check_exposure(port, bound).is_ok())
+    };
+    for loopback in ["127.0.1.1:1", "[::1]:1", "[::ffff:127.0.0.1]:1"] {
+        assert_eq!(allows("", loopback), [true, true]);
+    }
+    for open in ["0.0.0.0:1", "[::]:1", "10.0.0.1:1"] {
+        assert_eq!(allows("", open), [false, false]);
+        assert_eq!(allows("--insecure=False", open), [false, false]);
+        assert_eq!(allows("--insecure", open), [true, true]);
+        assert_eq!(allows("--insecure=1", open), [true, true]);
+        assert_eq!(allows("--cert-file c --key-file k", open), [true, false]);
+        assert_eq!(allows(PEER_TLS, open), [false, true]);
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use tokio::net::TcpStream;
 
-use crate::config::Address;
+use crate::config::{Address, Config, ConfigError, Port};
 use crate::net::tls::TlsError;
 
 /// Thousands of clients reconnect at once when another member dies. The standard library's
@@ -30,6 +30,9 @@ pub enum ListenError {
     /// A certificate or key cannot be used.
     #[error(transparent)]
     Tls(#[from] TlsError),
+    /// The port would be open to other machines in plain text.
+    #[error(transparent)]
+    Exposed(#[from] ConfigError),
 }
 
 fn advice(cause: &io::Error) -> &'static str {
@@ -47,6 +50,19 @@ pub fn listen(flag: &'static str, address: &Address) -> Result<TcpListener, List
         address: address.clone(),
         cause,
     })
+}
+
+/// Binds the client or the peer port, unless the settings forbid serving where that is.
+pub(crate) fn listen_on(port: Port, config: &Config) -> Result<TcpListener, ListenError> {
+    let flag = port.flag();
+    let address = match port {
+        Port::Client => &config.listen_client,
+        Port::Peer => &config.listen_peer,
+    };
+    let listener = listen(flag, address)?;
+    let unbound = |cause| ListenError::Bind { flag, address: address.clone(), cause };
+    config.check_exposure(port, listener.local_addr().map_err(unbound)?)?;
+    Ok(listener)
 }
 
 /// A node that was killed a moment ago may still hold the port, so a busy port is tried again.

@@ -1,0 +1,51 @@
+//! Keeps a node from opening the ledger to the network in plain text, unless the operator says so.
+
+use std::net::SocketAddr;
+
+use super::{Config, ConfigError};
+
+/// A port through which the ledger can be read and changed.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Port {
+    Client,
+    Peer,
+}
+
+impl Port {
+    /// The flag that gives its address.
+    pub(crate) fn flag(self) -> &'static str {
+        match self {
+            Self::Client => "--listen-client",
+            Self::Peer => "--listen-peer",
+        }
+    }
+
+    /// The flags that turn on TLS for it.
+    pub(super) fn tls_flags(self) -> &'static str {
+        match self {
+            Self::Client => "--cert-file and --key-file",
+            Self::Peer => "--peer-cert-file, --peer-key-file and --peer-ca-file",
+        }
+    }
+}
+
+impl Config {
+    /// Refuses plain text where other machines can connect, unless `--insecure` allows it. It judges
+    /// the address that was `bound`, since a name does not show where it leads.
+    pub(crate) fn check_exposure(&self, port: Port, bound: SocketAddr) -> Result<(), ConfigError> {
+        let tls = match port {
+            Port::Client => &self.client_tls,
+            Port::Peer => &self.peer_tls,
+        };
+        if tls.is_some() || self.insecure || bound.ip().to_canonical().is_loopback() {
+            return Ok(());
+        }
+        Err(ConfigError(format!(
+            "{} {bound} is plain text and reachable from other machines, so anyone who can \
+             connect could read and change the ledger. Turn on TLS with {}, or allow this with \
+             --insecure or TIDEMARK_INSECURE=true",
+            port.flag(),
+            port.tls_flags()
+        )))
+    }
+}
