@@ -21,3 +21,7 @@ The command now names each endpoint that has a later entry, is in doubt, or has 
 **It still missed the last tick's writes**, as another tester found. A node's state and its status are each up to a tick old, so a backup just after a write lacked that write and named no node.
 The node now waits for its next status before it answers, and the command asks for the statuses again after the copy. `a_local_backup_has_the_write_that_was_just_acknowledged_or_names_its_node` was seen to fail
 without that. A local backup takes a few ticks longer. Another endpoint whose tick is late can still go unnamed for its last writes.
+
+**The list was then dropped.** With unequal ticks, `local-backup-names-no-later-node` showed that omission in 5 runs of 5. No list can be complete, since the command cannot see a
+member that is down, and an incomplete one suggests that the other disks may go. So the command names no node, and always says to keep every disk.
+`a_local_backup_says_to_keep_every_disk_and_singles_out_none` tests that.

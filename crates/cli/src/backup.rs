@@ -14,7 +14,6 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use tidemark_core::status::{Role, Status};
 use tidemark_etcd::Client;
-use tidemark_log::Position;
 use tidemark_replica::Membership;
 use tidemark_server::api::own::{self, BackupReply, BackupRequest};
 use tidemark_server::recover::local_backup::rescue;
@@ -175,39 +174,14 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
         other => other.map_err(|why| why.to_string()),
     };
     if args.local {
-        let last = taken.as_ref().map(|it| it.listing().progress.position).unwrap_or_default();
-        for client in node.runtime.block_on(those_with_more(&answers, last)) {
-            println!(
-                "{} may have later writes than this backup. Keep its disk: `tidemark recover` may get more from it",
-                client.address()
-            );
-        }
         println!(
-            "A local backup does not show that no later write was acknowledged. Wipe no member's disk on its word"
+            "A local backup may lack acknowledged writes, and any member may have them. Keep its disk: \
+             `tidemark recover` may get more from it. Wipe no member's disk on this backup's word"
         );
     }
     let taken =
         taken.map_err(|why| anyhow!("the backup from {} failed: {why}", client.address()))?;
     Ok((taken, node.sent_bytes.into_inner()))
-}
-
-/// The nodes whose disks may have entries after `last`. Each is asked again, since its `earlier` status
-/// may have been from before its last writes.
-async fn those_with_more(earlier: &[(&Client, Status)], last: Position) -> Vec<Client> {
-    let clients: Vec<Client> = earlier.iter().map(|(client, _)| (*client).clone()).collect();
-    let both = earlier.iter().zip(statuses(&clients).await);
-    let with_more = both.filter(|((_, earlier), later)| {
-        may_have_more(earlier, last) || later.as_ref().is_ok_and(|it| may_have_more(it, last))
-    });
-    with_more.map(|((client, _), _)| (*client).clone()).collect()
-}
-
-/// Whether a node's disk may have entries after `last`: in its log, behind a bad record, or in a log that it has set aside.
-fn may_have_more(status: &Status, last: Position) -> bool {
-    status.written_index > last.index.0
-        || status.last_entry_term > last.term.0
-        || status.doubt
-        || status.set_aside_bytes > 0
 }
 
 fn cluster_of(backup: &Backup) -> Option<u64> {

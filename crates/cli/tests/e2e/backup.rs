@@ -230,21 +230,20 @@ async fn a_local_backup_says_that_it_lacks_an_entry_that_its_node_has_logged() {
 
 /// The state and the status follow the log once a tick, which is long here.
 #[tokio::test]
-async fn a_local_backup_has_the_write_that_was_just_acknowledged_or_names_its_node() {
+async fn a_local_backup_has_the_write_that_was_just_acknowledged() {
     let mut cluster = Cluster::start(1, "--election-timeout 5s").await;
     for round in 0..3 {
         cluster.write(1, 1000).await;
         let (revision, _) = cluster.acknowledged.values().next_back().unwrap();
         let local = format!("{} --local", cluster.dir.path().join(format!("b{round}")).display());
         let said = back_up(&cluster, Path::new(&local)).await.unwrap();
-        let has_it = said.contains(&format!("as of revision {revision},"));
-        assert!(has_it || said.contains("Keep its disk"), "it lacks revision {revision}: {said}");
+        assert_says(&said, &format!("as of revision {revision},"));
     }
 }
 
 /// Two nodes have the same state, so the backup is from the second. The first has the longer log.
 #[tokio::test]
-async fn a_local_backup_names_another_node_that_has_logged_more() {
+async fn a_local_backup_says_to_keep_every_disk_and_singles_out_none() {
     let mut cluster = Cluster::start(5, "--segment-size 4MiB").await;
     cluster.write(5, 1000).await;
     cluster.assert_nothing_is_lost().await;
@@ -261,8 +260,8 @@ async fn a_local_backup_names_another_node_that_has_logged_more() {
     }
     let local = format!("{} --local", cluster.dir.path().join("backup").display());
     let said = back_up(&cluster, Path::new(&local)).await.unwrap();
-    assert_says(&said, &format!("{} ", cluster.nodes[0].client));
-    assert_says(&said, "Keep its disk");
+    assert!(cluster.nodes.iter().all(|node| !said.contains(&node.client)), "{said}");
+    assert_says(&said, "Wipe no member's disk");
 }
 
 /// The start ends the log at the bad record, and sets the later entries aside.

@@ -40,8 +40,7 @@ pub(super) async fn start(service: &Arc<Service>, mut call: Call) {
         | StateRequest::Checkpoint(_, at_least) = &mut request
         {
             if local {
-                // The state and the status are both up to a tick old. Without this wait, the backup would
-                // lack the last writes, and the status would not show that.
+                // The state is up to a tick old. Without this wait, the backup would lack the last writes.
                 let _ = timeout(CATCH_UP_TIME_MAX, service.backend.status.renewed()).await;
             } else {
                 acknowledged = service.latest_revision().await?;
