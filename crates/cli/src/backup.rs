@@ -15,6 +15,7 @@ use anyhow::{Context, anyhow, ensure};
 use tidemark_core::status::{Role, Status};
 use tidemark_etcd::Client;
 use tidemark_replica::Membership;
+use tidemark_server::DirectoryLock;
 use tidemark_server::api::own::{self, BackupReply, BackupRequest};
 use tidemark_server::recover::local_backup::rescue;
 use tidemark_store::{
@@ -71,7 +72,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     fs::create_dir_all(parent).with_context(cannot_write)?;
     if args.resume {
         let dir = backup.with_added_extension("partial");
-        fs::create_dir_all(&dir).with_context(cannot_write)?;
+        // A second run would replace the files between their verification and their renaming.
+        let _lock = DirectoryLock::take(&dir)?;
         return take(args, &dir, &backup);
     }
     let dir = tempfile::Builder::new().prefix("partial-backup-").tempdir_in(parent);
@@ -97,7 +99,9 @@ fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
     let missing_spans = taken.missing_spans()?;
     let revision = taken.listing().progress.position.index;
     let is_rescued = taken.path().starts_with(work.join(RESCUE));
-    fs::rename(taken.path(), backup)?;
+    // This fails if another run has finished under the same name meanwhile.
+    fs::rename(taken.path(), backup)
+        .with_context(|| format!("cannot give the backup the name {}", backup.display()))?;
     File::open(backup.join(".."))?.sync_all()?;
     let is_whole = lost_values.is_empty() && missing_spans.is_empty();
     if args.resume && (is_resumed || is_rescued) && !is_whole {

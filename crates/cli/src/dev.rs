@@ -5,10 +5,11 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use rustix::process::Signal;
 use tidemark_cluster::{NodeSpec, Process, System, node_name};
 use tidemark_etcd::Client;
+use tidemark_server::DirectoryLock;
 use tidemark_server::config::{Durability, default_runtime_dir};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -59,7 +60,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     };
     let dir = args.data_dir.as_deref().or(temporary.as_ref().map(AsRef::as_ref));
     let dir = std::path::absolute(dir.expect("one of the two is set"))?;
-    fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    let _lock = DirectoryLock::take(&dir)?;
     let mut nodes = (0..args.nodes).map(|number| Node::new(args, &dir, number)).collect::<Vec<_>>();
 
     let outcome = crate::block_on(async {

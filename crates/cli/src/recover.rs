@@ -4,6 +4,7 @@
 use std::path::PathBuf;
 
 use tidemark_log::Index;
+use tidemark_server::DirectoryLock;
 use tidemark_server::config::default_runtime_dir;
 use tidemark_server::recover::{self, Consent, Recovery};
 
@@ -69,6 +70,12 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let dir = std::path::absolute(args.dir.or(args.data_dir).expect("clap requires one"))?;
     crate::private::become_owner_of(&dir)?;
+    anyhow::ensure!(
+        dir.is_dir(),
+        "{} is not a directory, so it holds no data: check that its volume is mounted",
+        dir.display()
+    );
+    let _lock = DirectoryLock::take(&dir)?;
     let runtime_dir = args.runtime_dir.map_or_else(|| default_runtime_dir(&dir), Ok)?;
     if args.rejoin {
         recover::rejoin(&dir, &runtime_dir, |holds| println!("{holds}"))?;

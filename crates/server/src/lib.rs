@@ -18,6 +18,7 @@ pub mod api;
 mod blocking;
 pub mod config;
 mod cpu_time;
+mod directory_lock;
 mod driver;
 mod error;
 mod event;
@@ -39,5 +40,6 @@ mod storage;
 pub mod workers;
 
 pub use api::probes::Probes;
+pub use directory_lock::DirectoryLock;
 pub use error::{Exit, NodeError};
 pub use run::run;

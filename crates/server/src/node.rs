@@ -15,6 +15,7 @@ use crate::api::placement::{Answers, ClientThreads};
 use crate::api::probes::Probes;
 use crate::api::{ApiServer, ClientListener};
 use crate::config::{Config, Port};
+use crate::directory_lock::DirectoryLock;
 use crate::driver::Driver;
 use crate::error::{Exit, NodeError};
 use crate::event::{Event, Inbox};
@@ -45,6 +46,7 @@ pub(crate) struct Node {
     serving_threads: (ClientThreads, RuntimeThread),
     storage: Storage,
     election_timeout: Duration,
+    _lock: DirectoryLock,
 }
 
 impl Node {
@@ -54,10 +56,7 @@ impl Node {
         background: &Handle,
         probes: Arc<Probes>,
     ) -> Result<Self, NodeError> {
-        // The ports are tried before the disk is touched, so a mistake in the flags changes nothing.
-        drop(ClientListener::bind(config)?);
-        let (peer_socket, tls) = listen_for_peers(config)?;
-        formats::check_data_dir(&config.data_dir, Entries::Newest)?;
+        let (peer_socket, tls, lock) = claim_ports_and_directory(config)?;
 
         let (inbox, events) = Inbox::new();
         let throttle = Arc::new(config.throttle());
@@ -160,6 +159,7 @@ impl Node {
             serving_threads,
             storage,
             election_timeout: config.election_timeout,
+            _lock: lock,
         })
     }
 
@@ -196,6 +196,17 @@ impl Node {
         let panicked = |_| Err(NodeError::Refused("the driver panicked".into()));
         self.storage.close(outcome.unwrap_or_else(panicked), readers)
     }
+}
+
+/// The ports are tried before the disk is touched, so a mistake in the flags changes nothing.
+fn claim_ports_and_directory(
+    config: &Config,
+) -> Result<(std::net::TcpListener, PeerTls, DirectoryLock), NodeError> {
+    drop(ClientListener::bind(config)?);
+    let (peer_socket, tls) = listen_for_peers(config)?;
+    let lock = DirectoryLock::take(&config.data_dir)?;
+    formats::check_data_dir(&config.data_dir, Entries::Newest)?;
+    Ok((peer_socket, tls, lock))
 }
 
 fn listen_for_peers(config: &Config) -> Result<(std::net::TcpListener, PeerTls), NodeError> {

@@ -28,6 +28,7 @@ mod identity;
 mod init;
 mod last_copy;
 mod last_write;
+mod locks;
 mod many_files;
 mod members;
 mod observability;

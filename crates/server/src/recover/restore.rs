@@ -20,6 +20,7 @@ use tidemark_store::{Backup, Store, StoreConfig, StoreError, verify_state};
 use super::remains::unknown_membership;
 use super::{LogFiles, identity_in, open_as_seed, refused};
 use crate::config::Config;
+use crate::directory_lock::DirectoryLock;
 use crate::error::NodeError;
 use crate::formats::{self, Entries};
 
@@ -32,9 +33,11 @@ pub fn restore(
     config: &Config,
     on_bytes: impl FnMut(usize),
 ) -> Result<(), NodeError> {
+    let created = config.data_dir.ancestors().take_while(|it| !it.exists()).count();
+    let _lock = DirectoryLock::take(&config.data_dir)?;
     formats::check_data_dir(&config.data_dir, Entries::Newest)?;
     refuse_if_in_the_way(backup, config)?;
-    let marker = Marker::place(config)?;
+    let marker = Marker::place(config, created)?;
     let listing = backup.listing().encode();
     if marker.read()? != listing {
         marker.start_over(config, &listing)?;
@@ -139,7 +142,7 @@ fn counts_as_empty(config: &Config) -> Result<bool, NodeError> {
     Ok(is_empty && !Store::keeps_damaged_state(&state))
 }
 
-/// The file that marks a restore as unfinished. It is locked, so that only one restore runs.
+/// The file that marks a restore as unfinished.
 struct Marker {
     file: File,
     data_dir: PathBuf,
@@ -147,7 +150,8 @@ struct Marker {
 
 impl Marker {
     /// Marks an empty directory durably, or takes over the mark of an interrupted restore.
-    fn place(config: &Config) -> Result<Self, NodeError> {
+    /// The last `created` directories of its path are new.
+    fn place(config: &Config, created: usize) -> Result<Self, NodeError> {
         let data_dir = std::path::absolute(&config.data_dir)?;
         let path = data_dir.join(MARKER);
         if !path.exists() && !counts_as_empty(config)? {
@@ -158,13 +162,10 @@ impl Marker {
             )));
         }
         let place = || {
-            let missing = data_dir.ancestors().take_while(|it| !it.exists()).count();
-            fs::create_dir_all(&data_dir)?;
             let mut options = File::options();
             let file = options.read(true).write(true).create(true).truncate(false).open(&path)?;
-            file.try_lock().map_err(|_| io::Error::other("another restore is running"))?;
             file.sync_all()?;
-            data_dir.ancestors().take(missing + 1).try_for_each(sync_directory)?;
+            data_dir.ancestors().take(created + 1).try_for_each(sync_directory)?;
             Ok(file)
         };
         let file = place().map_err(|error| failed(&data_dir, &error))?;
