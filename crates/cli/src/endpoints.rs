@@ -6,7 +6,7 @@ use anyhow::ensure;
 use tidemark_core::status::Status;
 use tidemark_etcd::{CallError, Client, Tls};
 use tidemark_server::api::own;
-use tidemark_server::config::Address;
+use tidemark_server::config::Url;
 
 #[derive(clap::Args)]
 #[group(id = "cluster")]
@@ -44,8 +44,8 @@ impl Endpoints {
     pub fn client(&self, endpoint: &str) -> anyhow::Result<Client> {
         let identity = self.cert.as_deref().zip(self.key.as_deref());
         let tls = self.cacert.as_ref().map(|ca| Tls::from_pem_files(ca, identity)).transpose()?;
-        ensure!(tls.is_some() || !endpoint.starts_with("https:"), "{endpoint} needs --cacert");
-        let address: Address = endpoint.parse().map_err(anyhow::Error::msg)?;
+        let Url { address, is_https } = endpoint.parse().map_err(anyhow::Error::msg)?;
+        ensure!(tls.is_some() || !is_https, "{endpoint} needs --cacert");
         Ok(Client::with_tls(&address.to_string(), tls))
     }
 }

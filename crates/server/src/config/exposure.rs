@@ -1,8 +1,57 @@
 //! Keeps a node from opening the ledger to the network in plain text, unless the operator says so.
 
 use std::net::SocketAddr;
+use std::str::FromStr;
 
-use super::{Config, ConfigError};
+use super::{Address, Config, ConfigError, Settings};
+
+/// An address as an operator wrote it. With `https://` before it, it asks for TLS.
+#[derive(Clone, Debug)]
+pub struct Url {
+    /// The host and the port.
+    pub address: Address,
+    /// Whether it asks for TLS.
+    pub is_https: bool,
+}
+
+impl FromStr for Url {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        Ok(Self { address: text.parse()?, is_https: has_https(text) })
+    }
+}
+
+fn has_https(text: &str) -> bool {
+    text.to_ascii_lowercase().contains("https://")
+}
+
+/// Refuses an `https://` address that would be served or dialled in plain text.
+pub(super) fn check_schemes(given: &Settings) -> Result<(), ConfigError> {
+    let is_https = |url: &Option<Url>| url.as_ref().is_some_and(|url| url.is_https);
+    if is_https(&given.listen_http) {
+        let why = "--listen-http has an https:// address, but that port is always plain text: give HOST:PORT";
+        return Err(ConfigError(why.to_owned()));
+    }
+    for (flag, asks_for_tls, port) in [
+        ("--listen-client", is_https(&given.listen_client), Port::Client),
+        ("--advertise-client", is_https(&given.advertise_client), Port::Client),
+        ("--listen-peer", is_https(&given.listen_peer), Port::Peer),
+        ("--initial-cluster", given.initial_cluster.as_deref().is_some_and(has_https), Port::Peer),
+    ] {
+        let certificate = match port {
+            Port::Client => &given.cert_file,
+            Port::Peer => &given.peer_cert_file,
+        };
+        if asks_for_tls && certificate.is_none() {
+            let needed = port.tls_flags();
+            return Err(ConfigError(format!(
+                "{flag} has an https:// address, which needs {needed}"
+            )));
+        }
+    }
+    Ok(())
+}
 
 /// A port through which the ledger can be read and changed.
 #[derive(Clone, Copy, Debug)]
@@ -21,7 +70,7 @@ impl Port {
     }
 
     /// The flags that turn on TLS for it.
-    pub(super) fn tls_flags(self) -> &'static str {
+    fn tls_flags(self) -> &'static str {
         match self {
             Self::Client => "--cert-file and --key-file",
             Self::Peer => "--peer-cert-file, --peer-key-file and --peer-ca-file",

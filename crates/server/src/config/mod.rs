@@ -18,12 +18,12 @@ use std::time::Duration;
 
 pub use address::Address;
 use bytesize::{ByteSize, GIB, MIB};
+pub(crate) use exposure::Port;
+pub use exposure::Url;
 use rustix::fs::Access;
 use rustix::process::getuid;
 use serde::{Deserialize, Serialize};
 pub use settings::Settings;
-
-pub(crate) use self::exposure::Port;
 
 /// The largest request must fit in one segment, with its framing.
 const SEGMENT_BYTES_MIN: u64 = 2 * MIB;
@@ -168,6 +168,7 @@ impl Config {
              Delete it from the flags, the file or TIDEMARK_RANGE_COUNT. A caller that needs no count \
              can send the metadata `tidemark-range-count: skip`"
         );
+        exposure::check_schemes(&given)?;
         let name = required(given.name, "--name NAME")?;
         let data_dir = absolute(&required(given.data_dir, "--data-dir DIR")?, "--data-dir")?;
         let members = required(given.initial_cluster, "--initial-cluster NAME=HOST:PORT,...")?;
@@ -175,9 +176,10 @@ impl Config {
         let own = initial_cluster.iter().find(|member| member.name == name).ok_or_else(|| {
             ConfigError(format!("--name {name} is not in --initial-cluster: change one of them"))
         })?;
+        let address = |url: Option<Url>| url.map(|url| url.address);
         let loopback = |port| Address { host: "127.0.0.1".to_owned(), port };
-        let listen_client = given.listen_client.unwrap_or_else(|| loopback(2379));
-        let advertise_client = given.advertise_client.unwrap_or_else(|| {
+        let listen_client = address(given.listen_client).unwrap_or_else(|| loopback(2379));
+        let advertise_client = address(given.advertise_client).unwrap_or_else(|| {
             let source =
                 if listen_client.is_unspecified() { &own.peer_address } else { &listen_client };
             Address { host: source.host.clone(), port: listen_client.port }
@@ -202,8 +204,8 @@ impl Config {
                 Some(dir) => absolute(&dir, "--runtime-dir")?,
                 None => default_runtime_dir(&data_dir)?,
             },
-            listen_peer: given.listen_peer.unwrap_or_else(|| own.peer_address.clone()),
-            listen_http: given.listen_http.unwrap_or_else(|| loopback(2381)),
+            listen_peer: address(given.listen_peer).unwrap_or_else(|| own.peer_address.clone()),
+            listen_http: address(given.listen_http).unwrap_or_else(|| loopback(2381)),
             name,
             data_dir,
             listen_client,

@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
 use clap::{Args, Command, FromArgMatches};
 
-use super::{Address, ConfigError, Durability, LogFormat};
+use super::{ConfigError, Durability, LogFormat, Url};
 
 /// The flags of `tidemark serve`.
 #[derive(Args, Clone, Debug, Default)]
@@ -28,16 +28,16 @@ pub struct Settings {
     pub runtime_dir: Option<PathBuf>,
     /// Where etcd clients connect [default: 127.0.0.1:2379]
     #[arg(long, env = "TIDEMARK_LISTEN_CLIENT", value_name = "HOST:PORT")]
-    pub listen_client: Option<Address>,
+    pub listen_client: Option<Url>,
     /// Where the other members connect [default: this member's address in --initial-cluster]
     #[arg(long, env = "TIDEMARK_LISTEN_PEER", value_name = "HOST:PORT")]
-    pub listen_peer: Option<Address>,
+    pub listen_peer: Option<Url>,
     /// Where /metrics, /livez, /readyz and /status are served [default: 127.0.0.1:2381]
     #[arg(long, env = "TIDEMARK_LISTEN_HTTP", value_name = "HOST:PORT")]
-    pub listen_http: Option<Address>,
+    pub listen_http: Option<Url>,
     /// The client address shown in the member list [default: --listen-client]
     #[arg(long, env = "TIDEMARK_ADVERTISE_CLIENT", value_name = "HOST:PORT")]
-    pub advertise_client: Option<Address>,
+    pub advertise_client: Option<Url>,
     /// Every member's name and peer address, this one included
     #[arg(long, env = "TIDEMARK_INITIAL_CLUSTER", value_name = "NAME=HOST:PORT,...")]
     pub initial_cluster: Option<String>,

@@ -132,6 +132,22 @@ fn plain_text_beyond_loopback_must_be_allowed_on_each_port_that_lacks_tls() {
 }
 
 #[test]
+fn an_https_address_needs_tls_on_its_own_side() {
+    let client_tls = "--cert-file c --key-file k";
+    for (flag, value, own_side, other_side) in [
+        ("--listen-client", "https://h:1", client_tls, PEER_TLS),
+        ("--advertise-client", "https://h:1", client_tls, PEER_TLS),
+        ("--listen-peer", "https://h:1", PEER_TLS, client_tls),
+        ("--initial-cluster", "b=h:1,a=https://h:2", PEER_TLS, client_tls),
+    ] {
+        config(&format!("{flag} {value} {own_side}")).unwrap();
+        let refusal = config(&format!("{flag} {value} {other_side} --insecure")).unwrap_err();
+        assert!(refusal.to_string().starts_with(flag), "{refusal}");
+    }
+    config(&format!("--listen-http https://h:1 {client_tls}")).unwrap_err();
+}
+
+#[test]
 fn flags_override_the_file() {
     let file = tempfile::NamedTempFile::new().unwrap();
     let with = |text: &str| {
