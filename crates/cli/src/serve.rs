@@ -46,6 +46,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let program = std::env::current_exe().context("cannot find this program's own path")?;
 
     start_logging(&config);
+    if let Some(warning) = &config.memory_warning {
+        tracing::warn!("{warning}");
+    }
     let probes = Probes::start(&config)?;
     // The node checks this too, but a directory that it will refuse must keep even its permissions.
     formats::check_data_dir(&config.data_dir, Entries::Newest)?;

@@ -5,6 +5,7 @@
 
 mod address;
 mod exposure;
+mod memory;
 mod settings;
 #[cfg(test)]
 mod tests;
@@ -28,9 +29,6 @@ pub use settings::Settings;
 /// The largest request must fit in one segment, with its framing.
 const SEGMENT_BYTES_MIN: u64 = 2 * MIB;
 const SEGMENT_BYTES_MAX: u64 = GIB;
-/// The program, its threads and the smallest queues take about 100 MiB whatever the limit. Under load, a
-/// node took 231% of a limit of 64 MiB, 120% of 128 MiB, and under 90% of this one.
-const MEMORY_LIMIT_BYTES_MIN: u64 = 256 * MIB;
 /// One large delete and one long range take about 130 MiB together, whatever the limit. From this limit
 /// on, that fits beside full caches.
 const ROOMY_LIMIT_BYTES: u64 = 512 * MIB;
@@ -74,6 +72,8 @@ pub struct Config {
     /// The same, less the room that a small limit must leave for costly calls. It sizes the state's
     /// caches, and decides when freed memory goes back to the system.
     pub cache_limit_bytes: u64,
+    /// What to log if the operator has chosen more memory than the process may have.
+    pub memory_warning: Option<String>,
     /// How long a leader may be silent.
     pub election_timeout: Duration,
     /// The rate to which background I/O is throttled. With 0 it is not throttled.
@@ -161,6 +161,11 @@ macro_rules! require {
 impl Config {
     /// Applies the file and the defaults to `settings`, and checks the result.
     pub fn new(settings: Settings) -> Result<Self, ConfigError> {
+        Self::within(settings, memory::cgroup_bytes())
+    }
+
+    /// The same, for a process whose cgroup allows this much memory.
+    fn within(settings: Settings, cgroup_bytes: Option<u64>) -> Result<Self, ConfigError> {
         let given = settings.over_file()?;
         require!(
             given.range_count.is_none(),
@@ -185,11 +190,8 @@ impl Config {
             Address { host: source.host.clone(), port: listen_client.port }
         });
         let bytes = |size: Option<ByteSize>, default| size.map_or(default, |size| size.as_u64());
-        let limit_bytes = bytes(given.memory_limit, 2 * GIB);
-        require!(
-            limit_bytes >= MEMORY_LIMIT_BYTES_MIN,
-            "--memory-limit must be at least 256MiB, because a node cannot keep a smaller one"
-        );
+        let memory::Limit { bytes: limit_bytes, warning: memory_warning } =
+            memory::Limit::choose(given.memory_limit, cgroup_bytes)?;
         let memory_limit_bytes = bytes(given.buffer_memory, limit_bytes);
         require!(
             given.memory_limit.is_none() || memory_limit_bytes <= limit_bytes,
@@ -219,6 +221,7 @@ impl Config {
             disk_reserve_bytes: given.disk_reserve.map(|size| size.as_u64()),
             memory_limit_bytes,
             cache_limit_bytes,
+            memory_warning,
             election_timeout: given.election_timeout.map_or(Duration::from_millis(300), Into::into),
             background_bytes_per_second: bytes(given.background_rate, 200 * MIB),
             scrub_bytes_per_second: bytes(given.scrub_rate, 8 * MIB),

@@ -68,7 +68,8 @@ pub struct Settings {
     /// [default: 12 segments, or 1/8 to 1/4 of a small disk]
     #[arg(long, env = "TIDEMARK_DISK_RESERVE", value_name = "SIZE")]
     pub disk_reserve: Option<ByteSize>,
-    /// The most memory that the node takes, from 256MiB; a small one means few threads [default: 2GiB]
+    /// The most memory that the node takes, from 256MiB; a small one means few threads [default: 2GiB,
+    /// or 3/4 of the cgroup's limit if that is less]
     #[arg(long, env = "TIDEMARK_MEMORY_LIMIT", value_name = "SIZE")]
     pub memory_limit: Option<ByteSize>,
     // Off by default, because it limits nothing. It gains queues and caches that fill within

@@ -13,7 +13,7 @@ struct Serve {
 
 fn config(more: &str) -> Result<Config, ConfigError> {
     let line = format!("--name b --data-dir /d --initial-cluster b=h2:2380,a=h1:2380 {more}");
-    Config::new(Serve::try_parse_from(line.split_whitespace()).unwrap().settings)
+    Config::within(Serve::try_parse_from(line.split_whitespace()).unwrap().settings, None)
 }
 
 #[test]

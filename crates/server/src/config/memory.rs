@@ -1,0 +1,120 @@
+//! Chooses a node's memory limit, so that it fits the container or the service that the node runs in.
+
+use std::fs;
+use std::path::Path;
+
+use bytesize::{ByteSize, GIB, MIB};
+
+use super::ConfigError;
+
+const DEFAULT_BYTES: u64 = 2 * GIB;
+/// The program, its threads and the smallest queues take about 100 MiB whatever the limit. Under load, a
+/// node took 231% of a limit of 64 MiB, 120% of 128 MiB, and under 90% of this one.
+const LIMIT_BYTES_MIN: u64 = 256 * MIB;
+
+/// The most memory that a node takes.
+#[derive(Debug)]
+pub(super) struct Limit {
+    pub bytes: u64,
+    /// What to tell an operator who has chosen more than the process may have.
+    pub warning: Option<String>,
+}
+
+impl Limit {
+    /// `given` is `--memory-limit`, and `cgroup_bytes` is what the kernel allows.
+    pub fn choose(given: Option<ByteSize>, cgroup_bytes: Option<u64>) -> Result<Self, ConfigError> {
+        let allowed = ByteSize(cgroup_bytes.unwrap_or(u64::MAX));
+        match given {
+            Some(given) if given.as_u64() < LIMIT_BYTES_MIN => Err(ConfigError(
+                "--memory-limit must be at least 256MiB, because a node cannot keep a smaller one"
+                    .to_owned(),
+            )),
+            Some(given) => {
+                let warning = (given > allowed).then(|| format!(
+                    "--memory-limit is {given}, but this process's cgroup allows only {allowed}, so \
+                     the kernel may kill it. Lower the one, or raise the other"
+                ));
+                Ok(Self { bytes: given.as_u64(), warning })
+            }
+            None if allowed.as_u64() < LIMIT_BYTES_MIN => Err(ConfigError(format!(
+                "this process's cgroup allows {allowed}, and the least --memory-limit is 256MiB: \
+                 give its container or service more memory"
+            ))),
+            None => {
+                // The cgroup is also charged for the page cache and for the sockets' buffers.
+                let bytes = (allowed.as_u64() / 4 * 3).clamp(LIMIT_BYTES_MIN, DEFAULT_BYTES);
+                Ok(Self { bytes, warning: None })
+            }
+        }
+    }
+}
+
+/// The lowest memory limit of this process's cgroup and of those above it, if any has one.
+pub(super) fn cgroup_bytes() -> Option<u64> {
+    lowest_limit(&fs::read_to_string("/proc/self/cgroup").ok()?, Path::new("/sys/fs/cgroup"))
+}
+
+/// `groups` has a line `ID:CONTROLLERS:PATH` for each hierarchy. That of version 2 names no controller.
+///
+/// A container may be shown the host's path, and have only its own group mounted. That group is then
+/// found as the root.
+fn lowest_limit(groups: &str, mount: &Path) -> Option<u64> {
+    let limit_of = |line: &str| {
+        let (controllers, path) = line.split_once(':')?.1.split_once(':')?;
+        let (root, file) = match controllers {
+            "" => (mount.to_owned(), "memory.max"),
+            names if names.split(',').any(|name| name == "memory") => {
+                (mount.join("memory"), "memory.limit_in_bytes")
+            }
+            _ => return None,
+        };
+        // A group without a limit has no such file, or one that says `max`.
+        let read =
+            |group| fs::read_to_string(root.join(group).join(file)).ok()?.trim().parse().ok();
+        Path::new(path.trim_start_matches('/')).ancestors().filter_map(read).min()
+    };
+    groups.lines().filter_map(limit_of).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_default_fits_the_cgroup() {
+        let default_mib =
+            |cgroup_mib| Limit::choose(None, Some(cgroup_mib * MIB)).unwrap().bytes / MIB;
+        assert_eq!([256, 384, 2048, 8192].map(default_mib), [256, 288, 1536, 2048]);
+        assert_eq!(Limit::choose(None, None).unwrap().bytes, 2 * GIB);
+        let refusal = Limit::choose(None, Some(255 * MIB)).unwrap_err();
+        assert!(refusal.to_string().contains("--memory-limit"));
+    }
+
+    #[test]
+    fn a_given_limit_above_the_cgroups_is_kept_and_warned_of() {
+        let within = |cgroup_bytes| Limit::choose(Some(ByteSize(GIB)), Some(cgroup_bytes)).unwrap();
+        assert_eq!(within(GIB).warning, None);
+        let Limit { bytes, warning } = within(GIB / 2);
+        assert!(bytes == GIB && warning.unwrap().contains("--memory-limit"));
+    }
+
+    #[test]
+    fn the_lowest_limit_on_the_way_to_the_root_counts_in_either_version() {
+        let mount = tempfile::tempdir().unwrap();
+        for (file, text) in [
+            ("pod/memory.max", "500\n"),
+            ("pod/node/memory.max", "max\n"),
+            ("pod/small/memory.max", "300\n"),
+            ("memory/memory.limit_in_bytes", "700\n"),
+        ] {
+            let path = mount.path().join(file);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, text).unwrap();
+        }
+        let limit = |groups| lowest_limit(groups, mount.path());
+        assert_eq!(limit("0::/pod/node\n"), Some(500));
+        assert_eq!(limit("0::/pod/small\n"), Some(300));
+        assert_eq!(limit("5:cpu:/pod\n4:memory:/docker/1\n0::/\n"), Some(700));
+        assert_eq!(limit("0::/other\n"), None);
+    }
+}
