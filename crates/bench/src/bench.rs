@@ -1,11 +1,11 @@
 //! `tidemark bench` offers a load to a running cluster, and reports its latency.
 
-use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
+use tidemark_task::{errln, outln};
 
 use crate::{Check, Load, Outcome, Plan, Point, Report};
 
@@ -40,7 +40,7 @@ struct Json<'a> {
 /// Runs the command. Progress goes to standard error, and the report to standard output.
 pub fn run(Args { json, plot, plan }: &Args) -> Result<()> {
     if plan.preload > 0 {
-        eprintln!("preloading {} keys", plan.preload);
+        errln!("preloading {} keys", plan.preload);
     }
     let load = Load::start(plan)?;
     for second in 1..=plan.seconds {
@@ -51,7 +51,7 @@ pub fn run(Args { json, plot, plan }: &Args) -> Result<()> {
         if let Some(Point { writes, acknowledged_per_second, failed_per_second, .. }) =
             load.last_second()
         {
-            eprintln!(
+            errln!(
                 "{second:>4}/{} s {acknowledged_per_second:>7} writes {failed_per_second:>6} \
                  failed  {writes}",
                 plan.seconds
@@ -64,15 +64,14 @@ pub fn run(Args { json, plot, plan }: &Args) -> Result<()> {
         let sender_was_late = report.sender_was_late();
         let is_met = |check: &Check| check.outcome == Outcome::Met;
         let within_budget = (!sender_was_late).then(|| budget.iter().all(is_met));
-        writeln!(
-            stdout(),
+        outln!(
             "{}",
             serde_json::to_string(&Json { plan, within_budget, sender_was_late, budget, report })?
-        )?;
+        );
     } else {
-        writeln!(stdout(), "{report}")?;
+        outln!("{report}");
         for check in budget {
-            writeln!(stdout(), "{check}")?;
+            outln!("{check}");
         }
     }
     if let Some(path) = plot {

@@ -21,6 +21,7 @@ use tidemark_server::recover::local_backup::rescue;
 use tidemark_store::{
     Backup, Donors, FetchPlan, KeySpan, LostValue, StateReply, StateRequest, Store, StoreError,
 };
+use tidemark_task::{errln, outln};
 use tokio::runtime::Runtime;
 
 use crate::endpoints::{Endpoints, statuses};
@@ -108,7 +109,7 @@ fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
         if work.join(RESCUE).exists() {
             fs::remove_dir_all(work.join(RESCUE))?;
         }
-        println!(
+        outln!(
             "{} is kept, since an earlier try may have fetched what is now damaged",
             work.display()
         );
@@ -116,14 +117,14 @@ fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
         fs::remove_dir_all(work)?;
     }
     if args.base.is_some() || args.resume {
-        println!("The node sent {sent_bytes} bytes");
+        outln!("The node sent {sent_bytes} bytes");
     }
-    println!("{} holds the ledger as of revision {revision}, verified", backup.display());
+    outln!("{} holds the ledger as of revision {revision}, verified", backup.display());
     if !lost_values.is_empty() {
-        println!("WARNING: it lacks {}", list(&lost_values));
+        outln!("WARNING: it lacks {}", list(&lost_values));
     }
     if !missing_spans.is_empty() {
-        println!("WARNING: it lacks {}", list_spans(&missing_spans));
+        outln!("WARNING: it lacks {}", list_spans(&missing_spans));
     }
     Ok(())
 }
@@ -142,10 +143,7 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
     let is_of_cluster = base.as_ref().and_then(cluster_of) == Some(history);
     let offered = base.as_ref().map(|base| base.to_base(is_of_cluster));
     if let Some(other) = base.take_if(|_| !is_of_cluster) {
-        eprintln!(
-            "{} cannot be used: it is damaged, or of another cluster",
-            other.path().display()
-        );
+        errln!("{} cannot be used: it is damaged, or of another cluster", other.path().display());
     }
     let node = Node {
         client: client.with_timeout(SILENCE_MAX),
@@ -162,7 +160,7 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
         Ok(_) | Err(StoreError::Donor { .. } | StoreError::Damaged { .. })
             if args.local && !node.has_failed_to_answer.load(Relaxed) =>
         {
-            eprintln!(
+            errln!(
                 "{} gives no sound state, so its files are copied as they are",
                 client.address()
             );
@@ -178,7 +176,7 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
         other => other.map_err(|why| why.to_string()),
     };
     if args.local {
-        println!(
+        outln!(
             "A local backup may lack acknowledged writes, and any member may have them. Keep its disk: \
              `tidemark recover` may get more from it. Wipe no member's disk on this backup's word"
         );
@@ -223,7 +221,7 @@ impl Donors for Node {
 /// The nodes that give their status.
 async fn answers(clients: &[Client]) -> Vec<(&Client, Status)> {
     let answers = clients.iter().zip(statuses(clients).await).filter_map(|(client, answer)| {
-        Some((client, answer.inspect_err(|why| eprintln!("{}: {why}", client.address())).ok()?))
+        Some((client, answer.inspect_err(|why| errln!("{}: {why}", client.address())).ok()?))
     });
     answers.collect()
 }
@@ -260,7 +258,7 @@ pub fn verify(backup: &Backup) -> Result<Vec<LostValue>, StoreError> {
 /// Prints a line for each of these values, and returns the words that sum them up.
 pub fn list(lost_values: &[LostValue]) -> String {
     for value in lost_values {
-        println!("- {value}");
+        outln!("- {value}");
     }
     format!("{} damaged values. The keys above cannot be read", lost_values.len())
 }
@@ -268,7 +266,7 @@ pub fn list(lost_values: &[LostValue]) -> String {
 /// Prints a line for each of these spans, and returns the words that sum them up.
 pub fn list_spans(missing_spans: &[KeySpan]) -> String {
     for span in missing_spans {
-        println!("- {span}");
+        outln!("- {span}");
     }
     format!(
         "rows in the {} spans of keys above. A key in them may be gone, may have an older value, or may be \

@@ -11,6 +11,7 @@ use tidemark_cluster::{NodeSpec, Process, System, node_name};
 use tidemark_etcd::Client;
 use tidemark_server::DirectoryLock;
 use tidemark_server::config::{Durability, default_runtime_dir};
+use tidemark_task::outln;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::endpoints::statuses;
@@ -113,7 +114,7 @@ async fn supervise(args: &Args, dir: &Path, nodes: &mut [Node]) -> anyhow::Resul
             explain_at += Duration::from_secs(10);
             for (node, answer) in nodes.iter().zip(answers) {
                 if let Some(why) = answer.map_or_else(Some, |status| status.waiting) {
-                    println!("{}: {why}", node.spec.name);
+                    outln!("{}: {why}", node.spec.name);
                 }
             }
         }
@@ -123,11 +124,11 @@ async fn supervise(args: &Args, dir: &Path, nodes: &mut [Node]) -> anyhow::Resul
         tokio::time::sleep(POLL).await;
         for node in &mut *nodes {
             let Some(report) = node.take_exit_report() else { continue };
-            println!("{report}");
+            outln!("{report}");
             if args.restart {
                 tokio::time::sleep(Duration::from_secs(1)).await;
                 node.start(&program)?;
-                println!("{} was started again", node.spec.name);
+                outln!("{} was started again", node.spec.name);
             }
         }
         ensure!(nodes.iter().any(|node| node.process.is_some()), "every node has ended");
@@ -135,15 +136,15 @@ async fn supervise(args: &Args, dir: &Path, nodes: &mut [Node]) -> anyhow::Resul
 }
 
 fn announce(mode: tidemark_log::Mode, dir: &Path, nodes: &[Node]) {
-    println!("A {mode} cluster is ready, with its data and messages in {}", dir.display());
+    outln!("A {mode} cluster is ready, with its data and messages in {}", dir.display());
     for Node { spec: NodeSpec { name, client, .. }, process, .. } in nodes {
-        println!("  {name}  {client}  pid {}", process.as_ref().map_or(0, Process::id));
+        outln!("  {name}  {client}  pid {}", process.as_ref().map_or(0, Process::id));
     }
     let endpoints: Vec<_> = nodes.iter().map(|node| node.spec.client.as_str()).collect();
     let endpoints = endpoints.join(",");
-    println!("Try these, and stop it with Ctrl-C:");
-    println!("  etcdctl --endpoints {endpoints} put slot/1 alice");
-    println!("  tidemark status --endpoints {endpoints} --watch");
+    outln!("Try these, and stop it with Ctrl-C:");
+    outln!("  etcdctl --endpoints {endpoints} put slot/1 alice");
+    outln!("  tidemark status --endpoints {endpoints} --watch");
 }
 
 /// One node's process. Beside its data directory `n1` are its log messages, `n1.log`, and its

@@ -11,6 +11,7 @@ use tidemark_core::status::Status;
 use tidemark_etcd::{CallError, Client, Code};
 use tidemark_replica::InitToken;
 use tidemark_server::api::own;
+use tidemark_task::outln;
 
 use crate::endpoints::{Endpoints, statuses};
 
@@ -45,12 +46,12 @@ pub fn run(args: &Args) -> Result<()> {
             let Created { cluster_id, origin } = &init.created;
             match step {
                 Step::Done => {
-                    println!("Created cluster {cluster_id:x}{origin}.");
+                    outln!("Created cluster {cluster_id:x}{origin}.");
                     return Ok(());
                 }
                 _ if Instant::now() < deadline => tokio::time::sleep(RETRY_PAUSE).await,
                 Step::Starting => {
-                    println!("Created cluster {cluster_id:x}{origin}. It does not serve yet.");
+                    outln!("Created cluster {cluster_id:x}{origin}. It does not serve yet.");
                     return Ok(());
                 }
                 Step::Waiting(why) => bail!(

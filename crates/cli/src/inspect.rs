@@ -9,6 +9,7 @@ use anyhow::ensure;
 use serde_json::{Value, json};
 use tidemark_log::{Inspection, Log, RealDisk, Verdict};
 use tidemark_server::formats::{self, Entries};
+use tidemark_task::errln;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,11 +43,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
                     entry.kind,
                     entry.payload.len()
                 )?,
-                Err(damage) => eprintln!("{damage}"),
+                Err(damage) => errln!("{damage}"),
             }
         }
         if let Err(why) = found {
-            eprintln!("{why}");
+            errln!("{why}");
         }
     } else {
         let mut summary = summary(found);

@@ -1,5 +1,11 @@
 //! The `tidemark` binary: one module for each command.
 
+#![deny(
+    clippy::print_stdout,
+    clippy::print_stderr,
+    reason = "they panic: use `outln!` or `errln!`"
+)]
+
 mod backup;
 mod dev;
 mod endpoints;
@@ -14,8 +20,7 @@ mod serve;
 mod status;
 mod verify;
 
-use std::io::Write;
-
+use anyhow::Context;
 use clap::{Parser, Subcommand};
 use tidemark_bench::{bench, floor, sweep};
 
@@ -77,7 +82,9 @@ fn main() {
         Command::Floor(args) => floor::run(&args),
         Command::Sweep(args) => sweep::run(&args),
     };
-    let code = match outcome {
+    let printed =
+        tidemark_task::output::finish().context("the work is done, but its output was lost");
+    let code = match outcome.and(printed) {
         Ok(()) => 0,
         // Our reader, `head` perhaps, has seen enough.
         Err(error) if is_broken_pipe(&error) => 0,
@@ -86,7 +93,6 @@ fn main() {
             1
         }
     };
-    let _ = std::io::stdout().flush();
     // Returning would destroy RocksDB's statics under any thread that still uses or closes the
     // state, and that thread would abort the process. Not all can be waited for: a disk may hang.
     signal_hook::low_level::exit(code);

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use rustix::fs::{Gid, Mode, Uid};
 use rustix::thread::{self, CapabilitySet, CapabilitySets};
+use tidemark_task::errln;
 
 /// The permission bits of the group and of everybody else.
 const NOT_THE_OWNER: u32 = 0o077;
@@ -42,7 +43,7 @@ pub fn become_owner_of(data_dir: &Path) -> anyhow::Result<()> {
     if !rustix::process::geteuid().is_root() {
         return Ok(());
     }
-    eprintln!("Running as user {}, who owns {}.", owner.uid(), data_dir.display());
+    errln!("Running as user {}, who owns {}.", owner.uid(), data_dir.display());
     let switch = || {
         let effective = thread::capabilities(None)?.permitted & CapabilitySet::DAC_READ_SEARCH;
         thread::set_keep_capabilities(true)?;

@@ -1,6 +1,6 @@
 //! Shows on standard error how far a long copy or check has come.
 
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
@@ -38,7 +38,12 @@ impl Progress {
     fn show(&self, end: &str) {
         let of = self.total_bytes.map_or(String::new(), |total| format!(" of {}", ByteSize(total)));
         let rate = ByteSize((self.done_bytes as f64 / self.started.elapsed().as_secs_f64()) as u64);
-        eprint!("{}: {}{of}, at {rate}/s{end}", self.doing, ByteSize(self.done_bytes));
+        let _ = write!(
+            std::io::stderr(),
+            "{}: {}{of}, at {rate}/s{end}",
+            self.doing,
+            ByteSize(self.done_bytes)
+        );
     }
 }
 

@@ -7,6 +7,7 @@ use tidemark_log::Index;
 use tidemark_server::DirectoryLock;
 use tidemark_server::config::default_runtime_dir;
 use tidemark_server::recover::{self, Consent, Recovery};
+use tidemark_task::outln;
 
 use crate::progress::Progress;
 
@@ -78,20 +79,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let _lock = DirectoryLock::take(&dir)?;
     let runtime_dir = args.runtime_dir.map_or_else(|| default_runtime_dir(&dir), Ok)?;
     if args.rejoin {
-        recover::rejoin(&dir, &runtime_dir, |holds| println!("{holds}"))?;
-        println!("Its data is set aside, and it now counts as empty. Start the node as usual.");
+        recover::rejoin(&dir, &runtime_dir, |holds| outln!("{holds}"))?;
+        outln!("Its data is set aside, and it now counts as empty. Start the node as usual.");
         return Ok(());
     }
     let recovery = Recovery::open(&dir, &runtime_dir)?;
     if args.resume {
         recovery.resume()?;
-        println!(
+        outln!(
             "Start the node as usual. It halts again if it finds a recovered cluster at a member's address."
         );
         return Ok(());
     }
     if args.adopt {
-        println!(
+        outln!(
             "Adopted as member {}. Start the node as usual. No other copy of this disk may run again.",
             recovery.adopt()?
         );
@@ -100,14 +101,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut progress = Progress::start("reading what would be kept", None);
     let preview = recovery.preview(|bytes| progress.advance(bytes))?;
     drop(progress);
-    println!("{preview}");
+    outln!("{preview}");
     if args.accept_loss {
         let missing_spans = args.missing_spans.unwrap_or(0);
         preview.accept_loss(Consent { after: args.after.map(Index), missing_spans })?;
-        println!("Done: this directory is a seed. {NEXT_STEPS}");
+        outln!("Done: this directory is a seed. {NEXT_STEPS}");
     } else {
         let flags = preview.consent_needed();
-        println!("Nothing has been changed. To go on, run this again with --accept-loss{flags}.");
+        outln!("Nothing has been changed. To go on, run this again with --accept-loss{flags}.");
     }
     Ok(())
 }

@@ -6,6 +6,7 @@ use anyhow::Context;
 use tidemark_server::config::{Config, Settings};
 use tidemark_server::recover::restore::restore;
 use tidemark_store::{Backup, StoreError};
+use tidemark_task::outln;
 
 use crate::progress::Progress;
 use crate::recover::NEXT_STEPS;
@@ -30,19 +31,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     restore(&backup, &config, |bytes| progress.advance(bytes))
         .context("the backup cannot be restored")?;
     drop(progress);
-    println!(
+    outln!(
         "{} is a seed, and holds the ledger as of revision {}. {NEXT_STEPS}",
         config.name,
         backup.listing().progress.position.index
     );
     if let Some(warning) = backup.damage().warning() {
-        println!(
-            "WARNING: when the backup was taken, {warning}. `tidemark verify` names the keys."
-        );
+        outln!("WARNING: when the backup was taken, {warning}. `tidemark verify` names the keys.");
     }
     let spans = backup.missing_spans()?;
     if !spans.is_empty() {
-        println!("WARNING: the backup lacks {}", crate::backup::list_spans(&spans));
+        outln!("WARNING: the backup lacks {}", crate::backup::list_spans(&spans));
     }
     Ok(())
 }

@@ -105,18 +105,21 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     crate::block_on(async {
         loop {
             let rows = survey(&args.endpoints, &clients).await;
-            if args.json {
-                writeln!(out, "{}", serde_json::to_string(&rows)?)?;
+            let text = if args.json {
+                serde_json::to_string(&rows)?
             } else {
                 let clear = if args.watch && out.is_terminal() { CLEAR_SCREEN } else { "" };
-                writeln!(out, "{clear}{}\n\n{}", table(&rows), remarks(&rows).join("\n"))?;
-            }
+                format!("{clear}{}\n\n{}", table(&rows), remarks(&rows).join("\n"))
+            };
             if !args.watch {
+                tidemark_task::outln!("{text}");
                 let answered = rows.iter().any(|row| row.status.is_some());
                 ensure!(answered, "no node answered: give client addresses in --endpoints");
                 ensure!(has_leader(&rows), "there is no leader, so the cluster takes no writes");
                 return Ok(());
             }
+            // A watch has no other work, so it ends with its reader.
+            writeln!(out, "{text}")?;
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
     })

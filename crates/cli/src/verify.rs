@@ -7,6 +7,7 @@ use anyhow::{Context, bail, ensure};
 use tidemark_log::{Inspection, Log, Loss, Position, RealDisk, Verdict};
 use tidemark_server::formats::{self, Entries, FormatError};
 use tidemark_store::{Backup, FormatFileStatus, ReadableState, StoreError, check_state_format};
+use tidemark_task::outln;
 
 use crate::backup::{list, list_spans};
 use crate::progress::Progress;
@@ -28,7 +29,7 @@ pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
         let lacking: Vec<_> = values.into_iter().chain(rows).collect();
         let lacks = lacking.join(". It also lacks ");
         ensure!(lacking.is_empty(), "the backup restores up to {last}, but it lacks {lacks}");
-        println!(
+        outln!(
             "The backup is whole, as of revision {}. It holds everything up to {last}",
             last.index
         );
@@ -66,11 +67,11 @@ pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
         bail!("this node is intact, except that it lacks {}", list(lost));
     }
     if faults.is_empty() {
-        println!("Every entry and every file of the state matches its checksum");
+        outln!("Every entry and every file of the state matches its checksum");
         return Ok(());
     }
     for fault in &faults {
-        println!("{fault}");
+        outln!("{fault}");
     }
     bail!(
         "this node is damaged. Start it as usual: it repairs itself from the other members. If there are \

@@ -20,6 +20,7 @@
 mod affinity;
 mod limit;
 pub mod messages;
+pub mod output;
 mod time_slice;
 
 use std::collections::VecDeque;

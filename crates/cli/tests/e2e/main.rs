@@ -41,6 +41,7 @@ mod slow_leader;
 mod slow_links;
 mod stale_recovery;
 mod stopping;
+mod surroundings;
 mod threads;
 mod tls;
 mod tools;

@@ -1,0 +1,41 @@
+//! The commands in the surroundings that shells, templates, service managers and containers give them.
+
+use std::fs::File;
+use std::process::Stdio;
+
+use crate::cluster::Cluster;
+use crate::program::{TIDEMARK, command, within_limit};
+
+async fn exit_code(arguments: &str, output: impl Fn() -> Stdio) -> Option<i32> {
+    let mut command = command(TIDEMARK, arguments);
+    command.stdout(output()).stderr(output());
+    within_limit(arguments, command.status()).await.unwrap().code()
+}
+
+#[tokio::test]
+async fn a_command_whose_reader_has_gone_does_its_work_and_keeps_its_exit_code() {
+    let closed = || Stdio::from(std::io::pipe().unwrap().1);
+    let mut cluster = Cluster::plan(1, "127.0.0.1", "");
+    let backup = cluster.dir.path().join("backup").display().to_string();
+    let node = &mut cluster.nodes[0];
+    node.start();
+    node.status().await;
+    let at = format!("--endpoints {}", node.client);
+    assert_eq!(exit_code(&format!("status {at}"), closed).await, Some(1), "there is no leader");
+    for line in ["init", "status", &format!("backup {backup}"), "bench --seconds 1 --rate 10"] {
+        assert_eq!(exit_code(&format!("{line} {at}"), closed).await, Some(0), "{line}");
+    }
+    node.stop().await;
+    let dir = node.data_dir.display();
+    let runtime_dir = node.runtime_dir.as_ref().unwrap().display();
+    for line in [
+        format!("verify {backup}"),
+        format!("inspect {dir}"),
+        format!("recover {dir} --runtime-dir {runtime_dir} --rejoin"),
+        node.arguments().replace("serve --die-with-parent", &format!("restore {backup}")),
+    ] {
+        assert_eq!(exit_code(&line, closed).await, Some(0), "{line}");
+    }
+    let full = || Stdio::from(File::create("/dev/full").unwrap());
+    assert_eq!(exit_code(&format!("verify {backup}"), full).await, Some(1));
+}
