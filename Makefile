@@ -34,12 +34,12 @@ check:
 # from passing unseen. That gain was not measured. Turn it on wherever FUSE and root are at hand, as
 # in journal/runs/fault-checks.md.
 test: lint
-	@export TIDEMARK_NOT_RUN=$$(mktemp) && trap 'rm -f "$$TIDEMARK_NOT_RUN"' EXIT && \
+	@export TESTS_NOT_RUN=$$(mktemp) && trap 'rm -f "$$TESTS_NOT_RUN"' EXIT && \
 	(set -x && cargo test --release --workspace --locked && \
 		cargo test --release --locked -p tidemark-sim -p tidemark-kv --features mutants && \
 		$(MAKE) --no-print-directory known-issues) && \
-	if [ -s "$$TIDEMARK_NOT_RUN" ]; then \
-		echo && cat "$$TIDEMARK_NOT_RUN" && echo && \
+	if [ -s "$$TESTS_NOT_RUN" ]; then \
+		echo && cat "$$TESTS_NOT_RUN" && echo && \
 		echo "WARNING: INCOMPLETE. What ran has passed, but THE TESTS ABOVE DID NOT RUN. Without FUSE, power cuts are not tested under the state or the server." && \
 		[ -z "$(REQUIRE_FUSE)" ]; \
 	fi

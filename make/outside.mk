@@ -14,7 +14,7 @@ known-issues:
 	elif [ "$$(id -u)" = 0 ] && unshare --net --mount --pid --fork --mount-proc mount -t tmpfs tmpfs /run; then \
 		$(OUTSIDE) --out out/known-issues $$(cat testing/outside/lists/open); \
 	else \
-		echo "NOT RUN: the expected failures of the known issues, which need root and namespaces" | tee -a $${TIDEMARK_NOT_RUN:-/dev/null}; \
+		echo "NOT RUN: the expected failures of the known issues, which need root and namespaces" | tee -a $${TESTS_NOT_RUN:-/dev/null}; \
 	fi
 
 lint-known-issues:

@@ -18,10 +18,11 @@ mod recover;
 mod restore;
 mod serve;
 mod status;
+mod variables;
 mod verify;
 
 use anyhow::Context;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use tidemark_bench::{bench, floor, sweep};
 
 const _: () = assert!(!tidemark_mutant::ENABLED, "the server must not be built with mutants");
@@ -64,12 +65,19 @@ fn main() {
     // This thread draws the ids of disks, processes and clusters. By itself, fastrand is seeded from the
     // clock alone, so two nodes that started at the same moment would get the same ids.
     fastrand::seed(std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0));
-    let command = Cli::parse().command;
+    let Cli { command } = variables::parse();
+    let unknown_variables = variables::warning_of_unknown(&Cli::command());
+    // A node logs this itself, in the format of its other messages.
+    if let Some(warning) = &unknown_variables
+        && !matches!(command, Command::Serve(_))
+    {
+        tidemark_task::errln!("WARNING: {warning}");
+    }
     if !matches!(command, Command::Bench(_) | Command::Floor(_) | Command::Sweep(_)) {
         private::create_private_files();
     }
     let outcome = match command {
-        Command::Serve(args) => serve::run(*args),
+        Command::Serve(args) => serve::run(*args, unknown_variables.as_deref()),
         Command::Init(args) => init::run(&args),
         Command::Dev(args) => dev::run(&args),
         Command::Status(args) => status::run(&args),

@@ -28,7 +28,7 @@ pub struct Args {
     die_with_parent: bool,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(args: Args, unknown_variables: Option<&str>) -> anyhow::Result<()> {
     if args.die_with_parent {
         rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     }
@@ -38,6 +38,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     crate::machine::reserve_descriptors();
     let config = Config::new(args.settings)?;
+    crate::variables::check_client_authority(&config)?;
     if config.is_short_of_memory() {
         crate::machine::keep_no_freed_memory();
     }
@@ -46,7 +47,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let program = std::env::current_exe().context("cannot find this program's own path")?;
 
     start_logging(&config);
-    if let Some(warning) = &config.memory_warning {
+    for warning in unknown_variables.into_iter().chain(config.memory_warning.as_deref()) {
         tracing::warn!("{warning}");
     }
     let probes = Probes::start(&config)?;

@@ -88,7 +88,7 @@ pub fn assert_says(text: &str, words: &str) {
 pub fn note_not_run(what: &str) {
     let line = format!("NOT RUN: {what}\n");
     let _ = write!(std::io::stderr(), "\n{line}");
-    if let Some(path) = std::env::var_os("TIDEMARK_NOT_RUN") {
+    if let Some(path) = std::env::var_os("TESTS_NOT_RUN") {
         let list = File::options().create(true).append(true).open(path);
         list.unwrap().write_all(line.as_bytes()).unwrap();
     }

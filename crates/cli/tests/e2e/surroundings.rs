@@ -4,7 +4,7 @@ use std::fs::File;
 use std::process::Stdio;
 
 use crate::cluster::Cluster;
-use crate::program::{TIDEMARK, command, within_limit};
+use crate::program::{TIDEMARK, assert_says, command, run, within_limit};
 
 async fn exit_code(arguments: &str, output: impl Fn() -> Stdio) -> Option<i32> {
     let mut command = command(TIDEMARK, arguments);
@@ -38,4 +38,36 @@ async fn a_command_whose_reader_has_gone_does_its_work_and_keeps_its_exit_code()
     }
     let full = || Stdio::from(File::create("/dev/full").unwrap());
     assert_eq!(exit_code(&format!("verify {backup}"), full).await, Some(1));
+}
+
+#[tokio::test]
+async fn an_empty_variable_counts_as_unset_and_an_unknown_one_is_named() {
+    let mut cluster = Cluster::plan(1, "127.0.0.1", "");
+    let node = &mut cluster.nodes[0];
+    let mut program = std::process::Command::new(TIDEMARK);
+    program.envs([("TIDEMARK_JOIN", ""), ("TIDEMARK_CONFIG", ""), ("TIDEMARK_CLIENT_CA_FILE", "")]);
+    program.envs([("TIDEMARK_LOG_RETIAN", "1GiB"), ("TIDEMARK_ENDPOINTS", &node.client)]);
+    node.start_with(program);
+    node.await_message("TIDEMARK_LOG_RETIAN").await;
+    node.status().await;
+    assert!(!node.messages().contains("TIDEMARK_ENDPOINTS"), "the tools read that one");
+
+    let mut status = command(TIDEMARK, &format!("status --endpoints {}", node.client));
+    status.envs([("TIDEMARK_CACERT", ""), ("TIDEMARK_CA_CERT", "ca.pem")]);
+    let said = run(&mut status, "").await.unwrap_err();
+    assert_says(&said, "TIDEMARK_CA_CERT");
+    assert_says(&said, "there is no leader");
+}
+
+#[tokio::test]
+async fn a_variable_that_stops_a_node_is_named() {
+    let cluster = Cluster::plan(1, "127.0.0.1", "--cert-file c --key-file k");
+    for (name, value) in [
+        ("TIDEMARK_JOIN", "maybe"),
+        ("TIDEMARK_CLIENT_CA_FILE", ""),
+        ("TIDEMARK_RANGE_COUNT", "skip"),
+    ] {
+        let mut serve = command(TIDEMARK, &cluster.nodes[0].arguments());
+        assert_says(&run(serve.env(name, value), "").await.unwrap_err(), name);
+    }
 }

@@ -150,14 +150,14 @@ pub fn clear_stale(path: &Path) {
 /// Returns whether FUSE is available for a test of `what`.
 ///
 /// If it is not, this says so directly on standard error, since the test harness hides the output
-/// of a test that passes. It also appends a line to the file `$TIDEMARK_NOT_RUN`, which `make test`
+/// of a test that passes. It also appends a line to the file `$TESTS_NOT_RUN`, which `make test`
 /// prints at its end.
 pub fn can_mount(what: &str) -> bool {
     let Err(error) = Mount::probe() else { return true };
     let test = std::thread::current().name().unwrap_or_default().to_owned();
     let line = format!("NOT RUN: {what} ({test}): FUSE cannot be mounted here: {error}\n");
     let _ = write!(io::stderr(), "\n{line}");
-    if let Some(path) = std::env::var_os("TIDEMARK_NOT_RUN") {
+    if let Some(path) = std::env::var_os("TESTS_NOT_RUN") {
         let list = std::fs::File::options().create(true).append(true).open(path);
         list.and_then(|mut it| it.write_all(line.as_bytes())).expect("the list can be written");
     }
@@ -179,7 +179,7 @@ mod tests {
         let (dir, test) = (tempfile::tempdir()?, "a_power_cut_keeps_what_was_synced");
         let list = dir.path().join("not-run");
         let mut command = Command::new(std::env::current_exe()?);
-        command.arg(test).env("TMPDIR", dir.path().join("none")).env("TIDEMARK_NOT_RUN", &list);
+        command.arg(test).env("TMPDIR", dir.path().join("none")).env("TESTS_NOT_RUN", &list);
         let output = command.output()?;
         assert!(output.status.success(), "{output:?}");
         for said in [fs::read_to_string(list)?, String::from_utf8_lossy(&output.stderr).into()] {
