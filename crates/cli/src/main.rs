@@ -9,6 +9,7 @@
 mod backup;
 mod dev;
 mod endpoints;
+mod hangup;
 mod init;
 mod inspect;
 mod machine;
@@ -61,6 +62,9 @@ enum Command {
 }
 
 fn main() {
+    if std::env::args_os().nth(1).is_some_and(|command| command == "serve") {
+        hangup::survive().expect("SIGHUP can be handled");
+    }
     machine::tune_process();
     // This thread draws the ids of disks, processes and clusters. By itself, fastrand is seeded from the
     // clock alone, so two nodes that started at the same moment would get the same ids.

@@ -66,8 +66,11 @@ pub fn run(args: Args, unknown_variables: Option<&str>) -> anyhow::Result<()> {
     match exit {
         Exit::Stopped => Ok(()),
         Exit::Restart if stop_request.has_come() => Ok(()),
-        Exit::Restart => Err(Command::new(&program).args(std::env::args_os().skip(1)).exec())
-            .with_context(|| format!("cannot start {} again", program.display())),
+        Exit::Restart => {
+            crate::hangup::hold_back()?;
+            Err(Command::new(&program).args(std::env::args_os().skip(1)).exec())
+                .with_context(|| format!("cannot start {} again", program.display()))
+        }
     }
 }
 

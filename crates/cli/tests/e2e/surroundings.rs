@@ -3,8 +3,11 @@
 use std::fs::File;
 use std::process::Stdio;
 
+use rustix::process::Signal;
+use tokio::net::unix::pipe;
+
 use crate::cluster::Cluster;
-use crate::program::{TIDEMARK, assert_says, command, run, within_limit};
+use crate::program::{TIDEMARK, assert_says, command, eventually, run, within_limit};
 
 async fn exit_code(arguments: &str, output: impl Fn() -> Stdio) -> Option<i32> {
     let mut command = command(TIDEMARK, arguments);
@@ -70,4 +73,21 @@ async fn a_variable_that_stops_a_node_is_named() {
         let mut serve = command(TIDEMARK, &cluster.nodes[0].arguments());
         assert_says(&run(serve.env(name, value), "").await.unwrap_err(), name);
     }
+}
+
+/// Its configuration file is a pipe, which holds the node at the very beginning of its start.
+#[tokio::test]
+async fn a_reload_does_not_kill_a_node_that_is_starting() {
+    let mut cluster = Cluster::plan(1, "127.0.0.1", "");
+    let file = cluster.dir.path().join("tidemark.toml");
+    run(command("mkfifo", "").arg(&file), "").await.unwrap();
+    let node = &mut cluster.nodes[0];
+    node.flags = format!("{} --config {}", node.flags, file.display());
+    node.start();
+    let open = async || pipe::OpenOptions::new().open_sender(&file);
+    let writer = eventually("the node to open its file", open).await;
+    node.signal(Signal::HUP);
+    drop(writer);
+    node.status().await;
+    node.stop().await;
 }
