@@ -26,8 +26,16 @@ const TURN_WAIT_MAX: Duration = Duration::from_secs(80);
 
 /// Accepts a call once few enough are running, and hands it to the thread that reads files.
 pub(super) async fn start(service: &Arc<Service>, mut call: Call) {
+    let BackupRequest { local, request, node } = match call.request().await.and_then(decode::flat) {
+        Ok(request) => request,
+        Err(why) => return call.fail(&why, &service.metrics),
+    };
+    if node.is_some_and(|name| name != service.backend.status.latest().name) {
+        let Some((_, mut replies)) = call.into_stream() else { return };
+        let outcome = replies.send(&BackupReply { is_misdirected: true, ..Default::default() });
+        return replies.end(&outcome);
+    }
     let admitted = async {
-        let BackupRequest { local, request } = decode::flat(call.request().await?)?;
         let unknown =
             || Failure::Unavailable("use the `tidemark` of this node's release".to_owned());
         let mut request = StateRequest::decode(&request).ok_or_else(unknown)?;
@@ -80,7 +88,8 @@ async fn answer(
     let reply = reply.map_err(|error| Failure::Unavailable(error.to_string()))?;
     backend.throttle.take_async(reply.len()).await;
     let batch_permit = replies.batch_permit().await;
-    replies.send_batch(grpc::encode(&BackupReply { reply: reply.into() }), batch_permit)
+    let reply = BackupReply { reply: reply.into(), is_misdirected: false };
+    replies.send_batch(grpc::encode(&reply), batch_permit)
 }
 
 async fn until_sent(replies: &mut Replies) {

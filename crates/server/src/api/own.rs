@@ -51,6 +51,10 @@ pub struct BackupRequest {
     /// An encoded [`StateRequest`](tidemark_store::StateRequest). Earlier releases used tags 2 and 3.
     #[prost(bytes = "bytes", tag = "4")]
     pub request: Bytes,
+    /// The name of the node that the backup is taken from. A balancer may pass the call to another,
+    /// which does not have the checkpoint. Without a name, any node answers.
+    #[prost(string, optional, tag = "5")]
+    pub node: Option<String>,
 }
 
 /// The reply to a [`BackupRequest`].
@@ -59,4 +63,8 @@ pub struct BackupReply {
     /// An encoded [`StateReply`](tidemark_store::StateReply). Earlier releases used tags 1 to 3.
     #[prost(bytes = "bytes", tag = "4")]
     pub reply: Bytes,
+    /// The request was for another node, and must be sent again. This is no error, because a balancer
+    /// would count errors against a sound node.
+    #[prost(bool, tag = "5")]
+    pub is_misdirected: bool,
 }

@@ -5,30 +5,22 @@
 //! has been read back and opened, so a backup that has its name restores. It needs no other backup, even
 //! if it shares files with the one that it was based on.
 
+mod source;
+
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use tidemark_core::status::{Role, Status};
-use tidemark_etcd::Client;
+use tidemark_core::status::Status;
 use tidemark_replica::Membership;
 use tidemark_server::DirectoryLock;
-use tidemark_server::api::own::{self, BackupReply, BackupRequest};
 use tidemark_server::recover::local_backup::rescue;
-use tidemark_store::{
-    Backup, Donors, FetchPlan, KeySpan, LostValue, StateReply, StateRequest, Store, StoreError,
-};
+use tidemark_store::{Backup, FetchPlan, KeySpan, LostValue, Store, StoreError};
 use tidemark_task::{errln, outln};
-use tokio::runtime::Runtime;
 
-use crate::endpoints::{Endpoints, statuses};
+use self::source::{Node, answers, choose};
+use crate::endpoints::Endpoints;
 use crate::progress::Progress;
-
-/// How long the node may be silent. The longest wait is while it catches up and takes a snapshot.
-const SILENCE_MAX: Duration = Duration::from_mins(2);
 
 /// Where a damaged node's files are copied to, beside what earlier tries have fetched.
 const RESCUE: &str = "rescue";
@@ -138,27 +130,21 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
     let (clients, source) =
         (args.endpoints.clients()?, base.as_ref().map(|it| it.listing().source));
     let answers = runtime.block_on(answers(&clients));
-    let &(client, Status { cluster_id: history, .. }) = choose(&answers, args.local, source)?;
+    let &(client, Status { cluster_id: history, ref name, .. }) =
+        choose(&answers, args.local, source)?;
     // In another cluster, the same id may name another value.
     let is_of_cluster = base.as_ref().and_then(cluster_of) == Some(history);
     let offered = base.as_ref().map(|base| base.to_base(is_of_cluster));
     if let Some(other) = base.take_if(|_| !is_of_cluster) {
         errln!("{} cannot be used: it is damaged, or of another cluster", other.path().display());
     }
-    let node = Node {
-        client: client.with_timeout(SILENCE_MAX),
-        local: args.local,
-        runtime,
-        sent_bytes: 0.into(),
-        has_failed_to_answer: false.into(),
-        progress: Mutex::new(Progress::start("copying", None)),
-    };
+    let node = Node::new(&args.endpoints, client, name, args.local, runtime);
     let plan = FetchPlan { history, takes_what_there_is: args.local, ..FetchPlan::default() };
     let taken = match Store::back_up(&node, plan, base.as_ref(), work) {
         Ok(taken) if !args.local || taken.listing().progress.position.index.0 > 0 => Ok(taken),
         // The node answers, and has no sound state to give.
         Ok(_) | Err(StoreError::Donor { .. } | StoreError::Damaged { .. })
-            if args.local && !node.has_failed_to_answer.load(Relaxed) =>
+            if args.local && !node.has_failed_to_answer() =>
         {
             errln!(
                 "{} gives no sound state, so its files are copied as they are",
@@ -183,70 +169,12 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
     }
     let taken =
         taken.map_err(|why| anyhow!("the backup from {} failed: {why}", client.address()))?;
-    Ok((taken, node.sent_bytes.into_inner()))
+    Ok((taken, node.sent_bytes()))
 }
 
 fn cluster_of(backup: &Backup) -> Option<u64> {
     let membership = Membership::decode(&backup.membership().ok()??.payload).ok()?;
     Some(membership.cluster?.cluster_id)
-}
-
-/// The node that a backup is taken from.
-struct Node {
-    client: Client,
-    local: bool,
-    runtime: Runtime,
-    sent_bytes: AtomicU64,
-    has_failed_to_answer: AtomicBool,
-    progress: Mutex<Progress>,
-}
-
-impl Donors for Node {
-    fn ask(&self, _donor: usize, request: &StateRequest) -> Result<StateReply, String> {
-        let request = BackupRequest { local: self.local, request: request.encode().into() };
-        let reply = self.runtime.block_on(self.client.call(own::BACKUP, &request));
-        self.has_failed_to_answer.fetch_or(reply.is_err(), Relaxed);
-        let BackupReply { reply } = reply.map_err(|why| why.to_string())?;
-        self.sent_bytes.fetch_add(reply.len() as u64, Relaxed);
-        self.progress.lock().expect("no thread has panicked").advance(reply.len());
-        StateReply::decode(&reply)
-            .ok_or_else(|| "use the `tidemark` of that node's release".to_owned())
-    }
-
-    fn note_progress(&self, _: tidemark_log::Index, left_bytes: u64) {
-        self.progress.lock().expect("no thread has panicked").expect_more(left_bytes);
-    }
-}
-
-/// The nodes that give their status.
-async fn answers(clients: &[Client]) -> Vec<(&Client, Status)> {
-    let answers = clients.iter().zip(statuses(clients).await).filter_map(|(client, answer)| {
-        Some((client, answer.inspect_err(|why| errln!("{}: {why}", client.address())).ok()?))
-    });
-    answers.collect()
-}
-
-/// Chooses the node to copy from, and returns it with its status. It prefers the one whose state is `source`, since some of its tables
-/// are here, and then a follower, since the leader has the least capacity to spare. A local backup
-/// is of the newest state, whatever that costs.
-fn choose<'a, 'c>(
-    answers: &'a [(&'c Client, Status)],
-    local: bool,
-    source: Option<u64>,
-) -> anyhow::Result<&'a (&'c Client, Status)> {
-    let usable = answers.iter().filter_map(|answer @ (_, status)| {
-        let is_source = !local && Some(status.state_id) == source;
-        let spare = !local && status.role != Role::Leader;
-        let merit = (is_source, spare, status.applied_index);
-        (status.ready || local).then_some((answer, merit))
-    });
-    let best = usable.max_by_key(|(_, merit)| *merit);
-    let refusal = if local {
-        "no node answers. `tidemark recover` takes all that can be read of a stopped one"
-    } else {
-        "no node is ready: see `tidemark status`, or add --local"
-    };
-    Ok(best.context(refusal)?.0)
 }
 
 /// Reads every byte of a backup, and returns the values that it says it lacks.

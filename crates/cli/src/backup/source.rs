@@ -1,0 +1,149 @@
+//! Chooses the node that a backup is taken from, and gets each request to that node.
+//!
+//! An endpoint may be a balancer with several nodes behind it, whose own addresses are out of reach. So
+//! each request names its node, and is sent again if another one gets it.
+
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use tidemark_core::status::{Role, Status};
+use tidemark_etcd::Client;
+use tidemark_server::api::own::{self, BackupReply, BackupRequest};
+use tidemark_store::{Donors, StateReply, StateRequest};
+use tidemark_task::errln;
+use tokio::runtime::Runtime;
+
+use crate::endpoints::{Endpoints, statuses};
+use crate::progress::Progress;
+
+/// How long the node may be silent. The longest wait is while it catches up and takes a snapshot.
+const SILENCE_MAX: Duration = Duration::from_mins(2);
+/// So many calls are likely to meet every node behind a balancer that chooses one for each call.
+const ROUND_CALLS: usize = 16;
+/// The pause after a round in which no call has reached the node.
+const ROUND_PAUSE: Duration = Duration::from_millis(50);
+/// For how long a balancer may pass one request only to other nodes.
+const MISDIRECTED_TIME_MAX: Duration = Duration::from_secs(30);
+
+/// The node that a backup is taken from.
+pub struct Node<'a> {
+    endpoints: &'a Endpoints,
+    /// The connection over which the node was last reached.
+    client: Mutex<Client>,
+    name: &'a str,
+    local: bool,
+    runtime: Runtime,
+    sent_bytes: AtomicU64,
+    has_failed_to_answer: AtomicBool,
+    progress: Mutex<Progress>,
+}
+
+impl<'a> Node<'a> {
+    pub fn new(
+        endpoints: &'a Endpoints,
+        client: &Client,
+        name: &'a str,
+        local: bool,
+        runtime: Runtime,
+    ) -> Self {
+        Self {
+            endpoints,
+            client: Mutex::new(client.clone()),
+            name,
+            local,
+            runtime,
+            sent_bytes: 0.into(),
+            has_failed_to_answer: false.into(),
+            progress: Mutex::new(Progress::start("copying", None)),
+        }
+    }
+
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent_bytes.load(Relaxed)
+    }
+
+    pub fn has_failed_to_answer(&self) -> bool {
+        self.has_failed_to_answer.load(Relaxed)
+    }
+
+    /// Repeats a request until this node is the one that answers.
+    async fn call(&self, request: &BackupRequest) -> anyhow::Result<BackupReply> {
+        let started = Instant::now();
+        let mut client = self.client.lock().expect("no thread has panicked").clone();
+        loop {
+            for _ in 0..ROUND_CALLS {
+                let reply: BackupReply =
+                    client.with_timeout(SILENCE_MAX).call(own::BACKUP, request).await?;
+                if !reply.is_misdirected {
+                    *self.client.lock().expect("no thread has panicked") = client;
+                    return Ok(reply);
+                }
+            }
+            ensure!(
+                started.elapsed() < MISDIRECTED_TIME_MAX,
+                "that address no longer leads to {}. Run the command again",
+                self.name
+            );
+            // The balancer may choose a node only once for each connection.
+            tokio::time::sleep(ROUND_PAUSE).await;
+            client = self.endpoints.client(client.address())?;
+        }
+    }
+}
+
+impl Donors for Node<'_> {
+    fn ask(&self, _donor: usize, request: &StateRequest) -> Result<StateReply, String> {
+        let node = Some(self.name.to_owned());
+        let request = BackupRequest { local: self.local, request: request.encode().into(), node };
+        let reply = self.runtime.block_on(self.call(&request));
+        self.has_failed_to_answer.fetch_or(reply.is_err(), Relaxed);
+        let BackupReply { reply, .. } = reply.map_err(|why| why.to_string())?;
+        self.sent_bytes.fetch_add(reply.len() as u64, Relaxed);
+        self.progress.lock().expect("no thread has panicked").advance(reply.len());
+        StateReply::decode(&reply)
+            .ok_or_else(|| "use the `tidemark` of that node's release".to_owned())
+    }
+
+    fn note_progress(&self, _: tidemark_log::Index, left_bytes: u64) {
+        self.progress.lock().expect("no thread has panicked").expect_more(left_bytes);
+    }
+}
+
+/// The statuses of the nodes behind these endpoints. A node may be there many times.
+pub async fn answers(clients: &[Client]) -> Vec<(&Client, Status)> {
+    let calls: Vec<Client> = clients.iter().flat_map(|it| vec![it.clone(); ROUND_CALLS]).collect();
+    let replies = statuses(&calls).await;
+    let mut answers = Vec::new();
+    for (client, round) in clients.iter().zip(replies.chunks(ROUND_CALLS)) {
+        answers.extend(round.iter().flatten().map(|status| (client, status.clone())));
+        if let Some(Err(why)) = round.iter().find(|reply| reply.is_err()) {
+            errln!("{}: {why}", client.address());
+        }
+    }
+    answers
+}
+
+/// Chooses the node to copy from, and returns it with its status. It prefers the one whose state is `source`, since some of its tables
+/// are here, and then a follower, since the leader has the least capacity to spare. A local backup
+/// is of the newest state, whatever that costs.
+pub fn choose<'a, 'c>(
+    answers: &'a [(&'c Client, Status)],
+    local: bool,
+    source: Option<u64>,
+) -> anyhow::Result<&'a (&'c Client, Status)> {
+    let usable = answers.iter().filter_map(|answer @ (_, status)| {
+        let is_source = !local && Some(status.state_id) == source;
+        let spare = !local && status.role != Role::Leader;
+        let merit = (is_source, spare, status.applied_index);
+        (status.ready || local).then_some((answer, merit))
+    });
+    let best = usable.max_by_key(|(_, merit)| *merit);
+    let refusal = if local {
+        "no node answers. `tidemark recover` takes all that can be read of a stopped one"
+    } else {
+        "no node is ready: see `tidemark status`, or add --local"
+    };
+    Ok(best.context(refusal)?.0)
+}
