@@ -8,7 +8,9 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use rustix::fs::{Gid, Mode, Uid};
 use rustix::thread::{self, CapabilitySet, CapabilitySets};
+use tidemark_store::Store;
 use tidemark_task::errln;
+use walkdir::WalkDir;
 
 /// The permission bits of the group and of everybody else.
 const NOT_THE_OWNER: u32 = 0o077;
@@ -40,7 +42,7 @@ pub fn restrict_directory(dir: &Path) {
 /// It must be called before any thread is started, since it changes only the calling one.
 pub fn become_owner_of(data_dir: &Path) -> anyhow::Result<()> {
     let Some(owner) = owner_of(data_dir) else { return Ok(()) };
-    if !rustix::process::geteuid().is_root() {
+    if !rustix::process::geteuid().is_root() || is_served_by_root(data_dir) {
         return Ok(());
     }
     errln!("Running as user {}, who owns {}.", owner.uid(), data_dir.display());
@@ -70,4 +72,36 @@ fn owner_of(data_dir: &Path) -> Option<Metadata> {
         fs::metadata(&log).ok(),
     ];
     candidates.into_iter().flatten().find(|it| it.uid() != 0)
+}
+
+/// Whether the node runs as root although a user owns its folder, as with `docker run -v`.
+///
+/// The node's newest file shows who ran it last, and the folder only who made that. Root does not rely on
+/// this if a user has put a link anywhere that a command writes.
+fn is_served_by_root(data_dir: &Path) -> bool {
+    let data_dir: PathBuf = data_dir.components().collect();
+    let is_planted = |it: Metadata| it.is_symlink() && it.uid() != 0;
+    let written = ["log", "state", "RESTORING"].map(|name| data_dir.join(name));
+    if fs::symlink_metadata(&data_dir).is_ok_and(is_planted)
+        || written.into_iter().flat_map(everything_at).any(is_planted)
+    {
+        return false;
+    }
+    // A backup that root has made may lie beside the state's own files.
+    let in_state = fs::read_dir(data_dir.join("state")).into_iter().flatten().flatten();
+    let of_state = in_state.filter(|it| Store::is_own_name(&it.file_name().to_string_lossy()));
+    let of_node = of_state.map(|it| it.path()).chain([data_dir.join("log")]);
+    let files = of_node.flat_map(everything_at).filter(Metadata::is_file);
+    // A file that is only rewritten keeps its owner.
+    let newest = files.max_by_key(|it| it.created().or_else(|_| it.modified()).ok());
+    newest.is_some_and(|it| it.uid() == 0)
+}
+
+/// The metadata of `path` and of all that is under it. That of a link is its own, and not its target's.
+fn everything_at(path: PathBuf) -> impl Iterator<Item = Metadata> {
+    WalkDir::new(path).into_iter().filter_map(|entry| match entry {
+        Ok(entry) => fs::symlink_metadata(entry.path()).ok(),
+        // `path` may be a link to a file that does not exist yet.
+        Err(error) => fs::symlink_metadata(error.path()?).ok(),
+    })
 }

@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use tidemark_server::config::{Config, Settings};
+use rustix::fs::{Access, access};
+use rustix::process::geteuid;
+use tidemark_server::config::{Config, Settings, default_runtime_dir};
 use tidemark_server::recover::restore::restore;
 use tidemark_store::{Backup, StoreError};
 use tidemark_task::outln;
@@ -20,9 +22,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    crate::private::become_owner_of(&Config::new(args.settings.clone())?.data_dir)?;
-    // The default runtime directory depends on the user.
-    let config = Config::new(args.settings)?;
+    let config = config_as_owner(args.settings)?;
     let backup = match Backup::load(&args.backup) {
         Err(StoreError::Format(unknown)) => return Err(unknown.into()),
         loaded => loaded.context("this is not a whole backup")?,
@@ -44,4 +44,19 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         outln!("WARNING: the backup lacks {}", crate::backup::list_spans(&spans));
     }
     Ok(())
+}
+
+/// Becomes the owner of the data directory, and returns the configuration for that user.
+fn config_as_owner(settings: Settings) -> anyhow::Result<Config> {
+    let caller = geteuid();
+    crate::private::become_owner_of(&Config::new(settings.clone())?.data_dir)?;
+    // The default runtime directory depends on the user.
+    let mut config = Config::new(settings)?;
+    // An empty folder does not show that root will serve it, with a runtime directory that is closed to
+    // its owner. A seed needs nothing from there, since the machine may reboot before its first start.
+    let nearest = config.runtime_dir.ancestors().find(|dir| dir.exists());
+    if geteuid() != caller && nearest.is_some_and(|dir| access(dir, Access::WRITE_OK).is_err()) {
+        config.runtime_dir = default_runtime_dir(&config.data_dir)?;
+    }
+    Ok(config)
 }

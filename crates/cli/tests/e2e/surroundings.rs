@@ -1,13 +1,17 @@
 //! The commands in the surroundings that shells, templates, service managers and containers give them.
 
-use std::fs::File;
+use std::fs::{self, File};
+use std::os::unix::fs::{chown, lchown, symlink};
 use std::process::Stdio;
 
 use rustix::process::Signal;
 use tokio::net::unix::pipe;
 
+use crate::backup::back_up;
 use crate::cluster::Cluster;
-use crate::program::{TIDEMARK, assert_says, command, eventually, run, within_limit};
+use crate::program::{TIDEMARK, assert_says, command, eventually, note_not_run, run, within_limit};
+
+const NOBODY: u32 = 65534;
 
 async fn exit_code(arguments: &str, output: impl Fn() -> Stdio) -> Option<i32> {
     let mut command = command(TIDEMARK, arguments);
@@ -90,4 +94,55 @@ async fn a_reload_does_not_kill_a_node_that_is_starting() {
     drop(writer);
     node.status().await;
     node.stop().await;
+}
+
+/// A cluster of one that root will serve, on an empty folder that a user has made.
+fn plan_in_a_users_folder() -> Option<Cluster> {
+    if !rustix::process::geteuid().is_root() {
+        note_not_run("a node of root's in a user's folder: the tests do not run as root");
+        return None;
+    }
+    let cluster = Cluster::plan(1, "127.0.0.1", "");
+    fs::create_dir(&cluster.nodes[0].data_dir).unwrap();
+    chown(&cluster.nodes[0].data_dir, Some(NOBODY), Some(NOBODY)).unwrap();
+    Some(cluster)
+}
+
+#[tokio::test]
+async fn root_restores_and_recovers_a_node_that_it_serves_in_a_users_folder() {
+    let Some(mut cluster) = plan_in_a_users_folder() else { return };
+    let mut old = Cluster::start(1, "").await;
+    old.write(5, 1000).await;
+    let backup = old.dir.path().join("backup");
+    back_up(&old, &backup).await.unwrap();
+
+    cluster.nodes[0].restore(&backup).await.unwrap();
+    cluster.start_new("").await;
+    cluster.acknowledged = old.acknowledged.clone();
+    cluster.write(5, 1000).await;
+    cluster.nodes[0].stop().await;
+    cluster.nodes[0].recover("--accept-loss").await.unwrap();
+    cluster.start_new("").await;
+    cluster.assert_nothing_is_lost().await;
+
+    cluster.nodes[0].kill();
+    cluster.nodes[0].recover("--rejoin").await.unwrap();
+    cluster.nodes[0].restore(&backup).await.unwrap();
+}
+
+#[tokio::test]
+async fn files_of_roots_in_a_users_folder_do_not_make_root_follow_that_users_link() {
+    let Some(mut cluster) = plan_in_a_users_folder() else { return };
+    cluster.start_new("").await;
+    let [backup, target] = ["backup", "roots"].map(|name| cluster.dir.path().join(name));
+    back_up(&cluster, &backup).await.unwrap();
+    let node = &mut cluster.nodes[0];
+    node.stop().await;
+    node.recover("--rejoin").await.unwrap();
+
+    let link = node.data_dir.join("RESTORING");
+    symlink(&target, &link).unwrap();
+    lchown(&link, Some(NOBODY), Some(NOBODY)).unwrap();
+    node.restore(&backup).await.unwrap_err();
+    assert!(!target.exists());
 }
