@@ -1,30 +1,9 @@
 //! Keeps a node from opening the ledger to the network in plain text, unless the operator says so.
 
 use std::net::SocketAddr;
-use std::str::FromStr;
 
-use super::{Address, Config, ConfigError, Settings};
-
-/// An address as an operator wrote it. With `https://` before it, it asks for TLS.
-#[derive(Clone, Debug)]
-pub struct Url {
-    /// The host and the port.
-    pub address: Address,
-    /// Whether it asks for TLS.
-    pub is_https: bool,
-}
-
-impl FromStr for Url {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        Ok(Self { address: text.parse()?, is_https: has_https(text) })
-    }
-}
-
-fn has_https(text: &str) -> bool {
-    text.to_ascii_lowercase().contains("https://")
-}
+use super::url::{Url, has_https};
+use super::{Config, ConfigError, Settings};
 
 /// Refuses an `https://` address that would be served or dialled in plain text.
 pub(super) fn check_schemes(given: &Settings) -> Result<(), ConfigError> {

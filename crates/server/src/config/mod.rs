@@ -9,6 +9,7 @@ mod memory;
 mod settings;
 #[cfg(test)]
 mod tests;
+mod url;
 
 use std::fmt;
 use std::fs;
@@ -20,11 +21,11 @@ use std::time::Duration;
 pub use address::Address;
 use bytesize::{ByteSize, GIB, MIB};
 pub(crate) use exposure::Port;
-pub use exposure::Url;
 use rustix::fs::Access;
 use rustix::process::getuid;
 use serde::{Deserialize, Serialize};
 pub use settings::Settings;
+pub use url::Url;
 
 /// The largest request must fit in one segment, with its framing.
 const SEGMENT_BYTES_MIN: u64 = 2 * MIB;
