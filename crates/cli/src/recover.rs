@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use tidemark_log::Index;
 use tidemark_server::DirectoryLock;
-use tidemark_server::config::default_runtime_dir;
+use tidemark_server::config::{check_runtime_dir, default_runtime_dir};
 use tidemark_server::recover::{self, Consent, Recovery};
 use tidemark_task::outln;
 
@@ -78,6 +78,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
     let _lock = DirectoryLock::take(&dir)?;
     let runtime_dir = args.runtime_dir.map_or_else(|| default_runtime_dir(&dir), Ok)?;
+    check_runtime_dir(&runtime_dir)?;
     if args.rejoin {
         recover::rejoin(&dir, &runtime_dir, |holds| outln!("{holds}"))?;
         outln!("Its data is set aside, and it now counts as empty. Start the node as usual.");

@@ -273,9 +273,7 @@ pub fn remove_dir_if_present(dir: &Path) -> std::io::Result<()> {
     }
 }
 
-/// A fresh directory in memory, as `/run` is, or wherever temporary files go if there is none.
+/// A fresh directory in memory, as `/run` is.
 pub fn runtime_root() -> std::io::Result<TempDir> {
-    let mut builder = tempfile::Builder::new();
-    builder.prefix("tidemark-cluster-");
-    builder.tempdir_in("/dev/shm").or_else(|_| builder.tempdir())
+    tempfile::Builder::new().prefix("tidemark-cluster-").tempdir_in("/dev/shm")
 }

@@ -114,8 +114,14 @@ pub trait Disk: Debug + Send + Sync {
     fn lock(&self, dir: &Path) -> io::Result<Box<dyn Lock>>;
     /// A number that nobody can predict.
     fn nonce(&self) -> u64;
-    /// A number that changes when the machine restarts.
+    /// A number that changes when the machine restarts, or 0 if the machine does not say.
     fn boot_id(&self) -> u64;
+
+    /// Whether `path` is on a file system that lives in memory alone, or will be once it is created.
+    fn is_in_memory(&self, path: &Path) -> bool {
+        let path = Path::new(".").join(path);
+        path.ancestors().find_map(crate::platform::is_in_memory).unwrap_or(false)
+    }
 
     /// The time since the machine started, including any for which it was suspended.
     fn uptime(&self) -> Duration {

@@ -13,7 +13,8 @@ pub struct Config {
     /// The log's own directory. It is created if it is missing.
     pub dir: PathBuf,
     /// A directory that outlasts the process and not the machine, such as one under `/run`. It is
-    /// created if it is missing, and logs may share it.
+    /// created if it is missing, and logs may share it. It vouches for a log only if it is on tmpfs
+    /// or ramfs. Anywhere else, every stop counts as a power cut.
     pub runtime_dir: PathBuf,
     /// Whether an open removes this log's file from every directory beside `runtime_dir`. Those then
     /// no longer vouch for other copies of the log. Set it if the host keeps a runtime directory for

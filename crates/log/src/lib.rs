@@ -75,6 +75,7 @@ pub use op::{Meta, Notice, Op, Ticket};
 pub use open::{Copied, Found, Inspection, Loss, Tail, Verdict};
 pub use position::{Index, Position, Term};
 pub use reader::Reader;
+pub use runtime::Unvouched;
 pub use salvage::{KeptLog, Salvage};
 pub use shared_segment::SealedSegment;
 pub use stats::{Histogram, Stats};

@@ -22,6 +22,20 @@ use crate::{Position, Result};
 
 const MAGIC: frame::Magic = b"TDMKrunt";
 
+/// Why the runtime directory does not vouch for a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum Unvouched {
+    /// It is not on tmpfs or ramfs, so it may have been rolled back together with the log.
+    NotInMemory,
+    /// The machine's boot id cannot be read.
+    UnknownBoot,
+    /// It has no file for this log. The machine has rebooted, or the directory was emptied.
+    NoFile,
+    /// Its file is from another boot, or from another open of the log than the last.
+    Stale,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RuntimeCopy {
     pub log_id: u64,
@@ -64,6 +78,18 @@ impl RuntimeCopy {
     /// clock, and proves nothing.
     pub fn age(&self, disk: &dyn Disk) -> Duration {
         disk.uptime().checked_sub(self.ran_at).unwrap_or(Duration::MAX)
+    }
+}
+
+/// Why no file in `dir` can vouch for a log, if that is so.
+///
+/// C's log and its runtime directory are on one disk. C acknowledges entry 10, and that disk is rolled
+/// back to entry 9 without a reboot. The old runtime file would vouch for the old log.
+pub(crate) fn flaw(disk: &dyn Disk, dir: &Path) -> Option<Unvouched> {
+    if disk.is_in_memory(dir) {
+        (disk.boot_id() == 0).then_some(Unvouched::UnknownBoot)
+    } else {
+        Some(Unvouched::NotInMemory)
     }
 }
 

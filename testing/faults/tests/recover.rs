@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tempfile::TempDir;
@@ -32,12 +32,29 @@ const CLUSTER_ID: u64 = 7;
 struct Machine {
     mount: Mount,
     dir: TempDir,
+    /// The runtime directory, on a tmpfs. Without this it is on the mount, where it is interrupted
+    /// with the rest of the machine, but vouches for nothing.
+    memory: Option<TempDir>,
 }
 
 impl Machine {
     fn with(disk: FaultDisk) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        Self { mount: Mount::of(dir.path(), disk).unwrap(), dir }
+        Self { mount: Mount::of(dir.path(), disk).unwrap(), dir, memory: None }
+    }
+
+    /// Moves the runtime directory to a tmpfs.
+    fn with_memory(self) -> Self {
+        let memory = tidemark_cluster::runtime_root().unwrap();
+        for file in fs::read_dir(self.runtime_dir()).unwrap().map(Result::unwrap) {
+            fs::write(memory.path().join(file.file_name()), fs::read(file.path()).unwrap())
+                .unwrap();
+        }
+        Self { memory: Some(memory), ..self }
+    }
+
+    fn runtime_dir(&self) -> PathBuf {
+        self.memory.as_ref().map_or_else(|| self.dir.path().join("run"), |it| it.path().to_owned())
     }
 
     /// One of three voters, killed with half of its log applied.
@@ -92,7 +109,7 @@ impl Machine {
 
     fn examine(&self) -> Found {
         let dir = self.dir.path();
-        let mut config = tidemark_log::Config::new(dir.join("data/log"), dir.join("run"));
+        let mut config = tidemark_log::Config::new(dir.join("data/log"), self.runtime_dir());
         config.segment_size = 64 << 10;
         Log::examine(Arc::new(RealDisk), config).unwrap()
     }
@@ -106,16 +123,15 @@ impl Machine {
         let settings = Settings {
             name: Some("n1".into()),
             data_dir: Some(self.dir.path().join("data")),
-            runtime_dir: Some(self.dir.path().join("run")),
             initial_cluster: Some("n1=127.0.0.1:1,n2=127.0.0.1:2,n3=127.0.0.1:3".into()),
             segment_size: Some(bytesize::ByteSize::mib(2)),
             ..Settings::default()
         };
-        Config::new(settings).unwrap()
+        Config { runtime_dir: self.runtime_dir(), ..Config::new(settings).unwrap() }
     }
 
     fn recovery(&self) -> Recovery {
-        Recovery::open(&self.dir.path().join("data"), &self.dir.path().join("run")).unwrap()
+        Recovery::open(&self.dir.path().join("data"), &self.runtime_dir()).unwrap()
     }
 
     /// Boots as a node does. Returns what it would start as, with the end of its log and its state.
@@ -174,7 +190,7 @@ impl Machine {
                     disk.set_forgetting(forgetting);
                     disk.power_loss();
                 }
-                check(&Self::with(disk))
+                check(&Self::with(disk).with_memory())
             })
         };
         let share = |first| -> Vec<_> {
@@ -372,7 +388,7 @@ fn an_interrupted_rejoin_deletes_nothing_and_forgets_no_vote_and_can_be_run_agai
     }
     let run = |machine: &Machine| {
         let dir = machine.dir.path();
-        rejoin(&dir.join("data"), &dir.join("run"), |_| {}).unwrap();
+        rejoin(&dir.join("data"), &machine.runtime_dir(), |_| {}).unwrap();
     };
     let check = |machine: &Machine| {
         let started = Machine::with(machine.mount.disk().fork());

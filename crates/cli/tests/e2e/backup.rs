@@ -391,7 +391,7 @@ async fn only_the_owner_can_read_data_backups_and_restored_data() {
     let restored = Cluster::plan(1, "127.0.0.1", "");
     restored.nodes[0].restore(&backup).await.unwrap();
     let data_dir = cluster.nodes[0].data_dir.clone();
-    for dir in [&data_dir, &data_dir.with_extension("run"), &backup, &restored.nodes[0].data_dir] {
+    for dir in [&data_dir, &cluster.nodes[0].runtime_dir(), &backup, &restored.nodes[0].data_dir] {
         assert!(dir.exists());
         assert_private(dir);
     }

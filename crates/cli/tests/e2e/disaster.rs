@@ -493,7 +493,7 @@ async fn commands_that_root_runs_leave_nothing_that_the_nodes_own_user_cannot_op
     fs::hard_link(TIDEMARK, &program).or_else(|_| fs::copy(TIDEMARK, &program).map(drop)).unwrap();
     fs::set_permissions(&program, fs::Permissions::from_mode(0o755)).unwrap();
     chown(&dir, Some(NOBODY), Some(NOBODY)).unwrap();
-    let (data_dir, runtime_dir) = (dir.join("n1"), dir.join("n1.run"));
+    let (data_dir, runtime_dir) = (dir.join("n1"), cluster.nodes[0].runtime_dir());
     let start = |node: &mut Node| {
         assert!(owners(&data_dir).union(&owners(&runtime_dir)).all(|user| *user == NOBODY));
         let mut command = std::process::Command::new(&program);

@@ -95,7 +95,7 @@ pub fn write_log(
     entry: Option<(u8, &[u8])>,
 ) {
     let dir = &cluster.nodes[0].data_dir;
-    let mut config = Config::new(dir.join("log"), dir.with_extension("run"));
+    let mut config = Config::new(dir.join("log"), cluster.nodes[0].runtime_dir());
     config.segment_size = 4 << 20;
     let found = Log::examine(Arc::new(RealDisk), config).unwrap();
     let mut identity: Value = serde_json::from_slice(&found.meta.host).unwrap();
@@ -123,7 +123,7 @@ async fn assert_is_read(archive: &str) {
     let dir = cluster.nodes[0].data_dir.display().to_string();
     tidemark(&format!("verify {dir}")).await.unwrap();
     // Unpacking has made a copy of the directory, and a copy does not vote until it is adopted.
-    tidemark(&format!("recover {dir} --adopt --runtime-dir {dir}.run")).await.unwrap();
+    cluster.nodes[0].recover("--adopt").await.unwrap();
     assert_serves_slots(&mut cluster, 45).await;
     assert!(!cluster.nodes[0].messages().contains("damaged"), "the state was rebuilt, not read");
     let converted = cluster.nodes[0].messages().contains("converting the state");
@@ -146,7 +146,7 @@ async fn a_stored_state_whose_manifest_ends_in_half_a_record_is_still_read() {
     let is_manifest = |path: &Path| path.to_str().unwrap().contains("MANIFEST");
     let (path, bytes) = contents(&dir).into_iter().find(|(path, _)| is_manifest(path)).unwrap();
     fs::write(path, [&bytes[..], &bytes[..20]].concat()).unwrap();
-    tidemark(&format!("recover {0} --adopt --runtime-dir {0}.run", dir.display())).await.unwrap();
+    cluster.nodes[0].recover("--adopt").await.unwrap();
     assert_serves_slots(&mut cluster, 45).await;
     assert!(!cluster.nodes[0].messages().contains("damaged"), "the state was rebuilt, not read");
 }
@@ -180,7 +180,7 @@ async fn a_stored_state_that_lost_its_list_of_values_is_rebuilt_and_not_taken_fo
     let dir = cluster.nodes[0].data_dir.clone();
     let list = contents(&dir).into_iter().find(|(path, _)| path.ends_with("VALUES")).unwrap().0;
     fs::remove_file(list).unwrap();
-    tidemark(&format!("recover {0} --adopt --runtime-dir {0}.run", dir.display())).await.unwrap();
+    cluster.nodes[0].recover("--adopt").await.unwrap();
     assert_serves_slots(&mut cluster, 45).await;
 }
 

@@ -582,7 +582,7 @@ async fn a_full_node_that_cannot_catch_up_keeps_the_room_to_vote() {
         cluster.nodes[rebooted].stop().await;
         cluster.nodes[full].await_status("the loss of room", |it| it.puts_refused).await;
         etcdctl(&at, "--command-timeout 2s del spare").await.unwrap_err();
-        fs::remove_dir_all(cluster.nodes[rebooted].data_dir.with_extension("run")).unwrap();
+        fs::remove_dir_all(cluster.nodes[rebooted].runtime_dir()).unwrap();
         cluster.nodes[rebooted].start();
         cluster.nodes[rebooted].await_status("its return", |it| it.ready).await;
     }

@@ -64,7 +64,8 @@ async fn a_sole_founder_that_is_rolled_back_to_when_it_was_alone_rejoins_the_gro
     cluster.write(5, 10).await;
 
     cluster.nodes[0].kill();
-    shell(format!("rm -r {dir}/state {dir}.run; cp -r {dir}.copy/. {dir}"));
+    std::fs::remove_dir_all(cluster.nodes[0].runtime_dir()).unwrap();
+    shell(format!("rm -r {dir}/state; cp -r {dir}.copy/. {dir}"));
     cluster.nodes[0].start();
     cluster.nodes[0].await_status("the others", |it| it.members.len() >= 3).await;
     await_voters(&cluster, 3).await;

@@ -635,7 +635,7 @@ async fn a_local_backup_of_a_damaged_node_has_all_that_can_be_read_and_names_the
         assert_eq!(backup.with_extension("partial").exists(), damaged != "VALUES", "{said}");
         old.nodes[0].kill();
         fs::remove_dir_all(&dir).unwrap();
-        fs::remove_dir_all(dir.with_extension("run")).unwrap();
+        fs::remove_dir_all(old.nodes[0].runtime_dir()).unwrap();
         copy(&sound, &dir).await;
 
         let verified = tidemark(&format!("verify {}", backup.display())).await;

@@ -57,7 +57,7 @@ async fn damaged_node_meets_two_behind(damage: Damage) {
     // A kill that takes the runtime directory with it leaves what a power cut would.
     for node in [damaged, leader, third] {
         cluster.nodes[node].kill();
-        fs::remove_dir_all(cluster.nodes[node].data_dir.with_extension("run")).unwrap();
+        fs::remove_dir_all(cluster.nodes[node].runtime_dir()).unwrap();
     }
     damage_last_entry(&cluster.nodes[damaged], mounts.get(damaged), damage);
 
@@ -114,7 +114,7 @@ async fn power_cuts_lose_nothing_with_the_log_and_the_state_on_different_file_sy
         cluster.write(30 + 7 * round, 64 << 10).await;
         for node in &mut cluster.nodes {
             node.kill();
-            fs::remove_dir_all(node.data_dir.with_extension("run")).unwrap();
+            fs::remove_dir_all(node.runtime_dir()).unwrap();
         }
         for (at, mount) in mounts.iter_mut().enumerate() {
             // Each file system in turn loses all that it has not synced, and the other a random part.

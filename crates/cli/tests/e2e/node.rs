@@ -3,12 +3,14 @@
 use std::cell::RefCell;
 use std::fs;
 use std::ops::{Deref, RangeInclusive};
-use std::path::Path;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use tidemark_cluster::{NodeSpec, Process, System};
+use tempfile::TempDir;
+use tidemark_cluster::{NodeSpec, Process, System, runtime_root};
 use tidemark_core::status::Status;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -37,6 +39,8 @@ pub struct Node {
     /// Added to its command line, where a later flag overrides an earlier one.
     pub flags: String,
     process: Option<Process>,
+    /// Stands for its machine's `/run`.
+    runtime_root: TempDir,
 }
 
 impl Deref for Node {
@@ -49,9 +53,23 @@ impl Deref for Node {
 
 impl Node {
     pub fn new(name: &str, dir: &Path, host: &str, port: u16) -> Self {
-        let runtime_dir = Some(dir.join(format!("{name}.run")));
+        let runtime_root = runtime_root().unwrap();
+        // Some nodes run as another user.
+        fs::set_permissions(&runtime_root, fs::Permissions::from_mode(0o1777)).unwrap();
+        let runtime_dir = Some(runtime_root.path().join("run"));
         let spec = NodeSpec { runtime_dir, ..NodeSpec::on_ports(name, dir, host, port) };
-        Self { spec, flags: String::new(), process: None }
+        Self { spec, flags: String::new(), process: None, runtime_root }
+    }
+
+    /// Its runtime directory, unless it is started with the default one.
+    pub fn runtime_dir(&self) -> PathBuf {
+        self.runtime_root.path().join("run")
+    }
+
+    /// The command line of `recover` for its directories.
+    pub fn recover_command(&self) -> String {
+        let (dir, runtime_dir) = (self.data_dir.display(), self.runtime_dir());
+        format!("recover {dir} --runtime-dir {}", runtime_dir.display())
     }
 
     /// Its whole command line, separated by spaces.
@@ -110,20 +128,20 @@ impl Node {
     /// Removes its directories, as if its machine had been replaced.
     pub fn wipe(&self) {
         fs::remove_dir_all(&self.data_dir).unwrap();
-        fs::remove_dir_all(self.data_dir.with_extension("run")).unwrap();
+        fs::remove_dir_all(self.runtime_dir()).unwrap();
     }
 
     /// Hides its data directory, as if its volume had failed to mount after a reboot.
     pub fn unmount(&self) {
         fs::rename(&self.data_dir, self.data_dir.with_extension("unmounted")).unwrap();
-        fs::remove_dir_all(self.data_dir.with_extension("run")).unwrap();
+        fs::remove_dir_all(self.runtime_dir()).unwrap();
     }
 
     /// Reboots it with the volume that [`Self::unmount`] hid, and does not start it.
     pub fn mount(&mut self) {
         self.kill();
         let _ = fs::remove_dir_all(&self.data_dir);
-        let _ = fs::remove_dir_all(self.data_dir.with_extension("run"));
+        let _ = fs::remove_dir_all(self.runtime_dir());
         fs::rename(self.data_dir.with_extension("unmounted"), &self.data_dir).unwrap();
     }
 
@@ -132,8 +150,7 @@ impl Node {
         if flags.contains("--accept-loss") {
             self.note_unsure_revisions().await;
         }
-        let dir = self.data_dir.display();
-        tidemark(&format!("recover {dir} --runtime-dir {dir}.run {flags}")).await
+        tidemark(&format!("{} {flags}", self.recover_command())).await
     }
 
     /// Reads from its disk which entries it holds without knowing that they have committed, before it becomes a seed.
@@ -161,6 +178,7 @@ impl Node {
     pub fn swap_disks(&mut self, other: &mut Self) {
         std::mem::swap(&mut self.spec.data_dir, &mut other.spec.data_dir);
         std::mem::swap(&mut self.spec.runtime_dir, &mut other.spec.runtime_dir);
+        std::mem::swap(&mut self.runtime_root, &mut other.runtime_root);
     }
 
     /// All that it has logged, across restarts.

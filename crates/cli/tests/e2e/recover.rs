@@ -39,8 +39,7 @@ async fn an_accepted_loss_is_announced_and_its_writes_and_revisions_never_return
     cluster.nodes[0].await_status("why", |it| it.waiting.iter().any(is_stuck)).await;
     cluster.nodes[0].stop().await;
 
-    let dir = cluster.nodes[0].data_dir.display();
-    let recover = format!("recover {dir} --runtime-dir {dir}.run");
+    let recover = cluster.nodes[0].recover_command();
     let warning = tidemark(&recover).await.unwrap();
     assert_says(&warning, "Nothing has been changed");
     let held = number_after(&warning, "gives up every write after revision ");
@@ -299,8 +298,7 @@ async fn stopped_after(writes: usize, flags: &str) -> (Cluster, String) {
     let mut cluster = Cluster::start(1, &format!("--segment-size 2MiB {flags}")).await;
     cluster.write(writes, 256 << 10).await;
     cluster.nodes[0].stop().await;
-    let dir = cluster.nodes[0].data_dir.display();
-    let recover = format!("recover {dir} --runtime-dir {dir}.run");
+    let recover = cluster.nodes[0].recover_command();
     (cluster, recover)
 }
 

@@ -61,8 +61,8 @@ async fn sell_again(cluster: &mut Cluster) {
     cluster.nodes[3..].iter().for_each(Node::freeze);
     cluster.nodes[..3].iter_mut().for_each(Node::kill);
     for node in &mut cluster.nodes[..3] {
-        shell(r#"rm -r "$DIR/state" "$DIR.run"; cp -r "$DIR.snapshot/." "$DIR""#, &node.data_dir)
-            .await;
+        std::fs::remove_dir_all(node.runtime_dir()).unwrap();
+        shell(r#"rm -r "$DIR/state"; cp -r "$DIR.snapshot/." "$DIR""#, &node.data_dir).await;
         node.recover("--adopt").await.unwrap();
     }
     cluster.nodes[..3].iter_mut().for_each(Node::start);

@@ -236,9 +236,10 @@ async fn flags_override_variables_and_variables_the_file() {
     let node @ Node { spec: NodeSpec { client, peer, http, .. }, .. } = &cluster.nodes[0];
     let (dir, file) = (node.data_dir.display(), cluster.dir.path().join("tidemark.toml"));
     let settings = format!(
-        "name = 'file'\ndata-dir = '{dir}'\nruntime-dir = '{dir}.run'\ndurability = 'strict'\n\
+        "name = 'file'\ndata-dir = '{dir}'\nruntime-dir = '{}'\ndurability = 'strict'\n\
          listen-client = '{client}'\nlisten-http = '{http}'\ninitial-cluster = ['flag={peer}']\n\
-         segment-size = '4MiB'"
+         segment-size = '4MiB'",
+        node.runtime_dir().display()
     );
     fs::write(&file, settings).unwrap();
     let mut serve = command(TIDEMARK, "serve --name flag");

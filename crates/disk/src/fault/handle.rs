@@ -121,7 +121,13 @@ impl Disk for FaultDisk {
     }
 
     fn boot_id(&self) -> u64 {
-        self.0.lock().boot
+        self.0.lock().boot.unwrap_or(0)
+    }
+
+    fn is_in_memory(&self, path: &Path) -> bool {
+        let tree = &self.0.lock().tree;
+        let existing = path.ancestors().find_map(|path| tree.find(path).ok());
+        existing.is_some_and(|number| tree.inodes[&number].volatile)
     }
 
     fn uptime(&self) -> Duration {

@@ -47,7 +47,7 @@ struct State {
     rng: Rng,
     /// Handles and locks of an earlier process are dead.
     process: u64,
-    boot: u64,
+    boot: Option<u64>,
     uptime: Duration,
     locked: BTreeSet<u64>,
     changes: u64,
@@ -70,7 +70,7 @@ impl FaultDisk {
             tree: Tree::new(),
             rng: Rng::with_seed(seed),
             process: 0,
-            boot: 1,
+            boot: Some(1),
             uptime: Duration::ZERO,
             locked: BTreeSet::new(),
             changes: 0,
@@ -105,7 +105,7 @@ impl FaultDisk {
     pub fn power_loss(&self) {
         let state = &mut *self.0.lock();
         state.crash();
-        state.boot += 1;
+        state.boot = state.boot.map(|boot| boot + 1);
         if state.forgetting {
             state.tree.forget_unsynced_writes();
         }
@@ -128,6 +128,11 @@ impl FaultDisk {
     /// a replicated write takes several disks at their worst at once, which chance seldom gives.
     pub fn set_forgetting(&self, forgetting: bool) {
         self.0.lock().forgetting = forgetting;
+    }
+
+    /// Makes the boot id unreadable from now on, as it is where `/proc/sys` is hidden.
+    pub fn hide_boot_id(&self) {
+        self.0.lock().boot = None;
     }
 
     /// Sets the machine's [uptime](crate::Disk::uptime), which nothing else changes.

@@ -1,5 +1,6 @@
 //! The calls that only Linux has.
 
+use std::path::Path;
 use std::{fs, io};
 
 use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom};
@@ -34,4 +35,11 @@ pub(crate) fn free_bytes(file: &fs::File) -> Option<u64> {
 
 pub(crate) fn boot_uuid() -> Option<String> {
     fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
+}
+
+/// Whether `path` is on tmpfs or ramfs, if it can be examined.
+pub(crate) fn is_in_memory(path: &Path) -> Option<bool> {
+    const TMPFS_MAGIC: u32 = 0x0102_1994;
+    const RAMFS_MAGIC: u32 = 0x8584_58f6;
+    Some(matches!(rustix::fs::statfs(path).ok()?.f_type as u32, TMPFS_MAGIC | RAMFS_MAGIC))
 }

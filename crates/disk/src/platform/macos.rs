@@ -4,6 +4,7 @@
 //! cache. So after a failed fsync, restart the machine before opening the log again: the cache may
 //! hold entries that the disk does not.
 
+use std::path::Path;
 use std::process::Command;
 use std::sync::OnceLock;
 use std::{fs, io};
@@ -41,4 +42,10 @@ pub(crate) fn boot_uuid() -> Option<String> {
         String::from_utf8(output.ok()?.stdout).ok()
     };
     UUID.get_or_init(ask).clone()
+}
+
+/// Whether `path` is on tmpfs, if it can be examined.
+pub(crate) fn is_in_memory(path: &Path) -> Option<bool> {
+    let name = rustix::fs::statfs(path).ok()?.f_fstypename;
+    Some(name.map(i8::cast_unsigned).starts_with(b"tmpfs\0"))
 }

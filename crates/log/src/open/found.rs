@@ -13,7 +13,7 @@ use crate::error::Context;
 use crate::format::list;
 use crate::format::meta::{self, MetaRecord};
 use crate::mirrored::{Access, MirroredFile};
-use crate::runtime::RuntimeCopy;
+use crate::runtime::{self, RuntimeCopy, Unvouched};
 use crate::{Config, Error, Log, Meta, Notice, Position, Result, Terms, layout};
 
 /// A sign that the directory is an old copy, which may have forgotten entries and votes.
@@ -64,13 +64,15 @@ pub struct Found {
     /// Whether the runtime directory vouches for this log. After a reboot it does not, and a volume
     /// that was restored from a snapshot, or a disk that lied about an fsync, then goes unnoticed.
     pub is_vouched_for: bool,
+    /// Why it does not, unless the log is fresh.
+    pub unvouched: Option<Unvouched>,
     /// How long ago the process that last had this log open was running, if the runtime directory
     /// vouches for the log. It includes any time for which the machine was suspended.
     ///
     /// It is never too short. An open log records the time every second, so it is up to a second too
     /// long, or more if an fsync hung. Accepting the log starts it afresh.
     pub stopped_for: Option<Duration>,
-    /// Identifies the present boot of this machine.
+    /// Identifies the present boot of this machine. It is 0 if that is unknown.
     pub boot_id: u64,
     /// The file and the offset of each block of the tail that the disk could not read. The verdict
     /// already counts them as corrupt, but the operator should hear that the disk is failing.
@@ -135,10 +137,14 @@ impl Found {
             meta_files.moved.then_some(Copied::OtherFiles)
         };
         meta_files.saves = meta_files.saves.max(remembered_saves);
-        let trusted = runtime.filter(|copy| {
+        let current = runtime.filter(|copy| {
             [record.nonce, record.earlier_nonce].contains(&copy.nonce)
                 && copy.boot_id == disk.boot_id()
         });
+        let unvouched = runtime::flaw(&*disk, &config.runtime_dir)
+            .or(runtime.is_none().then_some(Unvouched::NoFile))
+            .or(current.is_none().then_some(Unvouched::Stale));
+        let trusted = current.filter(|_| unvouched.is_none());
 
         let list = &survey.list;
         let verdict = verdict::judge(Evidence {
@@ -149,9 +155,12 @@ impl Found {
             mode: list.mode,
             tear: survey.tear.clone(),
         });
-        let verdict = trusted
-            .filter(|_| rolled_back)
-            .and_then(|copy| verdict::judge_rollback(&list.terms, copy.mark))
+        // A copy that cannot vouch for the log can still prove that the log has been further.
+        let is_further =
+            |copy: &RuntimeCopy| copy.list_epoch == list.epoch && copy.mark.index > list.mark.index;
+        let verdict = current
+            .filter(|copy| rolled_back || (trusted.is_none() && is_further(copy)))
+            .and_then(|copy| verdict::judge_rollback(&list.terms, copy.mark, trusted.is_some()))
             .unwrap_or(verdict);
         // The runtime copy covers every completed fsync, so with it an intent adds nothing.
         let intent = survey.unmet_intent(record.meta.term).filter(|_| trusted.is_none());
@@ -189,6 +198,7 @@ impl Found {
             terms,
             copied,
             is_vouched_for: trusted.is_some(),
+            unvouched,
             stopped_for: trusted.map(|copy| copy.age(&*plan.disk)),
             boot_id: plan.disk.boot_id(),
             bad_blocks,
@@ -228,6 +238,7 @@ impl Found {
             terms,
             copied: None,
             is_vouched_for: false,
+            unvouched: None,
             stopped_for: None,
             boot_id: plan.disk.boot_id(),
             bad_blocks: Vec::new(),

@@ -75,8 +75,7 @@ pub enum Loss {
     ListLost,
     /// A relaxed log was not closed, and the page cache may not have survived.
     CacheLost,
-    /// The directory is a copy from before a suffix truncation or reset, and lacks what was written
-    /// after it.
+    /// The directory is an old copy, and lacks what was written after it was made.
     RolledBack {
         /// The last entry that may have been acknowledged.
         mark: Position,
@@ -138,17 +137,17 @@ pub(super) fn judge(evidence: Evidence) -> Verdict {
     }
 }
 
-/// The verdict on a log that has been rolled back to before a suffix truncation or reset, if it
-/// lacks the entry at the exact ack mark.
+/// The verdict on a log that has been rolled back, if it lacks the entry at `mark`. The log had
+/// reached that entry, and no later one if the mark `is_exact`.
 ///
 /// [`judge`] compares indexes, which is enough while a log only grows. Suppose that entries 1 to 10
 /// of term 1 are copied, entries 6 to 8 are replaced in term 2, and the copy is restored. It
 /// reaches index 8, and yet it has lost three acknowledged entries.
-pub(super) fn judge_rollback(terms: &Terms, mark: Position) -> Option<Verdict> {
+pub(super) fn judge_rollback(terms: &Terms, mark: Position, is_exact: bool) -> Option<Verdict> {
     let holds_mark = terms.term(mark.index) == Some(mark.term);
     (!holds_mark).then_some(Verdict::PossiblyLost {
         reason: Loss::RolledBack { mark },
-        exact_mark: Some(mark),
+        exact_mark: is_exact.then_some(mark),
         // The suffix truncation or reset may have removed any entry that the copy's own mark
         // covers.
         synced_mark: Position::default(),

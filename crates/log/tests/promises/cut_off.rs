@@ -74,6 +74,10 @@ impl Disk for Limited {
     fn boot_id(&self) -> u64 {
         self.disk.boot_id()
     }
+
+    fn is_in_memory(&self, p: &Path) -> bool {
+        self.disk.is_in_memory(p)
+    }
 }
 
 /// No hard links, no room for a directory, and an I/O error in making one.

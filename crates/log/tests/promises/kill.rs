@@ -12,9 +12,10 @@ use crate::rig::{assert_holds, entries, vote};
 
 const TEST: &str = "kill::nothing_acknowledged_is_lost_to_kill_9";
 const ROOT: &str = "TIDEMARK_KILL_ROOT";
+const RUNTIME_DIR: &str = "TIDEMARK_KILL_RUNTIME_DIR";
 
-fn config(root: &Path) -> Config {
-    let mut config = Config::new(root.join("log"), root.join("run"));
+fn config(root: &Path, runtime_dir: &Path) -> Config {
+    let mut config = Config::new(root.join("log"), runtime_dir);
     config.mode = if root.ends_with("relaxed") { Mode::Relaxed } else { Mode::Strict };
     config.segment_size = 64 << 10;
     config
@@ -22,7 +23,8 @@ fn config(root: &Path) -> Config {
 
 /// Appends, votes and prefix truncations until it is killed, and prints what it may acknowledge.
 fn victim(root: &Path) {
-    let found = Log::examine(Arc::new(RealDisk), config(root)).unwrap();
+    let runtime_dir = std::env::var_os(RUNTIME_DIR).unwrap();
+    let found = Log::examine(Arc::new(RealDisk), config(root, runtime_dir.as_ref())).unwrap();
     let (mut last, meta) = (found.terms.last().index.0, found.meta.clone());
     let (mut term, (sender, notices)) = (meta.term.0, mpsc::channel());
     let log = found.accept(meta, move |notice| drop(sender.send(notice))).unwrap();
@@ -52,13 +54,14 @@ fn nothing_acknowledged_is_lost_to_kill_9() {
         return victim(Path::new(&root));
     }
     let dir = tempfile::tempdir().unwrap();
+    let runtime_dir = tempfile::tempdir_in("/dev/shm").unwrap();
     for root in ["strict", "relaxed"].map(|mode| dir.path().join(mode)) {
         let (mut last, mut term) = (0, 0);
-        let examine = || Log::examine(Arc::new(RealDisk), config(&root));
+        let examine = || Log::examine(Arc::new(RealDisk), config(&root, runtime_dir.path()));
         for round in 0..40 {
             let mut command = Command::new(std::env::current_exe().unwrap());
             command.args([TEST, "--exact", "--nocapture"]).env(ROOT, &root).stdout(Stdio::piped());
-            let mut child = command.spawn().unwrap();
+            let mut child = command.env(RUNTIME_DIR, runtime_dir.path()).spawn().unwrap();
             let lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
             let mut said = lines.filter_map(|line| {
                 let (last, term) =

@@ -1,10 +1,12 @@
 //! When the runtime directory vouches for a log, and what it knows of the log's last process.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_log::{Meta, Mode, Op, Step, Verdict};
+use tidemark_disk::Restore;
+use tidemark_log::{Config, Log, Meta, Mode, Op, RealDisk, Step, Unvouched, Verdict};
 
-use crate::rig::{Rig, entries};
+use crate::rig::{Rig, entries, fill};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -59,4 +61,52 @@ fn the_ack_mark_never_expires() {
     rig.disk.set_uptime(1_000_000 * MINUTE);
     let found = rig.examine().unwrap();
     assert_eq!((found.verdict, found.terms.last().index.0), (Verdict::Clean, 5));
+}
+
+/// A log with its runtime directory on the disk. These directories go back to before entry 11.
+fn rolled_back(dirs: &[&str]) -> Rig {
+    let mut rig = Rig::new();
+    rig.config.runtime_dir = "/lasting".into();
+    let mut log = rig.open();
+    fill(&mut log, 1..=10);
+    let images: Vec<_> = dirs.iter().map(|dir| rig.disk.copy_dir(dir.as_ref()).unwrap()).collect();
+    fill(&mut log, 11..=20);
+    rig.disk.crash();
+    for (dir, image) in dirs.iter().zip(&images) {
+        rig.disk.restore_dir(dir.as_ref(), image, Restore::InPlace).unwrap();
+    }
+    rig
+}
+
+#[test]
+fn a_directory_on_a_disk_does_not_vouch_for_the_log_that_was_rolled_back_with_it() {
+    let found = rolled_back(&["/log", "/lasting"]).examine().unwrap();
+    assert_eq!((found.is_vouched_for, found.unvouched), (false, Some(Unvouched::NotInMemory)));
+}
+
+#[test]
+fn a_directory_on_a_disk_still_shows_a_rollback_of_the_log_alone() {
+    assert_eq!(rolled_back(&[]).examine().unwrap().verdict, Verdict::Clean);
+    let verdict = rolled_back(&["/log"]).examine().unwrap().verdict;
+    assert!(matches!(verdict, Verdict::PossiblyLost { exact_mark: None, .. }), "{verdict:?}");
+}
+
+#[test]
+fn an_unreadable_boot_id_does_not_match_another() {
+    let rig = Rig::new();
+    rig.disk.hide_boot_id();
+    drop(rig.open());
+    let found = rig.examine().unwrap();
+    assert_eq!((found.is_vouched_for, found.unvouched), (false, Some(Unvouched::UnknownBoot)));
+}
+
+#[test]
+fn a_real_tmpfs_vouches_until_it_is_emptied() {
+    let (dir, run) = (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let config = Config::new(dir.path(), run.path().join("not/yet/made"));
+    let examine = || Log::examine(Arc::new(RealDisk), config.clone()).unwrap();
+    drop(examine().accept_stepped(Meta::default()).unwrap());
+    assert!(examine().is_vouched_for);
+    drop(run);
+    assert_eq!(examine().unvouched, Some(Unvouched::NoFile));
 }

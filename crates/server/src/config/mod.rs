@@ -25,6 +25,7 @@ use rustix::fs::Access;
 use rustix::process::getuid;
 use serde::{Deserialize, Serialize};
 pub use settings::Settings;
+use tidemark_log::{Disk, RealDisk};
 pub use url::Url;
 
 /// The largest request must fit in one segment, with its framing.
@@ -265,6 +266,7 @@ impl Config {
             !self.data_dir.starts_with(&self.runtime_dir),
             "--data-dir is inside --runtime-dir, which a reboot empties: move one of them"
         );
+        check_runtime_dir(&self.runtime_dir)?;
         require!(
             (SEGMENT_BYTES_MIN..=SEGMENT_BYTES_MAX).contains(&self.segment_bytes)
                 && self.segment_bytes.is_multiple_of(4096),
@@ -303,19 +305,37 @@ impl Config {
 /// The runtime directory of a node that was not given one: a folder named after `data_dir`, which
 /// must be absolute, in the first memory-backed place that this user may write to.
 pub fn default_runtime_dir(data_dir: &Path) -> Result<PathBuf, ConfigError> {
-    let writable = |dir: &Path| rustix::fs::access(dir, Access::WRITE_OK).is_ok();
+    let is_usable = |dir: &Path| {
+        rustix::fs::access(dir, Access::WRITE_OK).is_ok() && RealDisk.is_in_memory(dir)
+    };
     let run = Path::new("/run/tidemark");
     let session = std::env::var_os("XDG_RUNTIME_DIR").map(PathBuf::from);
-    let root = if writable(run) || (!run.exists() && writable(Path::new("/run"))) {
+    let root = if is_usable(run) || (!run.exists() && is_usable(Path::new("/run"))) {
         run.to_owned()
-    } else if let Some(session) = session.filter(|dir| writable(dir)) {
+    } else if let Some(session) = session.filter(|dir| is_usable(dir)) {
         session.join("tidemark")
     } else {
         let shared = PathBuf::from(format!("/dev/shm/tidemark-{}", getuid().as_raw()));
+        require!(
+            RealDisk.is_in_memory(&shared),
+            "none of /run, $XDG_RUNTIME_DIR and /dev/shm is a tmpfs that this user can write to: \
+             mount one, and give it as --runtime-dir"
+        );
         claim_directory(&shared)?;
         shared
     };
     Ok(root.join(runtime_folder(data_dir)))
+}
+
+/// Refuses a runtime directory that could never vouch for a log.
+pub fn check_runtime_dir(dir: &Path) -> Result<(), ConfigError> {
+    require!(
+        RealDisk.is_in_memory(dir),
+        "--runtime-dir {} is not in memory, so it could be rolled back with the log and hide the \
+         loss: name a directory on a tmpfs, or leave the setting out",
+        dir.display()
+    );
+    Ok(())
 }
 
 /// Whether this is a default runtime directory, so that those of other paths lie beside it.

@@ -23,7 +23,7 @@ pub struct Settings {
     /// Where the log (DIR/log) and the state (DIR/state) live
     #[arg(long, env = "TIDEMARK_DATA_DIR", value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
-    /// A directory that survives a restart but not a reboot [default: under /run/tidemark]
+    /// A directory on a tmpfs, which survives a restart but not a reboot [default: under /run/tidemark]
     #[arg(long, env = "TIDEMARK_RUNTIME_DIR", value_name = "DIR")]
     pub runtime_dir: Option<PathBuf>,
     /// Where etcd clients connect [default: 127.0.0.1:2379]

@@ -96,6 +96,7 @@ fn a_contradiction_is_one_line_that_names_the_flag() {
         ("--initial-cluster h:1", "NAME=HOST:PORT"),
         ("--listen-http 0.0.0.0:2379", "--listen-http"),
         ("--runtime-dir /d/run", "--runtime-dir"),
+        ("--runtime-dir /proc/run", "--runtime-dir /proc/run is not in memory"),
         ("--segment-size 1KiB", "--segment-size"),
         ("--memory-limit 1MiB", "--memory-limit"),
         ("--memory-limit 255MiB", "--memory-limit"),
