@@ -29,7 +29,8 @@ A raft-rs log of the build before no longer opened if its snapshot was within 8 
 
 ## What is still open
 
-In these cases a member still gives up the last copy of entries whose loss was accepted. The members agree afterwards. [The guide](../../docs/embedding.md#2-say-how-the-member-starts) says to copy each member first.
+Nothing is. The outlines and their tests are gone, because [an accepted loss now begins a new cluster](../decisions/074-adapters-new-cluster.md). `accepted_loss.rs` in each adapter's tests covers that.
+With outlines, a member gave up the last copy of entries in these cases:
 
 - **The member does not know that they committed** (`member_stops_although_a_restart_made_it_forget_what_it_had_committed`). They then look like any entries that Raft must overwrite.
   Saving every commit index would cost syncs, and would only narrow this, since a follower learns of a commit after the client may have.

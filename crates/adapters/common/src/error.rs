@@ -51,12 +51,15 @@ pub enum Error {
         applied.index.0
     )]
     StateContradictsLog { applied: Position, last: Position },
-    /// A leader that was elected after `Start::AcceptLoss` lacks entries that this member has committed.
+    /// A member has accepted a loss, and so begun a new cluster. This member belongs to the old one.
     #[error(
-        "the leader has committed {entry}, which contradicts what this member has committed: keep \
-         its log and state, which have entries that the cluster has lost, and rejoin with a new id"
+        "this member's cluster has been replaced by one that accepted a loss: keep its log and \
+         state, which may have entries that the new cluster lacks, and rejoin empty with a new id"
     )]
-    Diverged { entry: Position },
+    Replaced,
+    /// A new cluster needs a term far beyond the old one's.
+    #[error("there is no term for a new cluster: accepting a loss needs terms of 64 bits")]
+    TermsExhausted,
     /// The log's own.
     #[error(transparent)]
     Log(#[from] tidemark_log::Error),

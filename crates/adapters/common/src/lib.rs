@@ -1,6 +1,7 @@
 #![doc = include_str!("../README.md")]
 
 mod error;
+pub mod generation;
 mod log;
 mod start;
 mod view;

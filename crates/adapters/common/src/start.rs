@@ -21,11 +21,12 @@ pub enum Start {
     /// On a directory that was copied while the member was stopped, and has not run since. One that
     /// this machine knows to be out of date is refused.
     Moved,
-    /// As `Restart`, and any doubt is forgotten. **Committed entries may be lost for good.** It is
-    /// for a cluster that can elect nobody, because too many of its members are in doubt.
+    /// As the only voter of a new cluster, which begins with all that this member still has.
+    /// **Committed entries may be lost for good.** It is for a cluster that can elect nobody.
     ///
-    /// Use it on one member at a time, the most up to date first, and stop once there is a leader.
-    /// Otherwise the shorter logs can outvote the longest, whose member must then be replaced.
+    /// Stop every member, and use it on **exactly one**, the most up to date. Each use begins another
+    /// cluster. Then add the others as `New`, under new ids. A member of the old cluster that hears
+    /// from the new one stops with [`Error::Replaced`], and keeps its entries.
     AcceptLoss,
 }
 

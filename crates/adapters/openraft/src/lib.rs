@@ -14,14 +14,7 @@
 //!
 //! If the extent of the loss is unknown, the doubt lasts until the next leader:
 //! transferring leadership between two other members ends it. If too many are in doubt to elect
-//! anyone, see [`Start::AcceptLoss`].
-//!
-//! # If a loss has been accepted
-//!
-//! A leader may then lack entries that another member has committed, and neither openraft nor the
-//! store notices. So the host must always pass a leader's requests to [`check_append`] or
-//! [`Outlines::check_snapshot`] first. They stop such a member with [`Diverged`]. The second needs
-//! the leader's [`Outlines::of`] that snapshot, which the host's transport must carry.
+//! anyone, see [`LogStore::accept_loss`].
 //!
 //! # If the disk is empty or a copy
 //!
@@ -40,21 +33,17 @@
 //! - openraft reads every unapplied entry before it starts, which the log's quick open cannot hide.
 
 mod codec;
-mod diverged;
 mod doubt;
 mod entry;
 mod fingerprint;
 mod health;
-mod outline;
 mod reader;
 mod record;
 mod store;
 
-pub use diverged::{Diverged, check_append, check_snapshot};
 pub use doubt::Doubt;
 pub use health::Health;
 pub use openraft;
-pub use outline::{Outline, Outlines};
 pub use reader::LogReader;
 pub use store::{LogStore, Opened};
 pub use tidemark_log::{self, Config, Disk, Log, RealDisk, Stats, Verdict};

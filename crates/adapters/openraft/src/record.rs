@@ -25,21 +25,22 @@ pub(crate) struct Record<C: RaftTypeConfig> {
     /// Whose log this is, once a host has said so.
     #[serde(default)]
     pub member: Option<C::NodeId>,
-    /// The outline of the purged entries. A build that does not know this field drops it.
-    #[serde(default)]
-    pub outline: Vec<LogIdOf<C>>,
 }
 
 impl<C: RaftTypeConfig> Record<C> {
     pub fn empty() -> Self {
-        Self { vote: None, purged: None, floor: None, member: None, outline: Vec::new() }
+        Self { vote: None, purged: None, floor: None, member: None }
+    }
+
+    /// The term of the vote, or 0 if there is none or it is no number.
+    pub fn term(&self) -> u64 {
+        self.vote.as_ref().map_or(0, term_of::<C>)
     }
 
     pub fn encode(&self) -> io::Result<Meta> {
         let host = [MAGIC, &codec::encode(self)?].concat();
         // For `Log::inspect` alone.
-        let term = self.vote.as_ref().and_then(|vote| vote.leader_id().term().as_u64());
-        Ok(Meta { term: Term(term.unwrap_or(0)), vote: None, host: host.into() })
+        Ok(Meta { term: Term(self.term()), vote: None, host: host.into() })
     }
 
     pub fn decode(meta: &Meta) -> Option<Self> {
@@ -60,6 +61,10 @@ impl<C: RaftTypeConfig> Record<C> {
         // With a committed vote for itself, it would campaign at once whatever its settings.
         self.vote = Some(VoteOf::<C>::from_leader_id(leader, false));
     }
+}
+
+pub(crate) fn term_of<C: RaftTypeConfig>(vote: &VoteOf<C>) -> u64 {
+    vote.leader_id().term().as_u64().unwrap_or(0)
 }
 
 /// Where the log keeps openraft's entry `index`, which counts from 0. The term is always 0: a

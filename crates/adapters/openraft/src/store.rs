@@ -7,18 +7,18 @@ use std::io;
 use std::sync::Arc;
 
 use openraft::entry::RaftEntry;
-use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
+use openraft::storage::{IOFlushed, LogState, RaftLogStorage, RaftStateMachine};
 use openraft::type_config::alias::{LogIdOf, VoteOf};
-use openraft::vote::RaftVote;
+use openraft::vote::{RaftLeaderId, RaftVote};
 use openraft::{OptionalSend, RaftLogReader, RaftTypeConfig};
 use parking_lot::Mutex;
 use tidemark_log::{Config, Disk, Index, Stats, Ticket, Verdict};
-use tidemark_log_member::MemberLog;
+use tidemark_log_member::{MemberLog, generation};
 use tokio::sync::watch;
 
 use crate::entry::{decode, encode};
-use crate::record::{Record, place};
-use crate::{Doubt, Error, Health, LogReader, Outlines, Result, Start};
+use crate::record::{Record, place, term_of};
+use crate::{Doubt, Error, Health, LogReader, Result, Start};
 
 /// What [`LogStore::open_as`] found.
 #[must_use]
@@ -37,13 +37,13 @@ pub struct LogStore<C: RaftTypeConfig> {
     /// The first entry at the open, if a salvage has left out entries before it that were not purged.
     salvaged_from: Option<LogIdOf<C>>,
     reader: LogReader<C>,
-    outlines: Outlines<C>,
     doubt_over: watch::Sender<bool>,
 }
 
 impl<C: RaftTypeConfig> LogStore<C> {
     /// Opens the log of the member `id`, and refuses that of another. It blocks, for as long as it
-    /// takes to read the last segment.
+    /// takes to read the last segment. In place of [`Start::AcceptLoss`], use
+    /// [`accept_loss`](Self::accept_loss).
     pub fn open_as(
         id: C::NodeId,
         disk: Arc<dyn Disk>,
@@ -58,12 +58,56 @@ impl<C: RaftTypeConfig> LogStore<C> {
         Self::open_checking(None, disk, config, start)
     }
 
+    /// Opens the log of the member `id` as [`Start::AcceptLoss`] describes: **it begins a new
+    /// cluster, and committed entries may be lost for good.**
+    ///
+    /// `members` is that cluster's first membership, with `id` as its only voter. It is appended
+    /// behind all that the log and `machine` hold. Pass the store and that machine to `Raft::new`.
+    pub async fn accept_loss(
+        id: C::NodeId,
+        disk: Arc<dyn Disk>,
+        config: Config,
+        members: C::Membership,
+        machine: &mut impl RaftStateMachine<C>,
+    ) -> io::Result<Self>
+    where
+        C::Term: TryFrom<u64>,
+    {
+        let opened = Self::open_as(id.clone(), disk.clone(), config, Start::Restart);
+        let (Opened::Sound(mut store) | Opened::InDoubt(mut store, _)) =
+            opened.map_err(io::Error::other)?;
+        let term = generation::begin(store.record.term(), disk.nonce())
+            .and_then(|term| term.try_into().map_err(|_| Error::TermsExhausted));
+        let leader = C::LeaderId::new(term.map_err(io::Error::other)?, id);
+
+        let snapshot = machine.get_current_snapshot().await?.and_then(|it| it.meta.last_log_id);
+        let applied = machine.applied_state().await?.0.max(snapshot);
+        let last = store.get_log_state().await?.last_log_id;
+        if let Some(applied) = applied.filter(|applied| Some(applied) > last.as_ref()) {
+            store.truncate_after(Some(applied.clone())).await?;
+            store.purge(applied).await?;
+        }
+
+        // The member is in doubt until it has the new membership, in case it crashes before that.
+        let first = LogIdOf::<C>::new(leader.to_committed(), store.log.view().last().index.0);
+        let entry = encode::<C>(&C::Entry::new_membership(first.clone(), members))?;
+        store.record.floor = Some(first.clone());
+        store.write_vote(VoteOf::<C>::from_leader_id(leader, false)).await?;
+        store.durably(|log| log.append(vec![entry])).await?;
+        store.note_reached(&first);
+        Ok(store)
+    }
+
     fn open_checking(
         id: Option<C::NodeId>,
         disk: Arc<dyn Disk>,
         config: Config,
         start: Start,
     ) -> Result<Opened<C>> {
+        if start == Start::AcceptLoss {
+            let problem = "a new cluster needs the state machine: call `LogStore::accept_loss`";
+            return Err(tidemark_log::Error::Config(problem).into());
+        }
         let dir = config.dir.clone();
         let found = start.examine(disk, config)?;
         let undecodable = || Error::Undecodable { what: "the record with the vote".into() };
@@ -79,16 +123,13 @@ impl<C: RaftTypeConfig> LogStore<C> {
         if let Verdict::PossiblyLost { exact_mark, .. } = found.verdict {
             record.doubt(exact_mark);
         }
-        record.floor.take_if(|_| start == Start::AcceptLoss);
 
         let verdict = found.verdict.clone();
         let log = MemberLog::accept(found, record.encode().map_err(|_| undecodable())?, || {})?;
         let vote = Arc::new(Mutex::new(record.vote.clone()));
         let reader = LogReader { view: log.view().clone(), vote };
         let (doubt_over, over) = watch::channel(false);
-        let outlines = Outlines::new(reader.clone(), record.outline.clone());
-        let mut store =
-            Self { log, verdict, record, salvaged_from: None, reader, outlines, doubt_over };
+        let mut store = Self { log, verdict, record, salvaged_from: None, reader, doubt_over };
         store.drop_purged()?;
 
         let base = store.log.view().base();
@@ -126,12 +167,6 @@ impl<C: RaftTypeConfig> LogStore<C> {
         Health(self.log.handle().clone())
     }
 
-    /// What the host's transport needs for snapshots. It stays usable after the store is given to
-    /// `Raft::new`.
-    pub fn outlines(&self) -> Outlines<C> {
-        self.outlines.clone()
-    }
-
     /// Ends the doubt once the log is submitted that far. It need not be durable yet: the next save
     /// of a vote, which also records the end, will be behind it.
     fn note_reached(&mut self, id: &LogIdOf<C>) {
@@ -146,6 +181,13 @@ impl<C: RaftTypeConfig> LogStore<C> {
             Some(base) => self.log.truncate_prefix(base.index).map(drop),
             None => Ok(()),
         }
+    }
+
+    async fn write_vote(&mut self, vote: VoteOf<C>) -> io::Result<()> {
+        self.record.vote = Some(vote.clone());
+        *self.reader.vote.lock() = Some(vote);
+        let meta = self.record.encode()?;
+        self.durably(|log| log.save(meta)).await
     }
 
     async fn durably(
@@ -174,6 +216,7 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
     }
 
     async fn save_vote(&mut self, vote: &VoteOf<C>) -> io::Result<()> {
+        generation::check(self.record.term(), term_of::<C>(vote)).map_err(io::Error::other)?;
         // A committed vote only follows a leader that others have elected.
         if self.record.floor.is_some() && !vote.is_committed() {
             return Err(io::Error::other(format!(
@@ -181,10 +224,7 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
                  must keep this member out of elections until its doubt is over"
             )));
         }
-        self.record.vote = Some(vote.clone());
-        *self.reader.vote.lock() = Some(vote.clone());
-        let meta = self.record.encode()?;
-        self.durably(|log| log.save(meta)).await
+        self.write_vote(vote.clone()).await
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<C>) -> io::Result<()>
@@ -223,11 +263,6 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
 
     /// It does not wait for a sync: if a crash undoes a purge, openraft repeats it.
     async fn purge(&mut self, log_id: LogIdOf<C>) -> io::Result<()> {
-        let mut known = self.outlines.known.clone().lock_owned().await;
-        if self.record.purged.as_ref() < Some(&log_id) {
-            known.purged = self.outlines.after_purge(&known, &log_id).await;
-            self.record.outline.clone_from(&known.purged);
-        }
         self.note_reached(&log_id);
         self.salvaged_from.take_if(|first| first.index() <= log_id.index().saturating_add(1));
         self.record.purged = self.record.purged.take().max(Some(log_id));

@@ -12,9 +12,8 @@
 //! - tell the operator. If the extent of the loss is unknown, the doubt lasts until
 //!   the next term: transferring leadership between two other members ends it.
 //!
-//! If too many are in doubt to elect anyone, see [`Start::AcceptLoss`]. A member that has committed
-//! more than the new leader then stops with [`Error::Diverged`]. For that, the host's transport must
-//! deliver a `MsgSnapshot` with its `entries`, which outline the history under the snapshot.
+//! If too many are in doubt to elect anyone, see [`Start::AcceptLoss`]. It begins a new cluster, whose
+//! first entries remove every other member. They reach the host as `ConfChange`s without a context.
 //!
 //! # If the disk is empty or a copy
 //!
@@ -35,8 +34,8 @@
 
 mod entry;
 mod node;
-mod outline;
 mod record;
+mod seed;
 mod settings;
 mod store;
 

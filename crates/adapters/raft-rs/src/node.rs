@@ -12,8 +12,8 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType, Snapshot};
 use raft::{RawNode, ReadState, Ready, StateRole};
 use tidemark_log::{Config, Disk, Index, Position, Term, Ticket};
+use tidemark_log_member::generation;
 
-use crate::outline::Outline;
 use crate::{Error, Result, Settings, Start, Store};
 
 /// The most that one poll hands out, unless a single entry is larger.
@@ -40,8 +40,8 @@ pub struct Node {
     deferred_snapshot: Option<Message>,
     /// What the host is to apply next, once that ticket is durable.
     withheld: Option<(Ticket, Output)>,
-    /// An entry that a leader has committed, and that contradicts what this node has.
-    diverged_at: Option<Position>,
+    /// It has heard from a cluster that has replaced its own.
+    is_replaced: bool,
 }
 
 /// What the host must do before it calls the node again, in the order of these fields.
@@ -109,7 +109,7 @@ impl Node {
             unapplied: VecDeque::new(),
             deferred_snapshot: None,
             withheld,
-            diverged_at: None,
+            is_replaced: false,
         })
     }
 
@@ -146,11 +146,8 @@ impl Node {
     /// As `RawNode::step`.
     pub fn step(&mut self, mut message: Message) -> raft::Result<()> {
         self.step_down_unless_voter();
-        if let Some((entry, is_committed)) = self.contradiction_in(&message) {
-            // Otherwise it may be from a deposed leader that this node has yet to learn of.
-            if is_committed {
-                self.diverged_at = Some(entry);
-            }
+        self.is_replaced |= generation::check(self.raft.term, message.term).is_err();
+        if self.is_replaced {
             return Ok(());
         }
         self.step_down_if_far_behind(&message);
@@ -167,7 +164,6 @@ impl Node {
                 self.deferred_snapshot = Some(message);
                 return Ok(());
             }
-            MessageType::MsgSnapshot => return self.step_snapshot(message),
             MessageType::MsgTimeoutNow if !self.may_campaign() => return Ok(()),
             // The leader believes that we have more than we do. Rejecting an append tells it.
             MessageType::MsgHeartbeat if message.commit > last => {
@@ -192,12 +188,11 @@ impl Node {
         if self.applied == self.handed_out
             && let Some(message) = self.deferred_snapshot.take()
         {
-            // It is compared again, since more may have committed while it waited. raft-rs refuses
-            // only proposals, local messages and responses.
+            // raft-rs refuses only proposals, local messages and responses.
             self.step(message).expect("a snapshot is never refused");
         }
-        if let Some(entry) = self.diverged_at {
-            return Err(Error::Diverged { entry });
+        if self.is_replaced {
+            return Err(Error::Replaced);
         }
         self.step_down_unless_voter();
         self.raw.mut_store().check_reads()?;
@@ -216,12 +211,7 @@ impl Node {
 
         let output = self.take_ready().map(|ready| self.handle_ready(ready)).transpose()?;
         let free = self.held.extract_if(.., |(ticket, _)| *ticket <= self.durable);
-        let mut messages: Vec<_> = free.map(|(_, message)| message).collect();
-        for message in &mut messages {
-            if message.get_msg_type() == MessageType::MsgSnapshot {
-                self.store().record.outline.attach_to(message);
-            }
-        }
+        let messages: Vec<_> = free.map(|(_, message)| message).collect();
         let wants_snapshot = self.raw.mut_store().take_snapshot_request();
         let any = output.is_some() || !messages.is_empty() || wants_snapshot;
         Ok(any.then(|| Output { messages, wants_snapshot, ..output.unwrap_or_default() }))
@@ -275,56 +265,6 @@ impl Node {
     pub fn raw_mut(&mut self) -> &mut RawNode<Store> {
         self.step_down_unless_voter();
         &mut self.raw
-    }
-
-    /// The first entry that a leader's message names and that contradicts this node's committed
-    /// log, and whether that leader has committed it.
-    ///
-    /// After [`Start::AcceptLoss`], a leader may lack what this node has committed. raft-rs compares
-    /// nothing below its commit index. It would acknowledge that leader's entries without storing
-    /// them, and let the host answer reads from a history that the others have given up.
-    fn contradiction_in(&self, message: &Message) -> Option<(Position, bool)> {
-        let (first, leader_commit) = match message.get_msg_type() {
-            _ if message.term < self.raft.term => return None,
-            MessageType::MsgAppend => (position(message.log_term, message.index), message.commit),
-            MessageType::MsgSnapshot => {
-                let (index, term) = self.raft.raft_log.commit_info();
-                if let Some(entry) = Outline::of(message).contradiction_of(position(term, index)) {
-                    return Some((entry, true));
-                }
-                let snapshot = message.get_snapshot().get_metadata();
-                (position(snapshot.term, snapshot.index), snapshot.index)
-            }
-            // A leader grants a read only at a committed entry of its own term.
-            MessageType::MsgReadIndexResp => (position(message.term, message.index), message.index),
-            _ => return None,
-        };
-        let log = &self.raft.raft_log;
-        let base = log.first_index() - 1;
-        let contradicts = |entry: &Position| match log.term(entry.index.0.max(base)) {
-            Ok(own) if entry.index.0 < base => entry.term.0 > own,
-            Ok(own) => entry.term.0 != own,
-            Err(_) => false,
-        };
-        // The entries of an answer to a read only carry its context.
-        let is_append = message.get_msg_type() == MessageType::MsgAppend;
-        let entries = message.entries.iter().filter(|_| is_append);
-        std::iter::once(first)
-            .chain(entries.map(|entry| position(entry.term, entry.index)))
-            .take_while(|entry| entry.index.0 <= log.committed)
-            .find(contradicts)
-            .map(|entry| (entry, entry.index.0 <= leader_commit))
-    }
-
-    /// If raft-rs accepts a leader's snapshot, the store saves its outline with it.
-    fn step_snapshot(&mut self, message: Message) -> raft::Result<()> {
-        let (outline, offered) =
-            (Outline::of(&message), message.get_snapshot().get_metadata().clone());
-        self.raw.step(message)?;
-        if self.snap().is_some_and(|accepted| *accepted.get_metadata() == offered) {
-            self.raw.mut_store().incoming_outline = outline;
-        }
-        Ok(())
     }
 
     fn may_compact_to(&self, index: u64) -> bool {

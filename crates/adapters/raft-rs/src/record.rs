@@ -1,22 +1,19 @@
 //! What is kept beside the term and vote.
 //!
 //! ```text
-//! "raft-rs3" | member u64 | commit u64 | floor | count u64 | outline | snapshot, as protobuf
+//! "raft-rs2" | member u64 | commit u64 | floor | snapshot, as protobuf
 //! ```
 //!
-//! The floor is a position, `term u64 | index u64`, and the outline is `count` of them. A record that
-//! begins with "raft-rs2" has no count and no outline, and is still written if the snapshot leaves no
-//! room for the count. One with "raft-rs1" also names no member.
+//! The floor is a position, `term u64 | index u64`. Two other forms are only read. "raft-rs1" names no
+//! member. "raft-rs3" has a count and that many positions before the snapshot, which are skipped.
 
 use bytes::{Buf, BufMut};
 use protobuf::Message;
 use raft::eraftpb::{HardState, Snapshot};
 use tidemark_log::{Index, Meta, Position, Term};
 
-use crate::outline::Outline;
-
-const MAGIC: &[u8] = b"raft-rs3";
-const MAGIC_WITHOUT_OUTLINE: &[u8] = b"raft-rs2";
+const MAGIC: &[u8] = b"raft-rs2";
+const MAGIC_WITH_POSITIONS: &[u8] = b"raft-rs3";
 const MAGIC_WITHOUT_MEMBER: &[u8] = b"raft-rs1";
 
 #[derive(Clone, Debug, Default)]
@@ -29,8 +26,6 @@ pub(crate) struct Record {
     pub floor: Position,
     /// The latest. Before the first, it is at index 0 and has the founding members.
     pub snapshot: Snapshot,
-    /// Of the history under the snapshot.
-    pub outline: Outline,
 }
 
 impl Record {
@@ -45,19 +40,7 @@ impl Record {
         for field in [self.member, commit, self.floor.term.0, self.floor.index.0] {
             host.put_u64_le(field);
         }
-        let snapshot = self.snapshot.write_to_bytes().expect("a vector takes any message");
-        // The outline gives way to a snapshot that nearly fills the record.
-        if let Some(room) = Meta::HOST_BYTES_MAX.checked_sub(host.len() + 8 + snapshot.len()) {
-            let outline = &self.outline.0[self.outline.0.len().saturating_sub(room / 16)..];
-            host.put_u64_le(outline.len() as u64);
-            for entry in outline {
-                host.put_u64_le(entry.term.0);
-                host.put_u64_le(entry.index.0);
-            }
-        } else {
-            host[..MAGIC.len()].copy_from_slice(MAGIC_WITHOUT_OUTLINE);
-        }
-        host.extend(snapshot);
+        host.extend(self.snapshot.write_to_bytes().expect("a vector takes any message"));
         let vote = (vote != raft::INVALID_ID).then_some(vote);
         Meta { term: Term(term), vote, host: host.into() }
     }
@@ -68,7 +51,7 @@ impl Record {
         let mut field = || bytes.try_get_u64_le().ok();
         let (term, vote) = (meta.term.0, meta.vote.unwrap_or(raft::INVALID_ID));
         let member = match magic {
-            MAGIC | MAGIC_WITHOUT_OUTLINE => field()?,
+            MAGIC | MAGIC_WITH_POSITIONS => field()?,
             MAGIC_WITHOUT_MEMBER => opener,
             _ => return None,
         };
@@ -77,9 +60,9 @@ impl Record {
         record.hard_state.vote = vote;
         record.hard_state.commit = field()?;
         record.floor = Position { term: Term(field()?), index: Index(field()?) };
-        let count = if magic == MAGIC { field()? } else { 0 };
+        let count = if magic == MAGIC_WITH_POSITIONS { field()? } else { 0 };
         for _ in 0..count {
-            record.outline.0.push(Position { term: Term(field()?), index: Index(field()?) });
+            field().and(field())?;
         }
         record.snapshot.merge_from_bytes(bytes).ok()?;
         Some(record)

@@ -11,11 +11,14 @@ use std::sync::{Arc, Mutex, PoisonError};
 use raft::eraftpb::{self, ConfState, EntryType, Snapshot, SnapshotMetadata};
 use raft::{GetEntriesContext, RaftState, Ready, StorageError};
 use tidemark_log::{Config, Disk, Index, Position, Stats, Term, Ticket, Verdict};
-use tidemark_log_member::MemberLog;
+use tidemark_log_member::{MemberLog, generation};
 
-use crate::outline::Outline;
 use crate::record::Record;
+use crate::seed::Seed;
 use crate::{Error, Result, Settings, Start, entry};
+
+/// How much of the log is read at a time, to find its changes of membership.
+const SCAN_BYTES: usize = 4 << 20;
 
 /// The storage of a [`Node`](crate::Node), which alone can make and change one.
 #[derive(Debug)]
@@ -29,8 +32,6 @@ pub struct Store {
     pub(crate) voted: Ticket,
     /// The state from which this run began: the host's own, or the snapshot if that is later.
     pub(crate) origin: SnapshotMetadata,
-    /// The outline that came with the latest snapshot that raft-rs has accepted.
-    pub(crate) incoming_outline: Outline,
     /// A read that failed. raft-rs would panic on the error, so the node's next poll reports it.
     read_error: Mutex<Option<Error>>,
     /// A follower needs a snapshot, and the stored one is too old for it.
@@ -78,6 +79,7 @@ impl Store {
         wake: impl Fn() + Send + 'static,
     ) -> Result<Self> {
         let (dir, id) = (config.dir.clone(), settings.raft.id);
+        let seed_nonce = (start == Start::AcceptLoss).then(|| disk.nonce());
         let found = start.examine(disk, config)?;
         let mut record = Record { member: id, ..Record::default() };
         record.snapshot.mut_metadata().set_conf_state(settings.founders.clone());
@@ -89,9 +91,7 @@ impl Store {
             let (owner, id) = (record.member.to_string(), id.to_string());
             return Err(Error::OtherMember { dir, owner, id });
         }
-        if start == Start::AcceptLoss {
-            record.floor = Position::default();
-        } else if let Verdict::PossiblyLost { exact_mark, .. } = found.verdict {
+        if let Verdict::PossiblyLost { exact_mark, .. } = found.verdict {
             let whole_term = Position { term: found.meta.term, index: Index(u64::MAX) };
             record.floor = record.floor.max(exact_mark.unwrap_or(whole_term));
         }
@@ -114,10 +114,6 @@ impl Store {
         if !holds_applied && could_follow(found.terms.last(), applied) {
             return Err(Error::StateContradictsLog { applied, last: found.terms.last() });
         }
-        // Nothing shows that such a state is of the snapshot's history.
-        if !holds_applied && state.is_some() {
-            record.outline = Outline::default();
-        }
         let last = if holds_applied { found.terms.last() } else { applied };
         // The saved commit index vouches for the log's own entries, so the state must not raise it.
         // If a power loss undid the reset and took the state, replaced entries would be applied.
@@ -125,18 +121,38 @@ impl Store {
         let verdict = found.verdict.clone();
         let mut log = MemberLog::accept(found, record.encode(), wake)?;
         let submitted = if holds_applied { Ticket(0) } else { log.reset(applied)? };
-        let (voted, incoming_outline, read_error, snapshot_wanted) = Default::default();
-        Ok(Self {
-            log,
-            verdict,
-            record,
-            submitted,
-            voted,
-            origin,
-            incoming_outline,
-            read_error,
-            snapshot_wanted,
-        })
+        let (voted, read_error, snapshot_wanted) = Default::default();
+        let mut store =
+            Self { log, verdict, record, submitted, voted, origin, read_error, snapshot_wanted };
+        if let Some(nonce) = seed_nonce {
+            store.begin_cluster(generation::begin(store.record.hard_state.term, nonce)?)?;
+        }
+        Ok(store)
+    }
+
+    /// Commits the whole log, followed by entries of `term` that leave this member as the only voter.
+    ///
+    /// The member is in doubt from the first save to the last, so after a crash it cannot campaign
+    /// with half of those entries.
+    fn begin_cluster(&mut self, term: u64) -> Result<()> {
+        let mut seed = Seed::new(self.record.member, self.origin.get_conf_state());
+        let (mut next, last) = (Index(self.origin.index + 1), self.log.view().last().index);
+        while next <= last {
+            for entry in self.log.view().entries(next, last, SCAN_BYTES)? {
+                next = entry.index + 1;
+                seed.note(&entry::decode(entry)?)?;
+            }
+        }
+        self.record.hard_state.term = term;
+        self.record.hard_state.vote = self.record.member;
+        self.record.floor = Position { term: Term(term), index: Index(u64::MAX) };
+        self.save()?;
+        self.log.handle().room().wait()?;
+        self.log.append(seed.entries(term, last.0).iter().map(entry::encode).collect())?;
+        self.record.hard_state.commit = self.log.view().last().index.0;
+        self.record.floor = Position::default();
+        self.save()?;
+        Ok(self.log.handle().durable(self.submitted).wait()?)
     }
 
     /// Fails if a read has failed. What raft-rs has decided since then rests on missing entries,
@@ -160,7 +176,6 @@ impl Store {
         let installs = !ready.snapshot().is_empty();
         if installs {
             self.record.snapshot = ready.snapshot().clone();
-            self.record.outline = std::mem::take(&mut self.incoming_outline);
             let snapshot = self.record.snapshot_position();
             let view = self.log.view();
             // Entries behind one that contradicts a snapshot can never commit.
@@ -208,8 +223,7 @@ impl Store {
     /// Makes `snapshot`, which is of this log, the latest, and prefix truncations all but `kept`
     /// entries under it.
     pub(crate) fn compact(&mut self, snapshot: Snapshot, kept: u64) -> Result<()> {
-        let mut record = Record { snapshot, ..self.record.clone() };
-        record.outline.extend(&self.log.view().terms(), record.snapshot_position().index);
+        let record = Record { snapshot, ..self.record.clone() };
         self.log.save(record.encode())?;
         self.record = record;
         let through = self.record.snapshot_position().index.0.saturating_sub(kept);

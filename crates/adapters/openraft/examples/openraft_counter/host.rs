@@ -11,12 +11,10 @@ use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::{SnapshotOf, VoteOf};
-use openraft::{BasicNode, ChangeMembers, SnapshotPolicy};
+use openraft::{BasicNode, ChangeMembers, Membership, SnapshotPolicy};
 use parking_lot::Mutex;
 use tidemark_log::Disk;
-use tidemark_log_openraft::{
-    Config, Diverged, Doubt, LogStore, Opened, Outlines, Start, check_append,
-};
+use tidemark_log_openraft::{Config, Doubt, LogStore, Opened, Start};
 
 use crate::machine::{Machine, Types};
 
@@ -28,7 +26,6 @@ pub type Raft = openraft::Raft<Types, Machine>;
 pub struct Member {
     pub raft: Raft,
     pub doubt: Option<Doubt<Types>>,
-    pub outlines: Outlines<Types>,
 }
 
 #[derive(Clone, Default)]
@@ -41,7 +38,14 @@ impl Cluster {
         (disk, config): (Arc<dyn Disk>, Config),
         start: Start,
     ) -> Result<Member, Box<dyn Error>> {
-        let (store, doubt) = match LogStore::open_as(id, disk, config, start)? {
+        let mut machine = Machine::default();
+        let opened = if start == Start::AcceptLoss {
+            let alone = Membership::new_with_defaults(vec![[id].into()], []);
+            Opened::Sound(LogStore::accept_loss(id, disk, config, alone, &mut machine).await?)
+        } else {
+            LogStore::open_as(id, disk, config, start)?
+        };
+        let (store, doubt) = match opened {
             Opened::Sound(store) => (store, None),
             Opened::InDoubt(store, doubt) => (store, Some(doubt)),
         };
@@ -52,9 +56,7 @@ impl Cluster {
             snapshot_policy: SnapshotPolicy::Never,
             ..Default::default()
         };
-        let outlines = store.outlines();
-        let network = Network { cluster: self.clone(), outlines: outlines.clone() };
-        let raft = Raft::new(id, Arc::new(settings), network, store, Machine::default()).await?;
+        let raft = Raft::new(id, Arc::new(settings), self.clone(), store, machine).await?;
         if let Some(mut doubt) = doubt.clone() {
             eprintln!("member {id}: {doubt}");
             let raft = raft.clone();
@@ -63,7 +65,7 @@ impl Cluster {
                 raft.runtime_config().elect(over);
             });
         }
-        let member = Member { raft, doubt, outlines };
+        let member = Member { raft, doubt };
         self.0.lock().insert(id, member.clone());
         Ok(member)
     }
@@ -113,28 +115,16 @@ impl Cluster {
     }
 }
 
-/// One member's side of the network.
-#[derive(Clone)]
-pub struct Network {
-    pub cluster: Cluster,
-    pub outlines: Outlines<Types>,
-}
-
-pub struct Link(Network, u64);
+pub struct Link(Cluster, u64);
 
 impl Link {
     fn member(&self) -> Result<Member, Unreachable<Types>> {
-        let member = self.0.cluster.0.lock().get(&self.1).cloned();
+        let member = self.0.0.lock().get(&self.1).cloned();
         member.ok_or_else(|| Unreachable::from_string("down"))
     }
 }
 
-fn report(diverged: Diverged<Types>) -> Unreachable<Types> {
-    eprintln!("{diverged}");
-    Unreachable::from_string(diverged)
-}
-
-impl RaftNetworkFactory<Types> for Network {
+impl RaftNetworkFactory<Types> for Cluster {
     type Network = Link;
 
     async fn new_client(&mut self, target: u64, _: &BasicNode) -> Link {
@@ -164,8 +154,6 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let raft = self.member()?.raft;
-        // Duty 3: take nothing from a leader that contradicts what this member has committed.
-        check_append(&raft, &request).await.map_err(report)?;
         Ok(raft.append_entries(request).await.map_err(Unreachable::from_string)?)
     }
 
@@ -176,10 +164,7 @@ impl RaftNetworkV2<Types> for Link {
         _: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        // Duty 4: the sender outlines the history under a snapshot, and the recipient checks that.
-        let outline = self.0.outlines.of(&snapshot.meta).await;
-        let Member { raft, outlines, .. } = self.member()?;
-        outlines.check_snapshot(&raft, &vote, &snapshot.meta, outline).await.map_err(report)?;
+        let raft = self.member()?.raft;
         let installed = raft.install_full_snapshot(vote, snapshot).await;
         Ok(installed.map_err(Unreachable::from_string)?)
     }

@@ -15,7 +15,7 @@ use crate::machine::Types;
 use crate::{config, entry, new_disk, open, open_sound};
 
 /// Flips a bit in the last entry.
-fn rot_tail(disk: &FaultDisk) {
+pub fn rot_tail(disk: &FaultDisk) {
     let tail = Log::inspect(Arc::new(disk.clone()), Path::new("/log")).unwrap().tail.unwrap();
     disk.flip_bit(&tail.path, tail.end_offset - 1).unwrap();
 }
@@ -28,7 +28,7 @@ fn open_in_doubt(disk: &FaultDisk) -> (LogStore<Types>, Doubt<Types>) {
 }
 
 /// The disk of a killed process that had acknowledged entries 0 to 2 of term 1.
-async fn killed_disk() -> FaultDisk {
+pub async fn killed_disk() -> FaultDisk {
     let disk = new_disk(1);
     let mut store = open_sound(&disk, Start::New);
     store.save_vote(&Vote::new_committed(1, 1)).await.unwrap();
@@ -70,14 +70,6 @@ async fn loss_of_unknown_extent_lasts_until_the_next_leader() {
     assert!(!doubt.is_over());
     store.blocking_append([entry(2, 9)]).await.unwrap();
     assert!(doubt.wait().await);
-}
-
-#[tokio::test]
-async fn accepting_the_loss_ends_the_doubt_for_good() {
-    let disk = killed_disk().await;
-    rot_tail(&disk);
-    drop(open_sound(&disk, Start::AcceptLoss));
-    drop(open_sound(&disk, Start::Restart));
 }
 
 #[tokio::test]

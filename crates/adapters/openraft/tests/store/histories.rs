@@ -30,7 +30,7 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use tidemark_log::{FaultDisk, Log};
-use tidemark_log_openraft::{Doubt, LogStore, Opened, Outlines, Start, check_append};
+use tidemark_log_openraft::{Doubt, LogStore, Opened, Start};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -142,7 +142,6 @@ impl RaftStateMachine<Types> for Machine {
 struct Member {
     raft: Raft,
     doubt: Option<Doubt<Types>>,
-    outlines: Outlines<Types>,
     disk: FaultDisk,
     snapshot: Arc<Mutex<Option<SnapshotOf<Types, Writes>>>>,
     is_cut_off: bool,
@@ -154,8 +153,6 @@ type Members = Arc<Mutex<BTreeMap<u64, Member>>>;
 struct Link {
     members: Members,
     record: Arc<Mutex<Record>>,
-    /// The sender's.
-    outlines: Outlines<Types>,
     from: u64,
     to: u64,
 }
@@ -198,9 +195,6 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let raft = self.recipient()?.raft;
-        if let Err(diverged) = check_append(&raft, &request).await {
-            self.record.lock().violations.push(diverged.to_string());
-        }
         Ok(raft.append_entries(request).await.map_err(Unreachable::from_string)?)
     }
 
@@ -211,12 +205,7 @@ impl RaftNetworkV2<Types> for Link {
         _: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let outline = self.outlines.of(&snapshot.meta).await;
-        let Member { raft, outlines, .. } = self.recipient()?;
-        if let Err(diverged) = outlines.check_snapshot(&raft, &vote, &snapshot.meta, outline).await
-        {
-            self.record.lock().violations.push(diverged.to_string());
-        }
+        let raft = self.recipient()?.raft;
         let installed = raft.install_full_snapshot(vote, snapshot).await;
         let response = installed.map_err(Unreachable::from_string)?;
         self.record.lock().snapshots_installed += 1;
@@ -293,8 +282,7 @@ impl History {
         let snapshot = Arc::new(Mutex::new(snapshot));
         let machine =
             Machine { snapshot: snapshot.clone(), record: record.clone(), ..Machine::default() };
-        let outlines = store.outlines();
-        let network = Link { members, record, outlines: outlines.clone(), from: id, to: id };
+        let network = Link { members, record, from: id, to: id };
         let raft = Raft::new(id, Arc::new(settings), network, store, machine).await.unwrap();
         if let Some(mut doubt) = doubt.clone() {
             let raft = raft.clone();
@@ -303,7 +291,7 @@ impl History {
                 raft.runtime_config().elect(is_over);
             });
         }
-        let member = Member { raft, doubt, outlines, disk, snapshot, is_cut_off: false };
+        let member = Member { raft, doubt, disk, snapshot, is_cut_off: false };
         self.members.lock().insert(id, member);
     }
 

@@ -9,7 +9,7 @@ use openraft::{RaftLogReader, Vote};
 use tidemark_log::{Config, Index, Position, Salvage, Term};
 use tidemark_log_openraft::{LogStore, Opened, Start};
 
-use crate::host::{Cluster, Network, Raft};
+use crate::host::{Cluster, Raft};
 use crate::machine::{Machine, Types};
 use crate::{entry, new_disk, open_sound};
 
@@ -39,7 +39,7 @@ async fn salvaged(base: u64) -> LogStore<Types> {
 async fn start(store: LogStore<Types>) -> Result<Raft, Box<dyn std::error::Error>> {
     let mut machine = Machine::default();
     machine.apply(stream::iter((0..=APPLIED).map(|index| Ok((entry(1, index), None))))).await?;
-    let network = Network { cluster: Cluster::default(), outlines: store.outlines() };
+    let network = Cluster::default();
     Ok(Raft::new(2, Arc::default(), network, store, machine).await?)
 }
 

@@ -244,6 +244,11 @@ impl Cluster {
         self.node(member).compact(state, 0).unwrap();
     }
 
+    /// Lets a new cluster apply other entries than the old one did.
+    pub fn forget_history(&mut self) {
+        self.applied.clear();
+    }
+
     /// Every member has applied all that any member ever has.
     pub fn assert_nothing_is_lost(&self) {
         self.assert_have_applied_all(&(0..self.members.len()).collect::<Vec<_>>());

@@ -1,7 +1,7 @@
 //! Members that restart, lose power and lose entries.
 
+mod accepted_loss;
 mod cluster;
-mod diverged;
 mod histories;
 mod joining;
 mod long_log;
@@ -202,19 +202,6 @@ fn loss_of_unknown_extent_lasts_until_the_next_term() {
     assert_eq!(cluster.node(1).doubt(), None);
 }
 
-#[test]
-fn accepting_the_loss_lets_a_stuck_cluster_elect() {
-    let mut cluster = lose_an_acknowledged_entry(rot_tail);
-    cluster.members[0].cut_off = true;
-    cluster.restart(1, Start::AcceptLoss, |_| {});
-    cluster.node(1).campaign().unwrap();
-    // One turn short of applying a different entry in the place of the lost one.
-    while cluster.node(1).raft.state != raft::StateRole::Leader {
-        assert_eq!(cluster.node(1).doubt(), None);
-        cluster.turn();
-    }
-}
-
 /// That directory knows nothing of this member's votes and acknowledgements.
 #[test]
 fn member_refuses_the_directory_of_another() {
@@ -253,6 +240,20 @@ fn log_that_names_no_member_belongs_to_the_first_that_opens_it() {
 fn log_without_an_outline_opens() {
     let snapshot = b"\x12\x08\x0a\x06\x08\x01\x08\x02\x08\x03";
     let host = [&b"raft-rs2"[..], &2u64.to_le_bytes(), &[0; 24], snapshot].concat().into();
+    let disk = FaultDisk::new(1);
+    let found = Log::examine(Arc::new(disk.clone()), Config::new("/log", "/run")).unwrap();
+    found.open(Meta { term: Term(4), vote: Some(3), host }).unwrap().close().unwrap();
+
+    let node = open(&disk, 1, Start::Restart);
+    assert_eq!((node.raft.term, node.raft.vote, node.raft.promotable()), (4, 3, true));
+}
+
+/// This is the record of builds that stored positions before the snapshot. Never change it.
+#[test]
+fn log_with_an_outline_opens() {
+    let snapshot = b"\x12\x08\x0a\x06\x08\x01\x08\x02\x08\x03";
+    let fields = [2, 0, 0, 0, 2, 1, 1, 1, 9].map(u64::to_le_bytes).concat();
+    let host = [&b"raft-rs3"[..], &fields, snapshot].concat().into();
     let disk = FaultDisk::new(1);
     let found = Log::examine(Arc::new(disk.clone()), Config::new("/log", "/run")).unwrap();
     found.open(Meta { term: Term(4), vote: Some(3), host }).unwrap().close().unwrap();

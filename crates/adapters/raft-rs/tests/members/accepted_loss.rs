@@ -1,0 +1,154 @@
+//! The new cluster that an accepted loss begins, and the members of the old one.
+
+use raft::eraftpb::{
+    ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState, Entry,
+    Message, MessageType,
+};
+use tidemark_log::FaultDisk;
+use tidemark_log_raft_rs::{Error, Start};
+
+use crate::cluster::{Cluster, Machine, open, rot_tail};
+
+/// Every member has "kept". Member 0 has the only intact copy of "sold".
+fn stuck(machine: Machine) -> Cluster {
+    let mut cluster = Cluster::with(1, machine);
+    cluster.elect(0);
+    cluster.write(0, b"kept");
+    cluster.members[2].cut_off = true;
+    cluster.write(0, b"sold");
+    cluster.members[0].cut_off = true;
+    cluster.restart(1, Start::Restart, rot_tail);
+    assert_eq!(cluster.wait(), None);
+    cluster
+}
+
+/// Member 1 accepts the loss, and must then lead alone.
+fn accept_loss(cluster: &mut Cluster) {
+    cluster.forget_history();
+    cluster.restart(1, Start::AcceptLoss, |_| {});
+    assert_eq!(cluster.wait(), Some(1));
+    assert_eq!(cluster.node(1).raft.prs().conf().to_conf_state(), ConfState::from(([2], [])));
+}
+
+#[test]
+fn new_cluster_keeps_what_its_seed_had_and_grows() {
+    // A state machine on disk has applied the entry that the log lost.
+    for (machine, kept) in [(Machine::InMemory, "kept"), (Machine::PersistentAndLate, "keptsold")] {
+        for is_compacted in [false, true] {
+            let mut cluster = stuck(machine);
+            accept_loss(&mut cluster);
+            cluster.restart(1, Start::Restart, FaultDisk::power_loss);
+            assert_eq!(cluster.wait(), Some(1));
+            if is_compacted {
+                cluster.compact(1);
+            }
+            for member in [3, 4] {
+                cluster.start_new_member(member as u64 + 10);
+                cluster.change_members(1, ConfChangeType::AddNode, member);
+                cluster.wait();
+            }
+            cluster.members[1].cut_off = true;
+            let leader = cluster.wait().unwrap();
+            cluster.write(leader, b"new");
+            for member in &cluster.members[3..] {
+                assert_eq!(member.state, [kept, "new"].concat().as_bytes());
+            }
+        }
+    }
+}
+
+#[test]
+fn old_member_keeps_the_last_copy_whatever_the_new_leader_sends() {
+    let mut new = stuck(Machine::InMemory);
+    accept_loss(&mut new);
+    let term = new.node(1).raft.term + 300;
+    for kind in [
+        MessageType::MsgAppend,
+        MessageType::MsgSnapshot,
+        MessageType::MsgHeartbeat,
+        MessageType::MsgReadIndexResp,
+        MessageType::MsgRequestVote,
+    ] {
+        for has_forgotten_its_commit in [false, true] {
+            let mut old = stuck(Machine::InMemory);
+            if has_forgotten_its_commit {
+                old.restart(0, Start::Restart, |_| {});
+            }
+            let mut message =
+                Message { from: 2, to: 1, term, index: 2, log_term: 1, ..Message::default() };
+            message.set_msg_type(kind);
+            message.entries.push(Entry { term, index: 3, ..Entry::default() });
+            message.mut_snapshot().mut_metadata().index = 1000;
+            message.mut_snapshot().mut_metadata().term = term;
+            old.node(0).step(message).unwrap();
+            assert!(matches!(old.node(0).poll(), Err(Error::Replaced)));
+
+            old.restart(0, Start::AcceptLoss, |_| {});
+            old.run_until_idle();
+            assert_eq!(old.members[0].state, b"keptsold");
+        }
+    }
+}
+
+#[test]
+fn old_leader_that_reaches_the_new_cluster_stops_and_changes_nothing() {
+    let mut cluster = stuck(Machine::InMemory);
+    accept_loss(&mut cluster);
+    cluster.members[0].cut_off = false;
+    cluster.node(0).raw_mut().ping();
+    let answer = loop {
+        cluster.turn();
+        if let Some(answer) = cluster.network.pop_if(|message| message.to == 1) {
+            break answer;
+        }
+    };
+    cluster.node(0).step(answer).unwrap();
+    assert!(matches!(cluster.node(0).poll(), Err(Error::Replaced)));
+    assert_eq!(cluster.node(1).raft.state, raft::StateRole::Leader);
+    assert_eq!(cluster.members[1].state, b"kept");
+}
+
+#[test]
+fn seed_that_a_joint_configuration_is_removing_leads_alone() {
+    for is_compacted in [false, true] {
+        let mut cluster = Cluster::new(1);
+        cluster.elect(0);
+        let mut change = ConfChangeV2::default();
+        change.set_transition(ConfChangeTransition::Explicit);
+        for (kind, node_id) in [(ConfChangeType::RemoveNode, 2), (ConfChangeType::AddNode, 9)] {
+            let mut single = ConfChangeSingle { node_id, ..Default::default() };
+            single.set_change_type(kind);
+            change.changes.push(single);
+        }
+        cluster.node(0).raw_mut().propose_conf_change(Vec::new(), change).unwrap();
+        cluster.run_until_idle();
+        if is_compacted {
+            cluster.compact(1);
+            cluster.run_until_idle();
+        }
+        cluster.members[0].cut_off = true;
+        cluster.members[2].cut_off = true;
+        accept_loss(&mut cluster);
+    }
+}
+
+#[test]
+fn interrupted_acceptance_leaves_a_member_in_doubt_or_the_whole_new_cluster() {
+    let disk = stuck(Machine::InMemory).members[1].disk.fork();
+    disk.crash();
+    disk.record_forks(true);
+    drop(open(&disk, 1, Start::AcceptLoss));
+    let mut outcomes = std::collections::BTreeSet::new();
+    for point in disk.take_forks() {
+        let mut cluster = stuck(Machine::InMemory);
+        cluster.forget_history();
+        cluster.members[1].disk = point;
+        cluster.restart(1, Start::Restart, FaultDisk::power_loss);
+        let is_in_doubt = cluster.node(1).doubt().is_some();
+        assert_eq!(cluster.wait().is_none(), is_in_doubt);
+        outcomes.insert(is_in_doubt);
+        accept_loss(&mut cluster);
+        assert_eq!(cluster.members[1].state, b"kept");
+    }
+    assert_eq!(outcomes.len(), 2);
+}
