@@ -17,6 +17,9 @@ enum Damage {
     Zeroed,
     Truncated,
     Unreadable,
+    /// The whole write is missing, so that no trace of it is left.
+    Dropped,
+    Garbled,
 }
 
 fn damage_last_entry(node: &Node, mount: Option<&Mount>, damage: Damage) {
@@ -24,6 +27,8 @@ fn damage_last_entry(node: &Node, mount: Option<&Mount>, damage: Damage) {
     let Tail { path, end_offset } = log.tail.unwrap();
     let file = OpenOptions::new().read(true).write(true).open(&path).unwrap();
     let (mut bytes, offset) = ([0; 16], end_offset - 16);
+    // A write begins a block, and this one is shorter than that.
+    let block = offset / 4096 * 4096;
     match damage {
         Damage::Flipped => {
             file.read_exact_at(&mut bytes, offset).unwrap();
@@ -32,6 +37,8 @@ fn damage_last_entry(node: &Node, mount: Option<&Mount>, damage: Damage) {
         }
         Damage::Zeroed => file.write_all_at(&bytes, offset).unwrap(),
         Damage::Truncated => file.set_len(offset).unwrap(),
+        Damage::Dropped => file.write_all_at(&[0; 4096], block).unwrap(),
+        Damage::Garbled => file.write_all_at(&[0xA5; 4096], block).unwrap(),
         Damage::Unreadable => mount.unwrap().spoil_sector(&path, offset).unwrap(),
     }
 }
@@ -80,6 +87,16 @@ async fn a_last_write_with_a_flipped_bit_survives_a_power_cut() {
 #[tokio::test]
 async fn a_zeroed_last_write_survives_a_power_cut() {
     damaged_node_meets_two_behind(Damage::Zeroed).await;
+}
+
+#[tokio::test]
+async fn a_last_write_that_the_disk_drops_whole_survives_a_power_cut() {
+    damaged_node_meets_two_behind(Damage::Dropped).await;
+}
+
+#[tokio::test]
+async fn a_last_write_that_is_garbled_whole_survives_a_power_cut() {
+    damaged_node_meets_two_behind(Damage::Garbled).await;
 }
 
 #[tokio::test]

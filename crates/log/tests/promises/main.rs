@@ -18,6 +18,7 @@ mod shared_segments;
 mod shortages;
 mod threads;
 mod waiting;
+mod whole_flushes;
 
 #[test]
 fn no_bytes_on_disk_cause_a_panic_or_a_wrong_entry() {
