@@ -47,6 +47,8 @@ serves a base from before a recovery, a base whose tables do not open, or a node
 
 ## What is still open
 
+Nothing: both rules [were removed](a-backup-took-another-buyers-record-from-its-base.md) once the last paragraph below had come true. This is what they had left open.
+
 A value that has no hash is still not taken from a base if no later value in its file has a hash that the base shares, and no log links the base to the state. The backup then lacks the value and names its key, and the base keeps its copy.
 
 - **The rescued node's log does not lead from the base to its state** (`a_rescue_takes_a_last_value_with_only_a_crc_from_a_base_that_is_older_than_the_log`, an expected failure). The CRC, the length and every other value are then the same

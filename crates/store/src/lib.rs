@@ -62,7 +62,7 @@ pub use database::SnapshotGuard;
 pub use error::StoreError;
 pub use format::{FormatFileStatus, check_state_format};
 pub use readable::{
-    Base, KeySpan, LostValue, ReadableState, replace_state, set_damaged_state_aside, verify_state,
+    KeySpan, LostValue, ReadableState, replace_state, set_damaged_state_aside, verify_state,
 };
 pub use scrub::{Scrub, damage_in_state};
 pub use snapshot::{

@@ -74,15 +74,6 @@ impl KeySpan {
     }
 }
 
-/// An earlier backup, from which a rescue may take values.
-#[derive(Clone, Debug)]
-pub struct Base {
-    pub(crate) path: PathBuf,
-    pub(crate) progress: Progress,
-    /// Whether it is known to be of the cluster of the state that is rescued.
-    pub(crate) is_of_cluster: bool,
-}
-
 /// What can be read of one database.
 pub struct ReadableState {
     records: Source,
@@ -161,30 +152,11 @@ impl ReadableState {
         Ok(Self { lost_values: state.find_lost_values()?, ..state })
     }
 
-    /// Takes lost values from a `base`, and from the blob files that earlier `tries` to back it up have left in
-    /// these directories. Returns whether it has found any.
-    pub fn supply_from(
-        &mut self,
-        tries: &[PathBuf],
-        base: Option<&Base>,
-    ) -> Result<bool, StoreError> {
-        let disk = self.context.disk();
-        let tries_and = |base: Option<&Base>| {
-            let paths: Vec<_> = tries.iter().chain(base.map(|it| &it.path)).cloned().collect();
-            Copies::in_directories(disk, &paths)
-        };
-        let (copies, of_cluster) = (tries_and(base), tries_and(base.filter(|it| it.is_of_cluster)));
-        let mut checks = self.blobs.checks(&self.checks_in_rows()?, &copies, &of_cluster);
-        if let Some(base) = base
-            && !checks.iter().all(Slot::has_hash)
-            && self.descends_from(base.progress)
-        {
-            let (values, last) =
-                (Copies::in_backup(disk, &base.path), base.progress.position.index);
-            for slot in checks.iter_mut().filter(|it| !it.has_hash() && it.id.index <= last) {
-                *slot = values.admitted(*slot).map_or(*slot, |it| Slot::new(slot.id, 0, &it));
-            }
-        }
+    /// Takes lost values, by their hashes, from the blob files in these `directories`. Returns whether it has
+    /// found any.
+    pub fn supply_from(&mut self, directories: &[PathBuf]) -> Result<bool, StoreError> {
+        let copies = Copies::in_directories(self.context.disk(), directories);
+        let checks = self.blobs.checks(&self.checks_in_rows()?, &copies);
         self.blobs.supply_from(copies, checks);
         let lost_before = self.lost_values.len();
         self.lost_values = self.find_lost_values()?;
@@ -201,26 +173,6 @@ impl ReadableState {
             checks.extend(lacking.get(&id).map(|len| Slot::with_check(id, 0, *len, check)));
         }
         Ok(checks)
-    }
-
-    /// Whether the running hash of an `earlier` state leads to ours through the log. That state has then
-    /// applied the same entries, so its values need no hash of their own.
-    ///
-    /// A record ends with its own CRC, and so does another that a staging cluster has put at the same index. If
-    /// the CRC in our slot were enough, a backup of that cluster would supply the wrong record.
-    fn descends_from(&self, mut earlier: Progress) -> bool {
-        let last = self.progress.position.index;
-        while earlier.position.index < last {
-            let read = |log: &Reader| {
-                twice(|| log.entries(earlier.position.index + 1, last, LOG_BYTES_MAX)).ok()
-            };
-            let Some(entries) = self.context.log.get().and_then(read) else { return false };
-            for entry in &entries {
-                earlier.advance(entry);
-            }
-        }
-        // If the record of our progress is in a gap, the hash is not that of our position.
-        earlier == self.progress && !is_in_a_gap(layout::PROGRESS_KEY, &self.gaps)
     }
 
     fn find_lost_values(&self) -> Result<Vec<LostValue>, StoreError> {

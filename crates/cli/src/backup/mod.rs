@@ -134,7 +134,6 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
         choose(&answers, args.local, source)?;
     // In another cluster, the same id may name another value.
     let is_of_cluster = base.as_ref().and_then(cluster_of) == Some(history);
-    let offered = base.as_ref().map(|base| base.to_base(is_of_cluster));
     if let Some(other) = base.take_if(|_| !is_of_cluster) {
         errln!("{} cannot be used: it is damaged, or of another cluster", other.path().display());
     }
@@ -150,14 +149,14 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
                 "{} gives no sound state, so its files are copied as they are",
                 client.address()
             );
-            let tries = Backup::values_under(work);
+            let mut copies = Backup::values_under(work);
+            copies.extend(args.base.clone());
             let work = work.join(RESCUE);
             if work.exists() {
                 fs::remove_dir_all(&work)?;
             }
             let cluster_id = Some(history).filter(|id| *id != 0);
-            rescue(&node, cluster_id, &tries, offered.as_ref(), &work)
-                .map_err(|why| why.to_string())
+            rescue(&node, cluster_id, &copies, &work).map_err(|why| why.to_string())
         }
         other => other.map_err(|why| why.to_string()),
     };

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidemark_log::{Log, RealDisk};
-use tidemark_store::{Backup, Base, Donors, copy_raw_files};
+use tidemark_store::{Backup, Donors, copy_raw_files};
 
 use super::refused;
 use super::remains::{ReadableLog, Remains};
@@ -15,12 +15,11 @@ use crate::error::NodeError;
 
 /// Makes a backup of all that can be read of `node`, somewhere under the new directory `work`. The node's
 /// cluster has this id, unless it no longer knows. A value that is damaged on the node is sought in the
-/// `base`, and in the directories that earlier `tries` have left.
+/// directories `copies`, such as a base and what earlier tries have left.
 pub fn rescue(
     node: &dyn Donors,
     cluster_id: Option<u64>,
-    tries: &[PathBuf],
-    base: Option<&Base>,
+    copies: &[PathBuf],
     work: &Path,
 ) -> Result<Backup, NodeError> {
     let committed = copy_raw_files(node, work)?;
@@ -38,7 +37,7 @@ pub fn rescue(
     )?;
     remains.note_seed(None);
     if let Some(state) = &mut remains.state
-        && state.supply_from(tries, base)?
+        && state.supply_from(copies)?
     {
         remains.is_usable_as_it_is = false;
     }

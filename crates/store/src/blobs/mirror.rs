@@ -230,10 +230,8 @@ impl Mirror {
         let catalog = self.catalog();
         let entries = (slots[0].id.index, slots[slots.len() - 1].id.index);
         let copies = self.copies(held, entries)?;
-        let (here, wanted): (Vec<_>, Vec<_>) = copies
-            .restore_hashes(slots, slots)
-            .into_iter()
-            .partition(|it| copies.matching(*it).is_some());
+        let (here, wanted): (Vec<_>, Vec<_>) =
+            slots.iter().copied().partition(|it| copies.matching(*it).is_some());
         let mut arrived: Vec<_> = here.iter().map(|slot: &Slot| slot.id).collect();
         let mut here = here.into_iter().peekable();
         let mut copy_up_to = |writer: &mut BlobWriter<'_>, end: ValueId| {

@@ -72,8 +72,6 @@ pub(crate) use self::peers::fitting;
 pub use self::peers::{Answered, Holding, Peers, SlotList, ValueReply, ValueRequest, Waiter};
 pub(crate) use self::readable::ReadableBlobs;
 pub(crate) use self::search::Copies;
-#[cfg(test)]
-pub(crate) use self::search::HASHES_SOUGHT;
 pub(crate) use self::slot::{NO_CHECK, Slot, SlotChecker};
 pub(crate) use self::store::{BlobStore, recorded_damage};
 pub(crate) use self::tombstones::BlobTombstones;

@@ -109,10 +109,10 @@ impl ReadableBlobs {
     }
 
     /// What is known of each lacking value: the hash in its row, or else the check in its slot. `rows` has the
-    /// checks of their rows. A slot with a CRC gets its hash if `of_cluster` [can restore](Copies::restore_hashes) that.
+    /// checks of their rows.
     ///
     /// A slot of an unsound file may be wrong, so it counts only if it identifies one of the `copies`.
-    pub fn checks(&self, rows: &[Slot], copies: &Copies, of_cluster: &Copies) -> Vec<Slot> {
+    pub fn checks(&self, rows: &[Slot], copies: &Copies) -> Vec<Slot> {
         let mut checks: BTreeMap<_, _> = rows.iter().map(|slot| (slot.id, *slot)).collect();
         for file in self.catalog.files().iter() {
             let searched = SearchedFile::new(file.clone());
@@ -123,7 +123,7 @@ impl ReadableBlobs {
                 continue;
             }
             let is_sound = file.slots().is_ok();
-            for slot in of_cluster.restore_hashes(&own, searched.slots()) {
+            for slot in own {
                 if is_sound || copies.matching(slot).is_some() {
                     checks.insert(slot.id, slot);
                 }

@@ -19,12 +19,6 @@ use super::slot::{OLD_SLOT_BYTES, SLOT_BYTES, Slot};
 use crate::durable;
 use crate::error::{At, StoreError, twice};
 
-#[cfg(test)]
-thread_local! {
-    /// How often this thread has sought a slot's hash in a file.
-    pub(crate) static HASHES_SOUGHT: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
-}
-
 /// Blob files that may have a copy of a value. They may be of another history, so only a hash identifies it.
 #[derive(Default)]
 pub(crate) struct Copies(Vec<SearchedFile>);
@@ -37,33 +31,6 @@ impl Copies {
     /// The blob files in those of the `directories` that can be listed.
     pub fn in_directories(disk: &Arc<dyn Disk>, directories: &[PathBuf]) -> Self {
         Self::in_files(directories.iter().flat_map(|path| files_in(disk, path)).flatten())
-    }
-
-    /// The blob files of the backup in `path`, if its list can be read. A file may go on beyond what the list says,
-    /// with the values of another history.
-    pub fn in_backup(disk: &Arc<dyn Disk>, path: &Path) -> Self {
-        let records = BlobList::read(&**disk, path).unwrap_or_default().records.into_iter();
-        Self::in_files(records.map(|record| BlobFile::new(disk.clone(), path, record)))
-    }
-
-    /// Gives their hashes to those of the `wanted` values that have none, if they are here. The files must be of
-    /// the same cluster.
-    ///
-    /// A file is believed only if it also has a later value among the `listed` ones, or its hash. Up to that value,
-    /// it is then of their history.
-    pub(super) fn restore_hashes(&self, wanted: &[Slot], listed: &[Slot]) -> Vec<Slot> {
-        let last_shared = vec![OnceCell::new(); self.0.len()];
-        let restore = |&slot: &Slot| {
-            let restored = |(file, last_shared): (&SearchedFile, &OnceCell<_>)| {
-                let value = self.admitted_in(file, slot)?;
-                let last =
-                    last_shared.get_or_init(|| listed.iter().rfind(|it| file.has_hash_of(**it)));
-                last.is_some_and(|last| slot.id < last.id).then(|| Slot::new(slot.id, 0, &value))
-            };
-            let files = if slot.has_hash() { &[] } else { &self.0[..] };
-            files.iter().zip(&last_shared).find_map(restored).unwrap_or(slot)
-        };
-        wanted.iter().map(restore).collect()
     }
 
     /// A slot that has a hash, and whose value matches that and is admitted by `wanted`.
@@ -115,21 +82,6 @@ impl SearchedFile {
         let slots = if self.file.ids().contains(&id) { &self.table().0[..] } else { &[] };
         let from_id = slots[slots.partition_point(|slot| slot.id < id)..].iter().copied();
         from_id.take_while(move |slot| slot.id == id).filter(move |slot| slot.len == len)
-    }
-
-    /// All of its slots, whether they are right or not, in the order of their ids.
-    pub fn slots(&self) -> &[Slot] {
-        &self.table().0
-    }
-
-    /// Whether `slot` has a hash, and this file has the same for that value. Behind a CRC, it reads the value.
-    fn has_hash_of(&self, slot: Slot) -> bool {
-        #[cfg(test)]
-        HASHES_SOUGHT.set(HASHES_SOUGHT.get() + 1);
-        let upgraded = |own: Slot| read(&self.file, own).map_or(own, |value| own.upgraded(&value));
-        let mut own = self.slots_of(slot.id, slot.len);
-        let check = |own: Slot| if own.has_hash() { own.check() } else { upgraded(own).check() };
-        slot.has_hash() && own.any(|own| check(own) == slot.check())
     }
 
     /// Gives a value that matches the slot with which it was kept.

@@ -17,7 +17,7 @@ use crate::database::{ReadOnlyDatabase, open_rows};
 use crate::directory::StateDirectory;
 use crate::durable;
 use crate::error::{At, StoreError};
-use crate::readable::{Base, KeySpan, LostValue, ReadableState, recorded_gaps};
+use crate::readable::{KeySpan, LostValue, ReadableState, recorded_gaps};
 use crate::rocks::options::block_cache;
 
 /// A copy of a state that no longer changes.
@@ -70,11 +70,6 @@ impl Backup {
             }
         }
         Ok(())
-    }
-
-    /// Offers it to a rescue, and says whether it is known to be of that state's cluster.
-    pub fn to_base(&self, is_of_cluster: bool) -> Base {
-        Base { path: self.path.clone(), progress: self.listing.progress, is_of_cluster }
     }
 
     /// Its directory.

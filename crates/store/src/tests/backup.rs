@@ -9,14 +9,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tidemark_kv::{ValueId, kind};
-use tidemark_log::{Index, Reader};
+use tidemark_log::Index;
 
-use super::blobs::open_log;
 use super::checkpoint::{back_up, receive};
-use super::{
-    History, Serial, eventually, files, files_named, flip, open, put, remove_hashes_from_rows,
-};
-use crate::blobs::HASHES_SOUGHT;
+use super::{History, Serial, files, files_named, flip, open, put, remove_hashes_from_rows};
 use crate::checksum::crc32c;
 use crate::{
     Backup, Donors, FetchPlan, FileInfo, ReadableState, StateReply, StateRequest, Store,
@@ -131,7 +127,7 @@ fn a_value_that_a_base_or_an_earlier_try_has_is_kept_although_the_node_has_lost_
 }
 
 #[test]
-fn a_value_that_was_damaged_before_the_conversion_is_taken_from_a_base_of_either_version() {
+fn a_damaged_value_is_taken_by_its_hash_from_a_base_of_either_version() {
     for is_base_old in [false, true] {
         let (model, store, dir) = filled();
         let plan = FetchPlan { takes_what_there_is: true, ..FetchPlan::default() };
@@ -140,11 +136,9 @@ fn a_value_that_was_damaged_before_the_conversion_is_taken_from_a_base_of_either
         if is_base_old {
             store.view().database().blobs.downgrade_backup(base.path());
         }
-        store.view().database().blobs.downgrade();
-        drop(store);
         flip(&files_named(dir.path(), ".values")[0], 7500);
 
-        let backup = Store::back_up(&open(dir.path()), plan, Some(&base), works[1].path()).unwrap();
+        let backup = Store::back_up(&store, plan, Some(&base), works[1].path()).unwrap();
         assert_eq!(backup.damage().revisions, []);
         assert_restores(&backup, &model);
     }
@@ -186,28 +180,11 @@ fn base_of(model: &Serial) -> (Backup, TempDir) {
     back_up(&store)
 }
 
-/// The usual history with one more entry, so that only a log can link its state to a base.
-fn longer_history() -> Serial {
-    let mut model = self_checked_history(0..0);
-    model.append(kind::MEMBERSHIP, "members".into());
-    model
-}
-
-fn read_state(state: &Path, logs: &[Reader]) -> ReadableState {
+fn read_state(state: &Path) -> ReadableState {
     let [live, _] = ReadableState::databases_in(state).unwrap();
-    let readable = ReadableState::read(&live.unwrap(), logs, &mut |_| {}).unwrap();
+    let readable = ReadableState::read(&live.unwrap(), &[], &mut |_| {}).unwrap();
     assert!(!readable.lost_values().is_empty());
     readable
-}
-
-/// Like [`read_state`], beside a log that has only the entries of `model` after the first `trimmed` ones.
-fn read_state_with_log(state: &Path, model: &Serial, trimmed: usize) -> (ReadableState, TempDir) {
-    let dir = tempfile::tempdir().unwrap();
-    let (log, last) = (open_log(dir.path()), Index(model.log.len() as u64));
-    log.reset(model.log[trimmed - 1].position()).unwrap();
-    log.append(model.log[trimmed..].to_vec()).unwrap();
-    eventually("the log", || log.reader().entries(last, last, 0).is_ok());
-    (read_state(state, &[log.reader()]), dir)
 }
 
 fn assert_rescues_all(state: &Path, readable: &ReadableState, model: &Serial) {
@@ -216,56 +193,21 @@ fn assert_rescues_all(state: &Path, readable: &ReadableState, model: &Serial) {
     assert_eq!(model.assert_prefix(&open(state)), model.log.len() as u64);
 }
 
+/// The base has the right value, or another with its CRC. All other values agree, so nothing tells the two apart.
 #[test]
-fn a_rescue_takes_a_value_that_has_only_a_crc_from_a_base_that_agrees_on_a_later_one() {
-    let model = longer_history();
-    let (state, (base, _work)) = (damaged_before_the_conversion(&model, 7..8), base_of(&model));
-    let mut readable = read_state(state.path(), &[]);
-    assert!(readable.supply_from(&[], Some(&base.to_base(true))).unwrap());
-    assert_rescues_all(state.path(), &readable, &model);
-}
+fn neither_a_backup_nor_a_rescue_takes_a_value_whose_hash_is_unknown_from_its_base() {
+    for (number, is_forked) in [(7, true), (7, false), (99, true), (99, false)] {
+        let (base, _work) = base_of(&self_checked_history(number..number + u8::from(is_forked)));
+        let (model, number) = (self_checked_history(0..0), u64::from(number));
+        let state = damaged_before_the_conversion(&model, number..number + 1);
+        assert!(!read_state(state.path()).supply_from(&[base.path().into()]).unwrap());
 
-/// The base's running hash is that of the state, or leads to it through the log.
-#[test]
-fn a_rescue_takes_the_last_value_of_a_file_from_a_base_although_it_has_only_a_crc() {
-    for model in [self_checked_history(0..0), longer_history()] {
-        let state = damaged_before_the_conversion(&model, 99..100);
-        let (base, _work) = base_of(&model);
-        let log = (model.log.len() > 100).then(|| read_state_with_log(state.path(), &model, 100));
-        let (mut readable, _dir) = log.unzip();
-        let readable = readable.get_or_insert_with(|| read_state(state.path(), &[]));
-        readable.supply_from(&[], Some(&base.to_base(false))).unwrap();
-        assert_rescues_all(state.path(), readable, &model);
+        let plan = FetchPlan { takes_what_there_is: true, ..FetchPlan::default() };
+        let work = tempfile::tempdir().unwrap();
+        let backup = Store::back_up(&open(state.path()), plan, Some(&base), work.path()).unwrap();
+        assert_eq!(backup.damage().revisions, [Index(number + 1)]);
+        assert_eq!(base.verify(&mut |_| {}), Ok(Vec::new()), "the base keeps its copy");
     }
-}
-
-/// A known issue. The next test has a base that nothing tells from this one.
-#[test]
-#[should_panic(expected = "it is not taken")]
-fn a_rescue_takes_a_last_value_with_only_a_crc_from_a_base_that_is_older_than_the_log() {
-    let model = longer_history();
-    let (state, (base, _work)) = (damaged_before_the_conversion(&model, 99..100), base_of(&model));
-    let mut readable = read_state(state.path(), &[]);
-    readable.supply_from(&[], Some(&base.to_base(true))).unwrap();
-    assert_rescues_all(state.path(), &readable, &model);
-}
-
-#[test]
-fn a_rescue_takes_no_last_value_from_a_base_that_has_forked_there() {
-    let (model, (base, _work)) = (longer_history(), base_of(&self_checked_history(99..100)));
-    let state = damaged_before_the_conversion(&model, 99..100);
-    let (with_log, _dir) = read_state_with_log(state.path(), &model, 100);
-    for mut readable in [with_log, read_state(state.path(), &[])] {
-        assert!(!readable.supply_from(&[], Some(&base.to_base(true))).unwrap());
-    }
-}
-
-/// One script has loaded both clusters, and only the damaged value differs.
-#[test]
-fn a_rescue_takes_no_value_that_has_only_a_crc_from_another_cluster_that_agrees_on_a_later_one() {
-    let (model, (base, _work)) = (longer_history(), base_of(&self_checked_history(7..8)));
-    let state = damaged_before_the_conversion(&model, 7..8);
-    assert!(!read_state(state.path(), &[]).supply_from(&[], Some(&base.to_base(false))).unwrap());
 }
 
 #[test]
@@ -284,49 +226,9 @@ fn a_rescue_takes_a_value_whose_slot_is_lost_from_a_base_by_the_hash_in_its_row(
             flip(slots, 99 * 28 + 20);
         }
 
-        let mut readable = read_state(dir.path(), &[]);
-        readable.supply_from(&[], Some(&base.to_base(false))).unwrap();
+        let mut readable = read_state(dir.path());
+        readable.supply_from(&[base.path().into()]).unwrap();
         assert_rescues_all(dir.path(), &readable, &model);
-    }
-}
-
-/// A known issue. The log leads from the state to the base, but only the other way is followed.
-#[test]
-#[should_panic(expected = "it is not taken")]
-fn a_rescue_takes_a_last_value_with_only_a_crc_from_a_base_that_is_newer_than_the_state() {
-    let (model, dir) = (longer_history(), tempfile::tempdir().unwrap());
-    let state = damaged_before_the_conversion(&self_checked_history(0..0), 99..100);
-    let ahead = open(dir.path());
-    ahead.apply(&model.log).unwrap();
-    let (base, _work) = back_up(&ahead);
-    let (mut readable, _dir) = read_state_with_log(state.path(), &model, 100);
-    readable.supply_from(&[], Some(&base.to_base(true))).unwrap();
-    assert_eq!(readable.lost_values(), [], "it is not taken");
-}
-
-/// A known issue. The tool has no log with which to link the base to a sound state.
-#[test]
-#[should_panic(expected = "it is not taken")]
-fn a_backup_of_a_sound_state_takes_a_last_value_with_only_a_crc_from_its_base() {
-    let model = longer_history();
-    let (state, (base, _work)) = (damaged_before_the_conversion(&model, 99..100), base_of(&model));
-    let plan = FetchPlan { takes_what_there_is: true, ..FetchPlan::default() };
-    let work = tempfile::tempdir().unwrap();
-    let backup = Store::back_up(&open(state.path()), plan, Some(&base), work.path()).unwrap();
-    assert_eq!(backup.damage().revisions, [], "it is not taken");
-}
-
-/// The first half of the values are damaged. The base agrees on the others, or on none of them.
-#[test]
-fn a_rescue_seeks_no_hash_in_its_base_twice() {
-    let state = damaged_before_the_conversion(&longer_history(), 0..50);
-    for (odd, lost) in [(0..0, 0), (50..100, 50)] {
-        let (base, _work) = base_of(&self_checked_history(odd));
-        let mut readable = read_state(state.path(), &[]);
-        HASHES_SOUGHT.set(0);
-        readable.supply_from(&[], Some(&base.to_base(true))).unwrap();
-        assert_eq!(readable.lost_values().len(), lost);
-        assert!((1..=100).contains(&HASHES_SOUGHT.get()), "{} were sought", HASHES_SOUGHT.get());
     }
 }
 

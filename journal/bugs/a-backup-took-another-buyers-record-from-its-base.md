@@ -1,0 +1,17 @@
+# A backup took another buyer's record from its base
+
+**Found by** an audit of what can lose data or give a wrong answer.
+
+**How it showed** A cluster of e089171 sold a slot to Alice and was backed up. Its disk was rolled back, and it sold the slot to Bob at the same index.
+Bob's record rotted, and the node was upgraded. `backup --base` then said "verified", and the restored cluster served Alice's record. It did so in 8 runs of 8.
+
+**Cause** The node had only a CRC of the value, and all records of one length that end with their own CRC share it. `restore_hashes` believed a file of the base
+if a later value in it had the listed hash. Two histories can differ in one value and agree on the next.
+
+**Fix** No copy is taken on the word of a CRC. `restore_hashes` is gone from backups, rescues and transfers. So is `descends_from`, which followed
+a base's running hash through the log. It was sound, but served only a base within the log's reach, and left three expected failures.
+
+**Tests** The cases `backup-takes-a-wrong-value` and `rescue-takes-a-wrong-value`, for which `make outside` builds e089171, and
+`neither_a_backup_nor_a_rescue_takes_a_value_whose_hash_is_unknown_from_its_base`.
+
+**Cost** A value that was damaged on every member before its state left version 2 is not taken from a base. The backup names its key, and the base keeps its copy.
