@@ -1,10 +1,12 @@
-//! Compiles the one piece of C++, a rate limiter that RocksDB's C API has no way to define.
+//! Compiles the C++ that defines a rate limiter and a table property, which RocksDB's C API cannot.
 
 fn main() {
-    const SOURCE: &str = "src/rocks/write_hook.cc";
-    println!("cargo::rerun-if-changed={SOURCE}");
+    const SOURCES: [&str; 2] = ["src/rocks/label.cc", "src/rocks/write_hook.cc"];
+    for source in SOURCES {
+        println!("cargo::rerun-if-changed={source}");
+    }
     let headers = std::env::var("DEP_ROCKSDB_INCLUDE").expect("RocksDB's build names its headers");
-    // These flags must match RocksDB's own, because the class derives from one of RocksDB's.
+    // These flags must match RocksDB's own, because the classes derive from RocksDB's.
     cc::Build::new()
         .cpp(true)
         .std("c++20")
@@ -12,6 +14,6 @@ fn main() {
         .define("NDEBUG", "1")
         .flag("-isystem")
         .flag(headers)
-        .file(SOURCE)
-        .compile("write_hook");
+        .files(SOURCES)
+        .compile("rocks_extensions");
 }

@@ -26,8 +26,13 @@
 
 **Cost** The rows of such a state are read up to once more.
 
-## What is still open
+## A label in each table
 
-A damaged foreign state still passes if the log has no committed entry at the revision of any of its rows, or if both clusters wrote the same key at the revision that is tried
-(`a_recovery_takes_no_foreign_state_whose_rows_are_all_beyond_its_log`). The preview says only that the state is damaged.
-Refusing every state that the log cannot confirm would give up a node's own state when that is ahead of its log, as it is after a transfer or a lost tail.
+**How it showed** A damaged foreign state still passed if the log had no committed entry at the revision of any of its rows, or if both clusters had written the same key at the revision that was tried.
+
+**Fix** [Each table has a copy of the membership in its properties](../decisions/078-tables-say-whose-they-are.md), and the test by rows is gone. The membership of another cluster is excused
+only if the node's cluster was recovered from that one. The preview names a foreign state, and says so if nothing shows whose a state is.
+
+**Tests** `a_recovery_takes_no_foreign_state_whose_rows_are_all_beyond_its_log` was an expected failure. `only_its_own_tables_and_those_of_its_seed_pass_for_a_recovered_clusters` has the rule's cases.
+
+**Cost** Each table is longer by one membership. Tables that earlier builds wrote have no label.

@@ -12,7 +12,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -208,20 +207,13 @@ impl ReadableState {
         Ok(bytes.as_deref().and_then(layout::decode_membership))
     }
 
-    /// The key of some row that one of these entries has put, and the index of that entry.
-    pub fn any_row_put_by(
-        &self,
-        entries: RangeInclusive<Index>,
-    ) -> Result<Option<(Bytes, Index)>, StoreError> {
-        let records = self.records();
-        for record in records.with_prefix(ROW) {
-            let record = record?;
-            let index = records.row(&record)?.meta.value_id().index;
-            if entries.contains(&index) {
-                return Ok(Some((Bytes::copy_from_slice(&record.0[1..]), index)));
-            }
+    /// The latest membership entry that can be read and, if tables are damaged, those that they are labelled with.
+    pub fn all_memberships(&self) -> Result<Vec<Membership>, StoreError> {
+        let mut memberships = Vec::from_iter(self.membership()?);
+        if let Source::Salvaged(records) = &self.records {
+            memberships.extend(records.labels().filter_map(layout::decode_membership));
         }
-        Ok(None)
+        Ok(memberships)
     }
 
     /// Whether a later membership may have been in a block that could not be read, now or by an earlier rescue.

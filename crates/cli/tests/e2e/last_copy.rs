@@ -804,7 +804,7 @@ async fn serves_a_foreign_state_beside_a_log_of(writes: usize) -> bool {
     for (table, offset) in tables {
         flip_a_bit(&table, offset);
     }
-    make_seed(&new.nodes[0]).await;
+    assert_says(&make_seed(&new.nodes[0]).await, "has tables of another cluster");
     new.start_new("").await;
     let mut client = new.nodes[0].connect().await;
     client.get("other/", Some(GetOptions::new().with_prefix())).await.unwrap().count() > 0
@@ -815,9 +815,8 @@ async fn a_recovery_takes_no_state_with_a_row_that_its_log_contradicts() {
     assert!(!Box::pin(serves_a_foreign_state_beside_a_log_of(20)).await);
 }
 
-/// An open bug. The log has no committed entry at the revision of any row, so the state might be its own.
+/// The log has no committed entry at the revision of any row, so only the tables' labels can tell.
 #[tokio::test]
-#[should_panic(expected = "it serves another cluster's rows")]
 async fn a_recovery_takes_no_foreign_state_whose_rows_are_all_beyond_its_log() {
     let is_served = Box::pin(serves_a_foreign_state_beside_a_log_of(0)).await;
     assert!(!is_served, "it serves another cluster's rows");

@@ -26,7 +26,7 @@ pub struct Seed {
     /// The first revision that the new cluster will report as possibly lost.
     pub first_lost: Index,
     /// The [root](Lineage::root) of that cluster.
-    pub(crate) root: u64,
+    pub root: u64,
     /// What was lost before this recovery.
     pub(crate) earlier_losses: Losses,
     /// The version of that cluster, which the new one keeps.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use tidemark_log::{Log, RealDisk};
 use tidemark_store::{Backup, Donors, copy_raw_files};
 
+use super::origin::OwnCluster;
 use super::refused;
 use super::remains::{ReadableLog, Remains};
 use crate::error::NodeError;
@@ -31,8 +32,7 @@ pub fn rescue(
         &state_dir,
         Some(readable),
         &[],
-        cluster_id.as_slice(),
-        committed,
+        &OwnCluster::with_id(cluster_id),
         &mut |_| {},
     )?;
     remains.note_seed(None);

@@ -12,6 +12,7 @@
 //! way the command can be run again, and reports the same loss.
 
 pub mod local_backup;
+mod origin;
 mod remains;
 pub mod restore;
 
@@ -26,6 +27,7 @@ use tidemark_log::{
 use tidemark_replica::{BootError, DiskId, Doubt, Identity, Name, Seed};
 use tidemark_store::{ReadableState, Store};
 
+use self::origin::OwnCluster;
 use self::remains::{
     ReadableLog, Remains, copy_log_aside, emptied_in, last_aside, membership_of, unknown_membership,
 };
@@ -136,16 +138,11 @@ impl Recovery {
         let reader = log.as_ref().map(|log| log.reader.bulk());
         let readable = reader.as_ref().map(|reader| ReadableLog { terms: &terms, reader });
 
-        let own = self.identity.membership.cluster.map(|cluster| cluster.cluster_id);
-        let clusters: Vec<_> =
-            own.into_iter().chain(self.identity.seed.as_ref().map(|it| it.cluster_id)).collect();
+        let cluster = OwnCluster::of(&self.identity);
         let (state_dir, emptied) = (self.data_dir.join("state"), emptied_in(log_dir));
         let (emptied, unread) = emptied.map_or_else(|why| (Vec::new(), Some(why)), |it| (it, None));
-        let saved = self.identity.committed;
-        let is_in_log = terms.term(saved.index) == Some(saved.term);
-        let committed = if is_in_log { saved.index } else { Index(0) };
         let mut remains =
-            Remains::find(&state_dir, readable, &emptied, &clusters, committed, &mut on_bytes)?;
+            Remains::find(&state_dir, readable, &emptied, &cluster, &mut on_bytes)?;
         let salvage = match salvage {
             // If that scan fails, the preview still names the bad entry as the start of the loss.
             None if remains.log_damage.is_some() => self.salvage()?.and_then(Result::ok),
@@ -176,7 +173,7 @@ impl Recovery {
         let state = remains.state.as_ref();
         // A disk that has lost its log belongs to the cluster that its state came from.
         let mut is_cluster_known = true;
-        if let Some(state) = state.filter(|_| clusters.is_empty()) {
+        if let Some(state) = state.filter(|_| !cluster.is_known()) {
             let membership = membership_of(state)?;
             is_cluster_known = membership.is_some();
             identity.membership = membership.unwrap_or_else(unknown_membership);
@@ -186,7 +183,8 @@ impl Recovery {
         let holds_kept = terms.term(remains.kept.index) == Some(remains.kept.term);
         let kept_terms = if holds_kept { &terms } else { &remains.terms };
         let Some(mut seed) = identity.to_seed(kept_terms, remains.applied, remains.kept) else {
-            let why = remains.faults.first().map_or_else(String::new, |it| format!(" ({it})"));
+            let fault = remains.faults.first().map(ToString::to_string);
+            let why = remains.describe_foreign().or(fault).map_or_else(String::new, |it| format!(" ({it})"));
             return Err(refused(&format!(
                 "this directory holds no data that a cluster can begin with{why}: check that its \
                  volume is mounted and that no data was set aside, recover another node, or restore a backup"
@@ -309,6 +307,16 @@ impl Preview {
     /// Says what is damaged, and names each key that is lost with it.
     fn describe_damage(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Remains { faults, lost_values, log_damage, kept, .. } = &self.remains;
+        if let Some(foreign) = self.remains.describe_foreign() {
+            writeln!(f, "{foreign}. It would be set aside, and nothing of it kept.")?;
+        }
+        if self.remains.is_unproven {
+            writeln!(
+                f,
+                "Its state is too damaged to say which cluster it is of. CHECK THAT NOBODY HAS PUT \
+                 ANOTHER CLUSTER'S STATE THERE."
+            )?;
+        }
         if let Some(fault) = faults.first() {
             writeln!(
                 f,

@@ -6,6 +6,8 @@
 //! | The one in `damaged/`, which a node gave up when it failed to open | If it gets further |
 //! | An empty one | If the log still begins at the first entry, and gets as far with less loss |
 //!
+//! A state [of another cluster](super::origin) is never chosen.
+//!
 //! The log is used as far as it continues that state without a gap or an unreadable entry. Then a *sequel*
 //! may go on from there: what a salvage finds at and behind a bad record, the entries of a log that the node
 //! emptied to follow a leader, or those of a log that was set aside because it had lost its identity.
@@ -28,6 +30,7 @@ use tidemark_store::{
     set_damaged_state_aside,
 };
 
+use super::origin::{Origin, OwnCluster};
 use crate::error::NodeError;
 
 /// How much of the log is read, or applied, at a time.
@@ -43,6 +46,10 @@ pub(super) struct Remains {
     pub is_usable_as_it_is: bool,
     /// What is wrong with the node's present state.
     pub faults: Vec<StoreError>,
+    /// A database that is left out, and the other cluster that it is of.
+    foreign: Option<(PathBuf, u64)>,
+    /// Whether `state` is too damaged to say that it is of the node's cluster.
+    pub is_unproven: bool,
     /// The last entry that the state has applied.
     pub applied: Position,
     /// The last entry that can be read together with all entries before it.
@@ -78,14 +85,12 @@ pub(super) struct ReadableLog<'a> {
 }
 
 impl Remains {
-    /// Reads all that could be kept. `clusters` has the ids of those that the state may be of, if the log
-    /// still says. The log's entries up to `committed` are certain. `on_bytes` is called with the size of each piece.
+    /// Reads all that could be kept of the node's own `cluster`. `on_bytes` is called with the size of each piece.
     pub fn find(
         state_dir: &Path,
         log: Option<ReadableLog<'_>>,
         emptied: &[Inspection],
-        clusters: &[u64],
-        committed: Index,
+        cluster: &OwnCluster,
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<Self, NodeError> {
         let [live, damaged] = ReadableState::databases_in(state_dir)?;
@@ -93,20 +98,24 @@ impl Remains {
         // The log makes up for damage only if it has an identity, since otherwise it will be moved.
         let readers = log.map(|log| log.reader.clone()).into_iter();
         let readers = readers.chain(emptied.iter().map(|log| log.reader.bulk()));
-        let readers: Vec<_> = readers.filter(|_| !clusters.is_empty()).collect();
-        let (mut candidates, mut faults) = (Vec::new(), Vec::new());
+        let readers: Vec<_> = readers.filter(|_| cluster.is_known()).collect();
+        let (mut candidates, mut faults, mut foreign) = (Vec::new(), Vec::new(), None);
         for (path, is_live) in [(live, true), (damaged, false)] {
             let Some(path) = path else { continue };
             let state = ReadableState::read(&path, &readers, on_bytes)?;
-            faults.extend_from_slice(state.faults());
-            if !is_foreign(&state, clusters, log, committed)? {
-                let is_usable_as_it_is =
-                    is_live && state.faults().is_empty() && !state.has_values_elsewhere();
-                candidates.push(Self {
-                    is_usable_as_it_is,
-                    ..Self::of(Some(state), log, emptied, on_bytes)?
-                });
+            let origin = cluster.judge(&state)?;
+            if let Origin::Foreign(cluster_id) = origin {
+                foreign = Some((path, cluster_id));
+                continue;
             }
+            faults.extend_from_slice(state.faults());
+            let is_usable_as_it_is =
+                is_live && state.faults().is_empty() && !state.has_values_elsewhere();
+            candidates.push(Self {
+                is_usable_as_it_is,
+                is_unproven: origin == Origin::Unproven,
+                ..Self::of(Some(state), log, emptied, on_bytes)?
+            });
         }
         if !candidates.iter().any(|it| it.is_usable_as_it_is && it.lost_values.is_empty()) {
             candidates.push(Self {
@@ -117,7 +126,7 @@ impl Remains {
         let best = candidates.into_iter().rev().max_by_key(|it| {
             (it.kept.index, it.missing_spans().is_empty(), usize::MAX - it.lost_values.len())
         });
-        Ok(Self { faults, ..best.expect("an empty state is there if no other is") })
+        Ok(Self { faults, foreign, ..best.expect("an empty state is there if no other is") })
     }
 
     fn of(
@@ -135,6 +144,8 @@ impl Remains {
             memberships,
             is_usable_as_it_is: false,
             faults: Vec::new(),
+            foreign: None,
+            is_unproven: false,
             applied,
             kept: applied,
             terms: Terms::new(applied),
@@ -186,11 +197,11 @@ impl Remains {
         Ok(())
     }
 
-    /// Whether `log` has another entry where the state has its membership. Every cluster has the same first
+    /// Whether `log` has another entry where the state has a membership. Every cluster has the same first
     /// positions, so those alone would join a state to another cluster's log that has lost its identity.
     fn contradicts(&self, log: &Reader) -> Result<bool, StoreError> {
         let Some(state) = &self.state else { return Ok(false) };
-        Ok(state.membership()?.is_some_and(|it| {
+        Ok(state.all_memberships()?.iter().any(|it| {
             let entries = log.entries(it.index, it.index, 0);
             entries.is_ok_and(|entries| entries.iter().any(|entry| entry.payload != it.payload))
         }))
@@ -342,6 +353,12 @@ impl Remains {
         }
     }
 
+    /// Names the database that is of another cluster, if there is one.
+    pub fn describe_foreign(&self) -> Option<String> {
+        let (path, cluster_id) = self.foreign.as_ref()?;
+        Some(format!("{} has tables of another cluster, {cluster_id:x}", path.display()))
+    }
+
     /// The spans of keys in which rows could not be read.
     pub fn missing_spans(&self) -> Vec<KeySpan> {
         self.state.as_ref().map(ReadableState::missing_spans).unwrap_or_default()
@@ -374,40 +391,6 @@ pub(super) fn unknown_membership() -> Membership {
     let (first_index, seed_last) = Default::default();
     let seeded = Some(Lineage { root: Lineage::UNKNOWN_ROOT, first_index, seed_last });
     Membership { cluster, seeded, ..Membership::default() }
-}
-
-/// Whether the state is of another cluster than the log. Beside a gap, an old membership proves nothing, and
-/// there may be none. A row then decides.
-fn is_foreign(
-    state: &ReadableState,
-    clusters: &[u64],
-    log: Option<ReadableLog<'_>>,
-    committed: Index,
-) -> Result<bool, StoreError> {
-    let cluster = membership_of(state)?.and_then(|it| it.cluster);
-    if clusters.is_empty() || cluster.is_some_and(|it| clusters.contains(&it.cluster_id)) {
-        return Ok(false);
-    }
-    let has_gap = state.may_have_lost_membership() || !state.missing_spans().is_empty();
-    if cluster.is_some() && !has_gap {
-        return Ok(true);
-    }
-    log.map_or(Ok(false), |log| has_row_of_another_history(state, log, committed))
-}
-
-/// Whether a row names a committed entry of the log that did not write its key. One row is tried.
-///
-/// Only a committed entry can tell. A follower that has just installed a leader's state may still have
-/// entries in its log which that leader has replaced.
-fn has_row_of_another_history(
-    state: &ReadableState,
-    log: ReadableLog<'_>,
-    committed: Index,
-) -> Result<bool, StoreError> {
-    let certain = log.terms.base().index + 1..=committed.min(log.terms.last().index);
-    let Some((key, index)) = state.any_row_put_by(certain)? else { return Ok(false) };
-    let Ok(entries) = log.reader.entries(index, index, 0) else { return Ok(false) };
-    Ok(entries.first().is_some_and(|it| Effects::of(it).all(|it| it.is_ok_and(|it| it.key != key))))
 }
 
 /// The log that was set aside last in `log_dir`, if there is one.

@@ -13,6 +13,7 @@ use rust_rocksdb::event_listener::{
 };
 use tidemark_log::Index;
 
+use super::label::Label;
 use crate::error::StoreError;
 
 /// Is called on one of RocksDB's threads before it flushes rows, with an index that none of those
@@ -44,12 +45,16 @@ pub(super) struct Listener {
     pub path: PathBuf,
     pub signals: Arc<Signals>,
     pub before_flush: BeforeFlush,
+    pub label: Arc<Label>,
 }
 
 impl EventListener for Listener {
     fn on_flush_begin(&self, _: &FlushJobInfo) {
         self.signals.flush_timer.lock().began = Some(Instant::now());
         let db = self.signals.db.get().expect("nothing is written while opening");
+        if let Some(db) = db.upgrade() {
+            self.label.update_from(&db);
+        }
         // The memtables of this flush are sealed, so they hold nothing above this.
         let applying = Index(self.signals.applying.load(Ordering::Acquire));
         let Err(error) = (self.before_flush)(applying) else { return };

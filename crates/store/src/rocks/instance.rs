@@ -14,6 +14,7 @@ use tidemark_log::Index;
 
 use super::events::{BeforeFlush, Listener, Signals};
 use super::files::{check_tables, snapshot_progress};
+use super::label::Label;
 use super::layout::{Batch, blob_tombstone_key, decode_blob_tombstone};
 use super::repair::ManifestRepair;
 use crate::error::{At, StoreError};
@@ -35,15 +36,18 @@ impl Rocks {
         before_flush: BeforeFlush,
     ) -> Result<Self, StoreError> {
         let signals = Arc::new(Signals::default());
+        let label = Arc::new(Label::add_to(&mut options));
         options.add_event_listener(Listener {
             path: path.to_owned(),
             signals: signals.clone(),
             before_flush,
+            label: label.clone(),
         });
         if let Some(repair) = ManifestRepair::needed(path)? {
             repair.carry_out(path)?;
         }
         let db = Arc::new(super::options::open_guarded(path, || DB::open(&options, path))?);
+        label.update_from(&db);
         signals.db.get_or_init(|| Arc::downgrade(&db));
         Ok(Self { db, path: path.to_owned(), signals, are_compactions_paused: false.into() })
     }

@@ -8,6 +8,7 @@
 mod events;
 mod files;
 mod instance;
+mod label;
 pub(crate) mod layout;
 mod manifest;
 pub(crate) mod options;

@@ -36,6 +36,8 @@ pub(crate) struct SalvagedRecords {
     path: PathBuf,
     tables: Vec<ListedTable>,
     gaps: RefCell<BTreeSet<Gap>>,
+    /// The [labels](super::label) of the tables, as far as they can be read.
+    labels: BTreeSet<Vec<u8>>,
     /// The latest versions of some keys, from elsewhere. They take the place of those in the tables.
     pub known: BTreeMap<Box<[u8]>, Option<Box<[u8]>>>,
 }
@@ -48,12 +50,19 @@ impl SalvagedRecords {
         let gaps = listed.is_none().then(|| (Box::default(), BEYOND_ALL_KEYS.into()));
         let tables = listed.map_or_else(|| unlisted_tables(&files), Ok)?;
         let gaps = RefCell::new(gaps.into_iter().collect());
-        let salvaged = Self { path: path.to_owned(), tables, gaps, known: BTreeMap::new() };
+        let label = |table: &ListedTable| open_table(path, table)?.label();
+        let labels = tables.iter().filter_map(|it| label(it).transpose());
+        let labels = labels.collect::<Result<_, _>>()?;
+        let salvaged = Self { path: path.to_owned(), tables, gaps, labels, known: BTreeMap::new() };
         for table in &salvaged.tables {
             let mut cursor = Cursor::new(&salvaged, table);
             while cursor.next_version()?.is_some() {}
         }
         Ok(salvaged)
+    }
+
+    pub fn labels(&self) -> impl Iterator<Item = &[u8]> {
+        self.labels.iter().map(Vec::as_slice)
     }
 
     /// The gaps that any read has met so far, in order. Those that overlap are joined.
@@ -97,6 +106,10 @@ fn unlisted_tables(files: &[PathBuf]) -> Result<Vec<ListedTable>, StoreError> {
     Ok(tables)
 }
 
+fn open_table(database: &Path, table: &ListedTable) -> Result<Table, StoreError> {
+    Table::open(&database.join(format!("{:06}.sst", table.number)), table.size)
+}
+
 /// Goes through the readable versions in one table, which it opens at its first step.
 struct Cursor<'a> {
     records: &'a SalvagedRecords,
@@ -117,8 +130,7 @@ impl<'a> Cursor<'a> {
         if let Some(version) = self.block.next() {
             return Ok(Some(version));
         }
-        let path = self.records.path.join(format!("{:06}.sst", self.listed.number));
-        let opened = self.table.take().map_or_else(|| Table::open(&path, self.listed.size), Ok);
+        let opened = self.table.take().map_or_else(|| open_table(&self.records.path, self.listed), Ok);
         let (mut table, mut has_skipped) = (opened?, false);
         let versions = loop {
             match table.next_piece()? {

@@ -20,6 +20,7 @@ use prost::encoding::decode_varint;
 use tidemark_disk::{Disk, File, OpenMode, RealDisk};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::label::LABEL_NAME;
 use crate::durable::read_exact;
 use crate::error::{StoreError, twice, unless_bad};
 use crate::varint::numbers;
@@ -27,6 +28,7 @@ use crate::varint::numbers;
 const FOOTER_BYTES: u64 = 53;
 const TRAILER_BYTES: u64 = 5;
 const INDEX_NAME: &[u8] = b"rocksdb.index";
+const PROPERTIES_NAME: &[u8] = b"rocksdb.properties";
 
 /// One put or delete of a key.
 pub(super) struct Version {
@@ -85,7 +87,18 @@ impl Table {
         Ok(Some(block.as_deref().and_then(versions_in).map_or(Piece::Unreadable, Piece::Block)))
     }
 
+    /// Its [label](super::label), if it has one that can be read.
+    pub fn label(&mut self) -> Result<Option<Vec<u8>>, StoreError> {
+        let properties = self.meta_block(PROPERTIES_NAME)?;
+        Ok(properties.and_then(|block| value_in(&block, LABEL_NAME).map(Vec::from)))
+    }
+
     fn partitions(&mut self) -> Result<Option<Vec<Handle>>, StoreError> {
+        Ok(self.meta_block(INDEX_NAME)?.as_deref().and_then(handles_in))
+    }
+
+    /// The block that has this name in the metaindex.
+    fn meta_block(&mut self, name: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
         let footer_offset = self.size.saturating_sub(FOOTER_BYTES);
         let Some(footer) = self.read(footer_offset, FOOTER_BYTES)? else { return Ok(None) };
         let number = |at: usize| u32::from_le_bytes([0, 1, 2, 3].map(|byte| footer[at + byte]));
@@ -93,8 +106,8 @@ impl Table {
         let len = u64::from(number(13));
         let offset = footer_offset.saturating_sub(len + TRAILER_BYTES);
         let metaindex = self.block(Handle { offset, len })?;
-        let Some(index) = metaindex.as_deref().and_then(index_in) else { return Ok(None) };
-        Ok(self.block(index)?.as_deref().and_then(handles_in))
+        let place = metaindex.and_then(|block| numbers(&mut value_in(&block, name)?));
+        place.map_or(Ok(None), |[offset, len]| self.block(Handle { offset, len }))
     }
 
     /// The contents of a block, if they match their checksum.
@@ -146,9 +159,8 @@ fn pairs_in(block: &[u8]) -> Option<Vec<(Vec<u8>, &[u8])>> {
     Some(pairs)
 }
 
-fn index_in(metaindex: &[u8]) -> Option<Handle> {
-    let (_, mut value) = pairs_in(metaindex)?.into_iter().find(|(name, _)| name == INDEX_NAME)?;
-    numbers(&mut value).map(|[offset, len]| Handle { offset, len })
+fn value_in<'a>(block: &'a [u8], key: &[u8]) -> Option<&'a [u8]> {
+    pairs_in(block)?.into_iter().find_map(|(found, value)| (found == key).then_some(value))
 }
 
 /// The entries of an index share no bytes, and leave out the length of their values.

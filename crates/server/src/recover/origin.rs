@@ -1,0 +1,146 @@
+//! Judges whether a state is of the cluster that its node's log is of.
+//!
+//! A sound state says so in its membership. In a damaged one, each table's label says so too, and the
+//! latest of all that can be read counts.
+//!
+//! | The latest membership | The state is |
+//! |---|---|
+//! | Is of our cluster | Our own |
+//! | May be of a cluster that ours was recovered from, and a later one may be unreadable | Unproven |
+//! | Is of any other cluster, or is unrelated to another table's | Foreign |
+//! | None can be read | Unproven |
+
+use tidemark_log::Index;
+use tidemark_replica::{Identity, Lineage, Membership};
+use tidemark_store::{ReadableState, StoreError};
+
+/// Whose a state is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Origin {
+    Own,
+    /// Nothing says that it is another cluster's. To refuse it could give up the only copy of a ledger.
+    Unproven,
+    /// Some or all of it is of the cluster with this id.
+    Foreign(u64),
+}
+
+/// What a node knows of its cluster, apart from what its state says.
+pub(super) struct OwnCluster {
+    /// The cluster's id, and that of a seed which the state may not have moved on from.
+    ids: Vec<u64>,
+    /// How it began, if it may have begun with another cluster's tables.
+    seeded: Option<Lineage>,
+}
+
+/// What one membership says of the state in which it was found.
+#[derive(Clone, Copy)]
+struct Claim {
+    index: Index,
+    cluster_id: u64,
+    root: u64,
+}
+
+impl OwnCluster {
+    pub fn of(identity: &Identity) -> Self {
+        let seed = identity.seed.as_ref();
+        let ids = [identity.membership.cluster_id(), seed.map(|seed| seed.cluster_id)];
+        let first_index = Index(u64::MAX);
+        let of_seed = seed.map(|it| Lineage { root: it.root, first_index, seed_last: it.last });
+        Self {
+            ids: ids.into_iter().flatten().collect(),
+            seeded: identity.membership.seeded.or(of_seed),
+        }
+    }
+
+    /// For a node that tells only its cluster's id. No other cluster then passes for an earlier one of its own.
+    pub fn with_id(id: Option<u64>) -> Self {
+        Self { ids: id.into_iter().collect(), seeded: None }
+    }
+
+    /// Whether the log still says which cluster it is of. If not, any state is the node's own.
+    pub fn is_known(&self) -> bool {
+        !self.ids.is_empty()
+    }
+
+    pub fn judge(&self, state: &ReadableState) -> Result<Origin, StoreError> {
+        let claim = |stored: tidemark_kv::Membership| {
+            let membership = Membership::decode(&stored.payload).ok()?;
+            let (cluster_id, root) = (membership.cluster_id()?, membership.lineage()?.root);
+            Some(Claim { index: stored.index, cluster_id, root })
+        };
+        let claims: Vec<_> = state.all_memberships()?.into_iter().filter_map(claim).collect();
+        let has_gap = state.may_have_lost_membership() || !state.missing_spans().is_empty();
+        Ok(self.judge_claims(&claims, state.progress().position.index, has_gap))
+    }
+
+    fn judge_claims(&self, claims: &[Claim], applied: Index, has_gap: bool) -> Origin {
+        if !self.is_known() || applied == Index(0) {
+            return Origin::Own;
+        }
+        let Some(latest) = claims.iter().max_by_key(|claim| claim.index) else {
+            return if has_gap { Origin::Unproven } else { Origin::Own };
+        };
+        let origin = if self.ids.contains(&latest.cluster_id) {
+            Origin::Own
+        } else if has_gap && self.may_descend_from(latest, applied) {
+            Origin::Unproven
+        } else {
+            return Origin::Foreign(latest.cluster_id);
+        };
+        let stranger = claims.iter().find(|claim| !are_related(claim.root, latest.root));
+        stranger.map_or(origin, |claim| Origin::Foreign(claim.cluster_id))
+    }
+
+    /// Whether our seed may have had this membership, in a state that has since reached `applied`.
+    ///
+    /// A is restored as B for a rehearsal, and goes on selling. Its state has B's root, but no state of B
+    /// ends between the seed's last entry and B's first.
+    fn may_descend_from(&self, claim: &Claim, applied: Index) -> bool {
+        self.seeded.is_some_and(|Lineage { root, first_index, seed_last }| {
+            are_related(root, claim.root)
+                && claim.index <= seed_last.index
+                && (applied <= seed_last.index || first_index <= applied)
+        })
+    }
+}
+
+fn are_related(root: u64, other: u64) -> bool {
+    root == other || [root, other].contains(&Lineage::UNKNOWN_ROOT)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_log::{Position, Term};
+
+    use super::Origin::{Foreign, Own, Unproven};
+    use super::*;
+
+    /// Cluster 2 began at 1000, from a seed of cluster 1 that ended at 50. Cluster 3 began from the same seed.
+    #[test]
+    fn only_its_own_tables_and_those_of_its_seed_pass_for_a_recovered_clusters() {
+        let claim = |index, cluster_id, root| Claim { index: Index(index), cluster_id, root };
+        let (first, own, sibling) = (claim(1, 1, 1), claim(1000, 2, 1), claim(2000, 3, 1));
+        let stranger = claim(1, 9, 9);
+        let seed_last = Position { term: Term(1), index: Index(50) };
+        let seeded = Some(Lineage { root: 1, first_index: Index(1000), seed_last });
+        let cluster = OwnCluster { ids: vec![2], seeded };
+        for (row, (claims, applied, has_gap, expected)) in [
+            (&[first, own][..], 1010, true, Own),
+            (&[first], 1010, true, Unproven),
+            (&[first], 50, true, Unproven),
+            (&[], 1010, true, Unproven),
+            (&[first], 50, false, Foreign(1)),
+            (&[first], 51, true, Foreign(1)),
+            (&[first, sibling], 2010, true, Foreign(3)),
+            (&[stranger], 40, true, Foreign(9)),
+            (&[own, stranger], 1010, true, Foreign(9)),
+        ]
+        .into_iter()
+        .enumerate()
+        {
+            assert_eq!(cluster.judge_claims(claims, Index(applied), has_gap), expected, "{row}");
+        }
+        let unseeded = OwnCluster::with_id(Some(1));
+        assert_eq!(unseeded.judge_claims(&[first, own], Index(1010), true), Foreign(2));
+    }
+}

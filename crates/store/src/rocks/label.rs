@@ -1,0 +1,111 @@
+//! Makes each table say which cluster it is of.
+//!
+//! A table's *label* is a property with a copy of the state's record of its membership. That record lies in
+//! one block of one table. If it were all that named the cluster, then with that block damaged, `recover`
+//! would take another cluster's state for the node's own.
+//!
+//! A label is as of the time at which its table was written, and is no part of the state. Tables that a
+//! cluster has inherited from its seed keep the earlier cluster's label until they are compacted.
+//! RocksDB's C API cannot add a property, which is why `label.cc` exists.
+#![expect(unsafe_code, reason = "it calls label.cc")]
+
+use std::ffi::c_void;
+
+use rust_librocksdb_sys::rocksdb_options_t;
+use rust_rocksdb::{AsRawPtr, DB, Options};
+
+use super::layout::MEMBERSHIP_KEY;
+
+/// The name of the property.
+pub(super) const LABEL_NAME: &[u8] = b"tidemark.membership";
+
+unsafe extern "C" {
+    fn tidemark_label_add(to: *mut rocksdb_options_t, name: *const u8, len: usize) -> *mut c_void;
+    fn tidemark_label_set(label: *const c_void, value: *const u8, len: usize);
+    fn tidemark_label_drop(label: *mut c_void);
+}
+
+/// The label that tables get from now on. There is none until it is set.
+pub(super) struct Label(*mut c_void);
+
+// SAFETY: label.cc guards all that can change with a mutex.
+unsafe impl Send for Label {}
+// SAFETY: as above.
+unsafe impl Sync for Label {}
+
+impl Label {
+    /// Labels every table that a flush, a compaction or an `SstFileWriter` writes with these `options`.
+    pub fn add_to(options: &mut Options) -> Self {
+        let (name, len) = (LABEL_NAME.as_ptr(), LABEL_NAME.len());
+        // SAFETY: the options are borrowed mutably, and the name is copied.
+        Self(unsafe { tidemark_label_add(options.as_raw_ptr(), name, len) })
+    }
+
+    /// Takes the value of the record [`MEMBERSHIP_KEY`].
+    pub fn set(&self, membership: &[u8]) {
+        // SAFETY: the pointer is valid until `drop`, and the bytes are copied.
+        unsafe { tidemark_label_set(self.0, membership.as_ptr(), membership.len()) }
+    }
+
+    /// Takes the membership that `db` has now, if that can be read.
+    pub fn update_from(&self, db: &DB) {
+        if let Ok(Some(membership)) = db.get_pinned(MEMBERSHIP_KEY) {
+            self.set(&membership);
+        }
+    }
+}
+
+impl Drop for Label {
+    fn drop(&mut self) {
+        // SAFETY: nothing uses the pointer afterwards. RocksDB has its own references to the property.
+        unsafe { tidemark_label_drop(self.0) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rust_rocksdb::SstFileWriter;
+    use tidemark_log::Index;
+
+    use super::*;
+    use crate::StoreConfig;
+    use crate::rocks::layout::Batch;
+    use crate::rocks::{Rocks, SalvagedRecords, options};
+
+    fn new_options() -> Options {
+        let config = StoreConfig::small();
+        let mut options = options::write_options(&config, &options::block_cache(&config)).unwrap();
+        options.create_if_missing(true);
+        options
+    }
+
+    fn labels_in(path: &std::path::Path) -> Vec<Vec<u8>> {
+        SalvagedRecords::read(path).unwrap().labels().map(Vec::from).collect()
+    }
+
+    #[test]
+    fn a_flush_and_a_compaction_label_their_tables_with_the_latest_membership() {
+        let dir = tempfile::tempdir().unwrap();
+        drop(DB::open(&new_options(), dir.path()).unwrap());
+        let open = || Rocks::open(dir.path(), new_options(), Box::new(|_| Ok(()))).unwrap();
+        for membership in [b"old", b"new"] {
+            let (rocks, mut batch) = (open(), Batch::default());
+            batch.record(MEMBERSHIP_KEY, membership);
+            rocks.write(&batch, Index(1)).and_then(|()| rocks.flush_and_wait()).unwrap();
+        }
+        assert_eq!(labels_in(dir.path()), [b"new", b"old"]);
+        open().compact_all();
+        assert_eq!(labels_in(dir.path()), [b"new"]);
+    }
+
+    #[test]
+    fn an_ingested_table_keeps_the_label_that_it_was_written_with() {
+        let (dir, mut options) = (tempfile::tempdir().unwrap(), new_options());
+        Label::add_to(&mut options).set(b"members");
+        let (path, mut writer) = (dir.path().join("sorted"), SstFileWriter::create(&options));
+        writer.open(&path).unwrap();
+        writer.put("key", "value").and_then(|()| writer.finish()).unwrap();
+        DB::open(&options, dir.path()).unwrap().ingest_external_file(vec![path]).unwrap();
+        assert_eq!(labels_in(dir.path()), [b"members"]);
+    }
+}
