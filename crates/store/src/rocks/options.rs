@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use rust_rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, Env,
+    BlockBasedIndexType, BlockBasedOptions, Cache, ChecksumType, DB, DBCompressionType, Env,
     FileChecksumGenFactory, LogLevel, Options,
 };
 
@@ -15,6 +15,9 @@ use super::write_hook;
 use crate::config::{COMPACTION_DEBT_BYTES, KIB, LEVEL_0_FILES, MEMTABLES_MAX, MIB, StoreConfig};
 use crate::error::{At, StoreError};
 
+/// The version of RocksDB's tables that [a rescue](super::table) parses, and that earlier builds read. To change
+/// it, or the kind of checksum, is to change the state's format.
+const TABLE_FORMAT_VERSION: i32 = 7;
 /// RocksDB writes and syncs its files in pieces of this size.
 const WRITE_PIECE_BYTES: u64 = 64 << 10;
 /// Level 0 is compacted once it has this many files.
@@ -47,6 +50,8 @@ pub(crate) fn open_guarded(
 /// The options that are needed to read a database.
 pub(crate) fn read_options(config: &StoreConfig, cache: &Cache) -> Options {
     let mut table = BlockBasedOptions::default();
+    table.set_format_version(TABLE_FORMAT_VERSION);
+    table.set_checksum_type(ChecksumType::XXH3);
     table.set_block_cache(cache);
     table.set_block_size(4 * KIB);
     table.set_bloom_filter(10.0, false);
