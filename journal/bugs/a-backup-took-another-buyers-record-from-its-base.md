@@ -15,3 +15,8 @@ a base's running hash through the log. It was sound, but served only a base with
 `neither_a_backup_nor_a_rescue_takes_a_value_whose_hash_is_unknown_from_its_base`.
 
 **Cost** A value that was damaged on every member before its state left version 2 is not taken from a base. The backup names its key, and the base keeps its copy.
+
+## A relative
+
+If the donor listed a value with no check at all, a backup linked the base's file wherever the lengths and all other hashes agreed. A transfer did the same with the files of an earlier try.
+Now only the node's own applied state is believed for such a value (`surplus` in `blobs/mirror.rs`). The same test covers it, since [a CRC is now listed as no check](../decisions/077-one-migration.md).

@@ -5,12 +5,15 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rust_rocksdb::{Cache, DB};
 use tidemark_disk::RealDisk;
 use tidemark_kv::{Membership, Progress, Row, ValueId};
 use tidemark_log::Index;
 
+use crate::backfill::{self, Backfill};
 use crate::blobs::{
     BlobContext, BlobList, BlobStore, BlobTombstones, DAMAGE_FILE, LIST_FILE,
     check_rows_have_values, find_orphans,
@@ -19,15 +22,16 @@ use crate::checksum::{FileInfo, crc32c};
 use crate::config::StoreConfig;
 use crate::directory::{Generation, StateDirectory};
 use crate::error::{At, StoreError};
+use crate::migration::settle_pruning;
 use crate::rocks::layout::{self, Batch};
 use crate::rocks::{Records, Rocks, TableFiles, check_tables, options, snapshot_progress};
 
 /// All tables are compacted once this share of their rows are RocksDB's tombstones.
 const TOMBSTONE_SHARE_MIN: f64 = 0.02;
 const TOMBSTONES_PER_WRITE: usize = 4096;
-/// Earlier builds dropped values to make room for a transfer, and marked such a state and every copy of
-/// it with this file. Its rows may or may not still refer to those values.
-pub(crate) const PRUNED_FILE: &str = "PRUNED";
+/// The backfill has the collector's thread for one step, and then leaves it for at least the pause.
+const BACKFILL_STEP: Duration = Duration::from_millis(100);
+const BACKFILL_PAUSE: Duration = Duration::from_millis(500);
 
 /// Is called before a snapshot makes the entries up to the given index durable in the state.
 ///
@@ -72,18 +76,15 @@ impl DatabaseFactory {
         });
         let (rocks, incomplete) = (rocks?, incomplete?);
         let list = BlobList::load(disk, path, rocks.snapshot_progress()?.position.index)?;
-        let pruned = path.join(PRUNED_FILE);
-        if pruned.try_exists().at(&pruned)? {
-            check_rows_have_values(&rocks.db(), &list, path)?;
-            disk.remove_file(&pruned).at(&pruned)?;
-        }
+        settle_pruning(disk, path, || check_rows_have_values(&rocks.db(), &list, path))?;
         let blobs =
             Arc::new(BlobStore::open_checked(path, list, incomplete, self.context.clone())?);
         opened_blobs.get_or_init(|| blobs.clone());
         rocks.check_tables()?;
         blobs.upgrade()?;
         let source = generation.source;
-        Ok(Database { rocks, blobs, source, compacted_through: 0.into(), _lock: lock })
+        let backfill_at = Mutex::new(Some(Instant::now()));
+        Ok(Database { rocks, blobs, source, backfill_at, compacted_through: 0.into(), _lock: lock })
     }
 
     /// The progress of the rows in `path`, which nobody has open. It changes nothing there.
@@ -181,6 +182,8 @@ pub(crate) struct Database {
     pub source: u64,
     /// The horizon at which the tables were last compacted to free space.
     compacted_through: AtomicU64,
+    /// When the [backfill] may take its next step, unless it has finished.
+    backfill_at: Mutex<Option<Instant>>,
     /// This comes last, so that it is released after RocksDB has closed.
     _lock: Lock,
 }
@@ -211,6 +214,40 @@ impl Database {
 
     pub fn collect_garbage(&self) -> Result<(), StoreError> {
         self.blobs.collect_garbage(&self.rocks)
+    }
+
+    /// The backfill waits while garbage collection has fallen behind, or the disk is nearly full. A store
+    /// without peers belongs to a tool, which has no use for it.
+    pub fn is_backfill_due(&self) -> bool {
+        let context = self.blobs.context();
+        self.backfill_at.try_lock().and_then(|at| *at).is_some_and(|at| at <= Instant::now())
+            && !context.is_of_backup()
+            && !context.free_space.is_short()
+            && self.blobs.pressure() == 0.0
+    }
+
+    /// One run of the collector's thread.
+    pub fn collect_and_backfill(&self) -> Result<(), StoreError> {
+        self.collect_garbage()?;
+        if !self.is_backfill_due() || self.rocks.check().is_err() {
+            return Ok(());
+        }
+        let mut at = self.backfill_at.lock();
+        *at = at.and_then(|_| {
+            match backfill::take_step(&self.rocks, &self.blobs, Instant::now() + BACKFILL_STEP) {
+                Ok(Backfill::Finished) => return None,
+                Ok(Backfill::Unfinished) => {}
+                // Nothing waits for it, so it leaves any damage to the repair and the scrub.
+                Err(error) => tracing::debug!(%error, "the backfill has to wait"),
+            }
+            Some(Instant::now() + BACKFILL_PAUSE)
+        });
+        Ok(())
+    }
+
+    #[cfg(test)]
+    pub fn stop_backfill(&self) {
+        *self.backfill_at.lock() = None;
     }
 
     /// Compacts the tables if enough keys have been deleted, and the remaining rows would fit.

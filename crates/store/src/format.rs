@@ -19,11 +19,11 @@ use tidemark_disk::RealDisk;
 use tidemark_formats::{ClusterVersion, STATE};
 
 use crate::StoreError;
-use crate::blobs::LIST_FILE;
 use crate::checksum::crc32c;
 use crate::directory::StateDirectory;
 use crate::durable;
 use crate::error::{disk_answers, is_unreadable};
+use crate::migration::is_version_1;
 
 /// The version of every state that is open. Opening never raises a state beyond what the oldest cluster
 /// version allows, because the release before could then not serve it again.
@@ -70,23 +70,6 @@ pub fn check_state_format(path: &Path) -> Result<FormatFileStatus, StoreError> {
         STATE.check(1, path)?;
     }
     Ok(status)
-}
-
-/// Version 1 kept its values in RocksDB's own blob files, as the options that RocksDB saves show.
-/// The lack of a blob list would not be enough: a state that lost its list must be rebuilt.
-fn is_version_1(database: &Path) -> bool {
-    let is_options = |file: &Path| {
-        file.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"OPTIONS-"))
-    };
-    let uses_blob_files = |file: &Path| {
-        let options = fs::read(file).unwrap_or_default();
-        String::from_utf8_lossy(&options).contains("enable_blob_files=true")
-    };
-    if database.join(LIST_FILE).exists() {
-        return false;
-    }
-    let files = durable::list(&RealDisk, database).unwrap_or_default();
-    files.iter().any(|file| is_options(file) && uses_blob_files(file))
 }
 
 /// Writes the file `FORMAT` in `path`. A crash leaves either the old file or the new one.

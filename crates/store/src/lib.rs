@@ -23,11 +23,15 @@
 //! | `readable` | Verifying a stopped state, and rescuing what can be read of it |
 //! | `view`, `stats`, `job`, `format` | Reads; measurements; background work; the version check |
 //! | `database` | One RocksDB together with its blobs |
+//! | `backfill` | Adding hashes to the rows that have none |
 //! | `rocks` | The rows: their encoding, RocksDB's options and the repair of its MANIFEST |
 //! | `blobs` | Blob buffers, blob files, their garbage collection and their repair |
+//! | `migration` | Reading what earlier versions wrote |
+//! | `slot` | Where a blob is in its file, and the hash that identifies it |
 //! | `deleter`, `directory`, `space` | Slow deletion; the directory's layout; free disk space |
 //! | `checksum`, `durable`, `varint`, `config`, `error` | Building blocks |
 
+mod backfill;
 mod blobs;
 mod checksum;
 mod config;
@@ -38,10 +42,12 @@ mod durable;
 mod error;
 mod format;
 mod job;
+mod migration;
 mod readable;
 mod renumbering;
 mod rocks;
 mod scrub;
+mod slot;
 mod snapshot;
 mod space;
 #[cfg(feature = "sparse")]

@@ -103,7 +103,8 @@ impl Store {
         Ok(Self {
             blob_flusher: DatabaseJob::start("state-blobs", |database| database.blobs.flush_due())
                 .at(path)?,
-            collector: DatabaseJob::start("state-collector", Database::collect_garbage).at(path)?,
+            collector: DatabaseJob::start("state-collector", Database::collect_and_backfill)
+                .at(path)?,
             compactor: DatabaseJob::on_demand("state-compactor", Database::compact_deleted_rows),
             stats: Mutex::new(StoreStats { snapshot: view.applied(), ..StoreStats::default() }),
             view: RwLock::new(view),
@@ -315,7 +316,10 @@ impl Store {
             snapshot = progress.position;
             database.blobs.horizon().note_snapshot(snapshot.index);
         }
-        if database.blobs.horizon().has_moved() || database.blobs.is_repair_due() {
+        if database.blobs.horizon().has_moved()
+            || database.blobs.is_repair_due()
+            || database.is_backfill_due()
+        {
             self.collector.request(&database);
         }
         let stats = before.refreshed(&database, snapshot, self.factory.cache.get_usage() as u64);

@@ -141,8 +141,7 @@ impl Recovery {
         let cluster = OwnCluster::of(&self.identity);
         let (state_dir, emptied) = (self.data_dir.join("state"), emptied_in(log_dir));
         let (emptied, unread) = emptied.map_or_else(|why| (Vec::new(), Some(why)), |it| (it, None));
-        let mut remains =
-            Remains::find(&state_dir, readable, &emptied, &cluster, &mut on_bytes)?;
+        let mut remains = Remains::find(&state_dir, readable, &emptied, &cluster, &mut on_bytes)?;
         let salvage = match salvage {
             // If that scan fails, the preview still names the bad entry as the start of the loss.
             None if remains.log_damage.is_some() => self.salvage()?.and_then(Result::ok),
@@ -184,7 +183,10 @@ impl Recovery {
         let kept_terms = if holds_kept { &terms } else { &remains.terms };
         let Some(mut seed) = identity.to_seed(kept_terms, remains.applied, remains.kept) else {
             let fault = remains.faults.first().map(ToString::to_string);
-            let why = remains.describe_foreign().or(fault).map_or_else(String::new, |it| format!(" ({it})"));
+            let why = remains
+                .describe_foreign()
+                .or(fault)
+                .map_or_else(String::new, |it| format!(" ({it})"));
             return Err(refused(&format!(
                 "this directory holds no data that a cluster can begin with{why}: check that its \
                  volume is mounted and that no data was set aside, recover another node, or restore a backup"

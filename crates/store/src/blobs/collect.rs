@@ -18,10 +18,10 @@ use super::horizon::Horizon;
 use super::list::BlobRecord;
 use super::policy::{FileSize, Policy, Rewrite};
 use super::repair::Repair;
-use super::slot::{GAP_BYTES_MAX, Slot, runs};
 use super::tombstones::BlobTombstones;
 use super::writer::BlobWriter;
 use crate::error::StoreError;
+use crate::slot::{GAP_BYTES_MAX, Slot, runs};
 
 /// The list is saved once for this many rewrites, or for inputs of the size of this many full files.
 const REWRITES_PER_SAVE_MAX: u64 = 8;
@@ -325,7 +325,7 @@ impl<T: BlobTombstones> Collector<'_, T> {
                 for (slot, blob) in near.iter().zip(blobs) {
                     // A blob without a check has come from the peers, unless it is lost.
                     if slot.has_check() || catalog.damage().fate(slot.id).is_some() {
-                        writer.copy_as(slot.upgraded(&blob), &blob)?;
+                        writer.copy_as(*slot, &blob)?;
                     } else {
                         writer.copy(slot.id, &blob)?;
                     }

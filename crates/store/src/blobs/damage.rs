@@ -23,10 +23,10 @@ use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
 use super::peers::{put_id, take_id, take_u32, until_end};
-use super::slot::Slot;
 use crate::checksum::crc32c;
 use crate::durable;
 use crate::error::{At, StoreError};
+use crate::slot::Slot;
 use crate::varint::{numbers, put};
 
 pub(crate) const DAMAGE_FILE: &str = "DAMAGE";

@@ -15,9 +15,9 @@ use super::kept::KeptValues;
 use super::logged::logged_value;
 use super::peers::{Holding, SLOTS_MAX, SlotList, ValueReply, ValueRequest};
 use super::salvage::{OwnCopy, Salvage, SalvagedSlots};
-use super::slot::Slot;
 use super::tombstones::BlobTombstones;
 use crate::error::StoreError;
+use crate::slot::Slot;
 
 /// After a request for this many bytes of one file, that file is dropped from the page cache. A
 /// transfer would otherwise push out the rows, which every write reads.

@@ -1,6 +1,7 @@
 //! Reads blobs from one blob file. Nothing about a single blob is kept in memory.
 
 use std::collections::VecDeque;
+use std::io;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -13,10 +14,11 @@ use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
 use super::list::{BlobRecord, SLOTS, VALUES, file_name};
-use super::slot::{Slot, runs};
 use crate::checksum::crc32c;
 use crate::durable::read_exact;
 use crate::error::{At, StoreError};
+use crate::migration::translate_slots;
+use crate::slot::{Slot, runs};
 
 /// How many slots a search reads at a time: about a page.
 const WINDOW_SLOTS: u64 = 140;
@@ -144,9 +146,11 @@ impl BlobFile {
             let slot = self.find(&*files.slots, id, &mut window)?;
             let missing =
                 || StoreError::damaged(&self.slots_path, format!("{id:?} has no sound slot"));
-            slot.filter(|slot| slot.len as usize == len).ok_or_else(missing)
+            let mut found = [slot.filter(|slot| slot.len as usize == len).ok_or_else(missing)?];
+            translate_slots(&mut found, self.disk(), &self.values_path).at(&self.values_path)?;
+            Ok(found[0])
         };
-        let slots: Vec<_> = wanted.iter().map(find).collect::<Result<_, _>>()?;
+        let slots: Vec<_> = wanted.iter().map(find).collect::<Result<_, StoreError>>()?;
         let mut wanted = wanted.iter_mut();
         for near in runs(&slots) {
             for (value, wanted) in self.read_run(&*files.values, near)?.zip(&mut wanted) {
@@ -215,7 +219,7 @@ impl BlobFile {
             let offset = start.saturating_sub(1) * slot_bytes as u64;
             read_exact(file, offset, stored).at(&self.slots_path)?;
             window.clear();
-            window.extend(self.decode_slots(&bytes));
+            window.extend(bytes.chunks_exact(slot_bytes).map(Slot::decode));
 
             let near = |at: usize| window[at + 1].id.index.0 as f64;
             match search(window) {
@@ -234,12 +238,18 @@ impl BlobFile {
         if crc32c(&bytes) != self.record.slots.crc {
             return Err(StoreError::damaged(&self.slots_path, "it fails its checksum"));
         }
-        Ok(self.decode_slots(&bytes).filter(|slot| slot.id.index <= self.record.last).collect())
+        let (mut slots, translated) = self.decode_slots(&bytes);
+        translated.at(&self.values_path)?;
+        slots.retain(|slot| slot.id.index <= self.record.last);
+        Ok(slots)
     }
 
-    /// Decodes bytes of its `.slots` file.
-    pub fn decode_slots(&self, bytes: &[u8]) -> impl Iterator<Item = Slot> {
-        bytes.chunks_exact(self.record.slot_bytes).map(Slot::decode)
+    /// Decodes the contents of its `.slots` file. An error says that some slots lack the checks that they may have.
+    pub fn decode_slots(&self, bytes: &[u8]) -> (Vec<Slot>, io::Result<()>) {
+        let mut slots: Vec<_> =
+            bytes.chunks_exact(self.record.slot_bytes).map(Slot::decode).collect();
+        let translated = translate_slots(&mut slots, self.disk(), &self.values_path);
+        (slots, translated)
     }
 
     /// Has its files moved to `trash` once its last reader is done. No list on disk may name it.

@@ -21,8 +21,8 @@ use super::context::BlobContext;
 use super::logged::{IsWanted, value_among};
 use super::peers::Holding;
 use super::search::{SearchedFile, files_in, may_pass};
-use super::slot::Slot;
 use crate::error::StoreError;
+use crate::slot::Slot;
 
 /// What a node has kept, as of one request.
 pub(super) struct KeptValues<'a> {
@@ -62,7 +62,7 @@ impl<'a> KeptValues<'a> {
 
     /// Gives the value that has the hash in `slot`. Another history may have left others with its id.
     pub fn matching(&self, slot: Slot) -> Holding<Bytes> {
-        let is_it = |value: &[u8]| slot.identifies(value);
+        let is_it = |value: &[u8]| slot.matches(value);
         let holding = match self.before_installation(slot.id, slot.len, &is_it) {
             none @ (Holding::Lacking | Holding::Unreadable) => {
                 self.set_aside(slot.id, slot.len, &is_it).unwrap_or(none)

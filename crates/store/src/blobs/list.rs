@@ -6,7 +6,6 @@
 //! ```
 //!
 //! Numbers are LEB128, except the last: four little-endian bytes that cover all that comes before.
-//! Version 2 of the state had no `slot_bytes`, and did not invert the checksum. So its builds reject this list.
 
 use std::path::Path;
 
@@ -14,9 +13,10 @@ use prost::encoding::encode_varint;
 use tidemark_disk::Disk;
 use tidemark_log::Index;
 
-use super::slot::{OLD_SLOT_BYTES, SLOT_BYTES};
 use crate::checksum::crc32c;
 use crate::error::{At, is_bad_data};
+use crate::migration::{is_slot_size, translate_list};
+use crate::slot::SLOT_BYTES;
 use crate::varint::numbers;
 use crate::{FileInfo, StoreError, durable};
 
@@ -83,6 +83,11 @@ impl BlobRecord {
         self.slots.size / self.slot_bytes as u64
     }
 
+    /// Whether its slots are stored as this version writes them.
+    pub fn is_converted(&self) -> bool {
+        self.slot_bytes == SLOT_BYTES
+    }
+
     pub fn disk_bytes(&self) -> u64 {
         self.values.size + self.slots.size
     }
@@ -95,17 +100,11 @@ impl BlobRecord {
 }
 
 impl BlobList {
-    /// Whether `directory` has an intact list that version 2 of the state wrote.
-    pub fn is_of_version_2(disk: &dyn Disk, directory: &Path) -> bool {
-        let bytes = disk.read(&directory.join(LIST_FILE)).unwrap_or_default();
-        bytes.split_last_chunk().is_some_and(|(list, crc)| crc32c(list) == u32::from_le_bytes(*crc))
-    }
-
     /// Reads the list in `directory` as it is.
     pub fn read(disk: &dyn Disk, directory: &Path) -> Result<Self, StoreError> {
         let path = directory.join(LIST_FILE);
-        let list =
-            Self::decode(&disk.read(&path).map_err(|error| StoreError::unread(&path, &error))?);
+        let bytes = disk.read(&path).map_err(|error| StoreError::unread(&path, &error))?;
+        let list = Self::decode(&bytes).or_else(|| Self::decode(&translate_list(&bytes)?));
         list.ok_or_else(|| StoreError::damaged(&path, "it fails its checksum"))
     }
 
@@ -190,9 +189,7 @@ impl BlobList {
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let (mut bytes, crc) = bytes.split_last_chunk()?;
-        let (found, stored) = (crc32c(bytes), u32::from_le_bytes(*crc));
-        let is_version_2 = found == stored;
-        if !is_version_2 && found != !stored {
+        if crc32c(bytes) != !u32::from_le_bytes(*crc) {
             return None;
         }
         let [through, collected, next_number] = numbers(&mut bytes)?;
@@ -202,9 +199,8 @@ impl BlobList {
             let mut sum =
                 || numbers(&mut bytes).map(|[size, crc]| FileSum { size, crc: crc as u32 });
             let (first, last, values, slots) = (Index(first), Index(last), sum()?, sum()?);
-            let slot_bytes =
-                if is_version_2 { OLD_SLOT_BYTES } else { numbers::<1>(&mut bytes)?[0] as usize };
-            if ![OLD_SLOT_BYTES, SLOT_BYTES].contains(&slot_bytes) {
+            let slot_bytes = numbers::<1>(&mut bytes)?[0] as usize;
+            if !is_slot_size(slot_bytes) {
                 return None;
             }
             records.push(BlobRecord {

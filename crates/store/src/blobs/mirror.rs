@@ -35,11 +35,11 @@ use super::list::{BlobList, BlobRecord, LIST_FILE, SLOTS, VALUES, file_name, num
 use super::peers::{Holding, SlotList};
 use super::readable::list_from_files;
 use super::search::{Copies, files_in};
-use super::slot::{SLOT_BYTES, Slot, id_after};
 use super::store::BlobStore;
 use super::writer::BlobWriter;
 use crate::durable;
 use crate::error::{At, StoreError};
+use crate::slot::{SLOT_BYTES, Slot, id_after};
 
 const REPLACED: &str = "replaced";
 
@@ -141,10 +141,9 @@ impl Mirror {
                     continue;
                 }
                 let file = self.fetch_file(source, &slots, held)?.ok_or_else(outdated)?;
-                let fetched = Candidate { last: file.last(), file, catalog: self.catalog() };
-                // A value that was listed with a CRC has matched that, and now has its hash.
-                let written: Vec<_> = slots.iter().map(Slot::without_crc).collect();
-                fetched.surplus_over(&written).ok_or_else(outdated)?;
+                let (last, catalog) = (file.last(), self.catalog());
+                let fetched = Candidate { file, last, catalog, is_of_this_history: true };
+                fetched.surplus_over(&slots).ok_or_else(outdated)?;
                 assembly.link(&fetched, &slots)?;
             }
             if let Some((ids, links)) = replaced.take()
@@ -188,16 +187,23 @@ impl Mirror {
                 last: file.last().min(index),
                 file,
                 catalog: self.catalog(),
+                is_of_this_history: false,
             });
         }
         if let Some(catalog) = held.map(BlobStore::catalog) {
+            let is_of_this_history = !catalog.context().is_of_backup();
             for file in catalog.files().iter().cloned() {
                 let next = mirrored.get(mirrored.partition_point(|it| it.last() < file.first()));
                 let last = next.map_or(file.last(), |next| file.last().min(next.first() - 1));
-                candidates.push(Candidate { file, last: last.min(index), catalog });
+                candidates.push(Candidate {
+                    file,
+                    last: last.min(index),
+                    catalog,
+                    is_of_this_history,
+                });
             }
         }
-        candidates.retain(|it| it.file.first() <= it.last);
+        candidates.retain(|it| it.file.first() <= it.last && it.file.record().is_converted());
         candidates.sort_by_key(|it| it.file.first());
         candidates
     }
@@ -259,7 +265,8 @@ impl Mirror {
                         "it lacks a value that this disk cannot read for now",
                     )),
                     missing => {
-                        let missing = copies.admitted(slot).map_or(missing, Holding::Unconfirmed);
+                        let copy = copies.any(slot.id, slot.len).filter(|_| !slot.has_check());
+                        let missing = copy.map_or(missing, Holding::Unconfirmed);
                         self.write_hole(writer, slot, &missing)
                     }
                 }
@@ -328,7 +335,7 @@ fn relist(path: &Path, context: &Arc<BlobContext>) -> Result<BlobList, StoreErro
 
 /// Adds an intact value. It gets its hash if the donor has none.
 fn copy(writer: &mut BlobWriter<'_>, slot: Slot, value: &[u8]) -> Result<(), StoreError> {
-    if slot.has_hash() { writer.copy_as(slot, value) } else { writer.copy(slot.id, value) }
+    if slot.has_check() { writer.copy_as(slot, value) } else { writer.copy(slot.id, value) }
 }
 
 /// Gives what exists of the blob file to which `part` belongs durable names in `replaced/`, and returns those.
@@ -369,13 +376,17 @@ fn write_file(
 }
 
 /// The ids of those of our `own` slots that are not `live` on the donor. Returns `None` if a live value
-/// is not among them, or has another length or checksum. Ours is kept if the donor has lost its checksum.
-fn surplus(own: Vec<Slot>, live: &[Slot]) -> Option<Vec<ValueId>> {
+/// is not among them, or has another length or checksum.
+///
+/// If the donor does not know a value's hash, ours is kept only if it `is_of_this_history`. A cluster is rolled
+/// back, and sells to Bob at the index at which a base has Alice's record. That base must not supply Bob's.
+fn surplus(own: Vec<Slot>, live: &[Slot], is_of_this_history: bool) -> Option<Vec<ValueId>> {
     let (mut live, mut garbage) = (live.iter().peekable(), Vec::new());
     for slot in own {
         match live.next_if(|listed| listed.id == slot.id) {
             Some(listed) if (listed.len, listed.check()) == (slot.len, slot.check()) => {}
-            Some(listed) if listed.len == slot.len && !listed.has_check() => {}
+            Some(listed) if listed.len == slot.len && !listed.has_check() && is_of_this_history => {
+            }
             Some(_) => return None,
             None => garbage.push(slot.id),
         }
@@ -396,6 +407,8 @@ struct Candidate<'a> {
     file: Arc<BlobFile>,
     last: Index,
     catalog: &'a BlobCatalog,
+    /// Whether this node has applied its values, or has just fetched them.
+    is_of_this_history: bool,
 }
 
 impl Candidate<'_> {
@@ -416,7 +429,7 @@ impl Candidate<'_> {
         let mut own =
             self.file.slots().ok().filter(|_| stat.len >= self.file.record().values.size)?;
         own.retain(|slot| slot.id.index <= self.last);
-        surplus(own, live)
+        surplus(own, live, self.is_of_this_history)
     }
 }
 
@@ -434,7 +447,7 @@ impl<'a> Assembly<'a> {
     }
 
     fn link(&mut self, from: &Candidate<'_>, live: &[Slot]) -> Result<(), StoreError> {
-        let (Candidate { file, last, catalog }, number) = (from, self.list.next_number);
+        let (Candidate { file, last, catalog, .. }, number) = (from, self.list.next_number);
         for (path, extension) in [(file.values_path(), VALUES), (file.slots_path(), SLOTS)] {
             let to = self.path.join(file_name(number, extension));
             durable::link_or_copy(&**catalog.context().disk(), path, &to)?;

@@ -33,6 +33,7 @@ mod catalog;
 mod census;
 mod collect;
 mod context;
+mod convert;
 mod damage;
 mod debt;
 mod donor;
@@ -50,14 +51,12 @@ mod repair;
 mod salvage;
 mod search;
 mod segment;
-mod slot;
 #[cfg(feature = "sparse")]
 pub(crate) mod sparse;
 mod store;
 #[cfg(test)]
 mod tests;
 mod tombstones;
-mod upgrade;
 mod writer;
 
 pub(crate) use self::buffer::{BlobBuffer, is_blob};
@@ -72,6 +71,6 @@ pub(crate) use self::peers::fitting;
 pub use self::peers::{Answered, Holding, Peers, SlotList, ValueReply, ValueRequest, Waiter};
 pub(crate) use self::readable::ReadableBlobs;
 pub(crate) use self::search::Copies;
-pub(crate) use self::slot::{NO_CHECK, Slot, SlotChecker};
 pub(crate) use self::store::{BlobStore, recorded_damage};
 pub(crate) use self::tombstones::BlobTombstones;
+pub(crate) use crate::slot::{NO_CHECK, Slot, SlotChecker};

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
-use super::slot::stronger_check;
+use crate::slot::NO_CHECK;
 use crate::varint::{numbers, put};
 
 /// One request may ask for this many values.
@@ -116,13 +116,18 @@ impl SlotList {
         self.slots.retain(|slot| slot.0 <= id);
     }
 
-    /// One list with the stronger check of each value, unless the two contradict each other.
+    /// One list with each check that either of them knows, unless the two contradict each other.
     pub(super) fn merge(mut self, other: Self) -> Option<Self> {
         if (self.through, self.slots.len()) != (other.through, other.slots.len()) {
             return None;
         }
         for (own, (id, len, check)) in self.slots.iter_mut().zip(other.slots) {
-            own.2 = stronger_check(own.2, check).filter(|_| (own.0, own.1) == (id, len))?;
+            if own.2 == NO_CHECK {
+                own.2 = check;
+            }
+            if (own.0, own.1) != (id, len) || ![own.2, NO_CHECK].contains(&check) {
+                return None;
+            }
         }
         Some(self)
     }

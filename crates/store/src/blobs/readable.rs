@@ -20,11 +20,12 @@ use super::file::BlobFile;
 use super::list::{BlobList, BlobRecord, FileSum, SLOTS, VALUES, file_name, number_of};
 use super::salvage::Salvage;
 use super::search::{Copies, SearchedFile};
-use super::slot::{OLD_SLOT_BYTES, SLOT_BYTES, Slot};
 use super::writer::BlobWriter;
 use crate::checksum::{CheckedFile, crc32c};
 use crate::durable;
 use crate::error::{StoreError, twice, unless_bad};
+use crate::migration::guess_slot_bytes;
+use crate::slot::Slot;
 
 /// What the blob files of a database have for its rows.
 pub(crate) struct ReadableBlobs {
@@ -103,8 +104,10 @@ impl ReadableBlobs {
         }
         let own =
             Copies::in_directories(self.catalog.context().disk(), &[self.catalog.path().into()]);
-        let found = checks.into_values().filter_map(|row| own.hashed_slot_for(row)).collect();
-        self.supply_from(own, found);
+        for row in checks.values_mut().filter(|row| !row.has_check()) {
+            *row = own.any(row.id, row.len).map_or(*row, |value| Slot::new(row.id, 0, &value));
+        }
+        self.supply_from(own, checks.into_values().collect());
         Ok(())
     }
 
@@ -116,7 +119,7 @@ impl ReadableBlobs {
         let mut checks: BTreeMap<_, _> = rows.iter().map(|slot| (slot.id, *slot)).collect();
         for file in self.catalog.files().iter() {
             let searched = SearchedFile::new(file.clone());
-            let unhashed = checks.range(file.ids()).filter(|(_, row)| !row.has_hash());
+            let unhashed = checks.range(file.ids()).filter(|(_, row)| !row.has_check());
             let own: Vec<_> =
                 unhashed.flat_map(|(id, row)| searched.slots_of(*id, row.len)).collect();
             if own.is_empty() {
@@ -245,6 +248,7 @@ pub(super) fn list_from_files(
             let crc = crc32c(bytes.get(..size as usize).unwrap_or_default());
             Ok::<_, StoreError>(FileSum { size, crc })
         };
+        let (slots, slots_path) = (sum(SLOTS, u64::MAX)?, path.join(file_name(number, SLOTS)));
         let mut record = BlobRecord {
             number,
             first: Index(1),
@@ -252,15 +256,10 @@ pub(super) fn list_from_files(
             value_bytes: 0,
             dead_bytes: 0,
             values: FileSum { size: u64::MAX, crc: 0 },
-            slots: sum(SLOTS, u64::MAX)?,
-            slot_bytes: SLOT_BYTES,
+            slots,
+            slot_bytes: guess_slot_bytes(disk, &slots_path, slots.size),
         };
-        let intact = |record| Salvage::open(&catalog, &catalog.file_for(record))?.intact_slots();
-        let mut slots = intact(record)?;
-        if slots.is_empty() {
-            record.slot_bytes = OLD_SLOT_BYTES;
-            slots = intact(record)?;
-        }
+        let slots = Salvage::open(&catalog, &catalog.file_for(record))?.intact_slots()?;
         // The checksum was taken just now, so it must not vouch for a slot that may be corrupt.
         if slots.len() as u64 != record.slot_count() {
             record.slots.crc = !record.slots.crc;

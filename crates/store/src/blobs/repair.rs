@@ -27,9 +27,9 @@ use super::damage::{Fate, Relisted};
 use super::file::{BlobFile, BlobRead};
 use super::peers::{Answered, Holding, SlotList, ValueReply, ValueRequest, Waiter, fitting};
 use super::salvage::{OwnCopy, Salvage, SalvagedSlots, SlotTable};
-use super::slot::{Slot, id_after};
 use super::tombstones::BlobTombstones;
 use crate::error::StoreError;
+use crate::slot::{Slot, id_after};
 
 /// A value to get.
 #[derive(Clone, Copy)]
@@ -66,14 +66,12 @@ impl Wanted {
     /// The value, if one peer's `holding` settles it. Otherwise its fate if every peer answered so.
     fn judge(&self, holding: Holding<Bytes>, claims: &mut Claims<Bytes>) -> Result<Bytes, Fate> {
         // No other value matches a hash, so that need not be from a sound file.
-        let hashed = self.slot.filter(Slot::has_hash);
         match (holding, self.sound_slot()) {
             (Holding::Intact(value) | Holding::Unconfirmed(value), _)
-                if hashed.is_some_and(|slot| slot.matches(&value)) =>
+                if self.slot.is_some_and(|slot| slot.matches(&value)) =>
             {
                 Ok(value)
             }
-            (Holding::Intact(value), Some(slot)) if slot.matches(&value) => Ok(value),
             (Holding::Intact(value), None) if value.len() == self.len as usize => {
                 claims.add(value, Bytes::eq).ok_or(Fate::Pending)
             }
@@ -481,7 +479,7 @@ fn fill_gaps(
                 let listed = Slot::with_check(id, place, len, check);
                 let stray = salvaged.strays.binary_search_by_key(&id, |slot| slot.id).ok();
                 let is_same =
-                    |own: &Slot| own.len == len && (own.check() == check || !listed.has_hash());
+                    |own: &Slot| own.len == len && (own.check() == check || !listed.has_check());
                 slots.push(stray.map(|at| salvaged.strays[at]).filter(is_same).unwrap_or(listed));
                 offset += u64::from(len);
             }

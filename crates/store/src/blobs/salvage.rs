@@ -15,10 +15,10 @@ use super::damage::Fate;
 use super::file::BlobFile;
 use super::logged::logged_value;
 use super::peers::Holding;
-use super::slot::{Slot, id_after, id_before};
 use crate::checksum::crc32c;
 use crate::durable::read_exact;
 use crate::error::{StoreError, is_unreadable, twice, unless_bad};
+use crate::slot::{Slot, id_after, id_before};
 
 /// What this node has of one value.
 pub(super) enum OwnCopy {
@@ -81,8 +81,10 @@ impl SlotTable {
                 }
             }
         }
-        let slots = file.decode_slots(&bytes).collect();
-        Ok(Self { slots, is_sound: crc32c(&bytes) == sum.crc, has_unreadable_part })
+        let (slots, translated) = file.decode_slots(&bytes);
+        has_unreadable_part |= translated.as_ref().is_err_and(is_unreadable);
+        let has_checks = unless_bad(translated, file.values_path())?.is_some();
+        Ok(Self { slots, is_sound: has_checks && crc32c(&bytes) == sum.crc, has_unreadable_part })
     }
 
     /// All of its slots, whether they are right or not, in the order of their ids.
@@ -135,22 +137,19 @@ impl<'a> Salvage<'a> {
         let (mut slots, mut gaps) = (Vec::<Slot>::new(), Vec::new());
         let mut unlisted = *all_ids.start();
         let (mut is_in_gap, mut has_unreadable_part) = (false, table.has_unreadable_part);
-        for (at, mut slot) in table.slots.iter().copied().enumerate() {
+        for (at, slot) in table.slots.iter().copied().enumerate() {
             if !table.is_sound {
                 // A slot that matches by its hash is right, although a damaged neighbour may overlap it.
-                let has_hash = slot.has_hash() && all_ids.contains(&slot.id);
-                let copy = if has_hash || table.is_in_place(at) {
+                let copy = if all_ids.contains(&slot.id) || table.is_in_place(at) {
                     self.read(slot)?
                 } else {
                     OwnCopy::Absent
                 };
                 has_unreadable_part |= matches!(copy, OwnCopy::Unreadable);
-                let OwnCopy::Intact(value) = copy else {
+                if !matches!(copy, OwnCopy::Intact(_)) {
                     is_in_gap = true;
                     continue;
-                };
-                // Such a file is not converted, and its peers list hashes.
-                slot = slot.upgraded(&value);
+                }
             }
             // A slot that is out of place shows where the damage is, even if it has found an equal value.
             // It is kept, but does not vouch that no blob lies on either side of it.
@@ -206,7 +205,7 @@ impl<'a> Salvage<'a> {
         table: &SlotTable,
         id: ValueId,
     ) -> Result<Option<Slot>, StoreError> {
-        for &slot in table.slots.iter().filter(|slot| slot.id == id && slot.has_hash()) {
+        for &slot in table.slots.iter().filter(|slot| slot.id == id) {
             if self.intact_value(slot)?.is_some() {
                 return Ok(Some(slot));
             }

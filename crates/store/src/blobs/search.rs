@@ -15,9 +15,10 @@ use super::file::BlobFile;
 use super::list::{BlobList, BlobRecord, FileSum, SLOTS, number_of};
 use super::peers::Holding;
 use super::salvage::SlotTable;
-use super::slot::{OLD_SLOT_BYTES, SLOT_BYTES, Slot};
 use crate::durable;
 use crate::error::{At, StoreError, twice};
+use crate::migration::guess_slot_bytes;
+use crate::slot::Slot;
 
 /// Blob files that may have a copy of a value. They may be of another history, so only a hash identifies it.
 #[derive(Default)]
@@ -33,22 +34,9 @@ impl Copies {
         Self::in_files(directories.iter().flat_map(|path| files_in(disk, path)).flatten())
     }
 
-    /// A slot that has a hash, and whose value matches that and is admitted by `wanted`.
-    pub(super) fn hashed_slot_for(&self, wanted: Slot) -> Option<Slot> {
-        self.0.iter().find_map(|file| {
-            let mut hashed = file.slots_of(wanted.id, wanted.len).filter(Slot::has_hash);
-            hashed.find(|own| read(&file.file, *own).is_ok_and(|value| wanted.admits(&value)))
-        })
-    }
-
-    /// A value that may be the one of `slot`, and may also be of another history.
-    pub fn admitted(&self, slot: Slot) -> Option<Bytes> {
-        self.0.iter().find_map(|file| self.admitted_in(file, slot))
-    }
-
-    fn admitted_in(&self, file: &SearchedFile, slot: Slot) -> Option<Bytes> {
-        let value_of = |own| read(&file.file, own).ok().or_else(|| self.matching(own));
-        file.slots_of(slot.id, slot.len).filter_map(value_of).find(|value| slot.admits(value))
+    /// An intact value with this id and length, which may be of any history.
+    pub(super) fn any(&self, id: ValueId, len: u32) -> Option<Bytes> {
+        self.intact(id, len).next()
     }
 
     /// Whether a file that may have this value cannot be read for now.
@@ -58,8 +46,12 @@ impl Copies {
 
     /// The value that has the hash in `slot`.
     pub(super) fn matching(&self, slot: Slot) -> Option<Bytes> {
-        self.0.iter().find_map(|file| match file.get(slot.id, slot.len) {
-            Holding::Unconfirmed(value) if slot.identifies(&value) => Some(value),
+        self.intact(slot.id, slot.len).find(|value| slot.matches(value))
+    }
+
+    fn intact(&self, id: ValueId, len: u32) -> impl Iterator<Item = Bytes> {
+        self.0.iter().filter_map(move |file| match file.get(id, len) {
+            Holding::Unconfirmed(value) => Some(value),
             _ => None,
         })
     }
@@ -126,7 +118,8 @@ pub(super) fn files_in(
         let is_slots = path.extension().is_some_and(|it| it == SLOTS);
         let Some(number) = number_of(&path).filter(|_| is_slots) else { continue };
         let size = disk.stat(&path).at(&path)?.len;
-        let file = |slot_bytes, (first, last)| {
+        let slot_bytes = guess_slot_bytes(&**disk, &path, size);
+        let file = |(first, last)| {
             let record = BlobRecord {
                 number,
                 first,
@@ -139,13 +132,8 @@ pub(super) fn files_in(
             };
             BlobFile::new(disk.clone(), directory, record)
         };
-        let unbounded =
-            [SLOT_BYTES, OLD_SLOT_BYTES].map(|it| file(it, (Index(1), Index(u64::MAX))));
-        let bounded = |it: &Arc<BlobFile>| Some(file(it.record().slot_bytes, entries_of(it)?));
-        match unbounded.iter().find_map(bounded) {
-            Some(bounded) => files.push(bounded),
-            None => files.extend(unbounded),
-        }
+        let unbounded = file((Index(1), Index(u64::MAX)));
+        files.push(entries_of(&unbounded).map_or(unbounded, file));
     }
     Ok(files)
 }
@@ -158,7 +146,7 @@ fn entries_of(file: &BlobFile) -> Option<(Index, Index)> {
     let index_at = |place: u64| {
         let mut bytes = vec![0; record.slot_bytes];
         durable::read_exact(&*slots, place * record.slot_bytes as u64, &mut bytes).ok()?;
-        let slot = Some(Slot::decode(&bytes)).filter(|slot| slot.end() <= values_len)?;
+        let slot = file.decode_slots(&bytes).0.pop().filter(|slot| slot.end() <= values_len)?;
         read(file, slot).ok().map(|_| slot.id.index)
     };
     index_at(0).zip(index_at(record.slot_count().checked_sub(1)?))

@@ -8,10 +8,10 @@ use tidemark_log::{Reader, SealedSegment};
 
 use super::buffer::Blob;
 use super::list::FileSum;
-use super::slot::Slot;
 use crate::checksum::{PIECE_BYTES, digest};
 use crate::durable::read_exact;
 use crate::error::{At, StoreError};
+use crate::slot::Slot;
 
 /// A segment that is linked into the state, verified and synced.
 pub(super) struct SharedSegment {

@@ -8,9 +8,9 @@ use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
 use super::list::{BlobList, BlobRecord, FileSum, VALUES, file_name};
-use super::slot::Slot;
 use super::writer::BlobWriter;
 use crate::error::{At, StoreError};
+use crate::slot::Slot;
 
 /// A blob of zeroes.
 #[derive(Clone, Copy, Debug)]

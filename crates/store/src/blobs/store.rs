@@ -21,10 +21,10 @@ use super::horizon::Horizon;
 use super::list::{self, BlobList};
 use super::peers::{ValueReply, ValueRequest};
 use super::repair::Repair;
-use super::slot::SlotChecker;
 use super::tombstones::BlobTombstones;
 use crate::durable;
 use crate::error::StoreError;
+use crate::slot::SlotChecker;
 
 /// The blobs of one database. It starts no thread: its owner calls [`Self::flush_due`] and
 /// [`Self::collect_garbage`] in the background.
@@ -99,7 +99,7 @@ impl BlobStore {
 
     /// Converts the files that an earlier version wrote, which reads all of their values. Call it first.
     pub fn upgrade(&self) -> Result<(), StoreError> {
-        super::upgrade::upgrade(&self.catalog)
+        super::convert::convert_all(&self.catalog)
     }
 
     /// Takes the blobs of the next entries. Call it before their rows are written.

@@ -11,9 +11,9 @@ use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
 use super::list::{BlobRecord, FileSum, SLOTS, VALUES, file_name};
-use super::slot::{SLOT_BYTES, Slot};
 use crate::checksum::digest;
 use crate::error::{At, StoreError};
+use crate::slot::{SLOT_BYTES, Slot};
 
 const PIECE_BYTES: usize = 128 << 10;
 /// The full pause after each piece, which limits the rate to about 100 MB/s.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rust_rocksdb::{
     BottommostLevelCompaction, CompactOptions, DB, ErrorKind, FlushOptions, Options, ReadOptions,
     WriteBatch, WriteOptions,
@@ -25,6 +26,8 @@ pub(crate) struct Rocks {
     path: PathBuf,
     signals: Arc<Signals>,
     are_compactions_paused: AtomicBool,
+    /// Is held by whoever writes rows.
+    writing: Mutex<()>,
 }
 
 impl Rocks {
@@ -49,7 +52,13 @@ impl Rocks {
         let db = Arc::new(super::options::open_guarded(path, || DB::open(&options, path))?);
         label.update_from(&db);
         signals.db.get_or_init(|| Arc::downgrade(&db));
-        Ok(Self { db, path: path.to_owned(), signals, are_compactions_paused: false.into() })
+        Ok(Self {
+            db,
+            path: path.to_owned(),
+            signals,
+            writing: Mutex::default(),
+            are_compactions_paused: false.into(),
+        })
     }
 
     /// The database, for reading.
@@ -79,8 +88,27 @@ impl Rocks {
 
     /// Writes the rows of the entries up to `last`, all or none.
     pub fn write(&self, batch: &Batch, last: Index) -> Result<(), StoreError> {
+        let _writing = self.writing.lock();
         self.signals.applying.store(last.0, Ordering::Release);
         self.write_without_wal(batch.as_write_batch()).map_err(|error| self.fail(error))
+    }
+
+    /// Gives a record a `new` value, unless it no longer has the `old` one.
+    ///
+    /// The backfill reads Alice's booking, and an entry then replaces it by Bob's. Writing hers back would undo his.
+    pub fn replace_if_unchanged(
+        &self,
+        key: &[u8],
+        old: Option<&[u8]>,
+        new: &[u8],
+    ) -> Result<(), StoreError> {
+        let _writing = self.writing.lock();
+        if self.db.get_pinned(key).at(&self.path)?.as_deref() != old {
+            return Ok(());
+        }
+        let mut batch = WriteBatch::default();
+        batch.put(key, new);
+        self.write_without_wal(&batch)
     }
 
     /// Starts to flush the memtables. It waits for them only if writes have to wait too.

@@ -9,11 +9,12 @@
 //! 'r'                (first last by)*    after a recovery: the revisions that are shown higher
 //! 's'                index               in a seed only: the first revision that may be lost
 //! 'u'                (len first len last)*   in a seed only: the keys among which a rescue could not read
+//! 'z'                'k' key | 'l'       where the backfill of hashes goes on, or that it has finished
 //! ```
 //!
 //! A row contains its value only if that is short. A longer value is a *blob*, and is kept in a
 //! [blob file](crate::blobs). Its row has the same hash as its slot, in 8 bytes, so that a copy can be recognised
-//! although every member has lost that slot. Rows from before version 4 of the state have none.
+//! although every member has lost that slot. An old row has none until the [backfill](crate::backfill) reaches it.
 //!
 //! A *blob tombstone* says that a blob is garbage, and which entry
 //! replaced it. Its key is big-endian, so that the tombstones of one blob file are one range of keys.
@@ -35,6 +36,7 @@ pub(crate) const OPENING_KEY: &[u8] = b"o";
 pub(crate) const RENUMBERING_KEY: &[u8] = b"r";
 pub(crate) const FIRST_LOST_KEY: &[u8] = b"s";
 pub(crate) const GAPS_KEY: &[u8] = b"u";
+pub(crate) const BACKFILL_KEY: &[u8] = b"z";
 
 /// The first and the last key of some records that could not be read.
 pub(crate) type Gap = (Box<[u8]>, Box<[u8]>);

@@ -16,9 +16,9 @@ use tempfile::TempDir;
 use tidemark_disk::RealDisk;
 
 use crate::StoreError;
-use crate::blobs::BlobList;
 use crate::durable;
 use crate::error::At;
+use crate::migration::may_have_torn_manifest;
 use crate::rocks::manifest;
 
 const CURRENT: &str = "CURRENT";
@@ -51,9 +51,8 @@ impl ManifestRepair {
         }
 
         let bytes = read(&name)?;
-        // Version 2 appended to its MANIFEST. RocksDB ignores the half record that a crash left there.
         let is_half_appended =
-            || manifest::is_only_short(&bytes) && BlobList::is_of_version_2(&RealDisk, database);
+            || manifest::is_only_short(&bytes) && may_have_torn_manifest(database);
         if manifest::file_checksums(&bytes).is_none() && !is_half_appended() {
             return Err(damaged("the MANIFEST is corrupt"));
         }

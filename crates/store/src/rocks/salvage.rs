@@ -130,7 +130,8 @@ impl<'a> Cursor<'a> {
         if let Some(version) = self.block.next() {
             return Ok(Some(version));
         }
-        let opened = self.table.take().map_or_else(|| open_table(&self.records.path, self.listed), Ok);
+        let opened =
+            self.table.take().map_or_else(|| open_table(&self.records.path, self.listed), Ok);
         let (mut table, mut has_skipped) = (opened?, false);
         let versions = loop {
             match table.next_piece()? {

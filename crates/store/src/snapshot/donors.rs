@@ -206,6 +206,10 @@ impl<'a> Session<'a> {
         for ((slot, value), holding) in wanted.into_iter().zip(holdings) {
             match holding {
                 Holding::Intact(ref bytes) if slot.matches(bytes) => *value = holding,
+                // It has repaired the value since it listed it, and would now list this hash.
+                Holding::Intact(ref bytes) if donor == 0 && fits_unchecked(slot, bytes) => {
+                    *value = holding;
+                }
                 Holding::Collected | Holding::Lost if donor == 0 => *value = holding,
                 _ => {}
             }
@@ -233,16 +237,17 @@ impl<'a> Session<'a> {
         let mut has_none = true;
         for ((slot, value), holding) in wanted.into_iter().zip(holdings) {
             match holding {
-                Holding::Intact(bytes) | Holding::Unconfirmed(bytes) if !slot.admits(&bytes) => {}
+                Holding::Intact(bytes) | Holding::Unconfirmed(bytes) if slot.matches(&bytes) => {
+                    *value = Holding::Intact(bytes);
+                }
                 // This node has applied it, and it may be the last copy.
-                Holding::Intact(_) => *value = holding,
-                Holding::Unconfirmed(bytes) if slot.has_hash() => *value = Holding::Intact(bytes),
+                Holding::Intact(ref bytes) if fits_unchecked(slot, bytes) => *value = holding,
                 // Its entry may yet turn out to be committed.
-                Holding::Unconfirmed(_) => {
+                Holding::Unconfirmed(ref bytes) if fits_unchecked(slot, bytes) => {
                     *value = if is_last_try { holding } else { Holding::Lacking };
                 }
                 Holding::Unreadable => (*value, has_none) = (Holding::Lacking, false),
-                Holding::Lacking | Holding::Lost | Holding::Collected => {}
+                _ => {}
             }
         }
         has_none
@@ -343,6 +348,11 @@ pub(super) fn in_order<J: Sync, T: Send>(
         }
         Ok(())
     })
+}
+
+/// Whether the hash of `slot` is not known, and `value` has its length.
+fn fits_unchecked(slot: &Slot, value: &[u8]) -> bool {
+    !slot.has_check() && value.len() == slot.len as usize
 }
 
 fn no_thread(error: &std::io::Error) -> StoreError {

@@ -21,9 +21,10 @@ use tidemark_log::{Index, Position, Term};
 use crate::blobs::{DAMAGE_FILE, LIST_FILE};
 use crate::checksum::{FileInfo, crc32c};
 use crate::config::StoreConfig;
-use crate::database::{PRUNED_FILE, ReadOnlyDatabase};
+use crate::database::ReadOnlyDatabase;
 use crate::error::StoreError;
 use crate::format::STATE_WRITTEN;
+use crate::migration::{PRUNED_FILE, version_of_unversioned_backup};
 use crate::varint::numbers;
 
 pub(super) const LISTING: &str = "LISTING";
@@ -137,9 +138,7 @@ impl Listing {
             Self::decode_body(rest).ok_or_else(damaged)?
         } else {
             let listing = Self::decode_body(bytes).ok_or_else(damaged)?;
-            // Version 1 did not name the state's version, but only version 2 has a blob list.
-            let lists_values = listing.files.iter().any(|file| file.name == LIST_FILE);
-            STATE.check(if lists_values { 2 } else { 1 }, place)?;
+            STATE.check(version_of_unversioned_backup(&listing.files), place)?;
             listing
         };
         let mut names = HashSet::new();

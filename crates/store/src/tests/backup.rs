@@ -211,6 +211,21 @@ fn neither_a_backup_nor_a_rescue_takes_a_value_whose_hash_is_unknown_from_its_ba
 }
 
 #[test]
+fn a_state_of_version_2_is_verified_and_rescued_whole_although_its_list_is_lost() {
+    let (model, dir) = (self_checked_history(0..0), tempfile::tempdir().unwrap());
+    let store = open(dir.path());
+    store.apply(&model.log).unwrap();
+    remove_hashes_from_rows(&store);
+    store.view().database().blobs.downgrade();
+    let database = store.view().database().path().to_owned();
+    drop(store);
+    assert_eq!(crate::verify_state(dir.path(), |_| {}), Ok(model.state.progress()));
+    std::fs::remove_file(database.join("VALUES")).unwrap();
+    let readable = ReadableState::read(&database, &[], &mut |_| {}).unwrap();
+    assert_rescues_all(dir.path(), &readable, &model);
+}
+
+#[test]
 fn a_rescue_takes_a_value_whose_slot_is_lost_from_a_base_by_the_hash_in_its_row() {
     for is_file_gone in [false, true] {
         let (mut model, store, dir) = filled();

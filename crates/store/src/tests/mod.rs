@@ -1,5 +1,6 @@
 //! Tests of the store as a whole, against the serial model of `tidemark-kv`.
 
+mod backfill;
 mod backup;
 mod blobs;
 mod checkpoint;
@@ -59,9 +60,10 @@ fn open(path: &Path) -> Store {
     Store::open(path, StoreConfig::small(), Arc::new(|_| true)).unwrap()
 }
 
-/// Saves the rows, which must all have blobs, as version 3 of the state wrote them.
+/// Saves the rows, which must all have blobs, as version 3 of the state wrote them. They stay so until a restart.
 fn remove_hashes_from_rows(store: &Store) {
     let (view, mut batch) = (store.view(), Batch::default());
+    view.database().stop_backfill();
     let rocks = &view.database().rocks;
     for (key, row) in rocks.db().with_prefix(ROW).map(Result::unwrap) {
         batch.record(&key, &row[..row.len() - 8]);

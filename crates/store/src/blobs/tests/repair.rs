@@ -19,13 +19,14 @@ use super::{
 };
 use crate::blobs::list::{BlobRecord, FileSum};
 use crate::blobs::salvage::Salvage;
-use crate::blobs::slot::{self, OLD_SLOT_BYTES, SLOT_BYTES, Slot};
 use crate::blobs::{
     Answered, BlobRead, BlobStore, DamageReport, Holding, Peers, ValueReply, ValueRequest, Waiter,
 };
 use crate::checksum::CheckedFile;
 use crate::config::StoreConfig;
 use crate::error::StoreError;
+use crate::migration::{OLD_SLOT_BYTES, crc};
+use crate::slot::{SLOT_BYTES, Slot};
 
 const NODES: usize = 3;
 
@@ -851,18 +852,22 @@ impl BlobStore {
 
     /// Rewrites its slots and their list as version 2 of the state had them.
     pub(crate) fn downgrade(&self) {
+        self.store_crcs(OLD_SLOT_BYTES);
+    }
+
+    fn store_crcs(&self, slot_bytes: usize) {
         let (catalog, disk) = (self.catalog(), &**self.catalog().context().disk());
         for (at, file) in catalog.files().iter().enumerate() {
             let (values, mut bytes) = (file.open_values().unwrap(), Vec::new());
             for slot in file.slots().unwrap() {
                 let value = file.read_run(&*values, &[slot]).unwrap().next().unwrap();
-                let check = slot::crc(slot.id, &value);
+                let check = crc(slot.id, &value);
                 Slot::with_check(slot.id, slot.offset, slot.len, check).encode(&mut bytes);
-                bytes.truncate(bytes.len() - SLOT_BYTES + OLD_SLOT_BYTES);
+                bytes.truncate(bytes.len() - SLOT_BYTES + slot_bytes);
             }
             crate::durable::write(disk, file.slots_path(), &bytes).unwrap();
             let slots = FileSum { size: bytes.len() as u64, crc: crate::checksum::crc32c(&bytes) };
-            let record = BlobRecord { slots, slot_bytes: OLD_SLOT_BYTES, ..file.record() };
+            let record = BlobRecord { slots, slot_bytes, ..file.record() };
             catalog.replace_files(at..at + 1, Index(0), || Some(record));
         }
         self.with_list(|list| list.save(disk, catalog.path())).unwrap();
@@ -939,6 +944,38 @@ fn a_slot_is_repaired_although_one_peer_lists_a_crc_and_the_other_a_hash() {
         cluster.assert_repairs(0);
         assert_eq!(cluster.node(0).checks(), cluster.node(3 - with_crc).checks());
     }
+}
+
+/// Version 4 left such slots for the values that it could not read when it converted a state.
+#[test]
+fn a_converted_file_that_has_kept_crcs_is_not_converted_again_and_its_values_are_repaired() {
+    let cluster = Cluster::filled();
+    cluster.node(0).blobs.store_crcs(SLOT_BYTES);
+    cluster.restart(0);
+    cluster.node(0).corrupt(value(3));
+    let files = cluster.node(0).files();
+    cluster.node(0).blobs.upgrade().unwrap();
+    assert_eq!(cluster.node(0).files(), files);
+    assert_eq!(cluster.refused_alone(0), [value(3)]);
+    cluster.assert_repairs(0);
+    assert_eq!(cluster.node(0).checks(), cluster.node(1).checks());
+}
+
+#[test]
+fn a_value_that_no_member_can_read_during_its_conversion_is_served_once_a_disk_reads_again() {
+    let cluster = Cluster::filled();
+    for number in 0..NODES {
+        let (values, offset, _) = cluster.node(number).place(value(3));
+        cluster.node(number).blobs.downgrade();
+        cluster.restart(number);
+        let node = cluster.node(number);
+        node.disk.spoil_sector(&values, offset).unwrap();
+        node.blobs.upgrade().unwrap();
+    }
+    (0..NODES).for_each(|node| assert_eq!(cluster.node(node).collect().lost_values, 0));
+    assert!(!cluster.node(0).refused().contains(&value(19)));
+    cluster.node(0).disk.mend_sectors();
+    (0..NODES).for_each(|node| cluster.assert_repairs(node));
 }
 
 #[test]

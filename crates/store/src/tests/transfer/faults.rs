@@ -294,6 +294,8 @@ enum Rows {
     WithHashes,
     /// They are as version 3 of the state wrote them.
     WithoutHashes,
+    /// They were without hashes when the nodes last started.
+    Backfilled,
 }
 
 const ALL_ROWS: [Rows; 2] = [Rows::WithHashes, Rows::WithoutHashes];
@@ -301,8 +303,16 @@ const ALL_ROWS: [Rows; 2] = [Rows::WithHashes, Rows::WithoutHashes];
 /// The `nodes` have keys up to 20.
 fn with_rows(rows: Rows, nodes: Range<usize>) -> Cluster {
     let cluster = Cluster::with_keys(20, nodes.clone());
-    for node in cluster.nodes[nodes].iter().filter(|_| rows == Rows::WithoutHashes) {
-        remove_hashes_from_rows(&node.store());
+    for node in nodes.filter(|_| rows != Rows::WithHashes) {
+        let store = || cluster.nodes[node].store();
+        let row = || store().view().database().rocks.db().get(format!("k{}", key(19))).unwrap();
+        let with_hash = row();
+        remove_hashes_from_rows(&store());
+        assert_ne!(row(), with_hash);
+        if rows == Rows::Backfilled {
+            assert!(cluster.restart(node));
+            eventually("the backfill", || store().poll().is_ok() && row() == with_hash);
+        }
     }
     cluster
 }
@@ -470,11 +480,9 @@ fn a_last_copy_that_was_set_aside_is_served_although_the_others_have_lost_its_sl
     }
 }
 
-/// A known issue: only a hash could tell that copy from one of another history.
 #[test]
-#[should_panic(expected = "it is not served")]
-fn a_last_copy_that_was_set_aside_is_served_although_neither_slot_nor_row_has_its_hash() {
-    let cluster = install_beside_a_last_copy_that_was_set_aside(Rows::WithoutHashes, true);
+fn a_last_copy_that_was_set_aside_is_served_although_its_row_was_written_without_a_hash() {
+    let cluster = install_beside_a_last_copy_that_was_set_aside(Rows::Backfilled, true);
     assert_eq!(cluster.unreadable(0), [], "it is not served");
 }
 

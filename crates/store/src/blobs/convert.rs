@@ -1,29 +1,28 @@
-//! Gives the blob files of version 2 of the state the [slots](super::slot) of version 3.
+//! Stores the slots of an earlier version as the [migration](crate::migration) reads them.
 //!
-//! Each value is read once, and hashed if it matches its CRC. The new blob file has a link to the old
-//! `.values` file, so only the slots are written. After a crash, the files that are left are converted.
-//! A file whose slots or values cannot be opened stays as it is, until the collector repairs it.
+//! The new blob file has a link to the old `.values` file, so only the slots are written. After a crash, the files
+//! that are left are converted. A file that cannot be read whole stays as it is, until the collector repairs it.
 
-use tidemark_disk::{File, OpenMode};
+use tidemark_disk::OpenMode;
 use tidemark_log::Index;
 
 use super::catalog::BlobCatalog;
 use super::damage::Fate;
 use super::file::BlobFile;
 use super::list::{BlobRecord, VALUES, file_name};
-use super::slot::{SLOT_BYTES, Slot, runs};
 use super::writer::BlobWriter;
 use crate::durable;
 use crate::error::{At, StoreError};
+use crate::slot::Slot;
 
 /// The list is saved, and the old slots are deleted, once those take this many bytes for each file in the
 /// list. That is about as much as the list itself, so a full disk needs little room.
 const UNSAVED_BYTES_PER_FILE: u64 = 64;
 
 /// Converts the old files of `catalog`. No collector or flusher may be running.
-pub(super) fn upgrade(catalog: &BlobCatalog) -> Result<(), StoreError> {
+pub(super) fn convert_all(catalog: &BlobCatalog) -> Result<(), StoreError> {
     let mut old: Vec<_> = catalog.files().iter().cloned().enumerate().collect();
-    old.retain(|(_, file)| file.record().slot_bytes != SLOT_BYTES);
+    old.retain(|(_, file)| !file.record().is_converted());
     if !old.is_empty() {
         tracing::info!(files = old.len(), "converting the state to the present format");
     }
@@ -57,9 +56,10 @@ fn finish(catalog: &BlobCatalog, replaced: &mut Vec<u64>) -> Result<(), StoreErr
 
 /// Writes the blob file that replaces `file`, unless that cannot be opened.
 fn convert(catalog: &BlobCatalog, file: &BlobFile) -> Result<Option<BlobRecord>, StoreError> {
-    let (Ok(slots), Ok(values)) = (file.slots(), file.open_values()) else { return Ok(None) };
+    let Ok(slots) = file.slots() else { return Ok(None) };
+    let _ = file.open_values().map(|values| values.evict());
     let number = catalog.take_number();
-    let written = write(catalog, number, file, &slots, &*values);
+    let written = write(catalog, number, file, &slots);
     written.map(Some).inspect_err(|_| catalog.remove_unlisted(number))
 }
 
@@ -68,7 +68,6 @@ fn write(
     number: u64,
     file: &BlobFile,
     slots: &[Slot],
-    values: &dyn File,
 ) -> Result<BlobRecord, StoreError> {
     let (disk, old) = (&**catalog.context().disk(), file.record());
     let path = catalog.path().join(file_name(number, VALUES));
@@ -77,16 +76,10 @@ fn write(
 
     let mut writer = BlobWriter::create(disk, catalog.path(), number, &|| 0.0)?;
     let mut is_damaged = catalog.damage().is_damaged(old.number);
-    for near in runs(slots) {
-        let mut together = file.read_run(values, near).ok();
-        for slot in near {
-            let alone = || file.read_run(values, std::slice::from_ref(slot)).ok()?.next();
-            let value = together.as_mut().map_or_else(alone, Iterator::next);
-            is_damaged |= value.is_none() && catalog.damage().fate(slot.id) != Some(Fate::Lost);
-            writer.add_slot(value.map_or(*slot, |value| slot.upgraded(&value)))?;
-        }
+    for slot in slots {
+        is_damaged |= !slot.has_check() && catalog.damage().fate(slot.id) != Some(Fate::Lost);
+        writer.add_slot(*slot)?;
     }
-    let _ = values.evict();
     if is_damaged {
         catalog.damage().note_damaged(number, &path);
     }
