@@ -6,7 +6,7 @@ use tidemark_replica::{
 };
 
 use crate::call::{Answer, Call, Origin, Reply};
-use crate::failure::Failure;
+use crate::failure::{Failure, MemberError};
 
 /// Asks the replica to create a cluster. The client repeats the call while it is unavailable.
 pub(crate) fn init(replica: &mut Replica, request: InitRequest) -> Answer {
@@ -30,9 +30,23 @@ pub(crate) fn change_membership(leader: &mut Replica, change: Change) -> ChangeO
     match leader.change_membership(change) {
         Ok(next) => ChangeOutcome::Proposed(next.position, Reply::Members(next).into()),
         Err(ChangeError::Busy) => ChangeOutcome::Busy,
-        Err(ChangeError::NotFound) => ChangeOutcome::Failed(Failure::NoSuchMember),
-        Err(error) => ChangeOutcome::Failed(Failure::Rejected(error.to_string())),
+        Err(error) => ChangeOutcome::Failed(refusal(&error, &leader.identity().membership)),
     }
+}
+
+/// Gives etcd's error wherever it has one.
+fn refusal(error: &ChangeError, membership: &Membership) -> Failure {
+    Failure::Member(match error {
+        ChangeError::NotFound => MemberError::NotFound,
+        ChangeError::AddressExists => MemberError::PeerUrlExists,
+        ChangeError::NotLearner => MemberError::NotLearner,
+        ChangeError::NotCaughtUp => MemberError::LearnerNotReady,
+        ChangeError::WouldLoseMajority if membership.voters().count() == 1 => {
+            MemberError::NotEnoughStarted
+        }
+        ChangeError::WouldLoseMajority => MemberError::Unhealthy,
+        _ => return Failure::Rejected(error.to_string()),
+    })
 }
 
 /// Whether the change at `position` has committed, and too few voters know that for it to be answered.
@@ -43,13 +57,13 @@ pub(crate) fn awaits_adoption(replica: &Replica, position: Position) -> bool {
 
 /// Begins a transfer of leadership to the member with this public id.
 pub(crate) fn move_leader(leader: &mut Replica, successor: DiskId) -> Result<(), Failure> {
-    if !leader.identity().membership.seats().any(|(id, _)| id == successor) {
-        return Err(Failure::NoSuchMember);
+    if !leader.identity().membership.voters().any(|voter| voter.public_id() == successor) {
+        return Err(MemberError::BadTransferee.into());
     }
     if is_led_by(leader, successor) || leader.hand_over(Some(successor)) {
         return Ok(());
     }
-    Err(Failure::Rejected("that member is a learner, is silent, or has not caught up".to_owned()))
+    Err(Failure::Rejected("that member is silent, or has not caught up".to_owned()))
 }
 
 /// Whether the member with this public id is the leader.

@@ -24,7 +24,7 @@ use tidemark_replica::wire::{
 use tidemark_replica::{DiskId, Message};
 
 use crate::call::{Allowance, Operation, Reply};
-use crate::failure::Failure;
+use crate::failure::{Failure, MemberError};
 use crate::message::PeerMessage;
 use crate::ping_message::PingMessage;
 use crate::reply_memory::Reservation;
@@ -58,7 +58,7 @@ enum WireFailure {
     Unavailable(String),
     OutcomeUnknown(String),
     Rejected(String),
-    NoSuchMember,
+    Member(MemberError),
     ReplyTooLarge(u32),
 }
 
@@ -241,7 +241,7 @@ impl WireFailure {
             Failure::Unavailable(why) => Self::Unavailable(why.clone()),
             Failure::OutcomeUnknown(why) => Self::OutcomeUnknown(why.clone()),
             Failure::Rejected(why) => Self::Rejected(why.clone()),
-            Failure::NoSuchMember => Self::NoSuchMember,
+            Failure::Member(error) => Self::Member(*error),
             Failure::ReplyTooLarge(bytes) => Self::ReplyTooLarge(*bytes as u32),
             other => Self::Rejected(other.to_string()),
         }
@@ -262,7 +262,7 @@ impl WireFailure {
             Self::Unavailable(why) => Failure::Unavailable(why),
             Self::OutcomeUnknown(why) => Failure::OutcomeUnknown(why),
             Self::Rejected(why) => Failure::Rejected(why),
-            Self::NoSuchMember => Failure::NoSuchMember,
+            Self::Member(error) => Failure::Member(error),
         }
     }
 }

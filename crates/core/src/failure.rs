@@ -7,6 +7,7 @@
 //! twice. gRPC's retry policies resend on `UNAVAILABLE`. etcd's Go client takes `DEADLINE_EXCEEDED`
 //! or `CANCELLED` from a server for the timeout of one attempt, and resends even a write.
 
+use serde::{Deserialize, Serialize};
 use tidemark_etcd::Code;
 use tidemark_kv::Refusal;
 
@@ -34,9 +35,18 @@ pub enum Failure {
     /// A change to the cluster that is unsafe or makes no sense, with the reason.
     #[error("tidemark: {0}; not applied")]
     Rejected(String),
-    /// A change to the cluster names a member that it does not have.
-    #[error("etcdserver: member not found")]
-    NoSuchMember,
+    /// A change to the cluster was refused for a reason that etcd has too.
+    #[error(transparent)]
+    Member(#[from] MemberError),
+    /// There are no users. At these words, a client that was given a user name goes on without it.
+    #[error("etcdserver: authentication is not enabled")]
+    AuthNotEnabled,
+    /// A health check names a service that has no health of its own.
+    #[error("unknown service")]
+    NoSuchService,
+    /// The request is not a gRPC call.
+    #[error("tidemark: the content-type must be application/grpc; not applied")]
+    NotGrpc,
     /// Refuses a call, or ends a watch, whose client requires a leader, in the words that it looks for.
     #[error("etcdserver: no leader")]
     NoLeader,
@@ -75,11 +85,59 @@ impl Failure {
             Self::Overloaded | Self::ReplyTooLarge(_) => Code::ResourceExhausted,
             Self::Unavailable(_) | Self::NoLeader => Code::Unavailable,
             Self::OutcomeUnknown(_) => Code::Unknown,
-            Self::Rejected(_) => Code::FailedPrecondition,
-            Self::NoSuchMember => Code::NotFound,
-            Self::Invalid(_) | Self::Abandoned | Self::TooLarge => Code::InvalidArgument,
+            Self::Rejected(_) | Self::AuthNotEnabled => Code::FailedPrecondition,
+            Self::Member(error) => error.code(),
+            Self::NoSuchService => Code::NotFound,
+            Self::Invalid(_) | Self::NotGrpc | Self::Abandoned | Self::TooLarge => {
+                Code::InvalidArgument
+            }
             Self::NotAnOperator(_) => Code::PermissionDenied,
             Self::NotServed(_) => Code::Unimplemented,
+        }
+    }
+}
+
+/// Why a change of the members or the leader was refused, in the exact words by which etcd's clients tell
+/// these apart. A variant is sent between members as its place in this list, so new ones go last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum MemberError {
+    /// No member has that id.
+    #[error("etcdserver: member not found")]
+    NotFound,
+    /// A member has that peer address already.
+    #[error("etcdserver: Peer URLs already exists")]
+    PeerUrlExists,
+    /// The new member has no peer URL, or a malformed one.
+    #[error("etcdserver: given member URLs are invalid")]
+    BadUrls,
+    /// The member is a voter already.
+    #[error("etcdserver: can only promote a learner member")]
+    NotLearner,
+    /// The learner has not caught up.
+    #[error("etcdserver: can only promote a learner member which is in sync with leader")]
+    LearnerNotReady,
+    /// The voters that would be left and that answer are not a majority.
+    #[error("etcdserver: unhealthy cluster")]
+    Unhealthy,
+    /// No voter would be left.
+    #[error("etcdserver: re-configuration failed due to not enough started members")]
+    NotEnoughStarted,
+    /// The member that should lead is no voter.
+    #[error("etcdserver: bad leader transferee")]
+    BadTransferee,
+}
+
+impl MemberError {
+    fn code(self) -> Code {
+        match self {
+            Self::NotFound => Code::NotFound,
+            Self::BadUrls => Code::InvalidArgument,
+            Self::Unhealthy => Code::Unavailable,
+            Self::PeerUrlExists
+            | Self::NotLearner
+            | Self::LearnerNotReady
+            | Self::NotEnoughStarted
+            | Self::BadTransferee => Code::FailedPrecondition,
         }
     }
 }

@@ -71,7 +71,7 @@ mod writes;
 pub use self::admission::{Client, NewCall};
 pub use self::boot::{LogDirectory, Storage, examine_log};
 pub use self::call::{Allowance, Answer, CALL_TICKS_MAX, CallHandle, Operation, Origin, Reply};
-pub use self::failure::Failure;
+pub use self::failure::{Failure, MemberError};
 pub use self::input::Input;
 pub use self::message::PeerMessage;
 pub use self::node::Core;

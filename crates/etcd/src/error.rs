@@ -3,11 +3,19 @@
 use crate::{NOT_APPLIED, OUTCOME_UNKNOWN, Status};
 
 /// etcd's refusals that come before it proposes a write. It has no common wording for them.
-const ETCD_REFUSALS: [&str; 4] = [
+const ETCD_REFUSALS: [&str; 12] = [
     "etcdserver: too many requests",
     "etcdserver: request is too large",
     "etcdserver: no leader",
     "etcdserver: mvcc: database space exceeded",
+    "etcdserver: member not found",
+    "etcdserver: Peer URLs already exists",
+    "etcdserver: given member URLs are invalid",
+    "etcdserver: can only promote a learner member",
+    "etcdserver: can only promote a learner member which is in sync with leader",
+    "etcdserver: unhealthy cluster",
+    "etcdserver: re-configuration failed due to not enough started members",
+    "etcdserver: bad leader transferee",
 ];
 
 /// A call that did not return an answer.

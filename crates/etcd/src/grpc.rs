@@ -10,6 +10,14 @@ pub const CONTENT_TYPE: &str = "application/grpc";
 
 const PREFIX_BYTES: usize = 5;
 
+/// Whether a request's `content-type` says that it is gRPC with protobuf messages.
+pub fn is_content_type(value: &[u8]) -> bool {
+    let media_type = value.split(|&byte| byte == b';').next().unwrap_or_default().trim_ascii();
+    [CONTENT_TYPE, "application/grpc+proto"]
+        .iter()
+        .any(|it| media_type.eq_ignore_ascii_case(it.as_bytes()))
+}
+
 /// Frames a message, in one allocation.
 pub fn encode(message: &impl Message) -> Bytes {
     let mut frame = Vec::new();

@@ -24,3 +24,13 @@ pub const ALARM: &str = "/etcdserverpb.Maintenance/Alarm";
 pub const STATUS: &str = "/etcdserverpb.Maintenance/Status";
 /// `Maintenance.MoveLeader`.
 pub const MOVE_LEADER: &str = "/etcdserverpb.Maintenance/MoveLeader";
+/// `Maintenance.Defragment`.
+pub const DEFRAGMENT: &str = "/etcdserverpb.Maintenance/Defragment";
+/// `Auth.Authenticate`.
+pub const AUTHENTICATE: &str = "/etcdserverpb.Auth/Authenticate";
+/// `Auth.AuthStatus`.
+pub const AUTH_STATUS: &str = "/etcdserverpb.Auth/AuthStatus";
+/// `Check` of gRPC's standard health service.
+pub const HEALTH_CHECK: &str = "/grpc.health.v1.Health/Check";
+/// `Watch` of that service.
+pub const HEALTH_WATCH: &str = "/grpc.health.v1.Health/Watch";

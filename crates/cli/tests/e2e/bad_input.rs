@@ -33,9 +33,9 @@ pub fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
 }
 
-/// POST, http and a literal path, in HPACK.
+/// POST, http, a literal path and gRPC's content type, in HPACK.
 pub fn headers(path: &str) -> Vec<u8> {
-    [&[0x83, 0x86, 4, path.len() as u8], path.as_bytes()].concat()
+    [&[0x83, 0x86, 4, path.len() as u8], path.as_bytes(), b"\x0f\x10\x10application/grpc"].concat()
 }
 
 fn assert_within_memory_limit(node: &Node) {
@@ -203,7 +203,10 @@ async fn a_client_that_never_reads_fills_neither_memory_nor_the_admission_limit(
     let get = grpc::encode(&pb::RangeRequest { key: "key/000000".into(), ..Default::default() });
     let (mut unread, mut refused) = (Vec::new(), 0);
     for _ in 0..1000 {
-        let head = http::Request::post(format!("http://node{}", method::RANGE)).body(()).unwrap();
+        let head = http::Request::post(format!("http://node{}", method::RANGE))
+            .header("content-type", grpc::CONTENT_TYPE)
+            .body(())
+            .unwrap();
         let (response, mut body) = streams.send_request(head, false).unwrap();
         let _ = body.send_data(get.clone(), true);
         let response = response.await.unwrap();

@@ -189,7 +189,8 @@ fn raw_call(
     request: &pb::TxnRequest,
     grpc_timeout: Option<&str>,
 ) -> h2::client::ResponseFuture {
-    let mut head = http::Request::post(format!("http://node{}", method::TXN));
+    let mut head = http::Request::post(format!("http://node{}", method::TXN))
+        .header("content-type", grpc::CONTENT_TYPE);
     if let Some(grpc_timeout) = grpc_timeout {
         head = head.header("grpc-timeout", grpc_timeout);
     }

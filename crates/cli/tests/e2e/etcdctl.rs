@@ -42,7 +42,6 @@ async fn what_is_not_served_is_a_clear_error() {
         ("get key --rev 999999999", "future revision"),
         ("user list", "users and roles are not served"),
         ("compaction 1", "Compact is not served"),
-        ("defrag", "Defragment is not served"),
     ] {
         assert_says(&etcdctl(&cluster.endpoints(), arguments).await.unwrap_err(), words);
     }

@@ -40,6 +40,7 @@ mod serving;
 mod slow_leader;
 mod slow_links;
 mod stale_recovery;
+mod stock_tools;
 mod stopping;
 mod surroundings;
 mod threads;

@@ -36,7 +36,7 @@ async fn a_learner_is_added_and_promoted_and_the_leader_removed() {
     let at = cluster.endpoints();
     let id = add_member(&mut cluster, "--learner").await;
     let promote = format!("member promote {id}");
-    assert_says(&etcdctl(&at, &promote).await.unwrap_err(), "not applied");
+    assert_says(&etcdctl(&at, &promote).await.unwrap_err(), "in sync with leader");
     cluster.nodes[3].start();
     eventually("a promotion", async || etcdctl(&at, &promote).await).await;
     await_voters(&cluster, 4).await;
@@ -139,7 +139,7 @@ async fn a_change_that_would_lose_the_majority_is_refused() {
     let at = cluster.endpoints();
     assert_says(
         &etcdctl(&at, &format!("member remove {alive_id:x}")).await.unwrap_err(),
-        "majority",
+        "etcdserver: unhealthy cluster",
     );
     assert_says(&etcdctl(&at, "member remove 1234").await.unwrap_err(), "member not found");
     let twin = format!("member add twin --peer-urls http://{}", cluster.nodes[alive].peer);

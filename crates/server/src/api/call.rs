@@ -96,7 +96,11 @@ impl Unanswered {
     fn fail(&mut self, why: &Failure) {
         self.if_dropped = IfDropped::Nothing;
         let mut response_head = response_head();
-        status(why).write_to(response_head.headers_mut());
+        if *why == Failure::NotGrpc {
+            // A client of plain HTTP would take 200 for success.
+            *response_head.status_mut() = http::StatusCode::UNSUPPORTED_MEDIA_TYPE;
+        }
+        write_status(&status(why), response_head.headers_mut());
         let _ = self.stream.send_response(response_head, true);
     }
 }
@@ -367,8 +371,16 @@ fn response_head() -> http::Response<()> {
 
 fn trailers(status: &Status) -> HeaderMap {
     let mut trailers = HeaderMap::new();
-    status.write_to(&mut trailers);
+    write_status(status, &mut trailers);
     trailers
+}
+
+/// A compressed message is refused with `UNIMPLEMENTED`, and gRPC then asks for the encodings that are read.
+fn write_status(status: &Status, headers: &mut HeaderMap) {
+    status.write_to(headers);
+    if status.code == Code::Unimplemented {
+        headers.insert("grpc-accept-encoding", HeaderValue::from_static("identity"));
+    }
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! The HTTP port: `/metrics`, `/livez`, `/readyz` and `/status`.
+//! The HTTP port: `/metrics`, `/livez`, `/readyz` and `/status`, and etcd's `/health` and `/version`.
 //!
 //! It opens before the data directory does. A start may take half an hour to convert a state, or wait for
 //! room, and a supervisor must not take that for a hung process.
@@ -8,14 +8,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use http::header::CONTENT_TYPE;
-use http::{HeaderValue, Response, StatusCode};
+use http::{HeaderValue, Response, StatusCode, Uri};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use serde_json::json;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use super::service::Service;
+use super::services::maintenance::API_VERSION;
 use crate::config::Config;
 use crate::error::NodeError;
 use crate::net::connection_pool::ConnectionPool;
@@ -29,6 +31,7 @@ const CONNECTION_TIME_MAX: Duration = Duration::from_secs(5);
 /// The first probes wait this long for the start to end. So after an ordinary start, whoever gets an
 /// answer finds the client port open.
 const START_WAIT_MAX: Duration = Duration::from_secs(5);
+const STARTING: &str = "this node is starting: see its log";
 
 /// The thread that serves the HTTP port. A supervisor restarts a node whose probe is late, so probes share
 /// a thread with no client.
@@ -61,10 +64,7 @@ async fn serve(listener: TcpListener, mut service: watch::Receiver<Option<Arc<Se
         let service = service.borrow().clone();
         tokio::spawn(async move {
             let answer = service_fn(|request| {
-                std::future::ready(Ok::<_, Infallible>(answer(
-                    service.as_deref(),
-                    request.uri().path(),
-                )))
+                std::future::ready(Ok::<_, Infallible>(answer(service.as_deref(), request.uri())))
             });
             let connection = http1::Builder::new()
                 .timer(TokioTimer::new())
@@ -77,27 +77,26 @@ async fn serve(listener: TcpListener, mut service: watch::Receiver<Option<Arc<Se
     }
 }
 
-fn answer(service: Option<&Service>, path: &str) -> Response<String> {
+fn answer(service: Option<&Service>, uri: &Uri) -> Response<String> {
+    const JSON: &str = "application/json";
     const TEXT: &str = "text/plain; charset=utf-8";
-    let (code, content_type, body) = match (path, service) {
+    let (code, content_type, body) = match (uri.path(), service) {
         ("/livez", _) => (StatusCode::OK, TEXT, "ok\n".to_owned()),
-        (_, None) => (
-            StatusCode::SERVICE_UNAVAILABLE,
-            TEXT,
-            "this node is starting: see its log\n".to_owned(),
-        ),
-        ("/readyz", Some(service)) if *service.stopping.borrow() => {
-            (StatusCode::SERVICE_UNAVAILABLE, TEXT, "this node is shutting down\n".to_owned())
+        ("/health", _) => {
+            let (code, body) = health(service, uri.query().unwrap_or_default());
+            (code, JSON, body)
         }
-        ("/readyz", Some(service)) => match service.backend.status.latest() {
-            status if status.ready => (StatusCode::OK, TEXT, "ok\n".to_owned()),
-            status => {
-                let why = status.waiting.as_deref().unwrap_or("starting");
-                (StatusCode::SERVICE_UNAVAILABLE, TEXT, format!("{why}\n"))
-            }
+        ("/version", _) => {
+            let versions = json!({ "etcdserver": API_VERSION, "etcdcluster": API_VERSION });
+            (StatusCode::OK, JSON, versions.to_string())
+        }
+        (_, None) => (StatusCode::SERVICE_UNAVAILABLE, TEXT, format!("{STARTING}\n")),
+        ("/readyz", Some(service)) => match service.readiness() {
+            Ok(()) => (StatusCode::OK, TEXT, "ok\n".to_owned()),
+            Err(why) => (StatusCode::SERVICE_UNAVAILABLE, TEXT, format!("{why}\n")),
         },
         ("/status", Some(service)) => {
-            (StatusCode::OK, "application/json", service.backend.status.latest().to_json())
+            (StatusCode::OK, JSON, service.backend.status.latest().to_json())
         }
         ("/metrics", Some(service)) => {
             let text = service.metrics.render(service.backend.status.latest());
@@ -109,4 +108,16 @@ fn answer(service: Option<&Service>, path: &str) -> Response<String> {
     *response.status_mut() = code;
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
     response
+}
+
+/// etcd's `/health`, which says what `/readyz` says. A liveness probe adds `serializable=true`, and must
+/// not fail for the lack of a majority. That form therefore says what `/livez` says.
+fn health(service: Option<&Service>, query: &str) -> (StatusCode, String) {
+    let asks_if_live = query.split('&').any(|it| it == "serializable=true");
+    let (code, health, reason) = match service.map_or(Err(STARTING.to_owned()), Service::readiness)
+    {
+        Err(why) if !asks_if_live => (StatusCode::SERVICE_UNAVAILABLE, "false", why),
+        _ => (StatusCode::OK, "true", String::new()),
+    };
+    (code, json!({ "health": health, "reason": reason }).to_string())
 }

@@ -1,13 +1,14 @@
 //! Maps the path of a gRPC call to the service that answers it.
 
+use http::header::CONTENT_TYPE;
 use http::request::Parts;
 use tidemark_core::Failure;
-use tidemark_etcd::method;
+use tidemark_etcd::{grpc, method};
 
 use super::handler::Handler;
 use super::service::Service;
 use super::services::kv::{self, Kv};
-use super::services::{cluster, maintenance, node};
+use super::services::{auth, cluster, health, maintenance, node};
 use super::watch;
 
 // Off by default, as in etcd, because such a call fails during an election instead of waiting. It
@@ -25,6 +26,13 @@ pub(super) enum Method {
 
 impl Method {
     pub(super) fn of(head: &Parts, service: &Service) -> Self {
+        if !head.headers.get(CONTENT_TYPE).is_some_and(|it| grpc::is_content_type(it.as_bytes())) {
+            return Self::Other(Handler::refusing(Failure::NotGrpc));
+        }
+        if head.method != http::Method::POST {
+            let why = Failure::Invalid("a gRPC call must use the HTTP method POST".to_owned());
+            return Self::Other(Handler::refusing(why));
+        }
         let needs_leader =
             head.headers.get(REQUIRE_LEADER_KEY).is_some_and(|value| value == "true");
         // A watch has a check of its own, which goes on for as long as it is open.
@@ -44,7 +52,8 @@ fn other(path: &str, needs_leader: bool) -> Handler {
     if path == method::WATCH {
         return Handler::new(async move |service, call| watch::start(&service, call, needs_leader));
     }
-    let services = [cluster::method, maintenance::method, node::method];
+    let services =
+        [auth::method, cluster::method, health::method, maintenance::method, node::method];
     let found = services.iter().find_map(|method| method(path));
     found.unwrap_or_else(|| Handler::refusing(not_served(path)))
 }
@@ -58,7 +67,6 @@ fn not_served(path: &str) -> Failure {
         ("KV", "Compact") => "Compact is not served: only the current revision is kept anyway",
         ("Cluster", "MemberUpdate") => "MemberUpdate is not served: remove the member and add it",
         ("Maintenance", "Snapshot") => "Snapshot is not served: use `tidemark backup`",
-        ("Maintenance", "Defragment") => "Defragment is not served: space is reclaimed unasked",
         ("Maintenance", "Hash" | "HashKV") => {
             "hashes are not served: members compare theirs unasked"
         }

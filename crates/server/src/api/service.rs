@@ -104,6 +104,17 @@ impl Service {
         Ok(encoded(reply)?.revision.cast_unsigned())
     }
 
+    /// Whether requests should be sent to this node, or the reason why not.
+    pub(super) fn readiness(&self) -> Result<(), String> {
+        if *self.stopping.borrow() {
+            return Err("this node is shutting down".to_owned());
+        }
+        if self.backend.status.is_ready() {
+            return Ok(());
+        }
+        Err(self.backend.status.latest().waiting.unwrap_or_else(|| "starting".to_owned()))
+    }
+
     pub(super) fn header(&self) -> pb::ResponseHeader {
         header(&self.backend.status.latest())
     }

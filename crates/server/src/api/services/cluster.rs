@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use tidemark_core::status::MemberStatus;
-use tidemark_core::{CALL_TICKS_MAX, Failure, Operation};
+use tidemark_core::{CALL_TICKS_MAX, Failure, MemberError, Operation};
 use tidemark_etcd::{method, pb};
 use tidemark_replica::{Change, DiskId};
 
 use crate::api::handler::Handler;
 use crate::api::service::Service;
+use crate::config::Address;
 
 pub(in crate::api) fn method(path: &str) -> Option<Handler> {
     Some(match path {
@@ -51,10 +52,11 @@ async fn member_add(
     service: Arc<Service>,
     request: pb::MemberAddRequest,
 ) -> Result<pb::MemberAddResponse, Failure> {
-    let [url] = request.peer_urls.as_slice() else {
+    if request.peer_urls.len() > 1 {
         return Err(Failure::Invalid("give exactly one peer URL".to_owned()));
-    };
-    let peer_address: crate::config::Address = url.parse().map_err(Failure::Invalid)?;
+    }
+    let peer_address = request.peer_urls.first().and_then(|url| url.parse::<Address>().ok());
+    let peer_address = peer_address.ok_or(MemberError::BadUrls)?;
     if peer_address.is_unspecified() || peer_address.port == 0 {
         return Err(Failure::Invalid(format!("nobody can dial {peer_address}")));
     }

@@ -14,12 +14,16 @@ use crate::api::own::Empty;
 use crate::api::service::{Service, header};
 
 /// Clients choose what to send by the server's version, so we give that of the API that we follow.
-const API_VERSION: &str = "3.5.0";
+pub(in crate::api) const API_VERSION: &str = "3.5.0";
 
 pub(in crate::api) fn method(path: &str) -> Option<Handler> {
     Some(match path {
         method::STATUS => Handler::unary(|service, Empty {}| ready(Ok(status(&service)))),
         method::ALARM => Handler::unary(|service, request| ready(alarm(&service, request))),
+        // Space is reclaimed all the time, so there is nothing to do.
+        method::DEFRAGMENT => Handler::unary(|service, pb::DefragmentRequest {}| {
+            ready(Ok(pb::DefragmentResponse { header: Some(service.header()) }))
+        }),
         method::MOVE_LEADER => Handler::unary(move_leader).changing_cluster(),
         _ => return None,
     })

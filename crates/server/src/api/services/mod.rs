@@ -2,7 +2,9 @@
 //!
 //! To add a service, give it a file here and a line in `route`.
 
+pub(super) mod auth;
 pub(super) mod cluster;
+pub(super) mod health;
 pub(super) mod kv;
 pub(super) mod maintenance;
 pub(super) mod node;
