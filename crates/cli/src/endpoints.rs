@@ -63,7 +63,11 @@ pub async fn statuses(clients: &[Client]) -> Vec<Result<Status, String>> {
 
 async fn status(client: Client) -> Result<Status, String> {
     let client = client.with_timeout(std::time::Duration::from_secs(2));
-    match client.call::<own::StatusReply>(own::STATUS, &own::Empty {}).await {
+    let reply = async {
+        client.connect().await?;
+        client.call::<own::StatusReply>(own::STATUS, &own::Empty {}).await
+    };
+    match reply.await {
         Ok(reply) => serde_json::from_slice(&reply.json).map_err(|why| why.to_string()),
         Err(CallError::NotSent(why) | CallError::NoAnswer(why)) => Err(why),
         Err(CallError::Status(why)) => Err(format!("it is not a Tidemark node: {why}")),

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message;
+use tidemark_dial::Dialler;
 use tokio::time::{Instant, timeout_at};
 
 use crate::answers::broken;
@@ -30,10 +31,11 @@ pub struct Client {
 struct Node {
     address: String,
     tls: Option<Tls>,
+    dialler: Dialler,
     connection: Mutex<Option<Arc<Connection>>>,
     /// This lock is held while dialling, so that only one call dials. It remembers the last
     /// failure.
-    dialler: tokio::sync::Mutex<Option<(Instant, CallError)>>,
+    last_failure: tokio::sync::Mutex<Option<(Instant, CallError)>>,
 }
 
 impl Client {
@@ -49,7 +51,8 @@ impl Client {
             address: address.trim_end_matches('/').to_owned(),
             tls,
             connection: Mutex::default(),
-            dialler: tokio::sync::Mutex::default(),
+            dialler: Dialler::default(),
+            last_failure: tokio::sync::Mutex::default(),
         };
         Self { node: Arc::new(node), timeout: Duration::from_secs(5), metadata: &[] }
     }
@@ -76,9 +79,10 @@ impl Client {
         self.node.usable().is_some()
     }
 
-    /// Connects now, unless already connected.
+    /// Connects now, unless already connected. Unlike a call, this waits for a slow lookup of the
+    /// name, and gives each of its addresses the whole timeout.
     pub async fn connect(&self) -> Result<(), CallError> {
-        self.node.connection(Instant::now() + self.timeout).await.map(drop)
+        Box::pin(self.node.dial(self.timeout)).await.map(drop)
     }
 
     /// Calls one of the unary methods in [`method`].
@@ -162,14 +166,15 @@ impl Node {
         if let Some(connection) = self.usable() {
             return Ok(connection);
         }
+        let patience = deadline.duration_since(Instant::now());
         // The future is boxed, or every call's future would be as large as that of a TLS handshake.
-        Box::pin(timeout_at(deadline, self.dial())).await.unwrap_or_else(|_| {
+        Box::pin(timeout_at(deadline, self.dial(patience))).await.unwrap_or_else(|_| {
             Err(CallError::NotSent(format!("connecting to {} timed out", self.address)))
         })
     }
 
-    async fn dial(&self) -> Result<Arc<Connection>, CallError> {
-        let mut last_failure = self.dialler.lock().await;
+    async fn dial(&self, patience: Duration) -> Result<Arc<Connection>, CallError> {
+        let mut last_failure = self.last_failure.lock().await;
         if let Some(connection) = self.usable() {
             return Ok(connection);
         }
@@ -178,7 +183,7 @@ impl Node {
         {
             return Err(error.clone());
         }
-        match Connection::dial(&self.address, self.tls.as_ref()).await {
+        match Connection::dial(&self.dialler, &self.address, self.tls.as_ref(), patience).await {
             Ok(connection) => Ok(Arc::clone(self.connection.lock().insert(Arc::new(connection)))),
             Err(error) => {
                 let error = format!("cannot connect to {}: {error}", self.address);

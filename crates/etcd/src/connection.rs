@@ -10,8 +10,8 @@ use h2::client::{ResponseFuture, SendRequest};
 use http::header::{CONTENT_TYPE, TE};
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderValue, Method, Request, Uri};
+use tidemark_dial::Dialler;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 
 use crate::answers::broken;
 use crate::grpc::{self, Deframer};
@@ -36,17 +36,26 @@ pub(crate) struct Connection {
 impl Connection {
     /// Returns once the server has answered a ping: the kernel accepts connections for a frozen
     /// process too.
-    pub(crate) async fn dial(address: &str, tls: Option<&Tls>) -> Result<Self, DialError> {
-        let authority = address.parse()?;
-        let host = address.rsplit_once(':').map_or(address, |(host, _port)| host);
-        let socket = TcpStream::connect(address).await?;
-        socket.set_nodelay(true)?;
-        match tls {
-            None => Self::greet(socket, Scheme::HTTP, authority).await,
-            Some(tls) => {
-                Self::greet(tls.connect(host, socket).await?, Scheme::HTTPS, authority).await
-            }
-        }
+    pub(crate) async fn dial(
+        dialler: &Dialler,
+        address: &str,
+        tls: Option<&Tls>,
+        patience: Duration,
+    ) -> Result<Self, DialError> {
+        let authority: &Authority = &address.parse()?;
+        let host = authority.host().trim_matches(['[', ']']);
+        let port = authority.port_u16().ok_or("it has no port")?;
+        let greet = |socket| async move {
+            let greeted = match tls {
+                None => Self::greet(socket, Scheme::HTTP, authority.clone()).await,
+                Some(tls) => {
+                    let stream = tls.connect(host, socket).await?;
+                    Self::greet(stream, Scheme::HTTPS, authority.clone()).await
+                }
+            };
+            greeted.map_err(std::io::Error::other)
+        };
+        Ok(dialler.dial((host, port), patience, greet).await?)
     }
 
     async fn greet(

@@ -8,8 +8,10 @@ use std::io;
 use std::time::Duration;
 
 use bytes::{BufMut, BytesMut};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
+use tidemark_dial::Dialler;
 use tidemark_formats::Announcement;
 use tidemark_replica::{DiskId, Identity, Lineage, Name, RefusedCaller, SeededNode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -79,6 +81,7 @@ pub(crate) struct Handshake {
     pub name: Name,
     pub disk: DiskId,
     pub occupants: Occupants,
+    pub dialler: Dialler,
     pub tls: PeerTls,
     pub roster: SharedRoster,
     /// How long to wait for a peer's reply or for its TCP acknowledgement.
@@ -91,6 +94,7 @@ impl Handshake {
             name: identity.name.clone(),
             disk: identity.disk,
             occupants: Occupants::new(),
+            dialler: Dialler::default(),
             tls,
             roster,
             timeout: (4 * config.election_timeout).max(Duration::from_secs(1)),
@@ -107,31 +111,41 @@ impl Handshake {
         found: &mut Option<SeededNode>,
     ) -> io::Result<(Stream, Hello)> {
         let address: Address = address.parse().map_err(invalid)?;
-        self.with_timeout(async {
-            let addresses = crate::blocking::resolve(&address.host, address.port).await?;
-            let mut socket = TcpStream::connect(&addresses[..]).await?;
-            self.configure_socket(&socket, purpose)?;
-            socket.write_all(&[&MAGIC[..], &[purpose as u8]].concat()).await?;
-            let mut stream = self.tls.connect(&address.host, socket).await?;
-            self.send_hello(&mut stream, None).await?;
-            let hello = receive_hello(&mut stream).await?;
-            *found = hello.seeded.map(|lineage| SeededNode {
+        let seeded = Mutex::new(found);
+        let greet = |socket| self.greet(socket, (name, &address.host), purpose, &seeded);
+        self.dialler.dial((&address.host, address.port), self.timeout, greet).await
+    }
+
+    /// The dialler's side of the handshake, at one of the host's addresses.
+    async fn greet(
+        &self,
+        mut socket: TcpStream,
+        (name, host): (&Name, &str),
+        purpose: Purpose,
+        found: &Mutex<&mut Option<SeededNode>>,
+    ) -> io::Result<(Stream, Hello)> {
+        self.configure_socket(&socket, purpose)?;
+        socket.write_all(&[&MAGIC[..], &[purpose as u8]].concat()).await?;
+        let mut stream = self.tls.connect(host, socket).await?;
+        self.send_hello(&mut stream, None).await?;
+        let hello = receive_hello(&mut stream).await?;
+        if let Some(lineage) = hello.seeded {
+            **found.lock() = Some(SeededNode {
                 lineage,
                 seat: hello.seat.clone(),
                 is_started_for_seat: hello.is_started_for_seat && hello.name == *name,
             });
-            hello.formats.check_compatible().map_err(invalid)?;
-            if let Some(refusal) = hello.refusal {
-                return Err(io::Error::new(io::ErrorKind::InvalidData, TakenForCopy(refusal)));
-            }
-            if hello.name != *name {
-                let found = hello.name;
-                return Err(invalid(format!("{found} answers there: check --initial-cluster")));
-            }
-            self.identify(&stream, &hello)?;
-            Ok((stream, hello))
-        })
-        .await
+        }
+        hello.formats.check_compatible().map_err(invalid)?;
+        if let Some(refusal) = hello.refusal {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, TakenForCopy(refusal)));
+        }
+        if hello.name != *name {
+            let found = hello.name;
+            return Err(invalid(format!("{found} answers there: check --initial-cluster")));
+        }
+        self.identify(&stream, &hello)?;
+        Ok((stream, hello))
     }
 
     /// Reads what an accepted connection is for. It is still a plain socket, so it can be moved

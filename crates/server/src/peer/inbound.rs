@@ -246,6 +246,7 @@ mod tests {
             disk: DiskId(1),
             tls: PeerTls::default(),
             roster: roster.clone(),
+            dialler: tidemark_dial::Dialler::default(),
             occupants: Occupants::new(),
             timeout: PATIENCE,
         };

@@ -418,6 +418,7 @@ mod tests {
             disk: DiskId(1),
             tls: PeerTls::default(),
             roster: tokio::sync::watch::channel(Arc::default()).1,
+            dialler: tidemark_dial::Dialler::default(),
             occupants: Occupants::new(),
             timeout: PATIENCE,
         };

@@ -23,6 +23,7 @@ fn handshake(name: &str) -> Handshake {
         disk: DiskId(1),
         tls: PeerTls::default(),
         roster,
+        dialler: tidemark_dial::Dialler::default(),
         occupants: Occupants::new(),
         timeout: 2 * PATIENCE,
     }
