@@ -31,6 +31,9 @@ pub enum Input<'a, C> {
     Connected(&'a Name),
     /// Messages to this node may have been lost, and later ones would be.
     Disconnected(&'a Name),
+    /// This node could not be dialled, for that reason. After [`Self::Disconnected`], the host dials again
+    /// at once, and says this unless the same process answers promptly.
+    Unreachable(&'a Name, &'a str),
     /// Messages from this node may have been lost.
     MessagesLost(&'a Name),
 

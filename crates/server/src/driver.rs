@@ -333,6 +333,7 @@ impl Driver {
             }
             PeerEvent::Up(name) => self.core.handle(Input::Connected(&name)),
             PeerEvent::Down(name) => self.core.handle(Input::Disconnected(&name)),
+            PeerEvent::Unreachable(name, why) => self.core.handle(Input::Unreachable(&name, &why)),
             PeerEvent::InboundOpened(name) => self.links.hurry(&name),
             PeerEvent::InboundClosed(name) => self.core.handle(Input::MessagesLost(&name)),
         }

@@ -81,8 +81,9 @@ impl<C: Client> Core<C> {
                 policy.handle_disconnected(peer);
                 router.handle_disconnected(replica, peer);
             }
+            Input::Unreachable(peer, cause) => replica.handle_unreachable(peer, cause),
             Input::MessagesLost(peer) => {
-                replica.handle_link_lost(peer);
+                replica.handle_hung_up(peer);
                 router.handle_messages_lost(replica, peer);
             }
 

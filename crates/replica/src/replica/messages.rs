@@ -29,6 +29,7 @@ impl Replica {
         if trust::is_impersonation(&self.cx, from, message.claimed_disk()) {
             return;
         }
+        self.links.note_heard(from);
         match message.0 {
             Body::Status(status) => self.handle_status(from, status),
             Body::Addressed { cluster_id, from, opens, to, content, clock, sample } => {
@@ -89,11 +90,11 @@ impl Replica {
 
     /// Tells the replica that a connection to this name is up, so that it need not wait a tick.
     pub fn handle_link_up(&mut self, name: &Name) {
+        self.links.note_connected(name);
         self.send_status(name, None);
     }
 
-    /// Tells the replica that a connection to or from this name has broken. It is only a hint:
-    /// a wrong one costs a pre-vote.
+    /// Tells the replica that a connection to this name has ended, so that messages may have been lost.
     pub fn handle_link_lost(&mut self, name: &Name) {
         if self.is_leader() {
             let raft = &mut self.cx.raft;
@@ -102,7 +103,28 @@ impl Replica {
                     raft.probe(member.disk);
                 }
             }
-        } else if self.leader().is_some_and(|leader| leader.name == *name) {
+        }
+    }
+
+    /// Tells the replica that a connection from this name has ended, so that messages may have been lost.
+    pub fn handle_hung_up(&mut self, name: &Name) {
+        self.handle_link_lost(name);
+        if self.leader().is_some_and(|leader| leader.name == *name) {
+            self.links.note_hung_up(name);
+            self.campaign_if_leader_is_dead();
+        }
+    }
+
+    /// Tells the replica that this name could not be dialled, and why.
+    pub fn handle_unreachable(&mut self, name: &Name, cause: &str) {
+        let dialled = self.addresses();
+        self.links.note_unreachable(name, cause);
+        self.links.retain(|name| dialled.contains_key(name));
+        self.campaign_if_leader_is_dead();
+    }
+
+    fn campaign_if_leader_is_dead(&mut self) {
+        if self.leader().is_some_and(|leader| self.links.is_dead(&leader.name)) {
             self.election.handle_leader_lost(&mut self.cx, &mut self.rng);
             if self.takes_part() {
                 self.campaign_if_due();

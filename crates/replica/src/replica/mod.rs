@@ -28,6 +28,7 @@ use crate::cluster::status_exchange::StatusExchange;
 use crate::config::{HEARTBEAT_TICKS, STATUS_TICKS};
 use crate::node::consensus::RaftRole;
 use crate::node::context::{Context, Urgency};
+use crate::node::links::Links;
 use crate::protocol::status::InitRequest;
 use crate::safety::audit::Audit;
 use crate::safety::fence::Fence;
@@ -72,6 +73,7 @@ pub struct Replica {
     rollback: RollbackDetector,
     roll_call: RollCall,
     fence: Fence,
+    links: Links,
     state: StateTracker,
     fetch: Fetch,
     audit: Audit,
@@ -105,6 +107,7 @@ impl Replica {
             rollback,
             roll_call: RollCall::default(),
             fence: Fence::default(),
+            links: Links::default(),
             state: StateTracker::new(state.applied.index),
             fetch: Fetch::default(),
             audit: Audit::default(),

@@ -9,7 +9,7 @@ use std::io;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-const HEADER_BYTES: usize = 12;
+pub(super) const HEADER_BYTES: usize = 12;
 /// The largest frame body, which is more than the largest entry and the largest response.
 pub(super) const MESSAGE_BYTES_MAX: usize = tidemark_kv::RESPONSE_BYTES_MAX + (4 << 20);
 const READ_BYTES_MIN: usize = 4 << 10;

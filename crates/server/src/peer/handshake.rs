@@ -101,6 +101,12 @@ impl Handshake {
         }
     }
 
+    /// A process that is well answers a dial within this time. It is a third of the election timeout, and
+    /// so at least three round trips.
+    pub fn prompt_answer_time(&self) -> Duration {
+        self.timeout / 12
+    }
+
     /// Connects to `name` at `address`, and returns the hello of whoever answers there. If that
     /// node's cluster was made from a seed, `found` is set, even if this then fails.
     pub async fn dial(

@@ -16,7 +16,7 @@ use tidemark_replica::{Lineage, Name};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 
-use super::frame::{Frames, MESSAGE_BYTES_MAX, invalid};
+use super::frame::{Frames, HEADER_BYTES, MESSAGE_BYTES_MAX, invalid};
 use super::{Handshake, Peer, PeerEvent, Purpose};
 use crate::mailbox::Mailbox;
 use crate::net::connection_pool::ConnectionPool;
@@ -181,7 +181,10 @@ impl PeerListener {
             let decode =
                 if is_member { PeerMessage::decode } else { PeerMessage::decode_from_outsider };
             while let Some(body) = frames.take_at_most(bytes_max)? {
-                bytes += body.len();
+                bytes += HEADER_BYTES + body.len();
+                if body.is_empty() {
+                    continue;
+                }
                 let message = decode(body).map_err(invalid)?;
                 if let PeerMessage::Replica(message) = &message
                     && let Some(address) = message.claimed_address()

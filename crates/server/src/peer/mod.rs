@@ -5,7 +5,8 @@
 //! everything small, so that a heartbeat never queues behind bulk data. A state transfer has a
 //! third connection for as long as it lasts, and so has the call that fetches single [`values`].
 //!
-//! No message is ever resent here. When messages may have been lost, the core is told.
+//! No message is ever resent here. When messages may have been lost, the core is told. An empty frame
+//! is no message, and only keeps its connection from looking idle.
 //!
 //! `outbound` dials and `inbound` accepts. Both begin with a `handshake`, in which `roster` checks
 //! the peer's certificate and `occupants` checks that the peer is not a copy of a member.
@@ -17,6 +18,7 @@ mod handshake;
 mod inbound;
 mod occupants;
 mod outbound;
+mod redial;
 mod roster;
 pub(crate) mod state_call;
 pub(crate) mod transfer;
@@ -45,6 +47,9 @@ pub(crate) enum PeerEvent {
     Up(Name),
     /// One of our connections to that name has ended, so messages to it may have been lost.
     Down(Name),
+    /// That name could not be dialled, for this reason. Or the process whose connection has just ended
+    /// did not answer again at once.
+    Unreachable(Name, String),
     /// That name has dialled us, so it is running and worth dialling at once.
     InboundOpened(Name),
     /// A connection on which that name had sent something has ended, so messages from it may have been lost.

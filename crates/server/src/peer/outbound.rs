@@ -8,8 +8,9 @@
 //! entry to four followers would otherwise take a quarter of the time of a leader's driver.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
 use std::error::Error;
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -23,16 +24,19 @@ use tidemark_replica::{Name, RefusedCaller};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
 
 use super::handshake::TakenForCopy;
 use super::occupants::{Occupancy, ProcessId};
+use super::redial::{LASTING, Redial};
 use super::{Handshake, PeerEvent, Purpose, frame};
 use crate::mailbox::Mailbox;
 use crate::net::tls::Stream;
 use crate::runtime_thread::RuntimeThread;
 
-const REDIAL_MIN: Duration = Duration::from_millis(10);
-const REDIAL_MAX: Duration = Duration::from_millis(200);
+/// Proxies close a connection that carries nothing, and TCP's keepalive does not pass them. So each
+/// connection carries an empty frame this often.
+const KEEPALIVE_GAP: Duration = Duration::from_secs(1);
 /// A copy that keeps calling costs one look at its original's address in this time.
 const RECHECK_GAP: Duration = Duration::from_secs(1);
 /// A buffer that a burst made larger than this is given back.
@@ -115,7 +119,7 @@ impl Links {
         for (name, address) in addresses {
             self.by_name.entry(name.clone()).or_insert_with(|| {
                 let shared = Arc::<Shared>::default();
-                let dialler = Dialler {
+                let keeper = Keeper {
                     handshake: self.handshake.clone(),
                     events: self.events.clone(),
                     occupancy: self.handshake.occupants.start_dialling(&name, &address),
@@ -126,7 +130,7 @@ impl Links {
                 Link {
                     address,
                     shared,
-                    task: self.sender.handle().spawn(dialler.run()).abort_handle(),
+                    task: self.sender.handle().spawn(keeper.run()).abort_handle(),
                     unflushed: Vec::new(),
                 }
             });
@@ -191,7 +195,7 @@ impl Link {
 }
 
 /// Keeps the two connections to one peer open, and dials again whenever either fails.
-struct Dialler {
+struct Keeper {
     handshake: Handshake,
     events: Mailbox<PeerEvent>,
     name: Name,
@@ -200,34 +204,82 @@ struct Dialler {
     shared: Arc<Shared>,
 }
 
-impl Dialler {
+impl Keeper {
     async fn run(self) {
         let Self { name, address, .. } = &self;
-        let mut pause = REDIAL_MIN;
-        let mut last_error = String::new();
+        let (mut redial, mut pause) = (Redial::default(), Duration::ZERO);
+        // The process whose connections have just ended.
+        let mut previous = None;
         loop {
-            let error = match self.dial().await {
-                Err(error) => error,
+            let error = match self.dial(pause, previous.take()).await {
+                Err(error) => {
+                    self.report_unreachable(cause_of(&error));
+                    pause = redial.pause_after_failure();
+                    error
+                }
                 Ok((control, bulk, occupant)) => {
-                    tracing::info!("connected to {name} at {address}");
-                    pause = REDIAL_MIN;
-                    last_error.clear();
-                    self.write_until_broken(control, bulk, occupant).await
+                    let error = tokio::select! {
+                        error = self.write_until_broken(control, bulk, occupant) => error,
+                        never = self.log_connection(&mut redial) => match never {},
+                    };
+                    previous = Some(occupant);
+                    pause = redial.pause_after_connection();
+                    error
                 }
             };
             self.occupancy.set(None);
-            if last_error != error.to_string() {
-                last_error = error.to_string();
-                tracing::info!("no connection to {name} at {address}: {last_error}");
+            let cause = cause_of(&error);
+            if redial.note_failure(&cause) {
+                tracing::info!("no connection to {name} at {address}: {cause}");
             }
-            drop(tokio::time::timeout(pause, self.shared.hurry.notified()).await);
-            pause = REDIAL_MAX.min(2 * pause);
         }
     }
 
-    /// Opens the control connection, and then the bulk connection.
-    async fn dial(&self) -> io::Result<(Stream, Stream, ProcessId)> {
+    /// Tells `redial` of a new connection, and again once that has lasted.
+    async fn log_connection(&self, redial: &mut Redial) -> Infallible {
+        let log = || tracing::info!("connected to {} at {}", self.name, self.address);
+        redial.note_connected().then(log);
+        sleep(LASTING).await;
+        redial.note_lasted().then(log);
+        pending().await
+    }
+
+    fn report_unreachable(&self, cause: impl Into<String>) {
+        self.events.post(PeerEvent::Unreachable(self.name.clone(), cause.into()));
+    }
+
+    /// After the pause, opens the control connection, and then the bulk connection.
+    ///
+    /// The `previous` process is reported unless it answers at once. A proxy may hold a connection for
+    /// seconds while it tries to reach a dead process, and a failover must not wait for that.
+    async fn dial(
+        &self,
+        pause: Duration,
+        previous: Option<ProcessId>,
+    ) -> io::Result<(Stream, Stream, ProcessId)> {
         let Self { handshake, name, address, .. } = self;
+        let mut dialling = Box::pin(self.dial_control(pause));
+        let (control, occupant) = tokio::select! {
+            biased;
+            dialled = &mut dialling => dialled?,
+            () = sleep(handshake.prompt_answer_time()), if previous.is_some() => {
+                self.report_unreachable("its connection ended, and it has yet to answer again");
+                dialling.await?
+            }
+        };
+        if previous.is_some_and(|it| it != occupant) {
+            self.report_unreachable("it has restarted");
+        }
+        self.occupancy.set(Some(occupant));
+        let (bulk, _) = handshake.dial(name, address, Purpose::Bulk, &mut None).await?;
+        Ok((control, bulk, occupant))
+    }
+
+    async fn dial_control(&self, pause: Duration) -> io::Result<(Stream, ProcessId)> {
+        let Self { handshake, name, address, .. } = self;
+        if !pause.is_zero() {
+            drop(timeout(pause, self.shared.hurry.notified()).await);
+        }
         let mut found = None;
         let dialled = handshake.dial(name, address, Purpose::Control, &mut found).await;
         self.events.post(PeerEvent::Dialled(name.clone(), address.clone(), found));
@@ -236,9 +288,7 @@ impl Dialler {
                 self.events.post(PeerEvent::Refused(name.clone(), RefusedCaller::ThisNode));
             }
         })?;
-        self.occupancy.set(Some(hello.process));
-        let (bulk, _) = handshake.dial(name, address, Purpose::Bulk, &mut None).await?;
-        Ok((control, bulk, hello.process))
+        Ok((control, hello.process))
     }
 
     /// Completes once another process than `occupant` answers at the address. It looks whenever a caller
@@ -255,7 +305,7 @@ impl Dialler {
             if answer.is_ok_and(|(_, hello)| hello.process != occupant) {
                 return io::Error::other("another process answers there now");
             }
-            tokio::time::sleep(RECHECK_GAP).await;
+            sleep(RECHECK_GAP).await;
         }
     }
 
@@ -283,11 +333,34 @@ impl Dialler {
         let error = tokio::select! {
             error = broken => error,
             error = Box::pin(self.superseded(occupant)) => error,
+            never = self.keep_alive() => match never {},
         };
         *self.shared.queues.lock() = None;
         *self.shared.connections.lock() = None;
         self.events.post(PeerEvent::Down(self.name.clone()));
         error
+    }
+
+    async fn keep_alive(&self) -> Infallible {
+        let task = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
+        loop {
+            sleep(KEEPALIVE_GAP).await;
+            let mut guard = self.shared.connections.lock();
+            let Connections { control, bulk, .. } =
+                guard.as_mut().expect("only this task closes them");
+            for idle in [control, bulk].into_iter().filter(|it| it.unsent.is_empty()) {
+                frame::put(&mut idle.unsent, |_| {});
+            }
+            task.wake_by_ref();
+        }
+    }
+}
+
+/// Why a connection has failed, in words for the operator.
+fn cause_of(error: &io::Error) -> String {
+    match error.kind() {
+        io::ErrorKind::UnexpectedEof => "it closed the connection".to_owned(),
+        _ => error.to_string(),
     }
 }
 

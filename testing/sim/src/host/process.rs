@@ -33,6 +33,8 @@ use crate::world::{Event, World};
 const ANSWER_TICKS_MAX: u64 = 2 * CALL_TICKS_MAX;
 /// How long the server waits for a peer's hello.
 const DIAL_TICKS_MAX: u64 = 4 * tidemark_replica::ELECTION_TICKS;
+/// How long the server gives a process whose connection has ended to answer again.
+const PROMPT_ANSWER_TIME: Time = tidemark_replica::ELECTION_TICKS / 3 * TICK;
 
 /// Something that happens inside one process.
 pub enum Work {
@@ -48,6 +50,8 @@ pub enum Work {
     OutboundClosed(usize),
     /// The connection from that machine has ended.
     InboundClosed(usize),
+    /// That machine is slow to answer a redial, although it may be well.
+    SlowRedial(usize),
     /// The process has stepped down, or has waited long enough for that, and shuts down.
     Exit,
     Log(Step),
@@ -228,10 +232,17 @@ impl World {
             Work::Link(peer) => self.follow_link(process, peer),
             Work::OutboundClosed(peer) => {
                 self.lose_link(process, peer);
-                self.schedule_with(machine, self.latency.network, Work::Link(peer));
+                let redial = self.latency.network.draw(&mut self.rng);
+                self.schedule(machine, redial, Work::Link(peer));
+                if redial > PROMPT_ANSWER_TIME {
+                    self.schedule(machine, PROMPT_ANSWER_TIME, Work::SlowRedial(peer));
+                }
             }
             Work::InboundClosed(peer) => {
                 process.core.handle(Input::MessagesLost(&self.machines[peer].name));
+            }
+            Work::SlowRedial(peer) => {
+                process.core.handle(Input::Unreachable(&self.machines[peer].name, "it is slow"));
             }
             Work::Exit => {
                 process.ended = Some(Stop::Clean);
@@ -377,6 +388,7 @@ impl World {
         }
         if !up {
             self.lose_link(process, peer);
+            process.core.handle(Input::Unreachable(&other.name, "it is down or cut off"));
         } else if !process.links.has(peer) && is_dialled {
             process.links.add(peer);
             process.core.handle(Input::Connected(&other.name));

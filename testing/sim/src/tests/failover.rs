@@ -6,7 +6,9 @@ use tidemark_log::{Index, Mode};
 use crate::agenda::{TICK, Time};
 use crate::clients::RequestKind;
 use crate::faults::{Fault, Stop};
+use crate::host::process::Work;
 use crate::latency::Latency;
+use crate::machine::MachineSet;
 use crate::plan::Plan;
 use crate::violation::Checked;
 use crate::world::World;
@@ -155,6 +157,61 @@ fn a_leader_that_is_asked_to_stop_does_so_as_soon_as_another_leads() -> Checked 
         world.inject(Fault::Terminate { machine: old })?;
         world.until("it stops", |it| it.replica(old).is_none())?;
         assert!(world.leader().is_some() && world.now() < asked_at + 4 * TICK, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_stays_when_a_proxy_closes_the_connections_of_all_its_followers() -> Checked {
+    for seed in 0..90 {
+        let mut world = idle_cluster(5, seed)?;
+        let [leader, followers @ ..] = world.leader_first::<5>();
+        let term = world.node(leader).term();
+        let calls = followers.map(|follower| world.request(follower, RequestKind::Put));
+        world.run_for(TICK / 10)?;
+        for follower in followers {
+            let both = [(follower, leader), (leader, follower)];
+            for &(from, to) in [&both[..1], &both[1..], &both][seed as usize % 3] {
+                world.inject(Fault::Reset { from, to, loses: true })?;
+            }
+        }
+        world.run_for(30 * TICK)?;
+        assert_eq!(world.node(leader).term(), term, "seed {seed}");
+        for call in calls {
+            let answer = &world.calls[call].answer;
+            assert!(matches!(answer, Some(Ok(_))), "seed {seed}: {answer:?}");
+        }
+    }
+    Ok(())
+}
+
+/// The proxy before the leader's port restarts.
+#[test]
+fn a_leader_that_cannot_be_dialled_for_a_moment_stays_while_it_is_heard() -> Checked {
+    for seed in 0..30 {
+        let mut world = idle_cluster(5, seed)?;
+        let [leader, followers @ ..] = world.leader_first::<5>();
+        let term = world.node(leader).term();
+        let until = world.now() + 3 * TICK;
+        world.network.cut(MachineSet::of(followers), MachineSet::of([leader]), until);
+        for from in followers {
+            world.inject(Fault::Reset { from, to: leader, loses: true })?;
+            world.schedule(from, 3 * TICK, Work::Link(leader));
+        }
+        world.run_for(30 * TICK)?;
+        assert_eq!(world.node(leader).term(), term, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_killed_leader_is_replaced_long_before_its_silence_would_count() -> Checked {
+    for seed in 0..100 {
+        let mut world = idle_cluster(5, seed)?;
+        let [old, ..] = world.leader_first::<5>();
+        world.inject(Fault::Stop { machine: old, how: Stop::Kill, down: 100 * TICK })?;
+        world.run_for(8 * TICK)?;
+        assert!(world.leader().is_some(), "seed {seed}");
     }
     Ok(())
 }

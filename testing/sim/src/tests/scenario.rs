@@ -159,9 +159,10 @@ impl World {
         self.isolate(side);
     }
 
-    /// Tells a node that its connection from `peer` has broken.
+    /// Tells a node that its connection from `peer` has broken, and that its redial is slow.
     pub fn break_connection(&mut self, machine: usize, peer: usize) {
         self.schedule(machine, 0, Work::InboundClosed(peer));
+        self.schedule(machine, 0, Work::SlowRedial(peer));
     }
 
     pub fn hang_syncs(&mut self, machines: &[usize], lasts: Time) -> Checked {

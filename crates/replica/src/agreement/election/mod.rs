@@ -6,7 +6,7 @@
 //! raft-rs draws its election timeouts from the thread's random generator. To stay deterministic we
 //! never tick it as a follower. We count the ticks, and tell it when to campaign.
 //!
-//! A voter campaigns as soon as its connection to the leader breaks, or after 13 ticks of silence,
+//! A voter campaigns as soon as its leader [is dead](crate::node::links), or after 13 ticks of silence,
 //! when the others' leases of 12 have run out. [`first_round`] keeps them from splitting the vote.
 //! Later timeouts are random, from 13 to 18 ticks. A campaign that fails must not cost that long
 //! again, so two kinds are repeated early: a pre-vote, which a voter whose lease still ran will have

@@ -4,7 +4,6 @@ use tidemark_kv::Request;
 use tidemark_replica::DiskId;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
-use tokio::time::{sleep, timeout};
 
 use super::*;
 use crate::fixture::PATIENCE;
@@ -40,11 +39,20 @@ async fn soon<T>(step: impl Future<Output = T>) -> T {
     timeout(PATIENCE, step).await.expect("it never happened")
 }
 
+async fn await_frame(stream: &mut Stream, is_awaited: fn(&[u8]) -> bool) {
+    let mut frames = Frames::new(MESSAGE_BYTES_MAX);
+    while !std::iter::from_fn(|| frames.take().unwrap()).any(|body| is_awaited(&body)) {
+        frames.fill(stream).await.unwrap();
+    }
+}
+
 /// A node's links, and the listener of their one peer.
 struct Pair {
     links: Links,
     events: UnboundedReceiver<PeerEvent>,
     listener: TcpListener,
+    /// The process that answers there.
+    peer: Handshake,
     /// The size of each message that was sent. Its place here is its id.
     sent: Vec<usize>,
 }
@@ -68,13 +76,12 @@ impl Pair {
         let mailbox = Mailbox::new(move |event| drop(post.send(event)));
         let mut links = Links::new(handshake("us"), mailbox, queue_bytes_max).unwrap();
         links.connect_to([("peer".into(), listener.local_addr().unwrap().to_string())].into());
-        Self { links, events, listener, sent: Vec::new() }
+        Self { links, events, listener, peer: handshake("peer"), sent: Vec::new() }
     }
 
     async fn accept(&mut self) -> Peer {
         let accept = async |purpose| {
-            let (peer, (mut socket, _)) =
-                (handshake("peer"), self.listener.accept().await.unwrap());
+            let (peer, (mut socket, _)) = (&self.peer, self.listener.accept().await.unwrap());
             assert_eq!(peer.read_purpose(&mut socket).await.unwrap(), purpose);
             peer.accept(socket, &mut None).await.unwrap().0
         };
@@ -87,6 +94,15 @@ impl Pair {
 
     async fn hear_down(&mut self) {
         assert!(matches!(soon(self.events.recv()).await, Some(PeerEvent::Down(_))));
+    }
+
+    async fn hear_unreachable(&mut self) -> String {
+        loop {
+            match soon(self.events.recv()).await.unwrap() {
+                PeerEvent::Unreachable(_, cause) => return cause,
+                event => assert!(matches!(event, PeerEvent::Dialled(..)), "{event:?}"),
+            }
+        }
     }
 
     fn send(&mut self, count: usize, bytes: usize) {
@@ -137,6 +153,9 @@ impl Peer {
                 soon(self.frames.fill(&mut self.bulk)).await?;
                 continue;
             };
+            if body.is_empty() {
+                continue;
+            }
             let Ok(PeerMessage::Forward { id, operation: Operation::Kv(request), .. }) =
                 PeerMessage::decode(body)
             else {
@@ -165,7 +184,7 @@ async fn an_answer_does_not_wait_behind_a_request_of_the_same_round() {
     let mut peer = pair.accept().await;
     pair.links.send(&"peer".into(), PeerMessage::ReadIndexResponse { id: 1, read_index: None });
     pair.send(1, 1);
-    soon(Frames::new(MESSAGE_BYTES_MAX).fill(&mut peer.control)).await.unwrap();
+    soon(await_frame(&mut peer.control, |body| !body.is_empty())).await;
     peer.read_all(&pair).await.unwrap();
 }
 
@@ -252,4 +271,35 @@ async fn a_silent_occupant_is_given_up_once_a_refused_caller_answers_at_its_addr
     successor.read_purpose(&mut socket).await.unwrap();
     let _look = successor.accept(socket, &mut None).await.unwrap();
     pair.hear_down().await;
+}
+
+#[tokio::test]
+async fn idle_connections_carry_empty_frames() {
+    let mut pair = Pair::new(usize::MAX);
+    let mut peer = pair.accept().await;
+    for stream in [&mut peer.control, &mut peer.bulk] {
+        soon(await_frame(stream, <[u8]>::is_empty)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_dead_process_is_reported_whether_its_proxy_closes_or_waits_or_another_process_answers() {
+    for cause in ["closed the connection", "yet to answer", "restarted"] {
+        let mut pair = Pair::new(usize::MAX);
+        drop(pair.accept().await);
+        pair.hear_down().await;
+        let (mut socket, _) = soon(pair.listener.accept()).await.unwrap();
+        let _open = match cause {
+            "restarted" => {
+                pair.peer.read_purpose(&mut socket).await.unwrap();
+                handshake("peer").accept(socket, &mut None).await.unwrap().0
+            }
+            "yet to answer" => Stream::Left(socket),
+            _ => {
+                tokio::io::AsyncWriteExt::shutdown(&mut socket).await.unwrap();
+                Stream::Left(socket)
+            }
+        };
+        assert!(pair.hear_unreachable().await.contains(cause), "{cause}");
+    }
 }
