@@ -27,7 +27,7 @@ mod route;
 mod service;
 mod services;
 mod socket;
-mod url_authority;
+mod authority;
 pub mod watch;
 mod watch_relay;
 

@@ -6,7 +6,7 @@
 //!   or more, so each such reply would take one system call, and its trailers another.
 //! - It has a budget for each turn, so that no client can keep the driver's thread from the others.
 //! - It follows its connection from [one thread to another](super::placement).
-//! - It rewrites [one malformed header](super::url_authority) that etcdctl sends.
+//! - It rewrites [a malformed header](super::authority) that some clients send.
 
 use std::io::{self, IoSlice};
 use std::os::fd::AsFd;
@@ -21,7 +21,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_util::either::Either;
 
-use super::url_authority::Opening;
+use super::authority::AuthorityFilter;
 use crate::net::tls::Stream;
 
 /// The most that a corked socket collects. No account is charged for it, so it is small.
@@ -46,7 +46,7 @@ struct State {
     /// What has been collected and not yet written. It goes before anything else.
     unsent: Vec<u8>,
     is_write_blocked: bool,
-    opening: Opening,
+    authorities: AuthorityFilter,
 }
 
 /// What a connection may still do before it has to let the others have the thread.
@@ -94,7 +94,7 @@ impl Socket {
             owes_flush: false,
             unsent: Vec::new(),
             is_write_blocked: false,
-            opening: Opening::default(),
+            authorities: AuthorityFilter::new(),
         })))
     }
 
@@ -196,7 +196,7 @@ impl AsyncRead for Socket {
         let filled = buffer.filled().len();
         let mut stream = (&mut state.stream).take(READ_BYTES_MAX as u64);
         ready!(Pin::new(&mut stream).poll_read(cx, buffer))?;
-        state.opening.rewrite(&mut buffer.filled_mut()[filled..]);
+        state.authorities.rewrite(&mut buffer.filled_mut()[filled..]);
         Poll::Ready(Ok(()))
     }
 }
