@@ -68,6 +68,7 @@ impl Connection {
             .initial_connection_window_size(WINDOW_BYTES)
             // Late answers to calls that timed out are expected, and no reason to hang up.
             .max_local_error_reset_streams(None)
+            .data_frame_budget(usize::MAX)
             .handshake(socket)
             .await?;
         let mut pings = driver.ping_pong().expect("taken only here");

@@ -137,6 +137,11 @@ async fn handshake(
         .max_concurrent_streams(streams_max as u32)
         // After a pause we find many calls that timed out. That is no attack.
         .max_pending_accept_reset_streams(streams_max)
+        // The message of a refused call may still be on its way. h2 counts each such message against one
+        // of these limits, for the connection's whole life. We need neither: each turn takes all frames
+        // out of h2, and a call is charged to its account until its work ends, even if it was reset.
+        .data_frame_budget(usize::MAX)
+        .max_local_error_reset_streams(None)
         .initial_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
         .max_header_list_size(HEADER_BYTES_MAX)
@@ -271,5 +276,36 @@ impl StreamTables {
         self.charge.overdraw((streams - self.streams) * STREAM_BYTES);
         self.streams = streams;
         !self.charge.exceeds_hard_limit()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::super::authority::{END_HEADERS, HEADERS, PREFACE, SETTINGS, frame};
+    use super::*;
+
+    #[tokio::test]
+    async fn messages_of_refused_calls_never_end_the_connection() {
+        const REFUSED: u32 = 4001;
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (mut replies, mut client) = client.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut replies, &mut tokio::io::sink()).await });
+        let call = |stream| frame(HEADERS, END_HEADERS, stream, &[0x83, 0x86, 0x84]);
+        let opening = [PREFACE, &frame(SETTINGS, 0, 0, &[]), &call(REFUSED)].concat();
+        client.write_all(&opening).await.unwrap();
+        let socket = Socket::new(Stream::Left(listener.accept().await.unwrap().0));
+        let mut server = handshake(socket, 100, &Handle::current()).await.unwrap().unwrap();
+        server.accept().await.unwrap().unwrap().1.send_reset(h2::Reason::NO_ERROR);
+
+        // h2 remembers the refused stream, and knows nothing of those before it.
+        let streams = std::iter::repeat_n(REFUSED, 20_000).chain((1..REFUSED).step_by(2));
+        let mut late: Vec<u8> = streams.flat_map(|stream| frame(0, 0, stream, &[0; 5])).collect();
+        late.extend(call(REFUSED + 2));
+        let _sending = tokio::spawn(async move { client.write_all(&late).await.map(|()| client) });
+        server.accept().await.expect("it was closed").expect("it was sent away");
     }
 }
