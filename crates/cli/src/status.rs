@@ -198,6 +198,10 @@ fn remarks(rows: &[Row]) -> Vec<String> {
         }
         None => "None of these nodes is the leader.".to_owned(),
     }];
+    if let Some(Status { name, unreachable, .. }) = leader {
+        let each = unreachable.iter();
+        remarks.extend(each.map(|(peer, why)| format!("{name}: no connection to {peer}: {why}")));
+    }
     let cluster_ids = || answers().map(|status| status.cluster_id).filter(|&id| id != 0);
     if cluster_ids().min() != cluster_ids().max() {
         remarks.push("These nodes do not all belong to one cluster.".to_owned());

@@ -3,11 +3,12 @@
 //! The same value feeds `/status`, `/readyz`, the gauges of `/metrics`, etcd's `Status` and
 //! `MemberList`, and `tidemark status`. Scripts read its JSON, so fields are added, never renamed.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tidemark_log::Mode;
-use tidemark_replica::{Losses, Member, Membership, Replica, Role as MemberRole};
+use tidemark_replica::{Losses, Member, Membership, Replica, Role as MemberRole, Waiting};
 
 /// One node's view of itself and its cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +83,8 @@ pub struct Status {
     pub set_aside_bytes: u64,
     /// In plain words: what needs an operator's attention, but does not keep it from serving.
     pub warnings: Vec<String>,
+    /// Why its last attempt to connect to each of these members failed.
+    pub unreachable: BTreeMap<String, String>,
     /// The free space on its disk, not counting its ballast.
     pub disk_free_bytes: u64,
     /// With less free space than this, it raises the `NOSPACE` alarm.
@@ -107,7 +110,9 @@ impl Status {
         let (identity, progress) = (replica.identity(), replica.progress());
         let membership = &identity.membership;
         let me = membership.member(identity.disk);
-        let waiting = replica.explain_waiting();
+        let failures = replica.unreachable().into_iter();
+        let unreachable = failures.map(|(name, cause)| (name.to_string(), cause)).collect();
+        let waiting = explain_waiting(replica, &unreachable);
         let mut members = MemberStatus::list(membership);
         for (status, member) in members.iter_mut().zip(&membership.members) {
             status.lag_entries = replica.lag(member);
@@ -139,6 +144,7 @@ impl Status {
             state_stalled: replica.stall().is_some(),
             ready: waiting.is_none(),
             waiting,
+            unreachable,
             ..Self::default()
         }
     }
@@ -147,6 +153,27 @@ impl Status {
     pub fn to_json(&self) -> String {
         serde_json::to_string(self).expect("every field has a JSON form") + "\n"
     }
+}
+
+/// If a node waits for other members, why it cannot reach them comes before any general advice.
+fn explain_waiting(replica: &Replica, unreachable: &BTreeMap<String, String>) -> Option<String> {
+    let words = replica.explain_waiting()?;
+    let awaits_members = matches!(
+        replica.waiting()?,
+        Waiting::NeedsInit { .. }
+            | Waiting::Claimed { .. }
+            | Waiting::Orphaned
+            | Waiting::NoMajority { .. }
+            | Waiting::DoubtNeedsOthers { .. }
+            | Waiting::Unheard { .. }
+    );
+    let mut sentences: Vec<String> = words.splitn(2, ". ").map(str::to_owned).collect();
+    if awaits_members {
+        let causes =
+            unreachable.iter().map(|(name, why)| format!("No connection to {name}: {why}"));
+        sentences.splice(1..1, causes);
+    }
+    Some(sentences.join(". "))
 }
 
 /// What a node does in its cluster.

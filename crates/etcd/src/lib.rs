@@ -18,6 +18,8 @@ pub mod method;
 mod status;
 #[cfg(feature = "client")]
 mod tls;
+#[cfg(feature = "client")]
+pub mod tls_errors;
 
 #[cfg(feature = "client")]
 pub use answers::Answers;

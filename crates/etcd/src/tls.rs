@@ -9,6 +9,8 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName}
 use tokio_rustls::rustls::{self, ClientConfig, RootCertStore};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
+use crate::tls_errors::{explain, explain_io, explain_own};
+
 /// Whom a client trusts, and the certificate that it shows if asked.
 #[derive(Clone, Debug)]
 pub struct Tls(Arc<ClientConfig>);
@@ -20,8 +22,8 @@ pub enum TlsError {
     #[error("cannot read {0} as PEM: {1}")]
     Pem(PathBuf, pem::Error),
     /// A certificate or key is malformed, or they do not belong together.
-    #[error("unusable certificate or key: {0}")]
-    Rejected(#[from] rustls::Error),
+    #[error("cannot use {0} for TLS: {1}")]
+    Rejected(PathBuf, String),
 }
 
 impl Tls {
@@ -29,19 +31,25 @@ impl Tls {
     pub fn from_pem_files(ca: &Path, identity: Option<(&Path, &Path)>) -> Result<Self, TlsError> {
         let mut roots = RootCertStore::empty();
         for certificate in certificates(ca)? {
-            roots.add(certificate)?;
+            roots.add(certificate).map_err(|why| TlsError::Rejected(ca.into(), explain(&why)))?;
         }
         #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let builder = ClientConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
+            .with_safe_default_protocol_versions()
+            .expect("ring has cipher suites for every version")
             .with_root_certificates(roots);
         let mut config = match identity {
             None => builder.with_no_client_auth(),
             Some((certificate, key)) => {
-                let key = PrivateKeyDer::from_pem_file(key)
+                let secret = PrivateKeyDer::from_pem_file(key)
                     .map_err(|error| TlsError::Pem(key.into(), error))?;
-                builder.with_client_auth_cert(certificates(certificate)?, key)?
+                builder.with_client_auth_cert(certificates(certificate)?, secret).map_err(
+                    |why| {
+                        let (path, reason) = explain_own(&why, certificate, key);
+                        TlsError::Rejected(path.into(), reason)
+                    },
+                )?
             }
         };
         config.alpn_protocols = vec![b"h2".to_vec()];
@@ -56,7 +64,7 @@ impl Tls {
     ) -> std::io::Result<TlsStream<TcpStream>> {
         let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned())
             .map_err(std::io::Error::other)?;
-        TlsConnector::from(Arc::clone(&self.0)).connect(name, socket).await
+        TlsConnector::from(Arc::clone(&self.0)).connect(name, socket).await.map_err(explain_io)
     }
 }
 

@@ -20,7 +20,7 @@ use crate::driver::Driver;
 use crate::error::{Exit, NodeError};
 use crate::event::{Event, Inbox};
 use crate::formats::{self, Entries};
-use crate::net::listen::listen_on;
+use crate::net::listen::{listen_on, warn_if_out_of_reach};
 use crate::net::tls::{self, PeerTls, Reloader};
 use crate::observe::metrics::Metrics;
 use crate::observe::reporter::{StatusReporter, StatusSources};
@@ -213,6 +213,7 @@ fn listen_for_peers(config: &Config) -> Result<(std::net::TcpListener, PeerTls),
     let listener = listen_on(Port::Peer, config)?;
     let tls = PeerTls::load(config)?;
     tls::warn_if_exposed("--listen-peer", listener.local_addr()?, tls.is_on());
+    warn_if_out_of_reach(listener.local_addr()?, config);
     Ok((listener, tls))
 }
 

@@ -41,6 +41,8 @@ impl Certificates {
         issue("client", &ca, here, &[ClientAuth], 2999);
         issue("operator", &ca, &["tidemark-operator"], &[ClientAuth], 2999);
         issue("unmarked-client", &ca, &[], &[], 2999);
+        issue("server", &ca, here, &[ServerAuth], 2999);
+        issue("elsewhere", &ca, &["127.0.0.99"], both, 2999);
         issue("expired", &ca, here, both, 2001);
         issue("untrusted", &other, here, both, 2999);
         Self(dir)
@@ -146,13 +148,16 @@ async fn only_a_members_certificate_can_act_as_a_peer() {
         ("unmarked-client", "names no host"),
         ("expired", "expired"),
         ("untrusted", "UnknownIssuer"),
+        ("server", "for client authentication"),
+        ("elsewhere", "not valid for the host"),
     ] {
         cluster.nodes[2].kill();
         cluster.write(2, 10).await;
         cluster.nodes[2].flags += &certificates.as_peer(name);
         cluster.nodes[2].start();
         cluster.nodes[0].await_message(reason).await;
-        let impostor = cluster.nodes[2].status().await;
+        cluster.nodes[2].await_message(&format!("/{name}.pem is likely to be refused")).await;
+        let impostor = cluster.nodes[2].await_reason("certificate").await;
         let last = cluster.acknowledged.values().next_back().unwrap().0;
         assert!(!impostor.ready && impostor.written_index < last.cast_unsigned(), "{impostor:?}");
     }
@@ -160,6 +165,25 @@ async fn only_a_members_certificate_can_act_as_a_peer() {
     cluster.nodes[2].flags += &certificates.as_peer("member");
     cluster.start_all().await;
     cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn the_status_says_why_each_silent_member_cannot_be_reached() {
+    let mut cluster = Cluster::start(3, "").await;
+    let leader = cluster.leader().await;
+    let [first, second] = [1, 2].map(|step| (leader + step) % 3);
+    let words = |it: usize| format!("o connection to n{}: Connection refused", it + 1);
+    cluster.nodes[first].kill();
+    let status = format!("status --endpoints {}", cluster.nodes[leader].client);
+    eventually("the cause", async || {
+        let shown = tidemark(&status).await?;
+        if shown.contains(&words(first)) { Ok(()) } else { Err(shown) }
+    })
+    .await;
+    cluster.nodes[second].kill();
+    for silent in [first, second] {
+        cluster.nodes[leader].await_reason(&words(silent)).await;
+    }
 }
 
 #[tokio::test]

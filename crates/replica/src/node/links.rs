@@ -27,6 +27,10 @@ impl Links {
         self.failures.insert(name.clone(), cause.to_owned());
     }
 
+    pub fn failures(&self) -> &BTreeMap<Name, String> {
+        &self.failures
+    }
+
     /// Forgets the failures of the names that the host has stopped dialling.
     pub fn retain(&mut self, is_dialled: impl Fn(&Name) -> bool) {
         self.failures.retain(|name, _| is_dialled(name));

@@ -1,5 +1,7 @@
 //! Routes what arrives from peers: Raft messages, statuses, and the memberships in them.
 
+use std::collections::BTreeMap;
+
 use std::cmp::Ordering;
 
 use raft::eraftpb::MessageType;
@@ -121,6 +123,13 @@ impl Replica {
         self.links.note_unreachable(name, cause);
         self.links.retain(|name| dialled.contains_key(name));
         self.campaign_if_leader_is_dead();
+    }
+
+    /// Why each of the names that the host dials could not be reached at the last attempt.
+    pub fn unreachable(&self) -> BTreeMap<Name, String> {
+        let mut failures = self.links.failures().clone();
+        failures.retain(|name, _| self.addresses().contains_key(name));
+        failures
     }
 
     fn campaign_if_leader_is_dead(&mut self) {

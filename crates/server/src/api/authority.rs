@@ -122,10 +122,20 @@ enum Next {
     #[default]
     Field,
     /// An index or a table size that takes more than one byte.
-    Index { has_value: bool },
+    Index {
+        has_value: bool,
+    },
     Length(Part),
-    LongLength { of: Part, sum: usize, shift: u32 },
-    String { of: Part, length: usize, done: usize },
+    LongLength {
+        of: Part,
+        sum: usize,
+        shift: u32,
+    },
+    String {
+        of: Part,
+        length: usize,
+        done: usize,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq)]

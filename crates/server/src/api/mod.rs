@@ -10,6 +10,7 @@
 //! change feed is served by `watch`, backups by `backup`, and the HTTP port by `probes`. [`own`]
 //! defines the methods that etcd does not have.
 
+mod authority;
 pub(crate) mod backend;
 mod backup;
 mod budget;
@@ -27,7 +28,6 @@ mod route;
 mod service;
 mod services;
 mod socket;
-mod authority;
 pub mod watch;
 mod watch_relay;
 

@@ -5,6 +5,7 @@ use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::time::Duration;
 
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
+use tidemark_task::BackgroundTask;
 use tokio::net::TcpStream;
 
 use crate::config::{Address, Config, ConfigError, Port};
@@ -90,6 +91,31 @@ fn bind(address: &Address) -> io::Result<TcpListener> {
     rustix::net::bind(&socket, &chosen)?;
     rustix::net::listen(&socket, BACKLOG)?;
     Ok(socket.into())
+}
+
+/// Warns if the peer port is `bound` to loopback although a member is on another machine. On Debian, a
+/// machine's own name resolves to 127.0.1.1. The lookups may be slow, so they have a thread.
+pub(crate) fn warn_if_out_of_reach(bound: SocketAddr, config: &Config) {
+    if !bound.ip().is_loopback() {
+        return;
+    }
+    let (given, members) = (config.listen_peer.clone(), config.initial_cluster.clone());
+    let check = BackgroundTask::<()>::spawn("lookup", move |_| {
+        let is_elsewhere = |address: &&Address| {
+            let found = (address.host.as_str(), address.port).to_socket_addrs();
+            found.is_ok_and(|mut each| each.all(|it| !it.ip().is_loopback()))
+        };
+        if let Some(other) = members.iter().map(|it| &it.peer_address).find(is_elsewhere) {
+            tracing::warn!(
+                "--listen-peer {given} is the loopback address {bound}, which no other machine can \
+                 reach, and a member is at {other}. Unless a proxy on this machine passes \
+                 connections on, give --listen-peer an address of this machine, or 0.0.0.0"
+            );
+        }
+    });
+    if let Ok(check) = check {
+        check.detach();
+    }
 }
 
 /// Accepts the next connection. An error means that file descriptors or memory are short for now,

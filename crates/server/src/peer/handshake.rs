@@ -65,9 +65,12 @@ pub(crate) struct Hello {
     /// The id of the sender's cluster, if that has a leader.
     #[serde(default)]
     live_cluster: Option<u64>,
-    /// Why the sender is about to close a connection that it has accepted, if it is.
+    /// Why the sender takes its caller for a copy, and is about to close the connection.
     #[serde(default)]
     refusal: Option<String>,
+    /// Why the caller's certificate may not use the caller's name, which also closes the connection.
+    #[serde(default)]
+    distrust: Option<String>,
 }
 
 /// The peer has refused this node, because another process answers at the address of its name.
@@ -133,8 +136,11 @@ impl Handshake {
         self.configure_socket(&socket, purpose)?;
         socket.write_all(&[&MAGIC[..], &[purpose as u8]].concat()).await?;
         let mut stream = self.tls.connect(host, socket).await?;
-        self.send_hello(&mut stream, None).await?;
-        let hello = receive_hello(&mut stream).await?;
+        let exchange = async {
+            send_hello(&mut stream, &self.hello()).await?;
+            receive_hello(&mut stream).await
+        };
+        let hello = exchange.await.map_err(|error| self.tls.explain_hang_up(error))?;
         if let Some(lineage) = hello.seeded {
             **found.lock() = Some(SeededNode {
                 lineage,
@@ -149,6 +155,9 @@ impl Handshake {
         if hello.name != *name {
             let found = hello.name;
             return Err(invalid(format!("{found} answers there: check --initial-cluster")));
+        }
+        if let Some(why) = hello.distrust {
+            return Err(invalid(format!("it refuses this node with the words \"{why}\"")));
         }
         self.identify(&stream, &hello)?;
         Ok((stream, hello))
@@ -189,12 +198,14 @@ impl Handshake {
             let caller = other_release.or(hello.live_cluster.map(RefusedCaller::Live));
             *live = caller.map(|caller| (hello.name.clone(), caller));
             let admitted = self.occupants.admit(&hello.name, hello.process);
+            let peer = self.identify(&stream, &hello);
             // Even a peer that we refuse gets our hello, so that it too can say what is wrong.
-            self.send_hello(&mut stream, admitted.as_ref().err()).await?;
+            let refusal = admitted.as_ref().err().map(ToString::to_string);
+            let distrust = peer.as_ref().err().map(ToString::to_string);
+            send_hello(&mut stream, &Hello { refusal, distrust, ..self.hello() }).await?;
             admitted?;
             hello.formats.check_compatible().map_err(invalid)?;
-            let peer = self.identify(&stream, &hello)?;
-            Ok((stream, peer))
+            Ok((stream, peer?))
         })
         .await
     }
@@ -232,9 +243,9 @@ impl Handshake {
         let _ = self.roster.clone().wait_for(|roster| roster.seeded != seeded).await;
     }
 
-    async fn send_hello(&self, stream: &mut Stream, refusal: Option<&io::Error>) -> io::Result<()> {
+    fn hello(&self) -> Hello {
         let roster = self.roster.borrow().clone();
-        let hello = Hello {
+        Hello {
             name: self.name.clone(),
             disk: self.disk,
             process: self.occupants.own(),
@@ -243,14 +254,9 @@ impl Handshake {
             seat: roster.seat.clone(),
             is_started_for_seat: roster.is_started_for_seat,
             live_cluster: roster.live_cluster,
-            refusal: refusal.map(ToString::to_string),
-        };
-        let mut bytes = BytesMut::new();
-        frame::put(&mut bytes, |out| {
-            serde_json::to_writer(out.writer(), &hello).expect("writing to memory cannot fail");
-        });
-        stream.write_all(&bytes).await?;
-        stream.flush().await
+            refusal: None,
+            distrust: None,
+        }
     }
 
     async fn with_timeout<T>(&self, step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
@@ -268,6 +274,15 @@ impl Handshake {
         SockRef::from(socket)
             .set_tcp_keepalive(&TcpKeepalive::new().with_time(probe).with_interval(probe))
     }
+}
+
+async fn send_hello(stream: &mut Stream, hello: &Hello) -> io::Result<()> {
+    let mut bytes = BytesMut::new();
+    frame::put(&mut bytes, |out| {
+        serde_json::to_writer(out.writer(), hello).expect("writing to memory cannot fail");
+    });
+    stream.write_all(&bytes).await?;
+    stream.flush().await
 }
 
 /// Each side sends nothing more until it has the other's hello, so no later byte is swallowed.

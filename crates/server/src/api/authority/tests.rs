@@ -6,8 +6,7 @@ const END_STREAM: u8 = 1;
 /// `:method POST`, `:scheme http` and `:path /`.
 const PSEUDO: &[u8] = &[0x83, 0x86, 0x84];
 /// `#initially=[a:1;b:2]`, `http://a:1/` and `a:1` in Huffman code.
-const GO_3_5_0: &[u8] =
-    b"\xff\xa3\x54\x64\x98\x74\x51\xea\x0f\xfd\x8e\xe0\x7e\xe3\xb8\x2f\xfe\x7f";
+const GO_3_5_0: &[u8] = b"\xff\xa3\x54\x64\x98\x74\x51\xea\x0f\xfd\x8e\xe0\x7e\xe3\xb8\x2f\xfe\x7f";
 const URL: &[u8] = b"\x9d\x29\xae\xe3\x0c\x0e\xe0\x58";
 const WELL_FORMED: &[u8] = b"\x1d\xc0\xff";
 
@@ -87,7 +86,12 @@ fn a_filler_of_any_length_is_a_host_name() {
 #[test]
 fn nothing_is_looked_at_after_a_well_formed_authority() {
     let call = |stream, authority| {
-        frame(HEADERS, END_HEADERS, stream, &[PSEUDO, &[0x41], &string(HUFFMAN, authority)].concat())
+        frame(
+            HEADERS,
+            END_HEADERS,
+            stream,
+            &[PSEUDO, &[0x41], &string(HUFFMAN, authority)].concat(),
+        )
     };
     let second = call(3, URL);
     assert!(rewritten(&opening(&[call(1, WELL_FORMED), second.clone()]), 1).ends_with(&second));

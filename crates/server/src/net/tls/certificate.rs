@@ -63,22 +63,3 @@ pub(super) fn is_valid_for(certificate: &CertificateDer<'_>, host: &str) -> bool
         _ => false,
     }
 }
-
-/// The time during which every certificate in a file is valid.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Validity {
-    pub from: SystemTime,
-    pub until: SystemTime,
-}
-
-impl Validity {
-    /// Leaves out any certificate that cannot be parsed, and returns `None` if none is left.
-    pub fn of(certificates: &[CertificateDer<'_>]) -> Option<Self> {
-        let parsed = certificates.iter().filter_map(|it| Certificate::from_der(it).ok());
-        let each = parsed.map(|it| it.tbs_certificate.validity).map(|validity| Self {
-            from: validity.not_before.to_system_time(),
-            until: validity.not_after.to_system_time(),
-        });
-        each.reduce(|a, b| Self { from: a.from.max(b.from), until: a.until.min(b.until) })
-    }
-}

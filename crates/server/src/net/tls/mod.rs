@@ -5,10 +5,11 @@
 //! a *server*: it must name a host and must not be marked for client use only.
 //!
 //! Which member a certificate may speak for is decided in `peer::roster`, from what `certificate`
-//! reads out of it. `reload` replaces the credentials while the node runs.
+//! reads out of it. `reload` replaces the credentials while the node runs, and `validity` says how long they last.
 
 mod certificate;
 mod reload;
+mod validity;
 
 use std::io;
 use std::net::SocketAddr;
@@ -24,15 +25,17 @@ use rustls::server::NoServerSessionStorage;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{RootCertStore, ServerConfig};
+use tidemark_etcd::tls_errors::{explain, explain_io, explain_own};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsStream};
 use tokio_util::either::Either;
+use x509_cert::name::Name;
 
 pub(crate) use self::certificate::PeerCertificate;
-use self::certificate::Validity;
+use self::reload::FileContents;
 pub(crate) use self::reload::{CertificateMetrics, Reloader};
-use self::reload::{FileContents, describe_expiry};
+use self::validity::{Validity, describe_expiry, next_expiry};
 use crate::config::{Config, TlsFiles};
 
 /// A handshake holds a socket and some memory for a stranger, so it may not take for ever.
@@ -63,7 +66,7 @@ struct Credentials {
     contents: FileContents,
     chain: Vec<CertificateDer<'static>>,
     validity: Option<Validity>,
-    authorities_validity: Option<Validity>,
+    authorities_expiry: Option<SystemTime>,
     acceptor: TlsAcceptor,
     /// Only the credentials for members have this.
     mutual: Option<PeerCredentials>,
@@ -94,15 +97,18 @@ impl Credentials {
         Ok(Self {
             files: files.clone(),
             contents,
-            validity: Validity::of(&chain),
-            authorities_validity: Validity::of(&authorities),
+            validity: Validity::of_chain(&chain, SystemTime::now()),
+            authorities_expiry: next_expiry(&authorities, SystemTime::now()),
             chain,
             acceptor: Arc::new(server).into(),
             mutual: own_host.map(|host| PeerCredentials::load(files, host)).transpose()?,
         })
     }
 
+    /// A node starts even with a certificate that will be refused, since its clock may be wrong, or a
+    /// renewal on its way.
     fn into_shared(self) -> SharedCredentials {
+        self.log_defects();
         watch::Sender::new(Arc::new(self))
     }
 
@@ -112,20 +118,54 @@ impl Credentials {
     /// cluster would seem well until its connections broke, and could then never make new ones.
     fn reload(&self) -> Result<Self, TlsError> {
         let new = Self::load(&self.files, self.mutual.as_ref().map(|it| it.own_host.clone()))?;
-        let (now, path) = (SystemTime::now(), &self.files.cert);
-        if let Some(Validity { from, until }) = new.validity {
-            if until < now {
-                return Err(error_in(path)(format!("it {}", describe_expiry(until))));
-            }
-            if now < from {
-                let from = humantime::format_rfc3339_seconds(from);
-                return Err(error_in(path)(format!("it is not valid before {from}")));
-            }
+        // A defect that the certificate in use has too may be harmless, and must not hold up a renewal.
+        if let Some(defect) = new.defect().filter(|it| Some(it) != self.defect().as_ref()) {
+            return Err(error_in(&self.files.cert)(defect));
         }
-        if let Some(mutual) = &new.mutual {
-            mutual.check_own(&new.chain).map_err(error_in(path))?;
+        if let Some(issuer) = new.lapsed_issuer()
+            && self
+                .validity
+                .as_ref()
+                .is_some_and(|it| it.issuers.contains(issuer) && SystemTime::now() <= it.until)
+        {
+            let why =
+                format!("its certificate of {issuer} has expired, and the one in use has not");
+            return Err(error_in(&self.files.cert)(why));
         }
         Ok(new)
+    }
+
+    /// Why the other side would refuse this certificate now, as far as this node can tell.
+    fn defect(&self) -> Option<String> {
+        let now = SystemTime::now();
+        match self.validity {
+            Some(Validity { until, .. }) if until < now => {
+                Some(format!("it {}", describe_expiry(until)))
+            }
+            Some(Validity { from, .. }) if now < from => {
+                Some(format!("it is not valid before {}", humantime::format_rfc3339_seconds(from)))
+            }
+            _ => self.mutual.as_ref()?.check_own(&self.chain).err(),
+        }
+    }
+
+    fn lapsed_issuer(&self) -> Option<&Name> {
+        self.validity.as_ref()?.lapsed_issuer.as_ref()
+    }
+
+    fn log_defects(&self) {
+        let path = self.files.cert.display();
+        if let Some(defect) = self.defect() {
+            tracing::error!(
+                "the certificate in {path} is likely to be refused: {defect}. Replace the file; no \
+                 restart is needed"
+            );
+        } else if let Some(issuer) = self.lapsed_issuer() {
+            tracing::warn!(
+                "the certificate of {issuer} in {path} has expired. Only those who trust that \
+                 authority itself can connect. If all do, remove it from the file"
+            );
+        }
     }
 
     fn mutual(&self) -> &PeerCredentials {
@@ -142,14 +182,14 @@ impl PeerCredentials {
 
     /// Checks this node's own certificate as a peer with the same authorities would.
     fn check_own(&self, chain: &[CertificateDer<'_>]) -> Result<(), String> {
+        if !certificate::is_valid_for(&chain[0], &self.own_host) {
+            return Err(format!("it is not valid for this member's host, {}", self.own_host));
+        }
         let now = SystemTime::now();
         check_server_certificate(chain, &self.roots, now)?;
         client_verifier(self.roots.clone())?
             .verify_client_cert(&chain[0], &chain[1..], unix_time(now))
-            .map_err(|why| why.to_string())?;
-        if !certificate::is_valid_for(&chain[0], &self.own_host) {
-            return Err(format!("it is not valid for this member's host, {}", self.own_host));
-        }
+            .map_err(|why| explain(&why))?;
         Ok(())
     }
 }
@@ -223,6 +263,17 @@ impl PeerTls {
         Ok(Either::Right(Box::new(handshake(dialer.connect(host, socket)).await?.into())))
     }
 
+    /// Explains why a member hung up after [`Self::connect`], which ends before that member has judged
+    /// this node's certificate.
+    pub(crate) fn explain_hang_up(&self, error: io::Error) -> io::Error {
+        let credentials = self.0.as_ref().map(|shared| shared.borrow().clone());
+        let Some((defect, own)) = credentials.and_then(|it| Some((it.defect()?, it))) else {
+            return explain_io(error);
+        };
+        let path = own.files.cert.display();
+        io::Error::other(format!("it hangs up on this node's certificate, {path}: {defect}"))
+    }
+
     /// Shakes hands with a member that dialled us. The error gives the reason for a refusal.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<Stream> {
         let Some(shared) = &self.0 else { return Ok(Either::Left(socket)) };
@@ -276,11 +327,11 @@ fn check_server_certificate(
     at: SystemTime,
 ) -> Result<(), String> {
     let (own, intermediates) = chain.split_first().ok_or("there is none")?;
-    let parsed = ParsedCertificate::try_from(own).map_err(|why| why.to_string())?;
+    let parsed = ParsedCertificate::try_from(own).map_err(|why| explain(&why))?;
     let algorithms = provider().signature_verification_algorithms;
     let now = unix_time(at);
     verify_server_cert_signed_by_trust_anchor(&parsed, roots, intermediates, now, algorithms.all)
-        .map_err(|why| why.to_string())?;
+        .map_err(|why| explain(&why))?;
     // rustls has no call that lists a certificate's names, but lists them when none matches.
     let nobody = ServerName::try_from("nobody.invalid").expect("a valid name");
     match rustls::client::verify_server_name(&parsed, &nobody) {
@@ -310,6 +361,7 @@ async fn handshake<T>(shake: impl Future<Output = io::Result<T>>) -> io::Result<
     tokio::time::timeout(HANDSHAKE_TIMEOUT, shake)
         .await
         .map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "the TLS handshake timed out"))?
+        .map_err(explain_io)
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]
@@ -335,7 +387,10 @@ fn server_config(
         .map_err(error_in(&files.cert))?
         .with_client_cert_verifier(verifier)
         .with_single_cert(chain, private_key(&files.key)?)
-        .map_err(error_in(&files.key))?;
+        .map_err(|why| {
+            let (path, reason) = explain_own(&why, &files.cert, &files.key);
+            error_in(path)(reason)
+        })?;
     // A resumed session shows no certificate, so it would outlast the expiry of its own.
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
@@ -358,7 +413,7 @@ fn private_key(path: &Path) -> Result<PrivateKeyDer<'static>, TlsError> {
 fn roots(path: &Path) -> Result<Arc<RootCertStore>, TlsError> {
     let mut roots = RootCertStore::empty();
     for certificate in certificates(path)? {
-        roots.add(certificate).map_err(error_in(path))?;
+        roots.add(certificate).map_err(|why| error_in(path)(explain(&why)))?;
     }
     Ok(Arc::new(roots))
 }

@@ -12,6 +12,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::signal::unix::Signal;
 
+use super::validity::describe_expiry;
 use super::{ClientTls, Credentials, PeerTls, SharedCredentials, TlsError};
 use crate::blocking;
 use crate::config::TlsFiles;
@@ -25,7 +26,7 @@ const EXPIRY_WARNING_GAP: Duration = Duration::from_hours(1);
 /// The metrics that the [`Reloader`] maintains. Clones share the same values.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct CertificateMetrics {
-    /// When the first certificate in each file expires, labelled with the flag that names the file.
+    /// When the first certificate that is needed in each file expires, labelled with the flag that names the file.
     pub expiry: Family<[(&'static str, &'static str); 1], Gauge>,
     /// 1 while the certificate files have changed and cannot be used.
     pub reload_failed: Gauge,
@@ -115,6 +116,7 @@ impl WatchedCredentials {
         match reloaded {
             Ok(credentials) => {
                 let path = credentials.files.cert.display().to_string();
+                credentials.log_defects();
                 self.shared.send_replace(Arc::new(credentials));
                 self.failure = None;
                 self.warned_at = None;
@@ -133,27 +135,22 @@ impl WatchedCredentials {
     fn report_expiry(&mut self, metrics: &CertificateMetrics) {
         let current = self.shared.borrow().clone();
         let paths = [Some(&current.files.cert), current.files.ca.as_ref()];
-        let validities = [current.validity, current.authorities_validity];
+        let expiries = [current.validity.as_ref().map(|it| it.until), current.authorities_expiry];
         let may_warn = self.warned_at.is_none_or(|at| at.elapsed() >= EXPIRY_WARNING_GAP);
-        for ((flag, path), validity) in self.flags.into_iter().zip(paths).zip(validities) {
-            let (Some(path), Some(validity)) = (path, validity) else { continue };
-            let seconds = validity.until.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        for ((flag, path), until) in self.flags.into_iter().zip(paths).zip(expiries) {
+            let (Some(path), Some(until)) = (path, until) else { continue };
+            let seconds = until.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
             metrics.expiry.get_or_create(&[("file", flag)]).set(seconds.cast_signed());
-            if may_warn && validity.until < SystemTime::now() + EXPIRY_NOTICE {
+            if may_warn && until < SystemTime::now() + EXPIRY_NOTICE {
                 self.warned_at = Some(Instant::now());
                 tracing::warn!(
                     "a certificate in {} {}. Replace the file; no restart is needed",
                     path.display(),
-                    describe_expiry(validity.until)
+                    describe_expiry(until)
                 );
             }
         }
     }
-}
-
-pub(super) fn describe_expiry(until: SystemTime) -> String {
-    let verb = if until < SystemTime::now() { "expired" } else { "expires" };
-    format!("{verb} on {}", humantime::format_rfc3339_seconds(until))
 }
 
 /// The bytes of the certificate, the key and the authorities. A file that cannot be read has none.
