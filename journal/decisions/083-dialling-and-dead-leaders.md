@@ -32,6 +32,8 @@ So a start waits for each lookup, for a minute at most.
 
 A redial also fails if another process answers, or nobody does within a third of the election timeout. A proxy may hold a connection for seconds while it tries a dead process, and a supervisor may restart one at once.
 
+We killed the leader of five local nodes nine times with each build, on a busy machine. The median time until a follower's next write was 10 ms before (7 to 18), and 8 ms after (6 to 11).
+
 The rule only brings an election forward, as a timeout may. So it is no safety rule. The core still hears of every connection's end, and sends again what may have been lost.
 
 **What is left.** A proxy that drops both directions and then refuses new connections looks just like a killed leader, and still costs an election.

@@ -17,4 +17,6 @@ the connection, but never gives it another header.
 
 **The hot path.** The first authority is tried on an h2 connection in memory. If h2 accepts it, the filter is off for that connection, and costs one comparison for each read. We did not measure the other case.
 
+**A real client.** CoreDNS 1.8.4, which has the Go client 3.5.0, failed its first query before. It now answered 600 of 600 from three nodes.
+
 **Left out.** An empty authority has no room for a filler, and is still refused. So is a malformed one whose *name* is taken from the dynamic table, which none of the clients that we ran does.
