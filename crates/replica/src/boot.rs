@@ -61,6 +61,7 @@ pub struct Start {
     pub(crate) term: Term,
     pub(crate) vote: Option<u64>,
     pub(crate) state: StateFound,
+    pub(crate) complaint: Option<&'static str>,
 }
 
 impl Start {
@@ -133,6 +134,10 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
     if let Some(why) = copied {
         tracing::warn!("this disk may be an old copy ({why}); rejoining under a new id");
     }
+    let complaint = crate::runtime_dir::complaint(found, identity.clocks.boot());
+    if let Some(complaint) = complaint {
+        tracing::warn!("nothing vouches for the disk. {complaint}");
+    }
     recall_opening(&mut identity, &state);
     note_verdict(config.mode, found, &mut identity);
     rollback::note_start(&mut identity, process, (term, vote.is_some()), found.terms.last().index);
@@ -147,7 +152,7 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
         identity.take_new_id(config.name.clone(), new_id, vote.take(), is_outdated);
     }
     identity.opens += 1;
-    Ok(Boot::Start(Box::new(Start { identity, term, vote, state })))
+    Ok(Boot::Start(Box::new(Start { identity, term, vote, state, complaint })))
 }
 
 /// Why a disk cannot be adopted. Nothing has been changed.

@@ -40,6 +40,7 @@ mod ids;
 mod node;
 mod protocol;
 mod replica;
+mod runtime_dir;
 mod safety;
 mod saved;
 mod serving;

@@ -36,6 +36,7 @@ mod recover;
 mod repair;
 mod rollback;
 mod runbook;
+mod runtime_dir;
 mod serving;
 mod slow_leader;
 mod slow_links;

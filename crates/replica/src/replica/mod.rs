@@ -79,13 +79,15 @@ pub struct Replica {
     audit: Audit,
     fitness: Fitness,
     headway: Headway,
+    /// Why this start needlessly counts as a reboot.
+    complaint: Option<&'static str>,
 }
 
 /// The life cycle.
 impl Replica {
     /// Starts on a log that was accepted with `start.meta()`, and has these terms.
     pub fn new(config: Config, start: Start, terms: Terms) -> Self {
-        let Start { identity, term, vote, state } = start;
+        let Start { identity, term, vote, state, complaint } = start;
         let mut rng = Rng::with_seed(config.seed);
         let mut cx = Context::new(config, identity, term, vote, terms);
         adoption::resume(&mut cx);
@@ -111,6 +113,7 @@ impl Replica {
             state: StateTracker::new(state.applied.index),
             fetch: Fetch::default(),
             audit: Audit::default(),
+            complaint,
             fitness: Fitness::default(),
             headway: Headway::default(),
             rng,
@@ -674,7 +677,13 @@ impl Replica {
 
     /// The same in words, with what an operator should do by now.
     pub fn explain_waiting(&self) -> Option<String> {
-        self.waiting().map(|waiting| self.headway.explain(&waiting))
+        let why = self.headway.explain(&self.waiting()?);
+        Some(match self.complaint {
+            Some(complaint) if !self.identity().doubt.is_confirmed() => {
+                format!("{why}. {complaint}")
+            }
+            _ => why,
+        })
     }
 
     /// How far watchers may read the log now, or why they may not. The host passes this on to its
