@@ -350,6 +350,19 @@ mod tests {
     }
 
     #[test]
+    fn an_append_with_a_value_that_fails_its_hash_is_refused() {
+        let mut model = tidemark_kv::testing::Serial::default();
+        model.run(&tidemark_kv::testing::put("slot", vec![7; 200])).unwrap();
+        let (mut bytes, payload) = (append(), &model.log[0].payload);
+        bytes.truncate(bytes.len() - b"\x02\0\0\0hi".len());
+        bytes.put_u32_le(payload.len() as u32);
+        bytes.put_slice(payload);
+        assert!(PeerMessage::decode(bytes.clone().into()).is_ok());
+        *bytes.last_mut().unwrap() ^= 1;
+        assert!(PeerMessage::decode(bytes.into()).is_err());
+    }
+
+    #[test]
     fn an_outsiders_request_is_not_read() {
         let mut bytes = encoded(&PeerMessage::Unreadable { id: 5 });
         bytes.push(0xff);

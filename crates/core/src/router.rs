@@ -237,7 +237,8 @@ impl Router {
     ) {
         self.follow_term(replica);
         let index = self.index_to_propose_at(replica, write.call());
-        let (call, decision) = self.writes.evaluate(write, rows, index);
+        let link = index.and_then(|_| replica.next_link());
+        let (call, decision) = self.writes.evaluate(write, rows, index, link);
         self.carry_out(replica, call, decision);
     }
 

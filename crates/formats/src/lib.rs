@@ -19,11 +19,11 @@ pub use self::cluster_version::ClusterVersion;
 /// The messages between members, including those of a state transfer.
 pub const PEER: Format = Format::new("peer protocol", 10, [10]);
 /// The kinds of log entry, and the encoding of each kind's payload.
-pub const ENTRY: Format = Format::new("entry", 2, [4]);
+pub const ENTRY: Format = Format::new("entry", 2, [5]);
 /// The record that a node keeps beside its term and vote.
 pub const IDENTITY: Format = Format::new("identity", 1, [2]);
 /// The state directory, whose files are also what a state transfer and a backup carry.
-pub const STATE: Format = Format::new("state", 2, [4]);
+pub const STATE: Format = Format::new("state", 2, [5]);
 /// The list of files that heads a backup or a state transfer.
 pub const BACKUP: Format = Format::new("backup", 1, [2]);
 

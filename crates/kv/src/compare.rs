@@ -1,18 +1,16 @@
 //! Evaluates one condition of a transaction.
 
-use std::cmp::Ordering;
-
 use tidemark_etcd::pb::Compare;
 use tidemark_etcd::pb::compare::{CompareResult, CompareTarget, TargetUnion};
 
-use crate::{Keys, Meta, Refusal, Span};
+use crate::{Keys, Meta, Refusal, Span, Table};
 
 /// Whether `compare` holds for every key of its span. An empty span counts as one key whose
 /// numbers are all zero and for whose value nothing holds.
 pub(crate) fn holds(keys: &impl Keys, compare: &Compare) -> Result<bool, Refusal> {
     let on_value = compare.target() == CompareTarget::Value;
     let (mut any, mut all) = (false, true);
-    keys.scan(Span::new(&compare.key, &compare.range_end), &mut |row| {
+    keys.scan(Table::Keys, Span::new(&compare.key, &compare.range_end), &mut |row| {
         any = true;
         if all {
             let value = if on_value { row.load(keys)? } else { bytes::Bytes::new() };
@@ -37,8 +35,8 @@ fn accepts(compare: &Compare, meta: Meta, value: &[u8]) -> bool {
         (Target::Mod, _) => meta.mod_revision.cmp(&0),
         (Target::Value, Some(Operand::Value(operand))) => value.cmp(operand),
         (Target::Value, _) => value.cmp(&[]),
-        (Target::Lease, Some(Operand::Lease(operand))) => 0.cmp(operand),
-        (Target::Lease, _) => Ordering::Equal,
+        (Target::Lease, Some(Operand::Lease(operand))) => meta.lease.cmp(operand),
+        (Target::Lease, _) => meta.lease.cmp(&0),
     };
     match compare.result() {
         CompareResult::Equal => ordering.is_eq(),

@@ -4,13 +4,15 @@
 //! would fill and every write would wait. So the sequencer keeps, for each draft, only the changes
 //! to the keys that it names, and only up to a bound.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use tidemark_log::Index;
 
 use crate::key_set::{KeyRanges, SortedKeys};
-use crate::layer::{Latest, Layer};
+use crate::layer::Layer;
 use crate::prefetch::spans;
-use crate::{Effect, Request};
+use crate::{Effect, Request, Table};
 
 /// Beyond either of these bounds, only the fact of a conflict is kept, and not the changes.
 const KEYS_MAX: usize = 1024;
@@ -20,7 +22,7 @@ const BYTES_MAX: usize = 4 << 20;
 #[derive(Debug)]
 pub(crate) struct Conflicts {
     /// The keys that the draft's request names.
-    named: KeyRanges,
+    named: BTreeMap<Table, KeyRanges>,
     /// The last entry that changed a named key, or may have.
     last: Index,
     /// The latest change to each named key, of the entries after `forgotten_through`.
@@ -34,21 +36,21 @@ pub(crate) struct Conflicts {
 impl Conflicts {
     /// Starts to record the entries that follow `after`.
     pub fn new(request: &Request, after: Index) -> Self {
-        let mut named = KeyRanges::default();
-        spans(request).for_each(|span| named.insert(span));
+        let mut named = BTreeMap::<_, KeyRanges>::new();
+        spans(request).for_each(|(table, span)| named.entry(table).or_default().insert(span));
         Self { named, last: after, changes: Layer::default(), bytes: 0, forgotten_through: after }
     }
 
     /// Notes one effect of the entry at `index`, whose whole payload is `entry`.
     pub fn record(&mut self, index: Index, entry: &Bytes, effect: &Effect) {
-        if !self.named.contains(&effect.key) {
+        if !self.named.get(&effect.table).is_some_and(|named| named.contains(&effect.key)) {
             return;
         }
         if self.last != index {
             self.last = index;
             self.bytes += entry.len();
         }
-        self.changes.insert(effect.key.clone(), Latest { index, content: effect.content.clone() });
+        self.changes.add(index, effect.clone());
         if self.changes.len() > KEYS_MAX || self.bytes > BYTES_MAX {
             self.forget_through(index);
         }
@@ -56,7 +58,8 @@ impl Conflicts {
 
     /// Notes an entry that changes too many keys to go through them.
     pub fn record_bulk(&mut self, index: Index, keys: &SortedKeys) {
-        if self.named.spans().any(|span| keys.overlaps(span)) {
+        let mut named = self.named.iter();
+        if named.any(|(&table, named)| named.spans().any(|span| keys.overlaps((table, span)))) {
             self.last = index;
             self.forget_through(index);
         }

@@ -3,7 +3,7 @@
 //! A *draft* is the outcome that a write would have if it came right after the entry that a view
 //! shows. A worker thread makes it, at whatever cost. The sequencer
 //! [adopts](crate::Sequencer::adopt) it at a later index, if no write in between has changed a key
-//! that the request names. Only the revisions are then different, and they are corrected here.
+//! that the request names. Only the response's revisions then differ, and they are corrected here.
 //! This is optimistic concurrency control: other writes never wait for a draft.
 
 use bytes::Bytes;
@@ -12,6 +12,7 @@ use tidemark_etcd::pb::response_op::Response as OpResponse;
 use tidemark_etcd::pb::{KeyValue, RequestOp, ResponseHeader, TxnRequest, TxnResponse};
 use tidemark_log::Index;
 
+use crate::entry::Encoder;
 use crate::evaluate::evaluate;
 use crate::key_set::SortedKeys;
 use crate::prefetch::Rows;
@@ -58,7 +59,7 @@ impl Draft {
         };
         let meter = meter.fresh();
         let outcome = evaluate(&rows, at, request, &meter).and_then(|(response, effects)| {
-            Ok((DraftEffects::new(effects, at, entry_bytes_max)?, DraftReply::new(response, at)))
+            Ok((DraftEffects::new(&effects, at, entry_bytes_max)?, DraftReply::new(response, at)))
         });
         let rows = meter.used().is_within(Cost::SEQUENCER_MAX).then_some(rows);
         Self { at, named_revision, outcome, rows }
@@ -91,76 +92,18 @@ fn lowest_named_revision(txn: &TxnRequest, from: i64) -> Option<i64> {
     ops(&txn.success).chain(ops(&txn.failure)).filter_map(lowest).min()
 }
 
-/// A draft's effects, encoded as far as that is possible without knowing their index.
-#[derive(Debug, Default)]
+/// A draft's effects. Their encoding does not depend on the index that they are given.
+#[derive(Debug)]
 pub(crate) struct DraftEffects {
-    /// The index that the effects assume for their entry.
-    drafted_as: Index,
-    pieces: Vec<Piece>,
+    pub payload: Bytes,
     pub keys: SortedKeys,
 }
 
-#[derive(Debug)]
-enum Piece {
-    /// Deletions of keys that earlier entries put.
-    Encoded(Vec<u8>),
-    /// An effect that may name its own index. A request has at most two for each of its puts.
-    Open(Effect),
-}
-
 impl DraftEffects {
-    fn new(effects: Vec<Effect>, at: Index, entry_bytes_max: usize) -> Result<Self, Refusal> {
-        if effects.iter().map(Effect::encoded_len).sum::<usize>() > entry_bytes_max {
-            return Err(Refusal::WriteTooLarge);
-        }
-        let keys = SortedKeys::new(effects.iter().map(|effect| &effect.key[..]));
-        let drafted_as = at + 1;
-        let mut pieces = Vec::new();
-        for effect in effects {
-            let replaces_own = effect.replaced.is_some_and(|(id, _)| id.index == drafted_as);
-            if effect.content.is_some() || replaces_own {
-                pieces.push(Piece::Open(effect));
-            } else if let Some(Piece::Encoded(bytes)) = pieces.last_mut() {
-                effect.encode(bytes);
-            } else {
-                let mut bytes = Vec::new();
-                effect.encode(&mut bytes);
-                pieces.push(Piece::Encoded(bytes));
-            }
-        }
-        Ok(Self { drafted_as, pieces, keys })
-    }
-
-    /// The payload of the entry at `index`.
-    pub fn encode(&mut self, index: Index) -> Bytes {
-        let mut len = 0;
-        for piece in &mut self.pieces {
-            len += match piece {
-                Piece::Encoded(bytes) => bytes.len(),
-                Piece::Open(effect) => {
-                    if let Some((meta, _)) = &mut effect.content
-                        && meta.create_revision == revision(self.drafted_as)
-                    {
-                        meta.create_revision = revision(index);
-                    }
-                    if let Some((id, _)) = &mut effect.replaced
-                        && id.index == self.drafted_as
-                    {
-                        id.index = index;
-                    }
-                    effect.encoded_len()
-                }
-            };
-        }
-        self.drafted_as = index;
-        let mut payload = Vec::with_capacity(len);
-        for piece in &self.pieces {
-            match piece {
-                Piece::Encoded(bytes) => payload.extend_from_slice(bytes),
-                Piece::Open(effect) => effect.encode(&mut payload),
-            }
-        }
-        payload.into()
+    fn new(effects: &[Effect], at: Index, entry_bytes_max: usize) -> Result<Self, Refusal> {
+        let payload = Encoder::new(effects, at + 1, entry_bytes_max)?.to_bytes();
+        let keys = SortedKeys::new(effects.iter().map(|effect| (effect.table, &effect.key[..])));
+        Ok(Self { payload, keys })
     }
 }
 

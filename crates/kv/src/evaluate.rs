@@ -4,7 +4,6 @@
 //! and the simulator all run it. It changes nothing, so a request that is refused at any point has
 //! written nothing.
 
-use bytes::Bytes;
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::response_op::Response as OpResponse;
 use tidemark_etcd::pb::{
@@ -14,12 +13,14 @@ use tidemark_etcd::pb::{
 use tidemark_log::Index;
 
 use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
-use crate::layer::{Latest, Layer, Layered};
+use crate::effect::detach;
+use crate::layer::{Layer, Layered};
 use crate::metered::Metered;
 use crate::range::{self, Count};
 use crate::txn::ops;
 use crate::{
-    Cost, Effect, Keys, Meta, Meter, Refusal, Request, Response, Span, View, compare, revision,
+    Cost, Effect, Keys, Meta, Meter, Previous, Refusal, Request, Response, Row, Span, Table, View,
+    compare, remove_key, revision,
 };
 
 /// Answers a validated, read-only request. The header's revision names the state shown.
@@ -89,7 +90,7 @@ impl<K: Keys> Evaluation<'_, K> {
     fn now(&mut self) -> (Metered<'_, Layered<'_, K>>, &mut ByteBudget) {
         let index = self.next_index();
         for effect in &self.effects[self.own_effects..] {
-            self.own.insert(effect.key.clone(), Latest { index, content: effect.content.clone() });
+            self.own.add(index, effect.clone());
         }
         self.own_effects = self.effects.len();
         let keys = Layered { above: &self.own, below: self.before.keys };
@@ -122,7 +123,7 @@ impl<K: Keys> Evaluation<'_, K> {
         let mod_revision = revision(self.next_index());
         let (key, ordinal) = (&request.key, self.effects.len() as u32);
         let (keys, budget) = self.now();
-        let old = meta(&keys, key)?;
+        let (old, previous) = find(&keys, key, |row| (row.meta, Previous::of(row)))?.unzip();
         if old.is_none() && (request.ignore_value || request.ignore_lease) {
             return Err(Refusal::KeyNotFound);
         }
@@ -142,27 +143,30 @@ impl<K: Keys> Evaluation<'_, K> {
             ordinal,
             version: old.map_or(1, |old| old.version + 1),
             value_len: value.len(),
+            lease: old.filter(|_| request.ignore_lease).map_or(0, |old| old.lease),
         };
-        let replaced = old.map(|old| (old.value_id(), old.value_len));
-        self.effects.push(Effect { key: key.clone(), content: Some((meta, value)), replaced });
+        let content = Some((meta, value));
+        self.effects.push(Effect { table: Table::Keys, key: key.clone(), content, previous });
+        if let Some(old) = old.filter(|old| old.lease != meta.lease) {
+            self.effects.extend(detach(key, old));
+        }
         Ok(PutResponse { header: Some(self.header()), prev_kv })
     }
 
     fn delete(&mut self, request: &DeleteRangeRequest) -> Result<DeleteRangeResponse, Refusal> {
-        let (mut effects, mut prev_kvs) = (Vec::new(), Vec::new());
+        let (mut effects, mut prev_kvs, mut deleted) = (Vec::new(), Vec::new(), 0);
         let (keys, budget) = self.now();
-        keys.scan(Span::new(&request.key, &request.range_end), &mut |row| {
-            let key = Bytes::copy_from_slice(row.key);
+        keys.scan(Table::Keys, Span::new(&request.key, &request.range_end), &mut |row| {
+            let deletion = effects.len();
+            effects.extend(remove_key(row));
+            deleted += 1;
             if request.prev_kv {
-                budget.take(ROW_OVERHEAD_BYTES + key.len() + row.meta.value_len)?;
-                prev_kvs.push(row.meta.key_value(key.clone(), row.load(&keys)?));
+                budget.take(ROW_OVERHEAD_BYTES + row.key.len() + row.meta.value_len)?;
+                prev_kvs.push(row.meta.key_value(effects[deletion].key.clone(), row.load(&keys)?));
             }
-            let replaced = Some((row.meta.value_id(), row.meta.value_len));
-            effects.push(Effect { key, content: None, replaced });
             Ok(())
         })?;
-        let deleted = effects.len().cast_signed() as i64;
-        // A copy of a large delete's effects would take 20 MB.
+        // A copy of a large delete's effects would take 30 MB.
         if self.effects.is_empty() {
             self.effects = effects;
         } else {
@@ -192,7 +196,7 @@ impl<K: Keys> Evaluation<'_, K> {
             match op {
                 Op::RequestPut(put) => {
                     let needs_key = put.ignore_value || put.ignore_lease;
-                    if needs_key && meta(&self.before, &put.key)?.is_none() {
+                    if needs_key && find(&self.before, &put.key, |_| ())?.is_none() {
                         plan.bad_put.get_or_insert(Refusal::KeyNotFound);
                     } else if put.lease != 0 {
                         plan.bad_put.get_or_insert(Refusal::LeaseNotFound);
@@ -255,10 +259,15 @@ fn taken(txn: &TxnRequest, succeeded: bool) -> &[RequestOp] {
     if succeeded { &txn.success } else { &txn.failure }
 }
 
-fn meta(keys: &impl Keys, key: &[u8]) -> Result<Option<Meta>, Refusal> {
+/// What `take` makes of the row of `key`, if there is one.
+fn find<T>(
+    keys: &impl Keys,
+    key: &[u8],
+    take: impl Fn(Row<'_>) -> T,
+) -> Result<Option<T>, Refusal> {
     let mut found = None;
-    keys.scan(Span::Key(key), &mut |row| {
-        found = Some(row.meta);
+    keys.scan(Table::Keys, Span::Key(key), &mut |row| {
+        found = Some(take(row));
         Ok(())
     })?;
     Ok(found)

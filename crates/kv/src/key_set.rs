@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Included, Unbounded};
 use std::ops::Range;
 
-use crate::Span;
+use crate::{Span, Table};
 
 /// The union of some spans.
 #[derive(Debug, Default)]
@@ -65,33 +65,39 @@ impl KeyRanges {
     }
 }
 
-/// Many single keys in two allocations, so that dropping them takes no time.
+/// The keys of many rows, in two allocations, so that dropping them takes no time.
 #[derive(Debug, Default)]
 pub(crate) struct SortedKeys {
     bytes: Vec<u8>,
-    /// Where each key is in `bytes`, in the order of the keys.
-    keys: Vec<Range<usize>>,
+    /// Each row's table, and where its key is in `bytes`, in the order of the rows.
+    keys: Vec<(Table, Range<u32>)>,
 }
 
 impl SortedKeys {
-    pub fn new<'a>(keys: impl Iterator<Item = &'a [u8]>) -> Self {
-        let mut sorted = Self::default();
-        for key in keys {
-            sorted.keys.push(sorted.bytes.len()..sorted.bytes.len() + key.len());
+    pub fn new<'a>(rows: impl Iterator<Item = (Table, &'a [u8])>) -> Self {
+        let (mut sorted, mut keys) = (Self::default(), Vec::new());
+        for (table, key) in rows {
+            let start = sorted.bytes.len() as u32;
             sorted.bytes.extend_from_slice(key);
+            keys.push((table, start..sorted.bytes.len() as u32));
         }
-        sorted.keys.sort_by_key(|key| &sorted.bytes[key.clone()]);
-        sorted
+        keys.sort_by_key(|row| sorted.name_of(row));
+        Self { keys, ..sorted }
+    }
+
+    fn name_of(&self, (table, key): &(Table, Range<u32>)) -> (Table, &[u8]) {
+        (*table, &self.bytes[key.start as usize..key.end as usize])
     }
 
     pub fn len(&self) -> usize {
         self.keys.len()
     }
 
-    /// Whether any of the keys is in `span`.
-    pub fn overlaps(&self, span: Span<'_>) -> bool {
-        let first = self.keys.partition_point(|key| self.bytes[key.clone()] < *span.start());
-        self.keys.get(first).is_some_and(|key| span.contains(&self.bytes[key.clone()]))
+    /// Whether any of the rows is in this span of this table.
+    pub fn overlaps(&self, (table, span): (Table, Span<'_>)) -> bool {
+        let first = self.keys.partition_point(|row| self.name_of(row) < (table, span.start()));
+        let first = self.keys.get(first).map(|row| self.name_of(row));
+        first.is_some_and(|(found_in, key)| found_in == table && span.contains(key))
     }
 }
 
@@ -117,7 +123,9 @@ mod tests {
             }
             let members = [key(), key(), key()];
             let expected = members.iter().any(|key| spans[0].contains(key));
-            assert_eq!(SortedKeys::new(members.into_iter()).overlaps(spans[0]), expected);
+            let around = [(Table::Keys, key()), (Table::Auth, key())];
+            let rows = members.map(|key| (Table::Leases, key)).into_iter().chain(around);
+            assert_eq!(SortedKeys::new(rows).overlaps((Table::Leases, spans[0])), expected);
         }
     }
 }

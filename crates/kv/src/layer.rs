@@ -4,12 +4,13 @@
 //! yet applied, and a transaction's own earlier writes. The layers are merged row by row before the
 //! evaluation sees them, so the code for limits, counts and sorting deals with one set of keys.
 
-use std::collections::HashMap;
+use std::collections::hash_map::Entry as MapEntry;
+use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
 use tidemark_log::Index;
 
-use crate::{Cost, Keys, Meta, Meter, Refusal, Row, Span, Visitor};
+use crate::{Cost, Effect, Keys, Meta, Meter, Refusal, Row, Span, Table, Visitor};
 
 /// Checking whether this many keys are in a span costs about as much as visiting one row.
 const CHECKS_PER_ROW: usize = 32;
@@ -23,12 +24,90 @@ pub(crate) struct Latest {
     pub content: Option<(Meta, Bytes)>,
 }
 
-/// The latest change to each of some keys.
-///
-/// This is a hash map because every write looks up single keys several times, and few name a range.
-/// A range costs a pass over the whole layer, which is small: it holds only changes that are not yet
-/// applied. That also limits what an attacker gains from colliding keys, so the hash is a fast one.
-pub(crate) type Layer = HashMap<Bytes, Latest, foldhash::fast::RandomState>;
+/// The latest change to each of some rows.
+#[derive(Debug, Default)]
+pub(crate) struct Layer {
+    /// This is a hash map because every write looks up single keys several times, and few name a range.
+    /// A range costs a pass over the whole map, which is small: it holds only changes that are not yet
+    /// applied. That also limits what an attacker gains from colliding keys, so the hash is a fast one.
+    keys: HashMap<Bytes, Latest, foldhash::fast::RandomState>,
+    /// The other tables are often read by range, and so are kept in order.
+    others: BTreeMap<Table, BTreeMap<Bytes, Latest>>,
+}
+
+impl Layer {
+    pub fn len(&self) -> usize {
+        self.keys.len() + self.others.values().map(BTreeMap::len).sum::<usize>()
+    }
+
+    pub fn clear(&mut self) {
+        self.keys.clear();
+        self.others.clear();
+    }
+
+    pub fn get(&self, table: Table, key: &[u8]) -> Option<(&Bytes, &Latest)> {
+        match table {
+            Table::Keys => self.keys.get_key_value(key),
+            _ => self.others.get(&table)?.get_key_value(key),
+        }
+    }
+
+    pub fn changes(&self) -> impl Iterator<Item = &Latest> {
+        self.keys.values().chain(self.others.values().flat_map(BTreeMap::values))
+    }
+
+    /// Adds an effect of the entry at `index`.
+    pub fn add(&mut self, index: Index, Effect { table, key, content, .. }: Effect) {
+        self.insert(table, key, Latest { index, content });
+    }
+
+    /// If the row is here already, its old copy of the key stays.
+    pub fn insert(&mut self, table: Table, key: Bytes, latest: Latest) {
+        match table {
+            Table::Keys => self.keys.insert(key, latest),
+            _ => self.others.entry(table).or_default().insert(key, latest),
+        };
+    }
+
+    /// Forgets the change to a row, if there is one and it `is_done`.
+    pub fn remove_if(&mut self, table: Table, key: Bytes, is_done: impl FnOnce(&Latest) -> bool) {
+        if table == Table::Keys {
+            if let MapEntry::Occupied(slot) = self.keys.entry(key)
+                && is_done(slot.get())
+            {
+                slot.remove();
+            }
+        } else if self.get(table, &key).is_some_and(|(_, latest)| is_done(latest)) {
+            self.remove(table, &key);
+        }
+    }
+
+    pub fn remove(&mut self, table: Table, key: &[u8]) {
+        match table {
+            Table::Keys => self.keys.remove(key),
+            _ => self.others.get_mut(&table).and_then(|rows| rows.remove(key)),
+        };
+    }
+
+    /// The changes within `span`, in the order of their keys.
+    fn within(
+        &self,
+        table: Table,
+        span: Span<'_>,
+        meter: &Meter<'_>,
+    ) -> Result<Vec<(&Bytes, &Latest)>, Refusal> {
+        let mut changes = Vec::new();
+        if table == Table::Keys {
+            meter.charge(self.keys.len() / CHECKS_PER_ROW, 0)?;
+            changes.extend(self.keys.iter().filter(|(key, _)| span.contains(key)));
+        } else if let Some(rows) = self.others.get(&table) {
+            changes.extend(rows.range::<[u8], _>(span.bounds()));
+        }
+        meter.charge(changes.len(), 0)?;
+        changes.sort_unstable_by_key(|&(key, _)| key);
+        Ok(changes)
+    }
+}
 
 /// The keys of `below`, with the changes of `above` applied.
 pub(crate) struct Layered<'a, K> {
@@ -37,54 +116,54 @@ pub(crate) struct Layered<'a, K> {
 }
 
 impl<K: Keys> Keys for Layered<'_, K> {
-    fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
-        self.scan_charging_skips(span, &Meter::new(Cost::UNLIMITED), visit)
+    fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        self.scan_charging_skips(table, span, &Meter::new(Cost::UNLIMITED), visit)
     }
 
     fn scan_charging_skips(
         &self,
+        table: Table,
         span: Span<'_>,
         meter: &Meter<'_>,
         visit: &mut Visitor<'_>,
     ) -> Result<(), Refusal> {
         if let Span::Key(key) = span {
-            return match self.above.get(key) {
-                Some(latest) => show(key, latest, visit),
-                None => self.below.scan(span, visit),
+            return match self.above.get(table, key) {
+                Some((_, latest)) => show(table, key, latest, visit),
+                None => self.below.scan(table, span, visit),
             };
         }
-        meter.charge(self.above.len() / CHECKS_PER_ROW, 0)?;
-        let mut above: Vec<_> = self.above.iter().filter(|(key, _)| span.contains(key)).collect();
-        meter.charge(above.len(), 0)?;
-        above.sort_unstable_by_key(|&(key, _)| key);
-        let mut above = above.into_iter().peekable();
-        self.below.scan_charging_skips(span, meter, &mut |row| {
+        let mut above = self.above.within(table, span, meter)?.into_iter().peekable();
+        self.below.scan_charging_skips(table, span, meter, &mut |row| {
             while let Some((key, latest)) = above.next_if(|(key, _)| key[..] <= *row.key) {
-                show(key, latest, visit)?;
+                show(table, key, latest, visit)?;
                 if key == row.key {
                     return Ok(());
                 }
             }
             visit(row)
         })?;
-        above.try_for_each(|(key, latest)| show(key, latest, visit))
+        above.try_for_each(|(key, latest)| show(table, key, latest, visit))
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
-        match self.above.get(key).and_then(|latest| latest.content.as_ref()) {
+        match self.above.keys.get(key).and_then(|latest| latest.content.as_ref()) {
             Some((_, value)) => Ok(value.clone()),
             None => self.below.value(key, meta),
         }
     }
 
     fn values(&self, rows: &[(&[u8], Meta)]) -> Result<Vec<Bytes>, Refusal> {
-        if self.above.is_empty() {
+        if self.above.keys.is_empty() {
             return self.below.values(rows);
         }
         rows.iter().map(|&(key, meta)| self.value(key, meta)).collect()
     }
 }
 
-fn show(key: &[u8], latest: &Latest, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
-    latest.content.as_ref().map_or(Ok(()), |&(meta, _)| visit(Row { key, meta, value: None }))
+fn show(table: Table, key: &[u8], latest: &Latest, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+    latest
+        .content
+        .as_ref()
+        .map_or(Ok(()), |(meta, value)| visit(Row::new(table, key, *meta, value)))
 }

@@ -2,16 +2,16 @@
 //! so the server and the simulator run the same code. `tidemark-store` keeps the state on disk.
 //!
 //! **The leader evaluates each write, and the log holds only the result.** That result is called the
-//! write's *effects*: the keys that it puts or deletes, with their new contents. A write takes these
-//! steps:
+//! write's *effects*: the rows that it sets or deletes in each [`Table`], with their new contents. A
+//! write takes these steps:
 //!
 //! 1. The node that receives it calls [`Request::validate`].
 //! 2. The leader calls [`Sequencer::begin`]. Then any thread calls [`prefetch`], which reads from a
 //!    [`View`] of the state all that the write could need.
 //! 3. [`Sequencer::evaluate`] returns the [`Response`], and the [`Effects`] that become the payload
 //!    of a log entry.
-//! 4. Once that entry has committed, every node applies it. Applying reads nothing. The changed rows
-//!    are among the node's [`RecentRows`] at once, and reach the store later.
+//! 4. Once that entry has committed, every node applies it, as the blind writes of [`writes_of`]. The
+//!    changed rows are among the node's [`RecentRows`] at once, and reach the store later.
 //!
 //! All work is charged to a [`Meter`]. A write that costs more than the sequencer has time for is
 //! evaluated on another thread instead, as a [`Draft`].
@@ -23,7 +23,8 @@ mod budget;
 mod compare;
 mod conflicts;
 mod draft;
-mod effects;
+mod effect;
+mod entry;
 mod evaluate;
 mod key_set;
 pub mod kind;
@@ -42,6 +43,7 @@ mod request;
 mod response;
 mod sequencer;
 mod span;
+mod table;
 #[cfg(any(test, feature = "test-util"))]
 pub mod testing;
 #[cfg(test)]
@@ -49,21 +51,25 @@ mod tests;
 mod txn;
 mod validate;
 mod view;
+mod writes;
 
 pub use budget::RESPONSE_BYTES_MAX;
 pub use draft::{Draft, DraftReply};
-pub use effects::{Effect, Effects, UnreadableEffects, revision};
+pub use effect::{Effect, Previous, remove_key};
+pub use entry::{Effects, UnreadableEffects, has_corrupt_body};
 pub use evaluate::{read, read_within};
 pub use memory::MemoryState;
 pub use meter::{Cancellation, Cost, Meter};
 pub use prefetch::{Prefetched, prefetch, prefetch_within};
-pub use progress::{HASH_INTERVAL, Membership, Opening, Progress};
+pub use progress::{HASH_INTERVAL, Progress};
 pub use range::NOT_COUNTED;
 pub use receipt::{RECEIPT_REPLY_BYTES_MAX, Receipt};
 pub use recent::{Patch, RecentRows};
 pub use refusal::Refusal;
 pub use request::Request;
 pub use response::{EncodedResponse, Response};
-pub use sequencer::{DraftTicket, Outcome, ReadTicket, Sequencer};
+pub use sequencer::{DraftTicket, Heading, Outcome, ReadTicket, Sequencer};
 pub use span::Span;
-pub use view::{Keys, Meta, Row, ValueId, View, Visitor};
+pub use table::{Table, attachment_key};
+pub use view::{Keys, Meta, Row, ValueId, View, Visitor, is_long, revision};
+pub use writes::{Content, Membership, Opening, Write, Writes, writes_of};

@@ -7,13 +7,19 @@
 //! An entry's hash covers its link, and so every earlier entry too. Two logs that have one hash at
 //! an index are therefore the same up to there. Entries from before version 4 of the format have no
 //! link, and neither has one whose leader could not read the entry before it.
+//!
+//! The hash reads only the entry's head, which has the hash of each key and value in its body. Whether the
+//! body agrees with those is for [`has_corrupt_body`](crate::has_corrupt_body) to say.
 
 use bytes::{BufMut, Bytes};
 use tidemark_log::Entry;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// No effect, receipt or membership begins with this.
-const TAG: u8 = 7;
+pub use crate::entry::frame::split_link as split;
+use crate::entry::frame::{LINK, head_of};
+
+/// The size of a link.
+pub(crate) const BYTES: usize = 1 + size_of::<u64>();
 
 /// The hash by which the next entry links to this one.
 pub fn hash_of(entry: &Entry) -> u64 {
@@ -22,27 +28,28 @@ pub fn hash_of(entry: &Entry) -> u64 {
 
 /// Like [`hash_of`], for an entry in another form.
 pub fn hash_of_parts(kind: u8, payload: &[u8]) -> u64 {
-    xxh3_64_with_seed(payload, kind.into())
+    xxh3_64_with_seed(head_of(kind, payload), kind.into())
 }
 
-/// The payload of an entry that holds `body`, and follows the entry with this hash.
-pub fn join(link: Option<u64>, body: Bytes) -> Bytes {
-    let Some(link) = link else { return body };
-    let mut payload = Vec::with_capacity(1 + size_of::<u64>() + body.len());
-    payload.push(TAG);
-    payload.put_u64_le(link);
-    payload.extend_from_slice(&body);
+/// The payload of an entry that holds `rest`, and follows the entry with this hash. That takes a copy,
+/// unless `rest` was made with its link already.
+pub fn join(link: Option<u64>, rest: Bytes) -> Bytes {
+    let present = split(&rest).0;
+    if present == link {
+        return rest;
+    }
+    assert_eq!(present, None, "an entry follows the one that it was made to follow");
+    let mut payload = Vec::with_capacity(BYTES + rest.len());
+    encode(link, &mut payload);
+    payload.extend_from_slice(&rest);
     payload.into()
 }
 
-/// The reverse of [`join`].
-pub fn split(payload: &[u8]) -> (Option<u64>, &[u8]) {
-    if let [TAG, rest @ ..] = payload
-        && let Some((link, body)) = rest.split_first_chunk()
-    {
-        return (Some(u64::from_le_bytes(*link)), body);
+pub(crate) fn encode(link: Option<u64>, out: &mut Vec<u8>) {
+    if let Some(link) = link {
+        out.push(LINK);
+        out.put_u64_le(link);
     }
-    (None, payload)
 }
 
 #[cfg(test)]

@@ -8,14 +8,16 @@ use bytes::Bytes;
 use tidemark_log::{Entry, Position};
 
 use crate::{
-    Effects, Keys, Membership, Meta, Opening, Progress, Refusal, Row, Span, UnreadableEffects,
-    View, Visitor, kind,
+    Keys, Membership, Meta, Opening, Progress, Refusal, Row, Span, Table, UnreadableEffects, View,
+    Visitor, Write, writes_of,
 };
 
-/// A whole state. A clone is a snapshot: it shares the keys until one side applies a write.
+type Rows = BTreeMap<Bytes, (Meta, Bytes)>;
+
+/// A whole state. A clone is a snapshot: it shares the rows until one side applies a write.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MemoryState {
-    keys: Arc<BTreeMap<Bytes, (Meta, Bytes)>>,
+    tables: Arc<[Rows; Table::ALL.len()]>,
     progress: Progress,
     membership: Option<Membership>,
     opening: Option<Opening>,
@@ -25,21 +27,29 @@ impl MemoryState {
     /// Applies the entries that follow the last one applied.
     pub fn apply(&mut self, entries: &[Entry]) -> Result<(), UnreadableEffects> {
         for entry in entries {
-            for effect in Effects::of(entry) {
-                let (effect, keys) = (effect?, Arc::make_mut(&mut self.keys));
-                match effect.content {
-                    Some(content) => keys.insert(effect.key, content),
-                    None => keys.remove(&effect.key),
-                };
+            let mut writes = writes_of(entry);
+            for write in &mut writes {
+                self.write(write?);
             }
-            if entry.kind == kind::MEMBERSHIP {
-                self.membership =
-                    Some(Membership { index: entry.index, payload: entry.payload.clone() });
-            }
-            self.opening = Opening::of(entry).or(self.opening);
-            self.progress.advance(entry);
+            self.progress.advance(writes);
         }
         Ok(())
+    }
+
+    fn write(&mut self, write: Write) {
+        match write {
+            Write::Row(table, key, content) => {
+                let rows = &mut Arc::make_mut(&mut self.tables)[table as usize];
+                match content {
+                    Some(content) => rows.insert(key, (content.meta, content.value)),
+                    None => rows.remove(&key),
+                };
+            }
+            // A value in memory goes with its row.
+            Write::Garbage(..) => {}
+            Write::Membership(membership) => self.membership = Some(membership),
+            Write::Opening(opening) => self.opening = Some(opening),
+        }
     }
 
     /// The last entry applied and the running hash.
@@ -59,13 +69,14 @@ impl MemoryState {
 }
 
 impl Keys for MemoryState {
-    fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
-        let mut rows = self.keys.range::<[u8], _>(span.bounds());
-        rows.try_for_each(|(key, &(meta, _))| visit(Row { key, meta, value: None }))
+    fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        let mut rows = self.tables[table as usize].range::<[u8], _>(span.bounds());
+        rows.try_for_each(|(key, (meta, value))| visit(Row::new(table, key, *meta, value)))
     }
 
     fn value(&self, key: &[u8], _: Meta) -> Result<Bytes, Refusal> {
-        self.keys.get(key).map(|(_, value)| value.clone()).ok_or(Refusal::KeyNotFound)
+        let row = self.tables[Table::Keys as usize].get(key);
+        row.map(|(_, value)| value.clone()).ok_or(Refusal::KeyNotFound)
     }
 }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::budget::ROW_OVERHEAD_BYTES;
-use crate::{Keys, Meta, Meter, Refusal, Span, Visitor};
+use crate::{Keys, Meta, Meter, Refusal, Span, Table, Visitor};
 
 /// Keys whose every use is charged to a meter.
 pub(crate) struct Metered<'a, K> {
@@ -12,9 +12,9 @@ pub(crate) struct Metered<'a, K> {
 }
 
 impl<K: Keys> Keys for Metered<'_, K> {
-    fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+    fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
         self.meter.charge(1, 0)?;
-        self.keys.scan_charging_skips(span, self.meter, &mut |row| {
+        self.keys.scan_charging_skips(table, span, self.meter, &mut |row| {
             let value_len = row.value.map_or(0, <[u8]>::len);
             self.meter.charge(1, ROW_OVERHEAD_BYTES + row.key.len() + value_len)?;
             visit(row)

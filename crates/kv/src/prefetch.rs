@@ -18,12 +18,15 @@ use crate::evaluate::evaluate;
 use crate::metered::Metered;
 use crate::range;
 use crate::txn::ops;
-use crate::{Cost, Keys, Meta, Meter, Refusal, Request, Row, Span, View, Visitor};
+use crate::{Cost, Keys, Meta, Meter, Refusal, Request, Row, Span, Table, View, Visitor};
 
 /// Bounds the keys that one write may touch, and so the memory that its draft takes.
 const KEY_BYTES_MAX: usize = RESPONSE_BYTES_MAX / 2;
 /// Bounds the values that one write may use.
 const VALUE_BYTES_MAX: usize = RESPONSE_BYTES_MAX / 2;
+/// Bounds the short values that are kept only as parts of [previous rows](crate::Previous). No entry has
+/// room for more.
+const PREVIOUS_BYTES_MAX: usize = 2 << 20;
 
 /// The part of a view that one request can touch.
 #[derive(Debug)]
@@ -84,8 +87,10 @@ fn with_used_values(
     meter: &Meter<'_>,
 ) -> Result<Rows, Refusal> {
     // A failed read has waited for the peers, and is not repeated.
-    for row in rows.0.iter_mut().filter(|row| matches!(row.value.get(), Some(Ok(_)))) {
-        row.value.take();
+    for row in &mut rows.0 {
+        if matches!(row.value.get(), Some(Ok(_))) && row.shown().value.is_none() {
+            row.value.take();
+        }
     }
     let loading = Loading { rows: &rows, view, budget: ByteBudget::new(VALUE_BYTES_MAX).into() };
     unless_stopped(evaluate(&loading, view.applied().index, request, meter)).map(|_| rows)
@@ -107,8 +112,8 @@ struct Loading<'a, V> {
 }
 
 impl<V: Keys> Keys for Loading<'_, V> {
-    fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
-        self.rows.scan(span, visit)
+    fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        self.rows.scan(table, span, visit)
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
@@ -121,12 +126,21 @@ impl<V: Keys> Keys for Loading<'_, V> {
 }
 
 /// Every span that `request` may read or write, in either branch.
-pub(crate) fn spans(request: &Request) -> impl Iterator<Item = Span<'_>> {
-    Needs::of(request).0.into_iter().map(|(span, _)| span)
+pub(crate) fn spans(request: &Request) -> impl Iterator<Item = (Table, Span<'_>)> {
+    Needs::of(request).0.into_iter().map(|(table, span, _)| (table, span))
 }
 
-/// The spans that a request names, and whether it may look at their values.
-struct Needs<'a>(Vec<(Span<'a>, bool)>);
+/// How much of each row in a span a request may use.
+#[derive(Clone, Copy, Default)]
+struct Use {
+    /// It may look at the value.
+    reads_value: bool,
+    /// It may replace the row, which its effect then has as its [previous row](crate::Previous).
+    replaces: bool,
+}
+
+/// The spans that a request names. The rows of other tables than [`Table::Keys`] are always read whole.
+struct Needs<'a>(Vec<(Table, Span<'a>, Use)>);
 
 impl<'a> Needs<'a> {
     fn of(request: &'a Request) -> Self {
@@ -140,32 +154,44 @@ impl<'a> Needs<'a> {
         needs
     }
 
-    fn add(&mut self, key: &'a [u8], range_end: &'a [u8], values: bool) {
+    fn add(&mut self, table: Table, span: Span<'a>, used: Use) {
         // A compare-and-swap names one key two or three times in a row, and it is read once. Ranges
         // are not merged: each use of one is work for the sequencer, and must be charged.
-        match (Span::new(key, range_end), self.0.last_mut()) {
-            (span @ Span::Key(_), Some((last, last_values))) if span == *last => {
-                *last_values |= values;
+        match self.0.last_mut() {
+            Some((last_table, last @ Span::Key(_), all))
+                if (*last_table, *last) == (table, span) =>
+            {
+                all.reads_value |= used.reads_value;
+                all.replaces |= used.replaces;
             }
-            (span, _) => self.0.push((span, values)),
+            _ => self.0.push((table, span, used)),
         }
     }
 
+    fn read_keys(&mut self, span: Span<'a>, reads_value: bool) {
+        self.add(Table::Keys, span, Use { reads_value, replaces: false });
+    }
+
+    fn replace_keys(&mut self, span: Span<'a>, reads_value: bool) {
+        self.add(Table::Keys, span, Use { reads_value, replaces: true });
+    }
+
     fn range(&mut self, range: &'a RangeRequest) {
-        self.add(&range.key, &range.range_end, range::reads_values(range));
+        self.read_keys(Span::new(&range.key, &range.range_end), range::reads_values(range));
     }
 
     fn put(&mut self, put: &'a PutRequest) {
-        self.add(&put.key, &[], put.prev_kv || put.ignore_value);
+        self.replace_keys(Span::Key(&put.key), put.prev_kv || put.ignore_value);
     }
 
     fn delete(&mut self, delete: &'a DeleteRangeRequest) {
-        self.add(&delete.key, &delete.range_end, delete.prev_kv);
+        self.replace_keys(Span::new(&delete.key, &delete.range_end), delete.prev_kv);
     }
 
     fn txn(&mut self, txn: &'a TxnRequest) {
         for compare in &txn.compare {
-            self.add(&compare.key, &compare.range_end, compare.target() == CompareTarget::Value);
+            let span = Span::new(&compare.key, &compare.range_end);
+            self.read_keys(span, compare.target() == CompareTarget::Value);
         }
         for op in ops(&txn.success).chain(ops(&txn.failure)) {
             match op {
@@ -181,11 +207,15 @@ impl<'a> Needs<'a> {
         let (mut rows, mut values) = (Vec::new(), Values::All);
         let (mut key_budget, mut value_budget) =
             (ByteBudget::new(KEY_BYTES_MAX), ByteBudget::new(VALUE_BYTES_MAX));
-        for (span, wants_values) in self.0 {
-            view.scan(span, &mut |row| {
+        let mut previous_budget = ByteBudget::new(PREVIOUS_BYTES_MAX);
+        for (table, span, used) in self.0 {
+            view.scan(table, span, &mut |row| {
                 key_budget.take(ROW_OVERHEAD_BYTES + row.key.len())?;
                 let mut value = OnceCell::new();
-                if wants_values && values == Values::All {
+                if table != Table::Keys {
+                    key_budget.take(row.meta.value_len)?;
+                    value = Ok(row.load(view)?).into();
+                } else if used.reads_value && values == Values::All {
                     if value_budget.take(row.meta.value_len).is_ok() {
                         value = unless_stopped(row.load(view))?.into();
                     }
@@ -193,46 +223,67 @@ impl<'a> Needs<'a> {
                         values = Values::Some;
                     }
                 }
-                rows.push(Fetched { key: Bytes::copy_from_slice(row.key), meta: row.meta, value });
+                if let Some(short) = row.value.filter(|_| used.replaces)
+                    && previous_budget.take(short.len()).is_ok()
+                {
+                    value.get_or_init(|| Ok(Bytes::copy_from_slice(short)));
+                }
+                let key = Bytes::copy_from_slice(row.key);
+                rows.push(Fetched { table, key, meta: row.meta, value });
                 Ok(())
             })?;
         }
         // Of two copies of a row, the one with its value sorts first and stays.
         let lacks_value = |row: &Fetched| row.value.get().is_none();
-        rows.sort_unstable_by(|a, b| (&a.key, lacks_value(a)).cmp(&(&b.key, lacks_value(b))));
-        rows.dedup_by(|later, first| later.key == first.key);
+        rows.sort_unstable_by(|a, b| (a.name(), lacks_value(a)).cmp(&(b.name(), lacks_value(b))));
+        rows.dedup_by(|later, first| later.name() == first.name());
         Ok((Rows(rows), values))
     }
 }
 
 #[derive(Debug)]
 struct Fetched {
+    table: Table,
     key: Bytes,
     meta: Meta,
     /// The value or the reason why it cannot be had, if it has been read.
     value: OnceCell<Result<Bytes, Refusal>>,
 }
 
-/// Every row of every span that the request names, in key order.
+impl Fetched {
+    fn name(&self) -> (Table, &[u8]) {
+        (self.table, &self.key)
+    }
+
+    fn shown(&self) -> Row<'_> {
+        match self.value.get() {
+            Some(Ok(value)) => Row::new(self.table, &self.key, self.meta, value),
+            _ => Row { key: &self.key, meta: self.meta, value: None },
+        }
+    }
+}
+
+/// Every row of every span that the request names, in the order of their tables and keys.
 #[derive(Debug)]
 pub(crate) struct Rows(Vec<Fetched>);
 
 impl Rows {
-    fn from(&self, key: &[u8]) -> &[Fetched] {
-        &self.0[self.0.partition_point(|row| row.key[..] < *key)..]
+    fn from(&self, table: Table, key: &[u8]) -> &[Fetched] {
+        &self.0[self.0.partition_point(|row| row.name() < (table, key))..]
     }
 
     fn find(&self, key: &[u8]) -> Result<&Fetched, Refusal> {
-        self.from(key).first().filter(|row| row.key == key).ok_or(Refusal::Stale)
+        let first = self.from(Table::Keys, key).first();
+        first.filter(|row| row.name() == (Table::Keys, key)).ok_or(Refusal::Stale)
     }
 }
 
 impl Keys for Rows {
-    fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
-        self.from(span.start())
+    fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        self.from(table, span.start())
             .iter()
-            .take_while(|row| span.contains(&row.key))
-            .try_for_each(|row| visit(Row { key: &row.key, meta: row.meta, value: None }))
+            .take_while(|row| row.table == table && span.contains(&row.key))
+            .try_for_each(|row| visit(row.shown()))
     }
 
     /// A value that was left out is used only if other writes have changed the request's course.

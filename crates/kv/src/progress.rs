@@ -1,10 +1,10 @@
 //! The last entry that a state has applied, and a hash of all the entries up to it.
 
-use bytes::Bytes;
-use tidemark_log::{Entry, Index, Position, Term};
+use tidemark_log::Position;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{kind, link};
+use crate::Writes;
+use crate::entry::frame::head_of;
 
 /// Replicas compare their hashes at every index that is a multiple of this.
 pub const HASH_INTERVAL: u64 = 4096;
@@ -20,42 +20,23 @@ pub struct Progress {
 }
 
 impl Progress {
-    /// Moves on to the next entry, and adds it to the hash.
-    pub fn advance(&mut self, entry: &Entry) {
+    /// Moves on to the entry that these are the writes of, and adds it to the hash.
+    ///
+    /// A body counts by the checks that its writes have for the store. So the hash covers the bytes that
+    /// were really applied, without a pass of its own over them.
+    pub fn advance(&mut self, writes: Writes<'_>) {
+        let (entry, checks) = writes.finish();
         assert_eq!(entry.index.0, self.position.index.0 + 1, "entries are applied without gaps");
-        let head =
+        let place =
             [self.hash, entry.index.0, entry.term.0, entry.kind.into()].map(u64::to_le_bytes);
-        self.hash = xxh3_64_with_seed(&entry.payload, xxh3_64(head.as_flattened()));
+        let head = head_of(entry.kind, &entry.payload);
+        let of_body = if head.len() < entry.payload.len() { checks } else { 0 };
+        self.hash = xxh3_64_with_seed(head, xxh3_64(place.as_flattened()) ^ of_body);
         self.position = Position { term: entry.term, index: entry.index };
     }
 
     /// Whether this is a *milestone*: an index at which replicas compare their hashes.
     pub fn is_milestone(&self) -> bool {
         self.position.index.0.is_multiple_of(HASH_INTERVAL)
-    }
-}
-
-/// The latest membership entry that a state has applied.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Membership {
-    /// The entry's index.
-    pub index: Index,
-    /// The entry's payload.
-    pub payload: Bytes,
-}
-
-/// The first entry of the latest term that a state has applied. Its leader has put a random number in it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Opening {
-    /// The entry's term.
-    pub term: Term,
-    /// The entry's [hash](link::hash_of).
-    pub hash: u64,
-}
-
-impl Opening {
-    /// `None` unless that entry opens a term.
-    pub fn of(entry: &Entry) -> Option<Self> {
-        (entry.kind == kind::EMPTY).then(|| Self { term: entry.term, hash: link::hash_of(entry) })
     }
 }

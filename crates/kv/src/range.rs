@@ -7,7 +7,7 @@ use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
 use tidemark_etcd::pb::{RangeRequest, RangeResponse};
 
 use crate::budget::{ByteBudget, ROW_OVERHEAD_BYTES};
-use crate::{Keys, Meta, Refusal, Row, Span};
+use crate::{Keys, Meta, Refusal, Row, Span, Table};
 
 /// The `count` of a response whose scan ended before its span did. No true count is negative, so a
 /// caller cannot take it for one.
@@ -31,7 +31,7 @@ pub(crate) fn answer(
 ) -> Result<RangeResponse, Refusal> {
     let mut selection = Selection::new(request, budget.remaining());
     let mut count = 0;
-    let scanned = keys.scan(Span::new(&request.key, &request.range_end), &mut |row| {
+    let scanned = keys.scan(Table::Keys, Span::new(&request.key, &request.range_end), &mut |row| {
         count += 1;
         if !request.count_only {
             selection.offer(keys, row)?;

@@ -9,13 +9,11 @@
 //! A receipt is a part of the payload, so it is the same on every node. The state ignores it.
 
 use bytes::{Buf, BufMut, Bytes};
-use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
+use prost::encoding::{encode_varint, encoded_len_varint};
 use tidemark_log::Entry;
 
+use crate::entry::frame::{BARE_RECEIPT, RECEIPT, split_receipt, without_link_and_receipt};
 use crate::{EncodedResponse, Response, kind, link};
-
-const WITH_REPLY: u8 = 5;
-const WITHOUT_REPLY: u8 = 6;
 
 /// The largest response that a receipt holds. Every node stores it, so that a put which returns its
 /// previous value would otherwise take twice its size in the log.
@@ -39,7 +37,7 @@ impl Receipt {
 
     /// The id in an entry's receipt, if it has one. This is cheaper than [`Self::of`].
     pub fn id_in(entry: &Entry) -> Option<u64> {
-        let (kind::EFFECTS, [WITH_REPLY | WITHOUT_REPLY, rest @ ..]) =
+        let (kind::EFFECTS, [RECEIPT | BARE_RECEIPT, rest @ ..]) =
             (entry.kind, link::split(&entry.payload).1)
         else {
             return None;
@@ -50,7 +48,7 @@ impl Receipt {
     /// An entry's receipt, if it has one.
     pub fn of(entry: &Entry) -> Option<Self> {
         let id = Self::id_in(entry)?;
-        let (reply, _) = split(link::split(&entry.payload).1)?;
+        let (reply, _) = split_receipt(link::split(&entry.payload).1)?;
         // Without the copy, a short reply would keep a whole receive buffer alive.
         Some(Self { id, reply: reply.map(Bytes::copy_from_slice) })
     }
@@ -63,12 +61,9 @@ impl Receipt {
         payload.into()
     }
 
-    /// The effects in a payload, without its link and its receipt. A malformed receipt is left in place,
-    /// so that it is reported as an unreadable effect.
+    /// The effects in a payload, without its link and its receipt.
     pub fn strip(mut payload: Bytes) -> Bytes {
-        let body = link::split(&payload).1;
-        let effects = split(body).map_or(body, |(_, effects)| effects);
-        payload.advance(payload.len() - effects.len());
+        payload.advance(payload.len() - without_link_and_receipt(&payload).len());
         payload
     }
 
@@ -78,26 +73,12 @@ impl Receipt {
     }
 
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
-        out.push(if self.reply.is_some() { WITH_REPLY } else { WITHOUT_REPLY });
+        out.push(if self.reply.is_some() { RECEIPT } else { BARE_RECEIPT });
         out.put_u64_le(self.id);
         if let Some(reply) = &self.reply {
             encode_varint(reply.len() as u64, out);
             out.extend_from_slice(reply);
         }
-    }
-}
-
-/// Splits a payload that begins with a receipt into that receipt's reply and the effects.
-fn split(payload: &[u8]) -> Option<(Option<&[u8]>, &[u8])> {
-    let (tag, rest) = payload.split_first()?;
-    let mut rest = rest.get(size_of::<u64>()..)?;
-    match *tag {
-        WITHOUT_REPLY => Some((None, rest)),
-        WITH_REPLY => {
-            let length = decode_varint(&mut rest).ok()?.try_into().ok()?;
-            rest.split_at_checked(length).map(|(reply, effects)| (Some(reply), effects))
-        }
-        _ => None,
     }
 }
 

@@ -14,7 +14,9 @@ use tidemark_mutant::mutant;
 
 use crate::layer::{Latest, Layer, Layered};
 use crate::prefetch::spans;
-use crate::{Cost, Effect, Effects, Keys, Meta, Meter, Refusal, Request, Span, View, Visitor};
+use crate::{
+    Cost, Effect, Effects, Keys, Meta, Meter, Refusal, Request, Span, Table, View, Visitor,
+};
 
 /// An entry that changes more keys than this is left to the store: there is no time for it here.
 const ENTRY_KEYS_MAX: usize = 512;
@@ -121,8 +123,9 @@ impl RecentRows {
         });
         let bytes = entry.payload.len() + self.effects.len() * ROW_BYTES;
         if is_whole && self.older.bytes + self.newer.bytes + bytes <= self.bytes_max {
-            let row = |it: Effect| (it.key, Latest { index: entry.index, content: it.content });
-            self.newer.rows.extend(self.effects.drain(..).map(row));
+            for effect in self.effects.drain(..) {
+                self.newer.rows.add(entry.index, effect);
+            }
             self.newer.bytes += bytes;
             self.through = entry.position();
         }
@@ -138,10 +141,10 @@ impl RecentRows {
         }
         patch.through = self.through;
         patch.is_complete = true;
-        for key in spans(request).map(Span::start) {
+        for (table, span) in spans(request) {
             let generations = [&self.newer, &self.older];
-            match generations.iter().find_map(|it| it.rows.get_key_value(key)) {
-                Some((key, latest)) => drop(patch.rows.insert(key.clone(), latest.clone())),
+            match generations.iter().find_map(|it| it.rows.get(table, span.start())) {
+                Some((key, latest)) => patch.rows.insert(table, key.clone(), latest.clone()),
                 None => patch.is_complete = false,
             }
         }
@@ -168,7 +171,7 @@ pub struct Patch {
 impl Patch {
     /// The state of the request's keys, if that needs no store and its values are within `bytes_max`.
     pub fn alone(&self, bytes_max: usize) -> Option<impl View> {
-        let values = self.rows.values().filter_map(|latest| latest.content.as_ref());
+        let values = self.rows.changes().filter_map(|latest| latest.content.as_ref());
         let is_small = values.map(|(_, value)| value.len()).sum::<usize>() <= bytes_max;
         (self.is_complete && is_small).then_some(Patched {
             keys: Layered { above: &self.rows, below: &NoKeys },
@@ -201,17 +204,18 @@ struct Patched<'a, K> {
 }
 
 impl<K: Keys> Keys for Patched<'_, K> {
-    fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
-        self.scan_charging_skips(span, &Meter::new(Cost::UNLIMITED), visit)
+    fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        self.scan_charging_skips(table, span, &Meter::new(Cost::UNLIMITED), visit)
     }
 
     fn scan_charging_skips(
         &self,
+        table: Table,
         span: Span<'_>,
         meter: &Meter<'_>,
         visit: &mut Visitor<'_>,
     ) -> Result<(), Refusal> {
-        self.keys.scan_charging_skips(span, meter, visit)
+        self.keys.scan_charging_skips(table, span, meter, visit)
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
@@ -233,7 +237,7 @@ impl<K: Keys> View for Patched<'_, K> {
 struct NoKeys;
 
 impl Keys for NoKeys {
-    fn scan(&self, _: Span<'_>, _: &mut Visitor<'_>) -> Result<(), Refusal> {
+    fn scan(&self, _: Table, _: Span<'_>, _: &mut Visitor<'_>) -> Result<(), Refusal> {
         unreachable!("a complete patch has a row for each key")
     }
 

@@ -22,7 +22,6 @@
 //!   outcome only when `saw` is committed and leadership is confirmed.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry as MapEntry;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
@@ -30,13 +29,14 @@ use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
 use crate::conflicts::Conflicts;
+use crate::entry::Encoder;
 use crate::evaluate::evaluate;
 use crate::key_set::SortedKeys;
 use crate::layer::{Latest, Layer, Layered};
 use crate::prefetch::{Rows, spans};
 use crate::{
     Cost, Draft, DraftReply, Effect, Effects, Meter, Prefetched, Receipt, Refusal, Request,
-    Response,
+    Response, link,
 };
 
 /// What the overlay spends on an effect besides its bytes.
@@ -70,6 +70,15 @@ impl DraftTicket {
 pub struct ReadTicket {
     sequencer: u64,
     applied: Index,
+}
+
+/// What precedes the effects in a write's entry. Given this, the sequencer makes the whole payload at once.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Heading {
+    /// The [hash](link::hash_of) of the entry before it.
+    pub link: Option<u64>,
+    /// The id under which the write was forwarded, if it was. Its entry then has a [`Receipt`].
+    pub forwarded_as: Option<u64>,
 }
 
 /// What became of a request.
@@ -171,11 +180,18 @@ impl Sequencer {
         prefetched: Prefetched,
         next_index: Index,
     ) -> Outcome {
-        self.evaluate_within(ticket, request, prefetched, next_index, usize::MAX, None)
+        self.evaluate_within(
+            ticket,
+            request,
+            prefetched,
+            next_index,
+            usize::MAX,
+            Heading::default(),
+        )
     }
 
-    /// Like [`Self::evaluate`], for a caller that has room for `reply_bytes_max` of answer. If the
-    /// request was forwarded under an id, its entry begins with a [`Receipt`].
+    /// Like [`Self::evaluate`], for a caller that has room for `reply_bytes_max` of answer, and
+    /// wants the entry to begin with `heading`.
     pub fn evaluate_within(
         &mut self,
         ticket: ReadTicket,
@@ -183,7 +199,7 @@ impl Sequencer {
         prefetched: Prefetched,
         next_index: Index,
         reply_bytes_max: usize,
-        forwarded_as: Option<u64>,
+        heading: Heading,
     ) -> Outcome {
         assert!(next_index > self.last_write, "an index is given to one write only");
         let saw = Index(next_index.0 - 1);
@@ -201,9 +217,9 @@ impl Sequencer {
             if bytes > reply_bytes_max {
                 return Ok(Outcome::ReplyTooLarge { bytes });
             }
-            let id = forwarded_as.filter(|_| !effects.is_empty());
+            let id = heading.forwarded_as.filter(|_| !effects.is_empty());
             let receipt = id.map(|id| Receipt::new(id, &response));
-            self.conclude(response, receipt.as_ref(), &effects, next_index)
+            self.conclude(response, heading.link, receipt.as_ref(), &effects, next_index)
         });
         self.abandon(ticket);
         outcome.unwrap_or_else(|refusal| Outcome::Refused { refusal, saw })
@@ -297,19 +313,15 @@ impl Sequencer {
         reply_bytes_max: usize,
     ) -> Result<Outcome<DraftReply>, Refusal> {
         let saw = Index(index.0 - 1);
-        let (effects, reply) = draft.outcome.as_mut().map_err(|refusal| *refusal)?;
+        let (_, reply) = draft.outcome.as_ref().map_err(|refusal| *refusal)?;
         if reply.encoded_len() > reply_bytes_max {
             return Ok(Outcome::ReplyTooLarge { bytes: reply.encoded_len() });
-        }
-        let payload = effects.encode(index);
-        if payload.len() > self.entry_bytes_max {
-            return Err(Refusal::WriteTooLarge);
         }
         let (effects, mut response) = std::mem::replace(&mut draft.outcome, Err(Refusal::Stale))?;
         response.adopted_after = saw;
         match effects.keys.len() {
             0 => return Ok(Outcome::Read { response, saw }),
-            1..=OVERLAID_KEYS_MAX => self.lay_over(index, &payload),
+            1..=OVERLAID_KEYS_MAX => self.lay_over(index, &effects.payload),
             _ => {
                 for (_, conflicts) in &mut self.drafts {
                     conflicts.record_bulk(index, &effects.keys);
@@ -318,7 +330,7 @@ impl Sequencer {
                 self.last_write = index;
             }
         }
-        Ok(Outcome::Write { effects: payload, response })
+        Ok(Outcome::Write { effects: effects.payload, response })
     }
 
     fn evaluate_again(
@@ -347,12 +359,13 @@ impl Sequencer {
         if reply.encoded_len() > reply_bytes_max {
             return Ok(Outcome::ReplyTooLarge { bytes: reply.encoded_len() });
         }
-        self.conclude(reply, None, &effects, index)
+        self.conclude(reply, None, None, &effects, index)
     }
 
     fn conclude<R>(
         &mut self,
         response: R,
+        link: Option<u64>,
         receipt: Option<&Receipt>,
         effects: &[Effect],
         index: Index,
@@ -360,7 +373,7 @@ impl Sequencer {
         if effects.is_empty() {
             return Ok(Outcome::Read { response, saw: Index(index.0 - 1) });
         }
-        Ok(Outcome::Write { effects: self.push(index, receipt, effects)?, response })
+        Ok(Outcome::Write { effects: self.push(index, link, receipt, effects)?, response })
     }
 
     /// Takes back the ticket of a request that will not be evaluated.
@@ -391,21 +404,19 @@ impl Sequencer {
     fn push(
         &mut self,
         index: Index,
+        link: Option<u64>,
         receipt: Option<&Receipt>,
         effects: &[Effect],
     ) -> Result<Bytes, Refusal> {
         // The receipt does not count, so that the limit is the same through every node.
-        let len: usize = effects.iter().map(Effect::encoded_len).sum();
-        if len > self.entry_bytes_max {
-            return Err(Refusal::WriteTooLarge);
-        }
-        let mut payload = Vec::with_capacity(receipt.map_or(0, Receipt::encoded_len) + len);
+        let effects = Encoder::new(effects, index, self.entry_bytes_max)?;
+        let heading_len = link.map_or(0, |_| link::BYTES) + receipt.map_or(0, Receipt::encoded_len);
+        let mut payload = Vec::with_capacity(heading_len + effects.encoded_len());
+        link::encode(link, &mut payload);
         if let Some(receipt) = receipt {
             receipt.encode(&mut payload);
         }
-        for effect in effects {
-            effect.encode(&mut payload);
-        }
+        effects.encode(&mut payload);
         let payload = Bytes::from(payload);
         self.lay_over(index, &payload);
         Ok(payload)
@@ -419,8 +430,8 @@ impl Sequencer {
                 conflicts.record(index, payload, &effect);
             }
             // A map keeps its old key, which would keep an old entry's whole payload alive.
-            self.overlay.remove(&effect.key);
-            self.overlay.insert(effect.key, Latest { index, content: effect.content });
+            self.overlay.remove(effect.table, &effect.key);
+            self.overlay.add(index, effect);
         }
         self.pending.push_back(Pending { index, effects: payload.clone(), bytes });
         self.bytes += bytes;
@@ -442,11 +453,8 @@ impl Sequencer {
         while let Some(entry) = self.pending.pop_front_if(|entry| entry.index <= through) {
             self.bytes -= entry.bytes;
             for effect in own_effects(entry.index, entry.effects) {
-                if let MapEntry::Occupied(slot) = self.overlay.entry(effect.key)
-                    && is_pruned_with(slot.get(), entry.index)
-                {
-                    slot.remove();
-                }
+                let is_done = |latest: &Latest| is_pruned_with(latest, entry.index);
+                self.overlay.remove_if(effect.table, effect.key, is_done);
             }
         }
     }

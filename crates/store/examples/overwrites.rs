@@ -24,8 +24,8 @@ use bytes::Bytes;
 use fastrand::Rng;
 use tidemark_etcd::pb::PutRequest;
 use tidemark_kv::{
-    Effects, Keys, Meta, Outcome, Refusal, Request, Row, Sequencer, Span, View, Visitor, kind,
-    prefetch,
+    Effects, Keys, Meta, Outcome, Refusal, Request, Row, Sequencer, Span, Table, View, Visitor,
+    kind, prefetch,
 };
 use tidemark_log::{Config, Entry, Index, Log, Position, RealDisk, Term};
 use tidemark_store::{Store, StoreConfig};
@@ -48,7 +48,7 @@ struct OneRow<'a> {
 }
 
 impl Keys for OneRow<'_> {
-    fn scan(&self, _: Span<'_>, visit: &mut Visitor<'_>) -> result::Result<(), Refusal> {
+    fn scan(&self, _: Table, _: Span<'_>, visit: &mut Visitor<'_>) -> result::Result<(), Refusal> {
         let row = Row { key: self.key, meta: self.meta, value: None };
         if row.meta.version == 0 { Ok(()) } else { visit(row) }
     }

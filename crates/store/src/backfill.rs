@@ -11,6 +11,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use rust_rocksdb::ReadOptions;
+use tidemark_kv::Content;
 
 use crate::blobs::{BlobRead, BlobStore};
 use crate::error::{At, StoreError};
@@ -63,11 +64,13 @@ pub(crate) fn take_step(
 
 /// The hash is taken from the verified value, since a slot alone may be damaged.
 fn add_hash(rocks: &Rocks, blobs: &BlobStore, key: &[u8], old: &[u8]) -> Result<(), StoreError> {
-    let Some((row, NO_CHECK)) = layout::decode_row_and_check(&key[1..], old) else { return Ok(()) };
+    let Some((row, NO_CHECK)) = layout::decode_row_and_check(key, old) else { return Ok(()) };
     if row.value.is_some() {
         return Ok(());
     }
     let (meta, mut value) = (row.meta, Bytes::new());
     blobs.read(&mut [BlobRead { id: meta.value_id(), len: meta.value_len, value: &mut value }])?;
-    rocks.replace_if_unchanged(key, Some(old), &layout::encode_row(meta, &value))
+    let (blob_check, mut new) = (Some(meta.value_id().check_of(&value)), Vec::new());
+    layout::encode_row(&Content { meta, value, blob_check }, &mut new);
+    rocks.replace_if_unchanged(key, Some(old), &new)
 }

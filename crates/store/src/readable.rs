@@ -19,7 +19,7 @@ use bytes::Bytes;
 use rust_rocksdb::DB;
 use tempfile::TempDir;
 use tidemark_disk::RealDisk;
-use tidemark_kv::{Effects, Membership, Progress, ValueId};
+use tidemark_kv::{Membership, Progress, ValueId, Write, writes_of};
 use tidemark_log::{Index, Position, Reader};
 
 use crate::blobs::{BlobContext, BlobList, Copies, ReadableBlobs, Slot};
@@ -31,7 +31,7 @@ use crate::durable;
 use crate::error::{At, StoreError, twice};
 use crate::format::write_format_file;
 use crate::renumbering::Renumbering;
-use crate::rocks::layout::{self, BLOB_TOMBSTONE, Batch, Gap, ROW};
+use crate::rocks::layout::{self, BLOB_TOMBSTONE, Batch, Gap, OTHER_ROW, ROW};
 use crate::rocks::{
     ManifestRepair, Records, Rocks, SalvagedRecords, TableFiles, options, snapshot_progress,
 };
@@ -65,10 +65,9 @@ impl KeySpan {
     }
 
     /// The part of a gap that holds rows, if there is one.
-    pub(crate) fn of_rows_in((first, last): &Gap) -> Option<Self> {
+    pub(crate) fn of_rows_in(gap @ (first, last): &Gap) -> Option<Self> {
         let key = |record: &[u8]| record.strip_prefix(&[ROW]).map(Bytes::copy_from_slice);
-        (first.first()..=last.first())
-            .contains(&Some(&ROW))
+        has_prefix(gap, ROW)
             .then(|| Self { first: key(first).unwrap_or_default(), last: key(last) })
     }
 }
@@ -282,7 +281,7 @@ impl ReadableState {
         self.blobs.write(target, &self.records(), &elsewhere)?;
 
         let options = options::write_options(&config, &cache).at(target)?;
-        self.write_rows(&Rocks::open(target, options, Box::new(|_| Ok(())))?)?;
+        self.write_records(&Rocks::open(target, options, Box::new(|_| Ok(())))?)?;
         // A failing disk may give less at each pass. What is lost must be what has been named.
         if self.records.gaps() != self.gaps {
             return Err(StoreError::damaged(
@@ -293,15 +292,24 @@ impl ReadableState {
         ReadOnlyDatabase::open(target, &config, &cache)?.check_rows_have_values()
     }
 
-    fn write_rows(&self, rocks: &Rocks) -> Result<(), StoreError> {
+    /// Copies every record that there is no reason to drop, whatever its kind.
+    fn write_records(&self, rocks: &Rocks) -> Result<(), StoreError> {
+        // The backfill starts again, since a gap may have brought back rows that it had passed.
+        const WRITTEN_ANEW: [&[u8]; 5] = [
+            layout::BACKFILL_KEY,
+            layout::FIRST_LOST_KEY,
+            layout::GAPS_KEY,
+            layout::RENUMBERING_KEY,
+            layout::PROGRESS_KEY,
+        ];
         let (records, index) = (self.records(), self.progress.position.index);
         let is_needed = |key: &[u8], bytes: &[u8]| {
             let replaced = layout::decode_blob_tombstone(key, bytes);
-            replaced.is_none_or(|(id, _)| !self.blobs.lacking().contains_key(&id))
+            !WRITTEN_ANEW.contains(&key)
+                && replaced.is_none_or(|(id, _)| !self.blobs.lacking().contains_key(&id))
         };
         let mut batch = Batch::default();
-        let kinds = [BLOB_TOMBSTONE, ROW, layout::MEMBERSHIP_KEY[0]];
-        for (count, record) in (1..).zip(kinds.into_iter().flat_map(|it| records.with_prefix(it))) {
+        for (count, record) in (1..).zip(records.all()) {
             let (key, bytes) = record?;
             if is_needed(&key, &bytes) {
                 batch.record(&key, &bytes);
@@ -394,6 +402,11 @@ pub(crate) fn recorded_gaps(records: &dyn Records) -> Result<Vec<Gap>, StoreErro
     Ok(gaps.as_deref().and_then(layout::decode_gaps).unwrap_or_default())
 }
 
+/// Whether a gap may hold records whose keys begin with `prefix`.
+fn has_prefix((first, last): &Gap, prefix: u8) -> bool {
+    (first.first()..=last.first()).contains(&Some(&prefix))
+}
+
 fn is_in_a_gap(key: &[u8], gaps: &[Gap]) -> bool {
     gaps.iter().any(|(first, last)| (&**first..=&**last).contains(&key))
 }
@@ -439,17 +452,18 @@ fn salvaged_progress(records: &SalvagedRecords, logs: &[Reader]) -> Result<Progr
     Ok(Progress { position: Position { term, index }, ..recorded })
 }
 
-/// Gives each key in a gap the last change that the log has for it, up to the entry `applied`. So a recent
+/// Gives each row in a gap the last change that the log has for it, up to the entry `applied`. So a recent
 /// sale is kept even if its row is unreadable.
 fn fill_gaps_from(
     log: &Reader,
     applied: Index,
     records: &mut SalvagedRecords,
 ) -> Result<(), StoreError> {
-    let spans: Vec<_> = records.gaps().iter().filter_map(KeySpan::of_rows_in).collect();
+    let mut gaps = records.gaps();
+    gaps.retain(|gap| has_prefix(gap, ROW) || has_prefix(gap, OTHER_ROW));
     let (mut next, mut changes, mut has_skipped) =
         (log.terms().base().index + 1, BTreeMap::new(), false);
-    while next <= applied && !spans.is_empty() {
+    while next <= applied && !gaps.is_empty() {
         let entries = match twice(|| log.entries(next, applied, LOG_BYTES_MAX)) {
             Ok(entries) => entries,
             Err(tidemark_log::Error::Damaged { through, .. }) => {
@@ -462,19 +476,28 @@ fn fill_gaps_from(
         };
         next = next + entries.len() as u64;
         for entry in &entries {
-            for effect in Effects::of(entry) {
-                let effect = effect?;
-                let before = spans.partition_point(|span| span.first <= effect.key);
-                if spans[..before].last().is_some_and(|span| span.contains(&effect.key)) {
-                    let row = effect.content.map(|(meta, value)| layout::encode_row(meta, &value));
-                    changes
-                        .insert(Box::from(layout::prefixed(ROW, &effect.key)), (entry.index, row));
+            for write in writes_of(entry) {
+                let (key, content) = match write? {
+                    Write::Row(table, key, content) => (layout::row_key(table, &key), content),
+                    // A blob without a row gets its tombstone as an orphan. The other two show whose
+                    // state this is, and the log may be another cluster's.
+                    Write::Garbage(..) | Write::Membership(_) | Write::Opening(_) => continue,
+                };
+                let before = gaps.partition_point(|(first, _)| **first <= *key);
+                if gaps[..before].last().is_some_and(|(_, last)| *key <= **last) {
+                    let row = content.map(|content| {
+                        let mut row = Vec::new();
+                        layout::encode_row(&content, &mut row);
+                        row.into_boxed_slice()
+                    });
+                    changes.insert(key.into_boxed_slice(), (entry.index, row));
                 }
             }
         }
     }
     // A readable row may be from an entry that the log does not give.
-    for record in records.with_prefix(ROW).take_while(|_| has_skipped) {
+    let rows = records.with_prefix(ROW).chain(records.with_prefix(OTHER_ROW));
+    for record in rows.take_while(|_| has_skipped) {
         let record = record?;
         let revision = records.row(&record)?.meta.value_id().index;
         if changes.get(&record.0).is_some_and(|(index, _)| *index < revision) {

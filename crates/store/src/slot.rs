@@ -16,7 +16,6 @@ use std::vec;
 use bytes::{Buf, BufMut};
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub(crate) const SLOT_BYTES: usize = 28;
 /// The check of a blob whose hash is not known. No value matches it, so only a member that has applied or
@@ -117,8 +116,7 @@ fn id_of(number: u128) -> ValueId {
 
 /// It is never [`NO_CHECK`], or below 2^32. Those checks are reserved.
 fn hash(id: ValueId, value: &[u8]) -> u64 {
-    let hash = xxh3_64_with_seed(value, xxh3_64(&number_of(id).to_le_bytes()));
-    if hash >> 32 == 0 || hash == NO_CHECK { hash ^ 1 << 32 } else { hash }
+    id.check_of(value)
 }
 
 /// Checks the blobs of a `.values` file against their slots, while the file is read from start to end.

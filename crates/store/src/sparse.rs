@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use rust_rocksdb::{IngestExternalFileOptions, Options, SstFileWriter, WriteBatchIterator};
-use tidemark_kv::{Effect, Meta, Progress, ValueId};
+use tidemark_kv::{Content, Meta, Progress, Table, Write, revision};
 use tidemark_log::Index;
 
 pub use crate::blobs::sparse::{SparseBlob, SparseFile};
@@ -64,12 +64,11 @@ impl SparseState {
         number: u64,
         blobs: &[SparseBlob],
     ) -> Result<SparseFile, StoreError> {
-        let deletion = |&SparseBlob { id, len, .. }: &SparseBlob| {
-            (id.index + 1, Effect { key: Bytes::new(), content: None, replaced: Some((id, len)) })
-        };
+        let deletion =
+            |&SparseBlob { id, len, .. }: &SparseBlob| (id.index + 1, Write::Garbage(id, len));
         let deletions: Vec<_> = blobs.iter().filter(|blob| blob.is_dead).map(deletion).collect();
         let mut batch = Batch::default();
-        batch.effects(&deletions);
+        batch.writes(&deletions);
         self.rocks.write(&batch, Index(0))?;
         write_file(self.rocks.path(), number, blobs, (&self.zeroes, self.crc))
     }
@@ -83,19 +82,12 @@ impl SparseState {
         let mut writer = SstFileWriter::create(&self.options);
         let mut table = TableWriter { result: writer.open(&path), writer };
         let mut batch = Batch::default();
-        for (key, SparseBlob { id: ValueId { index, ordinal }, len: value_len, .. }) in rows {
-            let (create_revision, mod_revision) = (index.0.cast_signed(), index.0.cast_signed());
-            let meta = Meta {
-                create_revision,
-                mod_revision,
-                ordinal,
-                version: 1,
-                value_len,
-                renumbered_by: 0,
-            };
-            let content = Some((meta, self.zeroes.slice(..value_len)));
+        for (key, SparseBlob { id, len, .. }) in rows {
+            let (create_revision, value) = (revision(id.index), self.zeroes.slice(..len));
+            let meta = Meta { create_revision, version: 1, ..Meta::of_value(id, len) };
+            let content = Content { meta, blob_check: Some(id.check_of(&value)), value };
             batch.clear();
-            batch.effects(&[(index, Effect { key, content, replaced: None })]);
+            batch.writes(&[(id.index, Write::Row(Table::Keys, key, Some(content)))]);
             batch.as_write_batch().iterate(&mut table);
         }
         table.result.and_then(|()| table.writer.finish()).at(&path)?;

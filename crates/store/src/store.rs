@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use tidemark_kv::{Effects, Membership, Opening, Progress, View, kind};
+use tidemark_kv::{Membership, Opening, Progress, View, kind, writes_of};
 use tidemark_log::{Entry, Index, Position, Reader};
 
 use crate::blobs::{BlobBuffer, BlobContext, BlobList, BlobStore, DamageReport, Peers};
@@ -342,26 +342,21 @@ impl Store {
         database.rocks.check()?;
         let mut blobs = BlobBuffer::default();
         let mut milestones = Vec::new();
-        let mut effects = Vec::with_capacity(entries.len());
+        let mut all_writes = Vec::with_capacity(entries.len());
         for entry in entries {
-            for effect in Effects::of(entry) {
-                let effect = effect?;
-                blobs.add_effect(entry, &effect);
-                effects.push((entry.index, effect));
+            let mut writes = writes_of(entry);
+            for write in &mut writes {
+                let write = write?;
+                blobs.add_write(entry, &write);
+                all_writes.push((entry.index, write));
             }
             blobs.add_entry(entry);
-            if entry.kind == kind::MEMBERSHIP {
-                batch.membership(entry.index, &entry.payload);
-            }
-            if let Some(opening) = Opening::of(entry) {
-                batch.opening(opening);
-            }
-            progress.advance(entry);
+            progress.advance(writes);
             if progress.is_milestone() {
                 milestones.push(progress);
             }
         }
-        batch.effects(&effects);
+        batch.writes(&all_writes);
         batch.progress(progress);
         let renumbering =
             renumbering.map_or_else(|| self.view.read().renumbering().clone(), Arc::new);

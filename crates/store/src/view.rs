@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rust_rocksdb::{DBPinnableSlice, ErrorKind, ReadOptions, Snapshot};
 use tidemark_kv::{
-    Cost, Keys, Membership, Meta, Meter, Opening, Progress, Refusal, Row, Span, View, Visitor,
+    Cost, Keys, Membership, Meta, Meter, Opening, Progress, Refusal, Row, Span, Table, View,
+    Visitor,
 };
 use tidemark_log::{Index, Position};
 
@@ -15,7 +16,7 @@ use crate::database::Database;
 use crate::error::At;
 use crate::renumbering::Renumbering;
 use crate::rocks::Record;
-use crate::rocks::layout::{self, ROW, prefixed};
+use crate::rocks::layout::{self, row_key, table_end};
 
 /// A scan may step over this many tombstones and old versions between two rows without charge.
 const FREE_SKIPS_MAX: usize = 64;
@@ -150,8 +151,9 @@ impl StoreView {
         found.at(database.path()).map_err(|error| database.rocks.fail_read(error))
     }
 
-    fn row<'a>(&self, key: &'a [u8], bytes: &'a [u8]) -> Result<Row<'a>, StoreError> {
-        let row = layout::decode_row(key, bytes).ok_or_else(|| self.corrupt_record())?;
+    fn row<'a>(&self, record_key: &'a [u8], bytes: &'a [u8]) -> Result<Row<'a>, StoreError> {
+        let (row, _) =
+            layout::decode_row_and_check(record_key, bytes).ok_or_else(|| self.corrupt_record())?;
         Ok(Row { meta: self.0.renumbering.show(row.meta), ..row })
     }
 
@@ -173,8 +175,8 @@ impl From<StoreError> for Refusal {
 }
 
 impl Keys for StoreView {
-    fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
-        self.scan_charging_skips(span, &Meter::new(Cost::UNLIMITED), visit)
+    fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        self.scan_charging_skips(table, span, &Meter::new(Cost::UNLIMITED), visit)
     }
 
     /// RocksDB steps over any number of tombstones in one call. It can be told to give up after
@@ -182,19 +184,21 @@ impl Keys for StoreView {
     /// higher limit each time, and the meter is charged before each attempt.
     fn scan_charging_skips(
         &self,
+        table: Table,
         span: Span<'_>,
         meter: &Meter<'_>,
         visit: &mut Visitor<'_>,
     ) -> Result<(), Refusal> {
         let end = match span {
             Span::Key(key) => {
-                let Some(bytes) = self.get(&prefixed(ROW, key))? else { return Ok(()) };
-                return visit(self.row(key, &bytes)?);
+                let key = row_key(table, key);
+                let Some(bytes) = self.get(&key)? else { return Ok(()) };
+                return visit(self.row(&key, &bytes)?);
             }
-            Span::Between(_, end) => prefixed(ROW, end),
-            Span::From(_) => vec![ROW + 1],
+            Span::Between(_, end) => row_key(table, end),
+            Span::From(_) => table_end(table),
         };
-        let mut unvisited = prefixed(ROW, span.start());
+        let mut unvisited = row_key(table, span.start());
         let mut skips_max = FREE_SKIPS_MAX;
         'attempts: loop {
             let mut options = ReadOptions::default();
@@ -203,7 +207,7 @@ impl Keys for StoreView {
             let mut rows = self.0.pinned.borrow_dependent().raw_iterator_opt(options);
             rows.seek(&unvisited);
             while let Some((key, bytes)) = rows.item() {
-                visit(self.row(&key[1..], bytes)?)?;
+                visit(self.row(key, bytes)?)?;
                 unvisited.clear();
                 unvisited.extend_from_slice(key);
                 unvisited.push(0);
@@ -230,9 +234,10 @@ impl Keys for StoreView {
         if is_blob(meta.value_len) {
             return Ok(self.values(&[(key, meta)])?.remove(0));
         }
-        let bytes = self.get(&prefixed(ROW, key))?.ok_or(Refusal::KeyNotFound)?;
+        let key = row_key(Table::Keys, key);
+        let bytes = self.get(&key)?.ok_or(Refusal::KeyNotFound)?;
         Ok(Bytes::copy_from_slice(
-            self.row(key, &bytes)?.value.ok_or_else(|| self.corrupt_record())?,
+            self.row(&key, &bytes)?.value.ok_or_else(|| self.corrupt_record())?,
         ))
     }
 

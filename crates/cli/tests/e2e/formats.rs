@@ -129,7 +129,7 @@ async fn assert_is_read(archive: &str) {
     let converted = cluster.nodes[0].messages().contains("converting the state");
     assert_eq!(converted, archive.starts_with("state-2"));
     let marker = fs::read_to_string(Path::new(&dir).join("state/FORMAT")).unwrap();
-    assert_says(&marker, "tidemark state 4 ");
+    assert_says(&marker, "tidemark state 5 ");
 
     tidemark(&format!("verify {}", backup.display())).await.unwrap();
     let mut restored = Cluster::plan(1, "127.0.0.1", "");

@@ -451,6 +451,16 @@ async fn a_recovery_does_not_take_heavier_damage_for_one_flipped_bit() {
     assert_eq!(unserved(&mut new, &old, &preview).await.len(), 10, "{preview}");
 }
 
+/// The next entry's link covers only the head of the damaged one, and that is intact.
+#[tokio::test]
+async fn a_recovery_does_not_take_heavier_damage_to_a_long_value_for_one_flipped_bit() {
+    let old = killed_survivor(1000).await;
+    let mut new = with_copy_of(&old).await;
+    mimic_one_flipped_bit(&new.nodes[0], &old, "key/000030");
+    let preview = make_seed(&new.nodes[0]).await;
+    assert_eq!(unserved(&mut new, &old, &preview).await.len(), 10, "{preview}");
+}
+
 /// The damaged entry is the log's last, or the one after it cannot be read.
 #[tokio::test]
 async fn a_recovery_believes_no_corrected_bit_that_no_later_entry_vouches_for() {

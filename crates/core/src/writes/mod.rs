@@ -17,8 +17,8 @@ mod tests;
 
 use bytes::Bytes;
 use tidemark_kv::{
-    Cost, Draft, Meter, Outcome, Prefetched, ReadTicket, Refusal, Request, Sequencer, View,
-    prefetch_within,
+    Cost, Draft, Heading, Meter, Outcome, Prefetched, ReadTicket, Refusal, Request, Sequencer,
+    View, prefetch_within,
 };
 use tidemark_log::{Index, Term};
 use tidemark_mutant::mutant;
@@ -240,12 +240,14 @@ impl Writes {
         self.drafts.start_next(self.sequencer.as_mut()?, self.applied, &self.reply_memory)
     }
 
-    /// Evaluates an ordinary write, given the index that it would take if this node may propose.
+    /// Evaluates an ordinary write, given the index that it would take if this node may propose, and
+    /// the link that it would have.
     pub fn evaluate(
         &mut self,
         write: Evaluation,
         rows: Prefetched,
         index: Option<Index>,
+        link: Option<u64>,
     ) -> (Call, Decision) {
         let (Some(sequencer), Some(index)) = (&mut self.sequencer, index) else {
             return (self.abandon(write), Decision::Reroute);
@@ -255,8 +257,15 @@ impl Writes {
         let has_room = memory.has_room_for(PART_BYTES_MAX);
         let room = if has_room { PART_BYTES_MAX } else { SMALL_REPLY_BYTES_MAX };
         let reply_bytes_max = room.min(call.allowance.reply_bytes);
-        let (request, id) = (call.request(), call.origin.forwarded_as());
-        let outcome = sequencer.evaluate_within(ticket, request, rows, index, reply_bytes_max, id);
+        let heading = Heading { link, forwarded_as: call.origin.forwarded_as() };
+        let outcome = sequencer.evaluate_within(
+            ticket,
+            call.request(),
+            rows,
+            index,
+            reply_bytes_max,
+            heading,
+        );
         let decision = Decision::of(outcome, |response| {
             let is_small = response.encoded_len() <= SMALL_REPLY_BYTES_MAX;
             if is_small { Reply::Kv(response) } else { Reply::encode(&response, memory) }

@@ -21,7 +21,7 @@ fn start_all(writes: &mut Writes, proposed: usize) -> Vec<Evaluation> {
 
 fn decide(writes: &mut Writes, write: Evaluation, index: Option<Index>) -> Decision {
     let rows = write.prefetch(&MemoryState::default());
-    writes.evaluate(write, rows, index).1
+    writes.evaluate(write, rows, index, None).1
 }
 
 #[test]
@@ -78,7 +78,7 @@ fn a_write_whose_reply_has_no_room_is_refused_before_it_is_written() {
         .collect();
     let write = writes.next_to_prefetch(0).unwrap();
     let rows = write.prefetch(&state);
-    let (_, decision) = writes.evaluate(write, rows, Some(Index(2)));
+    let (_, decision) = writes.evaluate(write, rows, Some(Index(2)), None);
     assert!(matches!(decision, Decision::Fail(Failure::ReplyTooLarge(_))), "{decision:?}");
 }
 

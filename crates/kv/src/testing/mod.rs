@@ -3,13 +3,14 @@
 mod requests;
 
 use bytes::Bytes;
-use tidemark_etcd::pb::{KeyValue, PutRequest, RangeRequest};
+use tidemark_etcd::pb::{DeleteRangeRequest, KeyValue, PutRequest, RangeRequest};
 use tidemark_log::{Entry, Index, Term};
 
 pub use self::requests::Requests;
+use crate::entry::Encoder;
 use crate::{
-    Cost, Draft, MemoryState, Meter, Outcome, Refusal, Request, Response, Sequencer, View, kind,
-    prefetch, read,
+    Cost, Draft, Effect, MemoryState, Meter, Outcome, Refusal, Request, Response, Sequencer, Table,
+    ValueId, View, kind, prefetch, read,
 };
 
 /// The largest entry that the model writes.
@@ -35,6 +36,26 @@ impl Serial {
         let entry = Entry { index: self.next_index(), term: Term(1), kind, payload };
         self.state.apply(std::slice::from_ref(&entry)).unwrap();
         self.log.push(entry);
+    }
+
+    /// Appends an entry with these effects, which take [`Self::next_index`] for their own.
+    pub fn append_effects(&mut self, effects: &[Effect]) {
+        let payload = Encoder::new(effects, self.next_index(), ENTRY_BYTES_MAX).unwrap().to_bytes();
+        self.append(kind::EFFECTS, payload);
+    }
+
+    /// Sets a row of any table, or removes it.
+    pub fn write_row(&mut self, table: Table, key: Bytes, value: Option<Bytes>) {
+        let id = ValueId { index: self.next_index(), ordinal: 0 };
+        match (table, value) {
+            (Table::Keys, Some(value)) => drop(self.run(&put(key, value)).unwrap()),
+            (Table::Keys, None) => {
+                let delete = DeleteRangeRequest { key, ..DeleteRangeRequest::default() };
+                self.run(&Request::DeleteRange(delete)).unwrap();
+            }
+            (_, Some(value)) => self.append_effects(&[Effect::set(table, key, value, id)]),
+            (_, None) => self.append_effects(&[Effect::remove(table, key)]),
+        }
     }
 
     /// Answers `request`, and applies it if it writes.

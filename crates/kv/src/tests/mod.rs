@@ -1,6 +1,7 @@
 //! Tests of evaluation and sequencing as a whole, against the serial model and against etcd.
 
 mod drafts;
+mod effects;
 mod etcd;
 mod limits;
 mod overlay;

@@ -9,7 +9,8 @@ use tidemark_log::{Index, Position};
 
 use crate::testing::{ENTRY_BYTES_MAX, Serial, everything, put};
 use crate::{
-    Keys, MemoryState, Meta, Outcome, Refusal, Request, Sequencer, Span, View, Visitor, prefetch,
+    Keys, MemoryState, Meta, Outcome, Refusal, Request, Sequencer, Span, Table, View, Visitor,
+    prefetch,
 };
 
 fn branch(ops: impl IntoIterator<Item = Op>) -> Vec<RequestOp> {
@@ -60,8 +61,8 @@ fn a_write_may_name_more_values_than_it_may_use() {
 struct Damaged(MemoryState);
 
 impl Keys for Damaged {
-    fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
-        self.0.scan(span, visit)
+    fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        self.0.scan(table, span, visit)
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
@@ -80,7 +81,8 @@ impl View for Damaged {
 fn refusal_of_last(requests: &[Request]) -> Option<Refusal> {
     let mut model = Serial::default();
     for key in ["lost", "sound"] {
-        model.run(&put(key, "old")).unwrap();
+        // Only a long value can be lost without its row.
+        model.run(&put(key, "old".repeat(100))).unwrap();
     }
     let (view, mut sequencer) = (Damaged(model.state), Sequencer::new(Index(2), ENTRY_BYTES_MAX));
     let mut last = None;

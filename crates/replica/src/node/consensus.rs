@@ -359,6 +359,11 @@ impl Consensus {
         Index(self.raft.raft_log.last_index() + 1)
     }
 
+    /// The link of the entry at [`Self::next_index`].
+    pub fn next_link(&self) -> Option<u64> {
+        self.hash_at(self.next_index() - 1)
+    }
+
     pub fn hashes_mut(&mut self) -> &mut Hashes {
         &mut self.raft.mut_store().hashes
     }
@@ -378,7 +383,7 @@ impl Consensus {
     pub fn append_as_leader(&mut self, kind: u8, body: Bytes) -> Position {
         assert_eq!(self.role(), RaftRole::Leader, "only a leader proposes");
         let position = Position { term: self.term(), index: self.next_index() };
-        let payload = link::join(self.hash_at(position.index - 1), body);
+        let payload = link::join(self.next_link(), body);
         self.raft.raft_log.append(&[raft_entry(position, kind, payload)]);
         position
     }

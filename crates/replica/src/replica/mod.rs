@@ -383,6 +383,11 @@ impl Replica {
         self.cx.raft.next_index()
     }
 
+    /// The link that the next proposal will have. Effects that begin with it are not copied again.
+    pub fn next_link(&self) -> Option<u64> {
+        self.cx.raft.next_link()
+    }
+
     /// Appends the effects of a write. This is only for a leader that [has room](Self::has_room).
     pub fn propose(&mut self, effects: Bytes) -> Position {
         let leadership = self.leadership.as_mut().expect("only a leader proposes");

@@ -20,7 +20,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tempfile::TempDir;
-use tidemark_kv::{Effects, kind, link};
+use tidemark_kv::{Effects, has_corrupt_body, kind, link};
 use tidemark_log::{
     Config, Index, Inspection, Log, Mode, Position, Reader, RealDisk, Salvage, Term, Terms,
 };
@@ -174,7 +174,9 @@ impl Remains {
             match reader.entries(self.kept.index + 1, terms.last().index, APPLY_BYTES_MAX) {
                 Ok(entries) => {
                     on_bytes(entries.iter().map(|entry| entry.payload.len()).sum());
-                    for effect in entries.iter().flat_map(Effects::of).flatten() {
+                    for effect in
+                        entries.iter().map(Effects::of).flat_map(Effects::on_keys).flatten()
+                    {
                         lost_keys.remove(&effect.key);
                     }
                     for entry in &entries {
@@ -376,7 +378,8 @@ fn is_vouched_for(log: &Inspection, index: Index) -> Result<bool, tidemark_log::
     }
     let entries = log.reader.entries(index, index + 1, usize::MAX)?;
     let [corrected, next] = &entries[..] else { return Ok(false) };
-    Ok(link::split(&next.payload).0 == Some(link::hash_of(corrected)))
+    Ok(link::split(&next.payload).0 == Some(link::hash_of(corrected))
+        && !has_corrupt_body(corrected.kind, &corrected.payload))
 }
 
 /// The last membership that a state has applied, if that can be read.

@@ -1,13 +1,13 @@
 //! The blobs of one batch of entries, while they are only in memory.
 
 use bytes::Bytes;
-use tidemark_kv::{Effect, ValueId};
+use tidemark_kv::{Content, ValueId, Write};
 use tidemark_log::{Entry, Index};
 
 /// Whether a value of this length is kept in a blob file. This is part of the stored format. A
 /// shorter value costs less in its row than its slot and its tombstone would.
 pub(crate) fn is_blob(value_len: usize) -> bool {
-    value_len > 128
+    tidemark_kv::is_long(value_len)
 }
 
 /// The blobs that one batch of entries puts, and those that it replaces.
@@ -27,6 +27,7 @@ pub(super) struct Blob {
     /// Where it begins in its entry's payload.
     pub offset: u32,
     pub bytes: Bytes,
+    pub check: u64,
 }
 
 impl BlobBuffer {
@@ -35,14 +36,15 @@ impl BlobBuffer {
         self.bytes += entry.payload.len();
     }
 
-    pub fn add_effect(&mut self, entry: &Entry, Effect { content, replaced, .. }: &Effect) {
-        if let Some((meta, bytes)) = content.as_ref().filter(|(_, value)| is_blob(value.len())) {
-            let offset = (bytes.as_ptr().addr() - entry.payload.as_ptr().addr()) as u32;
-            self.blobs.push(Blob { id: meta.value_id(), offset, bytes: bytes.clone() });
-            self.bytes += size_of::<Blob>();
-        }
-        if let Some((id, len)) = replaced.filter(|(_, len)| is_blob(*len)) {
-            self.replaced.push((id.index, len as u64));
+    pub fn add_write(&mut self, entry: &Entry, write: &Write) {
+        match *write {
+            Write::Row(_, _, Some(Content { meta, ref value, blob_check: Some(check) })) => {
+                let offset = (value.as_ptr().addr() - entry.payload.as_ptr().addr()) as u32;
+                self.blobs.push(Blob { id: meta.value_id(), offset, bytes: value.clone(), check });
+                self.bytes += size_of::<Blob>();
+            }
+            Write::Garbage(id, len) => self.replaced.push((id.index, len as u64)),
+            Write::Row(..) | Write::Membership(_) | Write::Opening(_) => {}
         }
     }
 

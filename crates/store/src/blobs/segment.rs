@@ -35,7 +35,8 @@ pub(super) fn share(
             let slot = |blob: &&Blob| {
                 let payload_offset =
                     payload_offsets[(blob.id.index.0 - segment.first().0) as usize];
-                Slot::new(blob.id, payload_offset + blob.offset, &blob.bytes)
+                let len = blob.bytes.len() as u32;
+                Slot::with_check(blob.id, payload_offset + blob.offset, len, blob.check)
             };
             let slots: Vec<_> = blobs.iter().map(slot).collect();
             let file = disk.open(path, OpenMode::Read)?;

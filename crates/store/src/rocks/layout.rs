@@ -1,7 +1,8 @@
 //! The keys and values that the state stores in RocksDB. Numbers are LEB128.
 //!
 //! ```text
-//! 'k' key            create_revision mod_revision ordinal version value_len (value | hash)   a row
+//! 'k' key            create_revision mod_revision ordinal version value_len (value | hash) lease?   a row
+//! 't' table key      the same, but always with its value     a row of another table
 //! 'd' index ordinal  index               a blob tombstone
 //! 'p'                term index hash     the progress, written with every batch
 //! 'm'                index payload       the latest membership entry
@@ -15,20 +16,24 @@
 //! A row contains its value only if that is short. A longer value is a *blob*, and is kept in a
 //! [blob file](crate::blobs). Its row has the same hash as its slot, in 8 bytes, so that a copy can be recognised
 //! although every member has lost that slot. An old row has none until the [backfill](crate::backfill) reaches it.
+//! A row with a lease ends with that, in 8 bytes. Its length shows whether it does.
 //!
 //! A *blob tombstone* says that a blob is garbage, and which entry
 //! replaced it. Its key is big-endian, so that the tombstones of one blob file are one range of keys.
 
-use bytes::Bytes;
+use std::cmp::Reverse;
+
+use bytes::{Buf, Bytes};
 use prost::encoding::encode_varint;
 use rust_rocksdb::WriteBatch;
-use tidemark_kv::{Effect, Membership, Meta, Opening, Progress, Row, ValueId};
+use tidemark_kv::{Content, Membership, Meta, Opening, Progress, Row, Table, ValueId, Write};
 use tidemark_log::{Index, Position, Term};
 
-use crate::blobs::{NO_CHECK, Slot, is_blob};
-use crate::varint::numbers;
+use crate::blobs::{NO_CHECK, is_blob};
+use crate::varint::{self, numbers};
 
 pub(crate) const ROW: u8 = b'k';
+pub(crate) const OTHER_ROW: u8 = b't';
 pub(crate) const BLOB_TOMBSTONE: u8 = b'd';
 pub(crate) const PROGRESS_KEY: &[u8] = b"p";
 pub(crate) const MEMBERSHIP_KEY: &[u8] = b"m";
@@ -57,42 +62,76 @@ pub(crate) fn decode_blob_tombstone(key: &[u8], mut bytes: &[u8]) -> Option<(Val
     Some((ValueId { index: Index(index), ordinal }, Index(by)))
 }
 
-pub(crate) fn prefixed(prefix: u8, key: &[u8]) -> Vec<u8> {
-    [&[prefix], key].concat()
+/// The key of the record that holds a row.
+pub(crate) fn row_key(table: Table, key: &[u8]) -> Vec<u8> {
+    let mut out = Vec::with_capacity(2 + key.len());
+    put_row_key(table, key, &mut out);
+    out
 }
 
-pub(crate) fn decode_row<'a>(key: &'a [u8], bytes: &'a [u8]) -> Option<Row<'a>> {
-    decode_row_and_check(key, bytes).map(|(row, _)| row)
+fn put_row_key(table: Table, key: &[u8], out: &mut Vec<u8>) {
+    match table {
+        Table::Keys => out.push(ROW),
+        _ => out.extend([OTHER_ROW, table as u8]),
+    }
+    out.extend_from_slice(key);
 }
 
-/// Also returns the hash of the row's blob, or else [`NO_CHECK`].
+/// The reverse of [`row_key`]. It gives `None` for a record that is no row.
+pub(crate) fn split_row_key(record_key: &[u8]) -> Option<(Table, &[u8])> {
+    match record_key {
+        [ROW, key @ ..] => Some((Table::Keys, key)),
+        [OTHER_ROW, table, key @ ..] => Some((Table::from_byte(*table)?, key)),
+        _ => None,
+    }
+}
+
+/// The lowest key of a record that is beyond all rows of `table`.
+pub(crate) fn table_end(table: Table) -> Vec<u8> {
+    let mut end = row_key(table, &[]);
+    *end.last_mut().expect("every table has a prefix") += 1;
+    end
+}
+
+/// Decodes the record of a row. Also returns the hash of its blob, or else [`NO_CHECK`].
 pub(crate) fn decode_row_and_check<'a>(
-    key: &'a [u8],
+    record_key: &'a [u8],
     mut bytes: &'a [u8],
 ) -> Option<(Row<'a>, u64)> {
+    let (table, key) = split_row_key(record_key)?;
     let [create_revision, mod_revision, ordinal, version, value_len] = numbers(&mut bytes)?;
+    let value_len = value_len as usize;
+    let (value, check) = if table != Table::Keys || !is_blob(value_len) {
+        (Some(bytes.split_off(..value_len)?), NO_CHECK)
+    } else if bytes.is_empty() {
+        (None, NO_CHECK)
+    } else {
+        (None, bytes.try_get_u64_le().ok()?)
+    };
     let meta = Meta {
         create_revision: create_revision.cast_signed(),
         mod_revision: mod_revision.cast_signed(),
         ordinal: ordinal.try_into().ok()?,
         version: version.cast_signed(),
-        value_len: value_len as usize,
+        value_len,
         renumbered_by: 0,
-    };
-    let value = (!is_blob(meta.value_len)).then_some(bytes);
-    let check = match value {
-        Some(value) => (value.len() == meta.value_len).then_some(NO_CHECK)?,
-        None if bytes.is_empty() => NO_CHECK,
-        None => u64::from_le_bytes(bytes.try_into().ok()?),
+        lease: if bytes.is_empty() { 0 } else { i64::from_le_bytes(bytes.try_into().ok()?) },
     };
     Some((Row { key, meta, value }, check))
 }
 
-/// A row's value, as [`decode_row`] takes it.
-pub(crate) fn encode_row(meta: Meta, value: &[u8]) -> Box<[u8]> {
-    let mut batch = Batch::default();
-    batch.fill_row(meta.value_id().index, meta, value);
-    batch.value.into()
+/// Appends the value of a row's record.
+pub(crate) fn encode_row(Content { meta, value, blob_check }: &Content, out: &mut Vec<u8>) {
+    let (created, version) = (meta.create_revision.cast_unsigned(), meta.version.cast_unsigned());
+    let ValueId { index, ordinal } = meta.value_id();
+    varint::put(out, &[created, index.0, ordinal.into(), version, value.len() as u64]);
+    match blob_check {
+        Some(check) => out.extend(check.to_le_bytes()),
+        None => out.extend_from_slice(value),
+    }
+    if meta.lease != 0 {
+        out.extend(meta.lease.to_le_bytes());
+    }
 }
 
 pub(crate) fn decode_index(mut bytes: &[u8]) -> Option<Index> {
@@ -142,23 +181,29 @@ impl Batch {
         &self.rocks
     }
 
-    /// Adds effects, which are in the order of the log and come with their entries' indexes.
+    /// Adds writes, which are in the order of the log and come with their entries' indexes.
     ///
-    /// Only the last change to each key is written. Sorted keys find much of their path through the
+    /// Only the last change to each row is written. Sorted keys find much of their path through the
     /// memtable in the processor's cache.
-    pub fn effects(&mut self, effects: &[(Index, Effect)]) {
-        let mut by_key: Vec<(&[u8], usize)> =
-            effects.iter().enumerate().map(|(at, (_, effect))| (&effect.key[..], at)).collect();
-        by_key.sort_unstable();
-        for changes in by_key.chunk_by(|a, b| a.0 == b.0) {
-            let (index, effect) = &effects[changes[changes.len() - 1].1];
-            self.row(*index, effect);
+    pub fn writes(&mut self, writes: &[(Index, Write)]) {
+        let (mut rows, mut replaced) = (Vec::with_capacity(writes.len()), Vec::new());
+        for (index, write) in writes {
+            match write {
+                Write::Row(table, key, content) => {
+                    rows.push(((*table, &key[..]), Reverse(rows.len()), content.as_ref()));
+                }
+                Write::Garbage(id, _) => replaced.push((*id, *index)),
+                Write::Membership(Membership { index, payload }) => {
+                    self.membership(*index, payload);
+                }
+                Write::Opening(opening) => self.opening(*opening),
+            }
         }
-        let replaced_blob = |(index, effect): &(Index, Effect)| {
-            effect.replaced.filter(|(_, len)| is_blob(*len)).map(|(id, _)| (id, *index))
-        };
-        let mut replaced: Vec<(ValueId, Index)> =
-            effects.iter().filter_map(replaced_blob).collect();
+        rows.sort_unstable_by_key(|&(name, latest_first, _)| (name, latest_first));
+        rows.dedup_by_key(|(name, ..)| *name);
+        for ((table, key), _, content) in rows {
+            self.row(table, key, content);
+        }
         replaced.sort_unstable();
         for (id, index) in replaced {
             self.blob_tombstone(id, index);
@@ -171,26 +216,15 @@ impl Batch {
         self.rocks.put(blob_tombstone_key(id), &self.value);
     }
 
-    fn row(&mut self, index: Index, effect: &Effect) {
+    fn row(&mut self, table: Table, key: &[u8], content: Option<&Content>) {
         self.key.clear();
-        self.key.push(ROW);
-        self.key.extend_from_slice(&effect.key);
-        if let Some((meta, value)) = &effect.content {
-            self.fill_row(index, *meta, value);
+        put_row_key(table, key, &mut self.key);
+        if let Some(content) = content {
+            self.value.clear();
+            encode_row(content, &mut self.value);
             self.rocks.put(&self.key, &self.value);
         } else {
             self.rocks.delete(&self.key);
-        }
-    }
-
-    fn fill_row(&mut self, index: Index, meta: Meta, value: &[u8]) {
-        let (created, version) = (meta.create_revision, meta.version);
-        let (created, version) = (created.cast_unsigned(), version.cast_unsigned());
-        let numbers = [created, index.0, meta.ordinal.into(), version, value.len() as u64];
-        if is_blob(value.len()) {
-            self.fill(&numbers, &Slot::new(meta.value_id(), 0, value).check().to_le_bytes());
-        } else {
-            self.fill(&numbers, value);
         }
     }
 
@@ -219,12 +253,12 @@ impl Batch {
         self.rocks.delete(GAPS_KEY);
     }
 
-    pub fn membership(&mut self, index: Index, payload: &[u8]) {
+    fn membership(&mut self, index: Index, payload: &[u8]) {
         self.fill(&[index.0], payload);
         self.rocks.put(MEMBERSHIP_KEY, &self.value);
     }
 
-    pub fn opening(&mut self, Opening { term, hash }: Opening) {
+    fn opening(&mut self, Opening { term, hash }: Opening) {
         self.fill(&[term.0, hash], &[]);
         self.rocks.put(OPENING_KEY, &self.value);
     }

@@ -1,5 +1,6 @@
 //! Reads all records of one kind from a database that nobody is writing.
 
+use std::ops::Range;
 use std::path::Path;
 
 use rust_rocksdb::{DB, IteratorMode, ReadOptions};
@@ -14,8 +15,18 @@ pub(crate) type Record = (Box<[u8]>, Box<[u8]>);
 
 /// The records of a database.
 pub(crate) trait Records {
+    /// Those whose keys begin with one of these bytes, in order.
+    fn with_prefixes(&self, prefixes: Range<u8>) -> Stream<'_, Record>;
+
     /// Those whose keys begin with `prefix`, in order.
-    fn with_prefix(&self, prefix: u8) -> Stream<'_, Record>;
+    fn with_prefix(&self, prefix: u8) -> Stream<'_, Record> {
+        self.with_prefixes(prefix..prefix + 1)
+    }
+
+    /// All of them, in order. No key begins with the highest byte.
+    fn all(&self) -> Stream<'_, Record> {
+        self.with_prefixes(0..u8::MAX)
+    }
 
     /// The database's directory.
     fn path(&self) -> &Path;
@@ -25,14 +36,14 @@ pub(crate) trait Records {
         Ok(self.with_prefix(key[0]).next().transpose()?.map(|(_, value)| value))
     }
 
-    /// Decodes a record that has the prefix [`ROW`].
+    /// Decodes the record of a row.
     fn row<'a>(&self, record: &'a Record) -> Result<Row<'a>, StoreError> {
         self.row_and_check(record).map(|(row, _)| row)
     }
 
     /// Also returns the check of the row's blob.
     fn row_and_check<'a>(&self, (key, bytes): &'a Record) -> Result<(Row<'a>, u64), StoreError> {
-        decode_row_and_check(&key[1..], bytes).ok_or_else(|| corrupt(self.path()))
+        decode_row_and_check(key, bytes).ok_or_else(|| corrupt(self.path()))
     }
 }
 
@@ -55,9 +66,9 @@ impl<T: Records + ?Sized> Rows for &T {
 }
 
 impl Records for DB {
-    fn with_prefix(&self, prefix: u8) -> Stream<'_, Record> {
+    fn with_prefixes(&self, prefixes: Range<u8>) -> Stream<'_, Record> {
         let mut options = ReadOptions::default();
-        options.set_iterate_range(vec![prefix]..vec![prefix + 1]);
+        options.set_iterate_range(vec![prefixes.start]..vec![prefixes.end]);
         options.fill_cache(false);
         let records = self.iterator_opt(IteratorMode::Start, options);
         Box::new(records.map(|record| record.at(Records::path(self))))

@@ -16,6 +16,7 @@ use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use tidemark_disk::RealDisk;
@@ -179,9 +180,9 @@ struct Merge<'a> {
 }
 
 impl Merge<'_> {
-    fn next_with_prefix(&mut self, prefix: u8) -> Result<Option<Record>, StoreError> {
+    fn next_within(&mut self, prefixes: &Range<u8>) -> Result<Option<Record>, StoreError> {
         while let Some(Reverse(Head { key, source, kind, .. })) = self.heads.pop() {
-            if key.first() > Some(&prefix) {
+            if key.first() >= Some(&prefixes.end) {
                 break;
             }
             if let Some(Version { key, sequence, value }) =
@@ -195,7 +196,7 @@ impl Merge<'_> {
             }
             self.passed = Some(key.clone());
             if let HeadKind::Put(value) = kind
-                && key.first() == Some(&prefix)
+                && key.first() >= Some(&prefixes.start)
             {
                 return Ok(Some((key, value)));
             }
@@ -205,7 +206,7 @@ impl Merge<'_> {
 }
 
 impl Records for SalvagedRecords {
-    fn with_prefix(&self, prefix: u8) -> Stream<'_, Record> {
+    fn with_prefixes(&self, prefixes: Range<u8>) -> Stream<'_, Record> {
         let mut merge = Merge { sources: Vec::new(), heads: BinaryHeap::new(), passed: None };
         let mut add = |key, versions| {
             let (sequence, source) = (Reverse(u64::MAX), merge.sources.len());
@@ -216,12 +217,13 @@ impl Records for SalvagedRecords {
             Ok(Version { key: key.clone(), sequence: u64::MAX - 1, value: value.clone() })
         });
         add(Box::default(), Box::new(known) as Stream<'_, Version>);
-        for table in self.tables.iter().filter(|table| table.last.first() >= Some(&prefix)) {
+        for table in self.tables.iter().filter(|table| table.last.first() >= Some(&prefixes.start))
+        {
             let mut cursor = Cursor::new(self, table);
             let versions = std::iter::from_fn(move || cursor.next_version().transpose());
             add(table.first.clone(), Box::new(versions));
         }
-        Box::new(std::iter::from_fn(move || merge.next_with_prefix(prefix).transpose()))
+        Box::new(std::iter::from_fn(move || merge.next_within(&prefixes).transpose()))
     }
 
     fn path(&self) -> &Path {

@@ -18,7 +18,7 @@
 use std::cell::Cell;
 use std::path::Path;
 
-use tidemark_kv::{Effects, Progress, kind};
+use tidemark_kv::{Progress, writes_of};
 use tidemark_log::Reader;
 
 use super::call::{StateReply, StateRequest};
@@ -132,7 +132,7 @@ impl Mending<'_> {
         progress == own || (at.index < own.position.index && is_in_log)
     }
 
-    /// Writes the rows of the entries after the `earlier` states, and last our own progress.
+    /// Applies the entries after the `earlier` states, and last writes our own progress.
     fn write_entries_again(&self, rocks: &Rocks, earlier: &[Progress]) -> Result<(), StoreError> {
         let (own, mut batch) = (self.view.progress(), Batch::default());
         let last = own.position.index;
@@ -144,21 +144,19 @@ impl Mending<'_> {
         };
         while progress.position.index < last && !is_contradicted(progress) {
             let entries = self.log()?.entries(progress.position.index + 1, last, LOG_BYTES_MAX);
-            let mut effects = Vec::new();
+            let mut all_writes = Vec::new();
             batch.clear();
             for entry in entries.map_err(StoreError::donor)? {
-                for effect in Effects::of(&entry) {
-                    effects.push((entry.index, effect?));
+                let mut writes = writes_of(&entry);
+                for write in &mut writes {
+                    all_writes.push((entry.index, write?));
                 }
-                if entry.kind == kind::MEMBERSHIP {
-                    batch.membership(entry.index, &entry.payload);
-                }
-                progress.advance(&entry);
+                progress.advance(writes);
                 if is_contradicted(progress) {
                     break;
                 }
             }
-            batch.effects(&effects);
+            batch.writes(&all_writes);
             rocks.write(&batch, last)?;
         }
         if is_contradicted(progress) {

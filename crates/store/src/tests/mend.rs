@@ -34,16 +34,16 @@ fn history(number: u8) -> Serial {
     model
 }
 
-struct Member {
-    store: Store,
-    log: Log,
+pub(super) struct Member {
+    pub store: Store,
+    pub log: Log,
     dir: TempDir,
 }
 
 impl Member {
     /// It has logged all `entries` and applied so many. A bit has flipped in one of its tables, at a place
     /// that is given in percent, and it has found that.
-    fn damaged(entries: &[Entry], applied: usize, flips: &[(usize, u64)]) -> Self {
+    pub fn damaged(entries: &[Entry], applied: usize, flips: &[(usize, u64)]) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let (log, path) = (open_log(dir.path()), dir.path().join("state"));
         log.append(entries.to_vec()).unwrap();
@@ -69,7 +69,7 @@ impl Member {
         Self { store, log, dir }
     }
 
-    fn mend(&self, others: &[&Self]) -> Result<(), StoreError> {
+    pub fn mend(&self, others: &[&Self]) -> Result<(), StoreError> {
         self.store.mend(&Others(others), &|| true)
     }
 }
@@ -87,7 +87,7 @@ impl Donors for Others<'_> {
     }
 }
 
-const SAVED: usize = 3 * SNAPSHOT_ENTRIES;
+pub(super) const SAVED: usize = 3 * SNAPSHOT_ENTRIES;
 
 #[test]
 fn the_furthest_member_gets_exactly_its_state_back_whichever_block_is_bad() {

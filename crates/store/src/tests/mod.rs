@@ -9,6 +9,7 @@ mod costs;
 mod mend;
 mod readable;
 mod store;
+mod tables;
 mod transfer;
 
 use std::path::{Path, PathBuf};

@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 
 use fastrand::Rng;
 use parking_lot::Mutex;
-use tidemark_kv::{HASH_INTERVAL, Keys, Span, View, kind, read, revision};
+use tidemark_kv::{HASH_INTERVAL, Keys, Span, Table, View, kind, read, revision};
 use tidemark_log::{Index, Position, Term};
 
 use super::Requests;
@@ -171,7 +171,7 @@ fn listing_the_files_never_keeps_a_snapshot_from_its_values() {
     let store = Store::open(dir.path(), StoreConfig::small(), Arc::new(guard)).unwrap();
     store.apply(&Serial::default().fill(&mut Rng::with_seed(12), 1)).unwrap();
     // A scan that outlives its memtable leaves a purge, which waits behind the flush.
-    let scanned = store.view().scan(Span::From(b"\0"), &mut |_| {
+    let scanned = store.view().scan(Table::Keys, Span::From(b"\0"), &mut |_| {
         store.start_snapshot().unwrap();
         asked.recv().unwrap();
         Ok(())

@@ -182,7 +182,7 @@ fn in_parallel<T: Send>(count: u64, task: impl Fn(u64) -> Result<T> + Sync) -> R
 mod tests {
     use std::sync::Arc;
 
-    use tidemark_kv::{Keys, Span};
+    use tidemark_kv::{Keys, Span, Table};
     use tidemark_store::{Store, StoreConfig, verify_state};
 
     use super::*;
@@ -197,7 +197,7 @@ mod tests {
 
         let store = Store::open(&path, StoreConfig::small(), Arc::new(|_| true)).unwrap();
         let (view, mut rows, mut bytes) = (store.view(), 0, 0);
-        view.scan(Span::From(b""), &mut |row| {
+        view.scan(Table::Keys, Span::From(b""), &mut |row| {
             rows += 1;
             bytes += view.value(row.key, row.meta)?.len() as u64;
             Ok(())

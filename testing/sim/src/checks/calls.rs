@@ -178,7 +178,8 @@ impl CallChecker {
     /// that call must not have been refused or written already.
     pub fn check_commit(&mut self, record: &Record, history: &History) -> Checked {
         let position = record.entry.position();
-        let last_put = Effects::of(&record.entry).flatten().filter_map(|it| it.content).last();
+        let last_put =
+            Effects::of(&record.entry).on_keys().flatten().filter_map(|it| it.content).last();
         let Some((_, value)) = last_put else { return Ok(()) };
         let id = writer_of(value);
         let call = &mut self.all[id];

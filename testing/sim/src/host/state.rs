@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tidemark_core::Input;
-use tidemark_kv::{Keys, MemoryState, Meta, Refusal, Span, View, Visitor};
+use tidemark_kv::{Keys, MemoryState, Meta, Refusal, Span, Table, View, Visitor};
 use tidemark_log::{Entry, Error, Index, Position};
 use tidemark_replica::{DiskId, Kind};
 
@@ -130,8 +130,8 @@ impl Applier {
 }
 
 impl Keys for Applier {
-    fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
-        self.readable()?.scan(span, visit)
+    fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        self.readable()?.scan(table, span, visit)
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
@@ -298,13 +298,11 @@ impl World {
         let (record, before) = (self.history.record(position)?, applier.applied());
         let right = record.ever_committed && record.entry == entry && record.parent == before;
         require!(right, OneHistory, "n{machine} applied {} after {}", At(position), At(before));
-        // Encoding the first key's length in two bytes changes no key, so only the hash can tell.
+        // Another receipt changes no key, so only the hash can tell.
         if entry.kind == Kind::Effects as u8 && std::mem::take(&mut applier.will_misapply) {
             note!("applies {} wrongly", At(position));
             let effects = tidemark_kv::Receipt::strip(entry.payload.clone());
-            let receipt = &entry.payload[..entry.payload.len() - effects.len()];
-            let [tag, key_len, rest @ ..] = &effects[..] else { unreachable!("it has a key") };
-            entry.payload = [receipt, &[*tag, key_len | 0x80, 0], rest].concat().into();
+            entry.payload = tidemark_kv::Receipt { id: 0, reply: None }.followed_by(&effects);
             applier.state.has_diverged = true;
         }
         applier.state.memory.apply(&[entry]).map_err(crash)?;

@@ -17,7 +17,7 @@ use fastrand::Rng;
 use parking_lot::Mutex;
 use tidemark_disk::{Disk, FaultDisk};
 use tidemark_kv::testing::{Serial, put};
-use tidemark_kv::{Effects, Keys, MemoryState, Meta, Span, ValueId, View};
+use tidemark_kv::{Content, Keys, MemoryState, Meta, Span, Table, ValueId, View, Write, writes_of};
 use tidemark_log::{Config, Entry, Index, Log, Op, SteppedLog};
 
 use super::{BlobBuffer, BlobContext, BlobList, BlobRead, BlobStore, BlobTombstones, is_blob};
@@ -145,7 +145,7 @@ fn write_log(disk: &FaultDisk, entries: &[Entry], segment_size: u64) -> SteppedL
 
 fn blobs_of(rows: &MemoryState) -> Vec<(Meta, Bytes)> {
     let mut expected = Vec::new();
-    let scanned = rows.scan(Span::From(b""), &mut |row| {
+    let scanned = rows.scan(Table::Keys, Span::From(b""), &mut |row| {
         expected.push((row.meta, rows.value(row.key, row.meta)?));
         Ok(())
     });
@@ -248,15 +248,15 @@ fn run(
 fn apply(blobs: &BlobStore, tombstones: &MemoryTombstones, entries: &[Entry]) {
     let mut buffer = BlobBuffer::default();
     for entry in entries {
-        for effect in Effects::of(entry).map(Result::unwrap) {
-            if let Some((id, _)) = effect.replaced.filter(|(_, len)| is_blob(*len)) {
+        for write in writes_of(entry).map(Result::unwrap) {
+            if let Write::Garbage(id, _) = write {
                 tombstones.replaced_by.borrow_mut().insert(id, entry.index);
                 tombstones.live.borrow_mut().remove(&id);
             }
-            if let Some((meta, value)) = effect.content.as_ref().filter(|it| is_blob(it.1.len())) {
-                tombstones.live.borrow_mut().insert(meta.value_id(), value.len() as u32);
+            if let Write::Row(_, _, Some(Content { meta, blob_check: Some(_), .. })) = write {
+                tombstones.live.borrow_mut().insert(meta.value_id(), meta.value_len as u32);
             }
-            buffer.add_effect(entry, &effect);
+            buffer.add_write(entry, &write);
         }
         buffer.add_entry(entry);
     }

@@ -1,0 +1,93 @@
+//! The *effects* of a write are the changes that it makes, one for each row.
+//!
+//! Effects are self-contained. Applying them reads nothing, and a watcher needs nothing else.
+
+use bytes::Bytes;
+use tidemark_log::Index;
+
+use crate::table::{Table, attachment_key};
+use crate::view::{Meta, Row, ValueId, is_long};
+
+/// The change to one row.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Effect {
+    /// The row's table.
+    pub table: Table,
+    /// Its key.
+    pub key: Bytes,
+    /// What it holds from now on, or `None` if it is deleted.
+    pub content: Option<(Meta, Bytes)>,
+    /// What it held before, if it is in [`Table::Keys`] and existed.
+    pub previous: Option<Previous>,
+}
+
+impl Effect {
+    /// Sets a row of another table than [`Table::Keys`]. `id` is this effect's place in the log.
+    pub fn set(table: Table, key: Bytes, value: Bytes, id: ValueId) -> Self {
+        let meta = Meta::of_value(id, value.len());
+        Self { content: Some((meta, value)), ..Self::remove(table, key) }
+    }
+
+    /// Removes a row of another table than [`Table::Keys`], whether or not it exists.
+    pub fn remove(table: Table, key: Bytes) -> Self {
+        assert_ne!(table, Table::Keys, "a change to a key must name the row that it replaces");
+        Self { table, key, content: None, previous: None }
+    }
+}
+
+/// The effects that delete this row of [`Table::Keys`], and detach it from its lease if it has one.
+///
+/// Every deletion goes through here. If an attachment stayed behind, the end of that lease would
+/// delete a later booking of the same key.
+pub fn remove_key(row: Row<'_>) -> impl Iterator<Item = Effect> + use<> {
+    let (key, previous) = (Bytes::copy_from_slice(row.key), Some(Previous::of(row)));
+    let deletion = Effect { table: Table::Keys, key, content: None, previous };
+    std::iter::once(deletion).chain(detach(row.key, row.meta))
+}
+
+/// The effect that detaches a key from its lease, if it has one.
+pub(crate) fn detach(key: &[u8], Meta { lease, .. }: Meta) -> Option<Effect> {
+    (lease != 0).then(|| Effect::remove(Table::Attachments, attachment_key(lease, key).into()))
+}
+
+/// What an effect says about the row that it replaces, so that nobody has to read that row.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Previous {
+    /// All of the row.
+    Whole {
+        /// Its numbers, as clients saw them.
+        meta: Meta,
+        /// Its value. This is empty if the value is [long](is_long), and so is found by its id.
+        short_value: Bytes,
+        /// The entry of the large delete that had hidden it already, if one had.
+        hidden_at: Option<Index>,
+    },
+    /// Only the id and the length of its value. Entries before version 5 say no more, and nor does
+    /// one that would otherwise be too large.
+    Abridged(ValueId, usize),
+}
+
+impl Previous {
+    /// As much as `row` shows.
+    pub fn of(Row { meta, value, .. }: Row<'_>) -> Self {
+        let short_value = match value {
+            _ if is_long(meta.value_len) => Bytes::new(),
+            Some(value) => Bytes::copy_from_slice(value),
+            None => return Self::Abridged(meta.value_id(), meta.value_len),
+        };
+        Self::Whole { meta, short_value, hidden_at: None }
+    }
+
+    /// The id and the length of the replaced value.
+    pub fn value(&self) -> (ValueId, usize) {
+        match *self {
+            Self::Whole { meta, .. } => (meta.value_id(), meta.value_len),
+            Self::Abridged(id, len) => (id, len),
+        }
+    }
+
+    /// Whether clients have already been shown the row as deleted.
+    pub fn was_hidden(&self) -> bool {
+        matches!(self, Self::Whole { hidden_at: Some(_), .. })
+    }
+}

@@ -1,0 +1,339 @@
+//! Encodes and decodes the list of effects, in version 5 of the entry format.
+//!
+//! ```text
+//! list     = effect*
+//! effect   = flags key previous? (value create_revision version lease?)?    a key, put or deleted
+//!          | flags table key value?                                another table's row, set or removed
+//! previous = index ordinal length row?
+//! row      = flags create_revision version lease? hidden_at? renumbered_by? short_value?
+//! key      = length bytes | length offset hash                     and likewise a value
+//! ```
+//!
+//! `flags` and `table` are one byte each. `lease` and `hash` have 8 bytes, little-endian. All other
+//! numbers are LEB128. The flags say which of the optional parts follow, except that `short_value` is
+//! there if its `length` is not [long](is_long).
+//!
+//! An `offset` counts from the start of the body, and `hash` is the XXH3 of the bytes there. The body may
+//! have them in any order, and may have other bytes too, which mean nothing.
+//!
+//! A put's `mod_revision` is the entry's index, and an `index` or a `create_revision` of 0 stands for
+//! that too. So a list can be encoded before its place in the log is known.
+
+use bytes::{Buf, Bytes};
+use prost::encoding::{encode_varint, encoded_len_varint};
+use tidemark_log::Index;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::frame::{LIST, take_number};
+use crate::{Effect, Meta, Previous, Refusal, Table, ValueId, is_long, revision};
+
+// The flags of an effect.
+const HAS_VALUE: u8 = 1;
+const HAS_TABLE: u8 = 1 << 1;
+const KEY_IN_BODY: u8 = 1 << 2;
+const VALUE_IN_BODY: u8 = 1 << 3;
+const HAS_PREVIOUS: u8 = 1 << 4;
+const HAS_PREVIOUS_ROW: u8 = 1 << 5;
+const HAS_LEASE: u8 = 1 << 6;
+
+// The flags of a previous row.
+const HAD_LEASE: u8 = 1;
+const WAS_HIDDEN: u8 = 1 << 1;
+const WAS_RENUMBERED: u8 = 1 << 2;
+
+/// The tag and the length that precede a list.
+const PREFIX_BYTES: usize = 1 + size_of::<u32>();
+
+/// The hash of a key or a value in the body. It has no seed, so any node can make it at any time.
+pub(super) fn hash_of(bytes: &[u8]) -> u64 {
+    xxh3_64(bytes)
+}
+
+/// The effects of one entry, measured and known to fit.
+pub(crate) struct Encoder<'a> {
+    effects: &'a [Effect],
+    /// The index that the effects take for their entry's.
+    index: Index,
+    /// Whether the previous rows are [abridged](Previous::Abridged).
+    abridges: bool,
+    list_len: usize,
+    body_len: usize,
+}
+
+impl<'a> Encoder<'a> {
+    /// Refuses effects that exceed `bytes_max` even with their previous rows abridged.
+    pub fn new(effects: &'a [Effect], index: Index, bytes_max: usize) -> Result<Self, Refusal> {
+        let measure = |abridges| {
+            let encoder = Self { effects, index, abridges, list_len: 0, body_len: 0 };
+            let mut length = Length(0);
+            let body_len = encoder.put_list(&mut length);
+            Self { list_len: length.0, body_len, ..encoder }
+        };
+        let fits = |it: &Self| it.list_len + it.body_len <= bytes_max;
+        [false, true].into_iter().map(measure).find(fits).ok_or(Refusal::WriteTooLarge)
+    }
+
+    /// The number of bytes that [`Self::encode`] appends.
+    pub fn encoded_len(&self) -> usize {
+        PREFIX_BYTES + self.list_len + self.body_len
+    }
+
+    /// Appends the list and the body. Each long value is hashed once and copied once.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.push(LIST);
+        out.extend((self.list_len as u32).to_le_bytes());
+        self.put_list(out);
+        for Effect { key, content, .. } in self.effects {
+            let value = content.as_ref().map(|(_, value)| value);
+            for bytes in std::iter::once(key).chain(value).filter(|it| is_long(it.len())) {
+                out.extend_from_slice(bytes);
+            }
+        }
+    }
+
+    /// The payload of an entry that has neither a link nor a receipt.
+    pub fn to_bytes(&self) -> Bytes {
+        let mut payload = Vec::with_capacity(self.encoded_len());
+        self.encode(&mut payload);
+        payload.into()
+    }
+
+    /// Returns the length of the body.
+    fn put_list(&self, out: &mut impl Sink) -> usize {
+        let mut writer = Writer { out, index: self.index, abridges: self.abridges, body_len: 0 };
+        for effect in self.effects {
+            writer.effect(effect);
+        }
+        writer.body_len
+    }
+}
+
+/// Takes the bytes of a list, or only counts them.
+trait Sink {
+    fn bytes(&mut self, bytes: &[u8]);
+    fn number(&mut self, number: u64);
+    fn hash_of(&mut self, bytes: &[u8]);
+}
+
+impl Sink for Vec<u8> {
+    fn bytes(&mut self, bytes: &[u8]) {
+        self.extend_from_slice(bytes);
+    }
+
+    fn number(&mut self, number: u64) {
+        encode_varint(number, self);
+    }
+
+    fn hash_of(&mut self, bytes: &[u8]) {
+        self.extend(hash_of(bytes).to_le_bytes());
+    }
+}
+
+struct Length(usize);
+
+impl Sink for Length {
+    fn bytes(&mut self, bytes: &[u8]) {
+        self.0 += bytes.len();
+    }
+
+    fn number(&mut self, number: u64) {
+        self.0 += encoded_len_varint(number);
+    }
+
+    fn hash_of(&mut self, _: &[u8]) {
+        self.0 += size_of::<u64>();
+    }
+}
+
+struct Writer<'a, S> {
+    out: &'a mut S,
+    index: Index,
+    abridges: bool,
+    /// How much of the body the effects so far have taken.
+    body_len: usize,
+}
+
+fn flag(flag: u8, is_set: bool) -> u8 {
+    if is_set { flag } else { 0 }
+}
+
+impl<S: Sink> Writer<'_, S> {
+    fn effect(&mut self, Effect { table, key, content, previous }: &Effect) {
+        // Without `hidden_at`, a watcher would be told twice that the key was deleted.
+        let has_row = previous.as_ref().is_some_and(|it| {
+            matches!(it, Previous::Whole { .. }) && (!self.abridges || it.was_hidden())
+        });
+        let of_content = |(meta, value): &(Meta, Bytes)| {
+            HAS_VALUE | flag(VALUE_IN_BODY, is_long(value.len())) | flag(HAS_LEASE, meta.lease != 0)
+        };
+        self.out.bytes(&[content.as_ref().map_or(0, of_content)
+            | flag(HAS_TABLE, *table != Table::Keys)
+            | flag(KEY_IN_BODY, is_long(key.len()))
+            | flag(HAS_PREVIOUS, previous.is_some())
+            | flag(HAS_PREVIOUS_ROW, has_row)]);
+        if *table != Table::Keys {
+            assert!(previous.is_none(), "only a key has a previous row");
+            self.out.bytes(&[*table as u8]);
+        }
+        self.key_or_value(key);
+        if let Some(previous) = previous {
+            self.previous(previous, has_row);
+        }
+        if let Some((meta, value)) = content {
+            self.key_or_value(value);
+            if *table == Table::Keys {
+                self.numbers_of_key(meta);
+            }
+        }
+    }
+
+    fn previous(&mut self, previous: &Previous, has_row: bool) {
+        let (id, len) = previous.value();
+        self.revision(revision(id.index));
+        self.out.number(id.ordinal.into());
+        self.out.number(len as u64);
+        if let Previous::Whole { meta, short_value, hidden_at } = previous
+            && has_row
+        {
+            self.out.bytes(&[flag(HAD_LEASE, meta.lease != 0)
+                | flag(WAS_HIDDEN, hidden_at.is_some())
+                | flag(WAS_RENUMBERED, meta.renumbered_by != 0)]);
+            self.numbers_of_key(meta);
+            if let Some(index) = hidden_at {
+                self.revision(revision(*index));
+            }
+            if meta.renumbered_by != 0 {
+                self.out.number(meta.renumbered_by.cast_unsigned());
+            }
+            assert_eq!(short_value.len(), if is_long(len) { 0 } else { len });
+            self.out.bytes(short_value);
+        }
+    }
+
+    fn numbers_of_key(&mut self, meta: &Meta) {
+        self.revision(meta.create_revision);
+        self.out.number(meta.version.cast_unsigned());
+        if meta.lease != 0 {
+            self.out.bytes(&meta.lease.to_le_bytes());
+        }
+    }
+
+    fn revision(&mut self, number: i64) {
+        self.out.number(if number == revision(self.index) { 0 } else { number.cast_unsigned() });
+    }
+
+    fn key_or_value(&mut self, bytes: &[u8]) {
+        self.out.number(bytes.len() as u64);
+        if is_long(bytes.len()) {
+            self.out.number(self.body_len as u64);
+            self.out.hash_of(bytes);
+            self.body_len += bytes.len();
+        } else {
+            self.out.bytes(bytes);
+        }
+    }
+}
+
+/// Takes the effect `id` from the front of `rest`. Each key and value passes through `share`, with its
+/// hash if it lies in `body`.
+pub(super) fn take_effect<'a>(
+    rest: &mut &'a [u8],
+    body: &'a [u8],
+    id: ValueId,
+    share: impl FnMut(&[u8], Option<u64>) -> Bytes,
+) -> Option<Effect> {
+    let mut reader = Reader { rest, body, id, share };
+    let effect = reader.effect();
+    *rest = reader.rest;
+    effect
+}
+
+/// Flags that have yet to be acted on. One that is left over is from a later version.
+struct Flags(u8);
+
+impl Flags {
+    fn take(&mut self, flag: u8) -> bool {
+        let is_set = self.0 & flag != 0;
+        self.0 &= !flag;
+        is_set
+    }
+
+    fn finish(self) -> Option<()> {
+        (self.0 == 0).then_some(())
+    }
+}
+
+struct Reader<'a, F> {
+    rest: &'a [u8],
+    body: &'a [u8],
+    id: ValueId,
+    share: F,
+}
+
+impl<F: FnMut(&[u8], Option<u64>) -> Bytes> Reader<'_, F> {
+    fn effect(&mut self) -> Option<Effect> {
+        let mut flags = Flags(self.byte()?);
+        let table =
+            if flags.take(HAS_TABLE) { Table::from_byte(self.byte()?)? } else { Table::Keys };
+        let key = self.key_or_value(flags.take(KEY_IN_BODY))?;
+        let (mut previous, mut content) = (None, None);
+        if table == Table::Keys && flags.take(HAS_PREVIOUS) {
+            previous = Some(self.previous(flags.take(HAS_PREVIOUS_ROW))?);
+        }
+        if flags.take(HAS_VALUE) {
+            let value = self.key_or_value(flags.take(VALUE_IN_BODY))?;
+            let mut meta = Meta::of_value(self.id, value.len());
+            if table == Table::Keys {
+                self.numbers_of_key(&mut meta, flags.take(HAS_LEASE))?;
+            }
+            content = Some((meta, value));
+        }
+        flags.finish()?;
+        Some(Effect { table, key, content, previous })
+    }
+
+    fn previous(&mut self, has_row: bool) -> Option<Previous> {
+        let id = ValueId { index: self.index()?, ordinal: take_number(&mut self.rest)? };
+        let len = take_number(&mut self.rest)?;
+        if !has_row {
+            return Some(Previous::Abridged(id, len));
+        }
+        let (mut flags, mut meta) = (Flags(self.byte()?), Meta::of_value(id, len));
+        self.numbers_of_key(&mut meta, flags.take(HAD_LEASE))?;
+        let hidden_at = if flags.take(WAS_HIDDEN) { Some(self.index()?) } else { None };
+        if flags.take(WAS_RENUMBERED) {
+            meta.renumbered_by = take_number(&mut self.rest)?;
+            meta.mod_revision = meta.mod_revision.checked_add(meta.renumbered_by)?;
+        }
+        flags.finish()?;
+        let short_value = self.rest.split_off(..if is_long(len) { 0 } else { len })?;
+        Some(Previous::Whole { meta, short_value: (self.share)(short_value, None), hidden_at })
+    }
+
+    fn numbers_of_key(&mut self, meta: &mut Meta, has_lease: bool) -> Option<()> {
+        meta.create_revision = revision(self.index()?);
+        meta.version = take_number(&mut self.rest)?;
+        if has_lease {
+            meta.lease = self.rest.try_get_i64_le().ok()?;
+        }
+        Some(())
+    }
+
+    fn index(&mut self) -> Option<Index> {
+        take_number(&mut self.rest).map(|it| if it == 0 { self.id.index } else { Index(it) })
+    }
+
+    fn key_or_value(&mut self, is_in_body: bool) -> Option<Bytes> {
+        let len: usize = take_number(&mut self.rest)?;
+        if !is_in_body {
+            return Some((self.share)(self.rest.split_off(..len)?, None));
+        }
+        let offset: usize = take_number(&mut self.rest)?;
+        let hash = self.rest.try_get_u64_le().ok()?;
+        Some((self.share)(self.body.get(offset..)?.get(..len)?, Some(hash)))
+    }
+
+    fn byte(&mut self) -> Option<u8> {
+        self.rest.split_off_first().copied()
+    }
+}

@@ -1,0 +1,140 @@
+//! The payload of an entry that holds the [effects](Effect) of one write.
+//!
+//! ```text
+//! payload = head body
+//! head    = link? receipt? 0x08 length list       `length` is that of the list, in 4 bytes
+//! ```
+//!
+//! The *head* is what the leader decides: the [link](crate::link), the [receipt](crate::Receipt) of a
+//! forwarded write, and the *list* of effects. The *body* is the client's bytes. The list names each long
+//! key or value by its place in the body and by its hash, so the head alone identifies the entry.
+//!
+//! Nothing in the body depends on the state, the index or the leader, and it has no structure of its
+//! own. So it can be any parts of the call, just as the receiving node has laid them out and hashed them.
+//!
+//! `frame` finds these parts, `list` encodes and decodes the list, and `old` decodes versions 2 to 4.
+
+pub(crate) mod frame;
+mod list;
+mod old;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use tidemark_etcd::pb::event::EventType;
+use tidemark_etcd::pb::{Event, KeyValue};
+use tidemark_log::{Entry, Index};
+
+use self::frame::{Frame, Version};
+pub(crate) use self::list::Encoder;
+use crate::{Effect, Previous, Table, ValueId, kind, revision};
+
+/// An entry that passed its checksum, but whose kind or effects this build does not understand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "entry {} has a kind or an encoding that is not in this build's entry format. It is not \
+     damaged. Another release of Tidemark wrote it: use that release",
+    .0.0
+)]
+pub struct UnreadableEffects(pub Index);
+
+/// The effects of one entry, in order. Keys and values share the entry's memory.
+///
+/// If a row appears twice, the later effect wins.
+#[derive(Clone, Debug)]
+pub struct Effects {
+    /// The next effect's entry, and its place within that.
+    next: ValueId,
+    payload: Bytes,
+    /// Where the effects that are left lie in the payload. The body follows them.
+    rest: Range<usize>,
+    version: Version,
+    /// The entry's kind is unknown, and that has yet to be reported.
+    is_unknown: bool,
+}
+
+impl Effects {
+    /// The effects of `entry`. Only a [`kind::EFFECTS`] entry has any. An entry of an unknown
+    /// kind yields an error, since it may have effects that this build cannot see.
+    pub fn of(entry: &Entry) -> Self {
+        let payload =
+            if entry.kind == kind::EFFECTS { entry.payload.clone() } else { Bytes::new() };
+        Self { is_unknown: !kind::is_known(entry.kind), ..Self::new(entry.index, payload) }
+    }
+
+    pub(crate) fn new(index: Index, payload: Bytes) -> Self {
+        let Frame { version, list: rest } = Frame::of(&payload);
+        let next = ValueId { index, ordinal: 0 };
+        Self { next, payload, rest, version, is_unknown: false }
+    }
+
+    /// Those that change the clients' keys, and any error.
+    pub fn on_keys(self) -> impl Iterator<Item = Result<Effect, UnreadableEffects>> {
+        self.filter(|effect| !effect.as_ref().is_ok_and(|it| it.table != Table::Keys))
+    }
+
+    /// The changes to the clients' keys as etcd's Watch shows them, without `prev_kv`.
+    pub fn events(self) -> impl Iterator<Item = Result<Event, UnreadableEffects>> {
+        let mod_revision = revision(self.next.index);
+        let was_hidden = |it: &Effect| it.previous.as_ref().is_some_and(Previous::was_hidden);
+        let event = move |effect: Effect| {
+            let (kind, kv) = match effect.content {
+                Some((meta, value)) => (EventType::Put, meta.key_value(effect.key, value)),
+                None if was_hidden(&effect) => return None,
+                None => {
+                    let key = effect.key;
+                    (EventType::Delete, KeyValue { key, mod_revision, ..KeyValue::default() })
+                }
+            };
+            Some(Event { r#type: kind.into(), kv: Some(kv), prev_kv: None })
+        };
+        self.on_keys().filter_map(move |effect| effect.map(event).transpose())
+    }
+}
+
+impl Iterator for Effects {
+    type Item = Result<Effect, UnreadableEffects>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let (id, payload) = (self.next, &self.payload);
+        if std::mem::take(&mut self.is_unknown) {
+            return Some(Err(UnreadableEffects(id.index)));
+        }
+        if self.rest.is_empty() {
+            return None;
+        }
+        let (mut rest, body) = (&payload[self.rest.clone()], &payload[self.rest.end..]);
+        let effect = match self.version {
+            Version::Old => old::take_effect(&mut rest, payload, id),
+            Version::Five => list::take_effect(&mut rest, body, id, |it, _| payload.slice_ref(it)),
+        };
+        self.rest.start = self.rest.end - if effect.is_some() { rest.len() } else { 0 };
+        self.next.ordinal += 1;
+        Some(effect.ok_or(UnreadableEffects(id.index)))
+    }
+}
+
+/// Whether an entry's body lacks some key or value that its head names, or has other bytes in its place.
+///
+/// A link covers only the head. So whoever takes an entry on the word of a link, or from another node,
+/// asks this too. It is the only pass over the body that identifying an entry needs.
+pub fn has_corrupt_body(kind: u8, payload: &[u8]) -> bool {
+    let Frame { version, list } = Frame::of(payload);
+    if kind != kind::EFFECTS || version == Version::Old {
+        return false;
+    }
+    let (body, mut rest, mut is_corrupt) = (&payload[list.end..], &payload[list], false);
+    let mut check = |bytes: &[u8], hash: Option<u64>| {
+        is_corrupt |= hash.is_some_and(|hash| hash != list::hash_of(bytes));
+        Bytes::new()
+    };
+    let id = ValueId { index: Index(0), ordinal: 0 };
+    while !rest.is_empty() {
+        if list::take_effect(&mut rest, body, id, &mut check).is_none() {
+            return true;
+        }
+    }
+    is_corrupt
+}

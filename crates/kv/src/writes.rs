@@ -1,0 +1,114 @@
+//! Turns an entry into blind writes. This is the only definition of what applying an entry does.
+//!
+//! The store, a mend, a rescue and the state in memory all carry out these writes. None of them needs a
+//! read, and carrying out a run of entries a second time changes nothing.
+
+use bytes::Bytes;
+use tidemark_log::{Entry, Index, Term};
+
+use crate::{
+    Effect, Effects, Meta, Previous, Table, UnreadableEffects, ValueId, is_long, kind, link,
+};
+
+/// One change to a state.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Write {
+    /// A row is set, or is deleted if there is no content.
+    Row(Table, Bytes, Option<Content>),
+    /// The blob with this id and length has been replaced, and may be collected.
+    Garbage(ValueId, usize),
+    /// This is now the latest membership.
+    Membership(Membership),
+    /// This is now the first entry of the latest term.
+    Opening(Opening),
+}
+
+/// What a row is set to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Content {
+    /// Its numbers.
+    pub meta: Meta,
+    /// Its value, which is a part of the entry's payload.
+    pub value: Bytes,
+    /// The value's [check](ValueId::check_of), if it is a *blob*: a long value of [`Table::Keys`].
+    pub blob_check: Option<u64>,
+}
+
+/// The latest membership entry that a state has applied.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Membership {
+    /// The entry's index.
+    pub index: Index,
+    /// The entry's payload.
+    pub payload: Bytes,
+}
+
+/// The first entry of the latest term that a state has applied. Its leader has put a random number in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Opening {
+    /// The entry's term.
+    pub term: Term,
+    /// The entry's [hash](link::hash_of).
+    pub hash: u64,
+}
+
+/// The writes that apply `entry`, in order. Afterwards, give them to
+/// [`Progress::advance`](crate::Progress::advance).
+pub fn writes_of(entry: &Entry) -> Writes<'_> {
+    let Entry { index, term, ref payload, .. } = *entry;
+    let next = match entry.kind {
+        kind::MEMBERSHIP => Some(Write::Membership(Membership { index, payload: payload.clone() })),
+        kind::EMPTY => Some(Write::Opening(Opening { term, hash: link::hash_of(entry) })),
+        _ => None,
+    };
+    Writes { entry, effects: Effects::of(entry).enumerate(), next, checks: 0 }
+}
+
+/// The writes of one entry.
+#[derive(Debug)]
+pub struct Writes<'a> {
+    entry: &'a Entry,
+    effects: std::iter::Enumerate<Effects>,
+    /// A write that comes before those of the next effect.
+    next: Option<Write>,
+    /// The sum of the checks of the long keys and values so far.
+    checks: u64,
+}
+
+impl<'a> Writes<'a> {
+    /// Returns the entry, and a hash of its long keys and values that cost no pass of its own over any blob.
+    pub(crate) fn finish(mut self) -> (&'a Entry, u64) {
+        self.by_ref().for_each(drop);
+        (self.entry, self.checks)
+    }
+
+    fn row_of(&mut self, Effect { table, key, content, previous }: Effect, id: ValueId) -> Write {
+        let replaced = previous.as_ref().map(Previous::value).filter(|(_, len)| is_long(*len));
+        self.next = replaced.map(|(id, len)| Write::Garbage(id, len));
+        self.add_check(id, &key);
+        let content = content.map(|(meta, value)| {
+            let blob_check = self.add_check(id, &value).filter(|_| table == Table::Keys);
+            Content { meta, value, blob_check }
+        });
+        Write::Row(table, key, content)
+    }
+
+    fn add_check(&mut self, id: ValueId, bytes: &[u8]) -> Option<u64> {
+        let check = is_long(bytes.len()).then(|| id.check_of(bytes))?;
+        self.checks = self.checks.wrapping_add(check);
+        Some(check)
+    }
+}
+
+impl Iterator for Writes<'_> {
+    type Item = Result<Write, UnreadableEffects>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        if let Some(write) = self.next.take() {
+            return Some(Ok(write));
+        }
+        let (ordinal, effect) = self.effects.next()?;
+        let id = ValueId { index: self.entry.index, ordinal: ordinal as u32 };
+        Some(effect.map(|effect| self.row_of(effect, id)))
+    }
+}
