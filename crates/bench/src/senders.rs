@@ -117,6 +117,12 @@ impl Balancer {
         &self.clients[number % self.clients.len()]
     }
 
+    /// Returns the connections after this one, as far as they are up when their turn comes.
+    pub(crate) fn others(&self, number: usize) -> impl Iterator<Item = &Client> {
+        let later = number + 1..number + self.clients.len();
+        later.filter(|other| self.is_up(*other)).map(|other| self.client(other))
+    }
+
     fn is_up(&self, number: usize) -> bool {
         self.admitted[number % self.clients.len()].load(Relaxed)
             && self.client(number).is_connected()

@@ -1,6 +1,6 @@
 //! A thin client for one node.
 //!
-//! A request is sent at most once, so that whoever records a history knows what the server saw.
+//! A server takes a request at most once, so that whoever records a history knows what it saw.
 //! The connection is made on first use, and again by the first call after it is lost.
 
 use std::sync::Arc;
@@ -96,9 +96,28 @@ impl Client {
     }
 
     /// Sends these bytes as a request's whole body, and returns the answer's message undecoded.
+    ///
+    /// If the server is closing the connection and takes no more calls on it, a new one is tried.
+    /// Behind a load balancer, that leads to another node.
     pub async fn call_framed(&self, path: &'static str, frame: Bytes) -> Result<Bytes, CallError> {
         let deadline = Instant::now() + self.timeout;
+        if let Some(connection) = self.node.usable() {
+            match self.call_on(&connection, path, frame.clone(), deadline).await {
+                Err(CallError::NotSent(_)) => {}
+                outcome => return outcome,
+            }
+        }
         let connection = self.node.connection(deadline).await?;
+        self.call_on(&connection, path, frame, deadline).await
+    }
+
+    async fn call_on(
+        &self,
+        connection: &Connection,
+        path: &'static str,
+        frame: Bytes,
+        deadline: Instant,
+    ) -> Result<Bytes, CallError> {
         let answers_before = connection.answers();
         timeout_at(deadline, connection.call(path, self.metadata, frame)).await.unwrap_or_else(
             |_| {

@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use h2::RecvStream;
 use h2::client::{ResponseFuture, SendRequest};
 use http::header::{CONTENT_TYPE, TE};
 use http::uri::{Authority, PathAndQuery, Scheme};
-use http::{HeaderValue, Method, Request, Uri};
+use http::{HeaderValue, Method, Request, Response, Uri};
 use tidemark_dial::Dialler;
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -113,6 +114,16 @@ impl Connection {
         Ok(response)
     }
 
+    /// A server's GOAWAY names the last call that it has taken. h2 gives that error only to later calls,
+    /// which were on their way when the server began to stop.
+    fn unanswered(&self, error: &h2::Error) -> CallError {
+        if error.is_go_away() && error.is_remote() && error.reason() == Some(h2::Reason::NO_ERROR) {
+            self.retire();
+            return CallError::NotSent(error.to_string());
+        }
+        broken(error)
+    }
+
     pub(crate) async fn call(
         &self,
         path: &'static str,
@@ -123,7 +134,8 @@ impl Connection {
         for (key, value) in metadata {
             head.headers_mut().insert(*key, HeaderValue::from_static(value));
         }
-        let answer = read_answer(self.send(head, frame)?).await?;
+        let response = self.send(head, frame)?.await.map_err(|error| self.unanswered(&error))?;
+        let answer = read_answer(response).await?;
         self.answers.fetch_add(1, Relaxed);
         Ok(answer?)
     }
@@ -134,7 +146,8 @@ impl Connection {
         frame: Bytes,
         silence_max: Duration,
     ) -> Result<Answers, CallError> {
-        let (head, body) = self.send(self.head(path), frame)?.await.map_err(broken)?.into_parts();
+        let response = self.send(self.head(path), frame)?.await;
+        let (head, body) = response.map_err(|error| self.unanswered(&error))?.into_parts();
         match Status::read_from(&head.headers) {
             Some(refusal) => Err(refusal.into()),
             None => Ok(Answers { body, deframer: Deframer::new(ANSWER_BYTES_MAX), silence_max }),
@@ -157,8 +170,8 @@ impl Connection {
 }
 
 /// The outer error is the transport's, the inner one the server's.
-async fn read_answer(response: ResponseFuture) -> Result<Result<Bytes, Status>, CallError> {
-    let (head, mut body) = response.await.map_err(broken)?.into_parts();
+async fn read_answer(response: Response<RecvStream>) -> Result<Result<Bytes, Status>, CallError> {
+    let (head, mut body) = response.into_parts();
     let mut deframer = Deframer::new(ANSWER_BYTES_MAX);
     let mut status = Status::read_from(&head.headers);
     if status.is_none() {

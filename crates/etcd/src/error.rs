@@ -21,7 +21,7 @@ const ETCD_REFUSALS: [&str; 12] = [
 /// A call that did not return an answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {
-    /// No byte of the request left this process.
+    /// The request never left this process, or the server's GOAWAY says that it was discarded unread.
     #[error("not sent: {0}")]
     NotSent(String),
     /// The request may have arrived, but the connection failed or the deadline passed.

@@ -7,7 +7,8 @@ use std::time::Duration;
 use http::{HeaderMap, Response};
 use prost::Message;
 use tidemark_etcd::{CallError, Client, Code, Status, grpc, pb};
-use tokio::net::TcpListener;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 /// A server that treats a put as its key says, and counts the requests that reach it.
 async fn scripted_server() -> (Client, Arc<AtomicUsize>) {
@@ -85,4 +86,54 @@ async fn nothing_is_sent_to_a_frozen_or_absent_server() {
     assert!(matches!(put(&client, "answer").await, Err(CallError::NotSent(_))));
     drop(frozen);
     assert!(matches!(put(&client, "answer").await, Err(CallError::NotSent(_))));
+}
+
+/// Takes one call on each connection. It answers none, and says in a GOAWAY that the last stream that
+/// it has taken is `last_stream`. A connection's first call is stream 1.
+async fn departing_server(last_stream: u8) -> (Client, Arc<AtomicUsize>) {
+    const DATA: u8 = 0;
+    const PING: u8 = 6;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&listener.local_addr().unwrap().to_string());
+    let arrivals = Arc::new(AtomicUsize::new(0));
+    let count = Arc::clone(&arrivals);
+    let serve = async move |mut socket: TcpStream| {
+        socket.read_exact(&mut [0; 24]).await.unwrap();
+        socket.write_all(&[0, 0, 0, 4, 0, 0, 0, 0, 0]).await.unwrap();
+        let mut head = [0; 9];
+        while socket.read_exact(&mut head).await.is_ok() {
+            let mut payload = vec![0; head[2].into()];
+            socket.read_exact(&mut payload).await.unwrap();
+            if head[3] == PING {
+                head[4] = 1;
+                socket.write_all(&[&head[..], &payload].concat()).await.unwrap();
+            } else if head[3] == DATA {
+                count.fetch_add(1, SeqCst);
+                let go_away = [0, 0, 8, 7, 0, 0, 0, 0, 0, 0, 0, 0, last_stream, 0, 0, 0, 0];
+                socket.write_all(&go_away).await.unwrap();
+                socket.shutdown().await.unwrap();
+            }
+        }
+    };
+    tokio::spawn(async move {
+        loop {
+            serve(listener.accept().await.unwrap().0).await;
+        }
+    });
+    client.connect().await.unwrap();
+    (client, arrivals)
+}
+
+#[tokio::test]
+async fn call_that_a_stopping_server_has_not_taken_is_tried_on_a_new_connection() {
+    let (client, arrivals) = departing_server(0).await;
+    assert!(matches!(put(&client, "").await, Err(CallError::NotSent(_))));
+    assert_eq!(arrivals.load(SeqCst), 2);
+}
+
+#[tokio::test]
+async fn call_that_a_stopping_server_has_taken_is_never_resent() {
+    let (client, arrivals) = departing_server(1).await;
+    assert!(matches!(put(&client, "").await, Err(CallError::NoAnswer(_))));
+    assert_eq!(arrivals.load(SeqCst), 1);
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tidemark_etcd::{CallError, Client};
+use tidemark_etcd::CallError;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
@@ -93,7 +93,7 @@ impl Session {
             tokio::spawn(async move {
                 let sent = Instant::now();
                 let term = match &place {
-                    Ok(_) => session.call(balancer.client(connection), request).await,
+                    Ok(_) => session.call(&balancer, connection, request).await,
                     Err(_) => Err(CallError::NotSent("too many requests are unanswered".into())),
                 };
                 let (is_write, ended) = (request.write().is_some(), Instant::now());
@@ -124,7 +124,7 @@ impl Session {
                 while let Some(item) = next() {
                     let began = Instant::now();
                     while let Err(error) =
-                        session.call(balancer.client(balancer.pick()), request(item)).await
+                        session.call(balancer, balancer.pick(), request(item)).await
                     {
                         if began.elapsed() > UNTIMED_RETRY_TIME {
                             return Err(error).context("the cluster does not answer");
@@ -141,9 +141,28 @@ impl Session {
     }
 
     /// Sends a request once and checks the answer. Returns the term in which it was answered.
-    async fn call(&self, client: &Client, request: Request) -> Result<u64, CallError> {
+    ///
+    /// A request that its node has certainly not received goes to the next connection, as it does in gRPC's
+    /// own clients. One that a node has refused does not.
+    async fn call(
+        &self,
+        balancer: &Balancer,
+        first: usize,
+        request: Request,
+    ) -> Result<u64, CallError> {
         let known = self.checker.known(request.key());
-        let answer = request.send(client, &self.keys).await.inspect_err(|error| {
+        let (mut client, mut others) = (balancer.client(first), balancer.others(first));
+        let answer = loop {
+            let answer = request.send(client, &self.keys).await;
+            if matches!(answer, Err(CallError::NotSent(_)))
+                && let Some(other) = others.next()
+            {
+                client = other;
+            } else {
+                break answer;
+            }
+        };
+        let answer = answer.inspect_err(|error| {
             if let Some(write) = request.write().filter(|_| error.certainly_not_applied()) {
                 self.checker.refused(write);
             }
