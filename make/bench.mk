@@ -24,7 +24,8 @@ scenario-%: build
 
 scenarios: build
 	$(SCENARIO) main harbor small quiet untuned overload hostile tls leader-kill leader-silent \
-	  follower-loss slow-leader slow-follower slow-disk rolling-restart restart-all catch-up memory $(ARGS)
+	  follower-loss slow-leader slow-follower slow-disk rolling-restart lagging-quorum replaced-disk \
+	  restart-all catch-up memory $(ARGS)
 
 # The usual load over emulated links, with the clients at the leader and at all nodes.
 ROUND_TRIPS ?= 250us 1ms 2ms

@@ -16,13 +16,13 @@ use super::harness::Harness;
 use super::nodes::{NODES, Nodes, SHORT_WAIT};
 
 /// The time between one event and the next.
-const EVENT_SPACING: Duration = Duration::from_secs(3);
+pub(super) const EVENT_SPACING: Duration = Duration::from_secs(3);
 /// A follower that is away for this long finds its entries still in the log.
-const AWAY: Duration = Duration::from_secs(10);
+pub(super) const AWAY: Duration = Duration::from_secs(10);
 const RETAIN_S: f64 = 20.0;
 const SLOW_DISK_IOPS: u64 = 50;
 /// With this flag every key is read back, which is worth the time after a crash.
-const READ_ALL: &str = "--read-back 100000000";
+pub(super) const READ_ALL: &str = "--read-back 100000000";
 
 pub(super) fn kill(nodes: &mut Nodes, load: &Load, node: usize) {
     load.annotate(format!("kill {}", node_name(node)));
@@ -56,7 +56,7 @@ pub(super) fn avoiding(nodes: &Nodes, node: usize) -> String {
 }
 
 /// Measures the floor, and then runs the script on a fresh cluster under load.
-fn measure_script(
+pub(super) fn measure_script(
     harness: &mut Harness,
     flags: &str,
     script: impl FnOnce(&mut Nodes, &Load) -> Result<()>,
@@ -195,24 +195,6 @@ pub(super) fn slow_disk(harness: &mut Harness) -> Result<()> {
         nodes.sleep(length)
     })?;
     harness.results.budget(&report);
-    Ok(())
-}
-
-pub(super) fn rolling_restart(harness: &mut Harness) -> Result<()> {
-    let report = measure_script(harness, READ_ALL, |nodes, load| {
-        for node in nodes.leader_first()? {
-            nodes.sleep(EVENT_SPACING)?;
-            load.annotate(format!("stop {}", node_name(node)));
-            let exit = nodes.cluster.terminate(node, SHORT_WAIT);
-            ensure!(exit.is_some_and(|it| it.success()), "SIGTERM ended a node with {exit:?}");
-            start(nodes, load, node)?;
-            await_catch_up(nodes, load, node)?;
-        }
-        nodes.sleep(EVENT_SPACING)
-    })?;
-    harness.results.note("writes refused", report.writes.refused as f64);
-    harness.results.note("writes left unknown", report.writes.unknown as f64);
-    harness.results.at_most("longest pause in writes, ms", report.longest_gap_ms, 300.0);
     Ok(())
 }
 

@@ -5,6 +5,7 @@
 //! - In [`steady`], only the traffic changes.
 //! - In [`hostile`], one client sends expensive requests.
 //! - In [`loss`], nodes fail and return.
+//! - In [`upkeep`], nodes are restarted or replaced, and clients should not notice.
 //! - In [`slow`], one node becomes slow without failing.
 //! - In [`scale`], the log or the state is large.
 //! - In [`sparse`], the state is larger than the disk.
@@ -25,6 +26,7 @@ mod slow;
 mod sparse;
 mod steady;
 mod transfer;
+mod upkeep;
 mod usage;
 
 use std::path::PathBuf;
@@ -58,7 +60,9 @@ const SCENARIOS: &[Scenario] = &[
     Scenario("slow-leader", slow::slow_leader, "the leader's link gets slow, narrow or drops large packets, or it lacks CPU"),
     Scenario("slow-follower", slow::slow_follower, "one follower gets slow, narrow, lossy, short of CPU or frozen"),
     Scenario("slow-disk", loss::slow_disk, "a follower's disk drops to 50 writes a second"),
-    Scenario("rolling-restart", loss::rolling_restart, "each node in turn is stopped and started"),
+    Scenario("rolling-restart", upkeep::rolling_restart, "each node in turn is stopped for 2 s, once the last is ready"),
+    Scenario("lagging-quorum", upkeep::lagging_quorum, "two followers return from 10 s away, and the other two die"),
+    Scenario("replaced-disk", upkeep::replaced_disk, "a follower starts on an empty disk, and keeps its clients"),
     Scenario("restart-all", loss::restart_all, "all five are killed at once"),
     Scenario("catch-up", loss::catch_up, "by log, by snapshot and from an empty disk; throttled and not"),
     Scenario("trimming", scale::trimming, "two cycles that each trim --entries entries"),
