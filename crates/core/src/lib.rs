@@ -48,6 +48,7 @@ mod applying;
 mod boot;
 mod call;
 mod codec;
+mod departure;
 mod failure;
 mod forwarding;
 mod input;

@@ -89,6 +89,10 @@ impl Router {
         self.writes.reply_memory()
     }
 
+    pub fn is_connected_to(&self, peer: &Name) -> bool {
+        self.connected.contains(peer)
+    }
+
     pub fn set_compaction_pressure(&mut self, pressure: f32) {
         self.writes.set_compaction_pressure(pressure);
     }

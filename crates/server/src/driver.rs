@@ -68,8 +68,16 @@ pub(crate) struct Driver {
     pub held_ops: Vec<(Op, Ticket)>,
     /// The calls that have arrived, and that the core has yet to be given.
     pub new_calls: VecDeque<NewCall<Caller>>,
+    pub stop: StopProgress,
+}
+
+/// How far a node that has been told to stop has come.
+#[derive(Default)]
+pub(crate) struct StopProgress {
     /// Dropped when the core has stepped down, which wakes whoever asked it to.
-    pub stepped_down: Option<oneshot::Sender<()>>,
+    stepped_down: Option<oneshot::Sender<()>>,
+    /// Whether the driver ends once the open calls have been answered.
+    is_due: bool,
 }
 
 /// Continues, or breaks with the reason why the driver ends.
@@ -183,6 +191,9 @@ impl Driver {
         });
         self.answers.deliver(answers);
         self.reporter.watch_elections(self.core.replica());
+        if self.stop.is_due && !self.core.awaits_calls() {
+            return Break(Ok(Exit::Stopped));
+        }
         Continue(())
     }
 
@@ -229,7 +240,7 @@ impl Driver {
         self.links.connect_to(self.core.replica().addresses());
         self.answers.tick(self.core.replica().is_leader(), now);
         self.reporter.tick(self.core.replica());
-        self.catch_up.throttle.set_suspended(self.core.is_regrowing());
+        self.catch_up.throttle.set_suspended(self.core.replica().do_writes_await_catch_up());
     }
 
     fn handle(&mut self, event: Event, now: Instant) -> Flow {
@@ -289,7 +300,7 @@ impl Driver {
             }
             Event::SyncWanted => self.core.handle(Input::SnapshotBlocked),
             Event::StepDown(done) => {
-                self.stepped_down = Some(done);
+                self.stop.stepped_down = Some(done);
                 self.core.handle(Input::StepDown);
             }
             Event::Space(SpaceEvent::Changed) => {
@@ -300,7 +311,7 @@ impl Driver {
                 tracing::warn!("there is room again; reopening the log and the state");
                 return Break(Ok(Exit::Restart));
             }
-            Event::Stop => return Break(Ok(Exit::Stopped)),
+            Event::Stop => self.stop.is_due = true,
         }
         Continue(())
     }
@@ -438,7 +449,7 @@ impl Driver {
             Output::Encode(encoding) => self.readers.encode(encoding),
             Output::Discard(draft) => self.readers.discard(draft),
 
-            Output::SteppedDown => self.stepped_down = None,
+            Output::SteppedDown => self.stop.stepped_down = None,
             Output::Restart => return Break(Ok(Exit::Restart)),
             Output::Quit(why) => return Break(Err(NodeError::Refused(why))),
         }

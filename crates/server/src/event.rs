@@ -36,7 +36,7 @@ pub(crate) enum Event {
     Space(SpaceEvent),
     /// The node is about to stop. The sender is dropped once its leadership has been passed on.
     StepDown(oneshot::Sender<()>),
-    /// The driver must end.
+    /// The driver must end, once the open calls have been answered.
     Stop,
 }
 

@@ -16,7 +16,7 @@ use crate::api::probes::Probes;
 use crate::api::{ApiServer, ClientListener};
 use crate::config::{Config, Port};
 use crate::directory_lock::DirectoryLock;
-use crate::driver::Driver;
+use crate::driver::{Driver, StopProgress};
 use crate::error::{Exit, NodeError};
 use crate::event::{Event, Inbox};
 use crate::formats::{self, Entries};
@@ -137,7 +137,7 @@ impl Node {
             held_ops: Vec::new(),
             lacks_room_for_log: false,
             new_calls: std::collections::VecDeque::new(),
-            stepped_down: None,
+            stop: StopProgress::default(),
         };
 
         let driver = driver_runtime.spawn(driver.run(events, config.tick()));

@@ -49,4 +49,5 @@ mod tls;
 mod tools;
 mod trust;
 mod unanswered;
+mod upkeep;
 mod watch;

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::path::PathBuf;
 
 use etcd_client::WatchOptions;
 use rustix::fs::{CWD, FileType, Mode, OFlags, mknodat};
@@ -81,32 +82,52 @@ async fn a_node_stops_although_a_watch_hangs_on_its_log() {
     node.exit().await;
 }
 
-/// Makes one sync take 12 s, once the file `SLOW` exists.
+/// Makes one sync take `SECONDS`, once the file `SLOW` exists.
 const SLOW_SYNC: &str = r#"
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <stdlib.h>
 #include <unistd.h>
 #define WRAP(name) int name(int fd) { \
-    if (!unlink(getenv("SLOW"))) for (unsigned left = 12; left; left = sleep(left)); \
+    if (!unlink(getenv("SLOW"))) for (unsigned left = SECONDS; left; left = sleep(left)); \
     return ((int (*)(int))dlsym(RTLD_NEXT, #name))(fd); }
 WRAP(fsync)
 WRAP(fdatasync)
 "#;
 
-#[tokio::test]
-async fn a_node_stops_cleanly_although_its_disk_is_very_slow() {
+/// Starts a node whose next sync takes so long. Returns it with a file that exists until that sync.
+async fn start_before_a_slow_sync(seconds: u32) -> (Cluster, PathBuf) {
     let mut cluster = Cluster::start(1, "").await;
     let [library, slow] = ["slow.so", "slow"].map(|name| cluster.dir.path().join(name));
-    run(command("cc", "-shared -fPIC -x c - -ldl -o").arg(&library), SLOW_SYNC).await.unwrap();
+    let flags = format!("-DSECONDS={seconds} -shared -fPIC -x c - -ldl -o");
+    run(command("cc", &flags).arg(&library), SLOW_SYNC).await.unwrap();
     let mut serve = std::process::Command::new(TIDEMARK);
     serve.env("LD_PRELOAD", library).env("SLOW", &slow);
     cluster.nodes[0].kill();
     cluster.nodes[0].start_with(serve);
     cluster.write(3, 10).await;
     fs::write(&slow, "").unwrap();
+    (cluster, slow)
+}
+
+#[tokio::test]
+async fn a_node_stops_cleanly_although_its_disk_is_very_slow() {
+    let (mut cluster, slow) = start_before_a_slow_sync(12).await;
     cluster.nodes[0].stop().await;
     assert!(!slow.exists());
+}
+
+#[tokio::test]
+async fn a_stopping_node_finishes_a_slow_write() {
+    let (mut cluster, _) = start_before_a_slow_sync(2).await;
+    let node = &mut cluster.nodes[0];
+    let last = cluster.acknowledged["key/000002"].0.cast_unsigned();
+    let mut client = node.connect().await;
+    let (put, ()) = tokio::join!(client.put("slow", "", None), async {
+        node.await_status("the write", |it| it.written_index > last).await;
+        node.stop().await;
+    });
+    put.unwrap();
 }
 
 /// Starts the node with its output on a pipe that is full, and that nobody reads.

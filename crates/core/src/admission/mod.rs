@@ -208,6 +208,11 @@ impl<C: Client> Admission<C> {
         !self.admitted.is_empty()
     }
 
+    /// Whether any client waits for an answer.
+    pub fn has_clients(&self) -> bool {
+        self.calls.iter().any(|(_, call)| call.client.is_some())
+    }
+
     /// Takes the router's answer to an attempt.
     pub fn finish(&mut self, handle: CallHandle, answer: Answer) {
         let call = &mut self.calls[handle];

@@ -9,6 +9,7 @@ use tidemark_replica::{Action, Config, Replica, Waiting, WatchLimit, WatchRefusa
 use crate::admission::{Admission, Client};
 use crate::boot::{self, Storage};
 use crate::call::Answer;
+use crate::departure::Departure;
 use crate::input::Input;
 use crate::message::PeerMessage;
 use crate::output::Output;
@@ -30,8 +31,8 @@ pub struct Core<C> {
     snapshot_limit: Option<Index>,
     /// The last [`Output::WatchLimit`].
     watch_limit: Option<Result<WatchLimit, WatchRefusal>>,
-    /// Whether the host waits for [`Output::SteppedDown`].
-    is_stepping_down: bool,
+    /// Present once the node has been told to stop.
+    departure: Option<Departure>,
 }
 
 impl<C: Client> Core<C> {
@@ -53,7 +54,7 @@ impl<C: Client> Core<C> {
             actions: Vec::new(),
             snapshot_limit: None,
             watch_limit: None,
-            is_stepping_down: false,
+            departure: None,
         };
         Ok((core, log))
     }
@@ -112,16 +113,12 @@ impl<C: Client> Core<C> {
                 admission.note_committed(replica.committed().index);
                 admission.tick(awaits_leader, stall.as_deref());
                 router.tick(replica);
-            }
-            Input::StoodStill => replica.handle_standstill(),
-            Input::StepDown => {
-                replica.prepare_to_stop();
-                self.is_stepping_down = replica.hand_over(None);
-                router.stop_batching();
-                if !self.is_stepping_down {
-                    router.outbox().push(Output::SteppedDown);
+                if let Some(departure) = &mut self.departure {
+                    departure.tick(replica, router);
                 }
             }
+            Input::StoodStill => replica.handle_standstill(),
+            Input::StepDown => self.departure = Some(Departure::begin(replica, router)),
 
             Input::Log(notice) => replica.handle_notice(&notice),
             Input::LogRead { from, entries } => replica.handle_log_read(from, entries),
@@ -192,10 +189,6 @@ impl<C: Client> Core<C> {
         if self.watch_limit.replace(watch_limit) != Some(watch_limit) {
             outputs.push(Output::WatchLimit(watch_limit));
         }
-        if self.is_stepping_down && !self.replica.is_leader() && self.replica.leader().is_some() {
-            self.is_stepping_down = false;
-            outputs.push(Output::SteppedDown);
-        }
     }
 
     /// Takes the answers that the polls so far have produced.
@@ -208,10 +201,10 @@ impl<C: Client> Core<C> {
         &self.replica
     }
 
-    /// Whether a cluster made from a seed has fewer voters than it is meant to have. It serves
-    /// nothing until then, so the host should not throttle the copying of state.
-    pub fn is_regrowing(&self) -> bool {
-        self.replica.identity().membership.voters_min > 0
+    /// After [`Input::StepDown`]: whether the host should go on for the sake of calls that are open.
+    pub fn awaits_calls(&self) -> bool {
+        self.admission.has_clients()
+            && self.departure.as_ref().is_some_and(|it| it.awaits_calls(&self.replica))
     }
 
     /// The memory for large replies, which [`Read::run`](crate::Read::run) needs.

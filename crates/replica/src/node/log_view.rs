@@ -178,7 +178,8 @@ impl raft::Storage for LogView {
         if Index(low) >= self.first_recent() {
             Ok(take_fitting(self.recent(Index(low), Index(high - 1)), bytes_max))
         } else if self.old.first().is_some_and(|entry| entry.index.0 == low) {
-            Ok(take_fitting(self.old.iter(), bytes_max))
+            // The host has chosen how much to read for one append.
+            Ok(take_fitting(self.old.iter(), u64::MAX))
         } else {
             Err(StorageError::LogTemporarilyUnavailable.into())
         }

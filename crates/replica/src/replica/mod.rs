@@ -40,6 +40,7 @@ use crate::serving::catch_up::StateTracker;
 use crate::serving::fetch::Fetch;
 use crate::serving::fitness::Fitness;
 use crate::serving::headway::{Headway, STUCK_TICKS};
+use crate::serving::lag::{Holdup, Lag};
 use crate::{
     Action, Change, ChangeError, CommitStatus, Config, DiskId, Halt, Identity, Member, Membership,
     Name, Progress, Rejoin, Role, Round, Space, Stall, Start, Waiting, WatchLimit, WatchRefusal,
@@ -81,6 +82,8 @@ pub struct Replica {
     headway: Headway,
     /// Why this start needlessly counts as a reboot.
     complaint: Option<&'static str>,
+    lag: Lag,
+    holdup: Holdup,
 }
 
 /// The life cycle.
@@ -116,6 +119,8 @@ impl Replica {
             complaint,
             fitness: Fitness::default(),
             headway: Headway::default(),
+            lag: Lag::default(),
+            holdup: Holdup::default(),
             rng,
             cx,
         };
@@ -170,6 +175,8 @@ impl Replica {
             self.tick_status_exchange();
             self.tick_state();
         }
+        self.lag.tick(&self.cx, &self.state);
+        self.holdup.tick(&self.cx, self.fitness.uncommitted_ticks());
         let waiting = self.waiting();
         self.headway.tick(&self.cx, waiting.as_ref());
     }
@@ -645,6 +652,15 @@ impl Replica {
             || self.stall().is_some()
             || self.is_sitting_out()
             || self.state.lags(&self.cx)
+            || self.lag.is_behind(&self.state)
+    }
+
+    /// Whether no write can succeed until some node has caught up: a voter that the quorum needs, this
+    /// node as a new leader, or the members of a cluster that was made from a seed.
+    pub fn do_writes_await_catch_up(&self) -> bool {
+        self.holdup.is_on()
+            || (self.is_leader() && !self.may_evaluate())
+            || self.cx.membership().voters_min > 0
     }
 
     /// Whether this node may answer clients at all. It may not before a majority has verified that
@@ -678,6 +694,7 @@ impl Replica {
             exchange,
             self.may_answer(),
         )
+        .or_else(|| self.lag.is_behind(state).then_some(Waiting::CatchingUp))
     }
 
     /// The same in words, with what an operator should do by now.

@@ -167,7 +167,7 @@ impl Fitness {
 }
 
 /// The leader's commit index and the end of its log, if this node leads or hears its leader.
-fn leaders_commit_and_last(cx: &Context) -> Option<(Index, Index)> {
+pub(crate) fn leaders_commit_and_last(cx: &Context) -> Option<(Index, Index)> {
     let leader = cx.leader()?;
     if leader.disk == cx.disk() {
         return Some((cx.raft.commit_index(), cx.last().index));

@@ -6,6 +6,7 @@
 //! | `fetch` | Where to get a checkpoint |
 //! | `fitness` | What a node does about a stalled state or a full disk |
 //! | `headway` | Whether a node has stopped making progress |
+//! | `lag` | Whether a node is level with its leader, and whether commits wait for one that is not |
 //! | `waiting` | Why a node cannot serve, in words for the operator |
 //! | `watch_limit` | How far watchers may read the log |
 
@@ -13,5 +14,6 @@ pub(crate) mod catch_up;
 pub(crate) mod fetch;
 pub(crate) mod fitness;
 pub(crate) mod headway;
+pub(crate) mod lag;
 pub(crate) mod waiting;
 pub(crate) mod watch_limit;

@@ -116,6 +116,8 @@ pub enum Waiting {
         /// That leader.
         leader: Name,
     },
+    /// It is not level with the leader.
+    CatchingUp,
     /// The leader has committed more than it has, and it has come no closer for seconds.
     Lagging {
         /// That leader.
@@ -321,6 +323,11 @@ impl fmt::Display for Waiting {
                 f,
                 "this node hears its leader, {leader}, but nothing that it sends there is answered. \
                  Check that it can connect to {leader}'s peer address"
+            ),
+            Self::CatchingUp => f.write_str(
+                "this node is behind, and is catching up. Stop no other member until it is ready. \
+                 If it comes no closer in `tidemark status`, check its disk, and that \
+                 --background-rate is well above the rate of writes",
             ),
             Self::Lagging { leader } => write!(
                 f,

@@ -56,7 +56,7 @@ use crate::runtime_thread::RuntimeThread;
 /// etcd's default `--max-request-bytes`.
 pub const REQUEST_BYTES_MAX: usize = 3 << 19;
 
-/// How long open calls may take to finish when the server stops.
+/// How long clients are given to hang up when the server stops. An idle one may never do so.
 const DRAIN_TIME_MAX: Duration = Duration::from_millis(500);
 /// TCP looks for a client that vanished once its connection has been idle for this long.
 const KEEPALIVE_IDLE: Duration = Duration::from_mins(1);
@@ -117,7 +117,7 @@ impl ApiServer {
         Ok(Self { stopping, readers, _other_threads: (aside, probes) })
     }
 
-    /// Tells clients to go elsewhere, and blocks until the calls under way are answered, or for
+    /// Tells clients to go elsewhere, and blocks until they all have their answers and have left, or for
     /// half a second. It can be called again, to wait for answers that have been given since.
     pub fn drain(&self) {
         self.stopping.send_replace(true);

@@ -208,7 +208,7 @@ fn lack_of_room(waiting: Option<Waiting>, is_full: bool, is_state_unfit: bool) -
              missed. Make room, and it catches up by itself"
                 .to_owned(),
         ),
-        Waiting::Joining | Waiting::Confirming if is_full => Some(
+        Waiting::Joining | Waiting::Confirming | Waiting::CatchingUp if is_full => Some(
             "this node has yet to catch up, and its disk is nearly full. Make room, and it catches \
              up by itself"
                 .to_owned(),

@@ -24,6 +24,8 @@ use crate::workers::throttle::IoThrottle;
 /// The most that is read for one append. New entries wait behind it, on the sender thread and on
 /// the disk.
 const READ_BYTES_MAX: usize = 128 << 10;
+/// While the throttle is suspended, new entries wait for the catch-up anyway, and larger reads end it sooner.
+const URGENT_READ_BYTES_MAX: usize = 1 << 20;
 /// The pause after the log's entries could not be read or kept.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -107,7 +109,9 @@ impl CatchUp {
         let read = move || {
             // Many tiny entries are bounded by their number, as an append is.
             let through = through.min(from + READ_BYTES_MAX as u64 / 64);
-            let entries = log.entries(from, through, READ_BYTES_MAX).unwrap_or_else(|error| {
+            let bytes_max =
+                if throttle.is_suspended() { URGENT_READ_BYTES_MAX } else { READ_BYTES_MAX };
+            let entries = log.entries(from, through, bytes_max).unwrap_or_else(|error| {
                 if let tidemark_log::Error::Damaged { through, .. } = error {
                     tracing::error!("{error}");
                     events.post(CatchUpEvent::LogCorrupted(through));

@@ -10,6 +10,8 @@ use parking_lot::Mutex;
 
 /// Unused time that may be made up for. Timers fire up to this late, which must not cost rate.
 const CREDIT_MAX: Duration = Duration::from_millis(2);
+/// How soon whoever is waiting notices a suspension. At a low rate, one wait may last minutes.
+const NAP_MAX: Duration = Duration::from_millis(20);
 
 /// The size of the budget.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,11 +48,15 @@ impl IoThrottle {
         Self::new(ThrottleConfig { bytes_per_sec: 0 })
     }
 
-    /// Turns throttling off for a while. A recovered cluster takes no writes until a majority has
-    /// copied the state from one node. Until then there is nobody to yield to, and every wait
-    /// lengthens the outage.
+    /// Turns throttling off while writes wait for a catch-up, and ends the waits that have begun. There
+    /// is then nobody to yield to, and every wait lengthens the outage.
     pub fn set_suspended(&self, suspended: bool) {
         self.suspended.store(suspended, Ordering::Relaxed);
+    }
+
+    /// Whether throttling has been turned off.
+    pub fn is_suspended(&self) -> bool {
+        self.suspended.load(Ordering::Relaxed)
     }
 
     /// Counts I/O that could not wait. Those who come later wait for it instead.
@@ -60,15 +66,22 @@ impl IoThrottle {
 
     /// Blocks until `bytes` may be read or written. Pieces should be a megabyte or less.
     pub fn take(&self, bytes: usize) {
-        std::thread::sleep(self.reserve(bytes));
+        self.naps(bytes).for_each(std::thread::sleep);
     }
 
     /// Waits as [`Self::take`] does, without blocking the thread.
     pub async fn take_async(&self, bytes: usize) {
-        let wait = self.reserve(bytes);
-        if !wait.is_zero() {
-            tokio::time::sleep(wait).await;
+        for nap in self.naps(bytes) {
+            tokio::time::sleep(nap).await;
         }
+    }
+
+    /// Reserves `bytes`, and returns the wait for them in short pieces, which end with a suspension.
+    fn naps(&self, bytes: usize) -> impl Iterator<Item = Duration> {
+        let wait = self.reserve(bytes);
+        let began = Instant::now();
+        std::iter::repeat_with(move || wait.saturating_sub(began.elapsed()).min(NAP_MAX))
+            .take_while(|nap| !nap.is_zero() && !self.is_suspended())
     }
 
     /// Reserves `bytes` of the budget, and returns how long to wait before using them.
@@ -77,7 +90,7 @@ impl IoThrottle {
     }
 
     fn reserve_at(&self, now: Instant, bytes: usize) -> Duration {
-        if self.bytes_per_sec == 0 || self.suspended.load(Ordering::Relaxed) {
+        if self.bytes_per_sec == 0 || self.is_suspended() {
             return Duration::ZERO;
         }
         let mut free_at = self.free_at.lock();
@@ -118,6 +131,16 @@ mod tests {
         throttle.set_suspended(false);
         assert_eq!(throttle.reserve(1 << 40), Duration::ZERO);
         assert!(throttle.reserve(1) > Duration::from_mins(1));
+    }
+
+    #[test]
+    fn a_suspension_ends_a_wait_that_has_begun() {
+        let throttle = IoThrottle::new(ThrottleConfig::default());
+        throttle.charge(1 << 40);
+        let mut naps = throttle.naps(1);
+        assert_eq!(naps.next(), Some(NAP_MAX));
+        throttle.set_suspended(true);
+        assert_eq!(naps.next(), None);
     }
 
     #[test]

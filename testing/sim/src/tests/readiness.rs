@@ -1,13 +1,13 @@
-//! A node through which no write can succeed says so, and one that is only idle or slow stays ready.
+//! A node through which no write can succeed, or that is behind, says so. One that is only idle or slow stays ready.
 
 use tidemark_core::CALL_TICKS_MAX;
 use tidemark_core::status::Status;
 use tidemark_log::Mode::Strict;
 
-use super::scenario::heals;
+use super::scenario::{A_WHILE, heals, is_append};
 use crate::agenda::{TICK, Time};
 use crate::clients::RequestKind;
-use crate::faults::Stop;
+use crate::faults::{Fault, Stop};
 use crate::network::Uplink;
 use crate::plan::Plan;
 use crate::violation::{Checked, require};
@@ -91,6 +91,86 @@ fn nodes_stay_ready_while_they_are_idle_or_far_away_or_sync_slowly() {
             }
         }
         world.network.set_uplink(far, Uplink::default());
+        Ok(())
+    });
+}
+
+/// It lacks far fewer entries than make a node *far behind*. Each of them may be large.
+#[test]
+fn a_restarted_node_passes_calls_on_and_is_not_ready_until_it_has_caught_up_whoever_is_down() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let [leader, behind, down, ..] = world.leader_first::<5>();
+        world.inject(Fault::Stop { machine: down, how: Stop::Kill, down: 8 * A_WHILE })?;
+        world.network.drop_if(move |_, to, message| to == behind && is_append(message));
+        world.write(leader, 5)?;
+        world.restart(&[behind], Stop::Kill, &[])?;
+        for _ in 0..50 {
+            world.run_for(TICK)?;
+            require!(world.node(behind).waiting().is_some(), Liveness, "it is ready, and behind");
+        }
+        expect_words(world, behind, "is catching up")?;
+        for kind in [RequestKind::Put, RequestKind::Read, RequestKind::ReadLocally] {
+            let call = world.request(behind, kind);
+            assert!(world.answer_to(call)?.is_ok());
+        }
+        world.network.remove_filter();
+        world.until("it is ready", |it| it.node(behind).waiting().is_none())?;
+        assert!(world.replica(down).is_none());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_follower_that_falls_far_behind_is_not_ready() {
+    heals(&Plan { lag_entries_max: 4, ..Plan::plain(Strict, 3) }, |world| {
+        let [leader, behind, _] = world.leader_first();
+        world.network.drop_if(move |_, to, message| to == behind && is_append(message));
+        world.write(leader, 6)?;
+        world.run_for(10 * TICK)?;
+        expect_words(world, behind, "is catching up")
+    });
+}
+
+#[test]
+fn catch_up_is_urgent_on_every_node_just_while_commits_wait_for_it() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let [leader, level, behind, a, b] = world.leader_first();
+        let urgent = |world: &World| {
+            [leader, level, behind].map(|it| world.node(it).do_writes_await_catch_up())
+        };
+        world.network.drop_if(move |_, to, message| to == behind && is_append(message));
+        world.write(leader, 5)?;
+        world.hang_syncs(&[level, a, b], 20 * TICK)?;
+        let slow = world.request(leader, RequestKind::Put);
+        world.run_for(18 * TICK)?;
+        assert_eq!(urgent(world), [false; 3], "the write waits only for disks");
+        world.answer_to(slow)?.unwrap();
+
+        for machine in [a, b] {
+            world.inject(Fault::Stop { machine, how: Stop::Kill, down: 2 * A_WHILE })?;
+        }
+        let held_up = world.request(leader, RequestKind::Put);
+        world.run_for(18 * TICK)?;
+        assert_eq!(urgent(world), [true; 3]);
+        world.network.remove_filter();
+        world.answer_to(held_up)?.unwrap();
+        world.run_for(10 * TICK)?;
+        assert_eq!(urgent(world), [false; 3]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_stopping_leader_does_not_hand_over_to_a_member_that_has_just_stopped() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let [leader, stopped, ..] = world.leader_first::<5>();
+        world.run_for(10 * TICK)?;
+        world.inject(Fault::Stop { machine: stopped, how: Stop::Clean, down: A_WHILE })?;
+        world.run_for(2 * TICK)?;
+        world.inject(Fault::Terminate { machine: leader })?;
+        world.run_for(8 * TICK)?;
+        let successor = world.leader().filter(|it| *it != leader);
+        require!(successor.is_some(), Liveness, "nobody has taken over");
         Ok(())
     });
 }

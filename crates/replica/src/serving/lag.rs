@@ -1,0 +1,96 @@
+//! Judges whether this node is level with its leader, and whether commits wait for a voter that is not.
+//!
+//! Both only advise. They decide readiness, who serves a read, and whether background I/O is throttled.
+
+use tidemark_log::Index;
+
+use crate::config::{ELECTION_TICKS, STATUS_TICKS};
+use crate::node::context::Context;
+use crate::safety::quorum::{self, Voice};
+use crate::saved::membership::Member;
+use crate::serving::catch_up::StateTracker;
+use crate::serving::fitness::leaders_commit_and_last;
+use crate::serving::headway::STUCK_TICKS;
+
+/// A node becomes level with a lap that is no longer than this: 150 ms by default.
+const LEVEL_LAP_TICKS_MAX: u64 = ELECTION_TICKS / 2;
+/// After so long without a commit, every voter that is up has since said where its log ends.
+const HELD_UP_TICKS: u64 = STATUS_TICKS + 2;
+
+/// Measures this node's lag in time, because an entry may have 200 bytes or a megabyte.
+///
+/// A *lap* lasts until the state has applied what the leader had committed when the lap began. A node
+/// is *level* once it has run a short lap. It stays so through a slow moment, until it is far behind.
+#[derive(Default)]
+pub(crate) struct Lag {
+    /// The index at which the present lap ends, and the tick at which it began.
+    lap: Option<(Index, u64)>,
+    is_behind: bool,
+}
+
+impl Lag {
+    pub fn tick(&mut self, cx: &Context, state: &StateTracker) {
+        let (goal, began) = *self.lap.get_or_insert_with(|| (known_commit(cx), cx.now));
+        let (has_ended, ticks) = (state.applied() >= goal, cx.now - began);
+        if has_ended {
+            self.lap = None;
+        }
+        if !state.has_replayed() || state.lags(cx) || ticks >= STUCK_TICKS {
+            self.is_behind = true;
+        } else if has_ended && ticks <= LEVEL_LAP_TICKS_MAX {
+            self.is_behind = false;
+        }
+    }
+
+    /// A rolling restart waits for each node to be ready, so a node that is behind must not be.
+    ///
+    /// A and B have restarted, and are 200,000 entries behind. If they were ready, the operator would stop
+    /// C, and nothing would commit until one of them had caught up.
+    pub fn is_behind(&self, state: &StateTracker) -> bool {
+        self.is_behind || !state.has_replayed()
+    }
+}
+
+/// A follower's own commit index never passes the end of its log, so the leader's status counts too.
+fn known_commit(cx: &Context) -> Index {
+    let (leaders, _) = leaders_commit_and_last(cx).unwrap_or_default();
+    leaders.max(cx.raft.commit_index())
+}
+
+/// Notices that no entry can commit until a voter has caught up. Every node does, because any of them
+/// may be sending that voter the state.
+#[derive(Default)]
+pub(crate) struct Holdup {
+    /// The end of the leader's log when commits were last seen to wait, until that has committed. A voter
+    /// that is catching up commits the waiting entries a few at a time, and that does not end the wait.
+    through: Option<Index>,
+}
+
+impl Holdup {
+    /// `uncommitted_ticks` is how long the leader has had entries to commit, and has committed none.
+    pub fn tick(&mut self, cx: &Context, uncommitted_ticks: u64) {
+        self.through = leaders_commit_and_last(cx).and_then(|(committed, last)| {
+            if uncommitted_ticks >= HELD_UP_TICKS && !has_reached_quorum(cx, committed + 1) {
+                return Some(last);
+            }
+            self.through.filter(|through| committed < last.min(*through))
+        });
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.through.is_some()
+    }
+}
+
+/// Whether a quorum has received that entry. If so it only waits for their disks, which more background
+/// I/O would slow further.
+fn has_reached_quorum(cx: &Context, entry: Index) -> bool {
+    let voice = |voter: &Member| match cx.status_of(voter) {
+        _ if voter.disk == cx.disk() && cx.last().index < entry => Voice::Absent,
+        Some(status) if status.last.index < entry => Voice::Absent,
+        Some(status) => Voice::of(status.is_confirmed),
+        None => quorum::expected_voice(cx, voter),
+    };
+    let mut deciders = cx.pending_joint().into_iter().chain([cx.membership()]);
+    deciders.all(|membership| quorum::is_quorum(membership.voters().map(voice)))
+}
