@@ -65,7 +65,7 @@ pub enum Reply {
 
 impl Reply {
     /// The revision of a finished response.
-    pub(crate) fn revision(&self) -> Option<Index> {
+    pub fn revision(&self) -> Option<Index> {
         match self {
             Self::Kv(response) => Some(Index(response.revision().cast_unsigned())),
             Self::Encoded(response, _) => Some(Index(response.revision.cast_unsigned())),

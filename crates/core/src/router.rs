@@ -373,14 +373,7 @@ impl Router {
             return self.answer(call.origin, Err(Refusal::Cancelled.into()));
         }
         if !replica.may_answer() {
-            return match (&call.origin, replica.waiting()) {
-                // These states last long, and the client has other members to try.
-                (
-                    Origin::Client(_),
-                    Some(Waiting::Joining | Waiting::NoSeat { .. } | Waiting::Fetching { .. }),
-                ) => self.answer(call.origin, Err(unavailable(replica))),
-                _ => self.park(call),
-            };
+            return self.route_without_state(replica, call);
         }
         match &call.operation {
             Operation::Kv(request) if request.is_read_only() => self.route_read(replica, call),
@@ -404,6 +397,30 @@ impl Router {
                 Ok(()) => self.transfers.push(successor, call),
                 Err(failure) => self.answer(call.origin, Err(failure)),
             },
+        }
+    }
+
+    /// A new disk answers nothing from its own state, so the leader serves even its serializable reads.
+    ///
+    /// C has shown a slot as sold, and then its disk is replaced. The new state would show it as free.
+    fn route_without_state(&mut self, replica: &Replica, call: Call) {
+        if replica.may_forward() {
+            mutant!(ReadNewDisksState => if call.operation.is_read() && call.request().is_serializable() {
+                return self.await_state(replica.applied(), call);
+            });
+            return self.forward(replica, call);
+        }
+        let lasts_long = match replica.waiting() {
+            Some(Waiting::NoSeat { .. }) => true,
+            Some(Waiting::Joining | Waiting::Fetching { .. }) => {
+                !replica.identity().membership.is_established()
+            }
+            _ => false,
+        };
+        match call.origin {
+            // The client has other members to try.
+            Origin::Client(_) if lasts_long => self.answer(call.origin, Err(unavailable(replica))),
+            _ => self.park(call),
         }
     }
 
@@ -627,7 +644,9 @@ impl Router {
         let (term, committed) = (replica.term(), replica.committed().index);
         self.outbox
             .send(leader.clone(), PeerMessage::Forward { id, to, term, operation, allowance });
-        self.forwards.insert(id, leader, call, (term, committed), self.now);
+        // A new disk is not trusted to show that a write has no entry, so it sends none again.
+        let start = replica.may_answer().then_some((term, committed));
+        self.forwards.insert(id, leader, call, start, self.now);
     }
 
     /// Asks for a cutoff if one is needed, and routes the writes that turn out not to be written.

@@ -86,6 +86,21 @@ fn no_seat(cx: &Context, vacant: Vec<String>) -> Waiting {
     Waiting::NoSeat { address: cx.peer_address().to_owned(), vacant }
 }
 
+/// Whether this is the wait of a new disk outside a cluster that may be serving. If the node knows that
+/// no other serves either, it is not left out, and its reason is the best answer that a client can get.
+pub(crate) fn is_left_out(cx: &Context, waiting: &Waiting) -> bool {
+    match waiting {
+        Waiting::NeedsInit { missing } => 2 * missing.len() > cx.config.initial_cluster.len(),
+        Waiting::Claimed { has_leader, .. } => *has_leader,
+        Waiting::Joining => cx.membership().is_established(),
+        Waiting::Orphaned
+        | Waiting::Stranger(_)
+        | Waiting::NoSeat { .. }
+        | Waiting::NoMajority { .. } => !cx.identity.has_joined && cx.identity.seed.is_none(),
+        _ => false,
+    }
+}
+
 /// Nothing commits while three voters shrink to two, unless both of those answer.
 fn why_no_pair(cx: &Context) -> Option<Waiting> {
     let missing = cx.pending_pair()?.voters().find(|voter| !cx.is_up(voter))?;

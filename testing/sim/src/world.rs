@@ -222,6 +222,7 @@ impl World {
 
     /// A node sends a message to another.
     pub fn send(&mut self, from: usize, to: usize, mut message: PeerMessage) -> Checked {
+        self.calls.note_sent(&message);
         if let PeerMessage::Forward { operation: Operation::Kv(request), .. } = &message
             && self.rng.u32(..1000) < self.plan.unreadable_per_mille
         {
@@ -278,9 +279,15 @@ impl World {
         id: CallId,
         answer: Answer,
     ) -> Checked {
-        if answer.is_ok() {
+        if let Ok(reply) = &answer {
             let heard = self.network.count_heard_since(machine, self.calls[id].began);
-            self.calls.check_right_to_answer(id, machine, node.identity(), heard, &self.history)?;
+            self.calls.check_right_to_answer(
+                (id, reply),
+                machine,
+                node.identity(),
+                heard,
+                &self.history,
+            )?;
         }
         let mark = self.calls.check_answer(id, answer, &self.history)?;
         self.coverage.hit(machine, mark);

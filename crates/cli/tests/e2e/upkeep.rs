@@ -1,8 +1,11 @@
 //! Members are restarted or replaced, and their clients see no error.
 
 use tidemark_bench::{Load, Plan};
+use tidemark_core::status::Role;
 
+use crate::catch_up::{SHORT_LOG, trim_past};
 use crate::cluster::Cluster;
+use crate::program::{assert_says, etcdctl, tidemark};
 
 #[tokio::test]
 async fn a_rolling_restart_fails_no_request() {
@@ -40,4 +43,42 @@ async fn catch_up_is_not_throttled_while_commits_wait_for_it() {
     let other = cluster.follower().await;
     cluster.nodes[other].kill();
     cluster.write(1, 10).await;
+}
+
+#[tokio::test]
+async fn a_new_disk_passes_calls_to_the_leader_while_it_fetches_the_state() {
+    let mut cluster = Cluster::start(3, SHORT_LOG).await;
+    trim_past(&mut cluster, 1).await;
+    let follower = cluster.follower().await;
+    let node = &mut cluster.nodes[follower];
+    node.stop().await;
+    node.wipe();
+    node.flags += " --background-rate 1KiB";
+    node.start();
+    node.await_reason("is being fetched").await;
+    for (arguments, output) in [
+        ("put slot ada", "OK\n"),
+        ("get slot --print-value-only", "ada\n"),
+        ("get slot --consistency s --print-value-only", "ada\n"),
+    ] {
+        assert_eq!(etcdctl(&node.client, arguments).await.as_deref(), Ok(output), "{arguments}");
+    }
+    let status = node.status().await;
+    assert_eq!((status.role, status.ready), (Role::Joining, false));
+}
+
+#[tokio::test]
+async fn the_go_client_avoids_a_new_disk_that_its_cluster_has_not_admitted() {
+    let cluster = Cluster::start(1, "").await;
+    // It reaches none of the members on its command line.
+    let mut cut_off = Cluster::plan(3, "127.0.0.1", "");
+    let node = &mut cut_off.nodes[0];
+    node.start();
+    node.await_reason("this disk is empty").await;
+    let endpoints = format!("{},{}", node.client, cluster.endpoints());
+    for _ in 0..20 {
+        etcdctl(&endpoints, "put slot ada").await.unwrap();
+    }
+    let (Ok(status) | Err(status)) = tidemark(&format!("status --endpoints {}", node.client)).await;
+    assert_says(&status, "this disk is empty");
 }

@@ -14,8 +14,9 @@
 //!
 //! All this state is in memory. If the follower restarts, its clients have lost their connections.
 //!
-//! A write is *traceable* while step 4 holds for it. One that is not, like a change of membership,
-//! is never sent again. If no answer comes, its client is told that the outcome is unknown.
+//! A write is *traceable* while step 4 holds for it. One that is not, like a change of membership
+//! or any write through a new disk, is never sent again. If no answer comes, its client is told that
+//! the outcome is unknown.
 
 mod inquiry;
 
@@ -112,17 +113,18 @@ impl Forwards {
         }
     }
 
-    /// Takes a call that was sent to the leader of `term`, while `after` was the commit index here.
+    /// Takes a call that was sent to the leader. A write is traceable if it has a `start`: that leader's
+    /// term, and the commit index here.
     pub fn insert(
         &mut self,
         id: u64,
         to: Name,
         call: Call,
-        (term, after): (Term, Index),
+        start: Option<(Term, Index)>,
         now: u64,
     ) {
-        let trace = match &call.operation {
-            Operation::Kv(request) if !request.is_read_only() => {
+        let trace = match (&call.operation, start) {
+            (Operation::Kv(request), Some((term, after))) if !request.is_read_only() => {
                 Trace::Traceable { sent_at: now, term, after }
             }
             _ => Trace::Untraceable,
@@ -374,6 +376,7 @@ impl LostForward {
     /// Only a read may. A write may have committed although its answer was lost, and sending it
     /// again would apply it twice.
     pub fn retry_or_fail(self, why: &str) -> (Call, Option<Failure>) {
+        mutant!(ResendUntraceableWrite => return (self.call, None));
         let may_have_written = !self.call.operation.is_read();
         let why = match self.trace {
             Trace::Written(index) => format!("the reply to the write at revision {index} was lost"),
@@ -418,7 +421,7 @@ mod tests {
     fn forwarded<const N: usize>(calls: [Call; N]) -> Forwards {
         let mut forwards = Forwards::new();
         for (id, call) in (1..).zip(calls) {
-            forwards.insert(id, "n1".into(), call, (Term(1), Index(0)), 0);
+            forwards.insert(id, "n1".into(), call, Some((Term(1), Index(0))), 0);
         }
         forwards
     }
@@ -486,7 +489,7 @@ mod tests {
     #[test]
     fn a_cutoff_does_not_cover_a_write_of_a_later_term() {
         let mut forwards = forwarded([write(1)]);
-        forwards.insert(2, "n1".into(), write(2), (Term(3), Index(0)), 0);
+        forwards.insert(2, "n1".into(), write(2), Some((Term(3), Index(0))), 0);
         assert_eq!(inquire(&mut forwards, &[written(1, 99, None)]), (0, vec![1]));
     }
 

@@ -49,6 +49,10 @@ macro_rules! calls {
             ResendPastVoidEntries,
             /// A follower sends a write again although it has found a receipt without a reply.
             ResendDespiteReceipt,
+            /// A node sends a write again although it cannot find out what became of it.
+            ResendUntraceableWrite,
+            /// A new disk serves a serializable read from its own state.
+            ReadNewDisksState,
             /// A request that writes nothing is answered before what it saw has committed.
             AnswerFromUncommitted,
             /// A read is answered before a majority has confirmed the leader.

@@ -663,10 +663,22 @@ impl Replica {
             || self.cx.membership().voters_min > 0
     }
 
-    /// Whether this node may answer clients at all. It may not before a majority has verified that
+    /// Whether this node may answer from its own state. It may not before a majority has verified that
     /// its disk is no old copy, nor while that disk replaces another and has yet to be promoted.
     pub fn may_answer(&self) -> bool {
         self.is_seated() && self.cx.me().is_some_and(|me| me.role == Role::Voter || !me.promote)
+    }
+
+    /// Whether this node may pass its clients' calls to the leader, even if it may not answer them. It
+    /// may once a committed membership names its disk. A cluster that is not established serves nothing.
+    pub fn may_forward(&self) -> bool {
+        self.is_seated() && self.cx.membership().is_established()
+    }
+
+    /// Whether this is a new disk that can do nothing for a client, while other nodes may be serving.
+    pub fn should_deter_clients(&self) -> bool {
+        !self.may_forward()
+            && self.waiting().is_some_and(|it| diagnosis::is_left_out(&self.cx, &it))
     }
 
     /// What stands between this node and serving from its own state, if anything.

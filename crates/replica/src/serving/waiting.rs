@@ -293,7 +293,7 @@ impl fmt::Display for Waiting {
             ),
             Self::Election => f.write_str("a leader is being elected"),
             Self::Joining => f.write_str(
-                "this disk is new to the cluster and is catching up before it votes or answers",
+                "this disk is new to the cluster and is catching up before it votes",
             ),
             Self::Fetching { at_least, donor: Some(donor) } => write!(
                 f,

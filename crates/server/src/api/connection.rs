@@ -59,12 +59,13 @@ impl Connection {
     /// want to see. `on_first_call` runs when a call has arrived.
     pub async fn serve(
         self,
-        stream: Stream,
+        (stream, unread): (Stream, Vec<u8>),
         is_operator: bool,
         on_first_call: impl FnOnce(),
     ) -> Result<(), &'static str> {
         let Self { number, service, account, mut stopping } = self;
         let (socket, timers) = (Socket::new(stream), service.aside.clone());
+        socket.put_back(unread);
         let Some(http2) = handshake(socket.clone(), account.streams_max(), &timers).await? else {
             return Ok(());
         };

@@ -4,7 +4,7 @@
 //! `placement`. Each connection has a budget of time for each turn. Whatever may take longer runs
 //! elsewhere: handshakes, watches, backups, probes and the rarer methods.
 //!
-//! A request passes through these modules in order: `socket`, `connection`, `call`, `route`, `decode`
+//! A request passes through these modules in order: `doorway`, `socket`, `connection`, `call`, `route`, `decode`
 //! and `services`. Its answer comes back through `caller`, and its memory is counted in `budget`. A call
 //! that is served on another thread reads its bytes from an `inbox`. The
 //! change feed is served by `watch`, backups by `backup`, and the HTTP port by `probes`. [`own`]
@@ -18,6 +18,7 @@ mod call;
 pub(crate) mod caller;
 mod connection;
 mod decode;
+mod doorway;
 mod handler;
 mod inbox;
 mod log_reads;
@@ -190,9 +191,14 @@ struct AcceptedClient {
 impl AcceptedClient {
     async fn hand_over(self, socket: TcpStream, tls: ClientTls, placement: Placement) {
         match self.slot.hold(Box::pin(tls.accept(socket))).await {
-            Some(Ok(stream)) => {
+            Some(Ok(mut stream)) => {
+                let admit = doorway::admit(&mut stream, &self.connection.service.backend.status);
+                let Some(Some(unread)) = self.slot.hold(Box::pin(admit)).await else { return };
                 let is_operator = tls.is_operator(&stream);
-                placement.spawn(self.connection.number, Box::pin(self.serve(stream, is_operator)));
+                placement.spawn(
+                    self.connection.number,
+                    Box::pin(self.serve((stream, unread), is_operator)),
+                );
             }
             // Load balancers connect and hang up all day.
             Some(Err(why)) if why.kind() == io::ErrorKind::UnexpectedEof => {}
@@ -202,7 +208,7 @@ impl AcceptedClient {
     }
 
     /// Serves the connection until it ends, or is displaced before its first call.
-    async fn serve(self, stream: Stream, is_operator: bool) {
+    async fn serve(self, stream: (Stream, Vec<u8>), is_operator: bool) {
         let Self { from, slot, connection } = self;
         let served =
             slot.hold(Box::pin(connection.serve(stream, is_operator, || slot.pin()))).await;

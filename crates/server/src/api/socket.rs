@@ -16,6 +16,7 @@ use std::task::{Context, Poll, ready};
 use std::thread::{self, ThreadId};
 use std::time::Instant;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -47,6 +48,8 @@ struct State {
     unsent: Vec<u8>,
     is_write_blocked: bool,
     authorities: AuthorityFilter,
+    /// What was read before h2 had the socket, and has yet to be given to it.
+    unread: Bytes,
 }
 
 /// What a connection may still do before it has to let the others have the thread.
@@ -95,7 +98,13 @@ impl Socket {
             unsent: Vec::new(),
             is_write_blocked: false,
             authorities: AuthorityFilter::new(),
+            unread: Bytes::new(),
         })))
+    }
+
+    /// Puts back the first bytes of the stream.
+    pub(super) fn put_back(&self, unread: Vec<u8>) {
+        self.0.lock().unread = unread.into();
     }
 
     /// Runs `work`, and then sends all that it wrote and flushed. What cannot be sent yet is kept,
@@ -194,8 +203,13 @@ impl AsyncRead for Socket {
             return Poll::Pending;
         }
         let filled = buffer.filled().len();
-        let mut stream = (&mut state.stream).take(READ_BYTES_MAX as u64);
-        ready!(Pin::new(&mut stream).poll_read(cx, buffer))?;
+        if state.unread.is_empty() {
+            let mut stream = (&mut state.stream).take(READ_BYTES_MAX as u64);
+            ready!(Pin::new(&mut stream).poll_read(cx, buffer))?;
+        } else {
+            let bytes = state.unread.len().min(buffer.remaining());
+            buffer.put_slice(&state.unread.split_to(bytes));
+        }
         state.authorities.rewrite(&mut buffer.filled_mut()[filled..]);
         Poll::Ready(Ok(()))
     }

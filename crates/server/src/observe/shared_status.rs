@@ -19,6 +19,7 @@ pub(crate) struct SharedStatus {
     term: AtomicU64,
     has_leader: AtomicBool,
     has_replayed: AtomicBool,
+    deters_clients: AtomicBool,
     membership: Mutex<Membership>,
     published: Notify,
 }
@@ -42,6 +43,12 @@ impl SharedStatus {
         self.note_membership(&replica.identity().membership);
         self.has_leader.store(replica.has_leader(), Relaxed);
         self.has_replayed.store(replica.has_replayed(), Release);
+        self.deters_clients.store(replica.should_deter_clients(), Relaxed);
+    }
+
+    /// See [`Replica::should_deter_clients`].
+    pub fn deters_clients(&self) -> bool {
+        self.deters_clients.load(Relaxed)
     }
 
     /// See [`Replica::has_replayed`]. Until then, an earlier process may have shown a later membership.

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_core::{Answer, Failure, Operation, Reply};
+use tidemark_core::{Answer, Failure, Operation, PeerMessage, Reply};
 use tidemark_kv::{
     Cancellation, Effects, MemoryState, Outcome, Receipt, Refusal, Request, Response, Sequencer,
     View, prefetch, read,
@@ -31,6 +31,8 @@ pub struct Call {
     pub cancellation: Cancellation,
     /// Whether it has reached a leader in a form that the leader could not decode.
     was_unreadable: bool,
+    /// The id under which its node last forwarded it.
+    forwarded_as: Option<u64>,
     /// The latest write that any answer had shown when the call began.
     floor: Index,
     /// The machine that was called, and the highest revision in its answers when the call began.
@@ -76,6 +78,8 @@ pub struct CallChecker {
     local_floors: BTreeMap<usize, Index>,
     /// For each machine, when the latest linearizable call began that it has answered.
     served_at: BTreeMap<usize, Time>,
+    /// For each forwarded call that a leader has served, by that id, the revision of its answer.
+    served_by_leader: BTreeMap<u64, Option<Index>>,
     /// Until when a node may believe that some disk is full.
     seems_full_until: Option<Time>,
 }
@@ -108,6 +112,7 @@ impl CallChecker {
             began: now,
             cancellation: Cancellation::default(),
             was_unreadable: false,
+            forwarded_as: None,
             floor,
             machine,
             local_floor,
@@ -133,8 +138,27 @@ impl CallChecker {
 
     /// The call with this request may be refused as malformed.
     pub fn note_unreadable(&mut self, request: &Arc<Request>) {
+        self.call_with(request).expect("a client has made it").was_unreadable = true;
+    }
+
+    /// Follows the calls that are forwarded, and their answers.
+    pub fn note_sent(&mut self, message: &PeerMessage) {
+        match message {
+            PeerMessage::Forward { id, operation: Operation::Kv(request), .. } => {
+                if let Some(call) = self.call_with(request) {
+                    call.forwarded_as = Some(*id);
+                }
+            }
+            PeerMessage::Answer { id, answer: Ok(reply), .. } => {
+                self.served_by_leader.insert(*id, reply.revision());
+            }
+            _ => {}
+        }
+    }
+
+    fn call_with(&mut self, request: &Arc<Request>) -> Option<&mut Call> {
         let is_it = |call: &&mut Call| matches!(&call.operation, Operation::Kv(it) if Arc::ptr_eq(it, request));
-        self.all.iter_mut().rfind(is_it).expect("a client has made it").was_unreadable = true;
+        self.all.iter_mut().rfind(is_it)
     }
 
     /// Whether that machine has answered a linearizable call that began after `time`.
@@ -142,11 +166,12 @@ impl CallChecker {
         self.served_at.get(&machine).is_some_and(|began| *began > time)
     }
 
-    /// Checks that a node may answer this call with success. A disk that replaces another must have
-    /// taken its seat, and a linearizable answer needs a majority among the `heard` machines.
+    /// Checks that a node may answer this call with success. Until a disk that replaces another has
+    /// taken its seat, it may only pass on a leader's reply, and only if a committed membership names it.
+    /// A linearizable answer needs a majority among the `heard` machines.
     pub fn check_right_to_answer(
         &mut self,
-        id: CallId,
+        (id, reply): (CallId, &Reply),
         machine: usize,
         identity: &Identity,
         heard: usize,
@@ -157,7 +182,13 @@ impl CallChecker {
             let is_initial_member = membership.position.index.0 == 0 && membership.is_voter(*disk);
             let has_seat = is_initial_member
                 || history.ever_had(*disk, |it| it.role == Role::Voter || !it.promote);
-            require!(has_seat, OldDisk, "n{machine} answered call {id} before it had its seat");
+            let served = call.forwarded_as.and_then(|id| self.served_by_leader.get(&id));
+            let passes_on = served == Some(&reply.revision()) && history.ever_had(*disk, |_| true);
+            require!(
+                has_seat || passes_on,
+                OldDisk,
+                "n{machine} answered call {id} before it had its seat"
+            );
         }
         if call.is_linearizable() {
             let needed = history.memberships().iter().map(Membership::majority).min();

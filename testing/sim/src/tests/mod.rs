@@ -11,6 +11,7 @@ mod known_issues;
 mod last_write;
 mod membership;
 mod mutants;
+mod new_disks;
 mod old_disks;
 mod outcomes;
 mod overload;

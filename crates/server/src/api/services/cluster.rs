@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_core::status::MemberStatus;
+use tidemark_core::status::{MemberStatus, Role};
 use tidemark_core::{CALL_TICKS_MAX, Failure, MemberError, Operation};
 use tidemark_etcd::{method, pb};
 use tidemark_replica::{Change, DiskId};
@@ -27,6 +27,10 @@ async fn member_list(
 ) -> Result<pb::MemberListResponse, Failure> {
     if request.linearizable || !service.backend.status.has_replayed() {
         let revision = service.latest_revision().await?;
+        // A new disk may take hours to get that far, and stock clients ask another member.
+        if service.backend.status.latest().role == Role::Joining {
+            return Err(Failure::Unavailable("this node has not caught up yet".to_owned()));
+        }
         await_status_at(&service, revision).await?;
     }
     let members = describe_all(&service, &MemberStatus::list(&service.backend.status.membership()));

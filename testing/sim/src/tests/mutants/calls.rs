@@ -2,7 +2,7 @@
 
 use tidemark_mutant::Mutant;
 
-use crate::tests::{outcomes, overload, senders, slow_leader};
+use crate::tests::{new_disks, outcomes, overload, senders, slow_leader};
 
 pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
     Some(match mutant {
@@ -27,6 +27,8 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::ResendPastVoidEntries => {
             outcomes::a_write_that_a_power_cut_may_have_taken_is_not_sent_again
         }
+        Mutant::ResendUntraceableWrite => new_disks::a_new_disk_never_sends_a_write_again,
+        Mutant::ReadNewDisksState => new_disks::a_new_disk_passes_every_call_to_the_leader,
         Mutant::AcceptOutsidersRequests => {
             senders::a_removed_member_can_neither_read_nor_write_nor_add_itself_again
         }

@@ -1,0 +1,55 @@
+//! Keeps load balancers away from a node that can do nothing for their calls.
+//!
+//! etcd's Go client takes turns among all the nodes that complete HTTP/2's handshake, and never resends a
+//! refused write. So a node on a new disk does not complete it until it can pass calls to the leader.
+//!
+//! But `tidemark init` and `tidemark status` must reach such a node. A balancer sends no call and no ping
+//! before the server's half of the handshake, and those commands do. Whoever does so is served.
+
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use super::authority::{HEADERS, PREFACE};
+use crate::observe::shared_status::SharedStatus;
+
+/// The connection is closed after this, so that a client which tries one address at a time moves on.
+const WAIT_MAX: Duration = Duration::from_secs(1);
+/// A client's half of the handshake is far shorter.
+const HANDSHAKE_BYTES_MAX: usize = 1024;
+const FRAME_HEADER_BYTES: usize = 9;
+const PING: u8 = 6;
+
+/// Waits until the client may be served, and returns what has been read from it meanwhile. Returns `None`
+/// if its connection should be closed.
+pub(super) async fn admit(
+    stream: &mut (impl AsyncRead + Unpin),
+    status: &SharedStatus,
+) -> Option<Vec<u8>> {
+    let mut received = Vec::new();
+    let wait = async {
+        while status.deters_clients() && !is_insistent(&received) {
+            tokio::select! {
+                read = stream.read_buf(&mut received) => {
+                    read.ok().filter(|bytes| *bytes > 0)?;
+                }
+                () = status.renewed() => {}
+            }
+        }
+        Some(())
+    };
+    tokio::time::timeout(WAIT_MAX, wait).await.ok()??;
+    Some(received)
+}
+
+/// Whether a client that has sent this goes on without waiting for the server.
+fn is_insistent(received: &[u8]) -> bool {
+    let mut frame = PREFACE.len();
+    while let Some(&[high, middle, low, kind]) = received.get(frame..frame + 4) {
+        if matches!(kind, HEADERS | PING) {
+            return true;
+        }
+        frame += FRAME_HEADER_BYTES + u32::from_be_bytes([0, high, middle, low]) as usize;
+    }
+    received.len() > HANDSHAKE_BYTES_MAX
+}
