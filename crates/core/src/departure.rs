@@ -6,14 +6,10 @@ use crate::call::CALL_TICKS_MAX;
 use crate::output::Output;
 use crate::router::Router;
 
-/// How long a former leader stays after its successor's first commit. Calls that were forwarded to it
-/// are still on their way, and a sender that is behind cannot find out soon what became of a lost one.
-const LINGER_TICKS: u64 = 2;
-
 pub(crate) struct Departure {
     ticks: u64,
-    /// The ticks of lingering that are left before [`Output::SteppedDown`].
-    linger_ticks: u64,
+    /// Whether the host waits for [`Output::SteppedDown`].
+    is_stepping_down: bool,
 }
 
 impl Departure {
@@ -21,23 +17,26 @@ impl Departure {
         replica.prepare_to_stop();
         router.stop_batching();
         hand_over(replica, router);
-        if replica.is_handing_over() {
-            return Self { ticks: 0, linger_ticks: LINGER_TICKS };
+        let is_stepping_down = replica.is_handing_over();
+        if !is_stepping_down {
+            router.outbox().push(Output::SteppedDown);
         }
-        router.outbox().push(Output::SteppedDown);
-        Self { ticks: 0, linger_ticks: 0 }
+        Self { ticks: 0, is_stepping_down }
     }
 
-    pub fn tick(&mut self, replica: &mut Replica, router: &mut Router) {
+    pub fn tick(&mut self, replica: &mut Replica, router: &Router) {
         self.ticks += 1;
         // The first successor may have hung, or this node may have been elected since.
         hand_over(replica, router);
-        let is_succeeded = !replica.is_leader() && replica.committed().term == replica.term();
-        if is_succeeded && self.linger_ticks > 0 {
-            self.linger_ticks -= 1;
-            if self.linger_ticks == 0 {
-                router.outbox().push(Output::SteppedDown);
-            }
+    }
+
+    /// A former leader stays while calls may be on their way to it. A sender that is behind cannot soon
+    /// find out what became of a lost one, and a new disk never can.
+    pub fn poll(&mut self, replica: &Replica, router: &mut Router) {
+        let has_successor = !replica.is_leader() && replica.leader().is_some();
+        if self.is_stepping_down && has_successor && !router.is_needed_by_peers() {
+            self.is_stepping_down = false;
+            router.outbox().push(Output::SteppedDown);
         }
     }
 

@@ -30,11 +30,16 @@ use crate::writes::{
     self, Decided, Decision, Drafting, Evaluation, Fences, Limits, Proposals, Writes,
 };
 
+/// For so long after a forwarded call has arrived, more may be on their way.
+const FORWARDS_EXPECTED_TICKS: u64 = 4;
+
 pub(crate) struct Router {
     /// Ticks since this boot.
     now: u64,
     /// The nodes that a message would reach now.
     connected: BTreeSet<Name>,
+    /// The tick until which forwarded calls are expected.
+    expects_forwards_until: u64,
     /// Clients' calls that have nowhere to go yet. They are routed again when something changes.
     parked: VecDeque<Call>,
     /// The leader, and whether this node could serve calls, as of the last poll.
@@ -62,6 +67,7 @@ impl Router {
         Self {
             now: 0,
             connected: BTreeSet::new(),
+            expects_forwards_until: 0,
             parked: VecDeque::new(),
             last_seen: (None, false),
             writes: Writes::new(limits),
@@ -93,6 +99,11 @@ impl Router {
         self.connected.contains(peer)
     }
 
+    /// Whether this node has proposals that are undecided, or other nodes still forward calls to it.
+    pub fn is_needed_by_peers(&self) -> bool {
+        self.proposals.len() > 0 || self.now < self.expects_forwards_until
+    }
+
     pub fn set_compaction_pressure(&mut self, pressure: f32) {
         self.writes.set_compaction_pressure(pressure);
     }
@@ -120,6 +131,7 @@ impl Router {
         match message {
             PeerMessage::Replica(message) => replica.handle_message(from, message),
             PeerMessage::Forward { id, to, term, operation, allowance } => {
+                self.expects_forwards_until = self.now + FORWARDS_EXPECTED_TICKS;
                 let origin = Origin::Peer(from.clone(), id);
                 let deadline = self.now + FORWARDED_TICKS_MAX;
                 let cancellation =

@@ -172,6 +172,9 @@ impl<C: Client> Core<C> {
             self.poll_calls();
         }
         self.router.poll_applying(&mut self.replica);
+        if let Some(departure) = &mut self.departure {
+            departure.poll(&self.replica, &mut self.router);
+        }
         let first_new = outputs.len();
         self.router.outbox().add_hashes(|index| self.replica.hash_at(index));
         self.router.outbox().drain_into(outputs);
