@@ -217,8 +217,10 @@ impl Router {
     }
 
     /// Takes the entries that are newly committed up to `through`, as far as they are in memory.
-    pub fn handle_committed(&mut self, through: Index, entries: Vec<Entry>) {
-        for (origin, reply) in self.forwards.search(through, &entries) {
+    pub fn handle_committed(&mut self, replica: &Replica, through: Index, entries: Vec<Entry>) {
+        // A new disk answers from its log no more than from its state.
+        let searchable = if replica.may_answer() { &entries[..] } else { &[] };
+        for (origin, reply) in self.forwards.search(through, searchable) {
             self.answer(origin, Ok(reply));
         }
         self.applying.commit(through, entries);

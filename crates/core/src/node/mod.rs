@@ -238,7 +238,7 @@ impl<C: Client> Core<C> {
                 Action::Log { op, ticket } => Output::Log { op, ticket },
                 Action::Send(to, message) => Output::Send(to, PeerMessage::Replica(message)),
                 Action::Apply { through, entries } => {
-                    self.router.handle_committed(through, entries);
+                    self.router.handle_committed(&self.replica, through, entries);
                     continue;
                 }
                 Action::ReadLog { from, through } => Output::ReadLog { from, through },
