@@ -129,6 +129,7 @@ impl Init {
     async fn look_and_ask(&mut self) -> Result<Step> {
         let (mut silent, mut outside, mut inside) = (Vec::new(), Vec::new(), Vec::new());
         let mut foreign = Vec::new();
+        let mut causes = Vec::new();
         let mut serves = false;
         let mut has_seed = false;
         for (client, answer) in self.clients.iter().zip(statuses(&self.clients).await) {
@@ -136,6 +137,9 @@ impl Init {
                 Err(why) => silent.push(format!("no answer from {} ({why})", client.address())),
                 Ok(status) if status.cluster_id == 0 => {
                     has_seed |= status.seed;
+                    for (peer, why) in &status.unreachable {
+                        causes.push(format!("{} has no connection to {peer}: {why}", status.name));
+                    }
                     outside.push(status.name);
                 }
                 Ok(status) if self.token.created(status.cluster_id) => {
@@ -164,7 +168,8 @@ impl Init {
             }
             let member = inside.first().unwrap_or(&self.clients[0]).clone();
             if let Some(why) = self.request(&member).await? {
-                return Ok(Step::Waiting(why));
+                causes.insert(0, why);
+                return Ok(Step::Waiting(causes.join(". ")));
             }
         }
         self.is_created = true;
