@@ -87,6 +87,9 @@ pub type Answer = Result<Reply, Failure>;
 /// Identifies a client's call while it is open on this node.
 pub type CallHandle = usize;
 
+/// Identifies one of a node's chores.
+pub type ChoreId = usize;
+
 /// Who waits for an answer.
 #[derive(Debug)]
 pub enum Origin {
@@ -94,13 +97,15 @@ pub enum Origin {
     Client(CallHandle),
     /// The node of this name, which forwarded the call under this id.
     Peer(Name, u64),
+    /// One of the leader's own [chores](crate::Chore).
+    Leader(ChoreId),
 }
 
 impl Origin {
     /// The id under which another node forwarded the call, if one did.
     pub(crate) fn forwarded_as(&self) -> Option<u64> {
         match self {
-            Self::Client(_) => None,
+            Self::Client(_) | Self::Leader(_) => None,
             Self::Peer(_, id) => Some(*id),
         }
     }

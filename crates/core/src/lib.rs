@@ -36,6 +36,7 @@
 //! | `reads` | Makes reads linearizable with ReadIndex, on the leader and on a follower |
 //! | `applying` | Shows committed entries to reads at once, and passes them to the store in batches |
 //! | `forwarding` | Tracks the calls that a follower has passed to the leader, and finds out what became of them |
+//! | `chores` | On the leader: background work, which makes requests as a client would |
 //! | `admin` | Creates the cluster, and changes its members and its leader |
 //! | `pace`, `slow_leader` | Measure how well a node keeps up, and advise a slow leader to give way |
 //! | `outbox`, `reply_memory` | Send answers, and keep large ones from filling a link or the memory |
@@ -47,6 +48,7 @@ mod admission;
 mod applying;
 mod boot;
 mod call;
+mod chores;
 mod codec;
 mod departure;
 mod failure;
@@ -71,7 +73,10 @@ mod writes;
 
 pub use self::admission::{Client, NewCall};
 pub use self::boot::{LogDirectory, Storage, examine_log};
-pub use self::call::{Allowance, Answer, CALL_TICKS_MAX, CallHandle, Operation, Origin, Reply};
+pub use self::call::{
+    Allowance, Answer, CALL_TICKS_MAX, CallHandle, ChoreId, Operation, Origin, Reply,
+};
+pub use self::chores::{AutoCompaction, Chore, Moment};
 pub use self::failure::{Failure, MemberError};
 pub use self::input::Input;
 pub use self::message::PeerMessage;

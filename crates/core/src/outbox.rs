@@ -10,7 +10,7 @@ use tidemark_kv::EncodedResponse;
 use tidemark_log::Index;
 use tidemark_replica::Name;
 
-use crate::call::{Answer, CALL_TICKS_MAX, CallHandle, Origin, Reply};
+use crate::call::{Answer, CALL_TICKS_MAX, CallHandle, ChoreId, Origin, Reply};
 use crate::message::PeerMessage;
 use crate::output::Output;
 use crate::reply_memory::{PART_BYTES_MAX, Reservation};
@@ -20,6 +20,7 @@ pub(crate) struct Outbox {
     outputs: Vec<Output>,
     /// The answers to this node's own clients.
     answers: Vec<(CallHandle, Answer)>,
+    chore_answers: Vec<(ChoreId, Answer)>,
     /// What is left to send of each large reply, by the node that asked and its id for the call.
     unsent: BTreeMap<(Name, u64), Unsent>,
 }
@@ -33,7 +34,12 @@ struct Unsent {
 
 impl Outbox {
     pub fn new() -> Self {
-        Self { outputs: Vec::new(), answers: Vec::new(), unsent: BTreeMap::new() }
+        Self {
+            outputs: Vec::new(),
+            answers: Vec::new(),
+            chore_answers: Vec::new(),
+            unsent: BTreeMap::new(),
+        }
     }
 
     pub fn push(&mut self, output: Output) {
@@ -61,6 +67,10 @@ impl Outbox {
         self.answers.drain(..)
     }
 
+    pub fn drain_chore_answers(&mut self) -> impl Iterator<Item = (ChoreId, Answer)> {
+        self.chore_answers.drain(..)
+    }
+
     /// Gives the one answer to a call.
     pub fn answer(&mut self, origin: Origin, answer: Answer, now: u64) {
         match (origin, answer) {
@@ -68,6 +78,7 @@ impl Outbox {
                 self.push(Output::Encode(Encoding::new(origin, reply, reservation)));
             }
             (Origin::Client(client), answer) => self.answers.push((client, answer)),
+            (Origin::Leader(chore), answer) => self.chore_answers.push((chore, answer)),
             (Origin::Peer(to, id), Ok(Reply::Encoded(reply, reservation))) => {
                 self.send_part(to, id, reply, reservation, now);
             }

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use tidemark_kv::{Cancellation, Draft, Prefetched, Refusal};
+use tidemark_kv::{Cancellation, Context, Draft, Prefetched, Refusal, Request};
 use tidemark_log::{Entry, Index};
 use tidemark_mutant::mutant;
 use tidemark_replica::{DiskId, ELECTION_TICKS, Name, Replica, Sample, Waiting};
@@ -16,7 +16,7 @@ use tidemark_replica::{DiskId, ELECTION_TICKS, Name, Replica, Sample, Waiting};
 use crate::admin::{self, ChangeOutcome, LeaderTransfers};
 use crate::admission::Attempt;
 use crate::applying::Applying;
-use crate::call::{Answer, CALL_TICKS_MAX, Call, Operation, Origin, Reply};
+use crate::call::{Allowance, Answer, CALL_TICKS_MAX, Call, ChoreId, Operation, Origin, Reply};
 use crate::failure::Failure;
 use crate::forwarding::{CostlyPeerCalls, FORWARDED_TICKS_MAX, Forwards, LostForward, RequestIds};
 use crate::message::PeerMessage;
@@ -87,6 +87,10 @@ impl Router {
         }
     }
 
+    pub fn now(&self) -> u64 {
+        self.now
+    }
+
     pub fn outbox(&mut self) -> &mut Outbox {
         &mut self.outbox
     }
@@ -124,6 +128,22 @@ impl Router {
             replica,
             Call { origin, operation, deadline, allowance, cancellation, term: None },
         );
+    }
+
+    pub fn handle_chore(&mut self, replica: &mut Replica, chore: ChoreId, request: Request) {
+        let origin = Origin::Leader(chore);
+        if let Err(refusal) = request.validate() {
+            return self.answer(origin, Err(refusal.into()));
+        }
+        let call = Call {
+            origin,
+            operation: Operation::Kv(request.into()),
+            deadline: self.now + CALL_TICKS_MAX,
+            allowance: Allowance::default(),
+            cancellation: Cancellation::NEVER,
+            term: None,
+        };
+        self.route(replica, call);
     }
 
     pub fn handle_message(&mut self, replica: &mut Replica, from: &Name, message: PeerMessage) {
@@ -363,7 +383,7 @@ impl Router {
     /// Answers a read from the recent rows if they suffice, and otherwise has the host run it.
     fn serve(&mut self, replica: &Replica, call: Call) {
         let patch = self.applying.patch_for(call.request());
-        let read = Read::new(call, replica.applied(), patch);
+        let read = Read::new(call, replica.applied(), patch, context_of(replica));
         match read.run_in_memory(self.writes.reply_memory()) {
             Some(answer) => self.answer(read.origin, answer),
             None => self.outbox.push(Output::Read(read)),
@@ -464,10 +484,11 @@ impl Router {
     }
 
     /// Holds a call that has not been written and has nowhere to go. A forwarded call goes back to
-    /// its sender instead, which routes it again.
+    /// its sender instead, which routes it again. A chore decides for itself whether to try again.
     fn park(&mut self, call: Call) {
         match call.origin {
             Origin::Client(_) => self.parked.push_back(call),
+            Origin::Leader(_) => self.answer(call.origin, Err(Refusal::Stale.into())),
             Origin::Peer(name, id) => self.outbox.send(name, PeerMessage::NotLeader { id }),
         }
     }
@@ -518,6 +539,7 @@ impl Router {
             return;
         }
         self.writes.note_applied(replica.applied());
+        self.writes.set_context(context_of(replica));
         if !replica.has_room() || self.writes.is_too_far_ahead(replica.next_index()) {
             return;
         }
@@ -728,6 +750,10 @@ impl Router {
 fn accepts_requests(replica: &Replica, from: &Name, to: DiskId) -> bool {
     mutant!(AcceptOutsidersRequests => return to == replica.identity().disk);
     to == replica.identity().disk && replica.is_member(from)
+}
+
+fn context_of(replica: &Replica) -> Context {
+    Context { version: replica.identity().membership.version }
 }
 
 /// The failure of a call that was given up before it was written.

@@ -101,7 +101,9 @@ pub fn call(client: CallHandle, request: Request) -> Call {
 pub fn clients(calls: impl IntoIterator<Item = Call>) -> Vec<CallHandle> {
     let client_of = |call: Call| match call.origin {
         Origin::Client(client) => client,
-        Origin::Peer(..) => unreachable!("the calls of a test come from clients"),
+        Origin::Peer(..) | Origin::Leader(_) => {
+            unreachable!("the calls of a test come from clients")
+        }
     };
     calls.into_iter().map(client_of).collect()
 }

@@ -18,8 +18,8 @@ use crate::key_set::SortedKeys;
 use crate::prefetch::Rows;
 use crate::txn::ops;
 use crate::{
-    Cost, Effect, Meter, RECEIPT_REPLY_BYTES_MAX, Receipt, Refusal, Request, Response, View,
-    prefetch_within, revision,
+    Context, Cost, Effect, Meter, RECEIPT_REPLY_BYTES_MAX, Receipt, Refusal, Request, Response,
+    View, prefetch_within, revision,
 };
 
 /// A write's outcome against one view. It can be large, so drop it on a thread that has time.
@@ -40,6 +40,7 @@ impl Draft {
     pub fn new(
         view: &impl View,
         request: &Request,
+        context: Context,
         entry_bytes_max: usize,
         meter: &Meter<'_>,
     ) -> Self {
@@ -51,6 +52,9 @@ impl Draft {
                 let txn = TxnRequest { success: vec![RequestOp { request }], ..Default::default() };
                 lowest_named_revision(&txn, revision(at))
             }
+            Request::Command(command) => {
+                command.named_revision().filter(|&named| named >= revision(at))
+            }
             Request::Put(_) | Request::DeleteRange(_) => None,
         };
         let rows = match prefetch_within(view, request, meter).rows {
@@ -58,9 +62,13 @@ impl Draft {
             Err(refusal) => return Self { at, named_revision, outcome: Err(refusal), rows: None },
         };
         let meter = meter.fresh();
-        let outcome = evaluate(&rows, at, request, &meter).and_then(|(response, effects)| {
-            Ok((DraftEffects::new(&effects, at, entry_bytes_max)?, DraftReply::new(response, at)))
-        });
+        let outcome =
+            evaluate(&rows, at, request, context, &meter).and_then(|(response, effects)| {
+                Ok((
+                    DraftEffects::new(&effects, at, entry_bytes_max)?,
+                    DraftReply::new(response, at),
+                ))
+            });
         let rows = meter.used().is_within(Cost::SEQUENCER_MAX).then_some(rows);
         Self { at, named_revision, outcome, rows }
     }
@@ -143,6 +151,7 @@ impl DraftReply {
             Response::Range(it) => shift.apply(it.header.as_mut(), &mut it.kvs),
             Response::Put(it) => shift.apply(it.header.as_mut(), it.prev_kv.as_mut_slice()),
             Response::DeleteRange(it) => shift.apply(it.header.as_mut(), &mut it.prev_kvs),
+            Response::Command(it) => it.revision += shift.to - shift.from,
             Response::Txn(it) => {
                 shift.apply(it.header.as_mut(), &mut []);
                 shift.apply_within(it);

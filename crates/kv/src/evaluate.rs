@@ -1,6 +1,6 @@
 //! Evaluates one request against a set of keys, and returns its response and its effects.
 //!
-//! This is the only place that knows what a request means. The leader, followers that answer reads
+//! Only this module and `commands` know what a request means. The leader, followers that answer reads
 //! and the simulator all run it. It changes nothing, so a request that is refused at any point has
 //! written nothing.
 
@@ -13,29 +13,31 @@ use tidemark_etcd::pb::{
 use tidemark_log::Index;
 
 use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
+use crate::commands::Rows;
 use crate::effect::detach;
 use crate::layer::{Layer, Layered};
 use crate::metered::Metered;
 use crate::range::{self, Count};
 use crate::txn::ops;
 use crate::{
-    Cost, Effect, Keys, Meta, Meter, Previous, Refusal, Request, Response, Row, Span, Table, View,
-    compare, remove_key, revision,
+    Context, Cost, Effect, EncodedResponse, Keys, Meta, Meter, Previous, Refusal, Request,
+    Response, Row, Span, Table, View, compare, remove_key, revision,
 };
 
 /// Answers a validated, read-only request. The header's revision names the state shown.
 pub fn read(view: &impl View, request: &Request) -> Result<Response, Refusal> {
-    read_within(view, request, &Meter::new(Cost::UNLIMITED))
+    read_within(view, request, Context::default(), &Meter::new(Cost::UNLIMITED))
 }
 
 /// Like [`read`], but ends as soon as `meter` refuses.
 pub fn read_within(
     view: &impl View,
     request: &Request,
+    context: Context,
     meter: &Meter<'_>,
 ) -> Result<Response, Refusal> {
     assert!(request.is_read_only(), "only the leader's sequencer may evaluate a write");
-    evaluate(view, view.applied().index, request, meter).map(|(response, _)| response)
+    evaluate(view, view.applied().index, request, context, meter).map(|(response, _)| response)
 }
 
 /// Evaluates `request` against `keys`, the state at `at`. Its effects belong to the next index.
@@ -43,6 +45,7 @@ pub(crate) fn evaluate(
     keys: &impl Keys,
     at: Index,
     request: &Request,
+    context: Context,
     meter: &Meter<'_>,
 ) -> Result<(Response, Vec<Effect>), Refusal> {
     let mut evaluation = Evaluation {
@@ -59,6 +62,12 @@ pub(crate) fn evaluate(
         Request::Put(put) => Response::Put(evaluation.put(put)?),
         Request::DeleteRange(delete) => Response::DeleteRange(evaluation.delete(delete)?),
         Request::Txn(txn) => Response::Txn(evaluation.txn(txn)?),
+        Request::Command(command) => {
+            let mut rows =
+                Rows { before: &evaluation.before, at, effects: &mut evaluation.effects };
+            let body = vec![command.evaluate(context, &mut rows)?];
+            Response::Command(EncodedResponse { revision: evaluation.header().revision, body })
+        }
     };
     Ok((response, evaluation.effects))
 }

@@ -20,8 +20,10 @@
 //! revision of a write is its log index. Apart from that, the answers are those of etcd 3.4.
 
 mod budget;
+mod commands;
 mod compare;
 mod conflicts;
+mod context;
 mod draft;
 mod effect;
 mod entry;
@@ -54,6 +56,8 @@ mod view;
 mod writes;
 
 pub use budget::RESPONSE_BYTES_MAX;
+pub use commands::{Command, Compacted, GetCompacted};
+pub use context::Context;
 pub use draft::{Draft, DraftReply};
 pub use effect::{Effect, Previous, remove_key};
 pub use entry::{Effects, UnreadableEffects, has_corrupt_body};

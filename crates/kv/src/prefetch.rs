@@ -14,6 +14,7 @@ use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest
 use tidemark_log::Index;
 
 use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
+use crate::context::Context;
 use crate::evaluate::evaluate;
 use crate::metered::Metered;
 use crate::range;
@@ -93,7 +94,8 @@ fn with_used_values(
         }
     }
     let loading = Loading { rows: &rows, view, budget: ByteBudget::new(VALUE_BYTES_MAX).into() };
-    unless_stopped(evaluate(&loading, view.applied().index, request, meter)).map(|_| rows)
+    unless_stopped(evaluate(&loading, view.applied().index, request, Context::default(), meter))
+        .map(|_| rows)
 }
 
 /// Separates a meter's refusal, which ends the prefetch, from one that is left to the sequencer.
@@ -150,6 +152,11 @@ impl<'a> Needs<'a> {
             Request::Put(put) => needs.put(put),
             Request::DeleteRange(delete) => needs.delete(delete),
             Request::Txn(txn) => needs.txn(txn),
+            Request::Command(command) => {
+                for (table, span) in command.needs() {
+                    needs.add(table, span, Use::default());
+                }
+            }
         }
         needs
     }

@@ -70,11 +70,13 @@ pub enum Refusal {
     ValueLost,
     #[error("tidemark: a key may have at most {KEY_BYTES_MAX} bytes; not applied")]
     KeyTooLong,
+    #[error("tidemark: the cluster's version lacks this request; not applied. Finish the upgrade")]
+    UpgradeUnfinished,
 }
 
 impl Refusal {
     /// Every refusal, in the order of its wire byte. New ones go at the end.
-    const ALL: [Self; 21] = [
+    const ALL: [Self; 22] = [
         Self::EmptyKey,
         Self::KeyNotFound,
         Self::ValueProvided,
@@ -96,6 +98,7 @@ impl Refusal {
         Self::Contended,
         Self::ValueLost,
         Self::KeyTooLong,
+        Self::UpgradeUnfinished,
     ];
 
     /// The number of the gRPC status code.
@@ -103,6 +106,7 @@ impl Refusal {
         const INVALID_ARGUMENT: u8 = 3;
         const NOT_FOUND: u8 = 5;
         const RESOURCE_EXHAUSTED: u8 = 8;
+        const FAILED_PRECONDITION: u8 = 9;
         const OUT_OF_RANGE: u8 = 11;
         const UNAVAILABLE: u8 = 14;
         const DATA_LOSS: u8 = 15;
@@ -121,6 +125,7 @@ impl Refusal {
             Self::RangeTooLarge | Self::NoSpace | Self::TooCostly => RESOURCE_EXHAUSTED,
             Self::PastRevision | Self::FutureRevision => OUT_OF_RANGE,
             Self::StateUnreadable | Self::Stale | Self::Cancelled | Self::Contended => UNAVAILABLE,
+            Self::UpgradeUnfinished => FAILED_PRECONDITION,
             Self::ValueLost => DATA_LOSS,
         }
     }

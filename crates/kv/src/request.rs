@@ -5,8 +5,9 @@ use prost::Message;
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
 
+use crate::commands::{Access, Command};
 use crate::txn::ops;
-use crate::{Refusal, validate};
+use crate::{Refusal, Span, validate};
 
 pub(crate) const TAG_RANGE: u8 = 1;
 pub(crate) const TAG_PUT: u8 = 2;
@@ -28,6 +29,8 @@ pub enum Request {
     /// A `Range` whose caller does not need `count`. If it has a limit and is in key order, the scan
     /// ends at the first match beyond the limit, and `count` is then [`NOT_COUNTED`](crate::NOT_COUNTED).
     Page(RangeRequest),
+    /// A request of any other kind.
+    Command(Command),
 }
 
 impl Request {
@@ -45,6 +48,7 @@ impl Request {
             Self::Put(put) => validate::put(put),
             Self::DeleteRange(delete) => validate::key(&delete.key),
             Self::Txn(txn) => validate::txn(txn),
+            Self::Command(_) => Ok(()),
         }
     }
 
@@ -54,13 +58,14 @@ impl Request {
             Self::Range(_) | Self::Page(_) => true,
             Self::Put(_) | Self::DeleteRange(_) => false,
             Self::Txn(txn) => only_reads(txn, |_| true),
+            Self::Command(command) => command.access() != Access::Write,
         }
     }
 
     /// Whether some branch of it puts a key, and so needs space on the disk.
     pub fn may_put(&self) -> bool {
         match self {
-            Self::Range(_) | Self::Page(_) | Self::DeleteRange(_) => false,
+            Self::Range(_) | Self::Page(_) | Self::DeleteRange(_) | Self::Command(_) => false,
             Self::Put(_) => true,
             Self::Txn(txn) => has_put(txn),
         }
@@ -72,6 +77,7 @@ impl Request {
     pub fn is_serializable(&self) -> bool {
         match self {
             Self::Range(range) | Self::Page(range) => range.serializable,
+            Self::Command(command) => command.access() == Access::LocalRead,
             Self::Put(_) | Self::DeleteRange(_) => false,
             Self::Txn(txn) => {
                 only_reads(txn, |range| range.serializable) && !only_reads(txn, |_| false)
@@ -85,6 +91,11 @@ impl Request {
         match self {
             Self::Range(range) | Self::Page(range) => !range.range_end.is_empty(),
             Self::Put(_) => false,
+            Self::Command(command) => {
+                let needs = command.needs();
+                needs.len() > NARROW_KEYS_MAX
+                    || needs.iter().any(|(_, span)| !matches!(span, Span::Key(_)))
+            }
             Self::DeleteRange(delete) => !delete.range_end.is_empty(),
             Self::Txn(txn) => {
                 let is_wide = |op: &Op| match op {
@@ -107,6 +118,7 @@ impl Request {
             Self::Put(put) => put.encoded_len(),
             Self::DeleteRange(delete) => delete.encoded_len(),
             Self::Txn(txn) => txn.encoded_len(),
+            Self::Command(command) => command.encoded_len(),
         }
     }
 
@@ -118,6 +130,7 @@ impl Request {
             Self::Put(put) => encode_tagged(TAG_PUT, put, out),
             Self::DeleteRange(delete) => encode_tagged(TAG_DELETE_RANGE, delete, out),
             Self::Txn(txn) => encode_tagged(TAG_TXN, txn, out),
+            Self::Command(command) => command.encode(out),
         }
     }
 
@@ -129,7 +142,10 @@ impl Request {
             Ok(TAG_PUT) => Message::decode(bytes).map(Self::Put),
             Ok(TAG_DELETE_RANGE) => Message::decode(bytes).map(Self::DeleteRange),
             Ok(TAG_TXN) => Message::decode(bytes).map(Self::Txn),
-            _ => return Err(Refusal::Malformed),
+            Ok(tag) => {
+                return Command::decode(tag, bytes).map(Self::Command).ok_or(Refusal::Malformed);
+            }
+            Err(_) => return Err(Refusal::Malformed),
         }
         .map_err(|_| Refusal::Malformed)
     }

@@ -10,6 +10,8 @@ use tidemark_etcd::pb::{
 use crate::Request;
 use crate::request::{TAG_DELETE_RANGE, TAG_PUT, TAG_RANGE, TAG_TXN, encode_tagged};
 
+const TAG_COMMAND: u8 = 16;
+
 /// The answer to the [`Request`](crate::Request) variant of the same name.
 #[derive(Clone, Debug, PartialEq)]
 #[expect(missing_docs, reason = "the variants are etcd's methods")]
@@ -18,6 +20,8 @@ pub enum Response {
     Put(PutResponse),
     DeleteRange(DeleteRangeResponse),
     Txn(TxnResponse),
+    /// Only the sender of a command knows the type of its answer.
+    Command(EncodedResponse),
 }
 
 impl Response {
@@ -28,6 +32,7 @@ impl Response {
             Self::Put(put) => &put.header,
             Self::DeleteRange(delete) => &delete.header,
             Self::Txn(txn) => &txn.header,
+            Self::Command(reply) => return reply.revision,
         };
         header.as_ref().map_or(0, |header| header.revision)
     }
@@ -41,6 +46,7 @@ impl Response {
             Self::Put(put) => &mut put.header,
             Self::DeleteRange(delete) => &mut delete.header,
             Self::Txn(txn) => &mut txn.header,
+            Self::Command(_) => return,
         };
         *header = Some(ResponseHeader { cluster_id, member_id, revision, raft_term });
     }
@@ -52,6 +58,9 @@ impl Response {
             Self::Put(put) => put.encoded_len(),
             Self::DeleteRange(delete) => delete.encoded_len(),
             Self::Txn(txn) => txn.encoded_len(),
+            Self::Command(reply) => {
+                message::encoded_len(HEADER_FIELD, &reply.header()) + reply.body_len()
+            }
         }
     }
 
@@ -62,6 +71,7 @@ impl Response {
             Self::Put(put) => encode_tagged(TAG_PUT, put, out),
             Self::DeleteRange(delete) => encode_tagged(TAG_DELETE_RANGE, delete, out),
             Self::Txn(txn) => encode_tagged(TAG_TXN, txn, out),
+            Self::Command(reply) => reply.encode_tagged(TAG_COMMAND, out),
         }
     }
 
@@ -73,6 +83,11 @@ impl Response {
             TAG_PUT => Message::decode(bytes).map(Self::Put).ok(),
             TAG_DELETE_RANGE => Message::decode(bytes).map(Self::DeleteRange).ok(),
             TAG_TXN => Message::decode(bytes).map(Self::Txn).ok(),
+            TAG_COMMAND => {
+                bytes.try_get_u8().ok().filter(|key| u32::from(key >> 3) == HEADER_FIELD)?;
+                let revision = ResponseHeader::decode_length_delimited(&mut bytes).ok()?.revision;
+                Some(Self::Command(EncodedResponse { revision, body: vec![bytes] }))
+            }
             _ => None,
         }
     }
@@ -90,7 +105,7 @@ pub struct EncodedResponse {
     pub body: Vec<Bytes>,
 }
 
-/// The number of the header's field, in each of the four messages.
+/// The number of the header's field, in every response.
 const HEADER_FIELD: u32 = 1;
 
 impl EncodedResponse {
@@ -119,15 +134,32 @@ impl EncodedResponse {
 
     /// Reads it as a client would that had sent `request`.
     pub fn decode(&self, request: &Request) -> Option<Response> {
-        let mut bytes = vec![match request {
+        let tag = match request {
             Request::Range(_) | Request::Page(_) => TAG_RANGE,
             Request::Put(_) => TAG_PUT,
             Request::DeleteRange(_) => TAG_DELETE_RANGE,
             Request::Txn(_) => TAG_TXN,
-        }];
-        let header = ResponseHeader { revision: self.revision, ..ResponseHeader::default() };
-        Self::encode_header(&header, &mut bytes);
-        bytes.extend(self.body.iter().flatten());
+            Request::Command(_) => TAG_COMMAND,
+        };
+        let mut bytes = Vec::new();
+        self.encode_tagged(tag, &mut bytes);
         Response::decode(bytes.into())
+    }
+
+    /// Reads the body as the answer to a command.
+    pub fn decode_body<M: Message + Default>(&self) -> Option<M> {
+        M::decode(&self.body.concat()[..]).ok()
+    }
+
+    fn header(&self) -> ResponseHeader {
+        ResponseHeader { revision: self.revision, ..ResponseHeader::default() }
+    }
+
+    fn encode_tagged(&self, tag: u8, out: &mut impl BufMut) {
+        out.put_u8(tag);
+        Self::encode_header(&self.header(), out);
+        for piece in &self.body {
+            out.put_slice(piece);
+        }
     }
 }

@@ -29,6 +29,7 @@ use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
 use crate::conflicts::Conflicts;
+use crate::context::Context;
 use crate::entry::Encoder;
 use crate::evaluate::evaluate;
 use crate::key_set::SortedKeys;
@@ -54,12 +55,18 @@ pub struct DraftTicket {
     sequencer: u64,
     number: u64,
     after: Index,
+    context: Context,
 }
 
 impl DraftTicket {
     /// The entry that the draft's view must show, at least.
     pub fn after(&self) -> Index {
         self.after
+    }
+
+    /// The context in which the draft must be made.
+    pub fn context(&self) -> Context {
+        self.context
     }
 }
 
@@ -126,6 +133,7 @@ pub struct Sequencer {
     /// Tells this sequencer's tickets from those of an earlier term.
     id: u64,
     entry_bytes_max: usize,
+    context: Context,
     applied: Index,
     last_write: Index,
     /// The latest change to each key that an entry in `pending` changes.
@@ -149,6 +157,7 @@ impl Sequencer {
         Self {
             id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
             entry_bytes_max,
+            context: Context::default(),
             applied,
             last_write: applied,
             overlay: Layer::default(),
@@ -159,6 +168,11 @@ impl Sequencer {
             drafts: Vec::new(),
             drafts_begun: 0,
         }
+    }
+
+    /// Sets the context in which requests are evaluated from now on.
+    pub fn set_context(&mut self, context: Context) {
+        self.context = context;
     }
 
     /// Admits a request. Its view must be taken after this call.
@@ -212,7 +226,7 @@ impl Sequencer {
         let outcome = rows.and_then(|rows| {
             let meter = Meter::new(Cost::SEQUENCER_MAX);
             let keys = self.with_unapplied_entries(&rows);
-            let (response, effects) = evaluate(&keys, saw, request, &meter)?;
+            let (response, effects) = evaluate(&keys, saw, request, self.context, &meter)?;
             let bytes = response.encoded_len();
             if bytes > reply_bytes_max {
                 return Ok(Outcome::ReplyTooLarge { bytes });
@@ -257,7 +271,12 @@ impl Sequencer {
     pub fn begin_draft(&mut self, request: &Request) -> DraftTicket {
         self.drafts_begun += 1;
         self.drafts.push((self.drafts_begun, Conflicts::new(request, self.last_write)));
-        DraftTicket { sequencer: self.id, number: self.drafts_begun, after: self.last_write }
+        DraftTicket {
+            sequencer: self.id,
+            number: self.drafts_begun,
+            after: self.last_write,
+            context: self.context,
+        }
     }
 
     /// Makes `draft` the entry at `next_index`, if nothing that it rests on has changed.
@@ -276,7 +295,7 @@ impl Sequencer {
     ) -> Outcome<DraftReply> {
         assert!(next_index > self.last_write, "an index is given to one write only");
         let saw = Index(next_index.0 - 1);
-        let usable = (ticket.after..=saw).contains(&draft.at);
+        let usable = (ticket.after..=saw).contains(&draft.at) && ticket.context == self.context;
         let outcome = match self.end_draft(&ticket).filter(|_| usable) {
             None => Err(Refusal::Stale),
             Some(conflicts) if conflicts.none_since(draft.at) && draft.may_follow(saw) => {
@@ -351,7 +370,7 @@ impl Sequencer {
         };
         let keys = Layered { above: changes, below: rows };
         let (response, effects) =
-            match evaluate(&keys, saw, request, &Meter::new(Cost::SEQUENCER_MAX)) {
+            match evaluate(&keys, saw, request, self.context, &Meter::new(Cost::SEQUENCER_MAX)) {
                 Err(Refusal::TooCostly) => Err(Refusal::Contended),
                 outcome => outcome,
             }?;

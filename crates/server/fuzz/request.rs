@@ -99,7 +99,7 @@ fn evaluate(request: &Request) -> Result<Response, Refusal> {
     }
     let mut sequencer = Sequencer::new(STATE.applied().index, ENTRY_BYTES_MAX);
     let ticket = sequencer.begin_draft(request);
-    let mut draft = Draft::new(&*STATE, request, ENTRY_BYTES_MAX, &Meter::new(Cost::UNLIMITED));
+    let mut draft = Draft::new(&*STATE, request, ticket.context(), ENTRY_BYTES_MAX, &Meter::new(Cost::UNLIMITED));
     let index = state.applied().index + 1;
     let adopted = sequencer.adopt(ticket, request, &mut draft, index, usize::MAX);
     let drafted = result(adopted).map(|(effects, reply)| (effects, reply.finish()));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_core::{Core, LogDirectory, Storage};
+use tidemark_core::{AutoCompaction, Core, LogDirectory, Storage};
 use tidemark_kv::Progress;
 use tidemark_log::{Found, Log, Loss, Position, Verdict};
 use tidemark_replica::{Identity, Start};
@@ -34,7 +34,12 @@ pub(crate) fn open(
     let mut directory =
         DataDirectory { config, snapshot_guard, inbox, log, store: None, corruptions: 0 };
     let replica_config = config.for_replica(fastrand::u64(..));
-    let (core, log) = Core::boot(&mut directory, replica_config, config.for_core())?;
+    let (mut core, log) = Core::boot(&mut directory, replica_config, config.for_core())?;
+    if let Some(retention) = config.auto_compaction_retention {
+        core.add_chore(
+            AutoCompaction::new(retention.div_duration_f64(config.tick()).ceil() as u64),
+        );
+    }
     let store = directory.store.expect("the core has examined the state");
     Ok(Opened { core, log, store: Arc::new(store), corruptions: directory.corruptions })
 }

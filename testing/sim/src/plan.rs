@@ -12,6 +12,19 @@ use crate::agenda::{TICK, Time};
 use crate::latency::LatencyProfile;
 use crate::random::pick;
 
+/// Who compacts the history. It is never both, so that the checks can tell where an entry came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Compactor {
+    Clients,
+    Chore,
+}
+
+/// How much history [`Compactor::Chore`] keeps.
+pub const RETENTION_TICKS: u64 = 50;
+
+/// The seeds from this one on have a compactor in every other run.
+pub const FIRST_COMPACTING_SEED: u64 = 50_000;
+
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub seed: u64,
@@ -51,6 +64,7 @@ pub struct Plan {
     pub value_bytes_max: usize,
     /// The longest pause between two calls.
     pub call_gap_max: Time,
+    pub compactor: Option<Compactor>,
     pub latency: LatencyProfile,
 }
 
@@ -90,6 +104,10 @@ impl Plan {
         Self {
             seed,
             mutant,
+            compactor: [Compactor::Clients, Compactor::Chore]
+                .get(seed as usize % 4)
+                .copied()
+                .filter(|_| seed >= FIRST_COMPACTING_SEED),
             mode: pick(rng, [Mode::Strict, Mode::Relaxed]),
             initial_members: pick(rng, [1, 3, 3, 3, 3, 3, 3, 5, 5, 5]),
             spares: pick(rng, [0, 0, 0, 1, 2]),

@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use tidemark_core::{Answer, Operation, PeerMessage};
+use tidemark_etcd::pb::CompactionRequest;
+use tidemark_kv::{Command, GetCompacted, Request};
 use tidemark_replica::{InitRequest, InitToken, Replica};
 
 use crate::agenda::{Agenda, TICK, Time};
@@ -22,7 +24,7 @@ use crate::latency::LatencyProfile;
 use crate::machine::Machine;
 use crate::network::{Network, Packet, with_unknown_field};
 use crate::operator::{FIRST_SEEDED_TOKEN, Operator, RACING_TOKENS};
-use crate::plan::Plan;
+use crate::plan::{Compactor, Plan};
 use crate::trace::{self, detail};
 use crate::violation::Checked;
 
@@ -242,6 +244,19 @@ impl World {
         self.call(machine, Operation::Kv(Arc::new(request)))
     }
 
+    /// A client compacts near the present revision, or else reads what has been compacted. No revision is
+    /// named twice, so that the checks can tell which call an entry came from.
+    fn request_compaction(&mut self, machine: usize) {
+        let revision = self.history.last_committed().index.0.cast_signed() + self.rng.i64(-8..4);
+        let command = if self.calls.compaction_at(revision).is_none() {
+            Command::Compact(CompactionRequest { revision, physical: false })
+        } else {
+            Command::GetCompacted(GetCompacted {})
+        };
+        detail!("call {} to n{machine}: {command:?}", self.calls.next_id());
+        self.call(machine, Operation::Kv(Arc::new(Request::Command(command))));
+    }
+
     /// A client or the operator calls a node. A call to a machine that is down is never answered.
     pub fn call(&mut self, machine: usize, operation: Operation) -> CallId {
         let id = self.calls.begin(machine, operation, self.now());
@@ -303,6 +318,9 @@ impl World {
                 process.is_some_and(|it| it.core.replica().is_leader())
             };
             let (machine, kind) = self.clients.draw_call(&mut self.rng, leads);
+            if self.plan.compactor == Some(Compactor::Clients) && self.rng.u8(..4) == 0 {
+                self.request_compaction(machine);
+            }
             let id = self.request(machine, kind);
             if let Some(patience) = Clients::draw_patience(&mut self.rng) {
                 self.schedule(machine, patience, Work::Cancel(id));

@@ -41,7 +41,7 @@ async fn what_is_not_served_is_a_clear_error() {
         (&format!("get key/000001 --rev {past}"), "compacted"),
         ("get key --rev 999999999", "future revision"),
         ("user list", "users and roles are not served"),
-        ("compaction 1", "Compact is not served"),
+        ("compaction 999999999", "future revision"),
     ] {
         assert_says(&etcdctl(&cluster.endpoints(), arguments).await.unwrap_err(), words);
     }

@@ -16,6 +16,7 @@ mod backup;
 mod bad_input;
 mod by_value;
 mod catch_up;
+mod compaction;
 mod costly;
 mod differential;
 mod disaster;

@@ -9,6 +9,7 @@ use tidemark_replica::{Action, Config, Replica, Waiting, WatchLimit, WatchRefusa
 use crate::admission::{Admission, Client};
 use crate::boot::{self, Storage};
 use crate::call::Answer;
+use crate::chores::{Chore, Chores, Moment};
 use crate::departure::Departure;
 use crate::input::Input;
 use crate::message::PeerMessage;
@@ -24,6 +25,7 @@ pub struct Core<C> {
     replica: Replica,
     admission: Admission<C>,
     router: Router,
+    chores: Chores,
     policy: SlowLeaderPolicy,
     /// Empty between polls, and kept for its memory.
     actions: Vec<Action>,
@@ -50,6 +52,7 @@ impl<C: Client> Core<C> {
             replica,
             admission: Admission::new(limits),
             router,
+            chores: Chores::default(),
             policy: SlowLeaderPolicy::default(),
             actions: Vec::new(),
             snapshot_limit: None,
@@ -57,6 +60,11 @@ impl<C: Client> Core<C> {
             departure: None,
         };
         Ok((core, log))
+    }
+
+    /// Gives the node some background work, which it does whenever it leads.
+    pub fn add_chore(&mut self, chore: impl Chore + 'static) {
+        self.chores.add(Box::new(chore));
     }
 
     /// Takes one input. What the host must do about it comes from the next [`Self::poll`].
@@ -115,6 +123,8 @@ impl<C: Client> Core<C> {
                 router.tick(replica);
                 if let Some(departure) = &mut self.departure {
                     departure.tick(replica, router);
+                } else {
+                    self.tick_chores();
                 }
             }
             Input::StoodStill => replica.handle_standstill(),
@@ -213,6 +223,17 @@ impl<C: Client> Core<C> {
     /// The memory for large replies, which [`Read::run`](crate::Read::run) needs.
     pub fn reply_memory(&self) -> ReplyMemory {
         self.router.reply_memory().clone()
+    }
+
+    fn tick_chores(&mut self) {
+        let Self { replica, router, chores, .. } = self;
+        for (chore, answer) in router.outbox().drain_chore_answers() {
+            chores.handle_answer(chore, answer);
+        }
+        let moment = Moment { now: router.now(), committed: replica.committed().index };
+        for (chore, request) in chores.tick(moment, replica.is_leader()) {
+            router.handle_chore(replica, chore, request);
+        }
     }
 
     fn poll_calls(&mut self) {

@@ -18,7 +18,7 @@ mod requests;
 use std::sync::Arc;
 
 use tidemark_kv::{
-    Cancellation, Cost, EncodedResponse, Meter, Patch, Refusal, Request, View, read_within,
+    Cancellation, Context, Cost, EncodedResponse, Meter, Patch, Refusal, Request, View, read_within,
 };
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
@@ -90,14 +90,15 @@ pub struct Read {
     at_least: Index,
     /// The rows of its keys that the state may not have applied yet.
     patch: Patch,
+    context: Context,
     cancellation: Cancellation,
 }
 
 impl Read {
-    pub(crate) fn new(call: Call, applied: Index, patch: Patch) -> Self {
+    pub(crate) fn new(call: Call, applied: Index, patch: Patch, context: Context) -> Self {
         let Call { origin, operation, allowance, cancellation, .. } = call;
         let Operation::Kv(request) = operation else { unreachable!("only KV calls are reads") };
-        Self { origin, request, allowance, at_least: applied, patch, cancellation }
+        Self { origin, request, allowance, at_least: applied, patch, context, cancellation }
     }
 
     pub(crate) fn into_call(self, deadline: u64) -> Call {
@@ -146,10 +147,10 @@ impl Read {
         on_progress: &dyn Fn(usize),
     ) -> Answer {
         let meter = Meter::new(cost_max).until(&self.cancellation).reporting(on_progress);
-        let response = read_within(view, &self.request, &meter)?;
+        let response = read_within(view, &self.request, self.context, &meter)?;
         match self.origin {
             // The API server reserves the memory, and refuses the read if it has none.
-            Origin::Client(_) => {
+            Origin::Client(_) | Origin::Leader(_) => {
                 Ok(Reply::Encoded(EncodedResponse::new(&response), Reservation::default()))
             }
             Origin::Peer(..) => match response.encoded_len() {
@@ -175,7 +176,7 @@ mod tests {
         let run = |reply_bytes| {
             let allowance = Allowance { costly: false, reply_bytes };
             let call = Call { origin: Origin::Peer("n1".into(), 1), allowance, ..read(1) };
-            Read::new(call, Index(1), Patch::default()).run(
+            Read::new(call, Index(1), Patch::default(), Context::default()).run(
                 &state,
                 Cost::UNLIMITED,
                 &memory,
@@ -191,7 +192,7 @@ mod tests {
     fn a_read_is_refused_on_a_state_that_is_behind_its_read_index() {
         let (state, memory) = (MemoryState::default(), ReplyMemory::new(1));
         let run = |index| {
-            Read::new(read(1), index, Patch::default()).run(
+            Read::new(read(1), index, Patch::default(), Context::default()).run(
                 &state,
                 Cost::UNLIMITED,
                 &memory,

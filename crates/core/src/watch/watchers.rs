@@ -188,6 +188,20 @@ impl<Charge> Watchers<Charge> {
         }
     }
 
+    /// Ends a watcher that has just been created, if it starts before the revision of the last `Compact`.
+    ///
+    /// A later `Compact` ends no watcher. One that follows the log's end is always a little behind, and
+    /// would otherwise be cancelled by a compaction at the present revision, which in etcd it is not.
+    pub fn cancel_if_compacted(
+        &mut self,
+        watch_id: i64,
+        compact_revision: i64,
+        header: ResponseHeader,
+    ) -> Option<WatchResponse> {
+        self.by_id.get(&watch_id).filter(|it| it.next.cast_signed() < compact_revision)?;
+        Some(WatchResponse { compact_revision, ..self.cancel(watch_id, header)? })
+    }
+
     /// As in etcd, an id that we do not know gets no answer.
     pub fn cancel(&mut self, watch_id: i64, header: ResponseHeader) -> Option<WatchResponse> {
         let watcher = self.by_id.remove(&watch_id)?;

@@ -31,7 +31,7 @@ impl Drafting {
     pub fn run(&self, view: &impl View, on_progress: &dyn Fn(usize)) -> Draft {
         let meter =
             Meter::new(Cost::UNLIMITED).until(&self.call.cancellation).reporting(on_progress);
-        Draft::new(view, self.call.request(), self.entry_bytes_max, &meter)
+        Draft::new(view, self.call.request(), self.ticket.context(), self.entry_bytes_max, &meter)
     }
 
     pub(crate) fn call(&self) -> &Call {

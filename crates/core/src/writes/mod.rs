@@ -17,8 +17,8 @@ mod tests;
 
 use bytes::Bytes;
 use tidemark_kv::{
-    Cost, Draft, Heading, Meter, Outcome, Prefetched, ReadTicket, Refusal, Request, Sequencer,
-    View, prefetch_within,
+    Context, Cost, Draft, Heading, Meter, Outcome, Prefetched, ReadTicket, Refusal, Request,
+    Sequencer, View, prefetch_within,
 };
 use tidemark_log::{Index, Term};
 use tidemark_mutant::mutant;
@@ -212,6 +212,12 @@ impl Writes {
         self.applied = applied;
         let new_sequencer = || Sequencer::new(applied, self.limits.entry_bytes_max);
         self.sequencer.get_or_insert_with(new_sequencer).applied(applied);
+    }
+
+    pub fn set_context(&mut self, context: Context) {
+        if let Some(sequencer) = &mut self.sequencer {
+            sequencer.set_context(context);
+        }
     }
 
     /// Whether so many entries wait to be applied that no further write should begin.

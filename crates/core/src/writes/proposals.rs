@@ -25,7 +25,7 @@ struct Proposal {
 
 /// What is kept of a proposed call.
 enum Proposer {
-    /// This node's client has made the write, so this node must be able to send it again.
+    /// This node's client or chore has made the write, so it must be able to send it again.
     Client(Call),
     /// The node of this name holds the write under this id.
     Peer(Name, u64),
@@ -36,7 +36,7 @@ enum Proposer {
 impl Proposer {
     fn of(call: Call) -> Self {
         match (&call.operation, &call.origin) {
-            (Operation::Kv(_), Origin::Client(_)) => Self::Client(call),
+            (Operation::Kv(_), Origin::Client(_) | Origin::Leader(_)) => Self::Client(call),
             (Operation::Kv(_), Origin::Peer(name, id)) => Self::Peer(name.clone(), *id),
             _ => Self::Operator(call.origin),
         }

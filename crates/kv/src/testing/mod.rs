@@ -3,14 +3,16 @@
 mod requests;
 
 use bytes::Bytes;
-use tidemark_etcd::pb::{DeleteRangeRequest, KeyValue, PutRequest, RangeRequest};
+use tidemark_etcd::pb::{
+    CompactionRequest, DeleteRangeRequest, KeyValue, PutRequest, RangeRequest,
+};
 use tidemark_log::{Entry, Index, Term};
 
 pub use self::requests::Requests;
 use crate::entry::Encoder;
 use crate::{
-    Cost, Draft, Effect, MemoryState, Meter, Outcome, Refusal, Request, Response, Sequencer, Table,
-    ValueId, View, kind, prefetch, read,
+    Command, Compacted, Cost, Draft, Effect, GetCompacted, MemoryState, Meter, Outcome, Refusal,
+    Request, Response, Sequencer, Table, ValueId, View, kind, prefetch, read,
 };
 
 /// The largest entry that the model writes.
@@ -86,8 +88,13 @@ impl Serial {
     fn run_as_draft(&mut self, request: &Request) -> Result<Response, Refusal> {
         let mut sequencer = Sequencer::new(self.state.applied().index, ENTRY_BYTES_MAX);
         let ticket = sequencer.begin_draft(request);
-        let mut draft =
-            Draft::new(&self.state, request, ENTRY_BYTES_MAX, &Meter::new(Cost::UNLIMITED));
+        let mut draft = Draft::new(
+            &self.state,
+            request,
+            ticket.context(),
+            ENTRY_BYTES_MAX,
+            &Meter::new(Cost::UNLIMITED),
+        );
         match sequencer.adopt(ticket, request, &mut draft, self.next_index(), usize::MAX) {
             Outcome::Write { effects, response } => {
                 self.append(kind::EFFECTS, effects);
@@ -103,6 +110,18 @@ impl Serial {
 /// A request that puts one key.
 pub fn put(key: impl Into<Bytes>, value: impl Into<Bytes>) -> Request {
     Request::Put(PutRequest { key: key.into(), value: value.into(), ..PutRequest::default() })
+}
+
+/// A request that gives up the history before `revision`.
+pub fn compact(revision: i64) -> Request {
+    Request::Command(Command::Compact(CompactionRequest { revision, physical: false }))
+}
+
+/// The revision of the last `Compact` that `view` has applied, or zero.
+pub fn compacted(view: &impl View) -> i64 {
+    let request = Request::Command(Command::GetCompacted(GetCompacted {}));
+    let Ok(Response::Command(reply)) = read(view, &request) else { panic!("it cannot be read") };
+    reply.decode_body::<Compacted>().unwrap().revision
 }
 
 /// A range over all keys.

@@ -35,7 +35,13 @@ impl Leader {
     }
 
     fn draft(&self, request: &Request) -> Draft {
-        Draft::new(&self.state, request, ENTRY_BYTES_MAX, &Meter::new(Cost::UNLIMITED))
+        Draft::new(
+            &self.state,
+            request,
+            crate::Context::default(),
+            ENTRY_BYTES_MAX,
+            &Meter::new(Cost::UNLIMITED),
+        )
     }
 
     fn adopt(&mut self, ticket: DraftTicket, request: &Request, mut draft: Draft) -> &'static str {

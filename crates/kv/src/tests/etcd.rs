@@ -1,17 +1,17 @@
 //! The evaluation against a real etcd. With one entry for each write, even the revisions agree.
 
 use std::net::TcpListener;
-use std::process::{Child, Command, Stdio};
+use std::process::{self, Child, Stdio};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_etcd::pb::TxnRequest;
 use tidemark_etcd::pb::request_op::Request as Op;
+use tidemark_etcd::pb::{CompactionResponse, TxnRequest};
 use tidemark_etcd::{CallError, Client};
 
-use crate::testing::{Requests, Serial, everything};
+use crate::testing::{Requests, Serial, compact, everything, put};
 use crate::txn::ops;
-use crate::{Request, Response, View, kind, revision};
+use crate::{Command, EncodedResponse, Request, Response, View, kind, revision};
 
 struct Etcd {
     process: Child,
@@ -25,7 +25,7 @@ impl Etcd {
         let free = [(); 2].map(|()| TcpListener::bind((&*host, 0)).unwrap());
         let [address, peer] = free.map(|listener| listener.local_addr().unwrap());
         let data = tempfile::tempdir().unwrap();
-        let process = Command::new("etcd")
+        let process = process::Command::new("etcd")
             .arg(format!("--data-dir={}", data.path().display()))
             .arg(format!("--listen-client-urls=http://{address}"))
             .arg(format!("--advertise-client-urls=http://{address}"))
@@ -46,7 +46,7 @@ impl Etcd {
     }
 
     async fn call(&self, request: &Request) -> Result<Response, CallError> {
-        use tidemark_etcd::method::{DELETE_RANGE, PUT, RANGE, TXN};
+        use tidemark_etcd::method::{COMPACT, DELETE_RANGE, PUT, RANGE, TXN};
         let mut response = match request {
             Request::Range(range) | Request::Page(range) => {
                 Response::Range(self.client.call(RANGE, range).await?)
@@ -56,6 +56,13 @@ impl Etcd {
                 Response::DeleteRange(self.client.call(DELETE_RANGE, delete).await?)
             }
             Request::Txn(txn) => Response::Txn(self.client.call(TXN, txn).await?),
+            Request::Command(Command::Compact(compact)) => {
+                let reply: CompactionResponse = self.client.call(COMPACT, compact).await?;
+                // Our compaction takes a revision of its own, and etcd's does not.
+                let revision = reply.header.unwrap().revision + 1;
+                Response::Command(EncodedResponse { revision, body: vec![Bytes::new()] })
+            }
+            Request::Command(other) => unreachable!("etcd has no {other:?}"),
         };
         response.stamp(0, 0, 0);
         Ok(response)
@@ -95,11 +102,40 @@ async fn answers_and_errors_are_etcds() {
         if could_crash_etcd(&request) {
             continue;
         }
-        let expected = etcd.call(&request).await.map_err(|error| match error {
-            CallError::Status(status) => (status.code as u8, status.message),
-            other => panic!("request {number}: {other}\n{request:?}"),
-        });
-        let got = ours.run(&request).map_err(|refusal| (refusal.grpc_code(), refusal.to_string()));
-        assert_eq!(got, expected, "request {number}: {request:?}");
+        drop(same_answer(&etcd, &mut ours, number, &request).await);
     }
+}
+
+async fn same_answer(
+    etcd: &Etcd,
+    ours: &mut Serial,
+    number: usize,
+    request: &Request,
+) -> Option<Response> {
+    let expected = etcd.call(request).await.map_err(|error| match error {
+        CallError::Status(status) => (status.code as u8, status.message),
+        other => panic!("request {number}: {other}\n{request:?}"),
+    });
+    let got = ours.run(request).map_err(|refusal| (refusal.grpc_code(), refusal.to_string()));
+    assert_eq!(got, expected, "request {number}: {request:?}");
+    got.ok()
+}
+
+#[tokio::test]
+async fn compactions_succeed_and_fail_as_in_etcd() {
+    let etcd = Etcd::start().await;
+    let (mut ours, mut rng, mut compactions) = (Serial::default(), fastrand::Rng::with_seed(1), 0);
+    ours.append(kind::EMPTY, Bytes::new());
+    for number in 0..1000 {
+        let near = revision(ours.state.applied().index) + rng.i64(-4..3);
+        let revision = [-1, 0, 0, i64::MIN, i64::MAX].get(number).copied().unwrap_or(near);
+        if same_answer(&etcd, &mut ours, number, &compact(revision)).await.is_some() {
+            etcd.call(&put("takes a revision", "")).await.unwrap();
+            compactions += 1;
+        }
+        if rng.bool() {
+            same_answer(&etcd, &mut ours, number, &put("key", "value")).await.unwrap();
+        }
+    }
+    assert!((100..900).contains(&compactions), "{compactions}");
 }

@@ -41,7 +41,12 @@ fn the_cost_of_a_page_follows_its_limit_and_not_its_span() {
     }
     let first_ten = RangeRequest { limit: 10, ..everything() };
     let run = |request| {
-        read_within(&model.state, &request, &Meter::new(Cost { rows: 12, bytes: usize::MAX }))
+        read_within(
+            &model.state,
+            &request,
+            crate::Context::default(),
+            &Meter::new(Cost { rows: 12, bytes: usize::MAX }),
+        )
     };
     assert_eq!(run(Request::Range(first_ten.clone())), Err(Refusal::TooCostly));
     let Ok(Response::Range(RangeResponse { kvs, more, count, .. })) = run(Request::Page(first_ten))

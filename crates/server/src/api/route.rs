@@ -64,7 +64,6 @@ fn not_served(path: &str) -> Failure {
     let why = match (service.trim_start_matches("/etcdserverpb."), method) {
         ("Lease", _) => "leases are not served",
         ("Auth", _) => "users and roles are not served: use client certificates",
-        ("KV", "Compact") => "Compact is not served: only the current revision is kept anyway",
         ("Cluster", "MemberUpdate") => "MemberUpdate is not served: remove the member and add it",
         ("Maintenance", "Snapshot") => "Snapshot is not served: use `tidemark backup`",
         ("Maintenance", "Hash" | "HashKV") => {

@@ -8,12 +8,12 @@ use tidemark_core::status::Status;
 use tidemark_core::watch::Feed;
 use tidemark_core::{Allowance, Failure, NewCall, Operation};
 use tidemark_etcd::pb;
-use tidemark_kv::Request;
+use tidemark_kv::{Command, Compacted, GetCompacted, Request};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
 use super::call::Call;
-use super::caller::{Caller, encoded};
+use super::caller::{Caller, encoded, mismatched_reply};
 use super::log_reads::LogReads;
 use super::watch_relay::Relay;
 use crate::api::backend::Backend;
@@ -102,6 +102,14 @@ impl Service {
         let read = pb::RangeRequest { key, count_only: true, ..Default::default() };
         let reply = self.backend.call(Operation::Kv(Arc::new(Request::Range(read)))).await?;
         Ok(encoded(reply)?.revision.cast_unsigned())
+    }
+
+    /// Returns the revision of the last `Compact`, by making a serializable read. That covers every one
+    /// which this node has applied or acknowledged.
+    pub(super) async fn compacted_revision(&self) -> Result<i64, Failure> {
+        let read = Request::Command(Command::GetCompacted(GetCompacted {}));
+        let reply = encoded(self.backend.call(Operation::Kv(Arc::new(read))).await?)?;
+        Ok(reply.decode_body::<Compacted>().ok_or_else(mismatched_reply)?.revision)
     }
 
     /// Whether requests should be sent to this node, or the reason why not.

@@ -4,6 +4,7 @@
 //! anything else; [`Config::new`](super::Config::new) does both.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
@@ -64,6 +65,13 @@ pub struct Settings {
     /// or up to the size of the state while the disk has room]
     #[arg(long, env = "TIDEMARK_LOG_RETAIN", value_name = "SIZE")]
     pub log_retain: Option<ByteSize>,
+    // Off by default, as in etcd, because it shortens the history that watches can reach, and frees no
+    // space. With it, that history begins at the same revision on every member, as far as their logs reach.
+    // Turn it on if a watcher that is that far behind should list the keys again and not replay the log. See
+    // journal/decisions/082-commands-and-chores.md.
+    /// Compact the history that is older than this, such as 30m; a bare number is hours [default: 0, never]
+    #[arg(long, env = "TIDEMARK_AUTO_COMPACTION_RETENTION", value_name = "TIME", value_parser = retention)]
+    pub auto_compaction_retention: Option<Duration>,
     /// The free disk space below which puts are refused; room for a compaction is added to it
     /// [default: 12 segments, or 1/8 to 1/4 of a small disk]
     #[arg(long, env = "TIDEMARK_DISK_RESERVE", value_name = "SIZE")]
@@ -148,6 +156,12 @@ fn rate(text: &str) -> Result<ByteSize, String> {
     text.trim_end_matches("/s").parse()
 }
 
+/// Reads a time as etcd's flag of the same name does.
+fn retention(text: &str) -> Result<Duration, humantime::DurationError> {
+    let unit = if text.parse::<u64>().is_ok() { "h" } else { "" };
+    humantime::parse_duration(&format!("{text}{unit}"))
+}
+
 impl Settings {
     /// Fills in from the `--config` file whatever the flags and variables left open.
     pub(super) fn over_file(self) -> Result<Self, ConfigError> {
@@ -165,7 +179,7 @@ impl Settings {
             initial_cluster join durability segment_size log_retain memory_limit election_timeout
             background_rate scrub_rate range_count cert_file key_file client_ca_file peer_cert_file
             peer_key_file peer_ca_file log_format log_level trace_writes disk_reserve
-            buffer_memory insecure
+            buffer_memory insecure auto_compaction_retention
         ))
     }
 

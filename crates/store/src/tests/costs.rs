@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
 use tidemark_etcd::pb::{DeleteRangeRequest, RangeRequest};
-use tidemark_kv::{Cost, Meter, Refusal, Request, read, read_within};
+use tidemark_kv::{Context, Cost, Meter, Refusal, Request, read, read_within};
 
 use super::{History, Serial, contents, everything, open, put};
 
@@ -24,8 +24,14 @@ fn a_metered_read_gives_the_whole_answer_or_none() {
     ];
     for (range, too_little) in needs {
         let (request, view) = (Request::Range(range), store.view());
-        let within =
-            |bytes| read_within(&view, &request, &Meter::new(Cost { bytes, ..Cost::UNLIMITED }));
+        let within = |bytes| {
+            read_within(
+                &view,
+                &request,
+                Context::default(),
+                &Meter::new(Cost { bytes, ..Cost::UNLIMITED }),
+            )
+        };
         assert!(within(too_little) == Err(Refusal::TooCostly), "{request:?}");
         let enough = 4 * too_little.max(100_000);
         assert!(within(enough) == read(&model.state, &request));
@@ -53,5 +59,8 @@ fn tombstones_are_charged_and_hide_no_key() {
     model.assert_prefix(&store);
     let meter = Meter::new(Cost { rows: 1000, ..Cost::UNLIMITED });
     let all = Request::Range(everything());
-    assert_eq!(read_within(&store.view(), &all, &meter), Err(Refusal::TooCostly));
+    assert_eq!(
+        read_within(&store.view(), &all, Context::default(), &meter),
+        Err(Refusal::TooCostly)
+    );
 }

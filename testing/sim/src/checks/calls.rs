@@ -8,10 +8,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Buf;
 use tidemark_core::{Answer, Failure, Operation, PeerMessage, Reply};
 use tidemark_kv::{
-    Cancellation, Effects, MemoryState, Outcome, Receipt, Refusal, Request, Response, Sequencer,
-    View, prefetch, read,
+    Cancellation, Command, Effects, Keys, MemoryState, Outcome, Receipt, Refusal, Request,
+    Response, Sequencer, Table, View, prefetch, read,
 };
 use tidemark_log::{Index, Position};
 use tidemark_replica::{Identity, Membership, Role};
@@ -205,14 +206,25 @@ impl CallChecker {
         recent.any(|call| call.committed.is_some() && matches!(call.answer, Some(Ok(_))))
     }
 
+    /// The call that has asked for a compaction at this revision, if one has.
+    pub fn compaction_at(&self, revision: i64) -> Option<CallId> {
+        self.all.iter().rposition(|call| {
+            let Operation::Kv(request) = &call.operation else { return false };
+            matches!(&**request, Request::Command(Command::Compact(it)) if it.revision == revision)
+        })
+    }
+
     /// Checks a newly committed entry. It must be what its call makes of the state before it, and
     /// that call must not have been refused or written already.
     pub fn check_commit(&mut self, record: &Record, history: &History) -> Checked {
         let position = record.entry.position();
         let last_put =
             Effects::of(&record.entry).on_keys().flatten().filter_map(|it| it.content).last();
-        let Some((_, value)) = last_put else { return Ok(()) };
-        let id = writer_of(value);
+        let id = match last_put {
+            Some((_, value)) => Some(writer_of(value)),
+            None => check_compaction(record, history)?.and_then(|it| self.compaction_at(it)),
+        };
+        let Some(id) = id else { return Ok(()) };
         let call = &mut self.all[id];
         let Operation::Kv(request) = &call.operation else {
             unreachable!("only KV calls write values")
@@ -292,6 +304,25 @@ impl CallChecker {
         call.answer = Some(answer);
         Ok(mark)
     }
+}
+
+/// The revision of the last compaction in a state, read from its row.
+pub fn compacted(state: &MemoryState) -> Option<i64> {
+    let row = state.find_value(Table::Settings, b"compacted").expect("memory can be read");
+    row.map(|mut value| value.get_i64())
+}
+
+/// Returns the revision at which an entry compacts, if it does. That only rises, and has been reached.
+fn check_compaction(record: &Record, history: &History) -> Checked<Option<i64>> {
+    if Effects::of(&record.entry).flatten().all(|effect| effect.table != Table::Settings) {
+        return Ok(None);
+    }
+    let (before, after) =
+        (compacted(&history.record(record.parent)?.state), compacted(&record.state));
+    let is_right = before < after && after < Some(record.entry.index.0.cast_signed());
+    let at = At(record.entry.position());
+    require!(is_right, Linearizability, "{at} compacts at {after:?}, after {before:?}");
+    Ok(after)
 }
 
 /// Checks that a response is fresh and true. Returns the latest write that it shows.

@@ -426,11 +426,11 @@ fn rebuildable(cluster: Cluster<'_>) -> Index {
 
 /// In a healed cluster, the watcher on each sound member must come to have the latest write.
 fn await_watchers(world: &mut World) -> Checked {
-    let last_write = world.history.record(world.history.last_committed())?.last_write;
+    let last_event = world.history.record(world.history.last_committed())?.last_event;
     let deadline = world.now() + 100 * TICK;
     loop {
         let cluster = world.cluster();
-        let lags = |it: &&Process| !it.watcher.has_received(last_write) && cluster.is_sound(it);
+        let lags = |it: &&Process| !it.watcher.has_received(last_event) && cluster.is_sound(it);
         let Some(Process { machine, watcher, .. }) = cluster.processes().find(lags) else {
             return Ok(());
         };

@@ -31,8 +31,10 @@ pub struct Record {
     pub parent: Position,
     /// What applying the path to here gives.
     pub state: MemoryState,
-    /// The last entry on that path that changed a key.
+    /// The last entry on that path that changed a row.
     pub last_write: Index,
+    /// The last that changed a key, and so is shown to watchers.
+    pub last_event: Index,
     /// This stays true if the entry is lost later.
     pub ever_committed: bool,
     /// It never committed in its own cluster, so nobody was told that it had. A seed kept it.
@@ -82,6 +84,7 @@ impl History {
             parent: Position::default(),
             state: MemoryState::default(),
             last_write: Index(0),
+            last_event: Index(0),
             ever_committed: true,
             was_kept_uncommitted: false,
             created_at: 0,
@@ -204,6 +207,10 @@ impl History {
             parent,
             state,
             last_write: if writes { entry.index } else { before.last_write },
+            last_event: Effects::of(entry)
+                .on_keys()
+                .next()
+                .map_or(before.last_event, |_| entry.index),
             ever_committed: false,
             was_kept_uncommitted: false,
             created_at: now,

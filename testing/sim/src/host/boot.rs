@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_core::{Core, LogDirectory, Storage};
+use tidemark_core::{AutoCompaction, Core, LogDirectory, Storage};
 use tidemark_kv::Progress;
 use tidemark_log::{Error, Found, Log, Loss, Mode, Position, Step, SteppedLog, Verdict};
 use tidemark_replica::{BootError, Config, Start};
@@ -17,6 +17,7 @@ use crate::host::state::{Applier, State};
 use crate::latency::Latency;
 use crate::machine::{address_of, name_of};
 use crate::operator::CommandLine;
+use crate::plan::{Compactor, RETENTION_TICKS};
 use crate::trace::{At, note};
 use crate::violation::{Checked, Violation, broken};
 use crate::world::{Event, World};
@@ -144,7 +145,10 @@ impl World {
         let limits = self.plan.limits;
         let mut storage = MachineStorage { world: self, machine, has_lost_vote: false };
         match Core::boot(&mut storage, config, limits) {
-            Ok((core, log)) => {
+            Ok((mut core, log)) => {
+                if self.plan.compactor == Some(Compactor::Chore) {
+                    core.add_chore(AutoCompaction::new(RETENTION_TICKS));
+                }
                 let applier = Applier::new(self.disks[machine].snapshot.clone());
                 let mut process = Process::new(machine, core, log, applier);
                 process.is_misconfigured = is_misconfigured;

@@ -8,7 +8,7 @@ use http::HeaderValue;
 use http::request::Parts;
 use tidemark_core::Failure;
 use tidemark_etcd::method;
-use tidemark_kv::Request;
+use tidemark_kv::{Command, Request};
 
 use crate::api::call::Call;
 use crate::api::decode;
@@ -40,6 +40,7 @@ pub(in crate::api) fn method(head: &Parts) -> Result<Option<Kv>, Failure> {
             RangeCount::Skip => |bytes| decode::flat(bytes).map(Request::Page),
         },
         method::DELETE_RANGE => |bytes| decode::flat(bytes).map(Request::DeleteRange),
+        method::COMPACT => |bytes| decode::flat(bytes).map(Command::Compact).map(Request::Command),
         _ => return Ok(None),
     };
     Ok(Some(Kv { decode, timeout: head.headers.get("grpc-timeout").and_then(parse_timeout) }))

@@ -12,12 +12,12 @@
 //! waits for the disk: see `log_reads`.
 
 mod progress;
+mod starting;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
 use tidemark_core::Failure;
 use tidemark_core::watch::{BATCH_BYTES, Read, Watchers};
 use tidemark_etcd::pb;
@@ -27,6 +27,7 @@ use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use self::progress::{Confirmations, Due};
+use self::starting::{Start, Starting};
 use super::budget::Charge;
 use super::call::{BatchPermit, Call, Replies, Requests, shutting_down};
 use super::service::{Service, header};
@@ -77,32 +78,11 @@ struct Stream {
     watchers: Watchers<Charge>,
     confirmations: Confirmations,
     /// Requests are answered in order, so no other is read while there is one of these.
-    starting: Option<StartingNow>,
+    starting: Option<Starting>,
     /// The node's watch limit at the last two ticks. Entries beyond the first are recent.
     past_limits: [u64; 2],
     replies: Replies,
     needs_leader: bool,
-}
-
-/// A watch that starts "now" shows no earlier write, so it waits for a majority to say when that is.
-///
-/// A follower is cut off while a slot is freed and sold again. If a watch began at what that node has
-/// applied, it would show the slot being freed, as if that had happened after the watch began.
-struct StartingNow {
-    request: pb::WatchCreateRequest,
-    revision: BoxFuture<'static, Result<u64, Failure>>,
-}
-
-impl StartingNow {
-    fn new(request: pb::WatchCreateRequest, service: Arc<Service>) -> Self {
-        // Whatever the reason, the client should try again, and stock clients do on `UNAVAILABLE`.
-        let unavailable = |why| match why {
-            Failure::Unavailable(_) => why,
-            _ => Failure::Unavailable("this node cannot find the present revision".to_owned()),
-        };
-        let revision = async move { service.latest_revision().await.map_err(unavailable) };
-        Self { request, revision: Box::pin(revision) }
-    }
 }
 
 impl Stream {
@@ -137,9 +117,9 @@ impl Stream {
                         self.handle(decode::small(request)?)?;
                     }
                 }
-                Some(now) = async { Some(self.starting.as_mut()?.revision.as_mut().await) } => {
+                Some(start) = async { Some(self.starting.as_mut()?.start.as_mut().await) } => {
                     let starting = self.starting.take().expect("it was polled just now");
-                    self.create(&starting.request, now?)?;
+                    self.create(&starting.request, start?)?;
                 }
                 Some(batch_permit) = work => {
                     let limit = access.borrow().clone()?;
@@ -176,10 +156,9 @@ impl Stream {
     fn handle(&mut self, request: pb::WatchRequest) -> Result<(), Failure> {
         let shown = self.shown_revision();
         match request.request_union {
-            Some(RequestUnion::CreateRequest(create)) if create.start_revision == 0 => {
-                self.starting = Some(StartingNow::new(create, Arc::clone(&self.service)));
+            Some(RequestUnion::CreateRequest(create)) => {
+                self.starting = Some(Starting::new(create, Arc::clone(&self.service)));
             }
-            Some(RequestUnion::CreateRequest(create)) => self.create(&create, shown)?,
             Some(RequestUnion::CancelRequest(cancel)) => {
                 if let Some(reply) = self.watchers.cancel(cancel.watch_id, self.header_at(shown)) {
                     self.replies.send(&reply)?;
@@ -204,11 +183,16 @@ impl Stream {
         pb::ResponseHeader { revision: revision.cast_signed(), ..self.header }
     }
 
-    fn create(&mut self, request: &pb::WatchCreateRequest, now: u64) -> Result<(), Failure> {
-        let header = self.header_at(now);
+    fn create(&mut self, request: &pb::WatchCreateRequest, start: Start) -> Result<(), Failure> {
+        let (header, compacted) = match start {
+            Start::Now(now) => (self.header_at(now), 0),
+            Start::Named { compacted } => (self.header_at(self.shown_revision()), compacted),
+        };
         let charge = |bytes| self.replies.account.charge(bytes);
         let reply = self.watchers.create(request, header, charge)?;
-        self.replies.send(&reply)
+        self.replies.send(&reply)?;
+        let end = self.watchers.cancel_if_compacted(reply.watch_id, compacted, header);
+        end.map_or(Ok(()), |end| self.replies.send(&end))
     }
 
     /// Reads on from the watchers' cursors up to `limit`, and sends one batch of events.

@@ -1,0 +1,76 @@
+//! etcd's `Compact`, which gives up the history before a revision.
+//!
+//! The *compacted revision* is one row of [`Table::Settings`], so it is the same on every member, and is
+//! in every backup. A watch cannot start before it.
+
+use bytes::{Buf, Bytes};
+use prost::Message;
+use tidemark_etcd::pb::{CompactionRequest, CompactionResponse};
+use tidemark_formats::ClusterVersion;
+
+use super::kind::{Access, Kind, Rows};
+use crate::refusal::Refusal;
+use crate::span::Span;
+use crate::table::Table;
+use crate::view::Keys;
+
+/// The row's key. Its value is the revision, in eight big-endian bytes.
+const KEY: &[u8] = b"compacted";
+
+/// The revision of the last `Compact`, if there has been one.
+fn compacted(keys: &impl Keys) -> Result<Option<i64>, Refusal> {
+    let value = keys.find_value(Table::Settings, KEY)?;
+    value.map(|mut it| it.try_get_i64().map_err(|_| Refusal::StateUnreadable)).transpose()
+}
+
+impl Kind for CompactionRequest {
+    const SINCE: ClusterVersion = ClusterVersion(10);
+    const ACCESS: Access = Access::Write;
+    type Reply = CompactionResponse;
+
+    fn needs(&self) -> Vec<(Table, Span<'_>)> {
+        vec![(Table::Settings, Span::Key(KEY))]
+    }
+
+    fn named_revision(&self) -> Option<i64> {
+        Some(self.revision)
+    }
+
+    fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<Self::Reply, Refusal> {
+        // As in etcd, the first compaction may be at revision 0.
+        if self.revision <= compacted(rows.before)?.unwrap_or(-1) {
+            return Err(Refusal::PastRevision);
+        }
+        if self.revision.cast_unsigned() > rows.at.0 {
+            return Err(Refusal::FutureRevision);
+        }
+        rows.set(Table::Settings, KEY.into(), Bytes::copy_from_slice(&self.revision.to_be_bytes()));
+        Ok(CompactionResponse::default())
+    }
+}
+
+/// Asks for the compacted revision. A node sends this to itself when a watch is created.
+#[derive(Clone, PartialEq, Message)]
+pub struct GetCompacted {}
+
+/// The answer to [`GetCompacted`].
+#[derive(Clone, PartialEq, Message)]
+pub struct Compacted {
+    /// The first revision that has not been given up. It is zero before the first `Compact`.
+    #[prost(int64, tag = "2")]
+    pub revision: i64,
+}
+
+impl Kind for GetCompacted {
+    const SINCE: ClusterVersion = ClusterVersion(10);
+    const ACCESS: Access = Access::LocalRead;
+    type Reply = Compacted;
+
+    fn needs(&self) -> Vec<(Table, Span<'_>)> {
+        vec![(Table::Settings, Span::Key(KEY))]
+    }
+
+    fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<Self::Reply, Refusal> {
+        Ok(Compacted { revision: compacted(rows.before)?.unwrap_or(0) })
+    }
+}

@@ -1,0 +1,55 @@
+//! What each kind of command must say about itself, and the rows that it is evaluated against.
+
+use bytes::Bytes;
+use prost::Message;
+use tidemark_formats::ClusterVersion;
+use tidemark_log::Index;
+
+use crate::effect::Effect;
+use crate::refusal::Refusal;
+use crate::span::Span;
+use crate::table::Table;
+use crate::view::{Keys, ValueId};
+
+/// Where a command is evaluated.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Access {
+    /// On the node that receives it, like a serializable range.
+    LocalRead,
+    /// On the leader, in the order of the log. Like a delete, it is served on a full disk too.
+    Write,
+}
+
+/// One kind of command. The type is its protobuf message.
+pub(super) trait Kind: Message + Default {
+    /// The first cluster version at which every member knows this kind, and the rows that it writes.
+    const SINCE: ClusterVersion;
+    const ACCESS: Access;
+    /// Its answer. Field 1 must be left out, because the header is put there.
+    type Reply: Message;
+
+    /// Every row that it may read or write. The sequencer shows it no others.
+    fn needs(&self) -> Vec<(Table, Span<'_>)>;
+
+    /// A revision that it compares with the present one. A draft is not moved past that.
+    fn named_revision(&self) -> Option<i64> {
+        None
+    }
+
+    fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<Self::Reply, Refusal>;
+}
+
+/// The state before a command, and the changes that the command has made so far.
+pub(crate) struct Rows<'a, K> {
+    pub before: &'a K,
+    /// The last entry in that state.
+    pub at: Index,
+    pub effects: &'a mut Vec<Effect>,
+}
+
+impl<K> Rows<'_, K> {
+    pub(super) fn set(&mut self, table: Table, key: Bytes, value: Bytes) {
+        let id = ValueId { index: self.at + 1, ordinal: self.effects.len() as u32 };
+        self.effects.push(Effect::set(table, key, value, id));
+    }
+}

@@ -1,0 +1,98 @@
+//! A *command* is any request but a range, a put, a delete or a transaction. One that writes is
+//! forwarded, fenced, sequenced and receipted like a put.
+//!
+//! To add a kind, implement [`Kind`] for its message in a file of its own, and give it a line in the
+//! list at the end of this file. Nothing else in this crate or in the core needs to know of it.
+
+mod compact;
+mod kind;
+
+use bytes::{BufMut, Bytes};
+use prost::Message;
+use tidemark_etcd::pb::CompactionRequest;
+
+pub use self::compact::{Compacted, GetCompacted};
+use self::kind::Kind;
+pub(crate) use self::kind::{Access, Rows};
+use crate::context::Context;
+use crate::refusal::Refusal;
+use crate::span::Span;
+use crate::table::Table;
+use crate::view::Keys;
+
+/// A command is refused until the cluster's version has it.
+///
+/// Otherwise an upgraded leader would write a row whose meaning its successor, of the release before,
+/// does not know.
+fn evaluate<C: Kind>(
+    command: &C,
+    context: Context,
+    rows: &mut Rows<'_, impl Keys>,
+) -> Result<Bytes, Refusal> {
+    if context.version < C::SINCE {
+        return Err(Refusal::UpgradeUnfinished);
+    }
+    Ok(command.evaluate(rows)?.encode_to_vec().into())
+}
+
+macro_rules! commands {
+    ($($(#[$doc:meta])* $name:ident($kind:ty) = $tag:literal,)*) => {
+        /// A request of one of the kinds that are defined in this module.
+        #[derive(Clone, Debug, PartialEq)]
+        pub enum Command {
+            $($(#[$doc])* $name($kind),)*
+        }
+
+        impl Command {
+            pub(crate) fn access(&self) -> Access {
+                match self { $(Self::$name(_) => <$kind>::ACCESS,)* }
+            }
+
+            pub(crate) fn needs(&self) -> Vec<(Table, Span<'_>)> {
+                match self { $(Self::$name(it) => it.needs(),)* }
+            }
+
+            pub(crate) fn named_revision(&self) -> Option<i64> {
+                match self { $(Self::$name(it) => it.named_revision(),)* }
+            }
+
+            /// Returns the encoded fields of its answer, without the header.
+            pub(crate) fn evaluate(
+                &self,
+                context: Context,
+                rows: &mut Rows<'_, impl Keys>,
+            ) -> Result<Bytes, Refusal> {
+                match self { $(Self::$name(it) => evaluate(it, context, rows),)* }
+            }
+
+            /// The size of its message, without the tag.
+            pub(crate) fn encoded_len(&self) -> usize {
+                match self { $(Self::$name(it) => it.encoded_len(),)* }
+            }
+
+            pub(crate) fn encode(&self, out: &mut impl BufMut) {
+                match self {
+                    $(Self::$name(it) => {
+                        out.put_u8($tag);
+                        it.encode(out).expect("the buffer grows");
+                    })*
+                }
+            }
+
+            pub(crate) fn decode(tag: u8, message: Bytes) -> Option<Self> {
+                match tag {
+                    $($tag => Message::decode(message).map(Self::$name).ok(),)*
+                    _ => None,
+                }
+            }
+        }
+    };
+}
+
+// The numbers are the tags that are sent between members. Those below 16 are for the other requests.
+commands! {
+    /// etcd's `KV.Compact`.
+    Compact(CompactionRequest) = 16,
+    /// A read of the revision that the last of those named.
+    GetCompacted(GetCompacted) = 17,
+}
