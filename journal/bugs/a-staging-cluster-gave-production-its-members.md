@@ -1,5 +1,7 @@
 # A staging cluster gave production its members
 
+Most of the rules below have been replaced: [a disk keeps its id only at its own address](../decisions/071-an-id-is-bound-to-its-address.md). That closed the open cases, except for clones at the same addresses and `sole-voter-restored`.
+
 **Cases.** `staging-newcomer-*`, `staging-takes-empty-disk`, `staging-volume-*` and `witness-knows-of-a-move*`.
 
 **Found by** a tester of the core. A tester of the first fix found that it took proxies for moves, and missed the volume of a node that had been copied while it ran, or had been down since.

@@ -21,6 +21,7 @@ mod serve;
 mod status;
 mod variables;
 mod verify;
+mod vouch;
 
 use anyhow::Context;
 use clap::{CommandFactory, Parser, Subcommand};
@@ -50,6 +51,8 @@ enum Command {
     Inspect(inspect::Args),
     /// Show what a new cluster made from a stopped node's disk would lose, or change that disk's role
     Recover(recover::Args),
+    /// Say that running nodes which count as rebooted have the latest copies of their disks
+    Vouch(vouch::Args),
     /// Check every byte of a stopped node, or of a backup
     Verify(verify::Args),
     /// Copy the ledger from a running cluster into a new directory
@@ -87,6 +90,7 @@ fn main() {
         Command::Status(args) => status::run(&args),
         Command::Inspect(args) => inspect::run(&args),
         Command::Recover(args) => recover::run(args),
+        Command::Vouch(args) => vouch::run(&args),
         Command::Verify(args) => verify::run(&args),
         Command::Backup(args) => backup::run(&args),
         Command::Restore(args) => restore::run(*args),

@@ -50,7 +50,7 @@ pub struct Args {
     // operator can know that it was not. It lets a bare majority serve after a reboot. That gain
     // was not measured. Turn it on when the status asks for it, and the missing nodes cannot
     // return. See journal/decisions/070-unconfirmed-voters.md.
-    /// This directory is the latest copy of its disk, whether it was moved or only rebooted
+    /// This directory is the latest copy of its disk, and will run at its member's own address
     #[arg(long)]
     adopt: bool,
     // Off by default, because the node may hold the only copy of some writes. It lets a used disk
@@ -94,7 +94,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     if args.adopt {
         outln!(
-            "Adopted as member {}. Start the node as usual. No other copy of this disk may run again.",
+            "Adopted as member {}. Start the node within five minutes, at its own peer address. If the \
+             disk has come from another machine, it counts in full five minutes after that start. No \
+             other copy of this disk may run again.",
             recovery.adopt()?
         );
         return Ok(());

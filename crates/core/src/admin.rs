@@ -1,8 +1,8 @@
-//! The operator's requests: creating the cluster, and changing its members or its leader.
+//! The operator's requests: creating the cluster, vouching for a disk, and changing its members or its leader.
 
 use tidemark_log::Position;
 use tidemark_replica::{
-    Change, ChangeError, CommitStatus, DiskId, InitRequest, Membership, Replica,
+    Change, ChangeError, CommitStatus, DiskId, InitRequest, Membership, ProcessTag, Replica,
 };
 
 use crate::call::{Answer, Call, Origin, Reply};
@@ -15,6 +15,12 @@ pub(crate) fn init(replica: &mut Replica, request: InitRequest) -> Answer {
         Err(error) if error.is_final() => Err(Failure::Rejected(error.to_string())),
         Err(error) => Err(Failure::Unavailable(error.to_string())),
     }
+}
+
+/// Passes on the operator's word for the disk of that process.
+pub(crate) fn vouch(replica: &mut Replica, process: ProcessTag) -> Answer {
+    replica.vouch(process).map_err(|error| Failure::Rejected(error.to_string()))?;
+    Ok(Reply::Members(replica.identity().membership.clone()))
 }
 
 /// What became of a request to change the membership.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidemark_kv::{Cancellation, DraftReply, EncodedResponse, Request, Response};
 use tidemark_log::{Index, Term};
-use tidemark_replica::{Change, DiskId, ELECTION_TICKS, InitRequest, Membership, Name};
+use tidemark_replica::{Change, DiskId, ELECTION_TICKS, InitRequest, Membership, Name, ProcessTag};
 
 use crate::failure::Failure;
 use crate::reply_memory::{PART_BYTES_MAX, ReplyMemory, Reservation};
@@ -24,6 +24,8 @@ pub enum Operation {
     MoveLeader(DiskId),
     /// The creation of a cluster. It is answered at once, and never forwarded.
     Init(InitRequest),
+    /// The operator's word for the disk of this process. It too is answered at once, and never forwarded.
+    Vouch(ProcessTag),
 }
 
 impl Operation {

@@ -97,7 +97,9 @@ impl PeerMessage {
                 Operation::MoveLeader(successor) => {
                     Header::MoveLeader { id, to, successor: *successor }
                 }
-                Operation::Init(_) => unreachable!("a request to init is never forwarded"),
+                Operation::Init(_) | Operation::Vouch(_) => {
+                    unreachable!("such a request is never forwarded")
+                }
             },
             Self::Answer { id, ref answer, hash } => match answer {
                 Ok(Reply::Kv(response)) => {

@@ -123,6 +123,9 @@ impl Router {
         if let Operation::Init(request) = operation {
             return self.answer(origin, admin::init(replica, request));
         }
+        if let Operation::Vouch(process) = operation {
+            return self.answer(origin, admin::vouch(replica, process));
+        }
         let deadline = self.now + CALL_TICKS_MAX;
         self.route(
             replica,
@@ -411,7 +414,9 @@ impl Router {
         }
         match &call.operation {
             Operation::Kv(request) if request.is_read_only() => self.route_read(replica, call),
-            Operation::Init(_) => unreachable!("a request to init is answered where it arrives"),
+            Operation::Init(_) | Operation::Vouch(_) => {
+                unreachable!("such a request is answered where it arrives")
+            }
             _ if !replica.is_leader() => self.forward(replica, call),
             Operation::Kv(_) if !self.fences.admits(&call, replica.term()) => self.park(call),
             // This is asked for each put. A fast disk can use up its reserve within one tick.

@@ -69,6 +69,12 @@ pub struct Status {
     pub members: Vec<MemberStatus>,
     /// Its log may have lost acknowledged entries, and it has not caught up since.
     pub doubt: bool,
+    /// It counts as rebooted: it has neither caught up since, nor been confirmed by the operator.
+    pub unconfirmed: bool,
+    /// Identifies this start of the node, for `tidemark vouch`.
+    pub process: String,
+    /// If the operator has vouched for it, and that has yet to take effect: how long that will take.
+    pub confirmed_in_seconds: Option<u64>,
     /// A state transfer that it is receiving.
     pub transfer: Option<TransferStatus>,
     /// Acknowledged writes that the cluster may have lost.
@@ -136,6 +142,9 @@ impl Status {
             state_flushed_index: progress.snapshot.0,
             members,
             doubt: identity.doubt.ack_mark().is_some(),
+            unconfirmed: !identity.doubt.is_confirmed(),
+            process: replica.process().to_string(),
+            confirmed_in_seconds: replica.confirmed_in_seconds(),
             possible_loss: PossibleLoss::of(&identity.losses),
             halted: identity.halt.is_some(),
             seed: identity.seed.is_some() && membership.cluster.is_none(),

@@ -115,6 +115,7 @@ pub fn replica_config(seed: u64) -> Config {
         initial_cluster: [("n0".into(), "n0:2380".to_owned())].into(),
         client_address: String::new(),
         mode: Mode::Strict,
+        host: tidemark_replica::Host::default(),
         join: false,
         has_data_set_aside: false,
         listen_ticks: 0,

@@ -21,7 +21,7 @@ pub const PEER: Format = Format::new("peer protocol", 10, [10]);
 /// The kinds of log entry, and the encoding of each kind's payload.
 pub const ENTRY: Format = Format::new("entry", 2, [5]);
 /// The record that a node keeps beside its term and vote.
-pub const IDENTITY: Format = Format::new("identity", 1, [2]);
+pub const IDENTITY: Format = Format::new("identity", 1, [3]);
 /// The state directory, whose files are also what a state transfer and a backup carry.
 pub const STATE: Format = Format::new("state", 2, [5]);
 /// The list of files that heads a backup or a state transfer.

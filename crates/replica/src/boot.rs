@@ -6,12 +6,13 @@
 //! | Is empty, or its log was set aside | new | no: it has promised nothing |
 //! | Has lost its log, but not its state | new; it stays in the state's cluster | no |
 //! | Is a copy, or was told that it is | new; the data stays | no |
+//! | Was last started at another peer address | new; the data stays | no |
 //! | Holds writes that a relaxed cluster has lost | new, after a wipe | no |
 //! | Has a log that is possibly lost | the same | yes |
 //! | Was in doubt when it stopped | the same | still |
 //! | Has a clean or torn log | the same | no |
 //!
-//! Whatever the row, a disk that neither its runtime directory nor the operator vouches for is
+//! Whatever the row, a disk that neither its runtime directory nor the operator [vouches for](vouching) is
 //! [unconfirmed](crate::safety::quorum). So is one whose machine has [lost time](crate::saved::lost_time).
 
 use bytes::Bytes;
@@ -19,7 +20,9 @@ use tidemark_kv::Opening;
 use tidemark_log::{Copied, Found, Meta, Mode, Position, Term, Verdict};
 use tidemark_mutant::mutant;
 
+use crate::address::is_same_address;
 use crate::safety::rollback;
+use crate::safety::vouching::{self, has_lease};
 use crate::{Config, DiskId, Doubt, Halt, Identity, Membership, Name, Rejoin};
 
 /// What the host found in the state directory.
@@ -62,6 +65,8 @@ pub struct Start {
     pub(crate) vote: Option<u64>,
     pub(crate) state: StateFound,
     pub(crate) complaint: Option<&'static str>,
+    /// Whether the operator has vouched for the disk, which may take effect only later.
+    pub(crate) is_adopted: bool,
 }
 
 impl Start {
@@ -144,15 +149,29 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
     let has_lost_time = rejoin == Some(Rejoin::Unconfirmed);
     identity.clocks.note_start(found.boot_id, has_lost_time || rejoin == Some(Rejoin::NewId));
     let is_adopted = take_adoption(&mut identity, found);
-    if (has_lost_time || (!host.is_empty() && !found.is_vouched_for)) && !is_adopted {
+    if has_lost_time || (!host.is_empty() && !has_lease(found)) {
         identity.doubt.note_reboot();
     }
-    let is_outdated = is_known_to_be_old(rejoin, copied);
-    if copied.is_some() || is_outdated {
-        identity.take_new_id(config.name.clone(), new_id, vote.take(), is_outdated);
+    if found.is_vouched_for && !has_lease(found) {
+        tracing::info!(
+            "this node may have been stopped for over five minutes, so it counts as rebooted"
+        );
     }
+    let counts_at_once = is_adopted && vouching::age_needed(&identity, config.host).is_zero();
+    if identity.doubt.is_confirmed() || counts_at_once {
+        identity.confirm(config.host);
+    }
+    let is_outdated = is_known_to_be_old(rejoin, copied);
+    let has_moved = has_moved(&identity, config);
+    if copied.is_some() || is_outdated || (has_moved && identity.ever_used) {
+        identity.take_new_id(config.name.clone(), new_id, vote.take(), is_outdated);
+    } else if has_moved {
+        // It stays new, so that `init` can use it after a mistyped address.
+        identity.disk = new_id;
+    }
+    identity.bind_to(config.peer_address());
     identity.opens += 1;
-    Ok(Boot::Start(Box::new(Start { identity, term, vote, state, complaint })))
+    Ok(Boot::Start(Box::new(Start { identity, term, vote, state, complaint, is_adopted })))
 }
 
 /// Why a disk cannot be adopted. Nothing has been changed.
@@ -169,30 +188,40 @@ pub enum AdoptError {
          adopted. Start its node as usual, and it rejoins once the others have a leader"
     )]
     Outdated,
+    #[error(
+        "a disk keeps its id only at its own peer address, {0}, and this directory was last started \
+         at another, so it cannot be adopted. If that was a mistake, start its node once at {0}, stop \
+         it, and run this command again. Otherwise see \"Changing addresses\" in docs/operating.md"
+    )]
+    OtherAddress(String),
 }
 
 /// The operator vouches that this is the latest copy of its disk, whether it was moved or only
 /// rebooted. Returns the disk's id, and what to accept its log with.
 ///
-/// The disk is confirmed, and takes back the id that it had before it was mistaken for a copy. The
-/// operator's word overrules neither a witness nor a doubt.
+/// The disk takes back the id that it had before it was mistaken for a copy, and its next process is confirmed
+/// [in time](vouching::age_needed). The operator's word overrules neither a witness nor a doubt.
 pub fn adopt(found: &Found, mut identity: Identity) -> Result<(DiskId, Meta), AdoptError> {
     let Meta { term, mut vote, .. } = found.meta;
     let mode = identity.mode().ok_or(AdoptError::NothingToAdopt)?;
     if is_known_to_be_old(identity.rejoin, found.copied.as_ref())
-        || identity.former.is_some_and(|it| it.is_outdated)
+        || identity.former.as_ref().is_some_and(|it| it.is_outdated)
     {
         return Err(AdoptError::Outdated);
+    }
+    if let Some(own) = identity.left_address() {
+        return Err(AdoptError::OtherAddress(own.to_owned()));
     }
     if let Some(former) = identity.former.take() {
         identity.disk = former.disk;
         identity.has_joined = true;
         identity.doubt.restore_ack_mark(former.ack_mark);
         vote = former.vote;
-    } else if found.copied.is_none() && found.is_vouched_for && identity.doubt.is_confirmed() {
+    } else if found.copied.is_none() && has_lease(found) && identity.doubt.is_confirmed() {
         return Err(AdoptError::NothingToAdopt);
     }
-    identity.doubt.confirm();
+    // Opening the log gives it a lease, which must not confirm it before its time.
+    identity.doubt.note_reboot();
     identity.adopted_in_boot = Some(found.boot_id);
     // Opening the log repairs its tail, so the next start would not see the damage.
     identity.doubt.enter(Doubt::ack_mark_for(found, mode));
@@ -205,13 +234,13 @@ pub fn adopt(found: &Found, mut identity: Identity) -> Result<(DiskId, Meta), Ad
 /// it would elect a leader with B.
 fn take_adoption(identity: &mut Identity, found: &Found) -> bool {
     let was_adopted = identity.adopted_in_boot.take() == Some(found.boot_id);
-    if was_adopted && !found.is_vouched_for {
+    if was_adopted && !has_lease(found) {
         tracing::warn!(
-            "this disk's adoption has lapsed: another copy of it has started since, or `recover` was \
-             given another --runtime-dir than this node"
+            "this disk's adoption has lapsed: five minutes have passed, another copy of it has \
+             started since, or `recover` was given another --runtime-dir than this node"
         );
     }
-    was_adopted && found.is_vouched_for
+    was_adopted && has_lease(found)
 }
 
 /// Why a halt cannot be lifted. Nothing has been changed.
@@ -238,7 +267,7 @@ pub fn resume(found: &Found, mut identity: Identity) -> Result<Meta, ResumeError
     if found.copied.is_some() {
         return Err(ResumeError::Copy);
     }
-    if !found.is_vouched_for {
+    if !has_lease(found) {
         identity.doubt.note_reboot();
     }
     note_verdict(mode, found, &mut identity);
@@ -307,4 +336,21 @@ fn note_verdict(mode: Mode, found: &Found, identity: &mut Identity) {
 fn sign_of_copy(found: &Found) -> Option<&Copied> {
     mutant!(IgnoreCopiedFiles => return None);
     found.copied.as_ref()
+}
+
+/// A disk keeps its id only at its own peer address.
+///
+/// Copies of A, B and C start at other addresses. With their old ids they would be a second majority of
+/// the same cluster, and the originals could not tell its votes and memberships from their own.
+fn has_moved(identity: &Identity, config: &Config) -> bool {
+    mutant!(KeepIdElsewhere => return false);
+    let present = config.peer_address();
+    let left = identity.address.as_ref().filter(|own| !is_same_address(own, present));
+    if let Some(own) = left {
+        tracing::warn!(
+            "this disk was last started at {own}, and keeps its id only there. At {present} it takes \
+             a new id, and keeps its data"
+        );
+    }
+    left.is_some()
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidemark_log::Mode;
 
-use crate::Name;
+use crate::{Host, Name};
 
 /// Ticks in the shortest election timeout. The host picks the length of a tick.
 pub const ELECTION_TICKS: u64 = 12;
@@ -27,6 +27,8 @@ pub struct Config {
     pub initial_cluster: BTreeMap<Name, String>,
     /// Where clients reach this node.
     pub client_address: String,
+    /// Where this process runs.
+    pub host: Host,
     /// The durability mode that the cluster must have.
     pub mode: Mode,
     /// Whether this node only joins a cluster that exists, and never helps to create one.
@@ -53,4 +55,11 @@ pub struct Config {
     pub lag_entries_max: u64,
     /// The source of every random choice. It must differ from boot to boot.
     pub seed: u64,
+}
+
+impl Config {
+    /// The peer address that this node gives as its own.
+    pub(crate) fn peer_address(&self) -> &str {
+        self.initial_cluster.get(&self.name).map_or("", String::as_str)
+    }
 }

@@ -50,6 +50,9 @@ pub(crate) fn waiting(
     if cx.leader().is_none() {
         return Some(match Forecast::new(cx).why_no_leader(cx) {
             waiting @ Waiting::NoMajority { .. } => stranger().unwrap_or(waiting),
+            waiting @ Waiting::DisksGone { .. } => {
+                cx.identity.left_address().map_or(waiting, |own| Waiting::Moved(own.to_owned()))
+            }
             Waiting::Election if cx.me().is_none() => Waiting::Joining,
             Waiting::Election => why_no_pair(cx).unwrap_or(Waiting::Election),
             waiting => waiting,

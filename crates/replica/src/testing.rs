@@ -55,6 +55,7 @@ fn config(mode: Mode, nodes: u64) -> Config {
         initial_cluster: (0..nodes).map(|node| (name(node), format!("n{node}:1"))).collect(),
         client_address: String::new(),
         mode,
+        host: crate::Host::default(),
         join: false,
         has_data_set_aside: false,
         listen_ticks: 5,

@@ -1,13 +1,15 @@
 //! The table at the top of `boot.rs`, row by row.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_log::{
     Copied, FaultDisk, Found, Index, Log, Loss, Meta, Mode, Position, Term, Verdict,
 };
 use tidemark_replica::{
-    AdoptError, Boot, BootError, ClusterConfig, Config, DiskId, Halt, Identity, Lineage, Member,
-    Membership, Rejoin, Replica, ResumeError, Role, Seed, Start, StateFound, adopt, boot, resume,
+    AdoptError, Boot, BootError, ClusterConfig, Config, DiskId, Halt, Host, Identity, Lineage,
+    Member, Membership, RUNTIME_LEASE, Rejoin, Replica, ResumeError, Role, Seed, Start, StateFound,
+    adopt, boot, resume,
 };
 
 const ID: DiskId = DiskId(7);
@@ -23,10 +25,11 @@ fn config(mode: Mode) -> Config {
         initial_cluster: [].into(),
         client_address: String::new(),
         mode,
+        host: Host { machine: Some(1), runtime_dir: 1 },
         join: false,
         has_data_set_aside: false,
         listen_ticks: 0,
-        silence_max: std::time::Duration::MAX,
+        silence_max: Duration::MAX,
         window: 8,
         retain_bytes: 0,
         pin_bytes_max: 0,
@@ -202,9 +205,23 @@ fn started(mut found: Found) -> Found {
     found
 }
 
+fn set_stopped_for(found: &mut Found, time: Option<Duration>) {
+    found.is_vouched_for = time.is_some();
+    found.stopped_for = time;
+}
+
+/// A member that has run on this host as a confirmed voter, and has lost its runtime directory.
+fn after_reboot() -> Found {
+    let mut found = member(Mode::Strict, |_| {});
+    set_stopped_for(&mut found, Some(Duration::ZERO));
+    let mut found = started(found);
+    set_stopped_for(&mut found, None);
+    found
+}
+
 fn adopted(mut found: Found) -> Result<Found, AdoptError> {
     (_, found.meta) = adopt(&found, Identity::decode(&found.meta.host).unwrap())?;
-    found.is_vouched_for = true;
+    set_stopped_for(&mut found, Some(Duration::ZERO));
     Ok(found)
 }
 
@@ -212,20 +229,20 @@ fn adopted(mut found: Found) -> Result<Found, AdoptError> {
 fn a_disk_that_nothing_vouches_for_is_unconfirmed_and_a_restart_does_not_change_that() {
     assert!(is_confirmed_at_start(&empty()));
     let mut found = member(Mode::Strict, |_| {});
-    found.is_vouched_for = true;
+    set_stopped_for(&mut found, Some(Duration::ZERO));
     assert!(is_confirmed_at_start(&found));
-    found.is_vouched_for = false;
+    set_stopped_for(&mut found, None);
     let mut restarted = started(found);
-    restarted.is_vouched_for = true;
+    set_stopped_for(&mut restarted, Some(Duration::ZERO));
     assert!(!is_confirmed_at_start(&restarted));
 }
 
 #[test]
 fn the_operator_vouches_for_one_start_in_the_same_boot() {
-    let rebooted = || adopted(started(member(Mode::Strict, |_| {}))).unwrap();
+    let rebooted = || adopted(started(after_reboot())).unwrap();
     assert!(is_confirmed_at_start(&rebooted()));
     for mut found in [started(rebooted()), rebooted()] {
-        found.is_vouched_for = false;
+        set_stopped_for(&mut found, None);
         assert!(!is_confirmed_at_start(&found));
     }
     let used = started(rebooted()).meta.host;
@@ -233,7 +250,7 @@ fn the_operator_vouches_for_one_start_in_the_same_boot() {
     assert_eq!(used.get("adopted_in_boot"), Some(&serde_json::Value::Null));
     let mut snapshot = rebooted();
     snapshot.boot_id += 1;
-    snapshot.is_vouched_for = false;
+    set_stopped_for(&mut snapshot, None);
     assert!(!is_confirmed_at_start(&snapshot));
 }
 
@@ -283,4 +300,66 @@ fn resuming_lifts_only_a_halt_for_a_successor_and_vouches_for_nothing() {
     assert_eq!((halt, doubt.ack_mark(), doubt.is_confirmed()), (None, Some(at(4, 30)), false));
     found.copied = Some(Copied::OtherFiles);
     assert_eq!(resumed(&found), Err(ResumeError::Copy));
+}
+
+#[test]
+fn a_runtime_directory_confirms_a_disk_for_five_minutes_and_no_command_renews_that_unasked() {
+    let mut found = member(Mode::Strict, |it| it.halt = Some(Halt::Replaced("n1".into())));
+    set_stopped_for(&mut found, Some(RUNTIME_LEASE));
+    assert!(is_confirmed_at_start(&found));
+    set_stopped_for(&mut found, Some(RUNTIME_LEASE + Duration::from_millis(1)));
+    assert!(!is_confirmed_at_start(&found));
+    found.meta = resume(&found, Identity::decode(&found.meta.host).unwrap()).unwrap();
+    set_stopped_for(&mut found, Some(Duration::ZERO));
+    assert!(!is_confirmed_at_start(&found));
+}
+
+#[test]
+fn an_adoption_on_another_host_takes_effect_only_once_the_old_lease_has_run_out() {
+    let config = Config { host: Host { machine: Some(1), runtime_dir: 2 }, ..config(Mode::Strict) };
+    let start_there = |found: &Found| match boot(&config, found, StateFound::default()) {
+        Ok(Boot::Start(start)) => *start,
+        other => panic!("{other:?}"),
+    };
+    let mut found = after_reboot();
+    found.meta = start_there(&found).meta();
+    let found = adopted(found).unwrap();
+    let mut replica = Replica::new(config.clone(), start_there(&found), found.terms.clone());
+    let is_confirmed = [1000, 1300, 1301].map(|seconds| {
+        replica.set_clock(Duration::from_secs(seconds));
+        replica.tick();
+        replica.identity().doubt.is_confirmed()
+    });
+    assert_eq!(is_confirmed, [false, false, true]);
+}
+
+/// Starts the disk at that address, and returns its identity.
+fn start_at(found: &mut Found, address: &str, seed: u64) -> Identity {
+    let initial_cluster = [("n0".into(), address.to_owned())].into();
+    let config = Config { initial_cluster, seed, ..config(Mode::Strict) };
+    let Ok(Boot::Start(start)) = boot(&config, found, StateFound::default()) else {
+        panic!("no start")
+    };
+    found.meta = start.meta();
+    start.identity
+}
+
+#[test]
+fn an_id_is_bound_at_its_first_start_and_is_given_back_only_at_that_address() {
+    let mut found = member(Mode::Strict, |_| {});
+    assert_eq!(start_at(&mut found, "pod.example:1", 1).disk, ID);
+    assert_eq!(start_at(&mut found, "Pod.Example.:1", 2).disk, ID);
+    assert_ne!(start_at(&mut found, "pod.example:2", 3).disk, ID);
+    assert_eq!(found.meta.vote, None);
+    let moved = start_at(&mut found, "other.example:1", 4);
+    assert_eq!(adopt(&found, moved), Err(AdoptError::OtherAddress("Pod.Example.:1".into())));
+    let back = start_at(&mut found, "pod.example:1", 5);
+    assert_eq!(adopt(&found, back).map(|(id, meta)| (id, meta.vote)), Ok((ID, VOTE)));
+}
+
+#[test]
+fn an_empty_disk_stays_new_at_another_address() {
+    let mut found = empty();
+    let (first, second) = (start_at(&mut found, "typo:1", 1), start_at(&mut found, "n0:1", 2));
+    assert!(first.disk != second.disk && !second.ever_used);
 }

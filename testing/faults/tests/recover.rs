@@ -209,6 +209,7 @@ fn replica_config() -> tidemark_replica::Config {
         initial_cluster: BTreeMap::new(),
         client_address: String::new(),
         mode: Mode::Strict,
+        host: tidemark_replica::Host::default(),
         join: false,
         has_data_set_aside: false,
         listen_ticks: 0,

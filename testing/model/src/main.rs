@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use tidemark_model::{Search, disks, recovery, restores};
+use tidemark_model::{Search, copies, disks, recovery, restores};
 
 fn main() -> ExitCode {
     let mut run = Run { filter: std::env::args().nth(1).unwrap_or_default(), has_failed: false };
@@ -16,6 +16,9 @@ fn main() -> ExitCode {
     }
     for scenario in restores::Scenario::QUICK.into_iter().chain(restores::Scenario::LONG) {
         run.expect_safe(scenario.name, || restores::search(scenario, None));
+    }
+    for scenario in copies::Scenario::ALL {
+        run.expect_safe(&format!("copies: {scenario:?}"), || copies::search(scenario, None));
     }
     if run.has_failed { ExitCode::FAILURE } else { ExitCode::SUCCESS }
 }

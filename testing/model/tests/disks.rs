@@ -131,3 +131,9 @@ fn every_other_mutant_is_caught() {
         assert!(search(scenario, Some(mutant)).violation.is_some(), "{mutant:?} breaks nothing");
     }
 }
+
+#[test]
+fn a_removed_member_that_lies_misleads_nobody() {
+    assert_safe(Scenario::LIAR, "a second leader commits");
+    assert!(search(Scenario::LIAR, Some(Mutant::BelieveOneOutsider)).violation.is_some());
+}

@@ -120,7 +120,7 @@ def copy_sells_twice(rig):
         clones.append(clone := Node(rig, n.name, election_timeout=None))
         sh("rm", "-r", clone.dir); sh("cp", "-a", n.dir, clone.dir)
         control(rig.recover(clone, "--adopt"), "not adopted")
-    serving(start([clone.among([*clones, c, d]) for clone in clones]))
+    serving_copies(rig, [clone.among([*clones, c, d]) for clone in clones], nodes)
     lead(clones[0], clones)
     for n in d, c, b, a:
         remove(n, clones[0])

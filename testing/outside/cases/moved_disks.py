@@ -1,5 +1,5 @@
 """A disk is moved, and the move is undone before its first machine has rebooted."""
-import signal, time
+import json, signal, time
 from cases import case
 from cases.consensus import Volumes
 from etcd import *
@@ -35,13 +35,20 @@ def back_on_old_host(rig, how, **flags):
     if how != "hung":
         control(rig.attempt("recover", c.flags["data_dir"], *["--runtime-dir", second] * (not flags), "--adopt"), "not adopted")
     c.start()
+    started = now()
     if how == "hung" and not until(c.serves, 15):
         require(not a.etcd.claim("slot/20", "alice"), "A sells with C, whose start B has not saved")
         b.fault_link.unlink(missing_ok=True)
         serving(nodes, check=require)
         return "C is not confirmed, and nothing is sold, until B's log works again"
-    serving([c])
-    sold = sell(a, 40)
+    if how != "hung" and until(lambda: c.serves() or "vouched for already" in c.http("/readyz")[1], 20) and not c.serves():
+        require(not flags, f"it waits although it is on the same machine: {c.says()}")
+        require(not until(lambda: a.etcd.claim("slot/20", "alice", 1), 10), "A sells with C, while the original still counts")
+        require(280 < json.loads(c.http("/status")[1])["confirmed_in_seconds"] + now() - started < 330, "C does not wait for five minutes")
+        sold = sell(serving([a, *start([b]), c], check=require)[0], 40)
+    else:
+        serving([c])
+        sold = sell(a, 40)
     time.sleep(5)
     stop(nodes)
     b.fault_link.unlink(missing_ok=True)
@@ -61,6 +68,25 @@ def back_on_old_host(rig, how, **flags):
         raise Failed(f"{failure}; once A is back: {[n.says() for n in nodes]}")
     a.start()
     still_shows(nodes, sold)
+    return "every sale stands"
+
+
+@case("back-on-old-host-later")
+def back_on_old_host_later(rig):
+    """B and C are stopped for 400 s (disarmed: 200 s), in which an adopted copy of C could have sold slots with A. A is then away.
+    B and C must sell nothing until the operator vouches for them, and then at once. Disarmed, they must serve unaided."""
+    a, b, c = nodes = rig.cluster(3, election_timeout=None)
+    sold = sell(a, 20)
+    stop(nodes, signal.SIGTERM)
+    for n in nodes:
+        n.wrapper = ["unshare", "--time", *(f"--{clock}={400 if rig.armed else 200}" for clock in ("boottime", "monotonic"))]
+    start([b, c])
+    if rig.armed:
+        require(not until(lambda: b.etcd.claim("slot/20", "bob", 1), 8) and "tidemark vouch" in b.http("/readyz")[1], b.says)
+        processes = ",".join(json.loads(n.http("/status")[1])["process"] for n in (b, c))
+        time.sleep(6)  # until the claims that wait for a leader have expired
+        require(rig.attempt("vouch", "--endpoints", endpoints([b, c]), "--process", processes), "the operator's word is refused")
+    still_shows([b, c], sold)
     return "every sale stands"
 
 
@@ -116,7 +142,7 @@ def clone_loses_sales(rig, dials):
         sh("rm", "-r", clone.dir); sh("cp", "-a", n.dir, clone.dir)
         control(rig.recover(clone, "--adopt"), "not adopted")
     sold = sell(serving(start([a, d, e]))[0], 70)
-    serving(start([clone.among([*clones, d, e]) for clone in clones]))
+    serving_copies(rig, [clone.among([*clones, d, e]) for clone in clones], nodes)
     remove(e, clones[0]); remove(d, clones[0])
     if not dials:
         serving(restart([clone.among(clones) for clone in clones]))

@@ -22,7 +22,7 @@ def stage(rig, nodes, count=3):
         sh("rm", "-r", clone.dir); sh("cp", "-a", n.dir, clone.dir)
         control(rig.recover(clone, "--adopt"), "not adopted")
     serving(start(nodes))
-    return serving(start([clone.among([*clones, *nodes[count:]]) for clone in clones]))
+    return serving_copies(rig, [clone.among([*clones, *nodes[count:]]) for clone in clones], nodes)
 
 
 def newcomer(rig, clones, others, learner=False):
@@ -240,7 +240,7 @@ def staging_of_one(rig):
     clone = Node(rig, "n1", election_timeout=None)
     sh("rm", "-r", clone.dir); sh("cp", "-a", a.dir, clone.dir)
     control(rig.recover(clone, "--adopt"), "not adopted")
-    serving(start([a, clone.among([clone])]))
+    serving_copies(rig, [clone.among([clone])], serving(start([a])))
     sold = sell(a, 70)
     s, t = Node(rig, "s2", election_timeout=None), Node(rig, "s3", election_timeout=None, join="true")
     add(s.among([clone, s]), clone); lead(s, [clone, s])
@@ -263,7 +263,7 @@ def stage_live(rig, nodes, count=3):
     for n in nodes: n.resume()
     for clone in clones: control(rig.recover(clone, "--adopt"), "not adopted")
     serving(nodes)
-    return serving(start([clone.among([*clones, *nodes[count:]]) for clone in clones]))
+    return serving_copies(rig, [clone.among([*clones, *nodes[count:]]) for clone in clones], nodes)
 
 
 @case("staging-volume-live-1", left=1)
@@ -303,7 +303,7 @@ def down_volume(rig, left):
     for n, clone in zip(nodes, clones):
         sh("rm", "-r", clone.dir); sh("cp", "-a", n.dir, clone.dir); control(rig.recover(clone, "--adopt"), "not adopted")
     serving(start(rest if rig.armed else nodes))
-    serving(start([clone.among([*clones, *nodes[3:]]) for clone in clones]))
+    serving_copies(rig, [clone.among([*clones, *nodes[3:]]) for clone in clones], nodes)
     lead(clones[0], clones)
     for n in reversed(nodes[left:]): remove(n, clones[0])
     time.sleep(1); stop(clones, signal.SIGTERM)
@@ -323,16 +323,15 @@ def move(n, port):
 
 @case("witness-knows-of-a-move")
 def witness_two(rig):
-    """C and E are down. D moves for a while (disarmed: not), and A, B and D sell. The power fails, and A and B boot on snapshots.
-    D returns later at its usual address, and everybody has the first command line. The cluster must stop. Nothing is adopted."""
+    """C and E are down, and A, B and D sell. The power fails, and A and B boot on snapshots.
+    D returns later at another address (disarmed: its own), and so under a new id. Every command line has that address. The cluster must stop. Nothing is adopted."""
     nodes = a, b, c, d, e = rig.nodes(5, election_timeout=None)
     volumes = Volumes(rig, [a, b]); sell(rig.boot(nodes)[0], 20); time.sleep(1)
     stop([c, e], signal.SIGTERM); serving([a, b, d]); time.sleep(3); volumes.snapshot([a, b])
-    if rig.armed: move(d, 2390)
     serving(restart([n.among(nodes) for n in (a, b, d)])); time.sleep(1)
     sell(a, 70); time.sleep(5)
     for n in a, b, d: n.power_off()
-    volumes.roll_back([a, b]); move(d, PEER)
+    volumes.roll_back([a, b]); move(d, 2390 if rig.armed else PEER)
     serving(start([n.among(nodes) for n in (a, b, c, e)])); time.sleep(1); d.among(nodes).start(); time.sleep(15)
     r = a.etcd.get("slot/", timeout=2)
     require(not r or len(r.rows()) == 70, lambda: f"A serves {len(r.rows())} of 70 sales 15 s after D's return; bob buys: {a.etcd.claim('slot/69', 'bob').one(2)}; {d.says()} {rig.tool('status', '--endpoints', endpoints(nodes), keep=100)}")
@@ -385,18 +384,17 @@ def sole_restored(rig):
 
 @case("witness-knows-of-a-move-promoted")
 def witness_promoted(rig):
-    """A, B, C and learner D. C is down. A and B are snapshotted. D moves for a while, and sees 70 sales. A and B boot on the snapshots, D returns."""
+    """A, B, C and learner D. C is down. A and B are snapshotted. D is promoted, and sees 70 sales. A and B boot on the snapshots, and D returns at another address."""
     nodes = a, b, c = rig.nodes(3, election_timeout=None)
     volumes = Volumes(rig, [a, b]); sell(rig.boot(nodes)[0], 20)
     d = Node(rig, "n4", join="true", election_timeout=None); nodes.append(d)
     insist(a.etcd.call, "Cluster/MemberAdd", encode((1, f"http://{d.peer}"), (2, 1))); serving(start([d.among(nodes)])); time.sleep(1)
     stop([c], signal.SIGTERM); serving([a, b, d]); time.sleep(3); volumes.snapshot([a, b])
     insist(a.etcd.call, "Cluster/MemberPromote", encode((1, a.etcd.members()["n4"][0])))
-    if rig.armed: move(d, 2390)
     serving(restart([n.among(nodes) for n in (a, b, d)])); time.sleep(1)
     sell(a, 70); time.sleep(5)
     for n in a, b, d: n.power_off()
-    volumes.roll_back([a, b]); move(d, PEER)
+    volumes.roll_back([a, b]); move(d, 2390 if rig.armed else PEER)
     serving(start([n.among(nodes) for n in (a, b, c)])); time.sleep(1); d.among(nodes).start(); time.sleep(12)
     r = a.etcd.get("slot/", timeout=2)
     require(not r or len(r.rows()) == 70, lambda: f"A serves {len(r.rows())} of 70 sales 12 s after D's return; bob buys: {a.etcd.claim('slot/69', 'bob').one(2)}; {d.says()} {why(a)}")

@@ -7,7 +7,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use tidemark_core::CpuShares;
 use tidemark_log::Index;
-use tidemark_replica::{Name, SeededNode, Space};
+use tidemark_replica::{Host, Name, SeededNode, Space};
 
 use crate::agenda::Time;
 use crate::host::process::Process;
@@ -29,6 +29,10 @@ pub fn number_of(name: &str) -> usize {
 
 pub struct Machine {
     pub name: Name,
+    /// The peer address that its next process gives as its own. Messages find it by its name all the same.
+    pub address: String,
+    /// What its next process takes for its machine and its runtime directory.
+    pub host: Host,
     pub process: Option<Box<Process>>,
     /// Rises at every start and stop, so that the events of a dead process can be dropped.
     pub incarnation: u64,
@@ -61,6 +65,8 @@ impl Machine {
     pub fn new(number: usize) -> Self {
         Self {
             name: name_of(number),
+            address: address_of(number),
+            host: Host { machine: Some(number as u64), runtime_dir: 0 },
             process: None,
             incarnation: 0,
             boot_at: None,

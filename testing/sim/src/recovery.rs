@@ -215,7 +215,7 @@ pub fn rejoin_contradicted_nodes(world: &mut World) -> Checked {
 }
 
 /// Adopts each of these machines that any of them names as rebooted, while it waits for more voters.
-/// The operator vouches for no old copy.
+/// In every other run, the operator leaves it running and uses `tidemark vouch`. Nobody vouches for an old copy.
 pub fn adopt_waiting_nodes(world: &mut World, machines: &[usize]) -> Checked {
     for &machine in machines {
         let names_it = |other: &usize| {
@@ -227,7 +227,12 @@ pub fn adopt_waiting_nodes(world: &mut World, machines: &[usize]) -> Checked {
         let has_its_id =
             world.cluster().replica(machine).is_some_and(|it| it.identity().has_joined);
         if has_its_id && machines.iter().any(names_it) && !world.disks[machine].is_rolled_back() {
-            adopt(world, machine)?;
+            match world.cluster().replica(machine).map(tidemark_replica::Replica::process) {
+                Some(process) if world.plan.seed % 2 == 1 => {
+                    world.call(machine, tidemark_core::Operation::Vouch(process));
+                }
+                _ => adopt(world, machine)?,
+            }
         }
     }
     Ok(())

@@ -49,7 +49,7 @@ variants! {
         SteppedDown, Restart, Quit,
     }
     Action { Log, Send, Apply, ReadLog, SnapshotState, FetchState, Restart, Quit }
-    Operation { Kv, Change, MoveLeader, Init }
+    Operation { Kv, Change, MoveLeader, Init, Vouch }
     Change { Add, Promote, Remove }
     PeerMessage {
         Replica, Ping, Forward, Unreadable, Cancel, Part, NextPart, Answer, NotLeader,

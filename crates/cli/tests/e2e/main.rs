@@ -51,4 +51,5 @@ mod tools;
 mod trust;
 mod unanswered;
 mod upkeep;
+mod vouch;
 mod watch;

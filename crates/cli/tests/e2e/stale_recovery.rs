@@ -105,23 +105,24 @@ async fn a_rehearsal_with_its_own_empty_peers_is_a_cluster_of_its_own() {
     assert_eq!(rehearsed.count(), 0);
 }
 
-/// Adopted copies keep their ids, as clones of volumes do, so three of them are a fork of the cluster.
+/// Three adopted copies would be a fork of the cluster, but give up their ids at other addresses.
 /// The fork's list of members still has production's addresses for `n4` and `n5`.
 #[tokio::test]
 async fn a_fork_is_not_believed_while_a_member_that_it_copies_is_down() {
     let mut production = Cluster::start(5, "").await;
     production.write(5, 100).await;
     production.assert_nothing_is_lost().await;
-    let n5 = production.nodes[4].status().await.member_id;
     production.nodes.iter_mut().for_each(Node::kill);
     let mut fork = Cluster::plan(3, "127.0.0.1", "");
     for (original, clone) in production.nodes.iter().zip(&mut fork.nodes) {
         copy(&original.data_dir, &clone.data_dir).await;
         recover(clone, "--adopt").await;
     }
-    fork.start_all().await;
-    let (endpoints, remove) = (fork.endpoints(), format!("member remove {n5:x}"));
-    eventually("a removal", async || etcdctl(&endpoints, &remove).await).await;
+    fork.nodes.iter_mut().for_each(Node::start);
+    for clone in &fork.nodes {
+        clone.await_reason("keeps its id only at its own peer address").await;
+    }
+    assert_serves_nothing(&fork.nodes[0]).await;
     fork.nodes.iter_mut().for_each(Node::kill);
 
     production.nodes[1..].iter_mut().for_each(Node::start);

@@ -124,7 +124,11 @@ async fn only_an_operators_certificate_changes_the_cluster_or_takes_a_backup() {
     }
     let backup = format!("backup --endpoints {at} {}/backup", cluster.dir.path().display());
     assert_says(&tidemark(&format!("{backup} {application}")).await.unwrap_err(), REFUSAL);
+    let vouch =
+        format!("vouch --endpoints {at} --process {}", cluster.nodes[0].status().await.process);
+    assert_says(&tidemark(&format!("{vouch} {application}")).await.unwrap_err(), REFUSAL);
 
+    tidemark(&format!("{vouch} {operator}")).await.unwrap();
     tidemark(&format!("{backup} {operator}")).await.unwrap();
     etcdctl(&at, &format!("{operator} {add}")).await.unwrap();
 }

@@ -19,6 +19,14 @@ macro_rules! disks {
             TrustStaleMark,
             /// A disk is trusted although its files show that it is a copy.
             IgnoreCopiedFiles,
+            /// A disk keeps its id at another peer address.
+            KeepIdElsewhere,
+            /// A runtime directory confirms a disk however long ago its process ran.
+            ConfirmForEver,
+            /// The operator's word confirms a disk at once, although it has come from another machine.
+            VouchAtOnce,
+            /// The operator's word for one process confirms a later one.
+            VouchForAnyProcess,
             /// A disk is trusted although a peer remembers it further along.
             IgnoreWitness,
             /// A disk compares what a peer remembers only with its latest start.

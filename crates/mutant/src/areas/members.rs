@@ -53,12 +53,12 @@ macro_rules! members {
             IgnoreRefusedCallers,
             /// A node takes a membership from a disk that it knows to be an old copy.
             LearnFromOldCopy,
-            /// It believes anybody who says that its members have moved.
-            BelieveUnknownMove,
             /// A sole voter ignores the former members that show its disk to be a copy.
             IgnoreOutsidersTestimony,
             /// A node that has a leader takes a membership from any other voter.
             BelieveBesideLeader,
+            /// A node takes a membership on the word of one outsider.
+            BelieveOneOutsider,
             /// A seed reports only the losses that its log has noted, although its state may be further on.
             TrustLossesOfLog,
             /// A restart ends the halt for a real successor that spells its addresses differently.

@@ -14,7 +14,6 @@ use crate::ids::{DiskId, Name};
 use crate::node::context::Context;
 use crate::protocol::status::PeerStatus;
 use crate::safety::quorum::{Voice, expected_voice, is_quorum};
-use crate::safety::trust;
 use crate::saved::membership::{Member, Membership, Role, Vacancy};
 use crate::serving::catch_up::StateTracker;
 
@@ -185,7 +184,6 @@ impl<'a> ChangePlanner<'a> {
         let member = &cx.membership().members[at];
         if member.disk == cx.disk() {
             next.members[at].client_address.clone_from(&cx.config.client_address);
-            self.note_address(&mut next, member, cx.peer_address());
             return Some(next);
         }
         if member.name == cx.config.name {
@@ -202,7 +200,6 @@ impl<'a> ChangePlanner<'a> {
                 }
             } else {
                 next.members[at].client_address.clone_from(&status.client_address);
-                self.note_address(&mut next, member, &status.peer_address);
             }
         } else if cx.membership().member(status.stamp.disk).is_some() {
             // The seat's own disk is back, so its stand-in is not needed.
@@ -215,21 +212,6 @@ impl<'a> ChangePlanner<'a> {
                 .push(Member { promote, ..learner(&member.name, &member.peer_address, status) });
         }
         Some(next)
-    }
-
-    /// Records whether a member has moved. Behind proxies or a NAT, a member's own address differs from its
-    /// seat's although it has not. So a move counts only if we dial each member at its own address.
-    fn note_address(&self, next: &mut Membership, member: &Member, address: &str) {
-        let cx = self.cx;
-        let is_dialled_directly = |it: &Member| {
-            let dialled = trust::given_address(cx, &it.name).unwrap_or(&it.peer_address);
-            cx.status_of(it).is_none_or(|status| status.peer_address == *dialled)
-        };
-        if address == member.peer_address {
-            next.moves.remove(&member.name);
-        } else if cx.membership().members.iter().all(is_dialled_directly) {
-            next.moves.insert(member.name.clone(), address.to_owned());
-        }
     }
 
     /// The membership without that vacancy, if a disk that can take it answers at its address.
@@ -314,7 +296,7 @@ fn promote(membership: &mut Membership, at: usize) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{at, context, disk, hear, name};
+    use crate::testing::{at, context, disk, hear};
 
     fn committed_context() -> Context {
         let mut cx = context(Mode::Strict, 3);
@@ -358,22 +340,6 @@ mod tests {
         assert!(!admits(&cx));
         offer(&mut cx);
         assert!(admits(&cx));
-    }
-
-    #[test]
-    fn the_membership_records_a_move_until_that_member_is_back_at_its_seat() {
-        let mut cx = committed_context();
-        for (address, is_recorded) in [("elsewhere:1", true), ("n1:1", false)] {
-            hear(&mut cx, 1, |status| status.peer_address = address.into());
-            if is_recorded {
-                let planner = ChangePlanner::new(&cx, Index(8)).unwrap();
-                assert_eq!(planner.next_automatic_change(), None, "it may be behind a proxy");
-            }
-            cx.config.initial_cluster.insert(name(1), address.into());
-            let next = ChangePlanner::new(&cx, Index(8)).unwrap().next_automatic_change().unwrap();
-            assert_eq!(next.moves.values().collect::<Vec<_>>(), vec![address; is_recorded.into()]);
-            cx.identity.membership = next;
-        }
     }
 
     #[test]

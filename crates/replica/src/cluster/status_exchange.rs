@@ -244,20 +244,6 @@ impl StatusExchange {
         }
     }
 
-    /// That node is ignored, because it [may belong to a staging cluster](trust::may_be_from_staging).
-    pub fn note_staging(&mut self, cx: &Context, from: &Name, theirs: &Membership) {
-        if self.warned_of_outsider_at.is_none_or(|at| cx.now >= at + WARNING_GAP_TICKS) {
-            self.warned_of_outsider_at = Some(cx.now);
-            let moves: Vec<_> = theirs.moves.iter().map(|(it, at)| format!("{it}={at}")).collect();
-            tracing::warn!(
-                moves = moves.join(","),
-                "{from} has members at other addresses than this node knows, so it is ignored. If \
-                 it belongs to a copy of this cluster, stop it. If those members have moved, give \
-                 this node their addresses in --initial-cluster"
-            );
-        }
-    }
-
     /// Takes from an [outsider](crate::safety::trust) only that it answers at the address of a vacant seat,
     /// if it does. The leader may then give it that seat. `echoed` is the tick of ours that it echoes.
     pub fn handle_outsider(
@@ -275,8 +261,8 @@ impl StatusExchange {
             self.warned_of_outsider_at = Some(cx.now);
             tracing::warn!(
                 "{from} is not a member as far as this node knows, so it is ignored. If it was \
-                 removed, stop it. If it is a member and this node cannot catch up, check that it \
-                 advertises the address of its seat"
+                 removed, stop it. If it is a member and this node cannot catch up, start another \
+                 member, or add {from} to this node's --initial-cluster"
             );
         }
     }

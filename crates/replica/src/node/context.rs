@@ -87,7 +87,7 @@ impl Context {
     }
 
     pub fn peer_address(&self) -> &str {
-        self.config.initial_cluster.get(&self.config.name).map_or("", String::as_str)
+        self.config.peer_address()
     }
 
     /// Whether this node has stopped taking part, and is about to restart.

@@ -393,12 +393,14 @@ impl Replica {
         {
             self.note_seed(seed.last);
         }
-        if trust::may_be_from_staging(&self.cx, from, &status) {
-            self.exchange.note_staging(&self.cx, from, &status.membership);
-        } else if trust::believes(&self.cx, from)
-            || (echoed.is_some() && trust::may_be_claimed_by(&self.cx, from, &status))
-        {
+        let is_member = trust::believes(&self.cx, from);
+        let is_heard =
+            is_member || (echoed.is_some() && trust::may_be_claimed_by(&self.cx, from, &status));
+        // One witness is enough to stop a disk, since that loses nothing.
+        if is_heard {
             self.rejoin_if_rolled_back(from, &status, echoed.is_some());
+        }
+        if is_member || (is_heard && self.outsiders.is_seconded(&self.cx, from, &status)) {
             self.resume_if_halt_was_mistaken(&status);
             if !self.cx.has_withdrawn() && !status.has_halted {
                 self.learn_from_status(&status, echoed.is_some());

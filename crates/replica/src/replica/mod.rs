@@ -2,10 +2,11 @@
 //! concerns, and fixes the order in which they run. The rules themselves are in the components.
 //!
 //! This file has the life cycle, the queries and the clients' requests. `messages` has what arrives
-//! from peers, and `storage` has what arrives from the log and the state.
+//! from peers, and `storage` has what arrives from the log and the state. `vouching` takes the operator's word for the disk.
 
 mod messages;
 mod storage;
+mod vouching;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -69,8 +70,11 @@ pub struct Replica {
     compared_with: Option<(crate::DiskId, Term)>,
     /// The last target that a leader has named for this process.
     target: Option<CatchUpTarget>,
+    /// Whether the operator has vouched for the disk of this process.
+    is_vouched_for: bool,
     term_checks: FollowerChecks,
     exchange: StatusExchange,
+    outsiders: trust::Outsiders,
     rollback: RollbackDetector,
     roll_call: RollCall,
     fence: Fence,
@@ -90,7 +94,7 @@ pub struct Replica {
 impl Replica {
     /// Starts on a log that was accepted with `start.meta()`, and has these terms.
     pub fn new(config: Config, start: Start, terms: Terms) -> Self {
-        let Start { identity, term, vote, state, complaint } = start;
+        let Start { identity, term, vote, state, complaint, is_adopted } = start;
         let mut rng = Rng::with_seed(config.seed);
         let mut cx = Context::new(config, identity, term, vote, terms);
         adoption::resume(&mut cx);
@@ -107,8 +111,10 @@ impl Replica {
             awaits_record: false,
             compared_with: None,
             target: None,
+            is_vouched_for: is_adopted,
             term_checks: FollowerChecks::new(rollback.process()),
             exchange: StatusExchange::default(),
+            outsiders: trust::Outsiders::default(),
             rollback,
             roll_call: RollCall::default(),
             fence: Fence::default(),
@@ -159,6 +165,7 @@ impl Replica {
     /// the node should hear what has arrived before it takes the leader for dead.
     pub fn tick(&mut self) {
         self.cx.now += 1;
+        self.confirm_if_vouched_for();
         self.log_writer.tick(&mut self.cx);
         self.fitness.tick(&self.cx);
         if self.takes_part() {
@@ -506,7 +513,6 @@ impl Replica {
         let names = current.members.iter().map(|it| &it.name).chain(&current.former_names);
         next.note_former_names(names.chain(&self.cx.identity.known_names).cloned());
         next.note_former_seats(current);
-        next.moves.retain(|name, _| next.members.iter().any(|it| it.name == *name));
         next.losses.merge(&self.cx.identity.losses);
         next.position = Position { term: self.term(), index: self.next_index() };
         let leadership = self.leadership.as_mut().expect("only a leader proposes");
@@ -711,7 +717,8 @@ impl Replica {
 
     /// The same in words, with what an operator should do by now.
     pub fn explain_waiting(&self) -> Option<String> {
-        let why = self.headway.explain(&self.waiting()?);
+        let waiting = self.waiting()?;
+        let why = self.headway.explain(&waiting) + &self.advice_on_vouching(&waiting);
         Some(match self.complaint {
             Some(complaint) if !self.identity().doubt.is_confirmed() => {
                 format!("{why}. {complaint}")

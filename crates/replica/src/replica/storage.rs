@@ -83,9 +83,7 @@ impl Replica {
         }
         if is_confirmed_now {
             tracing::info!("confirmed after a reboot: the log has caught up with the leader's");
-            cx.identity.doubt.confirm();
-            cx.request_save(Urgency::Prompt);
-            self.exchange.request_broadcast();
+            self.confirm();
         }
     }
 

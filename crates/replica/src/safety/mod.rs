@@ -9,6 +9,7 @@
 //! | `quorum` | Which voters are enough, when some have rebooted |
 //! | `rollback` | Whether this disk is an old copy |
 //! | `trust` | Whose messages count |
+//! | `vouching` | When a runtime directory or the operator confirms a disk |
 
 pub(crate) mod audit;
 pub(crate) mod fence;
@@ -17,3 +18,4 @@ pub(crate) mod history_exchange;
 pub(crate) mod quorum;
 pub(crate) mod rollback;
 pub(crate) mod trust;
+pub(crate) mod vouching;

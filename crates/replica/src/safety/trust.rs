@@ -4,19 +4,24 @@
 //! sender's certificate. The rules here decide what that name may say. An *outsider* is a name that
 //! this node does not take for a member: one that was removed, or has yet to be added. It is sent
 //! our status, from which it learns where it stands, and is believed only while this node
-//! [may be behind](may_be_claimed_by).
+//! [may be behind](may_be_claimed_by), and only if [another says the same](Outsiders::is_seconded).
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_log::Mode;
 use tidemark_mutant::mutant;
 
-use crate::address::is_same_address;
+use crate::address::{is_same_address, is_same_host};
+use crate::config::ELECTION_TICKS;
 use crate::ids::{DiskId, Name};
 use crate::node::context::Context;
 use crate::protocol::status::PeerStatus;
 use crate::safety::quorum::{expected_voice, is_quorum};
 use crate::safety::rollback::{self, RollbackDetector};
+use crate::saved::membership::Membership;
+
+/// How long an outsider's claim counts. It repeats that ten times a second.
+const CLAIM_TICKS: u64 = 5 * ELECTION_TICKS;
 
 /// The peer address of each member, and of each name on the command line.
 pub(crate) fn listed_addresses(cx: &Context) -> BTreeMap<Name, String> {
@@ -57,12 +62,12 @@ pub(crate) fn believes(cx: &Context, name: &Name) -> bool {
     !cx.has_cluster() || cx.membership().has_name(name)
 }
 
-/// A member takes no membership from a disk that it can expose, or that is neither a member of that one
-/// nor one of its own voters. While it has a leader, it takes from others only one that is in its log.
+/// A node takes no membership from a disk that it can expose. Nor does a member take one from a disk
+/// that is neither in that membership nor one of its own voters. While it has a leader, it takes from
+/// others only one that is in its log.
 ///
-/// A's disk is replaced by a copy while the cluster is down. A staging cluster calls A first, and the
-/// copy takes up its membership. If the others believed A when they return, they would all
-/// give up their seats.
+/// Clones of A, B and C run in a lab, at the same addresses, and remove members. A later boots on its clone's
+/// volume by mistake. If the others believed it, they would all give up their seats.
 pub(crate) fn is_hearsay(cx: &Context, status: &PeerStatus) -> bool {
     let sender = status.stamp.disk;
     let has_no_seat =
@@ -71,36 +76,6 @@ pub(crate) fn is_hearsay(cx: &Context, status: &PeerStatus) -> bool {
     let is_leaders_to_tell =
         has_other_leader(cx, status) && !cx.identity.pending.contains(&status.membership);
     (cx.me().is_some() && (has_no_seat || is_leaders_to_tell)) || rollback::exposes(cx, status)
-}
-
-/// Whether a status may come from a *staging cluster*, which runs on adopted copies of this cluster's disks
-/// at other addresses. It has the same ids, but its membership records moves that this node does not know of.
-/// A node hears such a status only from a member's name, which may be a witness's, unless it is an old copy.
-/// An empty disk hears it only from a name on its command line.
-///
-/// Copies of A, B and C add S and remove C and E. S calls D, which has no leader just then. If D believed
-/// it, D and B would count as a majority, and sell again what A, C and E have sold.
-pub(crate) fn may_be_from_staging(cx: &Context, from: &Name, status: &PeerStatus) -> bool {
-    mutant!(BelieveUnknownMove => return false);
-    let ours = cx.membership();
-    let is_unknown = |(name, address): (&Name, &String)| {
-        let given = given_address(cx, name);
-        let is_listed = *name != cx.config.name && (given.is_some() || ours.has_name(name));
-        is_listed && given != Some(address) && ours.moves.get(name) != Some(address)
-    };
-    let is_reliable = || {
-        if cx.has_cluster() {
-            let sender = status.stamp.disk;
-            // An old copy that has been exposed goes on under a new id, which has no seat.
-            let is_seated = ours.member(sender).or(status.membership.member(sender)).is_some();
-            let is_old_copy =
-                rollback::exposes(cx, status) || (!is_seated && status.adoptable_as.is_none());
-            ours.has_name(from) && !is_old_copy
-        } else {
-            given_address(cx, from).is_some()
-        }
-    };
-    status.membership.moves.iter().any(is_unknown) && !is_reliable()
 }
 
 /// After a reboot, a node listens before it takes part, unless a confirmed voter has a leader.
@@ -115,15 +90,15 @@ pub(crate) fn has_listened(cx: &Context) -> bool {
         || statuses.any(|status| status.is_confirmed && status.has_leader)
 }
 
-/// Whether to believe an outsider whose later membership has a seat for it and for this node.
+/// Whether to listen to an outsider whose later membership has a seat for it and for this node.
 ///
 /// C is away while D and E are added, and A and B then fail. If C ignored D and E, that sound
 /// majority would never serve. Or A is rolled back to when it was alone, and leads a second cluster.
 ///
 /// A removed member could make the same claim, and cannot be told from one that was added again. So
-/// it is believed only while this node may be behind: it has had time to hear of a leader and has
+/// it is heard only while this node may be behind: it has had time to hear of a leader and has
 /// not, and either has no quorum or [is still listening](has_listened). A sole member is always its
-/// own leader, and so also believes a name that is new to it.
+/// own leader, and so also hears a name that is new to it.
 pub(crate) fn may_be_claimed_by(cx: &Context, caller: &Name, status: &PeerStatus) -> bool {
     mutant!(IgnoreLaterMembers => return false);
     let (ours, theirs) = (cx.membership(), &status.membership);
@@ -144,6 +119,42 @@ pub(crate) fn may_be_claimed_by(cx: &Context, caller: &Name, status: &PeerStatus
     let is_new_to_sole_member =
         cx.me().is_some() && ours.seats().count() == 1 && !cx.identity.known_names.contains(caller);
     has_seats_for_both && (may_be_behind || is_new_to_sole_member)
+}
+
+/// What the outsiders that this node [listens to](may_be_claimed_by) have claimed lately.
+#[derive(Default)]
+pub(crate) struct Outsiders {
+    claims: BTreeMap<Name, Claim>,
+}
+
+struct Claim {
+    address: String,
+    membership: Membership,
+    heard_at: u64,
+}
+
+impl Outsiders {
+    /// Notes an outsider's claim, and returns whether it has a second: another outsider that shows the same
+    /// membership, or an operator who has put this new name on the command line. One outsider's word is not enough.
+    ///
+    /// E has been removed, and tells C, which is cut off, that they are now the only two voters. If C believed it,
+    /// the two would sell the slots that the others are selling.
+    ///
+    /// A certificate may be good for any name at its host. So two names at one host count as one, unless
+    /// this node is at that host too.
+    pub fn is_seconded(&mut self, cx: &Context, caller: &Name, status: &PeerStatus) -> bool {
+        mutant!(BelieveOneOutsider => return true);
+        self.claims.retain(|name, it| name != caller && cx.now < it.heard_at + CLAIM_TICKS);
+        let (address, membership) = (status.peer_address.clone(), status.membership.clone());
+        let is_local = is_same_host(&address, cx.peer_address());
+        let has_second = self.claims.values().any(|other| {
+            other.membership == membership && (is_local || !is_same_host(&other.address, &address))
+        });
+        self.claims.insert(caller.clone(), Claim { address, membership, heard_at: cx.now });
+        let is_new_name = !cx.identity.known_names.contains(caller)
+            && !cx.membership().former_names.contains(caller);
+        has_second || (is_new_name && given_address(cx, caller).is_some())
+    }
 }
 
 /// While a strict sole voter listens after a reboot, it believes even an outsider that shows its disk to be an
@@ -257,25 +268,24 @@ mod tests {
     }
 
     #[test]
-    fn news_of_a_move_is_heard_from_any_disk_under_a_members_name_but_an_old_copy() {
-        let mut cx = context(Mode::Strict, 4);
-        cx.identity.membership.members[1].role = crate::Role::Learner;
-        cx.raft.step(message_from(3, MessageType::MsgHeartbeat, 1));
-        let is_ignored = |node, alter: fn(&mut PeerStatus)| {
-            let mut theirs = status(&cx, node);
-            theirs.membership.moves.insert(name(3), "elsewhere:1".into());
+    fn an_outsider_is_seconded_by_another_host_that_says_the_same_or_by_the_operator() {
+        let (mut cx, later) = (context(Mode::Strict, 3), context(Mode::Strict, 6));
+        let mut outsiders = Outsiders::default();
+        let mut claim = |cx: &Context, node, alter: fn(&mut PeerStatus)| {
+            let mut theirs = status(&later, node);
             alter(&mut theirs);
-            may_be_from_staging(&cx, &name(node), &theirs)
+            outsiders.is_seconded(cx, &name(node), &theirs)
         };
-        assert!(is_ignored(4, |_| {}), "an outsider");
-        assert!(is_ignored(2, |it| it.stamp.disk = disk(9)), "an old copy under a new id");
-        assert!(!is_ignored(2, |_| {}), "a witness must be heard beside a leader");
-        assert!(!is_ignored(1, |_| {}), "it may have been promoted");
-        let replace = |it: &mut PeerStatus| {
-            it.stamp.disk = disk(9);
-            it.membership.members[2].disk = disk(9);
-        };
-        assert!(!is_ignored(2, replace), "its disk may have been replaced");
+        assert!(!claim(&cx, 4, |_| {}) && !claim(&cx, 4, |_| {}));
+        assert!(!claim(&cx, 5, |it| it.peer_address = "N4:2".into()), "one host has two names");
+        assert!(!claim(&cx, 5, |it| it.membership.position = at(9, 9)));
+        assert!(claim(&cx, 5, |_| {}) && claim(&cx, 4, |_| {}));
+        cx.now += CLAIM_TICKS;
+        assert!(!claim(&cx, 4, |_| {}));
+        cx.config.initial_cluster.insert(name(4), "n4:1".into());
+        assert!(claim(&cx, 4, |_| {}));
+        cx.identity.known_names.insert(name(4));
+        assert!(!claim(&cx, 4, |_| {}), "a removed member stays on the command line");
     }
 
     #[test]

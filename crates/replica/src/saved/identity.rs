@@ -12,10 +12,12 @@ use tidemark_formats::{ClusterVersion, ENTRY, IDENTITY, UnknownFormat};
 use tidemark_log::{Index, Mode, Position, Terms};
 use tidemark_mutant::mutant;
 
+use crate::address::is_same_address;
 use crate::ids::{DiskId, Name};
 use crate::saved::doubt::Doubt;
 use crate::saved::hashes::Sample;
 use crate::saved::history::{History, Openings};
+use crate::saved::host::{Host, HostBoot};
 use crate::saved::loss::Losses;
 use crate::saved::lost_time::Clocks;
 use crate::saved::membership::Membership;
@@ -77,7 +79,7 @@ impl fmt::Display for Halt {
 }
 
 /// What `recover --adopt` gives back to a directory that was moved on purpose.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FormerIdentity {
     /// Its id.
     pub disk: DiskId,
@@ -89,6 +91,9 @@ pub struct FormerIdentity {
     /// Whether the disk was shown to have been further along, or to have lost its seat.
     #[serde(default)]
     pub is_outdated: bool,
+    /// The peer address to which that id is bound.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub address: Option<String>,
 }
 
 /// A disk's record of who it is, which cluster it belongs to, and what it may have lost.
@@ -98,7 +103,11 @@ pub struct Identity {
     pub name: Name,
     /// This disk's id.
     pub disk: DiskId,
-    /// Who it was until it was taken for a copy, for as long as the new id has not joined.
+    /// The peer address to which that id is bound: the one that its node last gave as its own. A new seed
+    /// and an identity of an earlier format have none until their first start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub address: Option<String>,
+    /// Who it was until it was taken for a copy or changed its address, for as long as the new id has not joined.
     pub former: Option<FormerIdentity>,
     /// How often it has been opened. Peers ignore what an earlier open sent.
     pub opens: u64,
@@ -124,6 +133,9 @@ pub struct Identity {
     /// snapshot that is taken meanwhile is therefore not believed after a reboot.
     #[serde(default)]
     pub(crate) adopted_in_boot: Option<u64>,
+    /// Where it has last run as a confirmed disk. The runtime directory there may still confirm a copy of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) confirmed_on: Option<HostBoot>,
     /// How far along each other member has been seen.
     pub(crate) witnessed: BTreeMap<DiskId, DurableProgress>,
     /// How far along this disk was at each of its latest starts, oldest first.
@@ -188,6 +200,7 @@ impl Identity {
         Self {
             name,
             disk,
+            address: None,
             former: None,
             opens: 0,
             ever_used: used,
@@ -197,6 +210,7 @@ impl Identity {
             known_names: BTreeSet::new(),
             doubt: Doubt::default(),
             adopted_in_boot: None,
+            confirmed_on: None,
             witnessed: BTreeMap::new(),
             starts: Vec::new(),
             clocks: Clocks::default(),
@@ -278,7 +292,8 @@ impl Identity {
         if name != self.name {
             self.former = None;
         } else if self.has_joined {
-            self.former = Some(FormerIdentity { disk: self.disk, vote, ack_mark, is_outdated });
+            let (disk, address) = (self.disk, self.address.clone());
+            self.former = Some(FormerIdentity { disk, vote, ack_mark, is_outdated, address });
         }
         self.name = name;
         self.disk = disk;
@@ -286,9 +301,29 @@ impl Identity {
         self.has_joined = false;
     }
 
+    /// The disk counts in full from now on, and the runtime directory of this host may say so.
+    pub(crate) fn confirm(&mut self, host: Host) {
+        self.doubt.confirm();
+        self.confirmed_on = Some(HostBoot { host, boot: self.clocks.boot() });
+    }
+
+    /// Binds this disk's id to that address, and its former id too, if that has none yet.
+    pub(crate) fn bind_to(&mut self, address: &str) {
+        self.address = Some(address.to_owned());
+        if let Some(former) = &mut self.former {
+            former.address.get_or_insert_with(|| address.to_owned());
+        }
+    }
+
+    /// The address of this disk's former id, if the disk was last started at another.
+    pub(crate) fn left_address(&self) -> Option<&str> {
+        let (former, present) = (self.former.as_ref()?.address.as_ref()?, self.address.as_ref()?);
+        (!is_same_address(former, present)).then_some(former)
+    }
+
     /// The id that `recover --adopt` would give back to this disk, which was taken for a copy.
     pub(crate) fn adoptable_as(&self) -> Option<DiskId> {
-        self.former.filter(|former| !former.is_outdated).map(|former| former.disk)
+        self.former.as_ref().filter(|former| !former.is_outdated).map(|former| former.disk)
     }
 
     /// The highest index that another member has been seen to hold as committed.

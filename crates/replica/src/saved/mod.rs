@@ -5,6 +5,7 @@
 //! | `doubt` | What a node does when its log may have lost acknowledged entries |
 //! | `hashes` | The hashes by which two logs are compared |
 //! | `history` | The term of every committed entry |
+//! | `host` | Where the disk was last confirmed |
 //! | `identity` | The record that holds the rest |
 //! | `loss` | Where acknowledged writes may have been lost |
 //! | `lost_time` | Whether this machine was restored with its memory |
@@ -15,6 +16,7 @@
 pub(crate) mod doubt;
 pub(crate) mod hashes;
 pub(crate) mod history;
+pub(crate) mod host;
 pub(crate) mod identity;
 pub(crate) mod loss;
 pub(crate) mod lost_time;

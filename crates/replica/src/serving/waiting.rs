@@ -53,6 +53,8 @@ pub enum Waiting {
         /// The seats that have another disk now.
         gone: Vec<Name>,
     },
+    /// The same, and this disk is one of those, because it has left this peer address.
+    Moved(String),
     /// Those who answer are a majority, but in doubt: the others are needed too.
     DoubtNeedsOthers {
         /// The voters that are silent.
@@ -225,6 +227,13 @@ impl fmt::Display for Waiting {
                  recover --adopt`. If they are lost, {IF_LOST}",
                 gone.join(", ")
             ),
+            Self::Moved(own) => write!(
+                f,
+                "no majority is left: a disk keeps its id only at its own peer address, and this one \
+                 has left {own}. Its data is kept. To go back, start it there, stop it, and run \
+                 `tidemark recover --adopt`. To give a whole cluster new addresses, or to make a \
+                 test cluster, use a seed: see \"Changing addresses\" in docs/operating.md"
+            ),
             Self::DoubtNeedsOthers { silent } => write!(
                 f,
                 "some voters may have lost acknowledged writes, so no leader can be elected \
@@ -235,7 +244,8 @@ impl fmt::Display for Waiting {
                 f,
                 "{} may have lost acknowledged entries that no other log has, and a rebooted disk may \
                  be an old snapshot that has forgotten them too. If you are sure that no disk of {} was \
-                 rolled back, stop each of those and run `tidemark recover --adopt` on it",
+                 rolled back, run `tidemark vouch` for each of those, or stop it and run `tidemark \
+                 recover --adopt` on it",
                 in_doubt.join(", "),
                 rebooted.join(", ")
             ),
@@ -244,8 +254,8 @@ impl fmt::Display for Waiting {
                 "a rebooted disk may be an old snapshot, so one voter more than a majority is \
                  needed: bring back one of {}, with its own disk. If none can return, or it \
                  is up already, and \
-                 you are sure that no disk of {} was rolled back, stop each of those and run \
-                 `tidemark recover --adopt` on it",
+                 you are sure that no disk of {} was rolled back, run `tidemark vouch` for each of \
+                 those, or stop it and run `tidemark recover --adopt` on it",
                 awaited.join(", "),
                 rebooted.join(", ")
             ),

@@ -1,7 +1,5 @@
 //! A membership as it is sent, and an operator's change to one.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use tidemark_formats::ClusterVersion;
 use tidemark_log::{Index, Position};
@@ -21,7 +19,6 @@ wire_struct! {
         vacancies: Vec<Vacancy>,
         former_names: Vec<Name>,
         former_seats: Vec<(Name, String)>,
-        moves: BTreeMap<Name, String>,
         version: ClusterVersion,
     }
 }

@@ -8,6 +8,8 @@ pub const STATUS: &str = "/tidemark.Node/Status";
 pub const BACKUP: &str = "/tidemark.Node/Backup";
 /// Takes an [`InitRequest`] and returns an [`InitReply`]. `FAILED_PRECONDITION` is a refusal.
 pub const INIT: &str = "/tidemark.Node/Init";
+/// Takes a [`VouchRequest`] and returns an [`Empty`]. It is safe to repeat. `FAILED_PRECONDITION` is a refusal.
+pub const VOUCH: &str = "/tidemark.Disk/Vouch";
 
 /// A request without fields.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
@@ -39,6 +41,14 @@ pub struct InitReply {
     /// cluster that was created for that token.
     #[prost(string, optional, tag = "1")]
     pub waiting: Option<String>,
+}
+
+/// The operator's word that one process runs on the latest copy of its disk.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct VouchRequest {
+    /// That process, as its status names it.
+    #[prost(fixed32, tag = "1")]
+    pub process: u32,
 }
 
 /// One of the many requests of `tidemark backup`.

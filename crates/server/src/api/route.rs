@@ -8,7 +8,7 @@ use tidemark_etcd::{grpc, method};
 use super::handler::Handler;
 use super::service::Service;
 use super::services::kv::{self, Kv};
-use super::services::{auth, cluster, health, maintenance, node};
+use super::services::{auth, cluster, health, maintenance, node, vouch};
 use super::watch;
 
 // Off by default, as in etcd, because such a call fails during an election instead of waiting. It
@@ -52,8 +52,14 @@ fn other(path: &str, needs_leader: bool) -> Handler {
     if path == method::WATCH {
         return Handler::new(async move |service, call| watch::start(&service, call, needs_leader));
     }
-    let services =
-        [auth::method, cluster::method, health::method, maintenance::method, node::method];
+    let services = [
+        auth::method,
+        cluster::method,
+        health::method,
+        maintenance::method,
+        node::method,
+        vouch::method,
+    ];
     let found = services.iter().find_map(|method| method(path));
     found.unwrap_or_else(|| Handler::refusing(not_served(path)))
 }

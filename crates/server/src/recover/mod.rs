@@ -297,8 +297,10 @@ impl Preview {
     /// shows the entries behind that record, and after a start of the node its doubt does.
     fn reached(&self) -> Option<Position> {
         let Recovery { found, identity, .. } = &self.recovery;
-        let doubt =
-            identity.doubt.ack_mark().or(identity.former.and_then(|former| former.ack_mark));
+        let doubt = identity
+            .doubt
+            .ack_mark()
+            .or(identity.former.as_ref().and_then(|former| former.ack_mark));
         let found_now = found
             .as_ref()
             .zip(identity.mode())

@@ -334,8 +334,9 @@ impl Remains {
     /// A learner has a rival even if there is one voter. That may send it an entry, lose power before it has
     /// synced its own copy, and then acknowledge another write at that index.
     pub fn may_have_a_rival(&self, identity: &Identity) -> bool {
-        let is_own =
-            |disk| disk == identity.disk || identity.former.is_some_and(|it| it.disk == disk);
+        let is_own = |disk| {
+            disk == identity.disk || identity.former.as_ref().is_some_and(|it| it.disk == disk)
+        };
         let is_alone = |it: &Membership| it.voters().all(|voter| is_own(voter.disk));
         let was_alone = self.memberships.iter().all(|it| it.as_ref().is_some_and(is_alone));
         let is_contradicted = matches!(identity.halt, Some(Halt::Contradicted(_)));

@@ -51,6 +51,8 @@ pub enum Mutant {
     ElectWithoutPair,
     /// A voter that has lost entries stands in for the one more that rebooted voters need.
     ExcuseDoubt,
+    /// A node takes a membership on the word of one outsider.
+    BelieveOneOutsider,
     /// In relaxed mode, a majority of votes in doubt is enough.
     RelaxedMajorityInDoubt,
     /// In relaxed mode, a candidate wins although a majority may have synced more than it has.
@@ -239,6 +241,13 @@ impl Rules {
         let held = if self.has(Mutant::EndDoubtUnmarked) { node.durable } else { node.marked };
         node.target.is_some_and(|target| matching.min(held) >= target)
             || self.has(Mutant::EndDoubtAtOnce)
+    }
+
+    /// Whether a node whose membership is `ours` takes a later one that only outsiders show it.
+    pub fn is_seconded(self, state: &State, ours: &Membership, claimed: Membership) -> bool {
+        let outsiders = claimed.voter_seats().filter(|seat| ours.voters[*seat].is_none());
+        let claimants = outsiders.filter(|seat| state.nodes[*seat].shown() == Some(claimed));
+        claimants.count() >= if self.has(Mutant::BelieveOneOutsider) { 1 } else { 2 }
     }
 
     /// Whether the voters of `membership` have a leader or can elect one, if all of them answer.

@@ -19,6 +19,8 @@ pub struct Budget {
     pub empty_disks: u8,
     /// Disks that are replaced by an earlier copy of themselves.
     pub old_copies: u8,
+    /// Removed members that make up a membership.
+    pub lies: u8,
 }
 
 const NOTHING: Budget = Budget {
@@ -29,6 +31,7 @@ const NOTHING: Budget = Budget {
     damaged_tails: 0,
     empty_disks: 0,
     old_copies: 0,
+    lies: 0,
 };
 
 /// A cluster, and what may happen to it. Every order of those events is checked.
@@ -153,8 +156,13 @@ impl Scenario {
         ..Self::UNSEEN_COPY_WHILE_THREE_SHRINK
     };
 
+    /// One of four voters is removed, and lies.
+    pub const LIAR: Self =
+        Self::strict("liar", 4, Budget { elections: 2, changes: 1, lies: 1, ..NOTHING });
+
     /// The searches that take seconds, and run with the tests.
-    pub const QUICK: [Self; 10] = [
+    pub const QUICK: [Self; 11] = [
+        Self::LIAR,
         Self::GROWTH,
         Self::TAILS,
         Self::TAILS_OF_FIVE,

@@ -96,6 +96,8 @@ pub(super) struct Node {
     pub disk: DiskId,
     /// `None` while the disk belongs to no cluster.
     pub membership: Option<Membership>,
+    /// The membership that it has made up, and shows in place of its own.
+    pub lie: Option<Membership>,
     pub term: u8,
     pub log: Log,
     /// How many entries have been synced.
@@ -127,6 +129,10 @@ impl Node {
 
     pub fn history(&self) -> Option<History> {
         self.membership.map(|membership| membership.history)
+    }
+
+    pub fn shown(&self) -> Option<Membership> {
+        self.lie.or(self.membership)
     }
 
     pub fn truncate(&mut self, kept: u8) {
@@ -206,7 +212,7 @@ impl Representative for State {
 }
 
 fn renumbered(mut node: Node, order: &[Seat]) -> Node {
-    if let Some(membership) = &mut node.membership {
+    for membership in node.membership.iter_mut().chain(&mut node.lie) {
         reorder(&mut membership.voters, order);
     }
     if let Some(leadership) = &mut node.leadership {

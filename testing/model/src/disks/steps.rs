@@ -55,6 +55,10 @@ pub enum Step {
     TakeCopy { seat: Seat },
     /// An operator puts that copy back.
     RestoreCopy,
+    /// A member that `to` knows to be removed makes up a membership of those two.
+    Lie { liar: Seat, to: Seat },
+    /// A node without a leader is shown the later membership of an outsider, and may take it.
+    Claim { outsider: Seat, to: Seat },
 }
 
 /// Lists the steps that are possible in `state`.
@@ -78,6 +82,11 @@ pub(super) fn possible(rules: Rules, state: &State, steps: &mut Vec<Step>) {
             steps.extend(subsets.map(|heard| Step::Elect { candidate: seat, heard }));
         }
         possible_faults(rules, state, seat, steps);
+        let outsiders = (0..state.nodes.len()).filter(|it| membership.voters[*it].is_none());
+        for outsider in outsiders.filter(|_| node.leadership.is_none()) {
+            steps.push(Step::Claim { outsider, to: seat });
+            steps.extend((state.budget.lies > 0).then_some(Step::Lie { liar: outsider, to: seat }));
+        }
     }
 }
 
@@ -176,6 +185,8 @@ pub(super) fn take(rules: Rules, before: &State, step: Step) -> Option<State> {
             state.copy = Some((seat, state.nodes[seat]));
         }
         Step::RestoreCopy => restore_copy(rules, &mut state),
+        Step::Lie { liar, to } => lie(&mut state, liar, to)?,
+        Step::Claim { outsider, to } => claim(rules, &mut state, outsider, to)?,
     }
     if rules.mode == Mode::Relaxed {
         note_what_is_synced(&mut state);
@@ -380,6 +391,23 @@ fn restore_copy(rules: Rules, state: &mut State) {
         copy.disk = state.nodes[seat].disk + 1;
     }
     state.nodes[seat] = copy;
+}
+
+fn lie(state: &mut State, liar: Seat, to: Seat) -> Option<()> {
+    state.budget.lies -= 1;
+    let voters =
+        std::array::from_fn(|seat| [liar, to].contains(&seat).then(|| state.nodes[seat].disk));
+    state.nodes[liar].lie =
+        Some(Membership { index: u8::MAX, voters, ..state.nodes[liar].membership? });
+    Some(())
+}
+
+fn claim(rules: Rules, state: &mut State, outsider: Seat, to: Seat) -> Option<()> {
+    let (ours, claimed) = (state.nodes[to].membership?, state.nodes[outsider].shown()?);
+    let is_later = claimed.index > ours.index && state.is_present(&claimed, to);
+    (is_later && rules.is_seconded(state, &ours, claimed)).then_some(())?;
+    state.nodes[to].membership = Some(claimed);
+    Some(())
 }
 
 fn note_what_is_synced(state: &mut State) {

@@ -298,6 +298,7 @@ impl CallChecker {
                 CoverageMark::Created
             }
             (Operation::MoveLeader(_), Ok(_)) => CoverageMark::LeaderMoved,
+            (Operation::Vouch(_), Ok(_)) => CoverageMark::Adopted,
             (_, Err(_)) => CoverageMark::NotApplied,
             (_, Ok(_)) => return broken!(Linearizability, "call {id} got another call's answer"),
         };

@@ -115,6 +115,7 @@ impl World {
             self.history.note_possible_loss(machine, now);
         }
         self.machines[machine].incarnation += 1;
+        self.set_uptime(machine);
         self.disks[machine].begin_boot();
         match self.open(machine)? {
             Ok(process) => self.machines[machine].process = Some(Box::new(process)),
@@ -133,6 +134,11 @@ impl World {
             self.schedule_with(peer, self.latency.network, Work::Link(machine));
         }
         Ok(())
+    }
+
+    /// Tells the machine's disk what time it is, which the log notes in the runtime directory.
+    pub fn set_uptime(&self, machine: usize) {
+        self.disks[machine].files().set_uptime(crate::agenda::as_duration(self.now()));
     }
 
     /// The outer result is a broken promise, and the inner one a disk that failed.
@@ -227,9 +233,12 @@ impl World {
         let (plan, CommandLine { listed, join }) =
             (&self.plan, self.operator.command_line(machine));
         let listed = (0..plan.machines()).filter(|it| listed.has(*it));
+        let own = &self.machines[machine];
+        let address = |it| if it == machine { own.address.clone() } else { address_of(it) };
         Config {
             name: name_of(machine),
-            initial_cluster: listed.map(|it| (name_of(it), address_of(it))).collect(),
+            initial_cluster: listed.map(|it| (name_of(it), address(it))).collect(),
+            host: own.host,
             client_address: String::new(),
             mode: plan.mode,
             join,
@@ -257,6 +266,10 @@ impl World {
     /// The machine need not be running: it can lose power all the same.
     pub fn stop(&mut self, machine: usize, mut how: Stop) -> Checked {
         let mut process = self.machines[machine].process.take();
+        self.set_uptime(machine);
+        if let Some(process) = process.as_ref().filter(|_| how != Stop::PowerLoss) {
+            process.log.note_running();
+        }
         if let Some(process) = process.as_mut().filter(|_| how == Stop::PowerLoss)
             && process.log.sync_is_due()
         {

@@ -2,12 +2,10 @@
 //!
 //! When one is fixed, move its test to where it belongs, and remove it from the README's known issues.
 
-use serde_json::json;
 use tidemark_log::Mode::Strict;
 
 use super::recovery::repeat_until_voters;
 use super::scenario::{A_WHILE, LONG, heals, is_append};
-use super::staging::{last_status, require_disbelief};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
 use crate::faults::{Fault, Stop};
@@ -63,24 +61,6 @@ fn a_learner_catches_up_although_the_reads_of_the_only_voter_hang() {
         world.machines[voter].io.hang(Io::LogRead, LONG);
         world.network.end_partitions();
         world.catch_up()
-    });
-}
-
-/// A member that had really been added again could show the signature of one that this node knows.
-#[test]
-#[should_panic(expected = "a membership that never was")]
-fn a_node_that_is_cut_off_takes_no_membership_from_a_removed_member_that_lies() {
-    heals(&Plan::plain(Strict, 4), |world| {
-        let [_, _, victim, removed] = world.come_to_rest()?;
-        let mut status = last_status(world, removed, victim)?;
-        world.switch_off(&[removed])?;
-        world.inject(Fault::Remove { machine: removed })?;
-        world.run_for(A_WHILE)?;
-        world.isolate(&[victim]);
-        world.run_for(A_WHILE)?;
-
-        status["membership"]["position"]["index"] = json!(1000);
-        require_disbelief(world, removed, victim, &status)
     });
 }
 

@@ -11,6 +11,7 @@ mod health;
 mod known_issues;
 mod last_write;
 mod membership;
+mod moves;
 mod mutants;
 mod new_disks;
 mod old_disks;

@@ -1,5 +1,5 @@
-//! A staging cluster runs on copies of the disks, so its statuses have this cluster's id. No simulated
-//! machine can be in two clusters, so these are real statuses that were altered.
+//! False memberships: from a removed member that lies, or from clones of the disks that have run at the same
+//! addresses in another network. No simulated machine can be in two clusters, so these are real statuses that were altered.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -51,36 +51,20 @@ pub fn require_disbelief(
     Ok(())
 }
 
-/// A member that staging has added calls a node that has no leader. With `has_copy`, staging still has a
-/// copy of a member, which answers at another address.
-fn newcomer_calls(world: &mut World, has_copy: bool) -> Checked {
-    let [copied, _, victim, outsider] = world.come_to_rest()?;
-    let mut status = last_status(world, outsider, victim)?;
-    world.switch_off(&[outsider])?;
-    world.inject(Fault::Remove { machine: outsider })?;
-    world.run_for(A_WHILE)?;
-    world.isolate(&[victim]);
-    world.run_for(A_WHILE)?;
-
-    status["membership"]["position"]["index"] = json!(1000);
-    if has_copy {
-        status["membership"]["moves"] = json!({ format!("n{copied}"): "staging:1" });
-    }
-    require_disbelief(world, outsider, victim, &status)
-}
-
 #[test]
-pub fn a_node_without_a_leader_believes_no_outsider_whose_members_are_elsewhere() {
-    catches(Mutant::BelieveUnknownMove, Promise::MembersOnly, &Plan::plain(Strict, 4), |world| {
-        newcomer_calls(world, true)
+pub fn a_node_that_is_cut_off_takes_no_membership_from_a_removed_member_that_lies() {
+    catches(Mutant::BelieveOneOutsider, Promise::MembersOnly, &Plan::plain(Strict, 4), |world| {
+        let [_, _, victim, removed] = world.come_to_rest()?;
+        let mut status = last_status(world, removed, victim)?;
+        world.switch_off(&[removed])?;
+        world.inject(Fault::Remove { machine: removed })?;
+        world.run_for(A_WHILE)?;
+        world.isolate(&[victim]);
+        world.run_for(A_WHILE)?;
+
+        status["membership"]["position"]["index"] = json!(1000);
+        (0..2).try_for_each(|_| require_disbelief(world, removed, victim, &status))
     });
-}
-
-/// It sees what it would if its own cluster had changed its members while it was away.
-#[test]
-#[should_panic(expected = "a membership that never was")]
-fn a_node_without_a_leader_believes_no_staging_cluster_that_shows_no_move() {
-    heals(&Plan::plain(Strict, 4), |world| newcomer_calls(world, false));
 }
 
 #[test]

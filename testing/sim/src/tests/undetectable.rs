@@ -9,7 +9,7 @@ use tidemark_log::{Entry, Index};
 use tidemark_replica::{InitRequest, InitToken};
 
 use super::doubt::lazy;
-use super::recovery::{meet_a_moved_successor_once, repeat_until_voters, switch_off};
+use super::recovery::{meet_a_moved_successor_once, repeat_until_voters};
 use super::restores::restore_leader_and_write;
 use super::scenario::{A_WHILE, heals};
 use crate::agenda::{TICK, Time};
@@ -69,47 +69,6 @@ fn two_rolled_back_disks_lose_no_write_while_its_third_holder_is_away() {
         world.isolate_only(&[]);
         world.run_for(2 * A_WHILE)
     });
-}
-
-/// One of three is down. Another's disk is copied to a second machine and adopted, and takes writes
-/// with the third. The third is then lost, and the original starts on its old machine, after these faults.
-fn undo_a_move(faults: &[DiskFault]) -> Checked {
-    // The second world goes the same way as the first, and keeps the old machine as it was left.
-    let [mut world, mut then] = [(); 2].map(|()| World::new(Plan::plain(Strict, 3)));
-    let stop_followers = |world: &mut World| -> Checked<[usize; 3]> {
-        world.clients.stop();
-        world.until("the cluster is created", |it| it.cluster().has_caught_up(Index(2)))?;
-        let all @ [_, followers @ ..] = world.come_to_rest::<3>()?;
-        switch_off(world, &followers)?;
-        Ok(all)
-    };
-    let [holder, behind, moved] = stop_followers(&mut world)?;
-    stop_followers(&mut then)?;
-    world.disks[moved].suffer_at_next_boot(DiskFault::RuntimeLost);
-    world.boot(moved)?;
-    adopt(&mut world, moved)?;
-    world.run_for(A_WHILE)?;
-    world.write(holder, 3)?;
-    switch_off(&mut world, &[holder, moved])?;
-    world.take_machines(&mut then, &[moved]);
-    for &fault in faults {
-        world.disks[moved].suffer_at_next_boot(fault);
-    }
-    [behind, moved].into_iter().try_for_each(|machine| world.boot(machine))?;
-    world.run_for(2 * A_WHILE)
-}
-
-/// The two see the same if they were only stopped and started again, and the third has been lost since.
-#[test]
-#[should_panic(expected = "loses the committed entries")]
-fn an_original_that_returns_to_its_old_machine_loses_no_write_of_its_adopted_copy() {
-    undo_a_move(&[]).unwrap();
-}
-
-/// This is the runbook's precaution, and it passes.
-#[test]
-fn an_original_loses_no_write_of_its_adopted_copy_once_its_runtime_directory_is_deleted() {
-    undo_a_move(&[DiskFault::RuntimeLost]).unwrap();
 }
 
 /// Two of three are rolled back and adopted, go on for so many terms, and trim their logs. The third then returns.

@@ -9,8 +9,6 @@
 
 mod stored;
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_formats::ClusterVersion;
@@ -135,8 +133,6 @@ pub struct Membership {
     pub former_names: Vec<Name>,
     /// The name and peer address of each seat that was removed, the latest first.
     pub former_seats: Vec<(Name, String)>,
-    /// The peer address of each member that has last answered at another than its seat's.
-    pub moves: BTreeMap<Name, String>,
 }
 
 /// Every status carries the former names, so the oldest are dropped beyond this size.

@@ -1,9 +1,7 @@
 //! A [`Membership`] as it is stored: one list of seats, in which a vacancy has no name.
 //!
-//! A former seat is kept among the former names, as `name=address`. A move
-//! is kept there too, as `name=>address`.
-
-use std::collections::BTreeMap;
+//! A former seat is kept among the former names, as `name=address`.
+//! An item of the form `name=>address` means nothing any more, and is dropped.
 
 use serde::{Deserialize, Serialize};
 use tidemark_formats::ClusterVersion;
@@ -79,12 +77,10 @@ impl From<Membership> for StoredMembership {
             vacancies,
             mut former_names,
             former_seats,
-            moves,
         } = membership;
         let spell =
             |(name, address)| format!("{name}={address}").parse::<Name>().expect("it is not empty");
-        let moves = moves.into_iter().map(|(name, address)| (name, format!(">{address}")));
-        former_names.extend(former_seats.into_iter().chain(moves).map(spell));
+        former_names.extend(former_seats.into_iter().map(spell));
         let members = members.into_iter().map(Seat::from);
         let members = members.chain(vacancies.into_iter().map(Seat::from)).collect();
         Self { cluster, version, position, seeded, losses, voters_min, members, former_names }
@@ -105,13 +101,8 @@ impl TryFrom<StoredMembership> for Membership {
             members: seats,
             mut former_names,
         } = stored;
-        let (mut former_seats, mut moves) = (Vec::new(), BTreeMap::new());
-        for (name, address) in former_names.iter().filter_map(former_seat) {
-            match address.strip_prefix('>') {
-                Some(address) => drop(moves.insert(name, address.to_owned())),
-                None => former_seats.push((name, address)),
-            }
-        }
+        let former_seats = former_names.iter().filter_map(former_seat);
+        let former_seats = former_seats.filter(|(_, address)| !address.starts_with('>')).collect();
         former_names.retain(|name| former_seat(name).is_none());
         let (mut members, mut vacancies) = (Vec::new(), Vec::new());
         for Seat { disk, alias, name, peer_address, client_address, role, promote } in seats {
@@ -137,7 +128,6 @@ impl TryFrom<StoredMembership> for Membership {
             vacancies,
             former_names,
             former_seats,
-            moves,
         })
     }
 }
@@ -175,13 +165,12 @@ mod tests {
     }
 
     #[test]
-    fn former_seats_and_moves_are_stored_among_the_former_names() {
+    fn former_seats_are_stored_among_the_former_names_and_recorded_moves_are_dropped() {
         let stored = WITH_A_VACANCY.replace(r#"["n0"]"#, r#"["n0","n0=c:1","n1=>d:1"]"#);
         let membership = Membership::decode(stored.as_bytes()).unwrap();
         assert_eq!(membership.former_names, ["n0".into()]);
         assert_eq!(membership.former_seats, [("n0".into(), "c:1".to_owned())]);
-        assert_eq!(membership.moves, [("n1".into(), "d:1".to_owned())].into());
-        assert_eq!(membership.encode(), stored);
+        assert_eq!(membership.encode(), stored.replace(r#","n1=>d:1""#, ""));
     }
 
     #[test]

@@ -8,3 +8,4 @@ pub(super) mod health;
 pub(super) mod kv;
 pub(super) mod maintenance;
 pub(super) mod node;
+pub(super) mod vouch;

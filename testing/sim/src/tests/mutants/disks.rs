@@ -2,7 +2,7 @@
 
 use tidemark_mutant::Mutant;
 
-use crate::tests::{doubt, old_disks, reboots, restores, witnesses};
+use crate::tests::{doubt, moves, old_disks, reboots, restores, witnesses};
 
 pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
     Some(match mutant {
@@ -22,6 +22,9 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::IgnoreLostTime => restores::one_machine_that_is_restored_with_its_memory_loses_no_write,
         Mutant::HearAfterSilence => restores::a_leader_that_is_restored_with_its_memory_gives_no_index_to_a_second_write,
         Mutant::IgnoreAgeOfProcess => restores::members_that_have_rebooted_show_a_restored_leader_that_it_has_lost_time,
+        Mutant::KeepIdElsewhere => moves::copies_of_a_majority_elect_no_leader_at_other_addresses,
+        Mutant::ConfirmForEver | Mutant::VouchAtOnce => moves::an_original_that_returns_to_its_old_machine_loses_no_write_of_its_adopted_copy,
+        Mutant::VouchForAnyProcess => moves::a_repeated_request_to_vouch_confirms_no_later_rollback,
         _ => return None,
     })
 }

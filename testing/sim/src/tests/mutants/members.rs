@@ -13,7 +13,7 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::IgnoreSupersededMembership => membership::a_voter_that_holds_two_changes_does_not_campaign_among_the_voters_from_before_both,
         Mutant::FenceByAddressAlone => recovery::an_old_majority_stays_halted_for_a_successor_that_spells_its_addresses_differently,
         Mutant::TrustLossesOfLog => old_disks::a_state_that_is_ahead_of_an_old_log_makes_a_seed_that_reports_its_void_entries,
-        Mutant::BelieveUnknownMove => staging::a_node_without_a_leader_believes_no_outsider_whose_members_are_elsewhere,
+        Mutant::BelieveOneOutsider => staging::a_node_that_is_cut_off_takes_no_membership_from_a_removed_member_that_lies,
         Mutant::LearnFromOldCopy => staging::a_node_takes_no_membership_from_a_copy_of_a_member_that_it_can_expose,
         Mutant::BelieveBesideLeader => staging::a_node_that_has_a_leader_believes_no_copy_of_a_member,
         Mutant::IgnoreOutsidersTestimony => staging::a_sole_voter_that_boots_on_a_copy_believes_the_member_that_the_copy_has_removed,

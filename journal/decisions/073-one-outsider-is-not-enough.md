@@ -1,0 +1,24 @@
+# One outsider's word is not enough
+
+## The problem
+
+A node that was away must believe members that were added meanwhile, or [a sound majority never serves](../bugs/members-ignore-later-members.md). A removed member can make the same claim,
+and [gave a node without a leader a false membership](../bugs/a-removed-member-gave-a-false-membership.md).
+
+## Options
+
+| Option | Result |
+|---|---|
+| A chain of hashes over the memberships | The liar can extend it |
+| Each membership is signed by a majority of the one before | Closes it against any number of outsiders. It needs keys on every disk, and a chain that is never trimmed. Not built |
+| Distrust only the names that this node knows to be removed | A member that was added and removed while it was away still misleads it |
+| Require a majority of the claimed membership | The liar chooses that membership |
+| Two outsiders on different hosts show the same membership, or the operator lists a new name | Chosen |
+
+A majority of three or more has two nodes beside the one that was away, so it still serves unaided. Only a majority of two can wait.
+
+One outsider is still heard as a witness. A node that was rolled back to when it was alone may have only one later member, and must stop for it. A liar can abuse that to take a node's id, but not its data.
+
+## What is left
+
+Two outsiders that agree on a lie are believed. So is a removed member, by a node that does not know of the removal.
