@@ -25,8 +25,8 @@ use crate::{Cost, Keys, Meta, Meter, Refusal, Request, Row, Span, Table, View, V
 const KEY_BYTES_MAX: usize = RESPONSE_BYTES_MAX / 2;
 /// Bounds the values that one write may use.
 const VALUE_BYTES_MAX: usize = RESPONSE_BYTES_MAX / 2;
-/// Bounds the short values that are kept only as parts of [previous rows](crate::Previous). No entry has
-/// room for more.
+/// Bounds the keys and short values of the [previous rows](crate::Previous) that are kept whole. No entry
+/// has room for more.
 const PREVIOUS_BYTES_MAX: usize = 2 << 20;
 
 /// The part of a view that one request can touch.
@@ -89,7 +89,7 @@ fn with_used_values(
 ) -> Result<Rows, Refusal> {
     // A failed read has waited for the peers, and is not repeated.
     for row in &mut rows.0 {
-        if matches!(row.value.get(), Some(Ok(_))) && row.shown().value.is_none() {
+        if matches!(row.value.get(), Some(Ok(_))) && !row.shows_value {
             row.value.take();
         }
     }
@@ -230,18 +230,21 @@ impl<'a> Needs<'a> {
                         values = Values::Some;
                     }
                 }
-                if let Some(short) = row.value.filter(|_| used.replaces)
-                    && previous_budget.take(short.len()).is_ok()
-                {
+                let is_kept = |short: &&[u8]| {
+                    used.replaces && previous_budget.take(row.key.len() + short.len()).is_ok()
+                };
+                let kept = row.value.filter(is_kept);
+                if let Some(short) = kept {
                     value.get_or_init(|| Ok(Bytes::copy_from_slice(short)));
                 }
-                let key = Bytes::copy_from_slice(row.key);
-                rows.push(Fetched { table, key, meta: row.meta, value });
+                let key = row.key.into();
+                let shows_value = table != Table::Keys || kept.is_some();
+                rows.push(Fetched { table, key, meta: row.meta, value, shows_value });
                 Ok(())
             })?;
         }
         // Of two copies of a row, the one with its value sorts first and stays.
-        let lacks_value = |row: &Fetched| row.value.get().is_none();
+        let lacks_value = |row: &Fetched| (!row.shows_value, row.value.get().is_none());
         rows.sort_unstable_by(|a, b| (a.name(), lacks_value(a)).cmp(&(b.name(), lacks_value(b))));
         rows.dedup_by(|later, first| later.name() == first.name());
         Ok((Rows(rows), values))
@@ -251,10 +254,13 @@ impl<'a> Needs<'a> {
 #[derive(Debug)]
 struct Fetched {
     table: Table,
-    key: Bytes,
+    key: Box<[u8]>,
     meta: Meta,
     /// The value or the reason why it cannot be had, if it has been read.
     value: OnceCell<Result<Bytes, Refusal>>,
+    /// Whether a scan gives the value with the row. Whoever uses such a value copies it, so a delete of
+    /// 130,000 keys would take 30 MB more if all did.
+    shows_value: bool,
 }
 
 impl Fetched {
@@ -264,7 +270,9 @@ impl Fetched {
 
     fn shown(&self) -> Row<'_> {
         match self.value.get() {
-            Some(Ok(value)) => Row::new(self.table, &self.key, self.meta, value),
+            Some(Ok(value)) if self.shows_value => {
+                Row::new(self.table, &self.key, self.meta, value)
+            }
             _ => Row { key: &self.key, meta: self.meta, value: None },
         }
     }
