@@ -14,9 +14,7 @@ use tidemark_log::{Entry, Index, Inspection, Log, RealDisk};
 use tidemark_replica::{Identity, Membership};
 use tidemark_store::{StoreError, check_state_format};
 
-/// [`Entries::Newest`] reads back from the end of the log, this many entries at a time, until it
-/// reaches either of the two limits.
-const STEP_ENTRIES: u64 = 32;
+/// [`Entries::Newest`] reads back from the end of the log, until it reaches either of these limits.
 const NEWEST_ENTRIES_MAX: u64 = 1024;
 const NEWEST_BYTES_MAX: usize = 1 << 20;
 
@@ -75,15 +73,17 @@ pub fn check_entry(entry: &Entry) -> Result<(), FormatError> {
 fn check_newest_entries(log: &Inspection) -> Result<(), FormatError> {
     let mut last = log.terms.last().index.0;
     let floor = log.terms.base().index.0.max(last.saturating_sub(NEWEST_ENTRIES_MAX));
-    let mut bytes = 0;
+    // Each read also scans the entries before its first, so the steps grow to be few.
+    let (mut bytes, mut step) = (0, 1);
     while last > floor && bytes < NEWEST_BYTES_MAX {
-        let before = floor.max(last.saturating_sub(STEP_ENTRIES));
-        let read = log.reader.entries(Index(before + 1), Index(last), usize::MAX);
+        let before = floor.max(last.saturating_sub(step));
+        let read = log.reader.entries(Index(before + 1), Index(last), NEWEST_BYTES_MAX - bytes);
         for entry in read.unwrap_or_default() {
             check_entry(&entry)?;
             bytes += entry.payload.len();
         }
         last = before;
+        step *= 8;
     }
     Ok(())
 }
