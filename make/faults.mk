@@ -4,7 +4,7 @@
 SEED ?= 0
 FAULTS := target/release/tidemark-faults
 
-.PHONY: faults faults-peak faults-churn faults-soak fleet many-files
+.PHONY: faults faults-peak faults-churn faults-soak fleet many-files upgrade-test
 
 # Every scenario in both modes, four times each.
 faults: build
@@ -20,6 +20,14 @@ faults-peak: build
 # Every scenario in both modes, with large values that are soon replaced, and three more about those.
 faults-churn: build
 	$(FAULTS) run --seed $(SEED) --runs 4 --jobs 4 --rate 1000 --sizes churn --out out/faults-churn
+
+# Upgrades five nodes that the commit BASE wrote under load. With STORE_AS=NAME, it also stores
+# three smaller ones as a sample: see docs/formats.md.
+upgrade-test:
+	@test -n "$(BASE)" || { echo "Name a commit, as in: make upgrade-test BASE=main"; exit 1; }
+	scripts/setup test
+	base=$$(scripts/build-commit $(BASE)) && \
+	  OLD_BINARY=$$base cargo test --release --workspace --test e2e upgrade::
 
 faults-soak: build
 	$(FAULTS) run --seed $(SEED) --runs 200 --jobs 8 --out out/faults-soak

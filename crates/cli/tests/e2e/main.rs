@@ -50,6 +50,7 @@ mod tls;
 mod tools;
 mod trust;
 mod unanswered;
+mod upgrade;
 mod upkeep;
 mod vouch;
 mod watch;
