@@ -24,6 +24,9 @@ use crate::coverage::CoverageMark;
 use crate::trace::{At, detail};
 use crate::violation::{Checked, broken, require};
 
+/// The key of the row that `Compact` sets.
+const COMPACTED: &[u8] = b"compacted";
+
 /// One request to one node, and what has become of it.
 pub struct Call {
     pub operation: Operation,
@@ -309,13 +312,14 @@ impl CallChecker {
 
 /// The revision of the last compaction in a state, read from its row.
 pub fn compacted(state: &MemoryState) -> Option<i64> {
-    let row = state.find_value(Table::Settings, b"compacted").expect("memory can be read");
+    let row = state.find_value(Table::Settings, COMPACTED).expect("memory can be read");
     row.map(|mut value| value.get_i64())
 }
 
 /// Returns the revision at which an entry compacts, if it does. That only rises, and has been reached.
 fn check_compaction(record: &Record, history: &History) -> Checked<Option<i64>> {
-    if Effects::of(&record.entry).flatten().all(|effect| effect.table != Table::Settings) {
+    let mut effects = Effects::of(&record.entry).flatten();
+    if !effects.any(|it| it.table == Table::Settings && it.key == COMPACTED) {
         return Ok(None);
     }
     let (before, after) =
