@@ -25,7 +25,8 @@ It is one row of `Settings`. A real etcd gives the same results for 1,000 random
 
 - **A watch learns the row by a serializable read.** The rival was for the driver to look for the row in each committed entry and publish it. That puts work on the path of every write,
   and needs code at a boot and after a transfer. A linearizable read would have made every resumed watch wait for a majority.
-- **If that read fails, the watch is served.** The log's events are right either way, and a refusal would be new downtime.
+- **If that read fails, the watch is served.** The log's events are right either way, and a refusal would be new downtime. A stream whose read has timed out does not ask again for 5 s.
+  The read has a cost: in one run on a busy machine, 5,000 watches from a past revision took 1.64 s to create on one stream, against 0.66 s at 6aff338.
 - **An open watcher is not cancelled.** etcd cancels only those that are unsynced. Ours are all cursors that lag a little, so a compaction at the present revision would cancel healthy ones.
 - **A compaction takes a revision,** because a revision is a log index. So the periodic chore must tell its own entries from others, or an idle cluster would write for ever.
 

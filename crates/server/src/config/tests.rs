@@ -30,6 +30,15 @@ fn defaults_are_the_documented_ones() {
 }
 
 #[test]
+fn a_retention_is_read_as_etcd_reads_it() {
+    let retention = |text| {
+        config(&format!("--auto-compaction-retention {text}")).unwrap().auto_compaction_retention
+    };
+    let expected = [None, Some(Duration::from_hours(2)), Some(Duration::from_mins(90))];
+    assert_eq!(["0", "2", "1h30m"].map(retention), expected);
+}
+
+#[test]
 fn a_default_segment_fits_twice_in_what_the_state_can_hold() {
     let segment = |more| config(more).unwrap().segment_bytes / MIB;
     assert_eq!(segment("--memory-limit 64GiB"), 64);

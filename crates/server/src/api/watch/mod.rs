@@ -27,7 +27,7 @@ use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use self::progress::{Confirmations, Due};
-use self::starting::{Start, Starting};
+use self::starting::{Patience, Start, Starting};
 use super::budget::Charge;
 use super::call::{BatchPermit, Call, Replies, Requests, shutting_down};
 use super::service::{Service, header};
@@ -56,6 +56,7 @@ pub(super) fn start(service: &Arc<Service>, call: Call, needs_leader: bool) {
         watchers: Watchers::default(),
         confirmations: Confirmations::default(),
         starting: None,
+        patience: Patience::default(),
         past_limits: [limit.position().index.0; 2],
         replies,
         needs_leader,
@@ -79,6 +80,7 @@ struct Stream {
     confirmations: Confirmations,
     /// Requests are answered in order, so no other is read while there is one of these.
     starting: Option<Starting>,
+    patience: Patience,
     /// The node's watch limit at the last two ticks. Entries beyond the first are recent.
     past_limits: [u64; 2],
     replies: Replies,
@@ -157,7 +159,8 @@ impl Stream {
         let shown = self.shown_revision();
         match request.request_union {
             Some(RequestUnion::CreateRequest(create)) => {
-                self.starting = Some(Starting::new(create, Arc::clone(&self.service)));
+                self.starting =
+                    Some(Starting::new(create, Arc::clone(&self.service), self.patience.clone()));
             }
             Some(RequestUnion::CancelRequest(cancel)) => {
                 if let Some(reply) = self.watchers.cancel(cancel.watch_id, self.header_at(shown)) {

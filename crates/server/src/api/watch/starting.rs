@@ -4,14 +4,35 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
 use tidemark_core::Failure;
 use tidemark_etcd::pb;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::api::service::Service;
 
 /// How long a watch waits to learn the compacted revision.
 const COMPACTED_WAIT_MAX: Duration = Duration::from_secs(1);
+/// For how long its stream then does not ask again.
+const PAUSE: Duration = Duration::from_secs(5);
+
+/// Bounds one stream's waits for the compacted revision. A client resumes its watches one after another, so
+/// on a slow node a thousand of them would otherwise wait for a thousand seconds.
+#[derive(Clone, Default)]
+pub(super) struct Patience {
+    last_timeout: Arc<Mutex<Option<Instant>>>,
+}
+
+impl Patience {
+    async fn wait_for<T>(&self, read: impl Future<Output = T>) -> Option<T> {
+        if self.last_timeout.lock().is_some_and(|at| at.elapsed() < PAUSE) {
+            return None;
+        }
+        let answer = timeout(COMPACTED_WAIT_MAX, read).await.ok();
+        *self.last_timeout.lock() = answer.is_none().then(Instant::now);
+        answer
+    }
+}
 
 /// Where a watcher starts.
 #[derive(Clone, Copy)]
@@ -29,13 +50,15 @@ pub(super) struct Starting {
 }
 
 impl Starting {
-    pub fn new(request: pb::WatchCreateRequest, service: Arc<Service>) -> Self {
+    pub fn new(request: pb::WatchCreateRequest, service: Arc<Service>, patience: Patience) -> Self {
         let starts_now = request.start_revision == 0;
         let start = async move {
             if starts_now {
                 present_revision(&service).await.map(Start::Now)
             } else {
-                Ok(Start::Named { compacted: compacted_revision(&service).await.unwrap_or(0) })
+                Ok(Start::Named {
+                    compacted: compacted_revision(&service, &patience).await.unwrap_or(0),
+                })
             }
         };
         Self { request, start: Box::pin(start) }
@@ -56,10 +79,28 @@ async fn present_revision(service: &Service) -> Result<u64, Failure> {
 
 /// A node that cannot tell serves the watch from its log, whose events are right either way. So watches
 /// resume during an overload or an election, and on a node that has restarted and has no leader yet.
-async fn compacted_revision(service: &Service) -> Option<i64> {
+async fn compacted_revision(service: &Service, patience: &Patience) -> Option<i64> {
     let status = &service.backend.status;
     if !status.has_replayed() && !status.has_leader() {
         return None;
     }
-    timeout(COMPACTED_WAIT_MAX, service.compacted_revision()).await.ok()?.ok()
+    patience.wait_for(service.compacted_revision()).await?.ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn many_watches_on_a_slow_node_wait_once_and_later_ones_ask_again() {
+        let (patience, began) = (Patience::default(), Instant::now());
+        for _ in 0..1000 {
+            assert_eq!(patience.wait_for(pending::<i64>()).await, None);
+        }
+        assert_eq!(began.elapsed(), COMPACTED_WAIT_MAX);
+        tokio::time::advance(PAUSE).await;
+        assert_eq!(patience.wait_for(ready(7)).await, Some(7));
+    }
 }
