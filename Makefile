@@ -37,6 +37,7 @@ test: lint
 	@export TESTS_NOT_RUN=$$(mktemp) && trap 'rm -f "$$TESTS_NOT_RUN"' EXIT && \
 	(set -x && cargo test --release --workspace --locked && \
 		cargo test --release --locked -p tidemark-sim -p tidemark-kv --features mutants && \
+		$(MAKE) --no-print-directory store-mutants && \
 		$(MAKE) --no-print-directory known-issues) && \
 	if [ -s "$$TESTS_NOT_RUN" ]; then \
 		echo && cat "$$TESTS_NOT_RUN" && echo && \

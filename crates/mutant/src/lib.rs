@@ -22,6 +22,7 @@ mod areas;
 use std::cell::Cell;
 use std::marker::PhantomData;
 use std::str::FromStr;
+use std::sync::OnceLock;
 
 /// Whether the mutants are compiled in.
 pub const ENABLED: bool = cfg!(feature = "enabled");
@@ -83,7 +84,9 @@ macro_rules! declare_mutants {
     };
 }
 
-declare_mutants! { [agreement calls disks histories ledger members] }
+declare_mutants! { [agreement calls disks histories ledger members store] }
+
+static ACTIVE_IN_PROCESS: OnceLock<Mutant> = OnceLock::new();
 
 thread_local! {
     static ACTIVE: Cell<Option<Mutant>> = const { Cell::new(None) };
@@ -92,7 +95,7 @@ thread_local! {
 impl Mutant {
     /// Whether this mutant is active on this thread. Code that ships uses [`mutant!`] instead.
     pub fn is_active(self) -> bool {
-        ENABLED && ACTIVE.get() == Some(self)
+        ENABLED && ACTIVE.get().or_else(|| ACTIVE_IN_PROCESS.get().copied()) == Some(self)
     }
 }
 
@@ -123,6 +126,16 @@ pub struct Activation {
 pub fn activate(mutant: Option<Mutant>) -> Activation {
     assert!(ENABLED || mutant.is_none(), "{mutant:?} needs a build with `--features mutants`");
     Activation { previous: ACTIVE.replace(mutant), not_send: PhantomData }
+}
+
+/// Makes `mutant` active on every thread, until the process ends. This is for code that starts its own threads.
+///
+/// # Panics
+///
+/// If the mutants are not compiled in, or the process has one already.
+pub fn activate_in_process(mutant: Mutant) {
+    let _refused_unless_compiled_in = activate(Some(mutant));
+    ACTIVE_IN_PROCESS.set(mutant).expect("a process has one mutant");
 }
 
 impl Drop for Activation {

@@ -12,6 +12,7 @@ use rust_rocksdb::{Cache, DB};
 use tidemark_disk::RealDisk;
 use tidemark_kv::{Membership, Progress, Row, ValueId};
 use tidemark_log::Index;
+use tidemark_mutant::mutant;
 
 use crate::backfill::{self, Backfill};
 use crate::blobs::{
@@ -143,10 +144,12 @@ fn prepare_snapshot(
     index: Index,
     path: &Path,
 ) -> Result<(), StoreError> {
+    mutant!(SnapshotAheadOfLog => return blobs.prepare_snapshot());
     if !guard(index) {
         let detail = "the log beneath it cannot be made durable".to_owned();
         return Err(StoreError::Io { path: path.to_owned(), detail });
     }
+    mutant!(SnapshotWithoutValues => return Ok(()));
     blobs.prepare_snapshot()
 }
 

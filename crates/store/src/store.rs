@@ -9,6 +9,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tidemark_kv::{Membership, Opening, Progress, View, kind, writes_of};
 use tidemark_log::{Entry, Index, Position, Reader};
+use tidemark_mutant::mutant;
 
 use crate::blobs::{BlobBuffer, BlobContext, BlobList, BlobStore, DamageReport, Peers};
 use crate::config::StoreConfig;
@@ -672,6 +673,7 @@ impl Store {
     /// The log may have overtaken a slow transfer. Installing its checkpoint would then undo writes
     /// that this node has already shown to clients.
     fn may_be_replaced_by(&self, staged: &StagedCheckpoint) -> bool {
+        mutant!(InstallOlderState => return true);
         let offered = staged.progress().position.index;
         let applied = self.progress().position.index;
         offered > applied || (offered == applied && self.database().rocks.check().is_err())

@@ -9,6 +9,7 @@ use tidemark_kv::{
     Visitor,
 };
 use tidemark_log::{Index, Position};
+use tidemark_mutant::mutant;
 
 use crate::StoreError;
 use crate::blobs::{BlobRead, is_blob};
@@ -219,6 +220,9 @@ impl Keys for StoreView {
                 rows.next();
             }
             // A damaged block ends the iteration just as the last key does.
+            mutant!(EndScanAtBadBlock => if rows.status().is_err_and(|it| it.kind() == ErrorKind::Corruption) {
+                return Ok(());
+            });
             let (database, status) = (self.database(), rows.status());
             if !status.as_ref().is_err_and(|error| error.kind() == ErrorKind::Incomplete) {
                 return Ok(status

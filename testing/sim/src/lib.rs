@@ -78,13 +78,18 @@ pub struct Args {
     threads: Option<usize>,
 }
 
+/// The simulator does not run the store, whose own tests catch its mutants.
+fn simulated_mutants() -> impl Iterator<Item = Mutant> {
+    Mutant::ALL.iter().copied().filter(|mutant| mutant.area() != tidemark_mutant::Area::Store)
+}
+
 /// Fails if a promise was broken.
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let seeds = args.seed..args.seed + args.seeds;
     let threads =
         args.threads.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?;
     if args.each_mutant {
-        for mutant in Mutant::ALL.iter().copied() {
+        for mutant in simulated_mutants() {
             let soak = Soak::run(seeds.clone(), Some(mutant), threads, args.failures_max, |_| {});
             let first =
                 soak.failures.first_key_value().map(|(seed, it)| format!("seed {seed}: {it}"));

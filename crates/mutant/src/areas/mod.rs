@@ -12,3 +12,5 @@ mod histories;
 mod ledger;
 #[macro_use]
 mod members;
+#[macro_use]
+mod store;

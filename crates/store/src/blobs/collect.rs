@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
+use tidemark_mutant::mutant;
 
 use super::catalog::BlobCatalog;
 use super::file::BlobFile;
@@ -227,8 +228,12 @@ impl<T: BlobTombstones> Collector<'_, T> {
     /// Otherwise a power cut could leave the old list without its files. The whole state would then
     /// count as corrupt, on every node that lost power at that step.
     fn save_list_then_delete(&self, old_files: Vec<Arc<BlobFile>>) -> Result<(), StoreError> {
+        mutant!(DeleteListedFile => return Ok(self.delete(old_files)));
+        self.catalog.save_list().map(|()| self.delete(old_files))
+    }
+
+    fn delete(&self, old_files: Vec<Arc<BlobFile>>) {
         let context = self.catalog.context();
-        self.catalog.save_list()?;
         for file in old_files {
             let is_damaged = self.catalog.damage().is_damaged(file.record().number);
             file.retire(context.directory.trash(), is_damaged);
@@ -236,7 +241,6 @@ impl<T: BlobTombstones> Collector<'_, T> {
         if let Some(deleter) = context.deleter.upgrade() {
             deleter.empty_trash();
         }
-        Ok(())
     }
 
     /// Copies the live blobs of `inputs` to a new file, which replaces them in the catalog.

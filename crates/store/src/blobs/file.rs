@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tidemark_disk::{Disk, File, OpenMode};
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
+use tidemark_mutant::mutant;
 
 use super::list::{BlobRecord, SLOTS, VALUES, file_name};
 use crate::checksum::crc32c;
@@ -176,7 +177,11 @@ impl BlobFile {
         let place = move |slot: &Slot| {
             (u64::from(slot.offset) - start) as usize..(slot.end() - start) as usize
         };
-        if let Some(slot) = near.iter().find(|slot| !slot.matches(&piece[place(slot)])) {
+        let is_corrupt = |slot: &&Slot| {
+            mutant!(ServeUncheckedValue => return false);
+            !slot.matches(&piece[place(slot)])
+        };
+        if let Some(slot) = near.iter().find(is_corrupt) {
             let detail = format!("the value at {} fails its checksum", slot.offset);
             return Err(StoreError::damaged(&self.values_path, detail));
         }

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tidemark_log::Index;
+use tidemark_mutant::mutant;
 
 /// The *horizon* is the index of the oldest rows that anybody can still read: those of the last
 /// snapshot, which a crash would bring back, or those of the oldest open view.
@@ -27,6 +28,8 @@ impl Horizon {
     /// a crash would bring back a row whose value is gone.
     pub fn index(&self) -> Index {
         let snapshot = self.snapshot();
+        mutant!(CollectUnderView => return snapshot);
+        mutant!(CollectBeyondSnapshot => return self.views.lock().keys().next().map_or(snapshot, |it| *it));
         self.views.lock().first_key_value().map_or(snapshot, |(oldest, _)| snapshot.min(*oldest))
     }
 

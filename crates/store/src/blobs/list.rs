@@ -12,6 +12,7 @@ use std::path::Path;
 use prost::encoding::encode_varint;
 use tidemark_disk::Disk;
 use tidemark_log::Index;
+use tidemark_mutant::mutant;
 
 use crate::checksum::crc32c;
 use crate::error::{At, is_bad_data};
@@ -111,6 +112,7 @@ impl BlobList {
     /// Loads the list in `directory`, and cuts it back to the rows of `snapshot`.
     pub fn load(disk: &dyn Disk, directory: &Path, snapshot: Index) -> Result<Self, StoreError> {
         let list = Self::read(disk, directory)?;
+        mutant!(OpenWithStaleList => return Ok(list.cut_to(snapshot)));
         if snapshot > list.through || snapshot < list.collected {
             let path = directory.join(LIST_FILE);
             return Err(StoreError::damaged(&path, format!("it is not for index {snapshot}")));

@@ -26,6 +26,7 @@ use bytes::Bytes;
 use tidemark_disk::Disk;
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
+use tidemark_mutant::mutant;
 
 use super::catalog::BlobCatalog;
 use super::context::BlobContext;
@@ -377,21 +378,27 @@ fn write_file(
 
 /// The ids of those of our `own` slots that are not `live` on the donor. Returns `None` if a live value
 /// is not among them, or has another length or checksum.
-///
-/// If the donor does not know a value's hash, ours is kept only if it `is_of_this_history`. A cluster is rolled
-/// back, and sells to Bob at the index at which a base has Alice's record. That base must not supply Bob's.
 fn surplus(own: Vec<Slot>, live: &[Slot], is_of_this_history: bool) -> Option<Vec<ValueId>> {
     let (mut live, mut garbage) = (live.iter().peekable(), Vec::new());
     for slot in own {
         match live.next_if(|listed| listed.id == slot.id) {
-            Some(listed) if (listed.len, listed.check()) == (slot.len, slot.check()) => {}
-            Some(listed) if listed.len == slot.len && !listed.has_check() && is_of_this_history => {
-            }
+            Some(listed) if may_stand_for(slot, *listed, is_of_this_history) => {}
             Some(_) => return None,
             None => garbage.push(slot.id),
         }
     }
     live.peek().is_none().then_some(garbage)
+}
+
+/// Whether our `own` value is the one that the donor has `listed` under its id.
+///
+/// If the donor does not know a value's hash, ours is kept only if it `is_of_this_history`. A cluster is rolled
+/// back, and sells to Bob at the index at which a base has Alice's record. That base must not supply Bob's.
+fn may_stand_for(own: Slot, listed: Slot, is_of_this_history: bool) -> bool {
+    mutant!(LinkValueOfOtherHash => if listed.has_check() { return true });
+    mutant!(LinkValueOfUnknownHash => if !listed.has_check() { return true });
+    let is_believed = is_of_this_history && !listed.has_check();
+    own.len == listed.len && (own.check() == listed.check() || is_believed)
 }
 
 fn bytes_of(slots: &[Slot]) -> u64 {

@@ -21,6 +21,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
+use tidemark_mutant::mutant;
 
 use super::catalog::{BlobCatalog, Location};
 use super::damage::{Fate, Relisted};
@@ -65,6 +66,7 @@ impl Wanted {
 
     /// The value, if one peer's `holding` settles it. Otherwise its fate if every peer answered so.
     fn judge(&self, holding: Holding<Bytes>, claims: &mut Claims<Bytes>) -> Result<Bytes, Fate> {
+        mutant!(BelieveAnyPeer => if let Holding::Intact(value) = holding { return Ok(value) });
         // No other value matches a hash, so that need not be from a sound file.
         match (holding, self.sound_slot()) {
             (Holding::Intact(value) | Holding::Unconfirmed(value), _)
@@ -92,6 +94,7 @@ impl Wanted {
     /// is rewritten, and the replaced disk stays a member until then. Should that disk return, it keeps its copy
     /// and supplies it.
     fn has_heard_all(&self, answered: Answered) -> bool {
+        mutant!(GiveUpValueUnheard => return true);
         answered == Answered::ByAll
             || (answered == Answered::ByAllButReplaced && (self.is_relisted || self.is_unlisted()))
     }

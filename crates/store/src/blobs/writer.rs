@@ -9,6 +9,7 @@ use crc_fast::Digest;
 use tidemark_disk::{Disk, File, OpenMode};
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
+use tidemark_mutant::mutant;
 
 use super::list::{BlobRecord, FileSum, SLOTS, VALUES, file_name};
 use crate::checksum::digest;
@@ -76,6 +77,7 @@ impl<'a> BlobWriter<'a> {
     /// afresh, they would pass for the value.
     pub fn copy_as(&mut self, mut slot: Slot, value: &[u8]) -> Result<(), StoreError> {
         assert_eq!(value.len(), slot.len as usize, "a slot has the length of its blob");
+        mutant!(RehashLostValue => slot = Slot::new(slot.id, 0, value));
         let values = if let Some(values) = &mut self.values {
             values
         } else {

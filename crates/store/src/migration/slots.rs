@@ -9,6 +9,7 @@ use std::path::Path;
 
 use tidemark_disk::{Disk, File, OpenMode};
 use tidemark_kv::ValueId;
+use tidemark_mutant::mutant;
 
 use crate::checksum::crc32c;
 use crate::durable::read_exact;
@@ -104,6 +105,7 @@ fn hash_run(file: &dyn File, near: &[Slot]) -> io::Result<Vec<Option<Slot>>> {
     read_exact(file, start.into(), &mut bytes)?;
     let hashed = |slot: &Slot| {
         let value = &bytes[(slot.offset - start) as usize..][..slot.len as usize];
+        mutant!(HashDamagedOldValue => return Some(Slot::new(slot.id, slot.offset, value)));
         (crc(slot.id, value) == slot.check()).then(|| Slot::new(slot.id, slot.offset, value))
     };
     Ok(near.iter().map(hashed).collect())

@@ -12,6 +12,7 @@ use rust_rocksdb::{
 };
 use tidemark_kv::{Progress, ValueId};
 use tidemark_log::Index;
+use tidemark_mutant::mutant;
 
 use super::events::{BeforeFlush, Listener, Signals};
 use super::files::{check_tables, snapshot_progress};
@@ -102,12 +103,13 @@ impl Rocks {
         old: Option<&[u8]>,
         new: &[u8],
     ) -> Result<(), StoreError> {
+        let mut batch = WriteBatch::default();
+        batch.put(key, new);
         let _writing = self.writing.lock();
+        mutant!(BackfillReplacedRow => return self.write_without_wal(&batch));
         if self.db.get_pinned(key).at(&self.path)?.as_deref() != old {
             return Ok(());
         }
-        let mut batch = WriteBatch::default();
-        batch.put(key, new);
         self.write_without_wal(&batch)
     }
 

@@ -20,6 +20,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use tidemark_disk::RealDisk;
+use tidemark_mutant::mutant;
 
 use super::layout::Gap;
 use super::manifest::{self, ListedTable};
@@ -141,6 +142,7 @@ impl<'a> Cursor<'a> {
                 None => break Vec::new(),
             }
         };
+        mutant!(RescueHidesGap => has_skipped &= false);
         if has_skipped {
             let resumed = versions.first().map_or(&self.listed.last, |version| &version.key);
             self.records.gaps.borrow_mut().insert((self.reached.clone(), resumed.clone()));

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
+use tidemark_mutant::mutant;
 
 use super::call::{StateReply, StateRequest, Summary};
 use super::listing::Listing;
@@ -204,6 +205,7 @@ impl<'a> Session<'a> {
             return Err(unexpected());
         };
         for ((slot, value), holding) in wanted.into_iter().zip(holdings) {
+            mutant!(BelieveAnyDonor => if let Holding::Intact(_) = holding { *value = holding.clone() });
             match holding {
                 Holding::Intact(ref bytes) if slot.matches(bytes) => *value = holding,
                 // It has repaired the value since it listed it, and would now list this hash.

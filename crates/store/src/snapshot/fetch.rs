@@ -16,6 +16,7 @@ use std::path::{Path, PathBuf};
 use tidemark_disk::RealDisk;
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
+use tidemark_mutant::mutant;
 
 use super::backup::Backup;
 use super::call::Summary;
@@ -252,6 +253,7 @@ impl GarbageFile {
     }
 
     fn push(&mut self, id: ValueId) -> Result<(), StoreError> {
+        mutant!(TransferLeaksGarbage => return Ok(()));
         self.count += 1;
         let bytes = [id.index.0, id.ordinal.into()].map(u64::to_le_bytes);
         self.file.write_all(bytes.as_flattened()).at(&self.path)

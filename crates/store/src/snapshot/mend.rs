@@ -20,6 +20,7 @@ use std::path::Path;
 
 use tidemark_kv::{Progress, writes_of};
 use tidemark_log::Reader;
+use tidemark_mutant::mutant;
 
 use super::call::{StateReply, StateRequest};
 use super::donors::Donors;
@@ -127,6 +128,7 @@ impl Mending<'_> {
     /// B has applied entry 11, which deletes a key, and this node only entry 10. If it took B's page, its
     /// state at index 10 would lack that key.
     fn can_follow(&self, progress: Progress) -> bool {
+        mutant!(MendFromLaterState => return true);
         let (own, at) = (self.view.progress(), progress.position);
         let is_in_log = self.log().is_ok_and(|log| log.term(at.index) == Some(at.term));
         progress == own || (at.index < own.position.index && is_in_log)

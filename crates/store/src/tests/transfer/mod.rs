@@ -1,10 +1,11 @@
 //! Transfers between the real stores of a small cluster, checked against the serial model.
 //!
 //! This file has the cluster and the wire. `stories` counts what single transfers cost, `faults` breaks
-//! them in one way each, and `model` mixes all of that at random.
+//! them in one way each, and `model` mixes all of that at random. `safety` adds the rest of a store's life, and its mutants.
 
 mod faults;
 mod model;
+mod safety;
 mod stories;
 
 use std::collections::HashMap;
@@ -42,6 +43,13 @@ fn config() -> StoreConfig {
     StoreConfig { garbage_bytes_min: 0, ..StoreConfig::with_memory(4 << 20) }
 }
 
+/// It lies in `TMPDIR` instead, if that is in memory too or there is no `/dev/shm`.
+fn directory_in_memory() -> TempDir {
+    let temporary = Some(std::env::temp_dir()).filter(|it| it.starts_with("/dev/shm"));
+    let parent = temporary.unwrap_or_else(|| "/dev/shm".into());
+    TempDir::with_prefix_in("transfer-", parent).or_else(|_| tempfile::tempdir()).unwrap()
+}
+
 /// A random value that ends with its own CRC-32C. All such values have the same CRC-32C.
 fn self_checked(rng: &mut Rng, len: usize) -> Vec<u8> {
     let mut value = vec![0; len - 4];
@@ -66,6 +74,10 @@ struct Node {
     is_cut_off: AtomicBool,
     /// Whether it has a new disk, while its old one is still the member.
     is_replaced: AtomicBool,
+    /// Whether it changes the first value that it gives to a repair.
+    is_lying: AtomicBool,
+    /// Whether its log can no longer be synced.
+    has_log_failed: Arc<AtomicBool>,
     /// The size of its disk and of its reserve, while those are limited.
     disk: Mutex<Option<(u64, u64)>>,
     dir: TempDir,
@@ -175,7 +187,11 @@ impl Peers for Others {
                 continue;
             }
             let reply = nodes[node].store.read_recursive().as_ref().map(|it| it.answer(&request));
-            let Some(StateReply::Values(reply)) = reply else {
+            let mut encoded = reply.map(|reply| reply.encode()).unwrap_or_default();
+            if nodes[node].is_lying.load(SeqCst) {
+                falsify_a_value(&mut encoded);
+            }
+            let Some(StateReply::Values(reply)) = StateReply::decode(&encoded) else {
                 answered = Answered::NotByAll;
                 continue;
             };
@@ -207,10 +223,10 @@ impl Cluster {
             store: RwLock::default(),
             is_cut_off: false.into(),
             is_replaced: false.into(),
+            is_lying: false.into(),
+            has_log_failed: Arc::default(),
             disk: Mutex::default(),
-            dir: TempDir::with_prefix_in("transfer-", "/dev/shm")
-                .or_else(|_| tempfile::tempdir())
-                .unwrap(),
+            dir: directory_in_memory(),
         };
         let (nodes, rng) = (Arc::new([(); NODES].map(node)), Rng::with_seed(seed).into());
         let cluster = Self { ledger: Mutex::default(), rng, nodes };
@@ -233,8 +249,9 @@ impl Cluster {
     /// Returns whether its state opened.
     fn start(&self, own: usize) -> bool {
         let node = &self.nodes[own];
-        let (store, damage) =
-            Store::open_or_discard(node.dir.path(), config(), Arc::new(|_| true)).unwrap();
+        let has_log_failed = node.has_log_failed.clone();
+        let guard = Arc::new(move |_| !has_log_failed.load(SeqCst));
+        let (store, damage) = Store::open_or_discard(node.dir.path(), config(), guard).unwrap();
         store.repair_from(Arc::new(Others { own, nodes: Arc::downgrade(&self.nodes) }));
         *node.store.write() = Some(store);
         damage.is_none()

@@ -22,7 +22,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Area::Calls => calls::scenario_test(mutant),
         Area::Disks => disks::scenario_test(mutant),
         Area::Histories => histories::scenario_test(mutant),
-        Area::Ledger => None,
+        Area::Ledger | Area::Store => None,
         Area::Members => members::scenario_test(mutant),
     }
 }
@@ -38,6 +38,7 @@ fn is_caught(mutant: Mutant) -> bool {
 #[test]
 #[cfg_attr(not(feature = "mutants"), ignore = "needs --features mutants")]
 fn every_mutant_is_caught() {
-    let survivors: Vec<_> = Mutant::ALL.iter().filter(|mutant| !is_caught(**mutant)).collect();
+    let survivors: Vec<_> =
+        crate::simulated_mutants().filter(|mutant| !is_caught(*mutant)).collect();
     assert!(survivors.is_empty(), "nothing catches {survivors:?}");
 }

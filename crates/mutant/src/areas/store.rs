@@ -1,0 +1,48 @@
+//! Bugs in the state on disk. The simulator does not run that, so the store's own tests catch these.
+
+macro_rules! store {
+    ($($others:tt)*) => {
+        declare_mutants! { $($others)* Store {
+            /// Rows become durable although the log cannot be synced that far.
+            SnapshotAheadOfLog,
+            /// Rows become durable before the values that they refer to.
+            SnapshotWithoutValues,
+            /// Rows open beside a list of blob files that is older than they are.
+            OpenWithStaleList,
+            /// A value is collected although the last snapshot refers to it.
+            CollectBeyondSnapshot,
+            /// A value is collected although an open view refers to it.
+            CollectUnderView,
+            /// A blob file is deleted while the list on disk still names it.
+            DeleteListedFile,
+            /// A value is served without a look at its hash.
+            ServeUncheckedValue,
+            /// A scan takes a bad block for the last key.
+            EndScanAtBadBlock,
+            /// A repair takes what any peer sends.
+            BelieveAnyPeer,
+            /// A value is called lost although a member has not answered.
+            GiveUpValueUnheard,
+            /// A rewrite gives the corrupt bytes of a lost value a hash that they match.
+            RehashLostValue,
+            /// A transfer takes what any donor sends.
+            BelieveAnyDonor,
+            /// A transfer keeps values that the donor has collected, without their tombstones.
+            TransferLeaksGarbage,
+            /// A checkpoint replaces a state that has overtaken it.
+            InstallOlderState,
+            /// A mend takes rows from a member that has applied more.
+            MendFromLaterState,
+            /// A rescue skips a bad block, and does not name the keys that it may have held.
+            RescueHidesGap,
+            /// A backup takes a value from its base although the hashes differ.
+            LinkValueOfOtherHash,
+            /// A backup takes a value from its base although the node does not know its hash.
+            LinkValueOfUnknownHash,
+            /// The migration hashes an old value that fails its CRC.
+            HashDamagedOldValue,
+            /// The backfill writes back a row that an entry has since replaced.
+            BackfillReplacedRow,
+        } }
+    };
+}

@@ -1,0 +1,190 @@
+//! Random histories of real stores, checked against the serial model. They must catch every mutant of the store.
+//!
+//! Nodes apply, take snapshots, collect garbage, hold views, crash and fetch each other's states in any order.
+//! Between those steps come the `accidents`, each of which damages something and sees it healed.
+//!
+//! A seed fixes the choices, but not the order of the stores' own threads. `STORE_SEEDS=1000` runs more seeds,
+//! and `STORE_FIRST_SEED` says where they begin.
+
+mod accidents;
+#[cfg(feature = "mutants")]
+mod mutants;
+
+use super::*;
+use crate::StoreView;
+
+const SEEDS: u64 = 8;
+const STEPS: usize = 250;
+/// So few that most values are soon garbage.
+const KEYS: usize = 40;
+
+struct Run {
+    /// This comes first, so that no view outlasts its store.
+    views: Mutex<[Option<StoreView>; NODES]>,
+    cluster: Cluster,
+}
+
+impl Run {
+    fn below(&self, bound: usize) -> usize {
+        self.cluster.rng.lock().usize(..bound)
+    }
+
+    fn store(&self, node: usize) -> MappedRwLockReadGuard<'_, Store> {
+        self.cluster.nodes[node].store()
+    }
+
+    /// Commits some puts and deletes. No node has applied them yet.
+    fn write(&self) {
+        for _ in 0..self.below(60) {
+            let (key, len) = (key(self.below(KEYS)), [0, 20, 4000, 4000, 4000][self.below(5)]);
+            let request = if len == 0 {
+                Request::DeleteRange(DeleteRangeRequest { key: key.into(), ..Default::default() })
+            } else {
+                put(key, self_checked(&mut self.cluster.rng.lock(), len))
+            };
+            self.cluster.ledger.lock().run(&request).unwrap();
+        }
+        self.cluster.put([self.below(KEYS)], 0..0);
+    }
+
+    /// What the model has at the index that `view` has applied.
+    fn expected_in(&self, view: &StoreView) -> Vec<KeyValue> {
+        let mut model = MemoryState::default();
+        model.apply(&self.cluster.ledger.lock().log[..view.applied().index.0 as usize]).unwrap();
+        assert_eq!(view.progress(), model.progress());
+        contents(&model).unwrap()
+    }
+
+    /// Without any help from its peers, a node's `view` must be exactly the model at some index.
+    fn assert_whole(&self, node: usize, view: &StoreView) {
+        let was_cut_off = self.cluster.nodes[node].is_cut_off.swap(true, SeqCst);
+        let found = contents(view).expect("a state lacks what it has applied");
+        assert!(found == self.expected_in(view), "a state differs from the model");
+        self.cluster.nodes[node].is_cut_off.store(was_cut_off, SeqCst);
+    }
+
+    fn check(&self, node: usize) {
+        self.assert_whole(node, &self.store(node).view());
+    }
+
+    fn release_view(&self, node: usize) {
+        let view = self.views.lock()[node].take();
+        view.inspect(|view| self.assert_whole(node, view));
+    }
+
+    /// One thing that a running node does.
+    fn work(&self, node: usize) {
+        let cluster = &self.cluster;
+        match self.below(8) {
+            0..4 => {
+                self.write();
+                cluster.apply(node, cluster.last().saturating_sub(self.below(10))).unwrap();
+            }
+            4 | 5 => drop(self.store(node).snapshot_and_wait().unwrap()),
+            // A snapshot has saved the values, and has yet to save the rows.
+            6 => self.store(node).view().database().blobs.prepare_snapshot().unwrap(),
+            _ => cluster.settle(node).unwrap(),
+        }
+        if self.below(2) == 0 {
+            self.store(node).collect_garbage_now().unwrap();
+        }
+    }
+
+    /// A broken transfer leaves a checkpoint, which holds up collection. A server lets it expire after a minute.
+    fn expire_checkpoints(&self) {
+        let later = Instant::now() + Duration::from_mins(2);
+        (0..NODES).for_each(|node| self.store(node).expire_checkpoints_at(later));
+    }
+
+    fn stop(&self, node: usize) {
+        self.release_view(node);
+        self.cluster.stop(node);
+    }
+
+    fn crash(&self, node: usize) {
+        let snapshot = self.store(node).snapshot_position();
+        self.stop(node);
+        assert!(self.cluster.start(node), "a crash has cost a state");
+        assert!(self.store(node).progress().position >= snapshot, "a snapshot is gone");
+        self.check(node);
+    }
+
+    /// The donors go on working, and may lie once or go silent. The log may overtake the transfer.
+    fn transfer(&self, receiver: usize) {
+        let cluster = &self.cluster;
+        let donors: Vec<_> = (1..=1 + self.below(2)).map(|it| (receiver + it) % NODES).collect();
+        self.write();
+        cluster.apply(donors[0], cluster.last()).unwrap();
+        let will_lie = AtomicBool::new(self.below(2) == 0);
+        let bytes_max = [20_000, u64::MAX, u64::MAX, u64::MAX][self.below(4)];
+        let wire = cluster.wire(&donors).before(|donor, _, sent| {
+            if self.below(8) == 0 {
+                self.work(donor);
+            }
+            if sent.bytes < bytes_max { Ok(()) } else { Err(silence()) }
+        });
+        let wire = wire.bending(|_, reply| {
+            if reply.len() > VALUE_BYTES as usize && will_lie.swap(false, SeqCst) {
+                falsify_a_value(reply);
+            }
+        });
+        match cluster.fetch(receiver, &wire) {
+            Ok(staged) => {
+                if self.below(4) == 0 {
+                    self.write();
+                    cluster.apply(receiver, cluster.last()).unwrap();
+                }
+                let furthest =
+                    self.store(receiver).progress().position.max(staged.progress().position);
+                self.store(receiver).install(staged).unwrap();
+                assert_eq!(self.store(receiver).progress().position, furthest, "it has gone back");
+            }
+            Err(error) => assert!(bytes_max < u64::MAX, "{error}"),
+        }
+        self.check(receiver);
+    }
+
+    fn take_step(&self) {
+        let node = self.below(NODES);
+        match self.below(20) {
+            0 => self.have_an_accident(node),
+            1 => self.transfer(node),
+            2..4 => self.crash(node),
+            4..6 => {
+                self.release_view(node);
+                self.views.lock()[node] = Some(self.store(node).view());
+            }
+            _ => self.work(node),
+        }
+    }
+}
+
+fn run_seed(seed: u64) {
+    let run = Run { views: Mutex::default(), cluster: Cluster::new(seed) };
+    // These keep the keys out of the block that a start has to read.
+    for number in 0..100 {
+        run.cluster.ledger.lock().run(&put(format!("padding{number}"), vec![0; 100])).unwrap();
+    }
+    (0..STEPS).for_each(|_| run.take_step());
+    (0..NODES).for_each(|node| run.crash(node));
+    (0..NODES).for_each(|node| run.store(node).abandon_transfer().unwrap());
+    run.cluster.assert_nothing_leaks(0..NODES);
+}
+
+#[test]
+fn every_state_is_the_model_at_some_index_whatever_happens() {
+    #[cfg(feature = "mutants")]
+    mutants::activate_as_told();
+    let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+    let start = number("STORE_FIRST_SEED", 0);
+    let end = start + number("STORE_SEEDS", SEEDS);
+    for first in (start..end).step_by(SEEDS as usize) {
+        thread::scope(|scope| {
+            for seed in first..end.min(first + SEEDS) {
+                // A panic names its thread.
+                let named = thread::Builder::new().name(format!("seed {seed}"));
+                named.spawn_scoped(scope, move || run_seed(seed)).unwrap();
+            }
+        });
+    }
+}
