@@ -64,8 +64,8 @@ pub struct Config {
     /// Relaxed: how many bytes may be unsynced. Default: 8 MiB.
     pub unsynced_bytes_max: u64,
     /// The highest rate at which a new segment is filled with zeroes before use, which makes its
-    /// fsyncs cheaper. A log that grows faster skips the filling, and 0 turns it off. Default: 256
-    /// MiB.
+    /// fsyncs cheaper. The filling follows the entries' pace, and rests while it cannot keep up with
+    /// them. 0 turns it off. Default: 1 GiB.
     pub prepare_bytes_per_second: u64,
     /// How many truncated segments wait to be used again. The rest are deleted. Default: 8.
     pub recycled_segments_max: usize,
@@ -103,7 +103,7 @@ impl Config {
             unsynced_time_max: Duration::from_millis(100),
             unsynced_entries_max: 4096,
             unsynced_bytes_max: 8 << 20,
-            prepare_bytes_per_second: 256 << 20,
+            prepare_bytes_per_second: 1 << 30,
             recycled_segments_max: 8,
             cached_segments_max: 2,
             full_disk_wait: Duration::from_secs(10),

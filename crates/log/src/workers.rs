@@ -252,9 +252,10 @@ impl Shared {
             self.plan_mark(now + if mark_delay.is_zero() { MARK_DELAY } else { *mark_delay });
         }
         // If another batch is about to be synced, its fsync writes the ack mark at no extra cost.
+        // In new blocks that fsync takes several trips to the disk, and the ack mark's own takes one.
         let sync_follows =
             self.engine.has_handed_over() || (*mode == Mode::Strict && self.engine.has_queued());
-        if syncer.mark_is_urgent() && !sync_follows {
+        if syncer.mark_is_urgent() && (!sync_follows || batch.is_in_new_blocks) {
             syncer.sync_mark(&self.engine)?;
         }
         Ok(())

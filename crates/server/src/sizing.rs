@@ -93,8 +93,6 @@ impl Config {
         config.supersedes_copies = is_default_runtime_dir(&self.data_dir, &self.runtime_dir);
         config.mode = self.durability.into();
         config.segment_size = self.segment_bytes;
-        // The state keeps most segments of a busy log, so zeroes would double what is written.
-        config.prepare_bytes_per_second = 32 * MIB as u64;
         config.spent_dir =
             self.state_shares_the_log_disk().then(|| Store::spent_dir(&self.state_dir()));
         config

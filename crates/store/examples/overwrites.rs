@@ -78,7 +78,6 @@ impl Node {
     fn create(dir: &Path, keys: usize) -> Result<Self> {
         let mut config = Config::new(dir.join("log"), dir.join("run"));
         config.segment_size = SEGMENT_BYTES;
-        config.prepare_bytes_per_second = 32 * MIB;
         config.spent_dir = Some(Store::spent_dir(&dir.join("state")));
         let found = Log::examine(Arc::new(RealDisk), config)?;
         let meta = found.meta.clone();

@@ -16,6 +16,7 @@ use std::time::Duration;
 use tidemark_disk::{AlignedBuf, Disk, OpenMode};
 
 use super::Engine;
+use super::filling::{FillPolicy, PIECE_BYTES, Race};
 use crate::cuts::Cuts;
 use crate::error::{Context, unless_shortage};
 use crate::format::list::{List, Segment, SegmentId};
@@ -28,8 +29,6 @@ use crate::{Config, Error, Index, Notice, Result, Terms, layout};
 /// How many empty segments are kept ready: one for the writer to switch to, and one more in case it
 /// switches again while the list is being saved.
 const SPARES: usize = 2;
-/// Zeroes are written in pieces of this size, which delay a concurrent fsync very little.
-const PIECE_BYTES: u64 = 128 << 10;
 /// Long enough for a writer that waits for the allocator's lock to get it.
 const LIST_PAUSE: Duration = Duration::from_micros(100);
 /// Evicting a whole segment keeps a core in the kernel for 4 ms, and the writer may be woken on it.
@@ -71,6 +70,9 @@ pub(crate) struct SegmentAllocator {
     /// Segments that were sealed well before they were full, and still hold their unused space.
     oversized: VecDeque<SegmentId>,
     zeroes: AlignedBuf,
+    fill_policy: FillPolicy,
+    /// Whether a lack of bandwidth postponed the filling in this step.
+    filling_is_postponed: bool,
     /// The durable index at the last deletion.
     deleted_at: u64,
     closed: bool,
@@ -103,6 +105,8 @@ impl SegmentAllocator {
             cached: VecDeque::new(),
             oversized: VecDeque::new(),
             zeroes,
+            fill_policy: FillPolicy::default(),
+            filling_is_postponed: false,
             deleted_at: 0,
             closed: false,
             reservation_is_due: false,
@@ -115,6 +119,7 @@ impl SegmentAllocator {
     /// Does the most urgent piece of work.
     pub fn step(&mut self, engine: &Engine) -> Result<NextStep> {
         self.shortage = None;
+        self.filling_is_postponed = false;
         engine.guarded(|| {
             self.reserve_spares(engine)?;
             let next_step = if self.closed {
@@ -129,7 +134,7 @@ impl SegmentAllocator {
                 NextStep::After(pause)
             } else if let Some(pause) = self.delete(engine)? {
                 NextStep::After(pause)
-            } else if self.shortage.is_some() {
+            } else if self.shortage.is_some() || self.filling_is_postponed {
                 NextStep::Postponed
             } else {
                 NextStep::Idle
@@ -426,7 +431,7 @@ impl SegmentAllocator {
         let (config, file_len) = (&engine.config, engine.config.file_len());
         let catalog = engine.catalog.lock();
         let spare = catalog.spares.front().filter(|spare| spare.prepared() < file_len).cloned();
-        let (used, growing) = catalog
+        let (entries, is_awaited) = catalog
             .open
             .back()
             .map_or((head::LEN, false), |tail| (tail.segment.end, tail.prepared < file_len));
@@ -435,19 +440,21 @@ impl SegmentAllocator {
         let Some(spare) = spare.filter(|_| is_wanted) else {
             return Ok(None);
         };
-        // Appends this fast come in batches too large to gain from it, and need the bandwidth.
-        let lead_max = (config.prepare_bytes_per_second / 12).min(file_len / 3);
-        if used > spare.prepared() + lead_max.max(8 * PIECE_BYTES) {
+        let race = Race { spare: spare.file.id, zeroes: spare.prepared(), entries, is_awaited };
+        let now = engine.disk.uptime();
+        let Some(pause) = self.fill_policy.next_piece(race, config.prepare_bytes_per_second, now)
+        else {
+            self.filling_is_postponed = true;
             return Ok(None);
-        }
+        };
         if unless_shortage(spare.prepare(&self.zeroes, file_len))?.is_none() {
             self.give_up_zeroes(engine)?;
             return Ok(None);
         }
-        // Stay a little ahead of the tail, which spreads the work evenly over a segment's life.
-        let ahead = !growing && spare.prepared() > used + used / 8 + 8 * PIECE_BYTES;
-        let seconds = PIECE_BYTES as f64 / config.prepare_bytes_per_second as f64;
-        Ok(Some(Duration::from_secs_f64(if ahead { 8.0 * seconds } else { seconds })))
+        if spare.prepared() == file_len {
+            self.fill_policy.note_filled();
+        }
+        Ok(Some(pause))
     }
 
     /// Gives back a piece of a segment that was sealed early, and says how long to pause. Freeing

@@ -8,6 +8,7 @@
 //! statistics are never held across I/O or a notice.
 
 mod allocator;
+mod filling;
 mod order;
 mod queue;
 mod shortage;

@@ -27,6 +27,8 @@ pub(crate) struct Batch {
     pub bytes: u64,
     /// The host asked for this sync, so its mark must not wait for a timer.
     pub is_urgent: bool,
+    /// It ends in blocks that were never written, so the next fsync of entries must record metadata.
+    pub is_in_new_blocks: bool,
     /// Its last request to truncate the prefix: through which entry, and how many bytes to retain.
     pub prefix_truncation: Option<(Index, u64)>,
 }
@@ -44,6 +46,7 @@ impl Batch {
         self.entries += later.entries;
         self.bytes += later.bytes;
         self.is_urgent |= later.is_urgent;
+        self.is_in_new_blocks = later.is_in_new_blocks;
         self.prefix_truncation = later.prefix_truncation.or(self.prefix_truncation);
     }
 }

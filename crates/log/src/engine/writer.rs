@@ -123,6 +123,7 @@ impl Writer {
         let batch = self.unsynced.get_or_insert_default();
         (batch.last, batch.ticket) = (last, ticket);
         batch.is_urgent |= is_urgent;
+        batch.is_in_new_blocks = self.tail.as_ref().is_some_and(Tail::is_in_unwritten_blocks);
         batch.prefix_truncation = truncation.or(batch.prefix_truncation);
         if is_urgent
             || config.mode == Mode::Strict

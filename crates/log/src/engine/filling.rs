@@ -1,0 +1,189 @@
+//! Decides how fast the next segment is filled with zeroes. It only advises: an unfilled segment is
+//! slower, and just as safe.
+//!
+//! An fsync of blocks that were written before is one trip to the disk. In new blocks it also commits
+//! the file system's journal, which makes three or four. Zeroes buy that with twice the bytes, so they
+//! are written just faster than the entries, and not at all on a disk that cannot take both.
+//! See journal/decisions/091-one-trip-for-each-fsync.md.
+
+use std::time::Duration;
+
+use crate::format::list::SegmentId;
+
+/// Zeroes are written in pieces of this size, one at a time, which delay a concurrent fsync very little.
+pub(super) const PIECE_BYTES: u64 = 128 << 10;
+/// The zeroes and the entries are compared over this many bytes of zeroes.
+const LAP_BYTES: u64 = 2 << 20;
+/// One stall of the disk can lose two laps, because the entries that waited are then written at once.
+const LOST_LAPS_MAX: u32 = 3;
+const REST_MIN: Duration = Duration::from_millis(250);
+/// A try slows a saturated disk for about 0.1 s, so this keeps the tries out of its 99th percentile.
+const REST_MAX: Duration = Duration::from_secs(64);
+/// A quiet log fills 32 MiB a second while its appends wait for that, and otherwise 4 MiB.
+const PAUSE_MAX_AWAITED: Duration = Duration::from_millis(4);
+const PAUSE_MAX: Duration = Duration::from_millis(32);
+
+/// How far the zeroes and the entries have come, each in its own segment.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Race {
+    pub spare: SegmentId,
+    pub zeroes: u64,
+    pub entries: u64,
+    /// Whether the entries go to a segment that was not filled. They leave it once the spare is.
+    pub is_awaited: bool,
+}
+
+impl Race {
+    fn zeroes_are_ahead(&self) -> bool {
+        let lead = if self.is_awaited { 2 * self.entries } else { self.entries / 4 };
+        self.zeroes > self.entries + lead + 8 * PIECE_BYTES
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct FillPolicy {
+    pause: Duration,
+    /// Where the present lap began. A lap counts only if the zeroes hurried all through it.
+    lap_start: Option<Race>,
+    lost_laps: u32,
+    rest: Duration,
+    resting_until: Duration,
+}
+
+impl FillPolicy {
+    /// Returns the pause that follows the next piece, or `None` if no piece should be written now.
+    pub fn next_piece(
+        &mut self,
+        race: Race,
+        bytes_per_second_max: u64,
+        now: Duration,
+    ) -> Option<Duration> {
+        if now < self.resting_until {
+            return None;
+        }
+        let pause_min = Duration::from_secs_f64(PIECE_BYTES as f64 / bytes_per_second_max as f64);
+        if race.zeroes_are_ahead() {
+            self.lap_start = None;
+            self.lost_laps = 0;
+            let pause_max = if race.is_awaited { PAUSE_MAX_AWAITED } else { PAUSE_MAX };
+            self.pause = (self.pause * 2).min(pause_max).max(pause_min);
+            return Some(self.pause);
+        }
+        self.count_lap(race);
+        if self.lost_laps == LOST_LAPS_MAX {
+            self.lap_start = None;
+            self.lost_laps = 0;
+            self.rest = (self.rest * 4).clamp(REST_MIN, REST_MAX);
+            self.resting_until = now + self.rest;
+            return None;
+        }
+        self.pause = pause_min;
+        Some(self.pause)
+    }
+
+    /// A whole segment was filled in time, so the disk has bandwidth to spare again.
+    pub fn note_filled(&mut self) {
+        self.rest = Duration::ZERO;
+    }
+
+    fn count_lap(&mut self, race: Race) {
+        if let Some(start) = self.lap_start.filter(|start| start.spare == race.spare) {
+            let zeroes = race.zeroes.saturating_sub(start.zeroes);
+            if zeroes < LAP_BYTES {
+                return;
+            }
+            let is_lost = race.entries.saturating_sub(start.entries) > zeroes;
+            self.lost_laps = if is_lost { self.lost_laps + 1 } else { 0 };
+        }
+        self.lap_start = Some(race);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::Salt;
+
+    const SEGMENT: u64 = 64 << 20;
+
+    /// A log on a disk that gives the zeroes whatever bandwidth the entries leave, in simulated time.
+    struct Run {
+        policy: FillPolicy,
+        race: Race,
+        now: Duration,
+    }
+
+    #[derive(Debug, Default)]
+    struct Totals {
+        filled_segments: u32,
+        unfilled_segments: u32,
+        zeroes: u64,
+    }
+
+    impl Run {
+        fn new() -> Self {
+            let spare = SegmentId { number: 1, salt: Salt(0) };
+            let race = Race { spare, zeroes: 0, entries: 0, is_awaited: false };
+            Self { policy: FillPolicy::default(), race, now: Duration::ZERO }
+        }
+
+        fn load(&mut self, seconds: f64, log_mb_per_s: f64, disk_mb_per_s: f64) -> Totals {
+            let (mut totals, end) =
+                (Totals::default(), self.now + Duration::from_secs_f64(seconds));
+            let piece_seconds = PIECE_BYTES as f64 / 1e6 / (disk_mb_per_s - log_mb_per_s);
+            while self.now < end {
+                let mut step = Duration::from_millis(1);
+                if self.race.zeroes < SEGMENT
+                    && let Some(pause) = self.policy.next_piece(self.race, 1 << 30, self.now)
+                {
+                    step = pause + Duration::from_secs_f64(piece_seconds);
+                    self.race.zeroes += PIECE_BYTES;
+                    totals.zeroes += PIECE_BYTES;
+                }
+                self.now += step;
+                self.race.entries += (log_mb_per_s * 1e6 * step.as_secs_f64()) as u64;
+                if self.race.entries >= SEGMENT {
+                    self.roll(&mut totals);
+                }
+            }
+            totals
+        }
+
+        fn roll(&mut self, totals: &mut Totals) {
+            self.race.is_awaited = self.race.zeroes < SEGMENT;
+            if self.race.is_awaited {
+                totals.unfilled_segments += 1;
+            } else {
+                totals.filled_segments += 1;
+                self.policy.note_filled();
+            }
+            self.race.spare.number += 1;
+            (self.race.zeroes, self.race.entries) = (0, 0);
+        }
+    }
+
+    #[test]
+    fn a_disk_with_room_for_both_gets_every_segment_filled_even_through_a_stall() {
+        let mut run = Run::new();
+        let totals = run.load(60.0, 75.0, 250.0);
+        assert!(totals.filled_segments > 60 && totals.unfilled_segments == 0, "{totals:?}");
+        run.race.entries += 8 << 20;
+        assert_eq!(run.load(10.0, 75.0, 250.0).unfilled_segments, 0);
+    }
+
+    #[test]
+    fn a_disk_without_room_for_both_gets_hardly_any_zeroes_until_the_load_falls() {
+        let mut run = Run::new();
+        let totals = run.load(600.0, 75.0, 125.0);
+        assert!(totals.zeroes < 600 * 75_000_000 / 200, "{totals:?}");
+        run.load(REST_MAX.as_secs_f64() + 5.0, 20.0, 125.0);
+        let totals = run.load(60.0, 20.0, 125.0);
+        assert!(totals.filled_segments > 15 && totals.unfilled_segments == 0, "{totals:?}");
+    }
+
+    #[test]
+    fn a_quiet_log_is_filled_gently() {
+        let zeroes = Run::new().load(4.0, 0.1, 1000.0).zeroes;
+        assert!((12 << 20..20 << 20).contains(&zeroes), "{zeroes}");
+    }
+}
