@@ -116,14 +116,20 @@ pub(super) fn all_disks_bad(harness: &mut Harness) -> Result<()> {
     harness.wait(1500..3000)
 }
 
-/// One disk after another is emptied, each as soon as the last node serves again.
+/// One disk after another is emptied, each as soon as the last node serves from its new disk. A write
+/// alone does not show that, because the node passes writes to the leader before it has its seat.
 pub(super) fn every_disk_replaced(harness: &mut Harness) -> Result<()> {
     for node in harness.shuffled_nodes() {
         harness.crash(&[node])?;
         harness.damage(node, Damage::EmptyDisk, &Backup::default())?;
         let since = harness.run.clock.now();
         harness.start(&[node])?;
-        let serves = |harness: &Harness| harness.run.load.progress().last_write_sent[node] > since;
+        let serves = |harness: &Harness| {
+            let view = harness.run.monitor.reports().views[node].clone();
+            let mut members = view.detail.iter().flat_map(|detail| &detail.members);
+            let has_seat = view.at > since && members.any(|it| it.id == view.member && !it.learner);
+            has_seat && harness.run.load.progress().last_write_sent[node] > since
+        };
         if !harness.until(RECOVERY_LIMIT, serves)? {
             let description = format!("{} does not serve from its new disk", node_name(node));
             return Err(harness.report_violation(Promise::Heals, &description));
