@@ -15,6 +15,10 @@ That answer was right, but it came from the new disk, which now searches no entr
 
 The simulator used to require that such a node answers no call. It now requires that each of its answers has the revision of a leader's reply to that very call.
 
+We had overlooked that an answer used to show that the node had its seat. The fault scenario `every-disk-replaced` relied on that, and wiped three disks within seconds.
+It now waits until the node is a voter too, which is the moment at which it used to see the first answer. An operator's script may rely on the same through
+`etcdctl endpoint health`, so a new disk still refuses the one read that this command makes.
+
 ## Before that
 
 Only the last option was built.

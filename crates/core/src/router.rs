@@ -444,6 +444,9 @@ impl Router {
     /// C has shown a slot as sold, and then its disk is replaced. The new state would show it as free.
     fn route_without_state(&mut self, replica: &Replica, call: Call) {
         if replica.may_forward() {
+            if is_health_probe(&call) {
+                return self.answer(call.origin, Err(unavailable(replica)));
+            }
             mutant!(ReadNewDisksState => if call.operation.is_read() && call.request().is_serializable() {
                 return self.await_state(replica.applied(), call);
             });
@@ -759,6 +762,17 @@ fn accepts_requests(replica: &Replica, from: &Name, to: DiskId) -> bool {
 
 fn context_of(replica: &Replica) -> Context {
     Context { version: replica.identity().membership.version }
+}
+
+/// Whether this is the read by which `etcdctl endpoint health` tests a member. A new disk must fail it.
+///
+/// A script replaces one disk after another, each once the last is healthy. If the leader answered for
+/// them, it would wipe a majority within seconds.
+fn is_health_probe(call: &Call) -> bool {
+    let (Origin::Client(_), Operation::Kv(request)) = (&call.origin, &call.operation) else {
+        return false;
+    };
+    matches!(&**request, Request::Range(it) if it.key == "health" && it.range_end.is_empty())
 }
 
 /// The failure of a call that was given up before it was written.

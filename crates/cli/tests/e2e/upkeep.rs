@@ -63,6 +63,8 @@ async fn a_new_disk_passes_calls_to_the_leader_while_it_fetches_the_state() {
     ] {
         assert_eq!(etcdctl(&node.client, arguments).await.as_deref(), Ok(output), "{arguments}");
     }
+    let health = etcdctl(&node.client, "--command-timeout 2s endpoint health").await;
+    assert_says(&health.unwrap_err(), "unhealthy");
     let status = node.status().await;
     assert_eq!((status.role, status.ready), (Role::Joining, false));
 }
