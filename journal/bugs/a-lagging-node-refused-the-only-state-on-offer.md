@@ -22,4 +22,12 @@ At first that was only the entry at which the node's log ends, and a tester of t
 
 **Tests** `a_node_that_is_behind_learns_that_its_own_entries_are_committed` was expected to fail until then. `a_member_whose_last_entry_was_replaced_is_told_of_the_one_before` has the second case. Random seeds catch the mutant `CommitAnySample`, which ignores the floor.
 
-From the code, the wait can still happen if that node's log ends in a term of which the leader has no entry at all. We have not reproduced that. A restart of all the nodes ended the tester's wait.
+## It had also led a term alone
+
+**How it showed** Only in the simulator. C's log ended in a term of which nobody else had an entry, and the leader had more of the term before than C.
+
+**Cause** The leader knew only where C's log ends, and so named an entry of that earlier term which C lacked.
+
+**Fix** A status says where each of the last 16 terms of its log ends, and the leader finds the last shared entry from both lists. That adds up to about 250 bytes to a status.
+
+**Tests** `a_node_that_is_behind_learns_what_is_committed_although_it_has_led_a_lone_term`.

@@ -119,6 +119,8 @@ pub(crate) struct PeerStatus {
     pub record: RecordNews,
     /// For a member, [samples](crate::safety::fork::samples_for) of the sender's log.
     pub samples: Vec<Sample>,
+    /// Where each of the latest terms in its log ends.
+    pub term_ends: Vec<Position>,
 }
 
 impl PeerStatus {
@@ -178,6 +180,7 @@ impl PeerStatus {
             echoed_clock: 0,
             record: RecordNews::default(),
             samples: Vec::new(),
+            term_ends: Vec::new(),
         }
     }
 }

@@ -365,6 +365,7 @@ impl Replica {
             echoed_clock: cx.peers.clock(to),
             record: history_exchange::news_for(cx, to),
             samples,
+            term_ends: fork::term_ends(cx),
         };
         cx.actions.push(Action::Send(to.clone(), Message(Body::Status(Box::new(status)))));
     }

@@ -24,6 +24,8 @@ use crate::saved::membership::Member;
 
 /// How many samples a status has.
 const SAMPLES_MAX: usize = 4;
+/// How many ends of terms it has.
+const TERM_ENDS_MAX: usize = 16;
 
 /// What a sample shows about this node's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,18 +55,30 @@ pub(crate) fn samples_for(cx: &mut Context, to: &Name, floor: Position) -> Vec<S
         return Vec::new();
     }
     let theirs = cx.occupant(to).map(|it| it.last);
-    let committed = theirs.and_then(|it| last_within(cx, it)).filter(|it| *it < floor);
+    let committed =
+        cx.occupant(to).and_then(|it| last_in_common(cx, &it.term_ends)).filter(|it| *it < floor);
     let shared = committed.or(theirs.filter(|it| is_at_hand(cx, *it)));
     let mut positions = vec![cx.log().base(), floor, shared.unwrap_or(cx.last()), cx.last()];
     positions.dedup();
     positions.into_iter().filter_map(|it| cx.sample(it)).collect()
 }
 
-/// Our last entry that a log which ends at `end` may hold too.
-fn last_within(cx: &Context, end: Position) -> Option<Position> {
-    let terms = cx.log().terms().ends().iter();
-    let last = terms.take_while(|it| it.term <= end.term).last()?;
-    cx.log().position(last.index.min(end.index))
+/// Where each of the latest terms in this log ends.
+pub(crate) fn term_ends(cx: &Context) -> Vec<Position> {
+    let ends = cx.log().terms().ends();
+    ends[ends.len().saturating_sub(TERM_ENDS_MAX)..].to_vec()
+}
+
+/// Our last entry that a log whose terms end there holds too.
+///
+/// C has led term 2 alone after entry 10, and we have term 1 up to entry 12. Going by the end of C's log, we would
+/// name entry 11, which C lacks. It would never learn that entry 10 is committed.
+fn last_in_common(cx: &Context, their_ends: &[Position]) -> Option<Position> {
+    let our_ends = cx.log().terms().ends();
+    their_ends.iter().rev().find_map(|theirs| {
+        let ours = our_ends[our_ends.binary_search_by_key(&theirs.term, |it| it.term).ok()?];
+        Some(ours.min(*theirs)).filter(|it| cx.log().holds(*it))
+    })
 }
 
 /// The samples in a member's status. Each may cost a read, so any beyond the usual number are ignored.
@@ -282,7 +296,10 @@ mod tests {
     fn a_member_whose_last_entry_was_replaced_is_told_of_the_one_before() {
         let mut cx = context(Mode::Strict, 3);
         cx.raft.store(&entries(2, 11..=20));
-        crate::testing::hear(&mut cx, 1, |status| status.last = at(1, 11));
+        crate::testing::hear(&mut cx, 1, |status| {
+            status.last = at(1, 11);
+            status.term_ends = vec![status.last];
+        });
         let samples = samples_for(&mut cx, &name(1), at(2, 15));
         assert!(samples.iter().any(|it| it.position == at(1, 10) && it.hash.is_some()));
     }

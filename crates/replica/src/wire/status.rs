@@ -48,6 +48,7 @@ wire_struct!(pub(super) PeerStatus carries status::PeerStatus {
     record: RecordNews,
     newest_version: ClusterVersion,
     samples: Vec<Sample>,
+    term_ends: Vec<Position>,
 });
 
 wire_struct!(Stamp carries status::Stamp { disk: DiskId, process: u64, tick: u64 });
