@@ -1,8 +1,7 @@
 //! One peer of the floor. A connection's first byte says which of the two measurements it is for.
 //!
-//! A quorum connection begins with [`QUORUM_TAG`] and the size of a batch (32 bits), and goes on
-//! with batches. After each fsync the peer sends the number of batches that are durable (64 bits).
-//! Both numbers are big-endian.
+//! A quorum connection begins with [`QUORUM_TAG`], and goes on with the bytes to store. After each
+//! fsync the peer sends the number of bytes that are durable, in 64 bits, big-endian.
 
 use std::fs::File;
 use std::io::{self, Read, Write};
@@ -15,8 +14,8 @@ use http::{HeaderMap, HeaderValue, Response, header::CONTENT_TYPE};
 use tidemark_etcd::{Status, grpc};
 
 /// This cannot be mistaken for a gRPC connection, since HTTP/2 begins with a `P`.
-pub(super) const QUORUM_TAG: u8 = b'F';
-pub(super) const BATCH_BYTES_MAX: usize = 8 << 20;
+pub(super) const QUORUM_TAG: u8 = b'Q';
+const BATCH_BYTES_MAX: usize = 8 << 20;
 const FILE_BYTES: u64 = 64 << 20;
 const FILL_BYTES: usize = 64 << 10;
 
@@ -54,33 +53,22 @@ pub(super) fn serve(listener: &TcpListener, file: &File) -> io::Result<()> {
     })
 }
 
-/// Writes and syncs batches with group commit: all that arrive during one fsync share the next.
+/// Writes and syncs with group commit: all bytes that arrive during one fsync share the next.
 fn sync_batches(mut socket: TcpStream, file: &File) -> io::Result<()> {
-    let mut greeting = [0; 5];
-    socket.read_exact(&mut greeting)?;
-    let [_, batch_bytes @ ..] = greeting;
-    let batch_bytes = (u32::from_be_bytes(batch_bytes) as usize).clamp(1, BATCH_BYTES_MAX);
+    socket.read_exact(&mut [QUORUM_TAG])?;
     let mut buffer = vec![0; BATCH_BYTES_MAX];
-    let (mut filled, mut offset, mut durable) = (0, 0, 0_u64);
-    loop {
-        while filled < batch_bytes {
-            match socket.read(&mut buffer[filled..])? {
-                0 => return Ok(()),
-                read => filled += read,
-            }
-        }
-        let whole = filled - filled % batch_bytes;
-        if offset + whole as u64 > FILE_BYTES {
+    let (mut offset, mut durable) = (0, 0_u64);
+    while let len @ 1.. = socket.read(&mut buffer)? {
+        if offset + len as u64 > FILE_BYTES {
             offset = 0;
         }
-        file.write_all_at(&buffer[..whole], offset)?;
+        file.write_all_at(&buffer[..len], offset)?;
         file.sync_data()?;
-        durable += (whole / batch_bytes) as u64;
+        offset += len as u64;
+        durable += len as u64;
         socket.write_all(&durable.to_be_bytes())?;
-        offset += whole as u64;
-        buffer.copy_within(whole..filled, 0);
-        filled -= whole;
     }
+    Ok(())
 }
 
 async fn answer_calls(socket: TcpStream) -> anyhow::Result<()> {

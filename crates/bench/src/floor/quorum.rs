@@ -1,5 +1,5 @@
-//! Measures bare replication. Each millisecond's bytes go to every peer, and count as committed
-//! once a majority has synced them.
+//! Measures bare replication. Each write goes to every peer as soon as it is due, and counts as
+//! committed once a majority has synced it. So its time includes the wait for an fsync in progress.
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
@@ -12,21 +12,21 @@ use parking_lot::Mutex;
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::sync::Semaphore;
+use tokio::sync::watch;
 
-use super::peer::{BATCH_BYTES_MAX, QUORUM_TAG};
+use super::peer::QUORUM_TAG;
 use crate::latency::Latencies;
-use crate::schedule::pace;
+use crate::schedule::{pace, schedule};
 use crate::{Percentiles, Workload};
 
-const BATCHES_PER_SECOND_MAX: u64 = 1000;
+const NOISE_BYTES: usize = 1 << 20;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct Progress {
-    /// How many batches each peer has synced.
+    /// How many bytes each peer has synced.
     durable: Vec<u64>,
-    /// When each batch that has no majority yet was due.
-    waiting: VecDeque<Instant>,
+    /// For each write that has no majority yet, when it was due and where in the stream it ends.
+    waiting: VecDeque<(Instant, u64)>,
     committed: Latencies,
 }
 
@@ -37,38 +37,31 @@ pub(super) async fn measure(
     rate: u64,
     length: Duration,
 ) -> Result<Percentiles> {
-    let batches_per_second = rate.min(BATCHES_PER_SECOND_MAX);
-    let batch_bytes = (rate as f64 * workload.mean_bytes()) as usize / batches_per_second as usize;
-    ensure!(batch_bytes <= BATCH_BYTES_MAX, "{rate} writes a second are too many; lower --rate");
-    let batch: Bytes = std::iter::repeat_with(|| fastrand::u8(..)).take(batch_bytes).collect();
-
+    let noise: Bytes = std::iter::repeat_with(|| fastrand::u8(..)).take(NOISE_BYTES).collect();
     let progress = Arc::new(Mutex::new(Progress {
         durable: vec![0; peers.len()],
         waiting: VecDeque::new(),
         committed: Latencies::default(),
     }));
-    let mut unsent = Vec::new();
+    let bytes_due = watch::Sender::new(0);
     for (peer, address) in peers.iter().enumerate() {
         let socket = TcpStream::connect(address).await.with_context(|| {
             format!("cannot connect to {address}; start `tidemark floor --listen` there")
         })?;
         socket.set_nodelay(true)?;
-        let (answers, batches) = socket.into_split();
-        unsent.push(Arc::new(Semaphore::new(0)));
-        tokio::spawn(send(batches, batch.clone(), Arc::clone(&unsent[peer])));
+        let (answers, writes) = socket.into_split();
+        tokio::spawn(send(writes, noise.clone(), bytes_due.subscribe()));
         tokio::spawn(count(answers, peer, Arc::clone(&progress)));
     }
 
-    let period = Duration::from_secs(1) / batches_per_second as u32;
-    let schedule = (1..).map(|number| period * number).take_while(|due| *due <= length);
+    let (mut rng, mut end) = (fastrand::Rng::new(), 0);
     let fire = |due| {
-        progress.lock().waiting.push_back(due);
-        for batches in &unsent {
-            batches.add_permits(1);
-        }
+        end += workload.sizes().draw(&mut rng) as u64;
+        progress.lock().waiting.push_back((due, end));
+        bytes_due.send_replace(end);
         ControlFlow::Continue(())
     };
-    pace(Instant::now(), schedule, fire).await?;
+    pace(Instant::now(), schedule(rate as f64, 1.0, length), fire).await?;
 
     let ended = Instant::now();
     while !progress.lock().waiting.is_empty() {
@@ -81,14 +74,19 @@ pub(super) async fn measure(
     Ok(progress.lock().committed.percentiles())
 }
 
-async fn send(mut socket: OwnedWriteHalf, batch: Bytes, unsent: Arc<Semaphore>) -> io::Result<()> {
+/// Sends all that is due at once.
+async fn send(
+    mut socket: OwnedWriteHalf,
+    noise: Bytes,
+    mut bytes_due: watch::Receiver<u64>,
+) -> Result<()> {
     socket.write_u8(QUORUM_TAG).await?;
-    socket.write_u32(batch.len() as u32).await?;
-    while let Ok(due) = unsent.acquire().await {
-        due.forget();
-        socket.write_all(&batch).await?;
+    let mut sent = 0;
+    loop {
+        let unsent = *bytes_due.wait_for(|due| *due > sent).await? - sent;
+        let rest = &noise[sent as usize % NOISE_BYTES..];
+        sent += socket.write(&rest[..rest.len().min(unsent as usize)]).await? as u64;
     }
-    Ok(())
 }
 
 async fn count(
@@ -97,12 +95,12 @@ async fn count(
     progress: Arc<Mutex<Progress>>,
 ) -> io::Result<()> {
     loop {
-        let batches = socket.read_u64().await?;
+        let synced = socket.read_u64().await?;
         let Progress { durable, waiting, committed } = &mut *progress.lock();
-        durable[peer] = batches;
-        while durable.iter().filter(|it| **it > committed.len()).count() > durable.len() / 2
-            && let Some(due) = waiting.pop_front()
-        {
+        durable[peer] = synced;
+        let has_majority =
+            |end| durable.iter().filter(|it| **it >= end).count() > durable.len() / 2;
+        while let Some((due, _)) = waiting.pop_front_if(|(_, end)| has_majority(*end)) {
             committed.record(due.elapsed());
         }
     }
