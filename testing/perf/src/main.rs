@@ -7,7 +7,9 @@
 //! The load generator, the floor and the charts are in `tidemark-bench`, because the `tidemark`
 //! program offers them too.
 
+mod command;
 mod compare;
+mod disks;
 mod logbench;
 mod scenario;
 
@@ -20,6 +22,11 @@ enum Command {
     Scenario(Box<scenario::Args>),
     Compare(compare::Args),
     Logbench(logbench::Args),
+    #[command(hide = true)]
+    Device(disks::device::Args),
+    // The floor's peers are of this build, whichever build of the server is measured.
+    #[command(hide = true)]
+    Floor(tidemark_bench::floor::Args),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -27,5 +34,7 @@ fn main() -> anyhow::Result<()> {
         Command::Scenario(args) => scenario::run(&args),
         Command::Compare(args) => compare::run(&args),
         Command::Logbench(args) => logbench::run(&args),
+        Command::Device(args) => disks::device::run(&args),
+        Command::Floor(args) => tidemark_bench::floor::run(&args),
     }
 }

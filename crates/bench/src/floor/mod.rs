@@ -13,14 +13,13 @@ use std::fmt;
 use std::io::{BufRead, BufReader, Write, stdout};
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use serde::Serialize;
-use tidemark_cluster::Process;
 use tidemark_cluster::network::{BitRate, Network, NetworkSettings};
+use tidemark_cluster::{Process, command_that_dies_with_parent};
 
 use crate::{Percentiles, Workload};
 
@@ -63,7 +62,7 @@ pub struct Floor {
     pub p50_ms: f64,
     /// The sum of the two 99th percentiles.
     pub p99_ms: f64,
-    /// The time from when a batch is due until a majority has synced it.
+    /// The time from when a write is due until a majority has synced it.
     pub quorum: Percentiles,
     /// The time from when an empty call is due until it is answered.
     pub call: Percentiles,
@@ -85,10 +84,8 @@ pub fn run(args: &Args) -> Result<()> {
     }
     let length = Duration::from_secs(args.seconds);
     let floor = if args.peers.is_empty() {
-        let tidemark = std::env::current_exe()?;
         Floor::measure_locally(
-            &tidemark,
-            &args.data_dir,
+            [&args.data_dir; LOCAL_PEERS],
             args.workload,
             args.rate,
             length,
@@ -107,19 +104,19 @@ pub fn run(args: &Args) -> Result<()> {
 }
 
 impl Floor {
-    /// Measures against five processes of the `tidemark` program, with their files in `dir`.
+    /// Measures against five more processes of this program, which must offer [`run`] as its
+    /// subcommand `floor`. Each has its file in one of `dirs`.
     ///
     /// The first stands for the leader's own disk, and is reached directly. The other four are
     /// reached over the emulated network. Calls stand for clients, and are not delayed.
     pub fn measure_locally(
-        tidemark: &Path,
-        dir: &Path,
+        dirs: [&Path; LOCAL_PEERS],
         workload: Workload,
         rate: u64,
         length: Duration,
         network: NetworkSettings,
     ) -> Result<Self> {
-        let peers = (0..LOCAL_PEERS).map(|_| start_peer(tidemark, dir));
+        let peers = dirs.into_iter().map(start_peer);
         let (_processes, addresses): (Vec<_>, Vec<_>) = peers.collect::<Result<_>>()?;
 
         let network = without_saturated_caps(network, rate as f64 * workload.mean_bytes());
@@ -149,8 +146,8 @@ impl Floor {
 }
 
 /// Starts a peer on a free port, and returns its process and its address.
-fn start_peer(tidemark: &Path, dir: &Path) -> Result<(Process, String)> {
-    let mut command = Command::new(tidemark);
+fn start_peer(dir: &Path) -> Result<(Process, String)> {
+    let mut command = command_that_dies_with_parent(std::env::current_exe()?);
     command.args(["floor", "--listen", "127.0.0.1:0", "--data-dir"]).arg(dir);
     let (process, output) = Process::spawn_piped(command)?;
     let mut line = String::new();

@@ -132,7 +132,7 @@ fn measure(args: &Args, system: Subject, rate: u64) -> Result<Point> {
         Subject::Floor => {
             let (length, loopback) = (Duration::from_secs(*seconds), NetworkSettings::default());
             let Floor { p50_ms, p99_ms, .. } =
-                Floor::measure_locally(&tidemark, data_dir, *workload, rate, length, loopback)?;
+                Floor::measure_locally([data_dir; _], *workload, rate, length, loopback)?;
             return Ok(Point {
                 system,
                 rate,

@@ -4,17 +4,18 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tempfile::TempDir;
 use tidemark_bench::floor::Floor;
 use tidemark_bench::{Load, Plan, Report, Workload};
 use tidemark_cluster::network::Network;
-use tidemark_cluster::{Cluster, ClusterSpec, System, remove_dir_if_present};
+use tidemark_cluster::{Cluster, ClusterSpec, System, node_name, remove_dir_if_present};
 
 use super::nodes::{NODES, Nodes};
 use super::results::{Comparison, Measurement, Results};
 use super::usage::LinkTraffic;
 use super::{Args, Clients};
+use crate::disks::{DiskKind, Disks};
 
 /// A load runs until its script is done. This only bounds the checker's tables.
 const LOAD_SECONDS_MAX: u64 = 4 * 3600;
@@ -31,6 +32,8 @@ pub(super) struct Harness {
     pub needs_network: bool,
     name: &'static str,
     binary: PathBuf,
+    /// The disks of the last cluster. They are unmounted before `dir` is removed.
+    disks: Option<Disks>,
     dir: TempDir,
     clusters_made: usize,
 }
@@ -48,6 +51,7 @@ impl Harness {
             needs_network: false,
             name,
             binary: args.binary.clone().unwrap_or_else(|| System::Tidemark.binary()),
+            disks: None,
             dir: TempDir::with_prefix_in(format!("{name}-"), &args.data_dir)?,
             clusters_made: 0,
         })
@@ -56,6 +60,12 @@ impl Harness {
     /// How long a measurement without events lasts.
     pub(super) fn length(&self) -> Duration {
         Duration::from_secs(self.args.seconds)
+    }
+
+    /// Fails unless the nodes' data will be on the disk of `--data-dir`.
+    pub(super) fn require_shared_disk(&self) -> Result<()> {
+        ensure!(self.args.disks.kind == DiskKind::Shared, "{} needs --disks shared", self.name);
+        Ok(())
     }
 
     /// Whether `--cases` selects the case with this label.
@@ -79,9 +89,9 @@ impl Harness {
     /// Measures the floor for the present load. Do this while no cluster runs.
     pub(super) fn floor(&mut self) -> Result<Floor> {
         let length = self.length().min(Duration::from_secs(self.args.floor_seconds));
+        let dirs = self.empty_disks(NODES)?;
         let floor = Floor::measure_locally(
-            &self.binary,
-            self.dir.path(),
+            std::array::from_fn(|node| dirs[node].as_path()),
             self.workload,
             self.rate,
             length,
@@ -105,11 +115,9 @@ impl Harness {
 
     /// Like [`Self::cluster`], for any number of nodes.
     pub(super) fn cluster_of(&mut self, nodes: usize, flags: &str) -> Result<Nodes> {
-        self.clear()?;
-        // No cluster pays for what the one before it left to write.
-        rustix::fs::syncfs(fs::File::open(self.dir.path())?)?;
+        self.empty_disks(nodes)?;
         self.clusters_made += 1;
-        let spec = ClusterSpec::new(System::Tidemark, self.dir.path().join("cluster"));
+        let spec = ClusterSpec::new(System::Tidemark, self.cluster_dir());
         let is_emulated = self.needs_network || !self.args.network.is_plain_loopback();
         let spec = ClusterSpec {
             binary: self.binary.clone(),
@@ -119,6 +127,23 @@ impl Harness {
             ..spec
         };
         Nodes::new(Cluster::new(spec)?, &self.args.network)
+    }
+
+    /// Removes the last cluster's data, and returns an empty directory on each node's disk.
+    fn empty_disks(&mut self, nodes: usize) -> Result<Vec<PathBuf>> {
+        self.clear()?;
+        // No cluster pays for what the one before it left to write.
+        rustix::fs::syncfs(fs::File::open(self.dir.path())?)?;
+        let dirs: Vec<_> =
+            (0..nodes).map(|node| self.cluster_dir().join(node_name(node))).collect();
+        if let Some(time) = self.disks.insert(self.args.disks.mount(&dirs)?).direct_write {
+            println!("  disks    a direct write of 32 KiB takes {} us", time.as_micros());
+        }
+        Ok(dirs)
+    }
+
+    fn cluster_dir(&self) -> PathBuf {
+        self.dir.path().join("cluster")
     }
 
     /// Starts five nodes, and waits until they are ready.
@@ -152,6 +177,7 @@ impl Harness {
         load.stop();
         let bytes_after = nodes.network.as_ref().map(Network::bytes_sent);
         let report = load.finish()?;
+        nodes.meter.leader_pid = nodes.leader_now().and_then(|(node, _)| nodes.cluster.pid(node));
         let usage = nodes.meter.usage(report.seconds, report.writes.answered);
         println!("\n[{label}] {report}\n{usage}");
         let traffic = bytes_before
@@ -205,15 +231,16 @@ impl Harness {
     }
 
     /// Saves the results, removes the data, and returns a line that sums the scenario up.
-    pub(super) fn close(self) -> Result<String> {
+    pub(super) fn close(mut self) -> Result<String> {
         self.clear()?;
         fs::write(self.out().join("results.json"), serde_json::to_string(&self.results)?)?;
         Ok(self.results.summary())
     }
 
     /// Removes the last cluster's directory, and keeps copies of the nodes' logs.
-    pub(super) fn clear(&self) -> Result<()> {
-        let dir = self.dir.path().join("cluster");
+    pub(super) fn clear(&mut self) -> Result<()> {
+        self.disks = None;
+        let dir = self.cluster_dir();
         for entry in fs::read_dir(&dir).into_iter().flatten().flatten() {
             if entry.path().extension().is_some_and(|it| it == "log") {
                 let name = format!("cluster{}-{}", self.clusters_made, entry.file_name().display());

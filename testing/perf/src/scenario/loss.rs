@@ -185,6 +185,7 @@ pub(super) fn follower_loss(harness: &mut Harness) -> Result<()> {
 
 /// The follower with the slow disk keeps its clients, who should not notice either.
 pub(super) fn slow_disk(harness: &mut Harness) -> Result<()> {
+    harness.require_shared_disk()?;
     let (length, parent) = (harness.length(), harness.args.cgroup.as_deref());
     let slow = Cgroup::limiting_writes(parent, &harness.args.data_dir, SLOW_DISK_IOPS)?;
     let report = measure_script(harness, "", |nodes, load| {

@@ -37,6 +37,7 @@ use clap::builder::PossibleValue;
 use tidemark_cluster::network::NetworkSettings;
 
 use self::harness::Harness;
+use crate::disks::DiskSettings;
 
 /// A scenario's name, its script, and a description for the help text.
 #[derive(Clone, Copy, Debug)]
@@ -168,6 +169,8 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', value_name = "A,B,...")]
     handicaps: Vec<slow::Handicap>,
     #[command(flatten)]
+    disks: DiskSettings,
+    #[command(flatten)]
     network: NetworkSettings,
 }
 
@@ -186,6 +189,7 @@ enum Clients {
 
 /// Runs the scenarios, and prints a summary of each at the end.
 pub fn run(args: &Args) -> Result<()> {
+    args.disks.prepare_process()?;
     tidemark_task::keep_off_disk_interrupts();
     let mut summaries = Vec::new();
     let mut failed = 0;

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::fs::{Advice, fadvise, statvfs};
+use rustix::fs::{Advice, fadvise};
 use tidemark_cluster::network::{Network, NetworkSettings};
 use tidemark_cluster::{Cluster, node_name};
 use tidemark_core::status::{Role, Status};
@@ -16,7 +16,7 @@ use tidemark_etcd::{Client, pb};
 use tidemark_harness::runtime::runtime;
 use tidemark_harness::status::status_page;
 
-use super::usage::{Meter, each_file};
+use super::usage::{Meter, each_file, ensure_room};
 
 pub(super) const NODES: usize = 5;
 /// The limit on a wait that should take a second or two.
@@ -28,7 +28,6 @@ const POLL_PERIOD: Duration = Duration::from_millis(20);
 const METER_PERIOD: Duration = Duration::from_millis(250);
 const PROGRESS_PERIOD: Duration = Duration::from_secs(30);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(200);
-const FREE_BYTES_MIN: u64 = 3 << 30;
 
 pub(super) struct Nodes {
     pub cluster: Cluster,
@@ -185,10 +184,7 @@ impl Nodes {
                 self.meter.sample(pid, self.measures_disk.then_some(&spec.data_dir));
             }
         }
-        let disk = statvfs(&self.cluster.spec().dir)?;
-        let has_room = disk.f_bavail * disk.f_frsize > FREE_BYTES_MIN;
-        ensure!(has_room, "the disk is nearly full: lower --rate, --seconds or --size");
-        Ok(())
+        ensure_room(&self.cluster.spec().dir.join(node_name(0)))
     }
 
     fn positions(&self) -> String {

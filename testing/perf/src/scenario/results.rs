@@ -9,6 +9,7 @@ use tidemark_cluster::network::NetworkSettings;
 
 use super::usage::{LinkTraffic, Usage};
 use super::{Args, Clients};
+use crate::disks::DiskKind;
 
 #[derive(Default, Serialize)]
 pub(super) struct Results {
@@ -16,6 +17,8 @@ pub(super) struct Results {
     /// The cores that the nodes, the load and the emulated network share.
     cores: usize,
     network: NetworkSettings,
+    disks: DiskKind,
+    disk_bytes_per_second: Option<u64>,
     clients: Clients,
     pub floors: Vec<Floor>,
     pub measurements: Vec<Measurement>,
@@ -92,8 +95,11 @@ impl Measurement {
         });
         let late = if self.sender_was_late { " (MEASURED NOTHING: late sender)" } else { "" };
         format!(
-            "\n  [{label}] p50/p99 {:.2}/{:.2} ms{ratios}, {:.0} us of CPU a write{late}",
-            writes.latency.p50_ms, writes.latency.p99_ms, self.usage.cpu_us_per_write
+            "\n  [{label}] p50/p99 {:.2}/{:.2} ms{ratios}, {:.0} us of CPU a write, {:.0} ms stolen{late}",
+            writes.latency.p50_ms,
+            writes.latency.p99_ms,
+            self.usage.cpu_us_per_write,
+            self.usage.stolen_ms
         )
     }
 }
@@ -101,7 +107,15 @@ impl Measurement {
 impl Results {
     pub(super) fn new(scenario: &'static str, args: &Args) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        Self { scenario, cores, network: args.network, clients: args.clients, ..Self::default() }
+        Self {
+            scenario,
+            cores,
+            network: args.network,
+            disks: args.disks.kind,
+            disk_bytes_per_second: args.disks.bandwidth.map(|it| it.as_u64()),
+            clients: args.clients,
+            ..Self::default()
+        }
     }
 
     /// Records a figure that has no target.

@@ -89,6 +89,7 @@ impl Caches {
 }
 
 pub(super) fn sparse_state(harness: &mut Harness) -> Result<()> {
+    harness.require_shared_disk()?;
     let parent = harness.args.cgroup.as_deref();
     let memory = harness.args.memory.map_or(MEMORY_BYTES, |size| size.as_u64());
     let caches = Caches {

@@ -1,0 +1,116 @@
+//! The contents of an emulated disk. Only what was written, and not discarded since, takes memory.
+
+use std::ops::Range;
+use std::sync::mpsc::{Receiver, sync_channel};
+
+const EXTENT_BYTES: usize = 64 << 10;
+/// A page fault takes as long as a fast disk's write. So another thread keeps this many new
+/// extents ready, which is 256 MiB.
+const FRESH_EXTENTS: usize = 4096;
+
+type Extent = Box<[u8]>;
+
+pub(super) struct Image {
+    /// An absent extent reads as zeroes.
+    extents: Vec<Option<Extent>>,
+    /// These are used again before any fresh one, so memory follows the peak of the disk's use.
+    discarded: Vec<Extent>,
+    fresh: Receiver<Extent>,
+}
+
+impl Image {
+    pub(super) fn new(bytes: u64) -> Self {
+        let (supply, fresh) = sync_channel(FRESH_EXTENTS);
+        // They are filled with ones, because the allocator would not touch pages of zeroes.
+        std::thread::spawn(move || while supply.send(vec![1; EXTENT_BYTES].into()).is_ok() {});
+        let extents = (0..bytes).step_by(EXTENT_BYTES).map(|_| None).collect();
+        Self { extents, discarded: Vec::new(), fresh }
+    }
+
+    pub(super) fn read(&self, offset: u64, len: usize) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(len);
+        for (number, part) in parts(offset, len) {
+            match &self.extents[number] {
+                Some(extent) => bytes.extend_from_slice(&extent[part]),
+                None => bytes.resize(bytes.len() + part.len(), 0),
+            }
+        }
+        bytes
+    }
+
+    pub(super) fn write(&mut self, offset: u64, mut bytes: &[u8]) {
+        for (number, part) in parts(offset, bytes.len()) {
+            let extent = self.extents[number].get_or_insert_with(|| {
+                let fresh = || self.fresh.recv().expect("the supply does not end");
+                let mut extent = self.discarded.pop().unwrap_or_else(fresh);
+                extent[..part.start].fill(0);
+                extent[part.end..].fill(0);
+                extent
+            });
+            let (first, rest) = bytes.split_at(part.len());
+            extent[part].copy_from_slice(first);
+            bytes = rest;
+        }
+    }
+
+    /// Makes a range read as zeroes, and frees the extents that then hold nothing else.
+    pub(super) fn discard(&mut self, offset: u64, len: usize) {
+        for (number, part) in parts(offset, len) {
+            let is_emptied = |extent: &mut Extent| {
+                if part.len() == EXTENT_BYTES {
+                    return true;
+                }
+                extent[part].fill(0);
+                extent.iter().all(|byte| *byte == 0)
+            };
+            self.discarded.extend(self.extents[number].take_if(is_emptied));
+        }
+    }
+}
+
+/// Cuts a range of the disk into the number of each extent that it touches, and the part of it.
+fn parts(offset: u64, len: usize) -> impl Iterator<Item = (usize, Range<usize>)> {
+    let (start, end) = (offset as usize, offset as usize + len);
+    (start / EXTENT_BYTES..end.div_ceil(EXTENT_BYTES)).map(move |number| {
+        let base = number * EXTENT_BYTES;
+        (number, start.saturating_sub(base)..(end - base).min(EXTENT_BYTES))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BYTES: usize = 8 * EXTENT_BYTES;
+
+    #[test]
+    fn it_reads_like_a_plain_array() {
+        let (mut image, mut plain) = (Image::new(BYTES as u64), vec![0; BYTES]);
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..1000 {
+            let start = rng.usize(..BYTES);
+            let range = &mut plain[start..BYTES.min(start + rng.usize(..3 * EXTENT_BYTES))];
+            match rng.u8(..3) {
+                0 => {
+                    rng.fill(range);
+                    image.write(start as u64, range);
+                }
+                1 => {
+                    range.fill(0);
+                    image.discard(start as u64, range.len());
+                }
+                _ => assert!(image.read(start as u64, range.len()) == range),
+            }
+        }
+    }
+
+    #[test]
+    fn memory_that_was_discarded_piece_by_piece_is_used_again() {
+        let mut image = Image::new(BYTES as u64);
+        image.write(0, &vec![7; BYTES]);
+        (0..BYTES as u64).step_by(4096).for_each(|offset| image.discard(offset, 4096));
+        assert_eq!(image.discarded.len(), 8);
+        image.write(0, &[7]);
+        assert_eq!(image.discarded.len(), 7);
+    }
+}
