@@ -89,7 +89,7 @@ pub type Answer = Result<Reply, Failure>;
 /// Identifies a client's call while it is open on this node.
 pub type CallHandle = usize;
 
-/// Identifies one of a node's chores.
+/// Identifies a request of one of a node's chores while it is open.
 pub type ChoreId = usize;
 
 /// Who waits for an answer.

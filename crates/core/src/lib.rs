@@ -37,6 +37,7 @@
 //! | `applying` | Shows committed entries to reads at once, and passes them to the store in batches |
 //! | `forwarding` | Tracks the calls that a follower has passed to the leader, and finds out what became of them |
 //! | `chores` | On the leader: background work, which makes requests as a client would |
+//! | `leases` | On the leader: measures time, and ends the leases whose time is up |
 //! | `admin` | Creates the cluster, and changes its members and its leader |
 //! | `pace`, `slow_leader` | Measure how well a node keeps up, and advise a slow leader to give way |
 //! | `outbox`, `reply_memory` | Send answers, and keep large ones from filling a link or the memory |
@@ -54,6 +55,7 @@ mod departure;
 mod failure;
 mod forwarding;
 mod input;
+mod leases;
 mod message;
 mod node;
 mod outbox;
@@ -76,7 +78,7 @@ pub use self::boot::{LogDirectory, Storage, examine_log};
 pub use self::call::{
     Allowance, Answer, CALL_TICKS_MAX, CallHandle, ChoreId, Operation, Origin, Reply,
 };
-pub use self::chores::{AutoCompaction, Chore, Moment};
+pub use self::chores::{AutoCompaction, Chore, Leading, Moment};
 pub use self::failure::{Failure, MemberError};
 pub use self::input::Input;
 pub use self::message::PeerMessage;

@@ -67,6 +67,10 @@ impl Outbox {
         self.answers.drain(..)
     }
 
+    pub fn has_chore_answers(&self) -> bool {
+        !self.chore_answers.is_empty()
+    }
+
     pub fn drain_chore_answers(&mut self) -> impl Iterator<Item = (ChoreId, Answer)> {
         self.chore_answers.drain(..)
     }

@@ -7,8 +7,11 @@
 //! [`Router::route`] then decides afresh where it goes.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
-use tidemark_kv::{Cancellation, Context, Draft, Prefetched, Refusal, Request};
+use tidemark_kv::{
+    Cancellation, Command, Context, Draft, LeaderTime, Prefetched, Refusal, Request,
+};
 use tidemark_log::{Entry, Index};
 use tidemark_mutant::mutant;
 use tidemark_replica::{DiskId, ELECTION_TICKS, Name, Replica, Sample, Waiting};
@@ -17,8 +20,10 @@ use crate::admin::{self, ChangeOutcome, LeaderTransfers};
 use crate::admission::Attempt;
 use crate::applying::Applying;
 use crate::call::{Allowance, Answer, CALL_TICKS_MAX, Call, ChoreId, Operation, Origin, Reply};
+use crate::chores::Leading;
 use crate::failure::Failure;
 use crate::forwarding::{CostlyPeerCalls, FORWARDED_TICKS_MAX, Forwards, LostForward, RequestIds};
+use crate::leases::Stopwatch;
 use crate::message::PeerMessage;
 use crate::outbox::Outbox;
 use crate::output::Output;
@@ -45,6 +50,9 @@ pub(crate) struct Router {
     /// The leader, and whether this node could serve calls, as of the last poll.
     last_seen: (Option<DiskId>, bool),
     writes: Writes,
+    /// How long this node has led its term, and the last grant of a lease that it has proposed in that.
+    stopwatch: Stopwatch,
+    last_grant: Index,
     fences: Fences,
     proposals: Proposals,
     confirmations: Confirmations,
@@ -71,6 +79,8 @@ impl Router {
             parked: VecDeque::new(),
             last_seen: (None, false),
             writes: Writes::new(limits),
+            stopwatch: Stopwatch::default(),
+            last_grant: Index(0),
             fences: Fences::default(),
             proposals: Proposals::new(),
             confirmations: Confirmations::new(),
@@ -93,6 +103,16 @@ impl Router {
 
     pub fn outbox(&mut self) -> &mut Outbox {
         &mut self.outbox
+    }
+
+    pub fn stopwatch(&mut self) -> &mut Stopwatch {
+        &mut self.stopwatch
+    }
+
+    pub fn leading(&mut self, replica: &mut Replica) -> Option<Leading> {
+        self.follow_term(replica);
+        let (term, millis) = (replica.term(), self.stopwatch.millis());
+        replica.may_evaluate().then_some(Leading { term, millis, last_grant: self.last_grant })
     }
 
     pub fn reply_memory(&self) -> &ReplyMemory {
@@ -133,16 +153,22 @@ impl Router {
         );
     }
 
-    pub fn handle_chore(&mut self, replica: &mut Replica, chore: ChoreId, request: Request) {
+    pub fn handle_chore(
+        &mut self,
+        replica: &mut Replica,
+        chore: ChoreId,
+        request: Arc<Request>,
+        allowance: Allowance,
+    ) {
         let origin = Origin::Leader(chore);
         if let Err(refusal) = request.validate() {
             return self.answer(origin, Err(refusal.into()));
         }
         let call = Call {
             origin,
-            operation: Operation::Kv(request.into()),
+            operation: Operation::Kv(request),
             deadline: self.now + CALL_TICKS_MAX,
-            allowance: Allowance::default(),
+            allowance,
             cancellation: Cancellation::NEVER,
             term: None,
         };
@@ -517,6 +543,8 @@ impl Router {
         if !self.writes.enter_term(replica.is_leader().then(|| replica.term())) {
             return;
         }
+        self.stopwatch.restart();
+        self.last_grant = Index(0);
         self.fences = Fences::default();
         for waiter in self.confirmations.take_all() {
             self.abandon_confirmation(replica, waiter);
@@ -547,7 +575,8 @@ impl Router {
             return;
         }
         self.writes.note_applied(replica.applied());
-        self.writes.set_context(context_of(replica));
+        let time = leader_time(replica, self.stopwatch.millis());
+        self.writes.set_context(Context { time, ..context_of(replica) });
         if !replica.has_room() || self.writes.is_too_far_ahead(replica.next_index()) {
             return;
         }
@@ -568,6 +597,9 @@ impl Router {
     fn carry_out(&mut self, replica: &mut Replica, call: Call, decision: Decision) {
         match decision {
             Decision::Propose(effects, reply) => {
+                if matches!(call.request(), Request::Command(Command::Grant(_))) {
+                    self.last_grant = replica.next_index();
+                }
                 self.proposals.push(replica.propose(effects), call, reply);
             }
             Decision::Confirm(saw, answer) => self.confirm_no_op(replica, call, saw, answer),
@@ -761,7 +793,14 @@ fn accepts_requests(replica: &Replica, from: &Name, to: DiskId) -> bool {
 }
 
 fn context_of(replica: &Replica) -> Context {
-    Context { version: replica.identity().membership.version }
+    Context { version: replica.identity().membership.version, ..Context::default() }
+}
+
+fn leader_time(replica: &Replica, millis: u64) -> LeaderTime {
+    let identity = replica.identity();
+    let losses = identity.losses.iter().chain(identity.membership.losses.iter());
+    let lost_through = losses.map(|loss| loss.through).max().unwrap_or_default();
+    LeaderTime { term: replica.term(), millis, lost_through }
 }
 
 /// Whether this is the read by which `etcdctl endpoint health` tests a member. A new disk must fail it.

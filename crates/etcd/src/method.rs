@@ -12,6 +12,16 @@ pub const TXN: &str = "/etcdserverpb.KV/Txn";
 pub const COMPACT: &str = "/etcdserverpb.KV/Compact";
 /// `Watch.Watch`.
 pub const WATCH: &str = "/etcdserverpb.Watch/Watch";
+/// `Lease.LeaseGrant`.
+pub const LEASE_GRANT: &str = "/etcdserverpb.Lease/LeaseGrant";
+/// `Lease.LeaseRevoke`.
+pub const LEASE_REVOKE: &str = "/etcdserverpb.Lease/LeaseRevoke";
+/// `Lease.LeaseKeepAlive`.
+pub const LEASE_KEEP_ALIVE: &str = "/etcdserverpb.Lease/LeaseKeepAlive";
+/// `Lease.LeaseTimeToLive`.
+pub const LEASE_TIME_TO_LIVE: &str = "/etcdserverpb.Lease/LeaseTimeToLive";
+/// `Lease.LeaseLeases`.
+pub const LEASE_LEASES: &str = "/etcdserverpb.Lease/LeaseLeases";
 /// `Cluster.MemberAdd`.
 pub const MEMBER_ADD: &str = "/etcdserverpb.Cluster/MemberAdd";
 /// `Cluster.MemberRemove`.

@@ -11,7 +11,7 @@ use tidemark_log::Index;
 
 use crate::key_set::{KeyRanges, SortedKeys};
 use crate::layer::Layer;
-use crate::prefetch::spans;
+use crate::prefetch::Needs;
 use crate::{Effect, Request, Table};
 
 /// Beyond either of these bounds, only the fact of a conflict is kept, and not the changes.
@@ -37,7 +37,9 @@ impl Conflicts {
     /// Starts to record the entries that follow `after`.
     pub fn new(request: &Request, after: Index) -> Self {
         let mut named = BTreeMap::<_, KeyRanges>::new();
-        spans(request).for_each(|(table, span)| named.entry(table).or_default().insert(span));
+        for (table, span) in Needs::of(request).spans() {
+            named.entry(table).or_default().insert(span);
+        }
         Self { named, last: after, changes: Layer::default(), bytes: 0, forgotten_through: after }
     }
 

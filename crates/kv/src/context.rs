@@ -1,6 +1,7 @@
 //! What a request's outcome may depend on besides the rows.
 
 use tidemark_formats::ClusterVersion;
+use tidemark_log::{Index, Term};
 
 /// The facts about the cluster under which a request is evaluated. The default allows only what every
 /// cluster does.
@@ -8,4 +9,17 @@ use tidemark_formats::ClusterVersion;
 pub struct Context {
     /// The version in the committed membership. It says which requests exist.
     pub version: ClusterVersion,
+    /// The time, for a write. A draft keeps the time at which it was begun.
+    pub time: LeaderTime,
+}
+
+/// What a leader knows of the time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LeaderTime {
+    /// The term that it leads.
+    pub term: Term,
+    /// It has led for at least this long, as measured after the request arrived.
+    pub millis: u64,
+    /// The last revision at which the cluster may have lost an acknowledged write, or zero.
+    pub lost_through: Index,
 }

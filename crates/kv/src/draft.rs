@@ -57,18 +57,20 @@ impl Draft {
             }
             Request::Put(_) | Request::DeleteRange(_) => None,
         };
+        let encode = |(response, effects): (Response, Vec<Effect>)| {
+            Ok((DraftEffects::new(&effects, at, entry_bytes_max)?, DraftReply::new(response, at)))
+        };
+        // A prefetch would read all of a lease's keys, and the evaluation stops at those that fit an entry.
+        if request.follows_attachments() {
+            let outcome = evaluate(view, at, request, context, meter).and_then(encode);
+            return Self { at, named_revision, outcome, rows: None };
+        }
         let rows = match prefetch_within(view, request, meter).rows {
             Ok(rows) => rows,
             Err(refusal) => return Self { at, named_revision, outcome: Err(refusal), rows: None },
         };
         let meter = meter.fresh();
-        let outcome =
-            evaluate(&rows, at, request, context, &meter).and_then(|(response, effects)| {
-                Ok((
-                    DraftEffects::new(&effects, at, entry_bytes_max)?,
-                    DraftReply::new(response, at),
-                ))
-            });
+        let outcome = evaluate(&rows, at, request, context, &meter).and_then(encode);
         let rows = meter.used().is_within(Cost::SEQUENCER_MAX).then_some(rows);
         Self { at, named_revision, outcome, rows }
     }

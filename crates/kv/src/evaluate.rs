@@ -12,6 +12,7 @@ use tidemark_etcd::pb::{
 };
 use tidemark_log::Index;
 
+use crate::attachments::attach;
 use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
 use crate::commands::Rows;
 use crate::effect::detach;
@@ -21,7 +22,7 @@ use crate::range::{self, Count};
 use crate::txn::ops;
 use crate::{
     Context, Cost, Effect, EncodedResponse, Keys, Meta, Meter, Previous, Refusal, Request,
-    Response, Row, Span, Table, View, compare, remove_key, revision,
+    Response, Row, Span, Table, ValueId, View, compare, lease, remove_key, revision,
 };
 
 /// Answers a validated, read-only request. The header's revision names the state shown.
@@ -64,8 +65,8 @@ pub(crate) fn evaluate(
         Request::Txn(txn) => Response::Txn(evaluation.txn(txn)?),
         Request::Command(command) => {
             let mut rows =
-                Rows { before: &evaluation.before, at, effects: &mut evaluation.effects };
-            let body = vec![command.evaluate(context, &mut rows)?];
+                Rows { before: &evaluation.before, at, context, effects: &mut evaluation.effects };
+            let body = vec![command.evaluate(&mut rows)?];
             Response::Command(EncodedResponse { revision: evaluation.header().revision, body })
         }
     };
@@ -126,9 +127,7 @@ impl<K: Keys> Evaluation<'_, K> {
     }
 
     fn put(&mut self, request: &PutRequest) -> Result<PutResponse, Refusal> {
-        if request.lease != 0 {
-            return Err(Refusal::LeaseNotFound);
-        }
+        lease::check_open(&self.before, request.lease)?;
         let mod_revision = revision(self.next_index());
         let (key, ordinal) = (&request.key, self.effects.len() as u32);
         let (keys, budget) = self.now();
@@ -152,13 +151,15 @@ impl<K: Keys> Evaluation<'_, K> {
             ordinal,
             version: old.map_or(1, |old| old.version + 1),
             value_len: value.len(),
-            lease: old.filter(|_| request.ignore_lease).map_or(0, |old| old.lease),
+            lease: old.filter(|_| request.ignore_lease).map_or(request.lease, |old| old.lease),
         };
         let content = Some((meta, value));
         self.effects.push(Effect { table: Table::Keys, key: key.clone(), content, previous });
         if let Some(old) = old.filter(|old| old.lease != meta.lease) {
             self.effects.extend(detach(key, old));
         }
+        let id = ValueId { index: self.next_index(), ordinal: self.effects.len() as u32 };
+        self.effects.extend(attach(key, meta.lease, id));
         Ok(PutResponse { header: Some(self.header()), prev_kv })
     }
 
@@ -207,8 +208,8 @@ impl<K: Keys> Evaluation<'_, K> {
                     let needs_key = put.ignore_value || put.ignore_lease;
                     if needs_key && find(&self.before, &put.key, |_| ())?.is_none() {
                         plan.bad_put.get_or_insert(Refusal::KeyNotFound);
-                    } else if put.lease != 0 {
-                        plan.bad_put.get_or_insert(Refusal::LeaseNotFound);
+                    } else if let Err(refusal) = lease::check_open(&self.before, put.lease) {
+                        plan.bad_put.get_or_insert(refusal);
                     }
                 }
                 Op::RequestRange(range) => {

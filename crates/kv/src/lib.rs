@@ -19,6 +19,7 @@
 //! A request that cannot write needs only [`read`] and a view, and any node can evaluate it. The
 //! revision of a write is its log index. Apart from that, the answers are those of etcd 3.4.
 
+mod attachments;
 mod budget;
 mod commands;
 mod compare;
@@ -56,8 +57,8 @@ mod view;
 mod writes;
 
 pub use budget::RESPONSE_BYTES_MAX;
-pub use commands::{Command, Compacted, GetCompacted};
-pub use context::Context;
+pub use commands::{Command, Compacted, GetCompacted, lease};
+pub use context::{Context, LeaderTime};
 pub use draft::{Draft, DraftReply};
 pub use effect::{Effect, Previous, remove_key};
 pub use entry::{Effects, UnreadableEffects, has_corrupt_body};

@@ -13,6 +13,7 @@ use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
 use tidemark_log::Index;
 
+use crate::attachments::{Named, attached_key};
 use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
 use crate::context::Context;
 use crate::evaluate::evaluate;
@@ -64,10 +65,25 @@ pub fn prefetch(view: &impl View, request: &Request) -> Prefetched {
 pub fn prefetch_within(view: &impl View, request: &Request, meter: &Meter<'_>) -> Prefetched {
     let rows = Needs::of(request).fetch(&Metered { keys: view, meter });
     let rows = rows.and_then(|(rows, values)| match values {
+        Values::All if request.follows_attachments() => {
+            with_attached_keys(rows, &Metered { keys: view, meter })
+        }
         Values::All => Ok(rows),
         Values::Some => with_used_values(rows, view, request, &meter.fresh()),
     });
     Prefetched { at: view.applied().index, rows }
+}
+
+/// Adds the row of each key whose attachment is in `rows`. A key that is attached after this read is
+/// in the overlay, together with its attachment.
+fn with_attached_keys(mut rows: Rows, view: &impl Keys) -> Result<Rows, Refusal> {
+    let mut needs = Needs::default();
+    for row in rows.0.iter().filter(|row| row.table == Table::Attachments) {
+        needs.replace_keys(Span::Key(attached_key(&row.key)), false);
+    }
+    let (keys, _) = needs.fetch(view)?;
+    rows.0.splice(..0, keys.0);
+    Ok(rows)
 }
 
 /// Whether a prefetch has read every value that its request may look at.
@@ -127,11 +143,6 @@ impl<V: Keys> Keys for Loading<'_, V> {
     }
 }
 
-/// Every span that `request` may read or write, in either branch.
-pub(crate) fn spans(request: &Request) -> impl Iterator<Item = (Table, Span<'_>)> {
-    Needs::of(request).0.into_iter().map(|(table, span, _)| (table, span))
-}
-
 /// How much of each row in a span a request may use.
 #[derive(Clone, Copy, Default)]
 struct Use {
@@ -142,11 +153,15 @@ struct Use {
 }
 
 /// The spans that a request names. The rows of other tables than [`Table::Keys`] are always read whole.
-struct Needs<'a>(Vec<(Table, Span<'a>, Use)>);
+#[derive(Default)]
+pub(crate) struct Needs<'a> {
+    spans: Vec<(Table, Span<'a>, Use)>,
+    leases: Vec<Named>,
+}
 
 impl<'a> Needs<'a> {
-    fn of(request: &'a Request) -> Self {
-        let mut needs = Self(Vec::new());
+    pub fn of(request: &'a Request) -> Self {
+        let mut needs = Self::default();
         match request {
             Request::Range(range) | Request::Page(range) => needs.range(range),
             Request::Put(put) => needs.put(put),
@@ -156,22 +171,36 @@ impl<'a> Needs<'a> {
                 for (table, span) in command.needs() {
                     needs.add(table, span, Use::default());
                 }
+                needs.leases = command.leases();
             }
         }
         needs
     }
 
+    /// Every span that the request may read or write, in either branch.
+    pub fn spans(&self) -> impl Iterator<Item = (Table, Span<'_>)> {
+        self.uses().map(|(table, span, _)| (table, span))
+    }
+
+    fn uses(&self) -> impl Iterator<Item = (Table, Span<'_>, Use)> {
+        let of_leases = self.leases.iter().flat_map(Named::spans);
+        self.spans
+            .iter()
+            .copied()
+            .chain(of_leases.map(|(table, span)| (table, span, Use::default())))
+    }
+
     fn add(&mut self, table: Table, span: Span<'a>, used: Use) {
         // A compare-and-swap names one key two or three times in a row, and it is read once. Ranges
         // are not merged: each use of one is work for the sequencer, and must be charged.
-        match self.0.last_mut() {
+        match self.spans.last_mut() {
             Some((last_table, last @ Span::Key(_), all))
                 if (*last_table, *last) == (table, span) =>
             {
                 all.reads_value |= used.reads_value;
                 all.replaces |= used.replaces;
             }
-            _ => self.0.push((table, span, used)),
+            _ => self.spans.push((table, span, used)),
         }
     }
 
@@ -189,6 +218,9 @@ impl<'a> Needs<'a> {
 
     fn put(&mut self, put: &'a PutRequest) {
         self.replace_keys(Span::Key(&put.key), put.prev_kv || put.ignore_value);
+        if put.lease != 0 && self.leases.last() != Some(&Named::alone(put.lease)) {
+            self.leases.push(Named::alone(put.lease));
+        }
     }
 
     fn delete(&mut self, delete: &'a DeleteRangeRequest) {
@@ -210,12 +242,12 @@ impl<'a> Needs<'a> {
         }
     }
 
-    fn fetch(self, view: &impl Keys) -> Result<(Rows, Values), Refusal> {
+    fn fetch(&self, view: &impl Keys) -> Result<(Rows, Values), Refusal> {
         let (mut rows, mut values) = (Vec::new(), Values::All);
         let (mut key_budget, mut value_budget) =
             (ByteBudget::new(KEY_BYTES_MAX), ByteBudget::new(VALUE_BYTES_MAX));
         let mut previous_budget = ByteBudget::new(PREVIOUS_BYTES_MAX);
-        for (table, span, used) in self.0 {
+        for (table, span, used) in self.uses() {
             view.scan(table, span, &mut |row| {
                 key_budget.take(ROW_OVERHEAD_BYTES + row.key.len())?;
                 let mut value = OnceCell::new();

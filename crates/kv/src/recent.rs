@@ -13,7 +13,7 @@ use tidemark_log::{Entry, Index, Position};
 use tidemark_mutant::mutant;
 
 use crate::layer::{Latest, Layer, Layered};
-use crate::prefetch::spans;
+use crate::prefetch::Needs;
 use crate::{
     Cost, Effect, Effects, Keys, Meta, Meter, Refusal, Request, Span, Table, View, Visitor,
 };
@@ -141,7 +141,7 @@ impl RecentRows {
         }
         patch.through = self.through;
         patch.is_complete = true;
-        for (table, span) in spans(request) {
+        for (table, span) in Needs::of(request).spans() {
             let generations = [&self.newer, &self.older];
             match generations.iter().find_map(|it| it.rows.get(table, span.start())) {
                 Some((key, latest)) => patch.rows.insert(table, key.clone(), latest.clone()),

@@ -24,7 +24,6 @@ pub enum Refusal {
     DuplicateKey,
     #[error("etcdserver: invalid sort option")]
     InvalidSort,
-    /// Tidemark grants no leases, so none is ever found.
     #[error("etcdserver: requested lease not found")]
     LeaseNotFound,
     /// Tidemark keeps the current revision only, as if etcd compacted after every write.
@@ -72,11 +71,15 @@ pub enum Refusal {
     KeyTooLong,
     #[error("tidemark: the cluster's version lacks this request; not applied. Finish the upgrade")]
     UpgradeUnfinished,
+    #[error("etcdserver: lease already exists")]
+    LeaseExists,
+    #[error("etcdserver: too large lease TTL")]
+    LeaseTtlTooLarge,
 }
 
 impl Refusal {
     /// Every refusal, in the order of its wire byte. New ones go at the end.
-    const ALL: [Self; 22] = [
+    const ALL: [Self; 24] = [
         Self::EmptyKey,
         Self::KeyNotFound,
         Self::ValueProvided,
@@ -99,6 +102,8 @@ impl Refusal {
         Self::ValueLost,
         Self::KeyTooLong,
         Self::UpgradeUnfinished,
+        Self::LeaseExists,
+        Self::LeaseTtlTooLarge,
     ];
 
     /// The number of the gRPC status code.
@@ -123,9 +128,9 @@ impl Refusal {
             | Self::WriteTooLarge => INVALID_ARGUMENT,
             Self::LeaseNotFound => NOT_FOUND,
             Self::RangeTooLarge | Self::NoSpace | Self::TooCostly => RESOURCE_EXHAUSTED,
-            Self::PastRevision | Self::FutureRevision => OUT_OF_RANGE,
+            Self::PastRevision | Self::FutureRevision | Self::LeaseTtlTooLarge => OUT_OF_RANGE,
             Self::StateUnreadable | Self::Stale | Self::Cancelled | Self::Contended => UNAVAILABLE,
-            Self::UpgradeUnfinished => FAILED_PRECONDITION,
+            Self::UpgradeUnfinished | Self::LeaseExists => FAILED_PRECONDITION,
             Self::ValueLost => DATA_LOSS,
         }
     }

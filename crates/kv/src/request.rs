@@ -4,6 +4,7 @@ use bytes::{Buf, BufMut, Bytes};
 use prost::Message;
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
+use tidemark_mutant::mutant;
 
 use crate::commands::{Access, Command};
 use crate::txn::ops;
@@ -48,7 +49,7 @@ impl Request {
             Self::Put(put) => validate::put(put),
             Self::DeleteRange(delete) => validate::key(&delete.key),
             Self::Txn(txn) => validate::txn(txn),
-            Self::Command(_) => Ok(()),
+            Self::Command(command) => command.validate(),
         }
     }
 
@@ -58,17 +59,29 @@ impl Request {
             Self::Range(_) | Self::Page(_) => true,
             Self::Put(_) | Self::DeleteRange(_) => false,
             Self::Txn(txn) => only_reads(txn, |_| true),
-            Self::Command(command) => command.access() != Access::Write,
+            Self::Command(command) => matches!(command.access(), Access::LocalRead | Access::Read),
         }
     }
 
     /// Whether some branch of it puts a key, and so needs space on the disk.
     pub fn may_put(&self) -> bool {
         match self {
-            Self::Range(_) | Self::Page(_) | Self::DeleteRange(_) | Self::Command(_) => false,
+            Self::Range(_) | Self::Page(_) | Self::DeleteRange(_) => false,
+            Self::Command(command) => command.access() == Access::Put,
             Self::Put(_) => true,
             Self::Txn(txn) => has_put(txn),
         }
+    }
+
+    /// Whether it must be served however busy the cluster is, as the renewal of a lease must.
+    pub fn is_urgent(&self) -> bool {
+        mutant!(RenewalsWaitTheirTurn => return false);
+        matches!(self, Self::Command(command) if command.access() == Access::UrgentWrite)
+    }
+
+    /// Whether it needs keys that it does not name, because they are those of a lease.
+    pub(crate) fn follows_attachments(&self) -> bool {
+        matches!(self, Self::Command(command) if command.leases().iter().any(|it| it.with_keys))
     }
 
     /// Whether the client accepts an answer from this node's state, however old.
@@ -93,7 +106,8 @@ impl Request {
             Self::Put(_) => false,
             Self::Command(command) => {
                 let needs = command.needs();
-                needs.len() > NARROW_KEYS_MAX
+                needs.len() + command.leases().len() > NARROW_KEYS_MAX
+                    || self.follows_attachments()
                     || needs.iter().any(|(_, span)| !matches!(span, Span::Key(_)))
             }
             Self::DeleteRange(delete) => !delete.range_end.is_empty(),

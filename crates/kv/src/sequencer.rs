@@ -34,7 +34,7 @@ use crate::entry::Encoder;
 use crate::evaluate::evaluate;
 use crate::key_set::SortedKeys;
 use crate::layer::{Latest, Layer, Layered};
-use crate::prefetch::{Rows, spans};
+use crate::prefetch::{Needs, Rows};
 use crate::{
     Cost, Draft, DraftReply, Effect, Effects, Meter, Prefetched, Receipt, Refusal, Request,
     Response, link,
@@ -264,7 +264,7 @@ impl Sequencer {
     /// Those changes are not in the overlay. The view may lack them, and an older put in the
     /// overlay may hide them. Either way a compare would find a key that the entry has deleted.
     fn touches_bulk_entry(&self, request: &Request) -> bool {
-        self.bulk.iter().any(|(_, keys)| spans(request).any(|span| keys.overlaps(span)))
+        self.bulk.iter().any(|(_, keys)| Needs::of(request).spans().any(|span| keys.overlaps(span)))
     }
 
     /// Admits a request that is too costly for [`Self::evaluate`].
@@ -295,7 +295,8 @@ impl Sequencer {
     ) -> Outcome<DraftReply> {
         assert!(next_index > self.last_write, "an index is given to one write only");
         let saw = Index(next_index.0 - 1);
-        let usable = (ticket.after..=saw).contains(&draft.at) && ticket.context == self.context;
+        let usable = (ticket.after..=saw).contains(&draft.at)
+            && ticket.context.version == self.context.version;
         let outcome = match self.end_draft(&ticket).filter(|_| usable) {
             None => Err(Refusal::Stale),
             Some(conflicts) if conflicts.none_since(draft.at) && draft.may_follow(saw) => {

@@ -19,12 +19,21 @@ pub enum Table {
     Auth = 4,
     /// Single values that hold for the whole cluster.
     Settings = 5,
+    /// One empty row for each lease, in the order in which they may expire.
+    Deadlines = 6,
 }
 
 impl Table {
     /// Every table, in the order of their numbers.
-    pub const ALL: [Self; 6] =
-        [Self::Keys, Self::Leases, Self::Attachments, Self::Clears, Self::Auth, Self::Settings];
+    pub const ALL: [Self; 7] = [
+        Self::Keys,
+        Self::Leases,
+        Self::Attachments,
+        Self::Clears,
+        Self::Auth,
+        Self::Settings,
+        Self::Deadlines,
+    ];
 
     /// The table with this number, if this build has one.
     pub fn from_byte(byte: u8) -> Option<Self> {

@@ -35,6 +35,7 @@ pub(crate) fn open(
         DataDirectory { config, snapshot_guard, inbox, log, store: None, corruptions: 0 };
     let replica_config = config.for_replica(fastrand::u64(..));
     let (mut core, log) = Core::boot(&mut directory, replica_config, config.for_core())?;
+    core.expire_leases(config.tick());
     if let Some(retention) = config.auto_compaction_retention {
         core.add_chore(
             AutoCompaction::new(retention.div_duration_f64(config.tick()).ceil() as u64),

@@ -2,6 +2,7 @@
 //!
 //! - [`scenario`] measures a five-node cluster while nodes fail, slow down or fill up.
 //! - [`compare`] runs those scenarios on two builds in turn, and says which figures got worse.
+//! - [`leases`] measures how many leases a cluster holds, and how late they expire.
 //! - [`logbench`] measures the log alone, beside a bare file and other logs.
 //!
 //! The load generator, the floor and the charts are in `tidemark-bench`, because the `tidemark`
@@ -10,6 +11,7 @@
 mod command;
 mod compare;
 mod disks;
+mod leases;
 mod logbench;
 mod scenario;
 
@@ -21,6 +23,7 @@ use clap::Parser;
 enum Command {
     Scenario(Box<scenario::Args>),
     Compare(compare::Args),
+    Leases(leases::Args),
     Logbench(logbench::Args),
     #[command(hide = true)]
     Device(disks::device::Args),
@@ -33,6 +36,7 @@ fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Scenario(args) => scenario::run(&args),
         Command::Compare(args) => compare::run(&args),
+        Command::Leases(args) => leases::run(&args),
         Command::Logbench(args) => logbench::run(&args),
         Command::Device(args) => disks::device::run(&args),
         Command::Floor(args) => tidemark_bench::floor::run(&args),

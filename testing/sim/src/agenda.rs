@@ -8,6 +8,8 @@ pub type Time = u64;
 
 /// The period of a node's timer. The server's default is 25 ms.
 pub const TICK: Time = 1000;
+/// A second, at that default.
+pub const SECOND: Time = 40 * TICK;
 
 /// What a time stands for at the server's default tick.
 pub fn as_duration(time: Time) -> Duration {

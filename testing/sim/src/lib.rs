@@ -23,6 +23,7 @@ mod cluster;
 mod coverage;
 mod disks;
 mod faults;
+mod holders;
 mod host;
 mod latency;
 mod machine;

@@ -51,6 +51,8 @@ pub struct Machine {
     pub time_of_day: Duration,
     /// How far its monotonic clock is behind, because the whole machine was stopped or restored.
     pub lost_time: Time,
+    /// How far it has jumped ahead.
+    pub gained_time: Time,
     /// Since when that clock has stood still, if it does.
     pub suspended_at: Option<Time>,
     /// From here on, its log has entries that a restored leader gave the positions of others.
@@ -77,6 +79,7 @@ impl Machine {
             cpu: AMPLE_CPU,
             time_of_day: Duration::ZERO,
             lost_time: 0,
+            gained_time: 0,
             suspended_at: None,
             fork: None,
             was_restored: false,
@@ -87,7 +90,7 @@ impl Machine {
     /// Reads its monotonic clock, for a process that runs.
     pub fn read_clock(&mut self, now: Time) -> Time {
         self.lost_time += self.suspended_at.take().map_or(0, |since| now - since);
-        now - self.lost_time
+        now + self.gained_time - self.lost_time
     }
 
     /// False for a spare that the operator has not started yet.

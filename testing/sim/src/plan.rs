@@ -24,6 +24,8 @@ pub const RETENTION_TICKS: u64 = 50;
 
 /// The seeds from this one on have a compactor in every other run.
 pub const FIRST_COMPACTING_SEED: u64 = 50_000;
+/// So many seeds have no leases, the next as many have, and so on.
+pub const FIRST_LEASING_SEED: u64 = 75_000;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -65,6 +67,7 @@ pub struct Plan {
     /// The longest pause between two calls.
     pub call_gap_max: Time,
     pub compactor: Option<Compactor>,
+    pub has_leases: bool,
     pub latency: LatencyProfile,
 }
 
@@ -108,6 +111,7 @@ impl Plan {
                 .get(seed as usize % 4)
                 .copied()
                 .filter(|_| seed >= FIRST_COMPACTING_SEED),
+            has_leases: seed / FIRST_LEASING_SEED % 2 == 1,
             mode: pick(rng, [Mode::Strict, Mode::Relaxed]),
             initial_members: pick(rng, [1, 3, 3, 3, 3, 3, 3, 5, 5, 5]),
             spares: pick(rng, [0, 0, 0, 1, 2]),

@@ -17,6 +17,8 @@ pub enum Promise {
     Watch,
     /// A write that is said not to have happened never does.
     NotApplied,
+    /// A lease never ends early, takes its keys and no others with it, and ends if it is left alone.
+    Leases,
     /// No term or vote is forgotten, and nobody votes twice.
     Votes,
     /// A term has one leader.

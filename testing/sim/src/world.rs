@@ -19,6 +19,7 @@ use crate::cluster::Cluster;
 use crate::coverage::Coverage;
 use crate::disks::Disks;
 use crate::faults::Fault;
+use crate::holders::Holders;
 use crate::host::process::Work;
 use crate::latency::LatencyProfile;
 use crate::machine::Machine;
@@ -71,6 +72,7 @@ pub struct World {
     pub disks: Disks,
     pub network: Network,
     pub clients: Clients,
+    holders: Holders,
     pub operator: Operator,
 
     pub history: History,
@@ -99,6 +101,7 @@ impl World {
             disks: Disks::new(count, &mut rng),
             network: Network::new(count),
             clients: Clients::new(&plan),
+            holders: Holders::default(),
             operator: Operator::new(plan.initial_members, count),
             history: History::new(plan.mode),
             votes: VoteChecker::default(),
@@ -320,6 +323,12 @@ impl World {
             let (machine, kind) = self.clients.draw_call(&mut self.rng, leads);
             if self.plan.compactor == Some(Compactor::Clients) && self.rng.u8(..4) == 0 {
                 self.request_compaction(machine);
+            }
+            if self.plan.has_leases && self.rng.bool() {
+                let id = self.calls.next_id();
+                let request = self.holders.draw_request(&self.clients, id, &mut self.rng);
+                detail!("call {id} to n{machine}: {request:?}");
+                self.call(machine, Operation::Kv(Arc::new(request)));
             }
             let id = self.request(machine, kind);
             if let Some(patience) = Clients::draw_patience(&mut self.rng) {

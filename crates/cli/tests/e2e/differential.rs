@@ -10,12 +10,14 @@ use tidemark_etcd::pb::compare::TargetUnion;
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::response_op::Response as Answer;
 use tidemark_etcd::pb::{self, KeyValue, ResponseHeader};
-use tidemark_etcd::{CallError, Client, Status};
+use tidemark_etcd::{CallError, Client, Status, method};
 
 use crate::cluster::Cluster;
 use crate::program::{TIME_LIMIT, eventually};
 
 const REQUESTS: usize = 4000;
+/// These last for longer than the test.
+const LEASES: [i64; 3] = [1, 2, -1];
 
 #[tokio::test]
 async fn random_requests_get_the_answers_that_etcd_gives() {
@@ -29,8 +31,19 @@ async fn random_requests_get_the_answers_that_etcd_gives() {
     let mut ours = Side::new(&[0, 1, 2].map(|node| cluster.nodes[node].client.as_str())).await;
 
     let seed = std::env::var("SEED").map_or_else(|_| fastrand::u64(..), |it| it.parse().unwrap());
-    let (mut seeds, mut refused) = (Rng::with_seed(seed), 0);
+    let (mut seeds, mut refused, mut revocations) = (Rng::with_seed(seed), 0, 0);
     for number in 0..REQUESTS {
+        let draw = seeds.u64(..);
+        if number % 4 == 0 {
+            let (expected, revision) = etcd.use_a_lease(number, draw).await;
+            let (got, our_revision) = ours.use_a_lease(number, draw).await;
+            assert_eq!(got, expected, "SEED={seed}, before #{number}");
+            if revision > *etcd.writes.last().unwrap() {
+                etcd.writes.push(revision);
+                ours.writes.push(our_revision);
+                revocations += 1;
+            }
+        }
         let draw = seeds.u64(..);
         let request = etcd.request(draw);
         let (expected, revision) = etcd.send(number, &request).await;
@@ -48,6 +61,7 @@ async fn random_requests_get_the_answers_that_etcd_gives() {
         assert_eq!(ours.normal(got), etcd.normal(expected), "SEED={seed}, #{number}: {request:?}");
     }
     assert!(etcd.writes.len() > REQUESTS / 4 && refused > REQUESTS / 100, "too little was tried");
+    assert!(revocations > 5, "too few revocations deleted keys");
 }
 
 struct Side {
@@ -89,6 +103,58 @@ impl Side {
             Err(CallError::Status(status)) => (Err(status), 0),
             Err(other) => panic!("{other}"),
         }
+    }
+
+    /// Makes a random call of the `Lease` service. Returns its answer, and the revision of a revocation.
+    async fn use_a_lease(&self, number: usize, seed: u64) -> (Result<String, CallError>, i64) {
+        let (client, mut rng) = (&self.clients[number % self.clients.len()], Rng::with_seed(seed));
+        let (id, mut revision) = (rng.choice(LEASES).unwrap(), 0);
+        let answer = async {
+            Ok(match rng.u8(..9) {
+                0..3 => {
+                    let ttl = rng.choice([5000, 9_000_000_000, 9_000_000_001]).unwrap();
+                    let pb::LeaseGrantResponse { id, ttl, error, .. } = client
+                        .call(method::LEASE_GRANT, &pb::LeaseGrantRequest { ttl, id })
+                        .await?;
+                    format!("granted {id} for {ttl} {error}")
+                }
+                3 => {
+                    let grant = pb::LeaseGrantRequest { ttl: rng.i64(-1..4), id: 0 };
+                    let pb::LeaseGrantResponse { id, ttl, .. } =
+                        client.call(method::LEASE_GRANT, &grant).await?;
+                    format!("granted {} for {ttl}", id.signum())
+                }
+                4 => {
+                    let pb::LeaseRevokeResponse { header } =
+                        client.call(method::LEASE_REVOKE, &pb::LeaseRevokeRequest { id }).await?;
+                    revision = header.unwrap().revision;
+                    format!("revoked {id}")
+                }
+                5 => {
+                    let pb::LeaseKeepAliveResponse { id, ttl, .. } = client
+                        .call(method::LEASE_KEEP_ALIVE, &pb::LeaseKeepAliveRequest { id })
+                        .await?;
+                    format!("renewed {id} for {ttl}")
+                }
+                6 => {
+                    let pb::LeaseLeasesResponse { leases, .. } =
+                        client.call(method::LEASE_LEASES, &pb::LeaseLeasesRequest {}).await?;
+                    format!(
+                        "listed {:?}",
+                        LEASES.map(|id| leases.contains(&pb::LeaseStatus { id }))
+                    )
+                }
+                _ => {
+                    let request = pb::LeaseTimeToLiveRequest { id, keys: rng.bool() };
+                    let pb::LeaseTimeToLiveResponse { id, ttl, granted_ttl, mut keys, .. } =
+                        client.call(method::LEASE_TIME_TO_LIVE, &request).await?;
+                    keys.sort();
+                    let is_running = (granted_ttl - 1000..granted_ttl).contains(&ttl);
+                    format!("{id} of {granted_ttl} has {}, {is_running} and {keys:?}", ttl.min(1))
+                }
+            })
+        };
+        (answer.await, revision)
     }
 
     /// The answer with "the nth write" for every revision, and with only its outer header.
@@ -183,7 +249,7 @@ impl Draw<'_> {
         pb::PutRequest {
             key: self.key(),
             value: if ignore_value && !self.one_in(5) { Bytes::new() } else { self.value() },
-            lease: self.one_in(60).into(),
+            lease: if self.one_in(3) { self.rng.choice(LEASES).unwrap() } else { 0 },
             prev_kv: self.rng.bool(),
             ignore_value,
             ignore_lease: depth == 0 && self.one_in(10),
@@ -224,7 +290,7 @@ impl Draw<'_> {
             1 => TargetUnion::CreateRevision(self.revision(2)),
             2 => TargetUnion::ModRevision(self.revision(2)),
             3 => TargetUnion::Value(self.value()),
-            _ => TargetUnion::Lease(self.rng.i64(0..2)),
+            _ => TargetUnion::Lease(self.rng.i64(-1..3)),
         });
         let (key, range_end) = (self.key(), self.range_end(4));
         pb::Compare { result: self.rng.i32(0..4), target, key, range_end, target_union }

@@ -36,9 +36,7 @@ async fn what_is_not_served_is_a_clear_error() {
     cluster.write(3, 10).await;
     let past = cluster.acknowledged["key/000000"].0;
     for (arguments, words) in [
-        ("lease grant 60", "leases are not served"),
-        ("put key x --lease 1234", "lease not found"),
-        (&format!("get key/000001 --rev {past}"), "compacted"),
+        (format!("get key/000001 --rev {past}").as_str(), "compacted"),
         ("get key --rev 999999999", "future revision"),
         ("user list", "users and roles are not served"),
         ("compaction 999999999", "future revision"),

@@ -29,6 +29,7 @@ mod identity;
 mod init;
 mod last_copy;
 mod last_write;
+mod leases;
 mod locks;
 mod many_files;
 mod members;

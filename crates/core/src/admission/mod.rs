@@ -103,9 +103,14 @@ enum Stage {
 
 impl<C> Open<C> {
     /// Whether the present attempt counts towards overload. A costly one does not: it takes as long as
-    /// its scan, and has a share of its own. Nor does an operator's call, which is never refused.
+    /// its scan, and has a share of its own. Nor does a call that is never refused.
     fn is_ordinary_write(&self) -> bool {
-        self.kind == Kind::Write && self.attempts == 1 && matches!(self.operation, Operation::Kv(_))
+        self.kind == Kind::Write && self.attempts == 1 && self.may_be_refused()
+    }
+
+    /// An operator can act, and leases are renewed, however busy the node is.
+    fn may_be_refused(&self) -> bool {
+        matches!(&self.operation, Operation::Kv(request) if !request.is_urgent())
     }
 }
 
@@ -392,7 +397,7 @@ impl<C: Client> Admission<C> {
         let memory_bytes = self.request_bytes + self.calls.len() * CALL_OVERHEAD_BYTES;
         let mut is_deferred = |handle: CallHandle| {
             kind == Kind::Write
-                && matches!(self.calls[handle].operation, Operation::Kv(_))
+                && self.calls[handle].may_be_refused()
                 && memory_bytes <= self.limits.open_bytes_max / 2
                 && self.write_limit.defers(self.routed_writes, share.used)
         };
@@ -448,8 +453,7 @@ impl<C: Client> Admission<C> {
             _ => (8, 8),
         };
         let (writes, units) = (self.routed_writes, self.routed_write_units);
-        // An operator can act however busy the node is.
-        !matches!(call.operation, Operation::Kv(_))
+        !call.may_be_refused()
             || (memory_bytes <= self.limits.open_bytes_max / 8 * memory_eighths
                 && self.routed_bytes + call.request_bytes
                     <= self.limits.open_request_bytes_max / 8 * request_eighths

@@ -66,7 +66,7 @@ impl Chore for AutoCompaction {
     }
 
     /// A request that fails is not repeated, since the next note covers it.
-    fn handle_answer(&mut self, answer: Answer) {
+    fn handle_answer(&mut self, _: &Request, answer: Answer) {
         let Some(entry) = answer.ok().and_then(|reply| reply.revision()) else { return };
         self.compacted = self.asked;
         self.own_entries.retain(|it| *it > self.compacted);
@@ -90,16 +90,18 @@ mod tests {
         for now in 0..2000 {
             committed = committed + u64::from(now < 300);
             revisions.push(committed.0);
-            chore.observe(Moment { now, committed });
-            let Some(Request::Command(Command::Compact(request))) = chore.poll() else { continue };
+            chore.observe(Moment { now, committed, leading: None });
+            let Some(ref asked @ Request::Command(Command::Compact(request))) = chore.poll() else {
+                continue;
+            };
             if now < fails_until {
-                chore.handle_answer(Err(Failure::Overloaded));
+                chore.handle_answer(asked, Err(Failure::Overloaded));
                 continue;
             }
             committed = committed + 1;
             compactions.push((now, request.revision.cast_unsigned()));
             let reply = EncodedResponse { revision: revision(committed), body: Vec::new() };
-            chore.handle_answer(Ok(Reply::Kv(Response::Command(reply))));
+            chore.handle_answer(asked, Ok(Reply::Kv(Response::Command(reply))));
         }
         (compactions, revisions)
     }

@@ -11,4 +11,4 @@ mod schedule;
 
 pub use self::auto_compaction::AutoCompaction;
 pub(crate) use self::schedule::Chores;
-pub use self::schedule::{Chore, Moment};
+pub use self::schedule::{Chore, Leading, Moment};

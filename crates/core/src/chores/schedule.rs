@@ -1,19 +1,35 @@
-//! Polls the chores at each tick, and gives each the answers to its requests.
+//! Polls the chores at each tick and after each answer, and gives each the answers to its requests.
 //!
-//! A chore has one request under way at a time, so it cannot crowd out the clients.
+//! A chore has few requests under way at a time, so it cannot crowd out the clients.
 
+use std::sync::Arc;
+
+use slab::Slab;
 use tidemark_kv::Request;
-use tidemark_log::Index;
+use tidemark_log::{Index, Term};
 
-use crate::call::{Answer, ChoreId};
+use crate::call::{Allowance, Answer, ChoreId};
 
 /// What a chore is shown at a tick. To see any row, it makes a read.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Moment {
     /// Ticks since this boot.
     pub now: u64,
     /// The last entry that this node knows to be committed.
     pub committed: Index,
+    /// Present if this node leads, and has applied all that earlier leaders wrote.
+    pub leading: Option<Leading>,
+}
+
+/// What only a leader's chores are shown.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Leading {
+    /// The term that it leads.
+    pub term: Term,
+    /// It has led for at least this long.
+    pub millis: u64,
+    /// The last entry of this term that grants a lease, or zero.
+    pub last_grant: Index,
 }
 
 /// Background work of the leader.
@@ -21,47 +37,68 @@ pub trait Chore: Send {
     /// Called at each tick on every node that is not stopping, so that a new leader need not begin afresh.
     fn observe(&mut self, moment: Moment);
 
-    /// Called after that, if this node leads and the chore's last request has been answered.
+    /// How many requests it may have under way.
+    fn requests_max(&self) -> usize {
+        1
+    }
+
+    /// Called after each tick and each answer, while this node leads and the chore may make a request.
     fn poll(&mut self) -> Option<Request>;
 
-    /// Takes the one answer to that request. A request is never forwarded to another leader.
-    fn handle_answer(&mut self, answer: Answer);
+    /// Whether the request that it has just made may use the threads for [costly](Allowance::costly) calls.
+    fn is_costly(&self, _request: &Request) -> bool {
+        false
+    }
+
+    /// Takes the one answer to a request. A request is never forwarded to another leader.
+    fn handle_answer(&mut self, request: &Request, answer: Answer);
 }
 
 struct Slot {
     chore: Box<dyn Chore>,
-    awaits_answer: bool,
+    open: usize,
 }
 
 #[derive(Default)]
-pub(crate) struct Chores(Vec<Slot>);
+pub(crate) struct Chores {
+    slots: Vec<Slot>,
+    /// Each request that is under way, with the number of its chore's slot.
+    requests: Slab<(usize, Arc<Request>)>,
+}
 
 impl Chores {
     pub fn add(&mut self, chore: Box<dyn Chore>) {
-        self.0.push(Slot { chore, awaits_answer: false });
+        self.slots.push(Slot { chore, open: 0 });
     }
 
-    /// Returns the requests to route. Each must be answered.
-    pub fn tick(&mut self, moment: Moment, leads: bool) -> Vec<(ChoreId, Request)> {
+    pub fn tick(&mut self, moment: Moment) {
+        self.slots.iter_mut().for_each(|slot| slot.chore.observe(moment));
+    }
+
+    /// Returns the requests that the leader should route. Each must be answered.
+    pub fn poll(&mut self) -> Vec<(ChoreId, Arc<Request>, Allowance)> {
         let mut requests = Vec::new();
-        for (id, slot) in self.0.iter_mut().enumerate() {
-            slot.chore.observe(moment);
-            if leads
-                && !slot.awaits_answer
-                && let Some(request) = slot.chore.poll()
+        for (number, Slot { chore, open }) in self.slots.iter_mut().enumerate() {
+            while *open < chore.requests_max()
+                && let Some(request) = chore.poll().map(Arc::new)
             {
-                slot.awaits_answer = true;
-                requests.push((id, request));
+                *open += 1;
+                let allowance =
+                    Allowance { costly: chore.is_costly(&request), ..Allowance::default() };
+                requests.push((
+                    self.requests.insert((number, Arc::clone(&request))),
+                    request,
+                    allowance,
+                ));
             }
         }
         requests
     }
 
     pub fn handle_answer(&mut self, id: ChoreId, answer: Answer) {
-        let slot = &mut self.0[id];
-        assert!(slot.awaits_answer, "a request is answered once");
-        slot.awaits_answer = false;
-        slot.chore.handle_answer(answer);
+        let (number, request) = self.requests.remove(id);
+        self.slots[number].open -= 1;
+        self.slots[number].chore.handle_answer(&request, answer);
     }
 }
 
@@ -80,15 +117,15 @@ mod tests {
             Some(write(1).request().clone())
         }
 
-        fn handle_answer(&mut self, _: Answer) {}
+        fn handle_answer(&mut self, _: &Request, _: Answer) {}
     }
 
     #[test]
-    fn a_chore_is_polled_only_on_the_leader_and_has_one_request_at_a_time() {
-        let (mut chores, moment) = (Chores::default(), Moment { now: 1, committed: Index(1) });
+    fn a_chore_has_one_request_at_a_time() {
+        let mut chores = Chores::default();
         chores.add(Box::new(Eager));
-        assert_eq!([false, true, true].map(|leads| chores.tick(moment, leads).len()), [0, 1, 0]);
+        assert_eq!([chores.poll().len(), chores.poll().len()], [1, 0]);
         chores.handle_answer(0, Err(Failure::Overloaded));
-        assert_eq!(chores.tick(moment, true).len(), 1);
+        assert_eq!(chores.poll().len(), 1);
     }
 }

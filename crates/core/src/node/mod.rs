@@ -3,6 +3,8 @@
 #[cfg(test)]
 mod tests;
 
+use std::time::Duration;
+
 use tidemark_log::Index;
 use tidemark_replica::{Action, Config, Replica, Waiting, WatchLimit, WatchRefusal};
 
@@ -12,6 +14,7 @@ use crate::call::Answer;
 use crate::chores::{Chore, Chores, Moment};
 use crate::departure::Departure;
 use crate::input::Input;
+use crate::leases::{Expiry, Stopwatch};
 use crate::message::PeerMessage;
 use crate::output::Output;
 use crate::reply_memory::ReplyMemory;
@@ -67,6 +70,12 @@ impl<C: Client> Core<C> {
         self.chores.add(Box::new(chore));
     }
 
+    /// Makes the node end leases whenever it leads. `tick` is the interval of the host's ticks.
+    pub fn expire_leases(&mut self, tick: Duration) {
+        *self.router.stopwatch() = Stopwatch::new(tick);
+        self.add_chore(Expiry::new(tick));
+    }
+
     /// Takes one input. What the host must do about it comes from the next [`Self::poll`].
     // Inlined, so that the host's match and this one fold into one and the input is never built.
     #[inline]
@@ -106,6 +115,7 @@ impl<C: Client> Core<C> {
                 replica.set_clock(now);
                 policy.set_clock(now);
                 admission.set_clock(now);
+                router.stopwatch().set_clock(now);
             }
             Input::TimeOfDay(time) => replica.set_time_of_day(time.as_micros() as u64),
             Input::CpuTime(cpu) => policy.set_cpu_time(cpu),
@@ -177,6 +187,10 @@ impl<C: Client> Core<C> {
     /// Appends everything that the host must now do to `outputs`.
     pub fn poll(&mut self, outputs: &mut Vec<Output>) {
         self.poll_calls();
+        if self.router.outbox().has_chore_answers() {
+            self.poll_chores();
+            self.poll_calls();
+        }
         // An answer may make room for a waiting call, or call for another attempt.
         while self.admission.has_attempts() {
             self.poll_calls();
@@ -226,13 +240,21 @@ impl<C: Client> Core<C> {
     }
 
     fn tick_chores(&mut self) {
+        let leading = self.router.leading(&mut self.replica);
+        let (now, committed) = (self.router.now(), self.replica.committed().index);
+        self.chores.tick(Moment { now, committed, leading });
+        self.poll_chores();
+    }
+
+    fn poll_chores(&mut self) {
         let Self { replica, router, chores, .. } = self;
         for (chore, answer) in router.outbox().drain_chore_answers() {
             chores.handle_answer(chore, answer);
         }
-        let moment = Moment { now: router.now(), committed: replica.committed().index };
-        for (chore, request) in chores.tick(moment, replica.is_leader()) {
-            router.handle_chore(replica, chore, request);
+        if replica.is_leader() {
+            for (id, request, allowance) in chores.poll() {
+                router.handle_chore(replica, id, request, allowance);
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 //! A write waits in the *queue* until there is room in the *window*, which holds the writes that
 //! are being prefetched or are not yet committed. A full queue refuses at once, which bounds the
 //! latency of the writes that are admitted. The window shrinks as compaction falls behind.
+//! [Urgent](Request::is_urgent) writes have a queue of their own, and need no room in the window.
 //!
 //! To *prefetch* is to read the rows that a write needs, on another thread. The sequencer then
 //! evaluates the write against those rows and its *overlay*, which holds the effects of the writes
@@ -142,6 +143,7 @@ pub(crate) struct Writes {
     /// The applied index that the sequencer was last told.
     applied: Index,
     queue: CallQueue,
+    urgent: CallQueue,
     /// The present size of the window.
     window: usize,
     prefetching: usize,
@@ -158,6 +160,7 @@ impl Writes {
             sequencer: None,
             applied: Index(0),
             queue: CallQueue::new(limits.queue_max, limits.queue_bytes_max),
+            urgent: CallQueue::new(limits.queue_max, limits.queue_bytes_max),
             window: limits.window_max,
             prefetching: 0,
             prefetching_bytes: 0,
@@ -199,11 +202,23 @@ impl Writes {
 
     pub fn has_room_for(&self, write: &Call) -> bool {
         mutant!(UnboundedQueue => return true);
-        if write.allowance.costly { self.drafts.has_room() } else { self.queue.has_room() }
+        if write.allowance.costly {
+            self.drafts.has_room()
+        } else if write.request().is_urgent() {
+            self.urgent.has_room()
+        } else {
+            self.queue.has_room()
+        }
     }
 
     pub fn admit(&mut self, write: Call) {
-        if write.allowance.costly { self.drafts.push(write) } else { self.queue.push(write) }
+        if write.allowance.costly {
+            self.drafts.push(write);
+        } else if write.request().is_urgent() {
+            self.urgent.push(write);
+        } else {
+            self.queue.push(write);
+        }
     }
 
     /// Takes the state's progress. The first call in a term begins evaluation, so it must wait
@@ -229,9 +244,10 @@ impl Writes {
     /// wait for their commit.
     pub fn next_to_prefetch(&mut self, proposed: usize) -> Option<Evaluation> {
         let sequencer = self.sequencer.as_mut()?;
-        let has_room = self.prefetching + proposed < self.window
-            && sequencer.bytes() + self.prefetching_bytes < self.limits.overlay_bytes_max;
-        let (call, bytes) = self.queue.pop_if(|_| has_room)?;
+        let has_memory = sequencer.bytes() + self.prefetching_bytes < self.limits.overlay_bytes_max;
+        let has_room = has_memory && self.prefetching + proposed < self.window;
+        let (call, bytes) =
+            self.urgent.pop_if(|_| has_memory).or_else(|| self.queue.pop_if(|_| has_room))?;
         self.prefetching += 1;
         self.prefetching_bytes += bytes;
         Some(Evaluation { call, ticket: sequencer.begin(), bytes })
@@ -330,12 +346,18 @@ impl Writes {
 
     /// Removes the oldest ordinary write from the queue if its time is up.
     pub fn pop_expired(&mut self, now: u64) -> Option<Call> {
-        self.queue.pop_if(|call| call.is_expired(now)).map(|(call, _)| call)
+        let is_expired = |call: &Call| call.is_expired(now);
+        self.urgent
+            .pop_if(is_expired)
+            .or_else(|| self.queue.pop_if(is_expired))
+            .map(|(call, _)| call)
     }
 
     /// Removes every ordinary write from the queue.
     pub fn take_queued(&mut self) -> Vec<Call> {
-        self.queue.take_if(|_| true)
+        let mut calls = self.urgent.take_if(|_| true);
+        calls.append(&mut self.queue.take_if(|_| true));
+        calls
     }
 
     /// Removes the costly writes that are wanted and have not reached a worker thread.

@@ -5,6 +5,8 @@ use prost::Message;
 use tidemark_formats::ClusterVersion;
 use tidemark_log::Index;
 
+use crate::attachments::Named;
+use crate::context::Context;
 use crate::effect::Effect;
 use crate::refusal::Refusal;
 use crate::span::Span;
@@ -16,12 +18,19 @@ use crate::view::{Keys, ValueId};
 pub(crate) enum Access {
     /// On the node that receives it, like a serializable range.
     LocalRead,
+    /// On any node, like a linearizable range.
+    Read,
     /// On the leader, in the order of the log. Like a delete, it is served on a full disk too.
     Write,
+    /// Likewise, but like a put it is refused on a full disk.
+    Put,
+    /// Like `Write`, but it passes the writes that wait, and is not refused for overload. A node makes
+    /// these itself, and must bound their number.
+    UrgentWrite,
 }
 
 /// One kind of command. The type is its protobuf message.
-pub(super) trait Kind: Message + Default {
+pub(crate) trait Kind: Message + Default {
     /// The first cluster version at which every member knows this kind, and the rows that it writes.
     const SINCE: ClusterVersion;
     const ACCESS: Access;
@@ -30,6 +39,16 @@ pub(super) trait Kind: Message + Default {
 
     /// Every row that it may read or write. The sequencer shows it no others.
     fn needs(&self) -> Vec<(Table, Span<'_>)>;
+
+    /// The leases whose rows it needs besides those.
+    fn leases(&self) -> Vec<Named> {
+        Vec::new()
+    }
+
+    /// Makes the checks that need no state.
+    fn validate(&self) -> Result<(), Refusal> {
+        Ok(())
+    }
 
     /// A revision that it compares with the present one. A draft is not moved past that.
     fn named_revision(&self) -> Option<i64> {
@@ -44,11 +63,16 @@ pub(crate) struct Rows<'a, K> {
     pub before: &'a K,
     /// The last entry in that state.
     pub at: Index,
+    pub context: Context,
     pub effects: &'a mut Vec<Effect>,
 }
 
 impl<K> Rows<'_, K> {
-    pub(super) fn set(&mut self, table: Table, key: Bytes, value: Bytes) {
+    pub fn remove(&mut self, table: Table, key: Bytes) {
+        self.effects.push(Effect::remove(table, key));
+    }
+
+    pub fn set(&mut self, table: Table, key: Bytes, value: Bytes) {
         let id = ValueId { index: self.at + 1, ordinal: self.effects.len() as u32 };
         self.effects.push(Effect::set(table, key, value, id));
     }

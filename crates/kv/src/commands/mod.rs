@@ -6,15 +6,17 @@
 
 mod compact;
 mod kind;
+pub mod lease;
 
 use bytes::{BufMut, Bytes};
 use prost::Message;
-use tidemark_etcd::pb::CompactionRequest;
+use tidemark_etcd::pb::{
+    CompactionRequest, LeaseGrantRequest, LeaseLeasesRequest, LeaseTimeToLiveRequest,
+};
 
 pub use self::compact::{Compacted, GetCompacted};
-use self::kind::Kind;
-pub(crate) use self::kind::{Access, Rows};
-use crate::context::Context;
+pub(crate) use self::kind::{Access, Kind, Rows};
+use crate::attachments::Named;
 use crate::refusal::Refusal;
 use crate::span::Span;
 use crate::table::Table;
@@ -24,12 +26,8 @@ use crate::view::Keys;
 ///
 /// Otherwise an upgraded leader would write a row whose meaning its successor, of the release before,
 /// does not know.
-fn evaluate<C: Kind>(
-    command: &C,
-    context: Context,
-    rows: &mut Rows<'_, impl Keys>,
-) -> Result<Bytes, Refusal> {
-    if context.version < C::SINCE {
+fn evaluate<C: Kind>(command: &C, rows: &mut Rows<'_, impl Keys>) -> Result<Bytes, Refusal> {
+    if rows.context.version < C::SINCE {
         return Err(Refusal::UpgradeUnfinished);
     }
     Ok(command.evaluate(rows)?.encode_to_vec().into())
@@ -52,6 +50,14 @@ macro_rules! commands {
                 match self { $(Self::$name(it) => it.needs(),)* }
             }
 
+            pub(crate) fn leases(&self) -> Vec<Named> {
+                match self { $(Self::$name(it) => it.leases(),)* }
+            }
+
+            pub(crate) fn validate(&self) -> Result<(), Refusal> {
+                match self { $(Self::$name(it) => it.validate(),)* }
+            }
+
             pub(crate) fn named_revision(&self) -> Option<i64> {
                 match self { $(Self::$name(it) => it.named_revision(),)* }
             }
@@ -59,10 +65,9 @@ macro_rules! commands {
             /// Returns the encoded fields of its answer, without the header.
             pub(crate) fn evaluate(
                 &self,
-                context: Context,
                 rows: &mut Rows<'_, impl Keys>,
             ) -> Result<Bytes, Refusal> {
-                match self { $(Self::$name(it) => evaluate(it, context, rows),)* }
+                match self { $(Self::$name(it) => evaluate(it, rows),)* }
             }
 
             /// The size of its message, without the tag.
@@ -95,4 +100,22 @@ commands! {
     Compact(CompactionRequest) = 16,
     /// A read of the revision that the last of those named.
     GetCompacted(GetCompacted) = 17,
+    /// etcd's `Lease.LeaseGrant`.
+    Grant(LeaseGrantRequest) = 32,
+    /// The renewals of many calls of `Lease.LeaseKeepAlive`.
+    Renew(lease::Renew) = 33,
+    /// etcd's `Lease.LeaseTimeToLive`.
+    TimeToLive(LeaseTimeToLiveRequest) = 34,
+    /// etcd's `Lease.LeaseLeases`.
+    ListLeases(LeaseLeasesRequest) = 35,
+    /// etcd's `Lease.LeaseRevoke`, or one step of it.
+    Revoke(lease::Revoke) = 36,
+    /// The first step in ending a lease that has many keys.
+    Close(lease::Close) = 37,
+    /// The end of leases whose time is up.
+    Expire(lease::Expire) = 38,
+    /// A read of the leases whose time may be up.
+    FindDue(lease::FindDue) = 39,
+    /// A step of the clock by which leases end.
+    AdvanceClock(lease::AdvanceClock) = 40,
 }

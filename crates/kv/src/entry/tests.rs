@@ -98,7 +98,7 @@ fn version_5_keeps_its_bytes_and_its_hashes() {
     assert_eq!(running_hash(&entry), 11_071_915_838_243_866_271);
     assert_eq!(encode(&effects), payload);
     assert_eq!(decode(payload), Some(effects));
-    assert_eq!(Table::ALL.map(|table| table as u8), [0, 1, 2, 3, 4, 5]);
+    assert_eq!(Table::ALL.map(|table| table as u8), [0, 1, 2, 3, 4, 5, 6]);
 }
 
 #[test]

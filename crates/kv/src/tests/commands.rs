@@ -80,7 +80,7 @@ fn a_drafted_compaction_is_judged_at_the_index_that_it_takes() {
 #[test]
 fn a_command_is_refused_while_the_cluster_has_an_earlier_version() {
     let (model, mut sequencer) = three_puts();
-    sequencer.set_context(Context { version: ClusterVersion(9) });
+    sequencer.set_context(Context { version: ClusterVersion(9), ..Context::default() });
     let outcome = sequence(&model, &mut sequencer, &compact(3), 4);
     assert!(matches!(outcome, Outcome::Refused { refusal: Refusal::UpgradeUnfinished, .. }));
 }

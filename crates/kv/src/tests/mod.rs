@@ -4,6 +4,7 @@ mod commands;
 mod drafts;
 mod effects;
 mod etcd;
+mod leases;
 mod limits;
 mod overlay;
 mod pages;

@@ -9,6 +9,8 @@ mod disks;
 #[macro_use]
 mod histories;
 #[macro_use]
+mod leases;
+#[macro_use]
 mod ledger;
 #[macro_use]
 mod members;

@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
+use prost::Message;
 use tidemark_core::status::MemberStatus;
 use tidemark_core::{Allowance, Answer, Failure, NewCall, Operation, Reply};
+use tidemark_kv::{Command, Request};
 use tidemark_log::Reader;
 use tidemark_replica::{WatchLimit, WatchRefusal};
 use tidemark_store::Store;
 use tokio::sync::{oneshot, watch};
 
-use super::caller::{Caller, mismatched_reply};
+use super::caller::{Caller, encoded, mismatched_reply};
 use crate::mailbox::Mailbox;
 use crate::observe::shared_status::SharedStatus;
 use crate::workers::throttle::IoThrottle;
@@ -44,13 +46,28 @@ impl Backend {
 
     /// Makes a call on the node's own behalf. All such calls count as one connection.
     pub async fn call(&self, operation: Operation) -> Answer {
+        self.call_for(u64::MAX, operation).await
+    }
+
+    /// Runs a command within the share of `connection`, and returns its answer with the revision of that.
+    pub async fn command<A: Message + Default>(
+        &self,
+        connection: u64,
+        command: Command,
+    ) -> Result<(A, i64), Failure> {
+        let operation = Operation::Kv(Arc::new(Request::Command(command)));
+        let reply = encoded(self.call_for(connection, operation).await?)?;
+        Ok((reply.decode_body().ok_or_else(mismatched_reply)?, reply.revision))
+    }
+
+    async fn call_for(&self, connection: u64, operation: Operation) -> Answer {
         // A write that the driver has received may commit even though it is never answered.
         let failure =
             if operation.is_read() { Failure::Unavailable } else { Failure::OutcomeUnknown };
         let (answer, answered) = oneshot::channel();
         self.calls.post(NewCall {
             client: Caller::Task(answer),
-            connection: u64::MAX,
+            connection,
             operation,
             allowance: Allowance::default(),
             timeout_ticks: u64::MAX,

@@ -19,6 +19,8 @@ const HARMLESS_BYTES: usize = 8 << 10;
 /// A connection may always hold this much, which is enough for a few small calls. If every connection
 /// did so beside a full budget, they would overdraw it by half.
 const GUARANTEED_BYTES: usize = 32 << 10;
+/// An [urgent](Account::urgent) charge may grow to this size while others are refused.
+const URGENT_BYTES_MAX: usize = 256 << 10;
 /// Once half of the budget is used, a connection must leave free so many times what it holds.
 const LEFT_FREE_FACTOR: usize = 8;
 
@@ -62,9 +64,15 @@ impl Account {
 
     /// Takes `bytes` even if the budget is exhausted. See [`Charge::overdraw`].
     pub(super) fn overdraw(self: &Arc<Self>, bytes: usize) -> Charge {
-        let mut charge = Charge { account: Arc::clone(self), bytes: 0 };
+        let mut charge = Charge { account: Arc::clone(self), bytes: 0, is_urgent: false };
         charge.overdraw(bytes);
         charge
+    }
+
+    /// An empty charge for renewals of leases, which must go on although their own connection floods the
+    /// node. Such charges may overdraw the budget by a quarter.
+    pub(super) fn urgent(self: &Arc<Self>) -> Charge {
+        Charge { account: Arc::clone(self), bytes: 0, is_urgent: true }
     }
 
     /// How many calls a connection may have open: more than a node serves at once, so that
@@ -105,6 +113,7 @@ impl Account {
 pub(super) struct Charge {
     account: Arc<Account>,
     bytes: usize,
+    is_urgent: bool,
 }
 
 impl Charge {
@@ -119,9 +128,23 @@ impl Charge {
         self.bytes > HARMLESS_BYTES && held_bytes.load(Relaxed) > limit_bytes / 2 * 3
     }
 
+    /// An empty charge of the same kind.
+    pub(super) fn another(&self) -> Self {
+        Self { account: Arc::clone(&self.account), bytes: 0, is_urgent: self.is_urgent }
+    }
+
+    /// Whether this charge could grow by `bytes` now.
+    pub(super) fn affords(&self, bytes: usize) -> bool {
+        let Budget { limit_bytes, held_bytes } = &*self.account.budget;
+        self.account.affords(bytes)
+            || (self.is_urgent
+                && self.bytes + bytes <= URGENT_BYTES_MAX
+                && held_bytes.load(Relaxed) + bytes <= limit_bytes / 4 * 5)
+    }
+
     /// Adds `bytes` to this charge, or fails if the account cannot afford them.
     pub(super) fn grow(&mut self, bytes: usize) -> Result<(), Failure> {
-        if !self.account.affords(bytes) {
+        if !self.affords(bytes) {
             return Err(Failure::Overloaded);
         }
         self.overdraw(bytes);

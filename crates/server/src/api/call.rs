@@ -59,6 +59,8 @@ pub(super) struct Call {
     /// The first message, while the end of the request has yet to arrive.
     first: Option<Bytes>,
     responder: Responder,
+    /// The number of its connection, once it is detached from that.
+    connection: u64,
 }
 
 /// The means to answer a call.
@@ -140,18 +142,34 @@ impl Call {
         };
         let deframer = Deframer::new(super::REQUEST_BYTES_MAX);
         let requests = Requests { body: Body::Direct(body), deframer };
-        Some(Self { requests, first: None, responder: Responder { respond, charge } })
+        Some(Self {
+            requests,
+            first: None,
+            responder: Responder { respond, charge },
+            connection: 0,
+        })
     }
 
     /// Prepares a call that nothing has read yet for another thread. Also returns the work that fills
     /// its [`Inbox`].
-    pub(super) fn detach(mut self) -> (Self, impl Future<Output = ()> + use<>) {
+    pub(super) fn detach(
+        mut self,
+        connection: u64,
+        is_urgent: bool,
+    ) -> (Self, impl Future<Output = ()> + use<>) {
         let Body::Direct(body) = self.requests.body else {
             unreachable!("a call is detached once")
         };
-        let (inbox, fill) = Inbox::new(body, self.responder.charge.account());
+        let account = self.responder.charge.account();
+        let (inbox, fill) =
+            Inbox::new(body, if is_urgent { account.urgent() } else { account.overdraw(0) });
+        self.connection = connection;
         self.requests.body = Body::Detached(inbox);
         (self, fill)
+    }
+
+    pub(super) fn connection(&self) -> u64 {
+        self.connection
     }
 
     /// Receives the call's only request. No work is done until the client has finished sending it. It

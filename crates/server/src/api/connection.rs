@@ -244,7 +244,7 @@ impl Turns {
                 return call.fail(&Failure::NotAnOperator(OPERATOR), &self.service.metrics);
             }
             Method::Other(method) => {
-                let (call, fill_inbox) = call.detach();
+                let (call, fill_inbox) = call.detach(self.number, method.is_urgent());
                 receiving.push(Box::pin(fill_inbox));
                 return method.serve(&self.service, call);
             }

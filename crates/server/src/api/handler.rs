@@ -18,6 +18,7 @@ pub(super) struct Handler {
     serve: Serve,
     is_for_operators: bool,
     changes_cluster: bool,
+    is_urgent: bool,
 }
 
 impl Handler {
@@ -26,7 +27,7 @@ impl Handler {
         serve: impl FnOnce(Arc<Service>, Call) -> F + Send + 'static,
     ) -> Self {
         let serve: Serve = Box::new(|service, call| Box::pin(serve(service, call)));
-        Self { serve, is_for_operators: false, changes_cluster: false }
+        Self { serve, is_for_operators: false, changes_cluster: false, is_urgent: false }
     }
 
     /// A method that has one small request and one reply.
@@ -57,6 +58,15 @@ impl Handler {
     /// Keeps the method for operators, and gives a call that is dropped an unknown outcome.
     pub(super) fn changing_cluster(self) -> Self {
         Self { changes_cluster: true, ..self.for_operators() }
+    }
+
+    /// Lets the method's requests arrive even while its connection is refused memory for others.
+    pub(super) fn urgent(self) -> Self {
+        Self { is_urgent: true, ..self }
+    }
+
+    pub(super) fn is_urgent(&self) -> bool {
+        self.is_urgent
     }
 
     pub(super) fn is_for_operators(&self) -> bool {

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tidemark_core::Failure;
 use tokio::sync::watch;
 
-use super::budget::{Account, Charge};
+use super::budget::Charge;
 
 /// The most that the reader takes at once, since it is charged only for the message that it reads.
 const CHUNK_BYTES_MAX: usize = 1 << 10;
@@ -36,11 +36,8 @@ struct Unread {
 
 impl Inbox {
     /// Returns an inbox and the work that fills it, which the connection must poll after each turn.
-    pub fn new(
-        mut body: RecvStream,
-        account: &Arc<Account>,
-    ) -> (Self, impl Future<Output = ()> + use<>) {
-        let unread = Unread { bytes: VecDeque::new(), charge: account.overdraw(0), end: None };
+    pub fn new(mut body: RecvStream, charge: Charge) -> (Self, impl Future<Output = ()> + use<>) {
+        let unread = Unread { bytes: VecDeque::new(), charge, end: None };
         let (unread, (arrived, arrivals)) = (Arc::new(Mutex::new(unread)), watch::channel(()));
         let inbox = Self { unread: Arc::clone(&unread), arrivals };
         let fill = async move {
@@ -85,7 +82,7 @@ impl Unread {
         let chunk: Vec<u8> = self.bytes.drain(..self.bytes.len().min(CHUNK_BYTES_MAX)).collect();
         if self.bytes.is_empty() {
             self.bytes = VecDeque::new();
-            self.charge = self.charge.account().overdraw(0);
+            self.charge = self.charge.another();
         }
         Some(Ok(Some(chunk.into())))
     }

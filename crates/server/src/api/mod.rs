@@ -25,6 +25,7 @@ mod log_reads;
 pub mod own;
 pub(crate) mod placement;
 pub(crate) mod probes;
+mod renewals;
 mod route;
 mod service;
 mod services;

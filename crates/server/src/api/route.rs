@@ -8,7 +8,7 @@ use tidemark_etcd::{grpc, method};
 use super::handler::Handler;
 use super::service::Service;
 use super::services::kv::{self, Kv};
-use super::services::{auth, cluster, health, maintenance, node, vouch};
+use super::services::{auth, cluster, health, lease, maintenance, node, vouch};
 use super::watch;
 
 // Off by default, as in etcd, because such a call fails during an election instead of waiting. It
@@ -61,6 +61,7 @@ fn other(path: &str, needs_leader: bool) -> Handler {
         vouch::method,
     ];
     let found = services.iter().find_map(|method| method(path));
+    let found = found.or_else(|| lease::method(path, needs_leader));
     found.unwrap_or_else(|| Handler::refusing(not_served(path)))
 }
 
@@ -68,7 +69,6 @@ fn other(path: &str, needs_leader: bool) -> Handler {
 fn not_served(path: &str) -> Failure {
     let (service, method) = path.rsplit_once('/').unwrap_or_default();
     let why = match (service.trim_start_matches("/etcdserverpb."), method) {
-        ("Lease", _) => "leases are not served",
         ("Auth", _) => "users and roles are not served: use client certificates",
         ("Cluster", "MemberUpdate") => "MemberUpdate is not served: remove the member and add it",
         ("Maintenance", "Snapshot") => "Snapshot is not served: use `tidemark backup`",
@@ -76,7 +76,7 @@ fn not_served(path: &str) -> Failure {
             "hashes are not served: members compare theirs unasked"
         }
         (service, _) if service.starts_with("/v3") => {
-            "locks and elections need leases, which are not served"
+            "the Lock and Election services are not served: use the client's own locks and elections"
         }
         _ => "this method is not served: see docs/etcd-api.md",
     };

@@ -15,6 +15,7 @@ use tokio::sync::{Semaphore, watch};
 use super::call::Call;
 use super::caller::{Caller, encoded, mismatched_reply};
 use super::log_reads::LogReads;
+use super::renewals::Renewals;
 use super::watch_relay::Relay;
 use crate::api::backend::Backend;
 use crate::config::Config;
@@ -30,6 +31,7 @@ pub(super) struct Service {
     pub(super) old_reads: LogReads,
     pub(super) recent_reads: LogReads,
     pub(super) relay: Relay,
+    pub(super) renewals: Renewals,
     /// The calls of two backups are served at a time. Each reply takes up to about 3 MiB.
     pub(super) backups: Arc<Semaphore>,
     /// The thread for watches and backups. They read files on threads that it starts for that.
@@ -56,6 +58,7 @@ impl Service {
     ) -> Self {
         let scheme = |tls: bool| if tls { "https" } else { "http" };
         Self {
+            renewals: Renewals::start(Arc::clone(&backend), &aside),
             backend,
             metrics,
             feed: Arc::new(Feed::new(config.memory_limit_bytes as usize / 128)),

@@ -18,6 +18,7 @@ use tidemark_log::{Index, Position};
 use tidemark_replica::{Identity, Membership, Role};
 
 use super::history::{History, Record};
+use super::leases::{LeaseChecker, changes_leases};
 use crate::agenda::Time;
 use crate::clients::{CallId, writer_of};
 use crate::coverage::CoverageMark;
@@ -86,6 +87,7 @@ pub struct CallChecker {
     served_by_leader: BTreeMap<u64, Option<Index>>,
     /// Until when a node may believe that some disk is full.
     seems_full_until: Option<Time>,
+    pub leases: LeaseChecker,
 }
 
 impl std::ops::Index<CallId> for CallChecker {
@@ -109,6 +111,11 @@ impl CallChecker {
     }
 
     pub fn begin(&mut self, machine: usize, operation: Operation, now: Time) -> CallId {
+        if let Operation::Kv(request) = &operation
+            && let Request::Command(command) = &**request
+        {
+            self.leases.note_call(command);
+        }
         let floor = self.floor;
         let local_floor = self.local_floors.get(&machine).copied().unwrap_or_default();
         self.all.push(Call {
@@ -220,6 +227,7 @@ impl CallChecker {
     /// Checks a newly committed entry. It must be what its call makes of the state before it, and
     /// that call must not have been refused or written already.
     pub fn check_commit(&mut self, record: &Record, history: &History) -> Checked {
+        self.leases.check_commit(record, history)?;
         let position = record.entry.position();
         let last_put =
             Effects::of(&record.entry).on_keys().flatten().filter_map(|it| it.content).last();
@@ -258,7 +266,7 @@ impl CallChecker {
         let mark = match (&call.operation, &answer) {
             (_, Err(Failure::OutcomeUnknown(_))) => CoverageMark::OutcomeUnknown,
             (Operation::Kv(request), Ok(Reply::Kv(response))) => {
-                let shown = check_response(id, call, request, response, history)?;
+                let shown = check_response(id, call, request, response, history, &mut self.leases)?;
                 if call.is_linearizable() {
                     self.floor = self.floor.max(shown);
                 }
@@ -337,11 +345,22 @@ fn check_response(
     request: &Arc<Request>,
     response: &Response,
     history: &History,
+    leases: &mut LeaseChecker,
 ) -> Checked<Index> {
     let revision = Index(response.revision() as u64);
     let floor = if call.is_linearizable() { call.floor } else { call.local_floor };
     let fresh = revision >= floor;
     require!(fresh, Linearizability, "call {id} saw revision {revision} after {floor} was shown");
+    if let (Request::Command(command), Response::Command(reply)) = (&**request, response)
+        && changes_leases(command)
+    {
+        leases.check_answer(command, call.began, reply, history)?;
+        return Ok(history
+            .committed_at(revision)
+            .map(|it| it.last_write)
+            .min()
+            .unwrap_or_default());
+    }
     if let Some((position, expected)) = &call.committed {
         let right = response == expected;
         require!(right, Linearizability, "call {id} is {}, and was told otherwise", At(*position));

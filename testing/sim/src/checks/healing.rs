@@ -4,6 +4,7 @@
 //!    some of it have rebooted, it may first ask the operator to vouch for them.
 //! 2. Every member must catch up with no write to help it, since a cluster may be idle for hours.
 //! 3. Every member must serve under writes, and its watcher must get the latest one.
+//! 4. Every lease must end, and the leader must then rest.
 //!
 //! The cluster is excused only if it says that it waits for an operator, and its disks really are
 //! too damaged for it to go on.
@@ -11,11 +12,13 @@
 use tidemark_log::{Index, Mode};
 use tidemark_replica::{Member, Membership, Replica, Space, Waiting};
 
-use crate::agenda::{TICK, Time};
+use super::leases::leases;
+use crate::agenda::{SECOND, TICK, Time};
 use crate::clients::RequestKind;
 use crate::cluster::Cluster;
 use crate::coverage::CoverageMark;
 use crate::faults::Stop;
+use crate::holders::TTL_SECONDS_MAX;
 use crate::host::process::{Process, Work};
 use crate::latency::LatencyProfile;
 use crate::machine::{Io, IoDelays, MachineSet, name_of, number_of};
@@ -33,7 +36,7 @@ const MAJORITY_WRITES: u64 = 16;
 /// The time between two looks at a cluster that heals.
 const ROUND: Time = 6 * TICK;
 
-/// Ends the faults and runs the three stages. Returns the mark for the way in which the run ended.
+/// Ends the faults and runs the stages. Returns the mark for the way in which the run ended.
 pub fn heal(world: &mut World) -> Checked<CoverageMark> {
     end_faults(world);
     if !is_split_by_fork(world) {
@@ -59,7 +62,25 @@ pub fn heal(world: &mut World) -> Checked<CoverageMark> {
         return Ok(end);
     }
     await_watchers(world)?;
+    if world.plan.has_leases {
+        await_expiries(world)?;
+    }
     Ok(CoverageMark::Healed)
+}
+
+/// A grant that was lost on its way to the leader may be sent again seconds after the faults have ended.
+fn await_expiries(world: &mut World) -> Checked {
+    let (began, lasts) = (world.now(), (TTL_SECONDS_MAX.cast_unsigned() + 3) * SECOND);
+    while world.now() < began.max(world.calls.leases.last_started_at) + lasts {
+        world.step()?;
+    }
+    let last = world.history.record(world.history.last_committed())?;
+    let (left, last_write) = (leases(&last.state), last.last_write);
+    require!(left.is_empty(), Leases, "{left:?} do not end{}", world.cluster().describe());
+    world.run_for(SECOND)?;
+    let rests = world.history.record(world.history.last_committed())?.last_write == last_write;
+    require!(rests || world.plan.compactor.is_some(), Leases, "the clock runs without leases");
+    Ok(())
 }
 
 fn end_faults(world: &mut World) {

@@ -39,7 +39,7 @@ pub struct Record {
     pub ever_committed: bool,
     /// It never committed in its own cluster, so nobody was told that it had. A seed kept it.
     was_kept_uncommitted: bool,
-    created_at: Time,
+    pub created_at: Time,
     /// The disks to which it was ever written, if only to the page cache.
     written: Vec<DiskId>,
     /// The disks on which it was ever synced and covered by the ack mark.

@@ -5,8 +5,9 @@
 //! |---|---|
 //! | [`history`] | There is one history of entries, and a committed entry is not lost |
 //! | [`calls`] | Every answer to a client is linearizable |
+//! | [`leases`] | No lease ends early, and a key lives as long as its lease |
 //! | [`votes`] | No disk forgets a term or a vote, or acknowledges what it does not hold |
-//! | [`replicas`] | Feeds those three after each poll, and checks old disks and false alarms |
+//! | [`replicas`] | Feeds those four after each poll, and checks old disks and false alarms |
 //! | [`watchers`] | A watcher gets exactly the committed events |
 //! | [`healing`] | Once the faults are over, the cluster serves again |
 
@@ -15,6 +16,7 @@ pub mod calls;
 pub mod fixtures;
 pub mod healing;
 pub mod history;
+pub mod leases;
 pub mod replicas;
 pub mod votes;
 pub mod watchers;

@@ -8,7 +8,7 @@ use tidemark_kv::Progress;
 use tidemark_log::{Error, Found, Log, Loss, Mode, Position, Step, SteppedLog, Verdict};
 use tidemark_replica::{BootError, Config, Start};
 
-use crate::agenda::{TICK, Time};
+use crate::agenda::{TICK, Time, as_duration};
 use crate::coverage::CoverageMark;
 use crate::disks::log_config;
 use crate::faults::Stop;
@@ -155,6 +155,9 @@ impl World {
                 if self.plan.compactor == Some(Compactor::Chore) {
                     core.add_chore(AutoCompaction::new(RETENTION_TICKS));
                 }
+                if self.plan.has_leases {
+                    core.expire_leases(as_duration(TICK));
+                }
                 let applier = Applier::new(self.disks[machine].snapshot.clone());
                 let mut process = Process::new(machine, core, log, applier);
                 process.is_misconfigured = is_misconfigured;
@@ -244,7 +247,7 @@ impl World {
             join,
             has_data_set_aside: false,
             listen_ticks: LISTEN_TICKS,
-            silence_max: crate::agenda::as_duration(crate::faults::STANDSTILL),
+            silence_max: as_duration(crate::faults::STANDSTILL),
             window: plan.window,
             retain_bytes: plan.retain_bytes,
             pin_bytes_max: plan.pin_bytes_max,

@@ -10,6 +10,7 @@ mod forks;
 mod health;
 mod known_issues;
 mod last_write;
+mod leases;
 mod membership;
 mod moves;
 mod mutants;

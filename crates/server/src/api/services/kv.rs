@@ -1,6 +1,8 @@
-//! etcd's `KV` service. Its calls go to the driver without a task of their own.
+//! etcd's `KV` service. Its calls go to the driver without a task of their own, and so do those of other
+//! services that are one command each.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,6 +10,7 @@ use http::HeaderValue;
 use http::request::Parts;
 use tidemark_core::Failure;
 use tidemark_etcd::method;
+use tidemark_etcd::pb::LeaseGrantRequest;
 use tidemark_kv::{Command, Request};
 
 use crate::api::call::Call;
@@ -41,9 +44,28 @@ pub(in crate::api) fn method(head: &Parts) -> Result<Option<Kv>, Failure> {
         },
         method::DELETE_RANGE => |bytes| decode::flat(bytes).map(Request::DeleteRange),
         method::COMPACT => |bytes| decode::flat(bytes).map(Command::Compact).map(Request::Command),
+        method::LEASE_GRANT => |bytes| decode::flat(bytes).map(grant).map(Request::Command),
+        method::LEASE_TIME_TO_LIVE => {
+            |bytes| decode::flat(bytes).map(Command::TimeToLive).map(Request::Command)
+        }
+        method::LEASE_LEASES => {
+            |bytes| decode::flat(bytes).map(Command::ListLeases).map(Request::Command)
+        }
         _ => return Ok(None),
     };
     Ok(Some(Kv { decode, timeout: head.headers.get("grpc-timeout").and_then(parse_timeout) }))
+}
+
+/// Gives a grant that has no id a positive one.
+///
+/// A process's ids rise from a random start, so that leases which end together have neighbouring rows. The
+/// steps are random too, or a client that added one to its id would take the next client's.
+fn grant(mut request: LeaseGrantRequest) -> Command {
+    static NEXT_ID: LazyLock<AtomicI64> = LazyLock::new(|| fastrand::i64(1 << 60..7 << 60).into());
+    if request.id == 0 {
+        request.id = NEXT_ID.fetch_add(fastrand::i64(1..1 << 10), Ordering::Relaxed);
+    }
+    Command::Grant(request)
 }
 
 /// Whether a `Range` with a limit counts the keys beyond it.

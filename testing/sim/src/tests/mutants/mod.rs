@@ -7,6 +7,7 @@ mod agreement;
 mod calls;
 mod disks;
 mod histories;
+mod leases;
 mod members;
 
 use tidemark_mutant::{Area, Mutant};
@@ -22,6 +23,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Area::Calls => calls::scenario_test(mutant),
         Area::Disks => disks::scenario_test(mutant),
         Area::Histories => histories::scenario_test(mutant),
+        Area::Leases => Some(leases::scenario_test(mutant)),
         Area::Ledger | Area::Store => None,
         Area::Members => members::scenario_test(mutant),
     }

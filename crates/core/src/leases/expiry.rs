@@ -1,0 +1,245 @@
+//! The chore that ends leases. It holds a few thousand deadlines at most, however many leases exist.
+//!
+//! While there are leases it advances the cluster's clock five times a second, and whenever a deadline is
+//! due. Each such step is followed by a *round*, which reads the deadlines that the clock has passed and
+//! sends them to the sequencer in batches. Only a round without a failure moves the point from which the
+//! next one reads. While there are no leases it makes no request until one is granted.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use prost::Message;
+use tidemark_kv::lease::{
+    AdvanceClock, Close, Closed, Deadline, Due, Expire, FindDue, Revoke, Revoked,
+};
+use tidemark_kv::{Command, Refusal, Request, Response};
+use tidemark_log::Index;
+use tidemark_mutant::mutant;
+
+use crate::call::{Answer, Reply};
+use crate::chores::{Chore, Leading, Moment};
+use crate::failure::Failure;
+
+/// An election makes every lease later by up to this much, besides the time without a leader.
+const ADVANCE_MILLIS_MAX: u64 = 200;
+/// So many leases of one key each fit the prefetch of an ordinary write.
+const BATCH_MAX: usize = 100;
+const BATCHES_OPEN_MAX: usize = 16;
+/// When millions fall due together, this leaves room for the clients' writes.
+const DEADLINES_PER_SECOND_MAX: f64 = 50_000.0;
+
+#[derive(Default)]
+pub(crate) struct Expiry {
+    deadlines_per_tick: usize,
+    /// How many requests have not been answered, and how many of those are from an earlier term.
+    open: usize,
+    outdated: usize,
+    /// It exists while this node leads.
+    work: Option<Work>,
+}
+
+/// What the chore knows within one term.
+#[derive(Default)]
+struct Work {
+    leading: Leading,
+    deadlines_left_in_tick: usize,
+    leases: Leases,
+    /// The leader's time at the last step of the clock, and at the next. That is `None` during a step.
+    advanced_at: u64,
+    advance_at: Option<u64>,
+    /// Every deadline before this time of the cluster's clock has been seen to.
+    swept: u64,
+    wants_round: bool,
+    round: Round,
+    /// Whether the last round met more tombstones than an ordinary read may.
+    is_finding_costly: bool,
+    /// This falls while leases turn out to have many keys.
+    batch_len: usize,
+    /// The closed leases whose keys are to be deleted. One at a time is, so that no round waits for them.
+    closed: BTreeSet<i64>,
+    is_revoking: bool,
+}
+
+/// Whether any lease exists, as far as the last round saw.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Leases {
+    #[default]
+    Unknown,
+    NoneAt(Index),
+    Some,
+}
+
+#[derive(Default)]
+struct Round {
+    /// How many of its requests have not been answered.
+    open: usize,
+    waiting: VecDeque<Deadline>,
+    /// Those that cost too much even in a batch of their own.
+    to_close: Vec<Deadline>,
+    /// How far it will have swept, unless something has failed.
+    swept: Option<u64>,
+}
+
+impl Expiry {
+    pub fn new(tick: Duration) -> Self {
+        let deadlines_per_tick = (tick.as_secs_f64() * DEADLINES_PER_SECOND_MAX).ceil() as usize;
+        Self { deadlines_per_tick, ..Self::default() }
+    }
+}
+
+impl Chore for Expiry {
+    fn observe(&mut self, moment: Moment) {
+        if self.work.as_ref().map(|it| it.leading.term) != moment.leading.map(|it| it.term) {
+            self.work = None;
+            self.outdated = self.open;
+        }
+        let Some(leading) = moment.leading else { return };
+        let first = || Work { advance_at: Some(0), batch_len: BATCH_MAX, ..Work::default() };
+        let work = self.work.get_or_insert_with(first);
+        work.leading = leading;
+        work.deadlines_left_in_tick = self.deadlines_per_tick;
+        work.wants_round |= match work.leases {
+            Leases::Unknown => work.round.is_over(),
+            Leases::NoneAt(index) => work.round.is_over() && index < leading.last_grant,
+            Leases::Some => false,
+        };
+    }
+
+    fn requests_max(&self) -> usize {
+        BATCHES_OPEN_MAX + 2
+    }
+
+    fn poll(&mut self) -> Option<Request> {
+        let command = self.work.as_mut().filter(|_| self.outdated == 0)?.next_command()?;
+        self.open += 1;
+        Some(Request::Command(command))
+    }
+
+    fn is_costly(&self, request: &Request) -> bool {
+        match request {
+            Request::Command(Command::FindDue(_)) => {
+                self.work.as_ref().is_some_and(|work| work.is_finding_costly)
+            }
+            request => matches!(request, Request::Command(Command::Revoke(_))),
+        }
+    }
+
+    fn handle_answer(&mut self, request: &Request, answer: Answer) {
+        self.open -= 1;
+        if self.outdated > 0 {
+            self.outdated -= 1;
+        } else if let (Some(work), Request::Command(command)) = (&mut self.work, request) {
+            work.handle_answer(command, &answer);
+        }
+    }
+}
+
+impl Work {
+    fn next_command(&mut self) -> Option<Command> {
+        if self.round.is_over() {
+            self.swept = self.round.swept.take().unwrap_or(self.swept);
+        }
+        let now = self.leading.millis;
+        if self.leases == Leases::Some && self.advance_at.take_if(|at| *at <= now).is_some() {
+            self.advanced_at = now;
+            return Some(Command::AdvanceClock(AdvanceClock { swept: self.swept }));
+        }
+        if self.round.is_over() && std::mem::take(&mut self.wants_round) {
+            self.round.open = 1;
+            return Some(Command::FindDue(FindDue { swept: self.swept }));
+        }
+        if !self.is_revoking
+            && let Some(id) = self.closed.pop_first()
+        {
+            self.is_revoking = true;
+            return Some(Command::Revoke(Revoke { id, is_closed: true }));
+        }
+        self.next_batch().inspect(|_| self.round.open += 1)
+    }
+
+    fn next_batch(&mut self) -> Option<Command> {
+        if self.round.open >= BATCHES_OPEN_MAX {
+            return None;
+        }
+        if let Some(Deadline { at, id }) = self.round.to_close.pop() {
+            return Some(Command::Close(Close { id, if_due_at: Some(at) }));
+        }
+        let len = self.round.waiting.len().min(self.batch_len).min(self.deadlines_left_in_tick);
+        self.deadlines_left_in_tick -= len;
+        let deadlines = self.round.waiting.drain(..len).collect();
+        (len > 0).then_some(Command::Expire(Expire { deadlines }))
+    }
+
+    fn handle_answer(&mut self, command: &Command, answer: &Answer) {
+        let is_too_costly = matches!(answer, Err(Failure::Refused(Refusal::TooCostly)));
+        match command {
+            Command::AdvanceClock(_) => {
+                let is_behind = !self.round.is_over();
+                self.advance_at =
+                    Some(self.advanced_at + if is_behind { 1 } else { ADVANCE_MILLIS_MAX });
+                self.wants_round = true;
+                return;
+            }
+            // A closed lease keeps a deadline, so a later round comes back to it after a failure.
+            Command::Revoke(Revoke { id, .. }) => {
+                self.is_revoking = false;
+                self.closed.extend(body::<Revoked>(answer).filter(|it| it.has_more).map(|_| id));
+                return;
+            }
+            Command::FindDue(_) => {
+                self.wants_round |= is_too_costly && !self.is_finding_costly;
+                self.is_finding_costly = is_too_costly;
+                let revision = answer.as_ref().ok().and_then(Reply::revision);
+                if let Some((due, revision)) = body(answer).zip(revision) {
+                    self.begin_round(due, revision);
+                }
+            }
+            Command::Expire(Expire { deadlines }) if is_too_costly => self.split(deadlines),
+            _ if answer.is_err() => self.round.note_failure(),
+            Command::Close(Close { id, .. }) => {
+                self.closed.extend(body::<Closed>(answer).filter(|it| it.is_closed).map(|_| id));
+            }
+            _ => self.batch_len = (self.batch_len + 1).min(BATCH_MAX),
+        }
+        self.round.open -= 1;
+    }
+
+    fn begin_round(&mut self, due: Due, revision: Index) {
+        self.leases = if due.next_in.is_some() { Leases::Some } else { Leases::NoneAt(revision) };
+        if let (Some(advance_at), Some(next_in)) = (&mut self.advance_at, due.next_in) {
+            *advance_at = self.advanced_at + next_in.saturating_add(1).min(ADVANCE_MILLIS_MAX);
+        }
+        self.round.waiting = due.deadlines.into();
+        self.round.swept = Some(due.swept);
+    }
+
+    fn split(&mut self, deadlines: &[Deadline]) {
+        if let [deadline] = deadlines {
+            return self.round.to_close.push(*deadline);
+        }
+        self.batch_len = deadlines.len() / 2;
+        self.round.waiting.extend(deadlines);
+    }
+}
+
+impl Round {
+    fn is_over(&self) -> bool {
+        self.open == 0 && self.waiting.is_empty() && self.to_close.is_empty()
+    }
+
+    /// A round in which a request has failed is made again.
+    ///
+    /// The leader's queue is full, and refuses a batch. If the next round began after that batch's
+    /// deadlines, no round would ever find them, and those slots would be held for ever.
+    fn note_failure(&mut self) {
+        mutant!(SweepPastFailure => return);
+        self.swept = None;
+    }
+}
+
+fn body<M: Message + Default>(answer: &Answer) -> Option<M> {
+    match answer {
+        Ok(Reply::Kv(Response::Command(reply)) | Reply::Encoded(reply, _)) => reply.decode_body(),
+        _ => None,
+    }
+}

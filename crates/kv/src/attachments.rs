@@ -1,0 +1,53 @@
+//! How requests find a lease's rows, and the keys that are attached to it.
+
+use bytes::Bytes;
+
+use crate::effect::Effect;
+use crate::span::Span;
+use crate::table::{Table, attachment_key};
+use crate::view::ValueId;
+
+/// The effect that attaches a key to its lease, if it has one.
+///
+/// A put makes this even if the key is attached already. A revocation names only the attachments of its
+/// lease, and would not otherwise notice that the key has changed since it was read.
+pub(crate) fn attach(key: &[u8], lease: i64, id: ValueId) -> Option<Effect> {
+    let set =
+        || Effect::set(Table::Attachments, attachment_key(lease, key).into(), Bytes::new(), id);
+    (lease != 0).then(set)
+}
+
+/// The client's key within a key of `Attachments`.
+pub(crate) fn attached_key(attachment: &[u8]) -> &[u8] {
+    attachment.get(size_of::<i64>()..).unwrap_or_default()
+}
+
+/// A lease that a request names. This holds the bytes that its spans point to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Named {
+    id: [u8; 8],
+    /// The id after it in the order of bytes, if there is one.
+    next: Option<[u8; 8]>,
+    /// Whether the request needs its keys too.
+    pub with_keys: bool,
+}
+
+impl Named {
+    pub fn alone(id: i64) -> Self {
+        let next = id.cast_unsigned().checked_add(1).map(u64::to_be_bytes);
+        Self { id: id.to_be_bytes(), next, with_keys: false }
+    }
+
+    pub fn with_keys(id: i64) -> Self {
+        Self { with_keys: true, ..Self::alone(id) }
+    }
+
+    pub fn spans(&self) -> impl Iterator<Item = (Table, Span<'_>)> {
+        let attachments = self.with_keys.then(|| (Table::Attachments, self.attachments()));
+        std::iter::once((Table::Leases, Span::Key(&self.id))).chain(attachments)
+    }
+
+    pub fn attachments(&self) -> Span<'_> {
+        self.next.as_ref().map_or(Span::From(&self.id), |next| Span::Between(&self.id, next))
+    }
+}

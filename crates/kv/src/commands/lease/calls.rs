@@ -1,0 +1,156 @@
+//! The commands that grant, renew and show leases.
+
+use bytes::{Buf, Bytes};
+use prost::Message;
+use prost::encoding::{bytes as bytes_field, message as message_field};
+use tidemark_etcd::pb::{
+    LeaseGrantRequest, LeaseGrantResponse, LeaseLeasesRequest, LeaseLeasesResponse, LeaseStatus,
+    LeaseTimeToLiveRequest, LeaseTimeToLiveResponse,
+};
+use tidemark_formats::ClusterVersion;
+
+use super::clock::{self, Clock, LEAD_MILLIS_MAX};
+use super::rows::Lease;
+use crate::attachments::{Named, attached_key};
+use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX};
+use crate::commands::{Access, Kind, Rows};
+use crate::refusal::Refusal;
+use crate::span::Span;
+use crate::table::Table;
+use crate::view::Keys;
+
+/// etcd's bounds on a TTL, at its default election timeout. A lower one is raised.
+const TTL_SECONDS_MIN: i64 = 2;
+const TTL_SECONDS_MAX: i64 = 9_000_000_000;
+
+/// The most leases that one [`Renew`] should name. The prefetch of an ordinary write can read so many.
+pub const RENEWALS_MAX: usize = 256;
+
+/// The node that receives a grant without an id chooses one before it passes the request on.
+impl Kind for LeaseGrantRequest {
+    const SINCE: ClusterVersion = ClusterVersion(10);
+    const ACCESS: Access = Access::Put;
+    type Reply = LeaseGrantResponse;
+
+    fn validate(&self) -> Result<(), Refusal> {
+        if self.ttl > TTL_SECONDS_MAX {
+            return Err(Refusal::LeaseTtlTooLarge);
+        }
+        if self.id == 0 { Err(Refusal::Malformed) } else { Ok(()) }
+    }
+
+    fn needs(&self) -> Vec<(Table, Span<'_>)> {
+        vec![clock::ROW]
+    }
+
+    fn leases(&self) -> Vec<Named> {
+        vec![Named::alone(self.id)]
+    }
+
+    fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<Self::Reply, Refusal> {
+        if Lease::find(rows.before, self.id)?.is_some() {
+            return Err(Refusal::LeaseExists);
+        }
+        let (clock, ttl) = (Clock::read(rows)?, self.ttl.max(TTL_SECONDS_MIN));
+        let lease = Lease { ttl, renewed_at: clock.now, ..Lease::default() };
+        lease.write_due_at(rows, self.id, lease.ends_at(&clock));
+        Ok(LeaseGrantResponse { id: self.id, ttl, ..LeaseGrantResponse::default() })
+    }
+}
+
+/// Restarts the TTLs of some leases. A node gathers these from all its `LeaseKeepAlive` streams.
+#[derive(Clone, PartialEq, Message)]
+pub struct Renew {
+    /// Their ids.
+    #[prost(sfixed64, repeated, tag = "1")]
+    pub ids: Vec<i64>,
+}
+
+/// The answer to [`Renew`].
+#[derive(Clone, PartialEq, Message)]
+pub struct Renewed {
+    /// The TTL of each lease in turn, or 0 for one that has ended.
+    #[prost(int64, repeated, tag = "2")]
+    pub ttls: Vec<i64>,
+}
+
+impl Kind for Renew {
+    const SINCE: ClusterVersion = ClusterVersion(10);
+    const ACCESS: Access = Access::UrgentWrite;
+    type Reply = Renewed;
+
+    fn needs(&self) -> Vec<(Table, Span<'_>)> {
+        vec![clock::ROW]
+    }
+
+    fn leases(&self) -> Vec<Named> {
+        self.ids.iter().copied().map(Named::alone).collect()
+    }
+
+    fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<Renewed, Refusal> {
+        let (clock, mut ttls) = (Clock::read(rows)?, Vec::with_capacity(self.ids.len()));
+        for &id in &self.ids {
+            let lease = Lease::find_open(rows.before, id)?;
+            if let Some(lease) = lease.filter(|lease| lease.renewed_at < clock.now) {
+                Lease { renewed_at: clock.now, ..lease }.write(rows, id);
+            }
+            ttls.push(lease.map_or(0, |lease| lease.ttl));
+        }
+        Ok(Renewed { ttls })
+    }
+}
+
+impl Kind for LeaseTimeToLiveRequest {
+    const SINCE: ClusterVersion = ClusterVersion(10);
+    const ACCESS: Access = Access::Read;
+    type Reply = LeaseTimeToLiveResponse;
+
+    fn needs(&self) -> Vec<(Table, Span<'_>)> {
+        vec![clock::ROW]
+    }
+
+    fn leases(&self) -> Vec<Named> {
+        vec![if self.keys { Named::with_keys(self.id) } else { Named::alone(self.id) }]
+    }
+
+    /// Any node answers this, from the stored clock. The leader's may be ahead of that, and is taken to be
+    /// as far ahead as it can, so that no client counts on time that it does not have.
+    fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<Self::Reply, Refusal> {
+        let mut reply = LeaseTimeToLiveResponse { id: self.id, ttl: -1, ..Default::default() };
+        let Some(lease) = Lease::find(rows.before, self.id)? else { return Ok(reply) };
+        let clock = Clock::stored(rows.before)?;
+        let left = lease.ends_at(&clock).saturating_sub(clock.now + LEAD_MILLIS_MAX) / 1000;
+        reply.ttl = if lease.is_closed { 0 } else { left.cast_signed().min(lease.ttl - 1) };
+        reply.granted_ttl = lease.ttl;
+        if self.keys {
+            let (named, mut budget) = (Named::alone(self.id), ByteBudget::new(RESPONSE_BYTES_MAX));
+            rows.before.scan(Table::Attachments, named.attachments(), &mut |row| {
+                let key = Bytes::copy_from_slice(attached_key(row.key));
+                budget.take(size_of::<Bytes>() + bytes_field::encoded_len(1, &key))?;
+                reply.keys.push(key);
+                Ok(())
+            })?;
+        }
+        Ok(reply)
+    }
+}
+
+impl Kind for LeaseLeasesRequest {
+    const SINCE: ClusterVersion = ClusterVersion(10);
+    const ACCESS: Access = Access::Read;
+    type Reply = LeaseLeasesResponse;
+
+    fn needs(&self) -> Vec<(Table, Span<'_>)> {
+        vec![(Table::Leases, Span::From(&[]))]
+    }
+
+    fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<Self::Reply, Refusal> {
+        let (mut leases, mut budget) = (Vec::new(), ByteBudget::new(RESPONSE_BYTES_MAX));
+        rows.before.scan(Table::Leases, Span::From(&[]), &mut |mut row| {
+            let id = row.key.try_get_i64().map_err(|_| Refusal::StateUnreadable)?;
+            leases.push(LeaseStatus { id });
+            budget.take(message_field::encoded_len(1, &LeaseStatus { id }))
+        })?;
+        Ok(LeaseLeasesResponse { header: None, leases })
+    }
+}

@@ -1,0 +1,298 @@
+//! The commands that end leases, and the read that finds those which may have expired.
+//!
+//! [`Revoke`] is the only one that may be costly. It does not read the clock, whose next entry would
+//! otherwise spoil its draft.
+
+use bytes::{Buf, Bytes};
+use prost::Message;
+use tidemark_formats::ClusterVersion;
+use tidemark_mutant::mutant;
+
+use super::clock::{self, Clock};
+use super::rows::{Lease, deadline_key, lease_key, scan_while};
+use crate::attachments::{Named, attached_key};
+use crate::budget::ByteBudget;
+use crate::commands::{Access, Kind, Rows};
+use crate::effect::{Effect, remove_key};
+use crate::refusal::Refusal;
+use crate::span::Span;
+use crate::table::Table;
+use crate::view::Keys;
+
+/// How much of an entry the deletions of one lease's keys may take.
+const DELETION_BYTES_MAX: usize = 1792 << 10;
+/// The most that a key's deletion and detachment take, besides the two copies of the key.
+const DELETION_OVERHEAD_BYTES: usize = 64;
+/// The leader looks at a closed lease after this long, in case its revocation has been given up.
+const CLOSED_MILLIS: u64 = 1000;
+/// The most deadlines in one answer to [`FindDue`].
+const DUE_MAX: usize = 4000;
+
+/// Deletes as many of a lease's keys as fit one entry. If that is all of them, it removes the lease too,
+/// and returns true.
+fn remove(rows: &mut Rows<'_, impl Keys>, id: i64, lease: Lease) -> Result<bool, Refusal> {
+    let (keys, named) = (rows.before, Named::with_keys(id));
+    let mut budget = ByteBudget::new(DELETION_BYTES_MAX);
+    let is_whole = scan_while(keys, (Table::Attachments, named.attachments()), |attachment| {
+        let (key, effects_before) = (attached_key(attachment), rows.effects.len());
+        if budget.take(2 * key.len() + DELETION_OVERHEAD_BYTES).is_err() {
+            return Ok(false);
+        }
+        // After a rescue with gaps, an attachment may name a key that has another lease or none.
+        keys.scan(Table::Keys, Span::Key(key), &mut |row| {
+            if row.meta.lease == id {
+                rows.effects.extend(remove_key(row));
+            }
+            Ok(())
+        })?;
+        if rows.effects.len() == effects_before {
+            rows.effects
+                .push(Effect::remove(Table::Attachments, Bytes::copy_from_slice(attachment)));
+        }
+        Ok(true)
+    })?;
+    if is_whole {
+        rows.remove(Table::Deadlines, deadline_key(lease.due_at, id));
+        rows.remove(Table::Leases, lease_key(id));
+    }
+    Ok(is_whole)
+}
+
+fn postpone(rows: &mut Rows<'_, impl Keys>, id: i64, lease: Lease, until: u64) {
+    if until == lease.due_at {
+        return lease.write(rows, id);
+    }
+    rows.remove(Table::Deadlines, deadline_key(lease.due_at, id));
+    lease.write_due_at(rows, id, until);
+}
+
+/// A row of `Deadlines`.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Deadline {
+    /// When the lease would have ended without any later renewal.
+    #[prost(uint64, tag = "1")]
+    pub at: u64,
+    /// The lease.
+    #[prost(sfixed64, tag = "2")]
+    pub id: i64,
+}
+
+impl Deadline {
+    fn of(mut key: &[u8]) -> Result<Self, Refusal> {
+        let (at, id) = (key.try_get_u64().ok(), key.try_get_i64().ok());
+        at.zip(id).map(|(at, id)| Self { at, id }).ok_or(Refusal::StateUnreadable)
+    }
+
+    /// Returns the lease if its time is up. Otherwise this moves the deadline, or removes one without a lease.
+    ///
+    /// The leader finds a deadline due, and a renewal is then sequenced before its [`Expire`]. If the lease
+    /// were not judged here, it would end just after its holder had been promised a whole TTL.
+    fn judge(
+        self,
+        rows: &mut Rows<'_, impl Keys>,
+        clock: &Clock,
+    ) -> Result<Option<Lease>, Refusal> {
+        let Some(lease) = Lease::find(rows.before, self.id)?.filter(|it| it.due_at == self.at)
+        else {
+            rows.remove(Table::Deadlines, deadline_key(self.at, self.id));
+            return Ok(None);
+        };
+        mutant!(ExpireRenewedLease => return Ok(Some(lease)));
+        if lease.is_closed || lease.ends_at(clock) < clock.now {
+            return Ok(Some(lease));
+        }
+        postpone(rows, self.id, lease, lease.ends_at(clock));
+        Ok(None)
+    }
+}
+
+/// Ends a lease, and deletes its keys. An open lease whose keys do not fit one entry is refused with
+/// [`Refusal::WriteTooLarge`], and must first be [closed](Close).
+#[derive(Clone, PartialEq, Message)]
+pub struct Revoke {
+    /// The lease.
+    #[prost(sfixed64, tag = "1")]
+    pub id: i64,
+    /// Whether this goes on with a lease that was closed. An open lease of that id is then a new one, and
+    /// is left alone.
+    #[prost(bool, tag = "2")]
+    pub is_closed: bool,
+}
+
+/// The answer to [`Revoke`].
+#[derive(Clone, PartialEq, Message)]
+pub struct Revoked {
+    /// Whether keys are left, so that it must be sent again.
+    #[prost(bool, tag = "2")]
+    pub has_more: bool,
+}
+
+impl Kind for Revoke {
+    const SINCE: ClusterVersion = ClusterVersion(10);
+    const ACCESS: Access = Access::Write;
+    type Reply = Revoked;
+
+    fn needs(&self) -> Vec<(Table, Span<'_>)> {
+        Vec::new()
+    }
+
+    fn leases(&self) -> Vec<Named> {
+        vec![Named::with_keys(self.id)]
+    }
+
+    fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<Revoked, Refusal> {
+        let lease = Lease::find(rows.before, self.id)?;
+        if self.is_closed && lease.is_none_or(|lease| !lease.is_closed) {
+            return Ok(Revoked { has_more: false });
+        }
+        let lease = lease.ok_or(Refusal::LeaseNotFound)?;
+        match remove(rows, self.id, lease)? {
+            false if !lease.is_closed => Err(Refusal::WriteTooLarge),
+            is_whole => Ok(Revoked { has_more: !is_whole }),
+        }
+    }
+}
+
+/// Closes a lease, which is cheap however many keys it has.
+#[derive(Clone, PartialEq, Message)]
+pub struct Close {
+    /// The lease.
+    #[prost(sfixed64, tag = "1")]
+    pub id: i64,
+    /// The time of its deadline, if it is to be closed only if it has expired.
+    #[prost(uint64, optional, tag = "2")]
+    pub if_due_at: Option<u64>,
+}
+
+/// The answer to [`Close`].
+#[derive(Clone, PartialEq, Message)]
+pub struct Closed {
+    /// Whether the lease is closed now.
+    #[prost(bool, tag = "2")]
+    pub is_closed: bool,
+}
+
+impl Kind for Close {
+    const SINCE: ClusterVersion = ClusterVersion(10);
+    const ACCESS: Access = Access::Write;
+    type Reply = Closed;
+
+    fn needs(&self) -> Vec<(Table, Span<'_>)> {
+        vec![clock::ROW]
+    }
+
+    fn leases(&self) -> Vec<Named> {
+        vec![Named::alone(self.id)]
+    }
+
+    fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<Closed, Refusal> {
+        let (clock, id) = (Clock::read(rows)?, self.id);
+        let lease = match self.if_due_at {
+            Some(at) => Deadline { at, id }.judge(rows, &clock)?,
+            None => Some(Lease::find(rows.before, id)?.ok_or(Refusal::LeaseNotFound)?),
+        };
+        if let Some(lease) = lease {
+            postpone(rows, id, Lease { is_closed: true, ..lease }, clock.now + CLOSED_MILLIS);
+        }
+        Ok(Closed { is_closed: lease.is_some() })
+    }
+}
+
+/// Ends those of some leases that have expired, and moves the deadlines of the others.
+#[derive(Clone, PartialEq, Message)]
+pub struct Expire {
+    /// Distinct deadlines that [`FindDue`] has found.
+    #[prost(message, repeated, tag = "1")]
+    pub deadlines: Vec<Deadline>,
+}
+
+impl Kind for Expire {
+    const SINCE: ClusterVersion = ClusterVersion(10);
+    const ACCESS: Access = Access::Write;
+    type Reply = ();
+
+    fn needs(&self) -> Vec<(Table, Span<'_>)> {
+        vec![clock::ROW]
+    }
+
+    fn leases(&self) -> Vec<Named> {
+        self.deadlines.iter().map(|deadline| Named::with_keys(deadline.id)).collect()
+    }
+
+    fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<(), Refusal> {
+        let clock = Clock::read(rows)?;
+        for deadline in &self.deadlines {
+            if let Some(lease) = deadline.judge(rows, &clock)?
+                && !remove(rows, deadline.id, lease)?
+            {
+                return Err(Refusal::TooCostly);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Finds the deadlines that the stored clock has passed.
+///
+/// No later entry can add one among those, since every new deadline is at or after the stored clock.
+#[derive(Clone, PartialEq, Message)]
+pub struct FindDue {
+    /// The caller has seen to every deadline before this time.
+    #[prost(uint64, tag = "1")]
+    pub swept: u64,
+}
+
+/// The answer to [`FindDue`].
+#[derive(Clone, PartialEq, Message)]
+pub struct Due {
+    /// The earliest of them, in order.
+    #[prost(message, repeated, tag = "2")]
+    pub deadlines: Vec<Deadline>,
+    /// There is no other before this time.
+    #[prost(uint64, tag = "3")]
+    pub swept: u64,
+    /// The milliseconds until the next one, or `u64::MAX` if that is not known. It is absent if there are
+    /// no leases at all.
+    #[prost(uint64, optional, tag = "4")]
+    pub next_in: Option<u64>,
+}
+
+impl Kind for FindDue {
+    const SINCE: ClusterVersion = ClusterVersion(10);
+    const ACCESS: Access = Access::LocalRead;
+    type Reply = Due;
+
+    fn needs(&self) -> Vec<(Table, Span<'_>)> {
+        vec![clock::ROW, (Table::Deadlines, Span::From(&[]))]
+    }
+
+    fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<Due, Refusal> {
+        let (keys, clock) = (rows.before, Clock::stored(rows.before)?);
+        let from = self.swept.max(clock.swept).min(clock.now).to_be_bytes();
+        let now = clock.now.to_be_bytes();
+        let mut due = Due { deadlines: Vec::new(), swept: clock.now, next_in: Some(0) };
+        let is_whole = scan_while(keys, (Table::Deadlines, Span::Between(&from, &now)), |key| {
+            due.deadlines.push(Deadline::of(key)?);
+            Ok(due.deadlines.len() < DUE_MAX)
+        })?;
+        match due.deadlines.last() {
+            Some(last) if !is_whole => due.swept = last.at,
+            Some(_) => {}
+            None => due.next_in = millis_to_next(keys, clock.now)?,
+        }
+        Ok(due)
+    }
+}
+
+fn millis_to_next(keys: &impl Keys, now: u64) -> Result<Option<u64>, Refusal> {
+    let mut millis = None;
+    let scanned = scan_while(keys, (Table::Deadlines, Span::From(&now.to_be_bytes())), |key| {
+        millis = Some(Deadline::of(key)?.at - now);
+        Ok(false)
+    });
+    match scanned {
+        // Revoked leases have left many tombstones, and it is not worth looking behind them.
+        Err(Refusal::TooCostly) => Ok(Some(u64::MAX)),
+        scanned => scanned.map(|_| millis),
+    }
+}

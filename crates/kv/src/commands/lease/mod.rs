@@ -1,0 +1,22 @@
+//! etcd's leases. All that is known of them is in rows, so no node holds anything in memory for a lease,
+//! and a new leader has nothing to load.
+//!
+//! | Table | Key | Value |
+//! |---|---|---|
+//! | `Leases` | id | The TTL, the last renewal, the time of its row in `Deadlines`, and whether it is closed |
+//! | `Attachments` | id, key | None. Every entry that changes a key with a lease also sets or removes this row |
+//! | `Deadlines` | time, id | None. The leader looks at the lease then. A renewal does not move this row |
+//! | `Settings` | `lease-clock` | The cluster's clock, by which all those times are told: see `clock` |
+//!
+//! A lease normally ends in one entry, which also deletes its keys. One that has too many for that is
+//! first *closed*. It can then be neither renewed nor given a key, and its row goes with its last key.
+
+mod calls;
+mod clock;
+mod ending;
+mod rows;
+
+pub use self::calls::{RENEWALS_MAX, Renew, Renewed};
+pub use self::clock::{AdvanceClock, GRACE_MILLIS};
+pub use self::ending::{Close, Closed, Deadline, Due, Expire, FindDue, Revoke, Revoked};
+pub(crate) use self::rows::check_open;

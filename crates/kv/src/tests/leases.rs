@@ -1,0 +1,139 @@
+//! Revocations that race with puts, leases of many keys, and the bytes of the leases' rows.
+
+use bytes::Bytes;
+use tidemark_etcd::pb::{DeleteRangeRequest, LeaseGrantRequest, PutRequest};
+use tidemark_log::{Index, Term};
+
+use crate::lease::{AdvanceClock, Close, Revoke, Revoked};
+use crate::testing::{ENTRY_BYTES_MAX, Serial, contents};
+use crate::{
+    Command, Context, Cost, Draft, Effects, LeaderTime, MemoryState, Meter, Outcome, Refusal,
+    Request, Response, Sequencer, Table, View, prefetch,
+};
+
+fn grant(id: i64) -> Request {
+    Request::Command(Command::Grant(LeaseGrantRequest { id, ttl: 60 }))
+}
+
+fn revoke(id: i64, is_closed: bool) -> Request {
+    Request::Command(Command::Revoke(Revoke { id, is_closed }))
+}
+
+fn hold(key: impl Into<Bytes>, lease: i64) -> Request {
+    Request::Put(PutRequest {
+        key: key.into(),
+        value: "held".into(),
+        lease,
+        ..PutRequest::default()
+    })
+}
+
+fn draw(rng: &mut fastrand::Rng) -> Request {
+    let (key, id) = (Bytes::from(vec![rng.u8(..5)]), rng.choice([1, 2, -1]).unwrap());
+    match rng.u8(..12) {
+        0..2 => grant(id),
+        2 => revoke(id, false),
+        3 => hold(key, 0),
+        4 => Request::Put(PutRequest { key, ignore_lease: true, ..PutRequest::default() }),
+        5 => Request::DeleteRange(DeleteRangeRequest {
+            key,
+            range_end: "\x03".into(),
+            prev_kv: false,
+        }),
+        _ => hold(key, id),
+    }
+}
+
+fn effects_of<R>(outcome: Outcome<R>) -> Result<Option<Bytes>, Refusal> {
+    match outcome {
+        Outcome::Write { effects, .. } => Ok(Some(effects)),
+        Outcome::Refused { refusal, .. } => Err(refusal),
+        Outcome::Read { .. } | Outcome::ReplyTooLarge { .. } => Ok(None),
+    }
+}
+
+/// Several requests read one view, some as drafts, and are then sequenced one after another.
+#[test]
+fn requests_that_race_with_a_revocation_make_the_entries_of_a_serial_run() {
+    let (mut rng, mut model) = (fastrand::Rng::with_seed(1), Serial::default());
+    let mut deletions = 0;
+    for _ in 0..3000 {
+        let view: MemoryState = model.state.clone();
+        let mut sequencer = Sequencer::new(view.applied().index, ENTRY_BYTES_MAX);
+        let requests: Vec<_> = (0..8).map(|_| draw(&mut rng)).collect();
+        let tickets: Vec<_> = requests
+            .iter()
+            .map(|it| (rng.u8(..3) == 0).then(|| sequencer.begin_draft(it)))
+            .collect();
+        for (request, ticket) in requests.iter().zip(tickets) {
+            let index = model.next_index();
+            let got = if let Some(ticket) = ticket {
+                let meter = Meter::new(Cost::UNLIMITED);
+                let mut draft =
+                    Draft::new(&view, request, ticket.context(), ENTRY_BYTES_MAX, &meter);
+                effects_of(sequencer.adopt(ticket, request, &mut draft, index, usize::MAX))
+            } else {
+                let ticket = sequencer.begin();
+                effects_of(sequencer.evaluate(ticket, request, prefetch(&view, request), index))
+            };
+            if got.as_ref().is_err_and(|refusal| refusal.is_transient()) {
+                continue;
+            }
+            let outcome = model.run(request);
+            let entry = model.log.last().filter(|entry| entry.index == index);
+            assert_eq!(got, outcome.map(|_| entry.map(|it| it.payload.clone())), "{request:?}");
+            if let (Request::Command(_), Some(entry)) = (request, entry) {
+                deletions += Effects::of(entry).on_keys().count();
+            }
+        }
+    }
+    assert!(deletions > 500, "revocations deleted only {deletions} keys");
+}
+
+#[test]
+fn a_lease_whose_keys_exceed_an_entry_is_closed_and_then_ends_in_parts() {
+    for (keys, key_len) in [(2000, 1024), (13_000, 129), (50_000, 5)] {
+        let mut model = Serial::default();
+        model.run(&grant(7)).unwrap();
+        for number in 0..keys {
+            model.run(&hold(format!("{number:0key_len$}"), 7)).unwrap();
+        }
+        assert_eq!(model.run(&revoke(7, false)), Err(Refusal::WriteTooLarge));
+        model.run(&Request::Command(Command::Close(Close { id: 7, if_due_at: None }))).unwrap();
+        for has_more in [true, true, false] {
+            assert_eq!(model.run(&hold("late", 7)), Err(Refusal::LeaseNotFound));
+            assert_eq!(model.run(&grant(7)), Err(Refusal::LeaseExists));
+            let Ok(Response::Command(reply)) = model.run(&revoke(7, true)) else { panic!() };
+            assert_eq!(reply.decode_body(), Some(Revoked { has_more }));
+        }
+        assert_eq!(contents(&model.state).unwrap(), []);
+
+        // A late step must not end a new lease of the same id.
+        for request in [grant(7), hold("new", 7), revoke(7, true)] {
+            model.run(&request).unwrap();
+        }
+        assert_eq!(contents(&model.state).unwrap()[0].lease, 7);
+    }
+}
+
+#[test]
+fn the_rows_of_leases_keep_their_bytes() {
+    let (state, mut sequencer) =
+        (MemoryState::default(), Sequencer::new(Index(0), ENTRY_BYTES_MAX));
+    let time = LeaderTime { term: Term(3), millis: 9, lost_through: Index(4) };
+    sequencer.set_context(Context { time, ..Context::default() });
+    let advance = Request::Command(Command::AdvanceClock(AdvanceClock { swept: 8 }));
+    let mut rows = Vec::new();
+    for (index, request) in (1..).map(Index).zip([advance, grant(7)]) {
+        let ticket = sequencer.begin();
+        let outcome = sequencer.evaluate(ticket, &request, prefetch(&state, &request), index);
+        let effects = Effects::new(index, effects_of(outcome).unwrap().unwrap()).flatten();
+        rows.extend(effects.map(|it| (it.table, it.key, it.content.unwrap().1)));
+    }
+    let expected: [(_, &[u8], &[u8]); 3] = [
+        (Table::Settings, b"lease-clock", &[8, 9, 16, 8, 24, 9, 32, 3, 40, 9, 48, 4]),
+        (Table::Deadlines, b"\0\0\0\0\0\0\xeb\x63\0\0\0\0\0\0\0\x07", &[]),
+        (Table::Leases, b"\0\0\0\0\0\0\0\x07", &[8, 60, 16, 9, 24, 227, 214, 3]),
+    ];
+    assert_eq!(rows, expected.map(|(table, key, value)| (table, key.into(), value.into())));
+}

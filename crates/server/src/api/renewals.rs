@@ -1,0 +1,73 @@
+//! Gathers the renewals of all of a node's streams, so that hundreds share one entry.
+//!
+//! The core never refuses a renewal for overload, and lets it pass the other writes. So the bounds on
+//! their number and rate are here.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_core::Failure;
+use tidemark_kv::Command;
+use tidemark_kv::lease::{RENEWALS_MAX, Renew, Renewed};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+
+use super::backend::Backend;
+use super::call::shutting_down;
+
+/// Renewals count as a connection of their own, whose share no other call can use up.
+const CONNECTION: u64 = u64::MAX - 1;
+const BATCHES_OPEN_MAX: usize = 16;
+/// A node sends one batch in this time at most, which makes 64,000 renewals a second.
+const BATCH_INTERVAL: Duration = Duration::from_millis(4);
+
+/// A lease's TTL, which is 0 if it has ended, and the revision of that answer.
+type Outcome = Result<(i64, i64), Failure>;
+type Renewal = (i64, oneshot::Sender<Outcome>);
+
+pub(super) struct Renewals(mpsc::UnboundedSender<Renewal>);
+
+impl Renewals {
+    pub fn start(backend: Arc<Backend>, runtime: &Handle) -> Self {
+        let (sender, waiting) = mpsc::unbounded_channel();
+        runtime.spawn(send_batches(backend, waiting));
+        Self(sender)
+    }
+
+    /// Queues a renewal at once. The caller accounts for its memory.
+    pub fn renew(&self, id: i64) -> impl Future<Output = Outcome> + use<> {
+        let (answer, answered) = oneshot::channel();
+        drop(self.0.send((id, answer)));
+        async { answered.await.unwrap_or_else(|_| Err(shutting_down())) }
+    }
+}
+
+async fn send_batches(backend: Arc<Backend>, mut waiting: mpsc::UnboundedReceiver<Renewal>) {
+    let places = Arc::new(Semaphore::new(BATCHES_OPEN_MAX));
+    let mut next = tokio::time::Instant::now();
+    while let Ok(place) = Arc::clone(&places).acquire_owned().await {
+        let (backend, mut batch) = (Arc::clone(&backend), Vec::new());
+        if waiting.recv_many(&mut batch, RENEWALS_MAX).await == 0 {
+            return;
+        }
+        // Only full batches make up for lost time, so that a short pause does not lower the rate.
+        let credit = if batch.len() == RENEWALS_MAX { BATCHES_OPEN_MAX as u32 } else { 0 };
+        next = next.max(tokio::time::Instant::now() - credit * BATCH_INTERVAL) + BATCH_INTERVAL;
+        tokio::spawn(async move {
+            send(&backend, batch).await;
+            drop(place);
+        });
+        tokio::time::sleep_until(next).await;
+    }
+}
+
+async fn send(backend: &Backend, batch: Vec<Renewal>) {
+    let ids = batch.iter().map(|(id, _)| *id).collect();
+    let answers = batch.into_iter().map(|(_, answer)| answer);
+    match backend.command(CONNECTION, Command::Renew(Renew { ids })).await {
+        Ok((Renewed { ttls }, revision)) => {
+            answers.zip(ttls).for_each(|(answer, ttl)| drop(answer.send(Ok((ttl, revision)))));
+        }
+        Err(why) => answers.for_each(|answer| drop(answer.send(Err(why.clone())))),
+    }
+}

@@ -1,0 +1,66 @@
+//! One `LeaseKeepAlive` stream. Its renewals are answered in their order, each once it has committed.
+
+use std::sync::Arc;
+
+use bytes::{BufMut, BytesMut};
+use futures_util::stream::FuturesOrdered;
+use futures_util::{FutureExt, StreamExt};
+use tidemark_core::Failure;
+use tidemark_etcd::grpc;
+use tidemark_etcd::pb::{LeaseKeepAliveRequest, LeaseKeepAliveResponse};
+
+use crate::api::call::{Call, Replies, Requests, shutting_down};
+use crate::api::decode;
+use crate::api::service::Service;
+
+/// A stream is not read while it has this many renewals open, so it cannot hold up other streams for long.
+const OPEN_MAX: usize = 1024;
+/// The memory that an open renewal takes.
+const RENEWAL_BYTES: usize = 256;
+
+pub(super) async fn serve(service: Arc<Service>, call: Call, needs_leader: bool) {
+    let Some((requests, mut replies)) = call.into_stream() else { return };
+    let mut stopping = service.stopping.subscribe();
+    let outcome = tokio::select! {
+        outcome = renew_all(&service, requests, &mut replies) => outcome,
+        _ = stopping.wait_for(|stopping| *stopping) => Err(shutting_down()),
+    };
+    let lacks_leader = needs_leader && !service.backend.status.has_leader();
+    replies.end(&outcome.map_err(|why| if lacks_leader { Failure::NoLeader } else { why }));
+}
+
+async fn renew_all(
+    service: &Service,
+    mut requests: Requests,
+    replies: &mut Replies,
+) -> Result<(), Failure> {
+    let mut open = FuturesOrdered::new();
+    let (mut arriving, mut is_receiving) = (replies.account.urgent(), true);
+    while is_receiving || !open.is_empty() {
+        let has_room =
+            open.is_empty() || (open.len() < OPEN_MAX && arriving.affords(RENEWAL_BYTES));
+        tokio::select! {
+            request = requests.next(&mut arriving), if is_receiving && has_room => {
+                let Some(request) = request? else {
+                    is_receiving = false;
+                    continue;
+                };
+                let LeaseKeepAliveRequest { id } = decode::flat(request)?;
+                arriving = replies.account.urgent();
+                let charge = replies.account.overdraw(RENEWAL_BYTES);
+                open.push_back(service.renewals.renew(id).map(move |it| (id, it, charge)));
+            }
+            Some(first) = open.next() => {
+                let (batch_permit, mut frames) = (replies.batch_permit().await, BytesMut::new());
+                let others = std::iter::from_fn(|| open.next().now_or_never().flatten());
+                for (id, renewed, _charge) in std::iter::once(first).chain(others) {
+                    let (ttl, revision) = renewed?;
+                    let header = Some(service.backend.status.header(revision));
+                    frames.put(grpc::encode(&LeaseKeepAliveResponse { header, id, ttl }));
+                }
+                replies.send_batch(frames.freeze(), batch_permit)?;
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,49 @@
+//! `LeaseRevoke`. It is answered once all of the lease's keys are gone, which may take several entries.
+
+use std::sync::Arc;
+
+use tidemark_core::Failure;
+use tidemark_etcd::pb::{LeaseRevokeRequest, LeaseRevokeResponse};
+use tidemark_kv::lease::{Close, Closed, Revoke, Revoked};
+use tidemark_kv::{Command, Refusal};
+
+use crate::api::backend::Backend;
+use crate::api::call::Call;
+use crate::api::decode;
+use crate::api::service::Service;
+
+pub(super) async fn serve(service: Arc<Service>, mut call: Call) {
+    let id = match call.request().await.and_then(decode::flat) {
+        Ok(LeaseRevokeRequest { id }) => id,
+        Err(why) => return call.fail(&why, &service.metrics),
+    };
+    call.note_may_take_effect();
+    match revoke(&service.backend, call.connection(), id).await {
+        Ok(revision) => {
+            let header = Some(service.backend.status.header(revision));
+            call.answer(&LeaseRevokeResponse { header });
+        }
+        Err(why) => call.fail(&why, &service.metrics),
+    }
+}
+
+/// Returns the revision at which the lease was gone.
+async fn revoke(backend: &Backend, connection: u64, id: i64) -> Result<i64, Failure> {
+    let step = |is_closed| {
+        backend.command::<Revoked>(connection, Command::Revoke(Revoke { id, is_closed }))
+    };
+    match step(false).await {
+        Err(Failure::Refused(Refusal::WriteTooLarge | Refusal::Contended)) => {}
+        outcome => return outcome.map(|(_, revision)| revision),
+    }
+    backend.command::<Closed>(connection, Command::Close(Close { id, if_due_at: None })).await?;
+    let unfinished = |_| {
+        Failure::OutcomeUnknown("the lease has ended, and its keys are being deleted".to_owned())
+    };
+    loop {
+        let (Revoked { has_more }, revision) = step(true).await.map_err(unfinished)?;
+        if !has_more {
+            return Ok(revision);
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Holds slots under leases at a steady rate until millions exist, and then watches them all lapse.
+//!
+//! A hold is *late* by the time from its grant being sent, plus its TTL, to a watcher's sight of its deletion.
+
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytes::Buf;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tidemark_cluster::{Cluster, ClusterSpec, System};
+use tidemark_etcd::pb::watch_create_request::FilterType;
+use tidemark_etcd::pb::watch_request::RequestUnion;
+use tidemark_etcd::{Answers, CallError, Client, Code, method, pb};
+use tokio::time::{Instant, sleep, sleep_until};
+
+const CONNECTIONS_PER_NODE: usize = 4;
+const HOLDS_OPEN_MAX: usize = 2048;
+const PAUSE: Duration = Duration::from_millis(10);
+
+/// Measures how many leases a cluster holds, and how fast and how late they expire.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The `tidemark` program.
+    #[arg(long, default_value = "target/release/tidemark")]
+    binary: PathBuf,
+    /// The nodes' data goes into a temporary directory under this one.
+    #[arg(long, default_value = "target")]
+    dir: PathBuf,
+    #[arg(long, default_value_t = 5)]
+    nodes: usize,
+    /// How many leases exist at once. Each has one key.
+    #[arg(long, default_value_t = 3_000_000)]
+    leases: u32,
+    /// How many are granted in a second, and later expire in one.
+    #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+    /// Kills the leader once all have been granted.
+    #[arg(long)]
+    kill_leader: bool,
+}
+
+/// When each hold's grant was first sent.
+type Sent = Arc<[OnceLock<Instant>]>;
+
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    let dir = tempfile::tempdir_in(&args.dir)?;
+    let spec = ClusterSpec::new(System::Tidemark, dir.path());
+    let mut cluster =
+        Cluster::new(ClusterSpec { binary: args.binary.clone(), nodes: args.nodes, ..spec })?;
+    cluster.start_new()?;
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(4)
+        .enable_all()
+        .build()?
+        .block_on(measure(args, &mut cluster))
+}
+
+async fn measure(args: &Args, cluster: &mut Cluster) -> anyhow::Result<()> {
+    let endpoints = cluster.endpoints();
+    let leader = find_leader(&endpoints).await?;
+    let survivor = Client::new(&endpoints[(leader + 1) % args.nodes]);
+    let ttl = Duration::from_secs(u64::from(args.leases.div_ceil(args.rate)) + 5);
+    let sent: Sent = (0..args.leases).map(|_| OnceLock::new()).collect();
+    let watch = pb::WatchCreateRequest {
+        key: "h".into(),
+        range_end: "i".into(),
+        filters: vec![FilterType::Noput.into()],
+        ..Default::default()
+    };
+    let watch = pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(watch)) };
+    let deletions = survivor.with_timeout(2 * ttl).stream(method::WATCH, &watch).await?;
+    let lapses = tokio::spawn(await_lapses(deletions, Arc::clone(&sent), ttl));
+
+    let began = Instant::now();
+    hold_all(&endpoints, &sent, args.rate, ttl).await?;
+    let at_once = sent.iter().filter(|it| it.get().is_some_and(|it| it.elapsed() < ttl)).count();
+    let rate = f64::from(args.leases) / began.elapsed().as_secs_f64();
+    println!("{at_once} leases at once, granted at {rate:.0} a second");
+    if args.kill_leader {
+        cluster.kill(find_leader(&endpoints).await?);
+        println!(
+            "writes paused for {:.0?} when the leader was killed",
+            time_a_put(&survivor).await?
+        );
+    }
+
+    let mut puts = Vec::new();
+    while !lapses.is_finished() {
+        puts.push(time_a_put(&survivor).await?);
+        sleep(PAUSE).await;
+    }
+    let (lateness, lasted) = lapses.await??;
+    println!("{:.0} expiries a second", f64::from(args.leases) / lasted.as_secs_f64());
+    println!("late by {}", summary(lateness));
+    println!("puts beside the expiries took {}", summary(puts));
+    for (node, pid) in (0..args.nodes).filter_map(|node| Some((node, cluster.pid(node)?))) {
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
+        println!(
+            "peak memory of {}: {}",
+            cluster.nodes()[node].name,
+            peak.unwrap_or("unknown").trim()
+        );
+    }
+    Ok(())
+}
+
+async fn find_leader(endpoints: &[String]) -> anyhow::Result<usize> {
+    for (node, endpoint) in endpoints.iter().enumerate() {
+        let client = Client::new(endpoint);
+        time_a_put(&client).await?;
+        let status = client.status().await?;
+        if status.header.is_some_and(|header| header.member_id == status.leader) {
+            return Ok(node);
+        }
+    }
+    anyhow::bail!("no node leads")
+}
+
+async fn hold_all(
+    endpoints: &[String],
+    sent: &Sent,
+    rate: u32,
+    ttl: Duration,
+) -> anyhow::Result<()> {
+    let connections = endpoints.iter().cycle().take(CONNECTIONS_PER_NODE * endpoints.len());
+    let clients: Vec<_> = connections.map(|endpoint| Client::new(endpoint)).collect();
+    let began = Instant::now();
+    let holds = (0..sent.len() as u32).map(|number| {
+        let (client, sent) = (clients[number as usize % clients.len()].clone(), Arc::clone(sent));
+        tokio::spawn(async move {
+            sleep_until(began + Duration::from_secs(number.into()) / rate).await;
+            sent[number as usize].get_or_init(Instant::now);
+            let grant = pb::LeaseGrantRequest { ttl: ttl.as_secs().cast_signed(), id: 0 };
+            let pb::LeaseGrantResponse { id, .. } =
+                insist(|| client.call(method::LEASE_GRANT, &grant)).await?;
+            let key = [&b"hold/"[..], &number.to_be_bytes()].concat().into();
+            let put = pb::PutRequest { key, value: "held".into(), lease: id, ..Default::default() };
+            insist(|| client.put(&put)).await.map(drop)
+        })
+    });
+    stream::iter(holds)
+        .buffer_unordered(HOLDS_OPEN_MAX)
+        .map(|held| anyhow::Ok(held??))
+        .try_collect()
+        .await
+}
+
+/// Returns how late each hold lapsed, and the time from the first lapse to the last.
+async fn await_lapses(
+    mut deletions: Answers,
+    sent: Sent,
+    ttl: Duration,
+) -> anyhow::Result<(Vec<Duration>, Duration)> {
+    let (mut lateness, mut first) = (Vec::with_capacity(sent.len()), None);
+    while lateness.len() < sent.len() {
+        let reply: pb::WatchResponse = deletions.next().await?.context("the watch has ended")?;
+        ensure!(!reply.canceled, "the watch was cancelled");
+        for kv in reply.events.into_iter().filter_map(|event| event.kv) {
+            let number = kv.key.slice(kv.key.len() - 4..).get_u32();
+            let lived = sent[number as usize].get().context("a key was never put")?.elapsed();
+            lateness.push(lived.checked_sub(ttl).context("a lease has ended early")?);
+            first.get_or_insert_with(Instant::now);
+        }
+    }
+    Ok((lateness, first.context("there were no leases")?.elapsed()))
+}
+
+async fn time_a_put(client: &Client) -> Result<Duration, CallError> {
+    let (began, put) =
+        (Instant::now(), pb::PutRequest { key: "probe".into(), ..Default::default() });
+    insist(|| client.put(&put)).await.map(|_| began.elapsed())
+}
+
+/// Repeats a call through an overload or an election.
+async fn insist<T, F: Future<Output = Result<T, CallError>>>(
+    call: impl Fn() -> F,
+) -> Result<T, CallError> {
+    let deadline = Instant::now() + Duration::from_secs(30);
+    loop {
+        match call().await {
+            Err(CallError::Status(status)) if status.code == Code::NotFound => {
+                return Err(status.into());
+            }
+            Err(_) if Instant::now() < deadline => sleep(PAUSE).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+fn summary(mut times: Vec<Duration>) -> String {
+    times.sort_unstable();
+    let at = |percent| {
+        times.get(times.len().saturating_sub(1) * percent / 100).copied().unwrap_or_default()
+    };
+    format!(
+        "{:.1?} at least, {:.1?} at p50, {:.1?} at p99 and {:.1?} at most",
+        at(0),
+        at(50),
+        at(99),
+        at(100)
+    )
+}

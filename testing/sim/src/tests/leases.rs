@@ -1,0 +1,185 @@
+//! Leases end neither early nor much too late, whatever happens to leaders, clocks and the load.
+
+use std::sync::Arc;
+
+use tidemark_core::{Failure, Limits, Operation};
+use tidemark_etcd::pb::LeaseGrantRequest;
+use tidemark_kv::lease::Renew;
+use tidemark_kv::{Command, Request};
+use tidemark_log::Mode::{self, Relaxed, Strict};
+use tidemark_mutant::Mutant;
+
+use super::scenario::{CAUGHT, Scenario, breaks, heals};
+use super::seeds::threads;
+use crate::agenda::{SECOND, TICK};
+use crate::checks::leases::leases;
+use crate::clients::{CallId, RequestKind};
+use crate::faults::{Fault, Stop};
+use crate::plan::{FIRST_LEASING_SEED, Plan};
+use crate::soak::Soak;
+use crate::violation::{Checked, Promise, require};
+use crate::world::World;
+
+const ID: i64 = -1;
+
+fn plan(mode: Mode, members: usize) -> Plan {
+    Plan { has_leases: true, ..Plan::plain(mode, members) }
+}
+
+fn run(world: &mut World, machine: usize, command: Command) -> Checked {
+    let call = world.call(machine, Operation::Kv(Arc::new(Request::Command(command))));
+    let answer = world.answer_to(call)?;
+    require!(answer.is_ok(), Liveness, "a call for a lease failed: {answer:?}");
+    Ok(())
+}
+
+fn grant(world: &mut World, machine: usize, ttl: i64) -> Checked {
+    run(world, machine, Command::Grant(LeaseGrantRequest { id: ID, ttl }))
+}
+
+fn renew(world: &mut World, machine: usize) -> Checked {
+    run(world, machine, Command::Renew(Renew { ids: vec![ID] }))
+}
+
+fn has_ended(world: &World) -> bool {
+    leases(&world.history.record(world.history.last_committed()).unwrap().state).is_empty()
+}
+
+fn flood(world: &mut World, machine: usize) -> Vec<CallId> {
+    (0..40).map(|_| world.request(machine, RequestKind::Put)).collect()
+}
+
+#[test]
+pub fn random_runs_with_leases_keep_every_promise() {
+    let run = |mutant| {
+        Soak::run(FIRST_LEASING_SEED..FIRST_LEASING_SEED + 600, mutant, threads(), 1, |_| {})
+    };
+    let failures = run(None).failures;
+    assert!(failures.is_empty(), "replay with `tidemark-sim --seed`: {failures:#?}");
+    for mutant in
+        [Mutant::ExpireRenewedLease, Mutant::AttachToEndedLease, Mutant::CountLeadersTimeAgain]
+    {
+        if tidemark_mutant::ENABLED {
+            let failures = run(Some(mutant)).failures;
+            assert!(
+                failures.values().any(|it| it.promise == Promise::Leases),
+                "{mutant:?}: {failures:?}"
+            );
+            CAUGHT.with_borrow_mut(|caught| caught.push(mutant));
+        }
+    }
+}
+
+#[test]
+fn a_lease_ends_within_half_a_second_of_its_ttl() {
+    heals(&plan(Strict, 3), |world| {
+        grant(world, 0, 2)?;
+        world.run_for(SECOND)?;
+        renew(world, 1)?;
+        world.run_for(2 * SECOND + SECOND / 2)?;
+        require!(has_ended(world), Leases, "the lease is late");
+        Ok(())
+    });
+}
+
+#[test]
+pub fn a_lease_ends_although_there_is_an_election_every_second() {
+    let scenario: Scenario = |world| {
+        grant(world, 0, 3)?;
+        for _ in 0..5 {
+            let [_, machine, _] = world.leader_first();
+            world.inject(Fault::MoveLeader { machine })?;
+            world.run_for(SECOND)?;
+            require!(world.leader() == Some(machine), Liveness, "the leader has not moved");
+        }
+        require!(has_ended(world), Leases, "the elections keep the lease alive");
+        Ok(())
+    };
+    heals(&plan(Strict, 3), scenario);
+    breaks(Promise::Leases, Mutant::RestartLeasesAtElection, &plan(Strict, 3), scenario);
+}
+
+#[test]
+fn a_lease_outlasts_a_time_in_which_nobody_could_renew_it() {
+    heals(&plan(Strict, 3), |world| {
+        grant(world, 0, 4)?;
+        world.hang_syncs(&[0, 1, 2], 8 * SECOND)?;
+        world.run_for(8 * SECOND)?;
+        world.write(0, 1)?;
+        world.run_for(SECOND / 2)?;
+        require!(!has_ended(world), Leases, "the lease ran out while the disks hung");
+        renew(world, 1)
+    });
+}
+
+#[test]
+pub fn a_clock_that_jumps_ahead_ends_no_lease_early() {
+    let scenario: Scenario = |world| {
+        grant(world, 0, 3)?;
+        for jump in [3600 * SECOND, SECOND, SECOND / 5, SECOND / 3] {
+            world.run_for(SECOND / 2)?;
+            world.machines[0].gained_time += jump;
+        }
+        Ok(())
+    };
+    heals(&plan(Strict, 1), scenario);
+    breaks(Promise::Leases, Mutant::CountClockJumps, &plan(Strict, 1), scenario);
+}
+
+#[test]
+pub fn a_renewal_that_a_power_cut_has_lost_is_still_honoured() {
+    let scenario: Scenario = |world| {
+        grant(world, 0, 3)?;
+        world.run_for(2 * SECOND + SECOND / 2)?;
+        world.hang_syncs(&[0, 1, 2], 4 * TICK)?;
+        renew(world, 0)?;
+        world.restart(&[0, 1, 2], Stop::PowerLoss, &[])?;
+        world.until("the lease ends", has_ended)
+    };
+    let plan = Plan { segment_size: 32 << 10, ..plan(Relaxed, 3) };
+    heals(&plan, scenario);
+    breaks(Promise::Leases, Mutant::KeepDeadlinesAfterLoss, &plan, scenario);
+}
+
+#[test]
+pub fn a_lease_is_renewed_while_other_writes_are_refused() {
+    let scenario: Scenario = |world| {
+        grant(world, 0, 2)?;
+        for machine in 0..3 {
+            let puts = flood(world, machine);
+            renew(world, machine)?;
+            world.run_for(10 * TICK)?;
+            let is_refused =
+                |it: &CallId| matches!(world.calls[*it].answer, Some(Err(Failure::Overloaded)));
+            require!(puts.iter().any(is_refused), Bounds, "n{machine} was not overloaded");
+        }
+        Ok(())
+    };
+    let full_queue = Plan::limits(1, 64);
+    let full_node = Limits { open_bytes_max: 16 << 10, ..Plan::limits(64, 64) };
+    for limits in [full_queue, full_node] {
+        let plan = Plan { limits, ..plan(Strict, 3) };
+        heals(&plan, scenario);
+        breaks(Promise::Liveness, Mutant::RenewalsWaitTheirTurn, &plan, scenario);
+    }
+}
+
+#[test]
+pub fn a_lease_whose_expiry_was_refused_ends_later() {
+    let scenario: Scenario = |world| {
+        let [leader, follower, other] = world.leader_first();
+        grant(world, leader, 2)?;
+        world.run_for(2 * SECOND)?;
+        for machine in [follower, other] {
+            world.inject(Fault::Distant { machine, delay: TICK })?;
+        }
+        for _ in 0..200 {
+            world.request(leader, RequestKind::Put);
+            world.run_for(TICK / 10)?;
+        }
+        world.until("the lease ends", has_ended)
+    };
+    let plan = Plan { limits: Plan::limits(1, 64), ..plan(Strict, 3) };
+    heals(&plan, scenario);
+    breaks(Promise::Liveness, Mutant::SweepPastFailure, &plan, scenario);
+}
