@@ -12,3 +12,15 @@
 **Tests** The two cases.
 
 **Cost** Through a balancer with five nodes, each request takes about five round trips.
+
+## A balancer of connections
+
+**Case** `backups-through-a-tcp-balancer`.
+
+**How it showed** One node of three was cut off from the others, and the balancer still passed connections to it. One backup in three failed with "no node is ready", and advised `--local`.
+
+**Cause** All 16 statuses were asked for on one connection, so the command saw one node.
+
+**Fix** Each has a connection of its own, and the copy goes on over the one that reached the chosen node.
+
+**Cost** A backup opens 16 connections to each endpoint.

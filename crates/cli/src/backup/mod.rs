@@ -127,10 +127,9 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
     tidemark_task::require_threads(1)?;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-    let (clients, source) =
-        (args.endpoints.clients()?, base.as_ref().map(|it| it.listing().source));
-    let answers = runtime.block_on(answers(&clients));
-    let &(client, Status { cluster_id: history, ref name, .. }) =
+    let source = base.as_ref().map(|it| it.listing().source);
+    let answers = runtime.block_on(answers(&args.endpoints))?;
+    let &(ref client, Status { cluster_id: history, ref name, .. }) =
         choose(&answers, args.local, source)?;
     // In another cluster, the same id may name another value.
     let is_of_cluster = base.as_ref().and_then(cluster_of) == Some(history);

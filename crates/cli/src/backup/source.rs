@@ -3,6 +3,7 @@
 //! An endpoint may be a balancer with several nodes behind it, whose own addresses are out of reach. So
 //! each request names its node, and is sent again if another one gets it.
 
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -20,7 +21,7 @@ use crate::progress::Progress;
 
 /// How long the node may be silent. The longest wait is while it catches up and takes a snapshot.
 const SILENCE_MAX: Duration = Duration::from_mins(2);
-/// So many calls are likely to meet every node behind a balancer that chooses one for each call.
+/// So many calls are likely to meet every node behind a balancer.
 const ROUND_CALLS: usize = 16;
 /// The pause after a round in which no call has reached the node.
 const ROUND_PAUSE: Duration = Duration::from_millis(50);
@@ -111,28 +112,37 @@ impl Donors for Node<'_> {
     }
 }
 
-/// The statuses of the nodes behind these endpoints. A node may be there many times.
-pub async fn answers(clients: &[Client]) -> Vec<(&Client, Status)> {
-    let calls: Vec<Client> = clients.iter().flat_map(|it| vec![it.clone(); ROUND_CALLS]).collect();
-    let replies = statuses(&calls).await;
-    let mut answers = Vec::new();
-    for (client, round) in clients.iter().zip(replies.chunks(ROUND_CALLS)) {
-        answers.extend(round.iter().flatten().map(|status| (client, status.clone())));
-        if let Some(Err(why)) = round.iter().find(|reply| reply.is_err()) {
-            errln!("{}: {why}", client.address());
+/// The statuses of the nodes behind these endpoints, each with the client that got it. A node may be
+/// there many times.
+///
+/// Each call has its own connection. A balancer of connections could lead a single one to a node that is cut off.
+pub async fn answers(endpoints: &Endpoints) -> anyhow::Result<Vec<(Client, Status)>> {
+    let mut clients = Vec::new();
+    for _ in 0..ROUND_CALLS {
+        clients.extend(endpoints.clients()?);
+    }
+    let replies = statuses(&clients).await;
+    let (mut answers, mut failures) = (Vec::new(), BTreeMap::new());
+    for (client, reply) in clients.into_iter().zip(replies) {
+        match reply {
+            Ok(status) => answers.push((client, status)),
+            Err(why) => drop(failures.insert(client.address().to_owned(), why)),
         }
     }
-    answers
+    for (address, why) in failures {
+        errln!("{address}: {why}");
+    }
+    Ok(answers)
 }
 
 /// Chooses the node to copy from, and returns it with its status. It prefers the one whose state is `source`, since some of its tables
 /// are here, and then a follower, since the leader has the least capacity to spare. A local backup
 /// is of the newest state, whatever that costs.
-pub fn choose<'a, 'c>(
-    answers: &'a [(&'c Client, Status)],
+pub fn choose(
+    answers: &[(Client, Status)],
     local: bool,
     source: Option<u64>,
-) -> anyhow::Result<&'a (&'c Client, Status)> {
+) -> anyhow::Result<&(Client, Status)> {
     let usable = answers.iter().filter_map(|answer @ (_, status)| {
         let is_source = !local && Some(status.state_id) == source;
         let spare = !local && status.role != Role::Leader;
