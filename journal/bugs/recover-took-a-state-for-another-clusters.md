@@ -36,3 +36,17 @@ only if the node's cluster was recovered from that one. The preview names a fore
 **Tests** `a_recovery_takes_no_foreign_state_whose_rows_are_all_beyond_its_log` was an expected failure. `only_its_own_tables_and_those_of_its_seed_pass_for_a_recovered_clusters` has the rule's cases.
 
 **Cost** Each table is longer by one membership. Tables that earlier builds wrote have no label.
+
+## Tables without a label passed again
+
+**Found by** a review of the changed tests.
+
+**How it showed** Cluster A's state, from an earlier build and with its membership in a bad block, lay beside B's complete log. `recover` warned, and then served A's 60 rows and none of B's 20. 6aff338 kept B's.
+
+**Cause** The test by rows had been deleted, although old tables have no label. Its own test went on passing, because that writes labelled tables.
+
+**Fix** A state that no membership or label proves to be the node's own is compared with the log again.
+
+**Case** `foreign-state-of-an-old-build`.
+
+**Cost** Two mechanisms remain. The row tells nothing if the log's identity has no saved commit, as under e089171.

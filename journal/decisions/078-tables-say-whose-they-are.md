@@ -24,4 +24,4 @@ needs: that begins with its seed's tables, under a new id. So the latest label c
 ## What it cannot tell
 
 A state that no later build has written to has no label. If its membership is unreadable too, nothing names its cluster. To refuse it could give up the last copy of a ledger,
-so the preview says that it cannot tell. The first snapshot after an upgrade ends that case, so old tables are not rewritten.
+so one of its rows is still compared with the log. Deleting that test was a wrong guess: labels do not replace it on old tables. If it finds nothing, the preview says that it cannot tell. The first snapshot after an upgrade ends that case, so old tables are not rewritten.

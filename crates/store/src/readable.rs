@@ -12,6 +12,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -213,6 +214,22 @@ impl ReadableState {
             memberships.extend(records.labels().filter_map(layout::decode_membership));
         }
         Ok(memberships)
+    }
+
+    /// The key of some row that one of these entries has put, and the index of that entry.
+    pub fn any_row_put_by(
+        &self,
+        entries: RangeInclusive<Index>,
+    ) -> Result<Option<(Bytes, Index)>, StoreError> {
+        let records = self.records();
+        for record in records.with_prefix(ROW) {
+            let record = record?;
+            let index = records.row(&record)?.meta.value_id().index;
+            if entries.contains(&index) {
+                return Ok(Some((Bytes::copy_from_slice(&record.0[1..]), index)));
+            }
+        }
+        Ok(None)
     }
 
     /// Whether a later membership may have been in a block that could not be read, now or by an earlier rescue.

@@ -33,6 +33,7 @@ pub fn rescue(
         Some(readable),
         &[],
         &OwnCluster::with_id(cluster_id),
+        committed,
         &mut |_| {},
     )?;
     remains.note_seed(None);

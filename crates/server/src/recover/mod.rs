@@ -141,7 +141,11 @@ impl Recovery {
         let cluster = OwnCluster::of(&self.identity);
         let (state_dir, emptied) = (self.data_dir.join("state"), emptied_in(log_dir));
         let (emptied, unread) = emptied.map_or_else(|why| (Vec::new(), Some(why)), |it| (it, None));
-        let mut remains = Remains::find(&state_dir, readable, &emptied, &cluster, &mut on_bytes)?;
+        let saved = self.identity.committed;
+        let is_in_log = terms.term(saved.index) == Some(saved.term);
+        let committed = if is_in_log { saved.index } else { Index(0) };
+        let mut remains =
+            Remains::find(&state_dir, readable, &emptied, &cluster, committed, &mut on_bytes)?;
         let salvage = match salvage {
             // If that scan fails, the preview still names the bad entry as the start of the loss.
             None if remains.log_damage.is_some() => self.salvage()?.and_then(Result::ok),

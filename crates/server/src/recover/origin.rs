@@ -9,8 +9,13 @@
 //! | May be of a cluster that ours was recovered from, and a later one may be unreadable | Unproven |
 //! | Is of any other cluster, or is unrelated to another table's | Foreign |
 //! | None can be read | Unproven |
+//!
+//! An unproven state is foreign if the log contradicts one of its rows.
 
-use tidemark_log::Index;
+use std::ops::RangeInclusive;
+
+use tidemark_kv::Effects;
+use tidemark_log::{Index, Reader};
 use tidemark_replica::{Identity, Lineage, Membership};
 use tidemark_store::{ReadableState, StoreError};
 
@@ -102,6 +107,22 @@ impl OwnCluster {
                 && (applied <= seed_last.index || first_index <= applied)
         })
     }
+}
+
+/// Whether a row names one of the `committed` entries of the log, which did not write its key. One row is tried.
+///
+/// A's state, whose tables have no labels, lies beside B's complete log. It is further on, so it would be preferred.
+///
+/// Only a committed entry can tell. A follower that has just installed a leader's state may still have
+/// entries in its log which that leader has replaced.
+pub(super) fn has_row_of_another_history(
+    state: &ReadableState,
+    log: &Reader,
+    committed: RangeInclusive<Index>,
+) -> Result<bool, StoreError> {
+    let Some((key, index)) = state.any_row_put_by(committed)? else { return Ok(false) };
+    let Ok(entries) = log.entries(index, index, 0) else { return Ok(false) };
+    Ok(entries.first().is_some_and(|it| Effects::of(it).all(|it| it.is_ok_and(|it| it.key != key))))
 }
 
 fn are_related(root: u64, other: u64) -> bool {

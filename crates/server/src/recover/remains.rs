@@ -30,7 +30,7 @@ use tidemark_store::{
     set_damaged_state_aside,
 };
 
-use super::origin::{Origin, OwnCluster};
+use super::origin::{Origin, OwnCluster, has_row_of_another_history};
 use crate::error::NodeError;
 
 /// How much of the log is read, or applied, at a time.
@@ -46,8 +46,8 @@ pub(super) struct Remains {
     pub is_usable_as_it_is: bool,
     /// What is wrong with the node's present state.
     pub faults: Vec<StoreError>,
-    /// A database that is left out, and the other cluster that it is of.
-    foreign: Option<(PathBuf, u64)>,
+    /// A database that is left out, and the other cluster that it is of, if it says.
+    foreign: Option<(PathBuf, Option<u64>)>,
     /// Whether `state` is too damaged to say that it is of the node's cluster.
     pub is_unproven: bool,
     /// The last entry that the state has applied.
@@ -85,12 +85,14 @@ pub(super) struct ReadableLog<'a> {
 }
 
 impl Remains {
-    /// Reads all that could be kept of the node's own `cluster`. `on_bytes` is called with the size of each piece.
+    /// Reads all that could be kept of the node's own `cluster`. The log's entries up to `committed` are certain.
+    /// `on_bytes` is called with the size of each piece.
     pub fn find(
         state_dir: &Path,
         log: Option<ReadableLog<'_>>,
         emptied: &[Inspection],
         cluster: &OwnCluster,
+        committed: Index,
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<Self, NodeError> {
         let [live, damaged] = ReadableState::databases_in(state_dir)?;
@@ -105,7 +107,17 @@ impl Remains {
             let state = ReadableState::read(&path, &readers, on_bytes)?;
             let origin = cluster.judge(&state)?;
             if let Origin::Foreign(cluster_id) = origin {
-                foreign = Some((path, cluster_id));
+                foreign = Some((path, Some(cluster_id)));
+                continue;
+            }
+            if let Some(ReadableLog { terms, reader }) = log.filter(|_| origin == Origin::Unproven)
+                && has_row_of_another_history(
+                    &state,
+                    reader,
+                    terms.base().index + 1..=committed.min(terms.last().index),
+                )?
+            {
+                foreign = Some((path, None));
                 continue;
             }
             faults.extend_from_slice(state.faults());
@@ -359,7 +371,9 @@ impl Remains {
     /// Names the database that is of another cluster, if there is one.
     pub fn describe_foreign(&self) -> Option<String> {
         let (path, cluster_id) = self.foreign.as_ref()?;
-        Some(format!("{} has tables of another cluster, {cluster_id:x}", path.display()))
+        let proof =
+            cluster_id.map_or("since the log contradicts a row".to_owned(), |id| format!("{id:x}"));
+        Some(format!("{} has tables of another cluster, {proof}", path.display()))
     }
 
     /// The spans of keys in which rows could not be read.
