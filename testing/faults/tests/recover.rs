@@ -53,6 +53,16 @@ impl Machine {
         Self { memory: Some(memory), ..self }
     }
 
+    /// Links to the runtime files from a tmpfs. They then vouch, and are still interrupted with the machine.
+    /// The file of a log that is created later is lost at every interruption.
+    fn with_links_in_memory(self) -> Self {
+        let memory = tidemark_cluster::runtime_root().unwrap();
+        for file in fs::read_dir(self.runtime_dir()).unwrap().map(Result::unwrap) {
+            std::os::unix::fs::symlink(file.path(), memory.path().join(file.file_name())).unwrap();
+        }
+        Self { memory: Some(memory), ..self }
+    }
+
     fn runtime_dir(&self) -> PathBuf {
         self.memory.as_ref().map_or_else(|| self.dir.path().join("run"), |it| it.path().to_owned())
     }
@@ -303,6 +313,15 @@ fn interrupt_recovery(machine: &Machine, kept: Position, applied: usize) {
 fn an_interrupted_recovery_leaves_a_member_or_a_seed_or_a_refusal_and_can_be_run_again() {
     if can_mount("a recovery on a faulty disk") {
         interrupt_recovery(&Machine::stopped(), LAST, APPLIED);
+    }
+}
+
+#[test]
+fn an_interrupted_recovery_of_a_log_that_is_vouched_for_can_be_run_again() {
+    if can_mount("a recovery on a faulty disk") {
+        let machine = Machine::stopped().with_links_in_memory();
+        assert!(machine.examine().is_vouched_for);
+        interrupt_recovery(&machine, LAST, APPLIED);
     }
 }
 
