@@ -18,6 +18,9 @@ Only the last option was built. The others lost by argument.
 
 A node stays ready until it is 10,000 entries or 4.8 s behind. With one limit for both directions, a slow flush would take it out of its load balancer.
 
+Our first version also required the node to have reached its catch-up target. A follower with a tenth of its leader's election timeout then stayed unready
+in 6 starts of 8, although it was level. The laps alone need no target.
+
 ## When the throttle is lifted
 
 | Option | Verdict |

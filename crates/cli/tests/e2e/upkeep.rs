@@ -84,3 +84,17 @@ async fn the_go_client_avoids_a_new_disk_that_its_cluster_has_not_admitted() {
     let (Ok(status) | Err(status)) = tidemark(&format!("status --endpoints {}", node.client)).await;
     assert_says(&status, "this disk is empty");
 }
+
+/// It forgets its leader between two heartbeats, as it may while that setting is changed member by member.
+#[tokio::test]
+async fn a_follower_with_a_far_shorter_election_timeout_becomes_ready() {
+    let mut cluster = Cluster::start(3, "--election-timeout 1s").await;
+    let follower = cluster.follower().await;
+    let node = &mut cluster.nodes[follower];
+    node.flags = node.flags.replace("timeout 1s", "timeout 100ms");
+    for _ in 0..6 {
+        node.stop().await;
+        node.start();
+        node.await_status("readiness", |it| it.ready).await;
+    }
+}

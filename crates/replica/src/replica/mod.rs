@@ -658,7 +658,7 @@ impl Replica {
             || self.stall().is_some()
             || self.is_sitting_out()
             || self.state.lags(&self.cx)
-            || self.lag.is_behind(&self.state)
+            || self.lag.is_behind()
     }
 
     /// Whether no write can succeed until some node has caught up: a voter that the quorum needs, this
@@ -712,7 +712,7 @@ impl Replica {
             exchange,
             self.may_answer(),
         )
-        .or_else(|| self.lag.is_behind(state).then_some(Waiting::CatchingUp))
+        .or_else(|| self.lag.is_behind().then_some(Waiting::CatchingUp))
     }
 
     /// The same in words, with what an operator should do by now.

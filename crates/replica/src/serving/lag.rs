@@ -25,20 +25,22 @@ const HELD_UP_TICKS: u64 = STATUS_TICKS + 2;
 pub(crate) struct Lag {
     /// The index at which the present lap ends, and the tick at which it began.
     lap: Option<(Index, u64)>,
-    is_behind: bool,
+    is_level: bool,
 }
 
 impl Lag {
     pub fn tick(&mut self, cx: &Context, state: &StateTracker) {
-        let (goal, began) = *self.lap.get_or_insert_with(|| (known_commit(cx), cx.now));
+        self.lap = self.lap.or_else(|| Some((leaders_commit(cx)?, cx.now)));
+        self.is_level &= !state.lags(cx);
+        let Some((goal, began)) = self.lap else { return };
         let (has_ended, ticks) = (state.applied() >= goal, cx.now - began);
         if has_ended {
             self.lap = None;
         }
-        if !state.has_replayed() || state.lags(cx) || ticks >= STUCK_TICKS {
-            self.is_behind = true;
+        if ticks >= STUCK_TICKS {
+            self.is_level = false;
         } else if has_ended && ticks <= LEVEL_LAP_TICKS_MAX {
-            self.is_behind = false;
+            self.is_level = !state.lags(cx);
         }
     }
 
@@ -46,15 +48,22 @@ impl Lag {
     ///
     /// A and B have restarted, and are 200,000 entries behind. If they were ready, the operator would stop
     /// C, and nothing would commit until one of them had caught up.
-    pub fn is_behind(&self, state: &StateTracker) -> bool {
-        self.is_behind || !state.has_replayed()
+    pub fn is_behind(&self) -> bool {
+        !self.is_level
     }
 }
 
-/// A follower's own commit index never passes the end of its log, so the leader's status counts too.
-fn known_commit(cx: &Context) -> Index {
-    let (leaders, _) = leaders_commit_and_last(cx).unwrap_or_default();
-    leaders.max(cx.raft.commit_index())
+/// The leader's commit index, once it has told this process.
+///
+/// A new leader may not know of every commit before its own first, so this node must have seen that too.
+fn leaders_commit(cx: &Context) -> Option<Index> {
+    let (leader, own) = (cx.leader()?, cx.raft.committed());
+    let leaders = if leader.disk == cx.disk() {
+        own.index
+    } else {
+        cx.peers.latest(leader)?.directive.as_ref()?.committed
+    };
+    (own.term == cx.raft.term()).then_some(leaders.max(own.index))
 }
 
 /// Notices that no entry can commit until a voter has caught up. Every node does, because any of them
@@ -93,4 +102,30 @@ fn has_reached_quorum(cx: &Context, entry: Index) -> bool {
     };
     let mut deciders = cx.pending_joint().into_iter().chain([cx.membership()]);
     deciders.all(|membership| quorum::is_quorum(membership.voters().map(voice)))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_log::Mode;
+
+    use super::*;
+    use crate::testing::{leader_context, store_new_entries};
+
+    #[test]
+    fn a_long_lap_makes_no_node_level_and_the_short_one_after_it_does() {
+        let mut cx = leader_context(Mode::Strict, 3);
+        cx.config.lag_entries_max = 1000;
+        store_new_entries(&mut cx);
+        let (mut lag, mut state) = (Lag::default(), StateTracker::new(Index(0)));
+        lag.tick(&cx, &state);
+        assert!(lag.is_behind(), "it does not know the commit index yet");
+        cx.raft.commit_acknowledged(Index(11));
+        lag.tick(&cx, &state);
+        cx.now += LEVEL_LAP_TICKS_MAX + 1;
+        state.note_applied(Index(11));
+        lag.tick(&cx, &state);
+        assert!(lag.is_behind());
+        lag.tick(&cx, &state);
+        assert!(!lag.is_behind());
+    }
 }
