@@ -16,6 +16,8 @@ and [gave a node without a leader a false membership](../bugs/a-removed-member-g
 | Two outsiders on different hosts show the same membership, or the operator lists a new name | Chosen |
 
 A majority of three or more has two nodes beside the one that was away, so it still serves unaided. Only a majority of two can wait.
+So can an old copy of a disk that knows the only other member as removed. One of 40,000 random seeds met that. We considered believing one outsider on a disk that is no member,
+but a liar can first make a member give up its id. The status names the remedy (`an_old_copy_joins_although_it_knows_the_only_voter_as_removed`, which is expected to fail).
 
 One outsider is still heard as a witness. A node that was rolled back to when it was alone may have only one later member, and must stop for it. A liar can abuse that to take a node's id, but not its data.
 

@@ -149,3 +149,8 @@ In 98054187, and in 811356905 of [an outside check](outside-check-95b3372.md), [
 
 We judge the checks too strict in 814248160 and 814257304, and have not changed them. In 814248160 a relaxed leader rightly waits for an entry that no voter can read, but names an earlier one, which is the only one that the check tries.
 In 814257304 a witness discounts an index that lies within a reported loss, as it must, and the check does not.
+
+## With ids bound to addresses, and two outsiders needed
+
+Two of the seeds 6,000 to 45,999 failed, and neither lost a write or gave a wrong answer. In 31721 an old copy [waits for a second outsider](../decisions/073-one-outsider-is-not-enough.md), which stays open.
+In 42025 the operator's request to vouch waited behind a client's writes on the same connection. The server gives such calls a connection of their own, and now the simulator does too.

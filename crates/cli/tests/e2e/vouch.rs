@@ -35,6 +35,13 @@ async fn the_advised_command_confirms_that_process_and_no_later_one() {
     let listed = tidemark(&format!("vouch --endpoints {}", cluster.endpoints())).await.unwrap_err();
     assert_says(&listed, &command[command.find("--process").unwrap()..]);
     assert!(try_to_sell(&cluster.nodes[0], "slot", "ada").await.is_none());
+    // The request must not queue behind the writes that wait for it.
+    let (client, mut waiting) = (cluster.nodes[1].connect().await, tokio::task::JoinSet::new());
+    for _ in 0..2000 {
+        let mut client = client.kv_client();
+        waiting.spawn(async move { client.put("waiting", "x", None).await });
+    }
+    assert!(try_to_sell(&cluster.nodes[1], "slot", "ada").await.is_none());
     for _ in 0..2 {
         assert_says(&tidemark(&command).await.unwrap(), "n2 counts in full");
     }

@@ -718,7 +718,9 @@ impl Replica {
     /// The same in words, with what an operator should do by now.
     pub fn explain_waiting(&self) -> Option<String> {
         let waiting = self.waiting()?;
-        let why = self.headway.explain(&waiting) + &self.advice_on_vouching(&waiting);
+        let why = self.headway.explain(&waiting)
+            + &self.advice_on_vouching(&waiting)
+            + &self.outsiders.advice(&self.cx).unwrap_or_default();
         Some(match self.complaint {
             Some(complaint) if !self.identity().doubt.is_confirmed() => {
                 format!("{why}. {complaint}")

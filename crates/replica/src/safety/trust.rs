@@ -151,10 +151,31 @@ impl Outsiders {
             other.membership == membership && (is_local || !is_same_host(&other.address, &address))
         });
         self.claims.insert(caller.clone(), Claim { address, membership, heard_at: cx.now });
-        let is_new_name = !cx.identity.known_names.contains(caller)
-            && !cx.membership().former_names.contains(caller);
-        has_second || (is_new_name && given_address(cx, caller).is_some())
+        has_second || (is_new_name(cx, caller) && given_address(cx, caller).is_some())
     }
+
+    /// What to add to the reason for waiting, while an outsider's claim has no second.
+    pub fn advice(&self, cx: &Context) -> Option<String> {
+        let is_open = |it: &Claim| {
+            cx.now < it.heard_at + CLAIM_TICKS && it.membership.supersedes(cx.membership())
+        };
+        let (name, _) = self.claims.iter().find(|(_, claim)| is_open(claim))?;
+        let remedy = if is_new_name(cx, name) {
+            ", or add it to this node's --initial-cluster"
+        } else if cx.me().is_none() {
+            ", or, if it serves, stop this node and run `tidemark recover --rejoin` here"
+        } else {
+            ""
+        };
+        Some(format!(
+            ". But first see the status of {name}, which says that the members have changed since. A \
+             removed member could say the same. If it is right, start another member{remedy}"
+        ))
+    }
+}
+
+fn is_new_name(cx: &Context, name: &Name) -> bool {
+    !cx.identity.known_names.contains(name) && !cx.membership().former_names.contains(name)
 }
 
 /// While a strict sole voter listens after a reboot, it believes even an outsider that shows its disk to be an

@@ -316,6 +316,12 @@ impl World {
             Allowance { costly, ..Allowance::default() }
         };
         let (client, connection) = (Caller { id, cancellation }, id as u64 % self.plan.connections);
+        // As in the server, it does not queue behind a client's writes, which wait for the leader that it would allow.
+        let connection = if matches!(operation, tidemark_core::Operation::Vouch(_)) {
+            u64::MAX
+        } else {
+            connection
+        };
         let timeout_ticks = CALL_TICKS_MAX;
         process.core.handle(Input::Call(NewCall {
             client,

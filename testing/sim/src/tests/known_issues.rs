@@ -8,6 +8,7 @@ use super::recovery::repeat_until_voters;
 use super::scenario::{A_WHILE, LONG, heals, is_append};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
+use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
 use crate::machine::Io;
 use crate::plan::Plan;
@@ -76,5 +77,40 @@ fn a_new_node_joins_although_its_command_line_names_only_a_removed_member() {
         repeat_until_voters(world, Fault::Remove { machine: 0 }, 1).unwrap();
         world.inject(Fault::Add { machine: 2, learner: false })?;
         world.until("it joins", |it| it.replica(2).is_some_and(|it| it.identity().has_joined))
+    });
+}
+
+/// Node 0 is removed, added again, and left as the only voter. Node 1 is then added on a backup from between.
+fn add_a_copy_that_knows_the_only_voter_as_removed(world: &mut World) -> crate::violation::Checked {
+    repeat_until_voters(world, Fault::Remove { machine: 0 }, 1)?;
+    world.inject(Fault::Backup { machine: 1 })?;
+    repeat_until_voters(world, Fault::Add { machine: 0, learner: false }, 2)?;
+    repeat_until_voters(world, Fault::Remove { machine: 1 }, 1)?;
+    let backup = DiskFault::OldCopy { log: Some(tidemark_disk::Restore::NewFiles), state: true };
+    world.restart(&[1], Stop::PowerLoss, &[backup])?;
+    world.inject(Fault::Add { machine: 1, learner: false })?;
+    world.run_for(A_WHILE)
+}
+
+/// It sees what it would if the removed member lied. Signed memberships could tell the two apart.
+#[test]
+#[should_panic(expected = "it never happens that it serves")]
+fn an_old_copy_joins_although_it_knows_the_only_voter_as_removed() {
+    heals(&Plan::plain(Strict, 2), |world| {
+        add_a_copy_that_knows_the_only_voter_as_removed(world)?;
+        world.await_service(1)
+    });
+}
+
+/// This is the remedy that its status gives, and it passes.
+#[test]
+fn an_old_copy_that_knows_the_only_voter_as_removed_joins_once_its_data_is_set_aside() {
+    heals(&Plan::plain(Strict, 2), |world| {
+        add_a_copy_that_knows_the_only_voter_as_removed(world)?;
+        let why = world.node(1).explain_waiting().unwrap();
+        assert!(why.contains("see the status of n0") && why.contains("--rejoin` here"), "{why}");
+        world.stop_and_restart(1, Stop::Clean)?;
+        crate::recovery::rejoin(world, 1)?;
+        world.await_service(1)
     });
 }
