@@ -28,5 +28,5 @@ We expected "no check" to be the safe state into which a CRC could simply be map
 
 - A value without a hash is repaired once two members agree on it, or all have answered. With its CRC, one member was enough.
 - A tool that reads an unconverted state of version 2 reads its values more than once.
-- The backfill makes two random reads for each old row, for a sixth of the time. We calculate weeks for two billion rows. Nothing waits for it.
+- The backfill makes two random reads for each old row, for a sixth of the time. In `upgrade-with-rotten-values`, on a busy machine, it took 12 s for 80,000 cached rows, half of which were overwritten meanwhile. We calculate weeks for two billion. Nothing waits for it.
 - A value that was damaged on every member before the upgrade has no hash, and no rule could then recognise a copy from outside the cluster. That is why the manual says to run `verify` first.

@@ -59,6 +59,9 @@ pub(crate) fn take_step(
     if place.is_some() || rows.valid() {
         rocks.replace_if_unchanged(BACKFILL_KEY, place.as_deref(), rows.key().unwrap_or(END))?;
     }
+    if place.is_some() && !rows.valid() {
+        tracing::info!("the backfill of hashes into old rows has finished");
+    }
     Ok(if rows.valid() { Backfill::Unfinished } else { Backfill::Finished })
 }
 
