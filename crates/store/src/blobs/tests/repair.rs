@@ -860,8 +860,9 @@ impl BlobStore {
         for (at, file) in catalog.files().iter().enumerate() {
             let (values, mut bytes) = (file.open_values().unwrap(), Vec::new());
             for slot in file.slots().unwrap() {
-                let value = file.read_run(&*values, &[slot]).unwrap().next().unwrap();
-                let check = crc(slot.id, &value);
+                // A value that is corrupt already stays so.
+                let value = file.read_run(&*values, &[slot]).ok().and_then(|mut it| it.next());
+                let check = value.map_or(0, |value| crc(slot.id, &value));
                 Slot::with_check(slot.id, slot.offset, slot.len, check).encode(&mut bytes);
                 bytes.truncate(bytes.len() - SLOT_BYTES + slot_bytes);
             }
