@@ -2,12 +2,11 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
-use crate::Process;
+use crate::{Process, command_that_dies_with_parent};
 
 /// On a crowded machine, or under faults, the nodes may take longer to start than the usual 30 s.
 const TIMEOUT: Duration = Duration::from_mins(5);
@@ -21,7 +20,7 @@ pub struct Init {
 impl Init {
     /// Starts the command, with its output in `dir`. The nodes need not be running yet.
     pub fn spawn(binary: &Path, endpoints: &[String], flags: &str, dir: &Path) -> Result<Self> {
-        let mut command = Command::new(binary);
+        let mut command = command_that_dies_with_parent(binary);
         command.args(["init", "--endpoints", &endpoints.join(",")]);
         command.args(["--timeout", &TIMEOUT.as_secs().to_string()]).args(flags.split_whitespace());
         let log_path = dir.join("init.log");
