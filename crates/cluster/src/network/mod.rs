@@ -51,6 +51,22 @@ struct Sender {
     transmitter: Transmitter,
     /// Indexed by the receiving node.
     links: Vec<Link>,
+    deliveries: Deliveries,
+}
+
+/// How long chunks of bytes have really taken from their senders to their receivers' sockets.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Deliveries {
+    /// The number of chunks.
+    pub count: u64,
+    /// The sum of their times.
+    pub total_time: Duration,
+}
+
+impl Deliveries {
+    fn plus(self, other: Self) -> Self {
+        Self { count: self.count + other.count, total_time: self.total_time + other.total_time }
+    }
 }
 
 #[derive(Default)]
@@ -71,7 +87,12 @@ impl Network {
     pub fn new(nodes: usize, settings: &NetworkSettings) -> Self {
         let sender = |_| {
             let links = (0..nodes).map(|_| Link::default()).collect();
-            Mutex::new(Sender { rate: None, transmitter: Transmitter::default(), links })
+            Mutex::new(Sender {
+                rate: None,
+                transmitter: Transmitter::default(),
+                links,
+                deliveries: Deliveries::default(),
+            })
         };
         let links = Links {
             senders: (0..nodes).map(sender).collect(),
@@ -150,6 +171,12 @@ impl Network {
         (0..self.nodes()).map(sent_by).collect()
     }
 
+    /// What all links have delivered. It shows how closely they keep to their delay under load.
+    pub fn deliveries(&self) -> Deliveries {
+        let senders = self.links.senders.iter();
+        senders.map(|sender| sender.lock().deliveries).fold(Deliveries::default(), Deliveries::plus)
+    }
+
     fn nodes(&self) -> usize {
         self.links.senders.len()
     }
@@ -195,7 +222,7 @@ impl Links {
         bytes: usize,
         rng: &mut fastrand::Rng,
     ) -> Passage {
-        let Sender { rate, transmitter, links } = &mut *self.sender(from);
+        let Sender { rate, transmitter, links, .. } = &mut *self.sender(from);
         let link = &mut links[to];
         link.bytes_sent += bytes as u64;
         let left_node = transmitter.transmit(sent, bytes, *rate);
@@ -205,6 +232,11 @@ impl Links {
             transmitted,
             arrives: transmitted + link.conditions.draw_transit_time(bytes, rng),
         }
+    }
+
+    fn count_delivery(&self, from: usize, sent: Instant) {
+        let deliveries = &mut self.sender(from).deliveries;
+        *deliveries = deliveries.plus(Deliveries { count: 1, total_time: sent.elapsed() });
     }
 
     /// Relays both directions of one connection until it ends.

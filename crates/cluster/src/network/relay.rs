@@ -62,6 +62,7 @@ impl TimerLag {
 
 /// Bytes that are crossing the link. An empty chunk is the end of the connection.
 struct Chunk {
+    sent: Instant,
     arrives: Instant,
     bytes: Vec<u8>,
     delivered: usize,
@@ -146,6 +147,7 @@ impl<'a> Relay<'a> {
                 Err(error) => return Err(error),
             }
             if chunk.delivered == chunk.bytes.len() {
+                self.links.count_delivery(self.from, chunk.sent);
                 self.in_flight_bytes -= chunk.delivered;
                 self.in_flight.pop_front();
             }
@@ -191,7 +193,7 @@ impl<'a> Relay<'a> {
         self.transmitted = passage.transmitted;
         self.in_flight_bytes += length;
         let bytes = self.buffer[..length].to_vec();
-        self.in_flight.push_back(Chunk { arrives: passage.arrives, bytes, delivered: 0 });
+        self.in_flight.push_back(Chunk { sent, arrives: passage.arrives, bytes, delivered: 0 });
     }
 }
 
