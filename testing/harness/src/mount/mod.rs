@@ -147,15 +147,20 @@ pub fn clear_stale(path: &Path) {
     }
 }
 
-/// Returns whether FUSE is available for a test of `what`.
+/// Returns whether FUSE is available for a test of `what`, as [`can_run`] does.
+pub fn can_mount(what: &str) -> bool {
+    can_run(what, Mount::probe().map_err(|error| format!("FUSE cannot be mounted here: {error}")))
+}
+
+/// Returns whether a probe has found that this machine allows a test of `what`.
 ///
-/// If it is not, this says so directly on standard error, since the test harness hides the output
+/// If it does not, this says so directly on standard error, since the test harness hides the output
 /// of a test that passes. It also appends a line to the file `$TESTS_NOT_RUN`, which `make test`
 /// prints at its end.
-pub fn can_mount(what: &str) -> bool {
-    let Err(error) = Mount::probe() else { return true };
+pub fn can_run(what: &str, probe: Result<(), String>) -> bool {
+    let Err(reason) = probe else { return true };
     let test = std::thread::current().name().unwrap_or_default().to_owned();
-    let line = format!("NOT RUN: {what} ({test}): FUSE cannot be mounted here: {error}\n");
+    let line = format!("NOT RUN: {what} ({test}): {reason}\n");
     let _ = write!(io::stderr(), "\n{line}");
     if let Some(path) = std::env::var_os("TESTS_NOT_RUN") {
         let list = std::fs::File::options().create(true).append(true).open(path);
