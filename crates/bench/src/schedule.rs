@@ -13,7 +13,7 @@ use rustix::time::{
 use tokio::net::unix::pipe;
 
 /// The part of each second that a burst takes.
-const BURST_SHARE: f64 = 0.1;
+pub(crate) const BURST_SHARE: f64 = 0.1;
 /// A sender that is behind still yields to incoming answers after this many requests.
 const FIRINGS_IN_A_ROW_MAX: usize = 64;
 

@@ -51,6 +51,21 @@ impl SenderPool {
         setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
         // A thread with one connection would have nowhere to turn when that node dies.
         let count = threads.min(clients.len() / 2).max(1);
+        let pool = Self::start(clients, count, checks_health)?;
+        let dialled = pool.wait(pool.spawn(|_, balancer| balancer.dial()))?;
+        dialled.into_iter().reduce(Result::or).expect("there is a thread")?;
+        pool.spawn(|_, balancer| async move {
+            loop {
+                tokio::time::sleep(REDIAL_PERIOD).await;
+                // What is still down is tried again next time.
+                let _ = Arc::clone(&balancer).dial().await;
+            }
+        });
+        Ok(pool)
+    }
+
+    /// Starts `count` threads, and shares the clients out among them without connecting any.
+    pub(crate) fn start(clients: &[Client], count: usize, checks_health: bool) -> Result<Self> {
         let mut threads = Vec::new();
         for thread in 0..count {
             let share = thread * clients.len() / count..(thread + 1) * clients.len() / count;
@@ -71,17 +86,7 @@ impl SenderPool {
                 .name("load".into())
                 .spawn(move || runtime.block_on(ended))?;
         }
-        let pool = Self { threads };
-        let dialled = pool.wait(pool.spawn(|_, balancer| balancer.dial()))?;
-        dialled.into_iter().reduce(Result::or).expect("there is a thread")?;
-        pool.spawn(|_, balancer| async move {
-            loop {
-                tokio::time::sleep(REDIAL_PERIOD).await;
-                // What is still down is tried again next time.
-                let _ = Arc::clone(&balancer).dial().await;
-            }
-        });
-        Ok(pool)
+        Ok(Self { threads })
     }
 
     pub(crate) fn len(&self) -> usize {

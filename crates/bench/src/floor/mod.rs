@@ -13,13 +13,15 @@ use std::fmt;
 use std::io::{BufRead, BufReader, Write, stdout};
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
+use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::Serialize;
+use tidemark_cluster::Process;
 use tidemark_cluster::network::{BitRate, Network, NetworkSettings};
-use tidemark_cluster::{Process, command_that_dies_with_parent};
 
 use crate::{Percentiles, Workload};
 
@@ -47,6 +49,9 @@ pub struct Args {
     /// Measure against peers started with --listen, instead of five local processes.
     #[arg(long, value_delimiter = ',', value_name = "A,B,...")]
     pub peers: Vec<String>,
+    /// End when the process that started this one does.
+    #[arg(long, hide = true)]
+    pub die_with_parent: bool,
     /// Print the result as JSON.
     #[arg(long)]
     pub json: bool,
@@ -72,6 +77,9 @@ pub struct Floor {
 
 /// Runs the command.
 pub fn run(args: &Args) -> Result<()> {
+    if args.die_with_parent {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+    }
     std::fs::create_dir_all(&args.data_dir)
         .with_context(|| format!("cannot make {}", args.data_dir.display()))?;
     if let Some(address) = &args.listen {
@@ -147,8 +155,8 @@ impl Floor {
 
 /// Starts a peer on a free port, and returns its process and its address.
 fn start_peer(dir: &Path) -> Result<(Process, String)> {
-    let mut command = command_that_dies_with_parent(std::env::current_exe()?);
-    command.args(["floor", "--listen", "127.0.0.1:0", "--data-dir"]).arg(dir);
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(["floor", "--die-with-parent", "--listen", "127.0.0.1:0", "--data-dir"]).arg(dir);
     let (process, output) = Process::spawn_piped(command)?;
     let mut line = String::new();
     BufReader::new(output).read_line(&mut line)?;

@@ -5,6 +5,7 @@
 //! [`session`] sends it when it is due, the [`checker`] checks the answer, and [`stats`] records
 //! how long it took.
 
+mod backend;
 mod checker;
 mod key;
 mod plan;
@@ -23,9 +24,11 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::task::JoinHandle;
 
+pub use self::backend::{Backend, Call, Operation};
 pub use self::key::ColdKey;
 use self::key::{Class, Key};
 pub use self::plan::Plan;
+pub use self::request::Answer;
 use self::request::Request;
 use self::session::Session;
 use self::stats::Stats;
@@ -50,10 +53,19 @@ impl Load {
     /// Connects, preloads and warms up. Returns when the measurement begins.
     pub fn start(plan: &Plan) -> Result<Self> {
         plan.validate()?;
-        let threads = plan.threads.unwrap_or_else(|| SenderPool::threads_for(plan.request_rate()));
-        let pool = SenderPool::connect(&plan.clients()?, threads, plan.health_check)
+        let pool = SenderPool::connect(&plan.clients()?, plan.sender_threads(), plan.health_check)
             .context("no endpoint answers; check --endpoints")?;
-        let session = Arc::new(Session::new(plan.clone(), pool.len()));
+        Self::start_in(pool, None, plan)
+    }
+
+    /// Like [`Self::start`], but with another system's client in place of the plan's connections.
+    pub fn start_on(backend: Arc<dyn Backend>, plan: &Plan) -> Result<Self> {
+        plan.validate()?;
+        Self::start_in(SenderPool::start(&[], plan.sender_threads(), false)?, Some(backend), plan)
+    }
+
+    fn start_in(pool: SenderPool, backend: Option<Arc<dyn Backend>>, plan: &Plan) -> Result<Self> {
+        let session = Arc::new(Session::new(plan.clone(), pool.len(), backend));
         preload(&pool, &session).context("preloading")?;
 
         let mut generators: Vec<_> = (0..pool.len()).map(|_| session.generator()).collect();

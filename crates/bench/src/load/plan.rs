@@ -9,6 +9,7 @@ use serde::Serialize;
 use tidemark_etcd::{Client, Tls};
 
 use super::Traffic;
+use crate::senders::SenderPool;
 
 /// Everything that defines a load.
 #[derive(Clone, Debug, Serialize, Parser)]
@@ -98,6 +99,10 @@ impl Plan {
 
     pub(super) fn timeout(&self) -> Duration {
         Duration::from_millis(self.timeout_ms)
+    }
+
+    pub(super) fn sender_threads(&self) -> usize {
+        self.threads.unwrap_or_else(|| SenderPool::threads_for(self.request_rate())).max(1)
     }
 
     pub(super) fn request_rate(&self) -> f64 {

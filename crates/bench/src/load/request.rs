@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tidemark_etcd::pb::{self, compare, request_op, response_op};
 use tidemark_etcd::{CallError, Client};
 
+use super::backend::Operation;
 use super::key::{Key, KeySpace};
 use super::value::Write;
 
@@ -21,8 +22,10 @@ pub(super) enum Request {
     Scan(Key),
 }
 
+/// The answer to a request.
 #[derive(Debug)]
-pub(super) struct Answer {
+pub struct Answer {
+    /// It has the revision of a write, or the newest revision if nothing was written.
     pub header: pb::ResponseHeader,
     /// What was read, or `None` if the request wrote.
     pub found: Option<Vec<pb::KeyValue>>,
@@ -41,27 +44,38 @@ impl Request {
         }
     }
 
-    pub(super) async fn send(self, client: &Client, keys: &KeySpace) -> Result<Answer, CallError> {
-        let name = keys.name(self.key());
-        let (header, found) = match self {
+    pub(super) fn operation(self, keys: &KeySpace) -> Operation {
+        let key = keys.name(self.key());
+        match self {
             Self::Claim(slot, write) => {
                 let released = keys.released_by(slot).map(|old| keys.name(old));
-                let mut answer = client.txn(&claim(name, write, released)).await?;
+                Operation::Claim { value: write.value(&key), key, released }
+            }
+            Self::Put(_, write) => Operation::Put { value: write.value(&key), key },
+            Self::Get(_) => Operation::Get(key),
+            Self::Scan(first) => {
+                let end = keys.scan_end(first, SCAN_KEYS as u64);
+                Operation::Scan { keys: key..end, limit: i64::from(SCAN_KEYS as u8) }
+            }
+        }
+    }
+
+    pub(super) async fn send(self, client: &Client, keys: &KeySpace) -> Result<Answer, CallError> {
+        let read = |answer: pb::RangeResponse| (answer.header, Some(answer.kvs));
+        let (header, found) = match self.operation(keys) {
+            Operation::Claim { key, value, released } => {
+                let mut answer = client.txn(&claim(key, value, released)).await?;
                 let holder = match answer.responses.pop().and_then(|op| op.response) {
                     Some(response_op::Response::ResponseRange(range)) => range.kvs,
                     _ => Vec::new(),
                 };
                 (answer.header, (!answer.succeeded).then_some(holder))
             }
-            Self::Put(_, write) => (client.put(&put(name, write)).await?.header, None),
-            Self::Get(key) | Self::Scan(key) => {
-                let mut range = get(name);
-                if matches!(self, Self::Scan(_)) {
-                    range.range_end = keys.scan_end(key, SCAN_KEYS as u64);
-                    range.limit = i64::from(SCAN_KEYS as u8);
-                }
-                let answer = client.range(&range).await?;
-                (answer.header, Some(answer.kvs))
+            Operation::Put { key, value } => (client.put(&put(key, value)).await?.header, None),
+            Operation::Get(key) => read(client.range(&get(key)).await?),
+            Operation::Scan { keys, limit } => {
+                let range = pb::RangeRequest { range_end: keys.end, limit, ..get(keys.start) };
+                read(client.range(&range).await?)
             }
         };
         Ok(Answer { header: header.unwrap_or_default(), found })
@@ -82,11 +96,11 @@ fn get(key: Bytes) -> pb::RangeRequest {
     pb::RangeRequest { key, ..Default::default() }
 }
 
-fn put(key: Bytes, write: Write) -> pb::PutRequest {
-    pb::PutRequest { value: write.value(&key), key, ..Default::default() }
+fn put(key: Bytes, value: Bytes) -> pb::PutRequest {
+    pb::PutRequest { key, value, ..Default::default() }
 }
 
-fn claim(slot: Bytes, write: Write, released: Option<Bytes>) -> pb::TxnRequest {
+fn claim(slot: Bytes, value: Bytes, released: Option<Bytes>) -> pb::TxnRequest {
     use request_op::Request::{RequestDeleteRange, RequestPut, RequestRange};
     let op = |request| pb::RequestOp { request: Some(request) };
     let is_free = pb::Compare {
@@ -95,7 +109,7 @@ fn claim(slot: Bytes, write: Write, released: Option<Bytes>) -> pb::TxnRequest {
         target_union: Some(compare::TargetUnion::CreateRevision(0)),
         ..Default::default()
     };
-    let mut success = vec![op(RequestPut(put(slot.clone(), write)))];
+    let mut success = vec![op(RequestPut(put(slot.clone(), value)))];
     let release = released.map(|key| pb::DeleteRangeRequest { key, ..Default::default() });
     success.extend(release.map(|release| op(RequestDeleteRange(release))));
     pb::TxnRequest { compare: vec![is_free], success, failure: vec![op(RequestRange(get(slot)))] }

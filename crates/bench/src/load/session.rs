@@ -11,13 +11,14 @@ use parking_lot::Mutex;
 use tidemark_etcd::CallError;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
-use super::Plan;
 use super::checker::OnlineChecker;
 use super::key::KeySpace;
 use super::request::Request;
 use super::stats::Outcome;
 use super::traffic::Generator;
+use super::{Backend, Plan};
 use crate::schedule::{pace, schedule};
 use crate::senders::Balancer;
 
@@ -41,16 +42,19 @@ pub(super) struct Session {
     /// For each thread, the outcomes that have not been counted yet.
     pub outcomes: Vec<Mutex<Vec<Outcome>>>,
     pub stopped: AtomicBool,
+    /// If there is one, requests go to it and not to the threads' connections.
+    backend: Option<Arc<dyn Backend>>,
 }
 
 impl Session {
-    pub(super) fn new(plan: Plan, threads: usize) -> Self {
+    pub(super) fn new(plan: Plan, threads: usize, backend: Option<Arc<dyn Backend>>) -> Self {
         let keys = Arc::new(KeySpace::new(plan.traffic.keys, plan.traffic.cold_keys));
         let writes = plan.rate.saturating_mul(plan.warm_up + plan.seconds);
         let mut checker = OnlineChecker::new(Arc::clone(&keys), writes);
         checker.is_sparse = plan.traffic.sparse;
         Self {
             checker,
+            backend,
             plan,
             keys,
             wrong: Mutex::default(),
@@ -151,15 +155,21 @@ impl Session {
         request: Request,
     ) -> Result<u64, CallError> {
         let known = self.checker.known(request.key());
-        let (mut client, mut others) = (balancer.client(first), balancer.others(first));
-        let answer = loop {
-            let answer = request.send(client, &self.keys).await;
-            if matches!(answer, Err(CallError::NotSent(_)))
-                && let Some(other) = others.next()
-            {
-                client = other;
-            } else {
-                break answer;
+        let (answer, node) = if let Some(backend) = &self.backend {
+            let call = timeout(self.plan.timeout(), backend.call(request.operation(&self.keys)));
+            let timed_out = |_| Err(CallError::NoAnswer("timed out".into()));
+            (call.await.unwrap_or_else(timed_out), "the backend")
+        } else {
+            let (mut client, mut others) = (balancer.client(first), balancer.others(first));
+            loop {
+                let answer = request.send(client, &self.keys).await;
+                if matches!(answer, Err(CallError::NotSent(_)))
+                    && let Some(other) = others.next()
+                {
+                    client = other;
+                } else {
+                    break (answer, client.address());
+                }
             }
         };
         let answer = answer.inspect_err(|error| {
@@ -171,7 +181,7 @@ impl Session {
             let (count, examples) = &mut *self.wrong.lock();
             *count += 1;
             if examples.len() < WRONG_EXAMPLES_MAX {
-                let (name, node) = (self.keys.name(request.key()), client.address());
+                let name = self.keys.name(request.key());
                 examples.push(format!(
                     "{why:?}: {request:?} of {name:?}, sent to {node} with {known:?}, got {answer}"
                 ));

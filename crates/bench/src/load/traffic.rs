@@ -8,6 +8,7 @@ use super::key::{Class, Key, KeySpace};
 use super::request::Request;
 use super::value::Write;
 use crate::Workload;
+use crate::schedule::BURST_SHARE;
 
 const CLAIM_SHARE: f64 = 0.4;
 const NEW_KEY_SHARE: f64 = 0.3;
@@ -71,6 +72,16 @@ pub struct Traffic {
 }
 
 impl Traffic {
+    /// The mean size of a value, big ones included.
+    pub fn mean_value_bytes(&self) -> f64 {
+        self.big * BIG_VALUE_BYTES as f64 + (1.0 - self.big) * self.workload.mean_bytes()
+    }
+
+    /// The mean rate with bursts, as a multiple of the rate between them.
+    pub fn burst_factor(&self) -> f64 {
+        1.0 + (self.burst - 1.0) * BURST_SHARE
+    }
+
     pub(super) fn requests_per_write(&self) -> f64 {
         1.0 + self.reads + self.scans
     }
