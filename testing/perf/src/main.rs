@@ -1,9 +1,11 @@
 //! The `tidemark-perf` program, which holds the benchmarks that do not ship.
 //!
 //! - [`scenario`] measures a five-node cluster while nodes fail, slow down or fill up.
-//! - [`compare`] runs those scenarios on two builds in turn, and says which figures got worse.
 //! - [`leases`] measures how many leases a cluster holds, and how late they expire.
+//! - [`compare`] runs those scenarios on several builds in turn, and says which figures got worse.
 //! - [`logbench`] measures the log alone, beside a bare file and other logs.
+//!
+//! A scenario can run on emulated [`disks`], and on [`postgres`] in place of Tidemark.
 //!
 //! The load generator, the floor and the charts are in `tidemark-bench`, because the `tidemark`
 //! program offers them too.
@@ -13,6 +15,7 @@ mod compare;
 mod disks;
 mod leases;
 mod logbench;
+mod postgres;
 mod scenario;
 
 use clap::Parser;

@@ -1,6 +1,9 @@
 //! The scenario benchmarks still run. Their figures are not judged here.
 
-use std::process::Command;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use tidemark_harness::mount::{can_mount, can_run};
 
 #[test]
 fn scenario_leaves_its_results_and_no_data() {
@@ -52,4 +55,86 @@ fn comparison_measures_the_base_and_fails_on_a_candidate_that_does_not_run() {
         let cells: Vec<_> = row.split('|').collect();
         assert!(cells[1].contains('(') && cells[2] == "no data", "{table}");
     }
+}
+
+#[test]
+fn variants_take_turns_and_postgres_gives_right_answers() {
+    let dir = tempfile::TempDir::new().unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_tidemark-perf"))
+        .args(["compare", "--seconds=1", "--repeats=2", "--variant=new", "--variant=pg=--postgres"])
+        .arg("--case=mixed=harbor --load '--scans 0.2 --contention 0.5' --rate 300")
+        .args(["--", "--floor-seconds=1"])
+        .current_dir(&dir)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let [listing, progress] =
+        [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    let turns = progress.lines().filter_map(|line| line.split_once(": ")?.1.split(' ').next());
+    assert!(turns.eq(["new", "pg", "pg", "new"]), "{progress}");
+    let right = listing.lines().filter_map(|line| line.strip_suffix(" ok")?.split(' ').next());
+    assert!(right.eq(["new", "new", "pg", "pg"]), "{listing}");
+    assert_eq!(dir.path().join("data").read_dir().unwrap().count(), 0);
+}
+
+fn can_emulate_disks() -> bool {
+    let control = std::fs::File::open("/dev/loop-control");
+    let probe = control.map(drop).map_err(|error| format!("no loop devices: {error}"));
+    can_mount("emulated disks") && can_run("emulated disks", probe)
+}
+
+#[test]
+fn nodes_wait_for_their_emulated_disks_and_so_does_the_floor() {
+    if !can_emulate_disks() {
+        return;
+    }
+    let dir = tempfile::TempDir::new_in("/dev/shm").unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_tidemark-perf"))
+        .args(["scenario", "harbor", "--rate=200", "--seconds=1", "--disks=network"])
+        .arg("--disk-bandwidth=100MB")
+        .current_dir(&dir)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let results = std::fs::read(dir.path().join("out/scenario/harbor/results.json")).unwrap();
+    let results: serde_json::Value = serde_json::from_slice(&results).unwrap();
+    // These are lower bounds. A trip takes 0.5 ms, and 32 KiB take 0.33 ms more.
+    assert!(results["direct_write_ms"].as_f64() > Some(0.82), "{results}");
+    assert!(results["floors"][0]["quorum"]["p50_ms"].as_f64() > Some(0.5), "{results}");
+    assert!(results["measurements"][0]["writes"]["p50_ms"].as_f64() > Some(1.0), "{results}");
+}
+
+#[test]
+fn emulated_disks_go_when_the_scenario_is_killed() {
+    if !can_emulate_disks() {
+        return;
+    }
+    let dir = tempfile::TempDir::new().unwrap();
+    let name = dir.path().file_name().unwrap().to_str().unwrap();
+    let loop_devices_come_to = |count: usize| {
+        let is_ours = |device: &std::fs::DirEntry| {
+            let file = std::fs::read_to_string(device.path().join("loop/backing_file"));
+            file.is_ok_and(|file| file.contains(name))
+        };
+        let ours = || std::fs::read_dir("/sys/block").unwrap().flatten().filter(is_ours).count();
+        let deadline = Instant::now() + Duration::from_mins(2);
+        while Instant::now() < deadline {
+            if ours() == count {
+                return true;
+            }
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        false
+    };
+    let mut scenario = Command::new(env!("CARGO_BIN_EXE_tidemark-perf"))
+        .args(["scenario", "harbor", "--rate=200", "--seconds=600", "--disks=fast"])
+        .current_dir(&dir)
+        .stdout(Stdio::null())
+        .spawn()
+        .unwrap();
+    let had_five = loop_devices_come_to(5);
+    scenario.kill().unwrap();
+    scenario.wait().unwrap();
+    assert!(had_five);
+    assert!(loop_devices_come_to(0));
 }

@@ -194,6 +194,10 @@ fn values(runs: &[Figure]) -> Option<Spread> {
     Spread::of(runs.iter().map(|run| run.value))
 }
 
+pub(super) fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
+    Some(Spread::of(values)?.median)
+}
+
 impl Spread {
     fn of(values: impl Iterator<Item = f64>) -> Option<Self> {
         let mut sorted: Vec<_> = values.collect();
@@ -210,14 +214,8 @@ impl fmt::Display for Spread {
     }
 }
 
-impl fmt::Display for Build {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(if *self == Self::Base { "base" } else { "candidate" })
-    }
-}
-
 /// Writes a number with about three digits.
-fn short(value: f64) -> String {
+pub(super) fn short(value: f64) -> String {
     match value {
         100_000.0.. => format!("{:.0}k", value / 1000.0),
         10_000.0.. => format!("{:.1}k", value / 1000.0),

@@ -8,19 +8,21 @@ use anyhow::{Result, ensure};
 use tempfile::TempDir;
 use tidemark_bench::floor::Floor;
 use tidemark_bench::{Load, Plan, Report, Workload};
-use tidemark_cluster::network::Network;
 use tidemark_cluster::{Cluster, ClusterSpec, System, node_name, remove_dir_if_present};
 
-use super::nodes::{NODES, Nodes};
+use super::nodes::{METER_PERIOD, NODES, Nodes};
 use super::results::{Comparison, Measurement, Results};
-use super::usage::LinkTraffic;
+use super::usage::{LinkCounters, LinkTraffic, Meter, Usage, ensure_room};
 use super::{Args, Clients};
 use crate::disks::{DiskKind, Disks};
+use crate::postgres::Postgres;
 
 /// A load runs until its script is done. This only bounds the checker's tables.
 const LOAD_SECONDS_MAX: u64 = 4 * 3600;
 /// The bounded key set holds as many keys as there are writes in this many seconds.
 const KEY_SET_SECONDS: u64 = 25;
+/// A generous estimate of what PostgreSQL logs for a write, beside its value.
+const WAL_OVERHEAD_BYTES: f64 = 600.0;
 
 pub(super) struct Harness {
     pub args: Args,
@@ -104,7 +106,10 @@ impl Harness {
 
     /// Returns a node's flags. The user's come after the scenario's, and so override them.
     pub(super) fn arguments(&self, flags: &str) -> Vec<String> {
-        flags.split_whitespace().chain(self.args.serve.split_whitespace()).map(Into::into).collect()
+        format!("{flags} {}", self.args.serve.join(" "))
+            .split_whitespace()
+            .map(Into::into)
+            .collect()
     }
 
     /// Makes five nodes, and does not start them. This removes the data of the previous cluster,
@@ -115,6 +120,7 @@ impl Harness {
 
     /// Like [`Self::cluster`], for any number of nodes.
     pub(super) fn cluster_of(&mut self, nodes: usize, flags: &str) -> Result<Nodes> {
+        ensure!(self.args.postgres.is_none(), "{} cannot run on PostgreSQL", self.name);
         self.empty_disks(nodes)?;
         self.clusters_made += 1;
         let spec = ClusterSpec::new(System::Tidemark, self.cluster_dir());
@@ -138,6 +144,7 @@ impl Harness {
             (0..nodes).map(|node| self.cluster_dir().join(node_name(node))).collect();
         if let Some(time) = self.disks.insert(self.args.disks.mount(&dirs)?).direct_write {
             println!("  disks    a direct write of 32 KiB takes {} us", time.as_micros());
+            self.results.direct_write_ms = Some(time.as_secs_f64() * 1000.0);
         }
         Ok(dirs)
     }
@@ -162,35 +169,75 @@ impl Harness {
         flags: &str,
         script: impl FnOnce(&mut Nodes, &Load) -> Result<()>,
     ) -> Result<Report> {
-        let (workload, rate) = (self.workload, self.rate);
         let endpoints = self.client_endpoints(nodes)?.join(",");
-        let load = Load::start(&Plan::from_flags(&format!(
-            "--endpoints {endpoints} --workload {workload} --rate {rate} --warm-up 2 \
-             --seconds {LOAD_SECONDS_MAX} {flags} {}",
-            self.args.load
-        ))?)?;
+        let load = Load::start(&self.plan(&format!("--endpoints {endpoints} {flags}"))?)?;
         nodes.start_meter();
-        let bytes_before = nodes.network.as_ref().map(Network::bytes_sent);
+        let links_before = nodes.network.as_ref().map(LinkCounters::read);
         // A script's error is returned only after the plot is drawn, since that plot is the most
         // useful of all.
         let outcome = script(nodes, &load).and_then(|()| nodes.check_and_sample());
         load.stop();
-        let bytes_after = nodes.network.as_ref().map(Network::bytes_sent);
+        let traffic = links_before.zip(nodes.network.as_ref()).map(LinkTraffic::since);
         let report = load.finish()?;
         nodes.meter.leader_pid = nodes.leader_now().and_then(|(node, _)| nodes.cluster.pid(node));
         let usage = nodes.meter.usage(report.seconds, report.writes.answered);
+        self.record(label, &report, usage, traffic, self.args.clients)?;
+        report.ensure_correct().and(outcome)?;
+        Ok(report)
+    }
+
+    /// Measures a fresh cluster of PostgreSQL for the usual time.
+    pub(super) fn measure_postgres(&mut self, label: &str, flags: &str) -> Result<Report> {
+        let (plan, dirs) = (self.plan(flags)?, self.empty_disks(NODES)?);
+        self.clusters_made += 1;
+        let writes = (plan.rate * (plan.warm_up + self.args.seconds + 1)) as f64;
+        let write_bytes = plan.traffic.mean_value_bytes() + WAL_OVERHEAD_BYTES;
+        let wal_bytes = (writes * plan.traffic.burst_factor() * write_bytes) as u64;
+        let programs = self.args.postgres.clone().flatten();
+        let postgres = Postgres::start(programs.as_deref(), &dirs, &self.args.network, wal_bytes)?;
+
+        let load = Load::start_on(postgres.new_ledger()?, &plan)?;
+        let mut meter = Meter::start(postgres.pids()?.into_iter());
+        let links_before = postgres.network.as_ref().map(LinkCounters::read);
+        while load.elapsed() < self.length() {
+            std::thread::sleep(METER_PERIOD);
+            ensure_room(&dirs[0])?;
+            postgres.pids()?.into_iter().for_each(|pid| meter.sample(pid, None));
+        }
+        load.stop();
+        let traffic = links_before.zip(postgres.network.as_ref()).map(LinkTraffic::since);
+        meter.sample_disk(&dirs[0]);
+        let report = load.finish()?;
+        let usage = meter.usage(report.seconds, report.writes.answered);
+        self.record(label, &report, usage, traffic, Clients::Leader)?;
+        report.ensure_correct()?;
+        Ok(report)
+    }
+
+    /// The present load with these flags. The user's come last, and so override them.
+    fn plan(&self, flags: &str) -> Result<Plan> {
+        let (workload, rate, users_flags) = (self.workload, self.rate, self.args.load.join(" "));
+        Plan::from_flags(&format!(
+            "--workload {workload} --rate {rate} --warm-up 2 --seconds {LOAD_SECONDS_MAX} \
+             {flags} {users_flags}"
+        ))
+    }
+
+    /// Prints a measurement, draws its plot and adds it to the results.
+    fn record(
+        &mut self,
+        label: &str,
+        report: &Report,
+        usage: Usage,
+        traffic: Option<LinkTraffic>,
+        clients: Clients,
+    ) -> Result<()> {
         println!("\n[{label}] {report}\n{usage}");
-        let traffic = bytes_before
-            .zip(bytes_after)
-            .map(|(before, after)| LinkTraffic::between(&before, &after, report.seconds));
         if let Some(traffic) = &traffic {
             println!("{traffic}");
         }
-        let comparison = self
-            .results
-            .floors
-            .last()
-            .map(|floor| Comparison::new(&report, floor, self.args.clients));
+        let comparison =
+            self.results.floors.last().map(|floor| Comparison::new(report, floor, clients));
         if let Some(comparison) = &comparison {
             println!("{comparison}");
         }
@@ -205,8 +252,7 @@ impl Harness {
             report: report.clone(),
         };
         self.results.measurements.push(measurement);
-        report.ensure_correct().and(outcome)?;
-        Ok(report)
+        Ok(())
     }
 
     fn client_endpoints(&self, nodes: &mut Nodes) -> Result<Vec<String>> {

@@ -37,6 +37,7 @@ use clap::builder::PossibleValue;
 use tidemark_cluster::network::NetworkSettings;
 
 use self::harness::Harness;
+pub use self::usage::ensure_room;
 use crate::disks::DiskSettings;
 
 /// A scenario's name, its script, and a description for the help text.
@@ -148,14 +149,22 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     cgroup: Option<PathBuf>,
     /// More flags for `tidemark serve`, which override the scenario's.
-    #[arg(long, default_value = "", allow_hyphen_values = true, value_name = "FLAGS")]
-    serve: String,
+    #[arg(long, allow_hyphen_values = true, value_name = "FLAGS")]
+    serve: Vec<String>,
     /// More flags for `tidemark bench`, which override the scenario's.
-    #[arg(long, default_value = "", allow_hyphen_values = true, value_name = "FLAGS")]
-    load: String,
+    #[arg(long, allow_hyphen_values = true, value_name = "FLAGS")]
+    load: Vec<String>,
     /// The `tidemark` program [default: the one beside this].
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
+    /// Measure PostgreSQL in place of Tidemark, in `harbor`, `small`, `small-rate` or `untuned`. Its
+    /// programs are in this directory [default: what `pg_config --bindir` says].
+    #[arg(long, value_name = "DIR", require_equals = true)]
+    #[expect(
+        clippy::option_option,
+        reason = "this is how clap spells a flag whose value is optional"
+    )]
+    postgres: Option<Option<PathBuf>>,
     /// Where the nodes keep their data while they run.
     #[arg(long, default_value = "data", value_name = "DIR")]
     data_dir: PathBuf,

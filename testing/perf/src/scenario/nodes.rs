@@ -25,7 +25,7 @@ pub(super) const SHORT_WAIT: Duration = Duration::from_mins(1);
 pub(super) const LONG_WAIT: Duration = Duration::from_hours(1);
 
 const POLL_PERIOD: Duration = Duration::from_millis(20);
-const METER_PERIOD: Duration = Duration::from_millis(250);
+pub(super) const METER_PERIOD: Duration = Duration::from_millis(250);
 const PROGRESS_PERIOD: Duration = Duration::from_secs(30);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(200);
 

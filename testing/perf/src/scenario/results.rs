@@ -19,6 +19,8 @@ pub(super) struct Results {
     network: NetworkSettings,
     disks: DiskKind,
     disk_bytes_per_second: Option<u64>,
+    /// What a direct write of 32 KiB took on an idle disk, if the disks were emulated.
+    pub direct_write_ms: Option<f64>,
     clients: Clients,
     pub floors: Vec<Floor>,
     pub measurements: Vec<Measurement>,

@@ -32,12 +32,12 @@ const UNTUNED: [(&str, &str); 6] = [
 
 /// Makes one measurement on a fresh cluster.
 fn fresh(harness: &mut Harness, label: &str, flags: &str) -> Result<Report> {
+    let flags = format!("{} {flags}", harness.bounded_keys());
+    if harness.args.postgres.is_some() {
+        return harness.measure_postgres(label, &flags);
+    }
     let mut nodes = harness.running_cluster(&harness.retaining(RETAIN_S))?;
-    harness.measure_without_faults(
-        &mut nodes,
-        label,
-        &format!("{} {flags}", harness.bounded_keys()),
-    )
+    harness.measure_without_faults(&mut nodes, label, &flags)
 }
 
 pub(super) fn harbor(harness: &mut Harness) -> Result<()> {

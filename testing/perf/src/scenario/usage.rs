@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::Instant;
 use std::{fmt, fs};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
+use tidemark_cluster::network::{Deliveries, Network};
 use tidemark_cluster::node_name;
 
 /// The unit of time in `/proc/<pid>/stat`, which is the same on every Linux kernel.
@@ -92,7 +94,7 @@ fn stolen_seconds() -> f64 {
 }
 
 /// Fails if the disk of `dir` is about to fill, or the memory is, which holds the emulated disks.
-pub(super) fn ensure_room(dir: &Path) -> Result<()> {
+pub fn ensure_room(dir: &Path) -> Result<()> {
     const ADVICE: &str = "lower --rate, --seconds or --size";
     let disk = rustix::fs::statvfs(dir)?;
     ensure!(
@@ -121,7 +123,13 @@ impl Meter {
             self.processes.entry(pid).or_default().1 = totals;
         }
         self.stolen_s = stolen_seconds() - self.stolen_s_at_start;
-        self.peak_disk_bytes = self.peak_disk_bytes.max(data_dir.map_or(0, dir_bytes));
+        if let Some(data_dir) = data_dir {
+            self.sample_disk(data_dir);
+        }
+    }
+
+    pub(super) fn sample_disk(&mut self, data_dir: &Path) {
+        self.peak_disk_bytes = self.peak_disk_bytes.max(dir_bytes(data_dir));
     }
 
     pub(super) fn usage(&self, seconds: f64, writes: u64) -> Usage {
@@ -187,21 +195,46 @@ pub(super) fn dir_bytes(dir: &Path) -> u64 {
 pub(super) struct LinkTraffic {
     /// Indexed by the sending node, and then by the receiving node.
     mbit_per_second: Vec<Vec<f64>>,
+    /// Twice the mean time for which the links really held what they carried.
+    round_trip_ms: f64,
+}
+
+/// One reading of a network's counters.
+pub(super) struct LinkCounters {
+    at: Instant,
+    bytes: Vec<Vec<u64>>,
+    deliveries: Deliveries,
+}
+
+impl LinkCounters {
+    pub(super) fn read(network: &Network) -> Self {
+        Self { at: Instant::now(), bytes: network.bytes_sent(), deliveries: network.deliveries() }
+    }
 }
 
 impl LinkTraffic {
-    /// Compares two readings of the links' byte counters.
-    pub(super) fn between(before: &[Vec<u64>], after: &[Vec<u64>], seconds: f64) -> Self {
+    /// The traffic on a network since an earlier reading of its counters.
+    pub(super) fn since((before, network): (LinkCounters, &Network)) -> Self {
+        let (after, seconds) = (LinkCounters::read(network), before.at.elapsed().as_secs_f64());
         let rate = |(before, after): (&u64, &u64)| (after - before) as f64 * 8.0 / 1e6 / seconds;
-        let senders = before.iter().zip(after);
+        let senders = before.bytes.iter().zip(&after.bytes);
         let rates = senders.map(|(before, after)| before.iter().zip(after).map(rate).collect());
-        Self { mbit_per_second: rates.collect() }
+        let held = after.deliveries.total_time.saturating_sub(before.deliveries.total_time);
+        let count = (after.deliveries.count - before.deliveries.count).max(1);
+        Self {
+            mbit_per_second: rates.collect(),
+            round_trip_ms: 2000.0 * held.as_secs_f64() / count as f64,
+        }
     }
 }
 
 impl fmt::Display for LinkTraffic {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "  links    Mbit/s sent to peers:")?;
+        write!(
+            f,
+            "  links    a mean round trip of {:.2} ms; Mbit/s sent to peers:",
+            self.round_trip_ms
+        )?;
         for (node, links) in self.mbit_per_second.iter().enumerate() {
             write!(f, " {} {:.0}", node_name(node), links.iter().sum::<f64>())?;
         }
