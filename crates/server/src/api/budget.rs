@@ -227,4 +227,15 @@ mod tests {
         let _after = busy.charge(40 << 20).unwrap();
         assert!(stalled.is_hoarding() && !busy.is_hoarding());
     }
+
+    #[test]
+    fn an_urgent_charge_grows_a_little_on_a_connection_that_holds_the_whole_budget() {
+        let account = Budget::new(0).open_account();
+        let _flood = account.overdraw(LIMIT_BYTES_MIN);
+        let mut urgent = account.urgent().another();
+        assert!(account.charge(1).is_err() && urgent.grow(URGENT_BYTES_MAX).is_ok());
+        assert!(urgent.grow(1).is_err());
+        let _others = account.overdraw(LIMIT_BYTES_MIN / 4);
+        assert!(account.urgent().grow(1).is_err());
+    }
 }

@@ -21,24 +21,44 @@ const BATCHES_OPEN_MAX: usize = 16;
 /// A node sends one batch in this time at most, which makes 64,000 renewals a second.
 const BATCH_INTERVAL: Duration = Duration::from_millis(4);
 
+/// A stream is not read while it has this many renewals open.
+const STREAM_OPEN_MAX: usize = 1024;
+/// That is lowered to this while more are open than the batches hold, so that streams which flood the node
+/// delay the others' renewals only briefly.
+const CROWDED_STREAM_OPEN_MAX: usize = 8;
+
 /// A lease's TTL, which is 0 if it has ended, and the revision of that answer.
 type Outcome = Result<(i64, i64), Failure>;
 type Renewal = (i64, oneshot::Sender<Outcome>);
 
-pub(super) struct Renewals(mpsc::UnboundedSender<Renewal>);
+pub(super) struct Renewals {
+    queue: mpsc::UnboundedSender<Renewal>,
+    /// Each open renewal holds a clone.
+    open: Arc<()>,
+}
 
 impl Renewals {
     pub fn start(backend: Arc<Backend>, runtime: &Handle) -> Self {
-        let (sender, waiting) = mpsc::unbounded_channel();
+        let (queue, waiting) = mpsc::unbounded_channel();
         runtime.spawn(send_batches(backend, waiting));
-        Self(sender)
+        Self { queue, open: Arc::default() }
+    }
+
+    /// How many renewals one stream may have open now.
+    pub fn stream_share(&self) -> usize {
+        let is_crowded = Arc::strong_count(&self.open) > BATCHES_OPEN_MAX * RENEWALS_MAX;
+        if is_crowded { CROWDED_STREAM_OPEN_MAX } else { STREAM_OPEN_MAX }
     }
 
     /// Queues a renewal at once. The caller accounts for its memory.
     pub fn renew(&self, id: i64) -> impl Future<Output = Outcome> + use<> {
         let (answer, answered) = oneshot::channel();
-        drop(self.0.send((id, answer)));
-        async { answered.await.unwrap_or_else(|_| Err(shutting_down())) }
+        drop(self.queue.send((id, answer)));
+        let open = Arc::clone(&self.open);
+        async move {
+            let _open = open;
+            answered.await.unwrap_or_else(|_| Err(shutting_down()))
+        }
     }
 }
 
@@ -69,5 +89,21 @@ async fn send(backend: &Backend, batch: Vec<Renewal>) {
             answers.zip(ttls).for_each(|(answer, ttl)| drop(answer.send(Ok((ttl, revision)))));
         }
         Err(why) => answers.for_each(|answer| drop(answer.send(Err(why.clone())))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hundred_greedy_streams_queue_a_tenth_of_a_second_of_renewals() {
+        let renewals = Renewals { queue: mpsc::unbounded_channel().0, open: Arc::default() };
+        let greedy =
+            |_| (0..).take_while(|open| *open < renewals.stream_share()).map(|_| renewals.renew(1));
+        let open: Vec<_> = (0..100).flat_map(greedy).collect();
+        assert!((4096..6400).contains(&open.len()));
+        drop(open);
+        assert_eq!(renewals.stream_share(), STREAM_OPEN_MAX);
     }
 }

@@ -13,8 +13,6 @@ use crate::api::call::{Call, Replies, Requests, shutting_down};
 use crate::api::decode;
 use crate::api::service::Service;
 
-/// A stream is not read while it has this many renewals open, so it cannot hold up other streams for long.
-const OPEN_MAX: usize = 1024;
 /// The memory that an open renewal takes.
 const RENEWAL_BYTES: usize = 256;
 
@@ -37,8 +35,8 @@ async fn renew_all(
     let mut open = FuturesOrdered::new();
     let (mut arriving, mut is_receiving) = (replies.account.urgent(), true);
     while is_receiving || !open.is_empty() {
-        let has_room =
-            open.is_empty() || (open.len() < OPEN_MAX && arriving.affords(RENEWAL_BYTES));
+        let has_room = open.is_empty()
+            || (open.len() < service.renewals.stream_share() && arriving.affords(RENEWAL_BYTES));
         tokio::select! {
             request = requests.next(&mut arriving), if is_receiving && has_room => {
                 let Some(request) = request? else {
