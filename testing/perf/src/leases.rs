@@ -13,10 +13,13 @@ use tidemark_cluster::{Cluster, ClusterSpec, System};
 use tidemark_etcd::pb::watch_create_request::FilterType;
 use tidemark_etcd::pb::watch_request::RequestUnion;
 use tidemark_etcd::{Answers, CallError, Client, Code, method, pb};
+use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, sleep_until};
 
 const CONNECTIONS_PER_NODE: usize = 4;
 const HOLDS_OPEN_MAX: usize = 2048;
+const TTL_MIN: Duration = Duration::from_secs(2);
+const STALL: Duration = Duration::from_millis(tidemark_kv::lease::GRACE_MILLIS);
 const PAUSE: Duration = Duration::from_millis(10);
 
 /// Measures how many leases a cluster holds, and how fast and how late they expire.
@@ -33,16 +36,19 @@ pub struct Args {
     /// How many leases exist at once. Each has one key.
     #[arg(long, default_value_t = 3_000_000)]
     leases: u32,
-    /// How many are granted in a second, and later expire in one.
+    /// How many expire in a second. They are granted as fast, if the cluster can.
     #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
+    /// The time until the first one expires, by which all should have been granted.
+    #[arg(long, default_value_t = 160)]
+    fill_seconds: u64,
     /// Kills the leader once all have been granted.
     #[arg(long)]
     kill_leader: bool,
 }
 
-/// When each hold's grant was first sent.
-type Sent = Arc<[OnceLock<Instant>]>;
+/// When each hold's TTL has passed since its grant was first sent.
+type Deadlines = Arc<[OnceLock<Instant>]>;
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let dir = tempfile::tempdir_in(&args.dir)?;
@@ -61,8 +67,8 @@ async fn measure(args: &Args, cluster: &mut Cluster) -> anyhow::Result<()> {
     let endpoints = cluster.endpoints();
     let leader = find_leader(&endpoints).await?;
     let survivor = Client::new(&endpoints[(leader + 1) % args.nodes]);
-    let ttl = Duration::from_secs(u64::from(args.leases.div_ceil(args.rate)) + 5);
-    let sent: Sent = (0..args.leases).map(|_| OnceLock::new()).collect();
+    let fill = Duration::from_secs(args.fill_seconds);
+    let deadlines: Deadlines = (0..args.leases).map(|_| OnceLock::new()).collect();
     let watch = pb::WatchCreateRequest {
         key: "h".into(),
         range_end: "i".into(),
@@ -70,12 +76,14 @@ async fn measure(args: &Args, cluster: &mut Cluster) -> anyhow::Result<()> {
         ..Default::default()
     };
     let watch = pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(watch)) };
-    let deletions = survivor.with_timeout(2 * ttl).stream(method::WATCH, &watch).await?;
-    let lapses = tokio::spawn(await_lapses(deletions, Arc::clone(&sent), ttl));
+    let deletions = survivor.with_timeout(2 * fill).stream(method::WATCH, &watch).await?;
+    let lapses = tokio::spawn(await_lapses(deletions, Arc::clone(&deadlines)));
+    let puts = tokio::spawn(time_puts(survivor.clone(), lapses.abort_handle()));
 
     let began = Instant::now();
-    hold_all(&endpoints, &sent, args.rate, ttl).await?;
-    let at_once = sent.iter().filter(|it| it.get().is_some_and(|it| it.elapsed() < ttl)).count();
+    hold_all(&endpoints, &deadlines, args.rate, fill).await?;
+    let at_once =
+        deadlines.iter().filter(|it| it.get().is_some_and(|it| *it > Instant::now())).count();
     let rate = f64::from(args.leases) / began.elapsed().as_secs_f64();
     println!("{at_once} leases at once, granted at {rate:.0} a second");
     if args.kill_leader {
@@ -86,15 +94,13 @@ async fn measure(args: &Args, cluster: &mut Cluster) -> anyhow::Result<()> {
         );
     }
 
-    let mut puts = Vec::new();
-    while !lapses.is_finished() {
-        puts.push(time_a_put(&survivor).await?);
-        sleep(PAUSE).await;
-    }
     let (lateness, lasted) = lapses.await??;
     println!("{:.0} expiries a second", f64::from(args.leases) / lasted.as_secs_f64());
     println!("late by {}", summary(lateness));
-    println!("puts beside the expiries took {}", summary(puts));
+    let puts = puts.await??;
+    let stalled: Duration = puts.iter().filter(|it| **it > STALL).sum();
+    println!("puts meanwhile took {}", summary(puts));
+    println!("they stalled for {stalled:.1?} in all, which may have stopped the leases' clock");
     for (node, pid) in (0..args.nodes).filter_map(|node| Some((node, cluster.pid(node)?))) {
         let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
         let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
@@ -121,18 +127,22 @@ async fn find_leader(endpoints: &[String]) -> anyhow::Result<usize> {
 
 async fn hold_all(
     endpoints: &[String],
-    sent: &Sent,
+    deadlines: &Deadlines,
     rate: u32,
-    ttl: Duration,
+    fill: Duration,
 ) -> anyhow::Result<()> {
     let connections = endpoints.iter().cycle().take(CONNECTIONS_PER_NODE * endpoints.len());
     let clients: Vec<_> = connections.map(|endpoint| Client::new(endpoint)).collect();
     let began = Instant::now();
-    let holds = (0..sent.len() as u32).map(|number| {
-        let (client, sent) = (clients[number as usize % clients.len()].clone(), Arc::clone(sent));
+    let holds = (0..deadlines.len() as u32).map(|number| {
+        let (client, deadlines) =
+            (clients[number as usize % clients.len()].clone(), Arc::clone(deadlines));
         tokio::spawn(async move {
-            sleep_until(began + Duration::from_secs(number.into()) / rate).await;
-            sent[number as usize].get_or_init(Instant::now);
+            let turn = began + Duration::from_secs(number.into()) / rate;
+            sleep_until(turn).await;
+            let ttl =
+                fill.saturating_sub(Duration::from_secs(turn.elapsed().as_secs())).max(TTL_MIN);
+            deadlines[number as usize].get_or_init(|| Instant::now() + ttl);
             let grant = pb::LeaseGrantRequest { ttl: ttl.as_secs().cast_signed(), id: 0 };
             let pb::LeaseGrantResponse { id, .. } =
                 insist(|| client.call(method::LEASE_GRANT, &grant)).await?;
@@ -151,21 +161,31 @@ async fn hold_all(
 /// Returns how late each hold lapsed, and the time from the first lapse to the last.
 async fn await_lapses(
     mut deletions: Answers,
-    sent: Sent,
-    ttl: Duration,
+    deadlines: Deadlines,
 ) -> anyhow::Result<(Vec<Duration>, Duration)> {
-    let (mut lateness, mut first) = (Vec::with_capacity(sent.len()), None);
-    while lateness.len() < sent.len() {
+    let (mut lateness, mut first) = (Vec::with_capacity(deadlines.len()), None);
+    while lateness.len() < deadlines.len() {
         let reply: pb::WatchResponse = deletions.next().await?.context("the watch has ended")?;
         ensure!(!reply.canceled, "the watch was cancelled");
         for kv in reply.events.into_iter().filter_map(|event| event.kv) {
             let number = kv.key.slice(kv.key.len() - 4..).get_u32();
-            let lived = sent[number as usize].get().context("a key was never put")?.elapsed();
-            lateness.push(lived.checked_sub(ttl).context("a lease has ended early")?);
+            let due = *deadlines[number as usize].get().context("a key was never put")?;
+            lateness.push(
+                Instant::now().checked_duration_since(due).context("a lease has ended early")?,
+            );
             first.get_or_insert_with(Instant::now);
         }
     }
     Ok((lateness, first.context("there were no leases")?.elapsed()))
+}
+
+async fn time_puts(client: Client, lapses: AbortHandle) -> Result<Vec<Duration>, CallError> {
+    let mut times = Vec::new();
+    while !lapses.is_finished() {
+        times.push(time_a_put(&client).await?);
+        sleep(PAUSE).await;
+    }
+    Ok(times)
 }
 
 async fn time_a_put(client: &Client) -> Result<Duration, CallError> {
