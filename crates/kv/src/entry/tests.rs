@@ -144,7 +144,7 @@ fn no_part_of_a_payload_passes_for_an_entry() {
 fn a_flag_or_a_table_of_a_later_version_is_refused() {
     let lists: [&[u8]; 5] = [
         &[0x80, 1, b'k'],
-        &[0x02, 6, 1, b'k'],
+        &[0x02, Table::ALL.len() as u8, 1, b'k'],
         &[0x40, 1, b'k'],
         &[0x12, 1, 1, b'k', 9, 0, 0],
         &[0x30, 1, b'k', 9, 0, 0, 8, 4, 6],
