@@ -88,10 +88,6 @@ async fn measure(args: &Args, cluster: &mut Cluster) -> anyhow::Result<()> {
     println!("{at_once} leases at once, granted at {rate:.0} a second");
     if args.kill_leader {
         cluster.kill(find_leader(&endpoints).await?);
-        println!(
-            "writes paused for {:.0?} when the leader was killed",
-            time_a_put(&survivor).await?
-        );
     }
 
     let (lateness, lasted) = lapses.await??;

@@ -56,8 +56,9 @@ impl Renewals {
         drop(self.queue.send((id, answer)));
         let open = Arc::clone(&self.open);
         async move {
-            let _open = open;
-            answered.await.unwrap_or_else(|_| Err(shutting_down()))
+            let answer = answered.await;
+            drop(open);
+            answer.unwrap_or_else(|_| Err(shutting_down()))
         }
     }
 }
