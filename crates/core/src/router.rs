@@ -28,7 +28,8 @@ use crate::message::PeerMessage;
 use crate::outbox::Outbox;
 use crate::output::Output;
 use crate::reads::{
-    self, ApplyWaits, Confirmations, Overdue, Read, ReadIndexRequests, ReadPath, Resolution, Waiter,
+    self, ApplyWaits, Confirmations, Overdue, PastReads, Read, ReadIndexRequests, ReadPath,
+    Resolution, Waiter,
 };
 use crate::reply_memory::ReplyMemory;
 use crate::writes::{
@@ -61,6 +62,9 @@ pub(crate) struct Router {
     /// Reads of single keys wait for the recent rows, and wide reads wait for the store.
     narrow_reads: ApplyWaits,
     wide_reads: ApplyWaits,
+    past_reads: PastReads,
+    /// Reads that were below some member's floor, each with the member to ask next.
+    referrals: Vec<(Name, Call)>,
     /// The highest revision that the leader's answers have shown to this node's clients.
     shown_by_leader: Index,
     forwards: Forwards,
@@ -88,6 +92,8 @@ impl Router {
             applying: Applying::new(stored, limits),
             narrow_reads: ApplyWaits::new(),
             wide_reads: ApplyWaits::new(),
+            past_reads: PastReads::default(),
+            referrals: Vec::new(),
             shown_by_leader: Index(0),
             forwards: Forwards::new(),
             request_ids: RequestIds::new(seed),
@@ -132,9 +138,12 @@ impl Router {
         self.writes.set_compaction_pressure(pressure);
     }
 
-    /// Gives the one answer to a call.
+    /// Gives the one answer to a call, unless another member may have a revision that it needs.
     pub fn answer(&mut self, origin: Origin, answer: Answer) {
-        self.outbox.answer(origin, answer, self.now);
+        match self.past_reads.next_attempt(&origin, &answer, &self.connected) {
+            Some(referral) => self.referrals.push(referral),
+            None => self.outbox.answer(origin, answer, self.now),
+        }
     }
 
     pub fn handle_attempt(&mut self, replica: &mut Replica, attempt: Attempt) {
@@ -147,10 +156,9 @@ impl Router {
             return self.answer(origin, admin::vouch(replica, process));
         }
         let deadline = self.now + CALL_TICKS_MAX;
-        self.route(
-            replica,
-            Call { origin, operation, deadline, allowance, cancellation, term: None },
-        );
+        let call = Call { origin, operation, deadline, allowance, cancellation, term: None };
+        self.past_reads.note_call(handle, &call);
+        self.route(replica, call);
     }
 
     pub fn handle_chore(
@@ -207,6 +215,7 @@ impl Router {
                 if let Some((origin, answer, committed)) = self.forwards.finish(from, id, answer) {
                     let revision = answer.as_ref().ok().and_then(Reply::revision);
                     self.shown_by_leader = self.shown_by_leader.max(revision.unwrap_or_default());
+                    self.past_reads.note_answered_by(&origin, from);
                     if let Some(position) = committed {
                         self.learn_commit(replica, Sample { position, hash });
                     }
@@ -401,6 +410,21 @@ impl Router {
         while let Some(call) = self.wide_reads.pop_applied(replica.applied()) {
             self.serve(replica, call);
         }
+        while let Some((member, call)) = self.referrals.pop() {
+            self.refer(replica, member, call);
+        }
+    }
+
+    /// Passes a read at a past revision to a member that may have a lower floor.
+    fn refer(&mut self, replica: &Replica, name: Name, call: Call) {
+        let member = replica.identity().membership.members.iter().find(|it| it.name == name);
+        let Some(to) = member.map(|it| it.disk).filter(|_| self.is_connected_to(&name)) else {
+            return self.answer(call.origin, Err(Refusal::BelowFloor.into()));
+        };
+        let (id, term) = (self.request_ids.next(), replica.term());
+        let (operation, allowance) = (call.operation.clone(), call.allowance);
+        self.outbox.send(name.clone(), PeerMessage::Forward { id, to, term, operation, allowance });
+        self.forwards.insert_referral(id, name, call, self.now);
     }
 
     fn await_state(&mut self, index: Index, read: Call) {

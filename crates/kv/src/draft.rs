@@ -62,7 +62,7 @@ impl Draft {
         };
         // A prefetch would read all of a lease's keys, and the evaluation stops at those that fit an entry.
         if request.follows_attachments() {
-            let outcome = evaluate(view, at, request, context, meter).and_then(encode);
+            let outcome = evaluate(view, view, at, request, context, meter).and_then(encode);
             return Self { at, named_revision, outcome, rows: None };
         }
         let rows = match prefetch_within(view, request, meter).rows {
@@ -70,7 +70,7 @@ impl Draft {
             Err(refusal) => return Self { at, named_revision, outcome: Err(refusal), rows: None },
         };
         let meter = meter.fresh();
-        let outcome = evaluate(&rows, at, request, context, &meter).and_then(encode);
+        let outcome = evaluate(&rows, rows.past(), at, request, context, &meter).and_then(encode);
         let rows = meter.used().is_within(Cost::SEQUENCER_MAX).then_some(rows);
         Self { at, named_revision, outcome, rows }
     }

@@ -11,13 +11,16 @@ use tidemark_etcd::pb::{
     RequestOp, ResponseHeader, ResponseOp, TxnRequest, TxnResponse,
 };
 use tidemark_log::Index;
+use tidemark_mutant::mutant;
 
 use crate::attachments::attach;
 use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
 use crate::commands::Rows;
+use crate::commands::compact::compacted;
 use crate::effect::detach;
 use crate::layer::{Layer, Layered};
 use crate::metered::Metered;
+use crate::past::PastRanges;
 use crate::range::{self, Count};
 use crate::txn::ops;
 use crate::{
@@ -38,12 +41,14 @@ pub fn read_within(
     meter: &Meter<'_>,
 ) -> Result<Response, Refusal> {
     assert!(request.is_read_only(), "only the leader's sequencer may evaluate a write");
-    evaluate(view, view.applied().index, request, context, meter).map(|(response, _)| response)
+    evaluate(view, view, view.applied().index, request, context, meter)
+        .map(|(response, _)| response)
 }
 
 /// Evaluates `request` against `keys`, the state at `at`. Its effects belong to the next index.
 pub(crate) fn evaluate(
     keys: &impl Keys,
+    past: &dyn PastRanges,
     at: Index,
     request: &Request,
     context: Context,
@@ -51,6 +56,7 @@ pub(crate) fn evaluate(
 ) -> Result<(Response, Vec<Effect>), Refusal> {
     let mut evaluation = Evaluation {
         before: Metered { keys, meter },
+        past,
         at,
         effects: Vec::new(),
         own: Layer::default(),
@@ -76,6 +82,7 @@ pub(crate) fn evaluate(
 struct Evaluation<'a, K> {
     /// The keys before this request.
     before: Metered<'a, &'a K>,
+    past: &'a dyn PastRanges,
     at: Index,
     effects: Vec<Effect>,
     /// The first `own_effects` effects, by key. Most requests never read after they write, so it
@@ -109,7 +116,9 @@ impl<K: Keys> Evaluation<'_, K> {
 
     fn range(&mut self, request: &RangeRequest, count: Count) -> Result<RangeResponse, Refusal> {
         self.check_revision(request)?;
-        let response = if request.revision > 0 {
+        let response = if (1..revision(self.at)).contains(&request.revision) {
+            self.past.past_range(request, count, &mut self.budget, self.before.meter)?
+        } else if request.revision > 0 {
             range::answer(&self.before, request, count, &mut self.budget)?
         } else {
             let (keys, budget) = self.now();
@@ -121,9 +130,15 @@ impl<K: Keys> Evaluation<'_, K> {
     fn check_revision(&self, request: &RangeRequest) -> Result<(), Refusal> {
         match request.revision {
             asked if asked > revision(self.at) => Err(Refusal::FutureRevision),
-            asked if asked > 0 && asked < revision(self.at) => Err(Refusal::PastRevision),
+            asked if asked > 0 && asked < revision(self.at) => self.check_not_compacted(asked),
             _ => Ok(()),
         }
+    }
+
+    /// A `Compact` binds at once and on every member, although each drops its history only later.
+    fn check_not_compacted(&self, asked: i64) -> Result<(), Refusal> {
+        mutant!(ReadBelowCompaction => return Ok(()));
+        if Some(asked) < compacted(&self.before)? { Err(Refusal::PastRevision) } else { Ok(()) }
     }
 
     fn put(&mut self, request: &PutRequest) -> Result<PutResponse, Refusal> {

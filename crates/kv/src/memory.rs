@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_log::{Entry, Position};
+use tidemark_log::{Entry, Index, Position};
 
 use crate::{
-    Keys, Membership, Meta, Opening, Progress, Refusal, Row, Span, Table, UnreadableEffects, View,
-    Visitor, Write, writes_of,
+    History, Keys, Membership, Meta, Opening, Progress, Refusal, Row, Span, Table, Undo,
+    UndoCursor, UnreadableEffects, ValueId, View, Visitor, Write, is_long, writes_of,
 };
 
 type Rows = BTreeMap<Bytes, (Meta, Bytes)>;
@@ -18,6 +18,10 @@ type Rows = BTreeMap<Bytes, (Meta, Bytes)>;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MemoryState {
     tables: Arc<[Rows; Table::ALL.len()]>,
+    undo_records: Chunks<Undo>,
+    /// Every long value that a key has ever had.
+    long_values: Chunks<(ValueId, Bytes)>,
+    floor: Index,
     progress: Progress,
     membership: Option<Membership>,
     opening: Option<Opening>,
@@ -39,17 +43,25 @@ impl MemoryState {
     fn write(&mut self, write: Write) {
         match write {
             Write::Row(table, key, content) => {
+                if let Some(content) = content.as_ref().filter(|it| is_long(it.value.len())) {
+                    self.long_values.push((content.meta.value_id(), content.value.clone()));
+                }
                 let rows = &mut Arc::make_mut(&mut self.tables)[table as usize];
                 match content {
                     Some(content) => rows.insert(key, (content.meta, content.value)),
                     None => rows.remove(&key),
                 };
             }
-            // A value in memory goes with its row.
+            Write::Undo(undo) => self.undo_records.push(undo),
             Write::Garbage(..) => {}
             Write::Membership(membership) => self.membership = Some(membership),
             Write::Opening(opening) => self.opening = Some(opening),
         }
+    }
+
+    /// Gives up the history before `index`. The undo records up to there are no longer found.
+    pub fn raise_floor(&mut self, index: Index) {
+        self.floor = self.floor.max(index.min(self.progress.position.index));
     }
 
     /// The last entry applied and the running hash.
@@ -83,5 +95,60 @@ impl Keys for MemoryState {
 impl View for MemoryState {
     fn applied(&self) -> Position {
         self.progress.position
+    }
+
+    fn history(&self) -> Option<&dyn History> {
+        Some(self)
+    }
+}
+
+impl History for MemoryState {
+    fn floor(&self) -> Index {
+        self.floor
+    }
+
+    fn undo_records(&self, span: Span<'_>) -> Box<dyn UndoCursor + '_> {
+        let is_kept = |it: &&Undo| it.replaced_at > self.floor && span.contains(&it.key);
+        Box::new(self.undo_records.iter().filter(is_kept).collect::<Vec<_>>())
+    }
+
+    fn long_values(&self, rows: &[Meta]) -> Result<Vec<Bytes>, Refusal> {
+        let value = |meta: &Meta| {
+            let found = self.long_values.iter().rfind(|(id, _)| *id == meta.value_id());
+            found.map(|(_, value)| value.clone()).ok_or(Refusal::StateUnreadable)
+        };
+        rows.iter().map(value).collect()
+    }
+}
+
+impl UndoCursor for Vec<&Undo> {
+    fn seek(&mut self, key: &[u8], index: Index) -> Result<Option<Undo>, Refusal> {
+        self.retain(|it| (&it.key[..], it.replaced_at) > (key, index));
+        Ok(self.iter().copied().min_by_key(|it| (&it.key, it.replaced_at)).cloned())
+    }
+}
+
+/// A list that only grows. Its clones share all but its end, so a test can keep the state at every index.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Chunks<T>(Vec<Arc<Vec<T>>>);
+
+impl<T> Default for Chunks<T> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
+
+impl<T: Clone> Chunks<T> {
+    const LEN_MAX: usize = 32;
+
+    fn push(&mut self, item: T) {
+        match self.0.last_mut().filter(|last| last.len() < Self::LEN_MAX) {
+            Some(last) => Arc::make_mut(last).push(item),
+            None => self.0.push(Arc::new(vec![item])),
+        }
+    }
+
+    fn iter(&self) -> impl DoubleEndedIterator<Item = &T> {
+        self.0.iter().flat_map(|chunk| chunk.iter())
     }
 }

@@ -15,9 +15,11 @@ use tidemark_log::Index;
 
 use crate::attachments::{Named, attached_key};
 use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
+use crate::commands::compact;
 use crate::context::Context;
 use crate::evaluate::evaluate;
 use crate::metered::Metered;
+use crate::past::{PastAnswers, PastRanges};
 use crate::range;
 use crate::txn::ops;
 use crate::{Cost, Keys, Meta, Meter, Refusal, Request, Row, Span, Table, View, Visitor};
@@ -50,7 +52,9 @@ impl Prefetched {
             let value = row.value.get().and_then(|value| value.as_ref().ok());
             ROW_OVERHEAD_BYTES + row.key.len() + value.map_or(0, Bytes::len)
         };
-        self.rows.as_ref().map_or(0, |rows| rows.0.iter().map(bytes).sum())
+        self.rows
+            .as_ref()
+            .map_or(0, |rows| rows.0.iter().map(bytes).sum::<usize>() + rows.1.bytes())
     }
 }
 
@@ -71,6 +75,7 @@ pub fn prefetch_within(view: &impl View, request: &Request, meter: &Meter<'_>) -
         Values::All => Ok(rows),
         Values::Some => with_used_values(rows, view, request, &meter.fresh()),
     });
+    let rows = rows.and_then(|rows| Ok(Rows(rows.0, past_answers(view, request, meter)?)));
     Prefetched { at: view.applied().index, rows }
 }
 
@@ -84,6 +89,21 @@ fn with_attached_keys(mut rows: Rows, view: &impl Keys) -> Result<Rows, Refusal>
     let (keys, _) = needs.fetch(view)?;
     rows.0.splice(..0, keys.0);
     Ok(rows)
+}
+
+/// A refusal is kept as an answer, since its range may be in the branch that does not run.
+fn past_answers(
+    view: &impl View,
+    request: &Request,
+    meter: &Meter<'_>,
+) -> Result<PastAnswers, Refusal> {
+    let (mut ranges, mut budget) = (Vec::new(), ByteBudget::new(VALUE_BYTES_MAX));
+    request.each_past_range(&mut |range| ranges.push(range));
+    let answer = |range: &RangeRequest| {
+        let answer = view.past_range(range, range::Count::Exact, &mut budget, meter);
+        Ok((range.clone(), unless_stopped(answer)?))
+    };
+    ranges.into_iter().map(answer).collect::<Result<_, _>>().map(PastAnswers)
 }
 
 /// Whether a prefetch has read every value that its request may look at.
@@ -110,8 +130,15 @@ fn with_used_values(
         }
     }
     let loading = Loading { rows: &rows, view, budget: ByteBudget::new(VALUE_BYTES_MAX).into() };
-    unless_stopped(evaluate(&loading, view.applied().index, request, Context::default(), meter))
-        .map(|_| rows)
+    unless_stopped(evaluate(
+        &loading,
+        view,
+        view.applied().index,
+        request,
+        Context::default(),
+        meter,
+    ))
+    .map(|_| rows)
 }
 
 /// Separates a meter's refusal, which ends the prefetch, from one that is left to the sequencer.
@@ -214,6 +241,9 @@ impl<'a> Needs<'a> {
 
     fn range(&mut self, range: &'a RangeRequest) {
         self.read_keys(Span::new(&range.key, &range.range_end), range::reads_values(range));
+        if range.revision > 0 {
+            self.add(Table::Settings, Span::Key(compact::KEY), Use::default());
+        }
     }
 
     fn put(&mut self, put: &'a PutRequest) {
@@ -279,7 +309,7 @@ impl<'a> Needs<'a> {
         let lacks_value = |row: &Fetched| (!row.shows_value, row.value.get().is_none());
         rows.sort_unstable_by(|a, b| (a.name(), lacks_value(a)).cmp(&(b.name(), lacks_value(b))));
         rows.dedup_by(|later, first| later.name() == first.name());
-        Ok((Rows(rows), values))
+        Ok((Rows(rows, PastAnswers::default()), values))
     }
 }
 
@@ -310,11 +340,16 @@ impl Fetched {
     }
 }
 
-/// Every row of every span that the request names, in the order of their tables and keys.
+/// Every row of every span that the request names, in the order of their tables and keys, and the
+/// answers to its past ranges.
 #[derive(Debug)]
-pub(crate) struct Rows(Vec<Fetched>);
+pub(crate) struct Rows(Vec<Fetched>, PastAnswers);
 
 impl Rows {
+    pub fn past(&self) -> &PastAnswers {
+        &self.1
+    }
+
     fn from(&self, table: Table, key: &[u8]) -> &[Fetched] {
         &self.0[self.0.partition_point(|row| row.name() < (table, key))..]
     }

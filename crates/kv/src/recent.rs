@@ -15,7 +15,7 @@ use tidemark_mutant::mutant;
 use crate::layer::{Latest, Layer, Layered};
 use crate::prefetch::Needs;
 use crate::{
-    Cost, Effect, Effects, Keys, Meta, Meter, Refusal, Request, Span, Table, View, Visitor,
+    Cost, Effect, Effects, History, Keys, Meta, Meter, Refusal, Request, Span, Table, View, Visitor,
 };
 
 /// An entry that changes more keys than this is left to the store: there is no time for it here.
@@ -227,9 +227,14 @@ impl<K: Keys> Keys for Patched<'_, K> {
     }
 }
 
-impl<K: Keys> View for Patched<'_, K> {
+impl<K: View> View for Patched<'_, K> {
     fn applied(&self) -> Position {
         self.applied
+    }
+
+    /// The recent rows have no undo records.
+    fn history(&self) -> Option<&dyn History> {
+        self.keys.below.history().filter(|_| self.keys.below.applied() == self.applied)
     }
 }
 
@@ -243,5 +248,11 @@ impl Keys for NoKeys {
 
     fn value(&self, _: &[u8], _: Meta) -> Result<Bytes, Refusal> {
         unreachable!("a complete patch has each value")
+    }
+}
+
+impl View for NoKeys {
+    fn applied(&self) -> Position {
+        Position::default()
     }
 }

@@ -26,7 +26,7 @@ pub enum Refusal {
     InvalidSort,
     #[error("etcdserver: requested lease not found")]
     LeaseNotFound,
-    /// Tidemark keeps the current revision only, as if etcd compacted after every write.
+    /// No member serves that revision.
     #[error("etcdserver: mvcc: required revision has been compacted")]
     PastRevision,
     #[error("etcdserver: mvcc: required revision is a future revision")]
@@ -75,11 +75,14 @@ pub enum Refusal {
     LeaseExists,
     #[error("etcdserver: too large lease TTL")]
     LeaseTtlTooLarge,
+    /// This node's history begins after that revision. Another member's may not.
+    #[error("etcdserver: mvcc: required revision has been compacted")]
+    BelowFloor,
 }
 
 impl Refusal {
     /// Every refusal, in the order of its wire byte. New ones go at the end.
-    const ALL: [Self; 24] = [
+    const ALL: [Self; 25] = [
         Self::EmptyKey,
         Self::KeyNotFound,
         Self::ValueProvided,
@@ -104,6 +107,7 @@ impl Refusal {
         Self::UpgradeUnfinished,
         Self::LeaseExists,
         Self::LeaseTtlTooLarge,
+        Self::BelowFloor,
     ];
 
     /// The number of the gRPC status code.
@@ -128,7 +132,10 @@ impl Refusal {
             | Self::WriteTooLarge => INVALID_ARGUMENT,
             Self::LeaseNotFound => NOT_FOUND,
             Self::RangeTooLarge | Self::NoSpace | Self::TooCostly => RESOURCE_EXHAUSTED,
-            Self::PastRevision | Self::FutureRevision | Self::LeaseTtlTooLarge => OUT_OF_RANGE,
+            Self::PastRevision
+            | Self::BelowFloor
+            | Self::FutureRevision
+            | Self::LeaseTtlTooLarge => OUT_OF_RANGE,
             Self::StateUnreadable | Self::Stale | Self::Cancelled | Self::Contended => UNAVAILABLE,
             Self::UpgradeUnfinished | Self::LeaseExists => FAILED_PRECONDITION,
             Self::ValueLost => DATA_LOSS,

@@ -98,11 +98,32 @@ impl Request {
         }
     }
 
-    /// Whether it names a range, or many keys. Only such a request can read for long, or hold
-    /// more than a few values in memory.
+    /// Shows `visit` each of its ranges that names a revision, in either branch.
+    pub(crate) fn each_past_range<'a>(&'a self, visit: &mut impl FnMut(&'a RangeRequest)) {
+        let mut visit = |range: &'a RangeRequest| {
+            if range.revision > 0 {
+                visit(range);
+            }
+        };
+        match self {
+            Self::Range(range) | Self::Page(range) => visit(range),
+            Self::Txn(txn) => each_range(txn, &mut visit),
+            Self::Put(_) | Self::DeleteRange(_) | Self::Command(_) => {}
+        }
+    }
+
+    /// The highest revision at which it reads, or 0 if it reads only the present.
+    pub fn highest_revision(&self) -> i64 {
+        let mut highest = 0;
+        self.each_past_range(&mut |range| highest = range.revision.max(highest));
+        highest
+    }
+
+    /// Whether it names a range, a revision, or many keys. Only such a request can read for long, or
+    /// hold more than a few values in memory.
     pub fn is_wide(&self) -> bool {
         match self {
-            Self::Range(range) | Self::Page(range) => !range.range_end.is_empty(),
+            Self::Range(range) | Self::Page(range) => is_wide_range(range),
             Self::Put(_) => false,
             Self::Command(command) => {
                 let needs = command.needs();
@@ -113,7 +134,7 @@ impl Request {
             Self::DeleteRange(delete) => !delete.range_end.is_empty(),
             Self::Txn(txn) => {
                 let is_wide = |op: &Op| match op {
-                    Op::RequestRange(range) => !range.range_end.is_empty(),
+                    Op::RequestRange(range) => is_wide_range(range),
                     Op::RequestPut(_) => false,
                     Op::RequestDeleteRange(delete) => !delete.range_end.is_empty(),
                     Op::RequestTxn(_) => true,
@@ -168,6 +189,20 @@ impl Request {
 pub(crate) fn encode_tagged(tag: u8, message: &impl Message, out: &mut impl BufMut) {
     out.put_u8(tag);
     message.encode(out).expect("the buffer grows");
+}
+
+fn is_wide_range(range: &RangeRequest) -> bool {
+    !range.range_end.is_empty() || range.revision > 0
+}
+
+fn each_range<'a>(txn: &'a TxnRequest, visit: &mut impl FnMut(&'a RangeRequest)) {
+    for op in ops(&txn.success).chain(ops(&txn.failure)) {
+        match op {
+            Op::RequestRange(range) => visit(range),
+            Op::RequestTxn(inner) => each_range(inner, visit),
+            Op::RequestPut(_) | Op::RequestDeleteRange(_) => {}
+        }
+    }
 }
 
 fn has_put(txn: &TxnRequest) -> bool {

@@ -226,7 +226,8 @@ impl Sequencer {
         let outcome = rows.and_then(|rows| {
             let meter = Meter::new(Cost::SEQUENCER_MAX);
             let keys = self.with_unapplied_entries(&rows);
-            let (response, effects) = evaluate(&keys, saw, request, self.context, &meter)?;
+            let (response, effects) =
+                evaluate(&keys, rows.past(), saw, request, self.context, &meter)?;
             let bytes = response.encoded_len();
             if bytes > reply_bytes_max {
                 return Ok(Outcome::ReplyTooLarge { bytes });
@@ -370,11 +371,17 @@ impl Sequencer {
             });
         };
         let keys = Layered { above: changes, below: rows };
-        let (response, effects) =
-            match evaluate(&keys, saw, request, self.context, &Meter::new(Cost::SEQUENCER_MAX)) {
-                Err(Refusal::TooCostly) => Err(Refusal::Contended),
-                outcome => outcome,
-            }?;
+        let (response, effects) = match evaluate(
+            &keys,
+            rows.past(),
+            saw,
+            request,
+            self.context,
+            &Meter::new(Cost::SEQUENCER_MAX),
+        ) {
+            Err(Refusal::TooCostly) => Err(Refusal::Contended),
+            outcome => outcome,
+        }?;
         let reply = DraftReply::new(response, saw);
         if reply.encoded_len() > reply_bytes_max {
             return Ok(Outcome::ReplyTooLarge { bytes: reply.encoded_len() });

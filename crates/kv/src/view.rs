@@ -5,7 +5,7 @@ use tidemark_etcd::pb::KeyValue;
 use tidemark_log::{Index, Position};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Meter, Refusal, Span, Table};
+use crate::{History, Meter, Refusal, Span, Table};
 
 /// Whether a key or a value of this length is *long*. This is a part of the stored formats.
 ///
@@ -176,4 +176,9 @@ impl<K: Keys> Keys for &K {
 pub trait View: Keys {
     /// The last entry that this view reflects.
     fn applied(&self) -> Position;
+
+    /// What it keeps of earlier revisions, if anything.
+    fn history(&self) -> Option<&dyn History> {
+        None
+    }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tidemark_log::{Entry, Index, Term};
 
 use crate::{
-    Effect, Effects, Meta, Previous, Table, UnreadableEffects, ValueId, is_long, kind, link,
+    Effect, Effects, Meta, Previous, Table, Undo, UnreadableEffects, ValueId, is_long, kind, link,
 };
 
 /// One change to a state.
@@ -17,6 +17,8 @@ pub enum Write {
     Row(Table, Bytes, Option<Content>),
     /// The blob with this id and length has been replaced, and may be collected.
     Garbage(ValueId, usize),
+    /// A key held this until now.
+    Undo(Undo),
     /// This is now the latest membership.
     Membership(Membership),
     /// This is now the first entry of the latest term.
@@ -61,7 +63,7 @@ pub fn writes_of(entry: &Entry) -> Writes<'_> {
         kind::EMPTY => Some(Write::Opening(Opening { term, hash: link::hash_of(entry) })),
         _ => None,
     };
-    Writes { entry, effects: Effects::of(entry).enumerate(), next, checks: 0 }
+    Writes { entry, effects: Effects::of(entry).enumerate(), next, undo: None, checks: 0 }
 }
 
 /// The writes of one entry.
@@ -71,6 +73,8 @@ pub struct Writes<'a> {
     effects: std::iter::Enumerate<Effects>,
     /// A write that comes before those of the next effect.
     next: Option<Write>,
+    /// The last effect's undo record, which does too.
+    undo: Option<Undo>,
     /// The sum of the checks of the long keys and values so far.
     checks: u64,
 }
@@ -85,6 +89,7 @@ impl<'a> Writes<'a> {
     fn row_of(&mut self, Effect { table, key, content, previous }: Effect, id: ValueId) -> Write {
         let replaced = previous.as_ref().map(Previous::value).filter(|(_, len)| is_long(*len));
         self.next = replaced.map(|(id, len)| Write::Garbage(id, len));
+        self.undo = previous.and_then(|previous| undo_record(&key, previous, id.index));
         self.add_check(id, &key);
         let content = content.map(|(meta, value)| {
             let blob_check = self.add_check(id, &value).filter(|_| table == Table::Keys);
@@ -100,11 +105,20 @@ impl<'a> Writes<'a> {
     }
 }
 
+/// A row that the entry at `index` has itself put was never shown at any revision, and needs no record.
+fn undo_record(key: &Bytes, previous: Previous, index: Index) -> Option<Undo> {
+    let replaced_at = match previous {
+        Previous::Whole { hidden_at: Some(hidden_at), .. } => hidden_at,
+        _ => index,
+    };
+    (previous.value().0.index != index).then(|| Undo { key: key.clone(), replaced_at, previous })
+}
+
 impl Iterator for Writes<'_> {
     type Item = Result<Write, UnreadableEffects>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        if let Some(write) = self.next.take() {
+        if let Some(write) = self.next.take().or_else(|| self.undo.take().map(Write::Undo)) {
             return Some(Ok(write));
         }
         let (ordinal, effect) = self.effects.next()?;

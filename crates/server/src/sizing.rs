@@ -115,7 +115,13 @@ impl Config {
             config.collection_debt_bytes_max.max(8 * self.segment_bytes);
         // The reserve is counted in segments.
         let file_bytes_max = self.segment_bytes;
-        StoreConfig { garbage_bytes_min, collection_debt_bytes_max, file_bytes_max, ..config }
+        StoreConfig {
+            garbage_bytes_min,
+            collection_debt_bytes_max,
+            file_bytes_max,
+            history: self.history_retention,
+            ..config
+        }
     }
 
     pub(crate) fn for_replica(&self, seed: u64) -> tidemark_replica::Config {

@@ -1,5 +1,7 @@
 //! The memory, files and disk bandwidth that the store may use, and the limits that follow from them.
 
+use std::time::Duration;
+
 use rustix::process::{Resource, getrlimit};
 
 pub(crate) const KIB: usize = 1 << 10;
@@ -48,6 +50,8 @@ pub struct StoreConfig {
     pub cached_value_bytes: u64,
     /// No blob file is written much beyond this size, so that a rewrite fits into the disk's reserve.
     pub file_bytes_max: u64,
+    /// For how long a past revision can be read. Zero keeps no history, which suits every tool.
+    pub history: Duration,
 }
 
 impl Default for StoreConfig {
@@ -78,6 +82,7 @@ impl StoreConfig {
             collection_debt_bytes_max: (2 * memory_bytes as u64).min(2 * GIB),
             cached_value_bytes: memory_bytes as u64 / 8,
             file_bytes_max: u64::MAX,
+            history: Duration::ZERO,
         }
     }
 

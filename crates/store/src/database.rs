@@ -3,7 +3,7 @@
 use std::fs::{File, TryLockError};
 use std::ops::RangeInclusive;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -23,12 +23,16 @@ use crate::checksum::{FileInfo, crc32c};
 use crate::config::StoreConfig;
 use crate::directory::{Generation, StateDirectory};
 use crate::error::{At, StoreError};
+use crate::history::{Found, Retention};
 use crate::migration::settle_pruning;
 use crate::rocks::layout::{self, Batch};
+use crate::rocks::undo::Expiry;
 use crate::rocks::{Records, Rocks, TableFiles, check_tables, options, snapshot_progress};
 
 /// All tables are compacted once this share of their rows are RocksDB's tombstones.
 const TOMBSTONE_SHARE_MIN: f64 = 0.02;
+/// Fewer undo records than this are not worth a compaction.
+const SWEPT_BYTES_MIN: u64 = 1 << 20;
 const TOMBSTONES_PER_WRITE: usize = 4096;
 /// The backfill has the collector's thread for one step, and then leaves it for at least the pause.
 const BACKFILL_STEP: Duration = Duration::from_millis(100);
@@ -52,7 +56,8 @@ impl DatabaseFactory {
     /// Opens an existing database, and checks that all of its files are there.
     pub fn open(&self, generation: &Generation) -> Result<Database, StoreError> {
         let path = &generation.path;
-        let options = options::write_options(&self.context.config, &self.cache).at(path)?;
+        let mut options = options::write_options(&self.context.config, &self.cache).at(path)?;
+        let expiry = Expiry::add_to(&mut options);
         let lock = Lock::take(path)?;
 
         // The blobs can be opened only once RocksDB has said where its snapshot is.
@@ -76,7 +81,8 @@ impl DatabaseFactory {
             )
         });
         let (rocks, incomplete) = (rocks?, incomplete?);
-        let list = BlobList::load(disk, path, rocks.snapshot_progress()?.position.index)?;
+        let applied = rocks.snapshot_progress()?.position.index;
+        let list = BlobList::load(disk, path, applied)?;
         settle_pruning(disk, path, || check_rows_have_values(&rocks.db(), &list, path))?;
         let blobs =
             Arc::new(BlobStore::open_checked(path, list, incomplete, self.context.clone())?);
@@ -85,7 +91,23 @@ impl DatabaseFactory {
         blobs.upgrade()?;
         let source = generation.source;
         let backfill_at = Mutex::new(Some(Instant::now()));
-        Ok(Database { rocks, blobs, source, backfill_at, compacted_through: 0.into(), _lock: lock })
+        // If this cannot be read, only the history is given up. The scrub finds the damage.
+        let record = rocks.db().get(layout::FLOOR_KEY).ok().flatten().unwrap_or_default();
+        let found = Found { source, record: &record, applied, collected: blobs.collected() };
+        let retention =
+            Mutex::new(Retention::new(found, self.context.config.history, Instant::now()));
+        Ok(Database {
+            rocks,
+            blobs,
+            source,
+            retention,
+            expiry,
+            wants_sweep: false.into(),
+            sweep_at: applied.0.into(),
+            backfill_at,
+            compacted_through: 0.into(),
+            _lock: lock,
+        })
     }
 
     /// The progress of the rows in `path`, which nobody has open. It changes nothing there.
@@ -183,6 +205,13 @@ pub(crate) struct Database {
     pub blobs: Arc<BlobStore>,
     /// See [`Generation::source`].
     pub source: u64,
+    /// Only the store's writer changes this.
+    pub retention: Mutex<Retention>,
+    expiry: Expiry,
+    /// The horizon at which undo records are next swept.
+    sweep_at: AtomicU64,
+    /// The collector sets this, because finding it out may wait for the disk.
+    pub wants_sweep: AtomicBool,
     /// The horizon at which the tables were last compacted to free space.
     compacted_through: AtomicU64,
     /// When the [backfill] may take its next step, unless it has finished.
@@ -231,6 +260,7 @@ impl Database {
 
     /// One run of the collector's thread.
     pub fn collect_and_backfill(&self) -> Result<(), StoreError> {
+        self.wants_sweep.store(self.is_sweep_due(), Relaxed);
         self.collect_garbage()?;
         if !self.is_backfill_due() || self.rocks.check().is_err() {
             return Ok(());
@@ -253,11 +283,52 @@ impl Database {
         *self.backfill_at.lock() = None;
     }
 
+    /// Whether all the undo records that the last sweep left have expired. So each is rewritten about once,
+    /// and the tables hold those of two windows at most.
+    fn is_sweep_due(&self) -> bool {
+        self.blobs.horizon().index().0 >= self.sweep_at.load(Relaxed)
+            && self.rocks.undo_bytes() >= SWEPT_BYTES_MIN
+    }
+
+    /// One run of the compactor's thread.
+    pub fn compact(&self) -> Result<(), StoreError> {
+        if self.is_sweep_due() {
+            self.sweep_undo_records()?;
+        }
+        if self.blobs.context().free_space.is_short() {
+            self.compact_deleted_rows()
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Removes the undo records up to the horizon. RocksDB would never again compact those of keys that are
+    /// no longer written.
+    pub fn sweep_undo_records(&self) -> Result<(), StoreError> {
+        let (context, horizon) = (self.blobs.context(), self.blobs.horizon().index());
+        // A manual compaction begins with a snapshot.
+        let bytes = context
+            .config
+            .compaction_space_bytes(self.rocks.property("rocksdb.live-sst-files-size"))
+            + self.rocks.property("rocksdb.cur-size-all-mem-tables")
+            + self.blobs.buffered_bytes();
+        match self.blobs.save_collected(horizon) {
+            Err(error) if error.is_shortage() => return Ok(()),
+            saved => saved?,
+        }
+        self.expiry.expire_through(horizon);
+        self.sweep_at.store(self.blobs.buffered_through().max(horizon + 1).0, Relaxed);
+        if context.free_space.fits(bytes) {
+            self.rocks.compact_undo_records();
+        }
+        Ok(())
+    }
+
     /// Compacts the tables if enough keys have been deleted, and the remaining rows would fit.
     ///
     /// RocksDB compacts in response to writes. While puts are refused for lack of space, there are
     /// too few of those, so the rows of deleted keys would never be freed.
-    pub fn compact_deleted_rows(&self) -> Result<(), StoreError> {
+    fn compact_deleted_rows(&self) -> Result<(), StoreError> {
         let tables = self.rocks.db().live_files().at(self.path())?;
         let rows: u64 = tables.iter().map(|table| table.num_entries).sum();
         let tombstones: u64 = tables.iter().map(|table| table.num_deletions).sum();
@@ -265,12 +336,16 @@ impl Database {
         if tombstones == 0 || (tombstones as f64) < TOMBSTONE_SHARE_MIN * rows as f64 {
             return Ok(());
         }
+        // Expired undo records are not written again. Each is about as large as a row.
+        let have_expired = self.expiry.expired_through() >= self.blobs.horizon().snapshot();
+        let expired_bytes = if have_expired { self.rocks.undo_bytes() as usize } else { 0 };
+        let share = bytes.saturating_sub(expired_bytes) as f64 / bytes as f64;
+        let (rows, bytes) = (((rows as f64 * share) as u64).max(tombstones), bytes as f64 * share);
         // Each tombstone takes one older row with it.
         let surviving_share =
             rows.saturating_sub(2 * tombstones) as f64 / (rows - tombstones).max(1) as f64;
         let context = self.blobs.context();
-        let needed_bytes =
-            context.config.compaction_space_bytes((bytes as f64 * surviving_share) as u64);
+        let needed_bytes = context.config.compaction_space_bytes((bytes * surviving_share) as u64);
         if !context.free_space.fits(needed_bytes) {
             return Ok(());
         }

@@ -23,6 +23,7 @@
 //! | `readable` | Verifying a stopped state, and rescuing what can be read of it |
 //! | `view`, `stats`, `job`, `format` | Reads; measurements; background work; the version check |
 //! | `database` | One RocksDB together with its blobs |
+//! | `history` | How far back past revisions can be read |
 //! | `backfill` | Adding hashes to the rows that have none |
 //! | `rocks` | The rows: their encoding, RocksDB's options and the repair of its MANIFEST |
 //! | `blobs` | Blob buffers, blob files, their garbage collection and their repair |
@@ -41,6 +42,7 @@ mod directory;
 mod durable;
 mod error;
 mod format;
+mod history;
 mod job;
 mod migration;
 mod readable;

@@ -496,9 +496,12 @@ fn fill_gaps_from(
             for write in writes_of(entry) {
                 let (key, content) = match write? {
                     Write::Row(table, key, content) => (layout::row_key(table, &key), content),
-                    // A blob without a row gets its tombstone as an orphan. The other two show whose
-                    // state this is, and the log may be another cluster's.
-                    Write::Garbage(..) | Write::Membership(_) | Write::Opening(_) => continue,
+                    // A blob without a row gets its tombstone as an orphan. The last two show whose
+                    // state this is, and the log may be another cluster's. A rescued state has no history.
+                    Write::Garbage(..)
+                    | Write::Undo(_)
+                    | Write::Membership(_)
+                    | Write::Opening(_) => continue,
                 };
                 let before = gaps.partition_point(|(first, _)| **first <= *key);
                 if gaps[..before].last().is_some_and(|(_, last)| *key <= **last) {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use tidemark_kv::{Membership, Opening, Progress, View, kind, writes_of};
+use tidemark_kv::{History, Membership, Opening, Progress, View, Write, kind, writes_of};
 use tidemark_log::{Entry, Index, Position, Reader};
 use tidemark_mutant::mutant;
 
@@ -20,7 +20,7 @@ use crate::error::{At, StoreError, read_from_disk};
 use crate::format::{FormatFileStatus, check_state_format, write_format_file};
 use crate::job::DatabaseJob;
 use crate::renumbering::Renumbering;
-use crate::rocks::layout::{Batch, RENUMBERING_KEY};
+use crate::rocks::layout::{Batch, FLOOR_KEY, RENUMBERING_KEY};
 use crate::rocks::options::block_cache;
 use crate::scrub::Scrub;
 use crate::snapshot::{
@@ -106,7 +106,7 @@ impl Store {
                 .at(path)?,
             collector: DatabaseJob::start("state-collector", Database::collect_and_backfill)
                 .at(path)?,
-            compactor: DatabaseJob::on_demand("state-compactor", Database::compact_deleted_rows),
+            compactor: DatabaseJob::on_demand("state-compactor", Database::compact),
             stats: Mutex::new(StoreStats { snapshot: view.applied(), ..StoreStats::default() }),
             view: RwLock::new(view),
             writer: Mutex::default(),
@@ -289,6 +289,8 @@ impl Store {
         let mut batch = self.writer.lock();
         batch.clear();
         batch.end_seed();
+        // The revisions before the new cluster's first may have been renumbered, or lost.
+        self.database().retention.lock().raise_floor(index);
         self.write(&mut batch, before, &[entry], Some(renumbering))?;
         drop(batch);
         self.snapshot_and_wait().map(drop)
@@ -317,6 +319,10 @@ impl Store {
             snapshot = progress.position;
             database.blobs.horizon().note_snapshot(snapshot.index);
         }
+        self.advance_floor(Instant::now());
+        if database.wants_sweep.swap(false, std::sync::atomic::Ordering::Relaxed) {
+            self.compactor.request(&database);
+        }
         if database.blobs.horizon().has_moved()
             || database.blobs.is_repair_due()
             || database.is_backfill_due()
@@ -329,6 +335,24 @@ impl Store {
         }
         *self.stats.lock() = stats;
         Ok(stats)
+    }
+
+    /// Raises the floor as far as is due. The caller holds the writer's lock.
+    pub(crate) fn advance_floor(&self, now: Instant) {
+        let view = self.view();
+        let (database, applied) = (view.database(), view.applied().index);
+        let mut retention = database.retention.lock();
+        retention.advance(applied, self.is_short_of_space(), now);
+        retention.raise_floor(database.blobs.awaited_horizon().min(applied));
+        let has_risen = retention.floor(applied) > view.floor();
+        drop(retention);
+        if has_risen {
+            self.publish(StoreView::new(
+                database.clone(),
+                view.progress(),
+                view.renumbering().clone(),
+            ));
+        }
     }
 
     /// Writes `entries` together with what is in `batch` already, and with a changed `renumbering`.
@@ -357,6 +381,17 @@ impl Store {
                 milestones.push(progress);
             }
         }
+        let mut retention = database.retention.lock();
+        if let Some(revision) = all_writes.iter().rev().find_map(|(_, write)| write.compaction()) {
+            retention.note_compaction(revision);
+        }
+        if !retention.keeps_history() {
+            all_writes.retain(|(_, write)| !matches!(write, Write::Undo(_)));
+        }
+        if let Some(record) = retention.take_record() {
+            batch.record(FLOOR_KEY, &record);
+        }
+        drop(retention);
         batch.writes(&all_writes);
         batch.progress(progress);
         let renumbering =

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rust_rocksdb::{DBPinnableSlice, ErrorKind, ReadOptions, Snapshot};
 use tidemark_kv::{
-    Cost, Keys, Membership, Meta, Meter, Opening, Progress, Refusal, Row, Span, Table, View,
-    Visitor,
+    Cost, History, Keys, Membership, Meta, Meter, Opening, Progress, Refusal, Row, Span, Table,
+    UndoCursor, View, Visitor,
 };
 use tidemark_log::{Index, Position};
 use tidemark_mutant::mutant;
@@ -18,6 +18,7 @@ use crate::error::At;
 use crate::renumbering::Renumbering;
 use crate::rocks::Record;
 use crate::rocks::layout::{self, row_key, table_end};
+use crate::rocks::undo::Cursor;
 
 /// A scan may step over this many tombstones and old versions between two rows without charge.
 const FREE_SKIPS_MAX: usize = 64;
@@ -70,12 +71,14 @@ struct Inner {
     options: ReadOptions,
     pinned: Pinned,
     progress: Progress,
+    /// The oldest revision that it can read. It keeps the horizon from passing that.
+    floor: Index,
     renumbering: Arc<Renumbering>,
 }
 
 impl Drop for Inner {
     fn drop(&mut self) {
-        self.pinned.borrow_owner().blobs.horizon().unpin(self.progress.position.index);
+        self.pinned.borrow_owner().blobs.horizon().unpin(self.floor);
     }
 }
 
@@ -86,11 +89,12 @@ impl StoreView {
         progress: Progress,
         renumbering: Arc<Renumbering>,
     ) -> Self {
-        database.blobs.horizon().pin(progress.position.index);
+        let floor = database.retention.lock().floor(progress.position.index);
+        database.blobs.horizon().pin(floor);
         let pinned = Pinned::new(database, |database| database.rocks.db().snapshot());
         let mut options = ReadOptions::default();
         options.set_snapshot(pinned.borrow_dependent());
-        Self(Arc::new(Inner { options, pinned, progress, renumbering }))
+        Self(Arc::new(Inner { options, pinned, progress, floor, renumbering }))
     }
 
     /// Takes the first view of a database that has just been opened.
@@ -263,5 +267,24 @@ impl Keys for StoreView {
 impl View for StoreView {
     fn applied(&self) -> Position {
         self.0.progress.position
+    }
+
+    fn history(&self) -> Option<&dyn History> {
+        Some(self)
+    }
+}
+
+impl History for StoreView {
+    fn floor(&self) -> Index {
+        self.0.floor
+    }
+
+    fn undo_records(&self, span: Span<'_>) -> Box<dyn UndoCursor + '_> {
+        Box::new(Cursor::new(&self.database().rocks, self.0.pinned.borrow_dependent(), span))
+    }
+
+    fn long_values(&self, rows: &[Meta]) -> Result<Vec<Bytes>, Refusal> {
+        // A blob is found by its id alone.
+        self.values(&rows.iter().map(|meta| (&[][..], *meta)).collect::<Vec<_>>())
     }
 }

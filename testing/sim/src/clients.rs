@@ -15,6 +15,7 @@ use tidemark_kv::{RECEIPT_REPLY_BYTES_MAX, Request};
 
 use crate::agenda::{TICK, Time};
 use crate::plan::Plan;
+use crate::random::pick;
 
 /// A call's number. A call is one request from a client or an operator to one node.
 pub type CallId = usize;
@@ -135,6 +136,26 @@ impl Clients {
     /// How long the client of the next call waits, if it gives up early.
     pub fn draw_patience(rng: &mut Rng) -> Option<Time> {
         (rng.u8(..24) == 0).then(|| rng.u64(..2 * TICK))
+    }
+
+    /// A read at `revision`, alone or after a put.
+    pub fn draw_past_request(&self, revision: i64, id: CallId, rng: &mut Rng) -> Request {
+        let kind =
+            pick(rng, [RequestKind::Read, RequestKind::ReadLocally, RequestKind::LookLocally]);
+        let [Request::Range(range), Request::Put(put)] =
+            [kind, RequestKind::Put].map(|kind| self.draw_request(kind, id, rng))
+        else {
+            unreachable!("those are their kinds")
+        };
+        let range = RangeRequest { revision, ..range };
+        match rng.u8(..4) {
+            0 => {
+                // Our segments have no room for a receipt with more than one value.
+                let put = Op::RequestPut(PutRequest { prev_kv: false, ..put });
+                txn(vec![], vec![put, Op::RequestRange(RangeRequest { limit: 1, ..range })], vec![])
+            }
+            _ => Request::Range(range),
+        }
     }
 
     /// A request of that kind for a random slot.

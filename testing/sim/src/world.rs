@@ -260,6 +260,15 @@ impl World {
         self.call(machine, Operation::Kv(Arc::new(Request::Command(command))));
     }
 
+    /// A client reads near the present revision, or far before it.
+    fn request_past(&mut self, machine: usize) {
+        let age = if self.rng.bool() { self.rng.i64(-2..6) } else { self.rng.i64(0..60) };
+        let revision = (self.history.last_committed().index.0.cast_signed() - age).max(1);
+        let request = self.clients.draw_past_request(revision, self.calls.next_id(), &mut self.rng);
+        detail!("call {} to n{machine}: a read at revision {revision}", self.calls.next_id());
+        self.call(machine, Operation::Kv(Arc::new(request)));
+    }
+
     /// A client or the operator calls a node. A call to a machine that is down is never answered.
     pub fn call(&mut self, machine: usize, operation: Operation) -> CallId {
         let id = self.calls.begin(machine, operation, self.now());
@@ -329,6 +338,9 @@ impl World {
                 let request = self.holders.draw_request(&self.clients, id, &mut self.rng);
                 detail!("call {id} to n{machine}: {request:?}");
                 self.call(machine, Operation::Kv(Arc::new(request)));
+            }
+            if self.plan.reads_the_past() && self.rng.bool() {
+                self.request_past(machine);
             }
             let id = self.request(machine, kind);
             if let Some(patience) = Clients::draw_patience(&mut self.rng) {

@@ -35,6 +35,7 @@ async fn what_is_not_served_is_a_clear_error() {
     let mut cluster = Cluster::start(1, "").await;
     cluster.write(3, 10).await;
     let past = cluster.acknowledged["key/000000"].0;
+    etcdctl(&cluster.endpoints(), &format!("compaction {}", past + 1)).await.unwrap();
     for (arguments, words) in [
         (format!("get key/000001 --rev {past}").as_str(), "compacted"),
         ("get key --rev 999999999", "future revision"),

@@ -75,7 +75,7 @@ pub(crate) struct Forwards {
 
 struct Sent {
     to: Name,
-    /// The last tick at which that node was still the leader.
+    /// The last tick at which that node was still the leader. A referral is awaited until then.
     led_at: u64,
     call: Call,
     /// The parts of a large reply that have arrived.
@@ -136,6 +136,14 @@ impl Forwards {
         );
     }
 
+    /// Takes a read that was sent to a member for its history. That member need not lead.
+    pub fn insert_referral(&mut self, id: u64, to: Name, call: Call, now: u64) {
+        let patience_ticks =
+            if call.allowance.costly { CALL_TICKS_MAX / 2 } else { ELECTION_TICKS };
+        let (led_at, parts, trace) = (now + patience_ticks, Vec::new(), Trace::Untraceable);
+        self.sent.insert(id, Sent { to, led_at, call, parts, trace, may_be_lost: false });
+    }
+
     pub fn note_heard_from(&mut self, from: &Name, now: u64) {
         if let Some(heard_at) = self.heard_at.get_mut(from) {
             *heard_at = now;
@@ -144,7 +152,7 @@ impl Forwards {
 
     pub fn note_still_leading(&mut self, leader: &Name, now: u64) {
         for sent in self.sent.values_mut().filter(|sent| sent.to == *leader) {
-            sent.led_at = now;
+            sent.led_at = sent.led_at.max(now);
         }
     }
 

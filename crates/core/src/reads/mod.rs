@@ -13,12 +13,14 @@
 
 mod apply_waits;
 mod confirmations;
+mod past_reads;
 mod requests;
 
 use std::sync::Arc;
 
 use tidemark_kv::{
-    Cancellation, Context, Cost, EncodedResponse, Meter, Patch, Refusal, Request, View, read_within,
+    Cancellation, Context, Cost, EncodedResponse, Meter, Patch, Refusal, Request, View,
+    read_within, revision,
 };
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
@@ -26,6 +28,7 @@ use tidemark_replica::Replica;
 
 pub(crate) use self::apply_waits::{ApplyWaits, Overdue, is_worth_waiting_for};
 pub(crate) use self::confirmations::{Confirmations, Waiter};
+pub(crate) use self::past_reads::PastReads;
 pub(crate) use self::requests::{ReadIndexRequests, Resolution};
 use crate::call::{Allowance, Answer, Call, Operation, Origin, Reply};
 use crate::failure::Failure;
@@ -46,11 +49,16 @@ pub(crate) enum ReadPath {
 pub(crate) fn choose_path(replica: &Replica, read: &Call) -> ReadPath {
     let is_following = replica.leader().is_some() && !replica.is_leader();
     let is_lagging = is_following && replica.is_far_behind();
-    if may_be_stale(read) && may_show_state(replica) && !is_lagging {
+    // Another member may have shown the client that revision, so only a majority can call it a future one.
+    let named = read.request().highest_revision();
+    let is_known = named <= revision(replica.committed().index);
+    // A member that lacks a revision asks followers too.
+    let is_ours = matches!(read.origin, Origin::Client(_)) || named > 0;
+    if may_be_stale(read) && is_known && may_show_state(replica) && !is_lagging {
         ReadPath::Local
     } else if replica.is_leader() {
         ReadPath::ConfirmLeadership
-    } else if is_following && !is_lagging && matches!(read.origin, Origin::Client(_)) {
+    } else if is_following && !is_lagging && is_ours {
         ReadPath::AskLeader
     } else {
         ReadPath::Forward

@@ -1,26 +1,36 @@
 //! etcd's `Compact`, which gives up the history before a revision.
 //!
 //! The *compacted revision* is one row of [`Table::Settings`], so it is the same on every member, and is
-//! in every backup. A watch cannot start before it.
+//! in every backup. Nothing can be read before it, and no watch can start there.
 
 use bytes::{Buf, Bytes};
 use prost::Message;
 use tidemark_etcd::pb::{CompactionRequest, CompactionResponse};
 use tidemark_formats::ClusterVersion;
+use tidemark_log::Index;
 
 use super::kind::{Access, Kind, Rows};
 use crate::refusal::Refusal;
 use crate::span::Span;
 use crate::table::Table;
 use crate::view::Keys;
+use crate::writes::Write;
 
 /// The row's key. Its value is the revision, in eight big-endian bytes.
-const KEY: &[u8] = b"compacted";
+pub(crate) const KEY: &[u8] = b"compacted";
 
 /// The revision of the last `Compact`, if there has been one.
-fn compacted(keys: &impl Keys) -> Result<Option<i64>, Refusal> {
+pub(crate) fn compacted(keys: &impl Keys) -> Result<Option<i64>, Refusal> {
     let value = keys.find_value(Table::Settings, KEY)?;
     value.map(|mut it| it.try_get_i64().map_err(|_| Refusal::StateUnreadable)).transpose()
+}
+
+impl Write {
+    /// The revision that this write compacts at, if it is that of a `Compact`.
+    pub fn compaction(&self) -> Option<Index> {
+        let Self::Row(Table::Settings, key, Some(content)) = self else { return None };
+        content.value.first_chunk().filter(|_| key == KEY).map(|it| Index(u64::from_be_bytes(*it)))
+    }
 }
 
 impl Kind for CompactionRequest {

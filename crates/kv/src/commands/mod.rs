@@ -4,7 +4,7 @@
 //! To add a kind, implement [`Kind`] for its message in a file of its own, and give it a line in the
 //! list at the end of this file. Nothing else in this crate or in the core needs to know of it.
 
-mod compact;
+pub(crate) mod compact;
 mod kind;
 pub mod lease;
 

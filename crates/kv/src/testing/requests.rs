@@ -73,8 +73,9 @@ impl Requests {
             key: self.key(),
             range_end: self.end(),
             limit: self.rng.i64(-1..5),
-            revision: if self.one_in(15) {
-                [-1, self.revision, self.revision + 1][self.rng.usize(..3)]
+            revision: if self.one_in(8) {
+                [-1, self.revision, self.revision + 1, self.recent(), self.recent() / 2]
+                    [self.rng.usize(..5)]
             } else {
                 0
             },

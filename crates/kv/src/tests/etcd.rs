@@ -11,7 +11,9 @@ use tidemark_etcd::{CallError, Client};
 
 use crate::testing::{Requests, Serial, compact, everything, put};
 use crate::txn::ops;
-use crate::{Command, EncodedResponse, Request, Response, View, kind, revision};
+use crate::{
+    Command, Effects, EncodedResponse, MemoryState, Request, Response, View, kind, revision,
+};
 
 struct Etcd {
     process: Child,
@@ -138,4 +140,49 @@ async fn compactions_succeed_and_fail_as_in_etcd() {
         }
     }
     assert!((100..900).contains(&compactions), "{compactions}");
+}
+
+/// Moves each range of a transaction to `revision`.
+fn read_at(txn: &mut TxnRequest, revision: i64) {
+    for op in txn.success.iter_mut().chain(&mut txn.failure).filter_map(|op| op.request.as_mut()) {
+        match op {
+            Op::RequestRange(range) => range.revision = revision,
+            Op::RequestTxn(inner) => read_at(inner, revision),
+            Op::RequestPut(_) | Op::RequestDeleteRange(_) => {}
+        }
+    }
+}
+
+#[tokio::test]
+async fn past_revisions_are_read_and_compacted_as_in_etcd() {
+    let etcd = Etcd::start().await;
+    let (mut ours, mut requests, mut answered) = (Serial::default(), Requests::new(2), 0);
+    ours.append(kind::EMPTY, Bytes::new());
+    for number in 0..8000 {
+        let now = revision(ours.state.applied().index);
+        let (mut request, past) = (requests.next(now), (now - requests.rng.i64(-1..60)).max(1));
+        match &mut request {
+            Request::Range(range) => range.revision = past,
+            Request::Txn(txn) => read_at(txn, past),
+            _ => {}
+        }
+        if !could_crash_etcd(&request) {
+            let answer = same_answer(&etcd, &mut ours, number, &request).await;
+            answered += usize::from(answer.is_some() && request.highest_revision() > 0);
+        }
+        if number % 200 == 199
+            && same_answer(&etcd, &mut ours, number, &compact(past)).await.is_some()
+        {
+            // Our compaction has taken a revision, so it is given a put that etcd can make too.
+            let compaction = ours.log.pop().unwrap();
+            ours.state = MemoryState::default();
+            ours.state.apply(&ours.log).unwrap();
+            let (before, filler) = (ours.state.clone(), put("a", "filler"));
+            same_answer(&etcd, &mut ours, number, &filler).await.unwrap();
+            let both = Effects::of(&ours.log.pop().unwrap()).chain(Effects::of(&compaction));
+            ours.state = before;
+            ours.append_effects(&both.flatten().collect::<Vec<_>>());
+        }
+    }
+    assert!(answered > 2000, "{answered}");
 }

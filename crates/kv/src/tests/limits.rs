@@ -61,6 +61,7 @@ fn what_is_not_served_gets_an_error_and_no_answer() {
     let mut model = Serial::default();
     model.run(&put("a", "1")).unwrap();
     model.run(&put("a", "2")).unwrap();
+    model.run(&crate::testing::compact(2)).unwrap();
     let past = Request::Range(RangeRequest { revision: 1, ..everything() });
     assert_eq!(model.run(&past), Err(Refusal::PastRevision));
 

@@ -45,8 +45,12 @@ impl Leader {
             return true;
         };
         let (before, index) = (self.model.state.applied().index, self.model.next_index());
+        let (unapplied, mut names_unapplied) =
+            (revision(prefetched.at) + 1..revision(before), false);
+        next.request.each_past_range(&mut |it| names_unapplied |= unapplied.contains(&it.revision));
         match self.sequencer.evaluate(next.ticket, &next.request, prefetched, index) {
             Outcome::Refused { refusal: Refusal::Stale, .. } => next.term < self.term,
+            Outcome::Refused { refusal: Refusal::Contended, .. } => names_unapplied,
             Outcome::ReplyTooLarge { .. } => false,
             Outcome::Refused { refusal, saw } => {
                 saw == before && self.model.run(&next.request) == Err(refusal)

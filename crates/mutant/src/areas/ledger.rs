@@ -15,6 +15,12 @@ macro_rules! ledger {
             PatchOverLaterView,
             /// What was read for one term's sequencer is judged by another's.
             AcceptForeignTicket,
+            /// A node reads at a revision whose undo records it has dropped.
+            ReadBelowFloor,
+            /// A read at a past revision shows an old row that was put only after that revision.
+            ShowRowBeforeItsPut,
+            /// A revision can still be read after it has been compacted.
+            ReadBelowCompaction,
         } }
     };
 }

@@ -67,6 +67,8 @@ pub struct Config {
     pub log_retain_bytes: u64,
     /// Whether more log is kept while the disk has room, because the operator chose no amount.
     pub log_retain_follows_disk: bool,
+    /// For how long past revisions can be read.
+    pub history_retention: Duration,
     /// The age at which this node compacts history while it leads, if it does.
     pub auto_compaction_retention: Option<Duration>,
     /// The free disk space below which puts are refused, if the operator chose it.
@@ -222,6 +224,7 @@ impl Config {
             segment_bytes: bytes(given.segment_size, segment_bytes),
             log_retain_bytes: bytes(given.log_retain, 4 * GIB),
             log_retain_follows_disk: given.log_retain.is_none(),
+            history_retention: given.history_retention.unwrap_or(Duration::from_mins(10)),
             auto_compaction_retention: given.auto_compaction_retention.filter(|it| !it.is_zero()),
             disk_reserve_bytes: given.disk_reserve.map(|size| size.as_u64()),
             memory_limit_bytes,

@@ -65,8 +65,12 @@ pub struct Settings {
     /// or up to the size of the state while the disk has room]
     #[arg(long, env = "TIDEMARK_LOG_RETAIN", value_name = "SIZE")]
     pub log_retain: Option<ByteSize>,
-    // Off by default, as in etcd, because it shortens the history that watches can reach, and frees no
-    // space. With it, that history begins at the same revision on every member, as far as their logs reach.
+    /// For how long past revisions can be read, unless they are compacted; a bare number is hours.
+    /// Replaced and deleted values keep their disk space as long [default: 10m]
+    #[arg(long, env = "TIDEMARK_HISTORY_RETENTION", value_name = "TIME", value_parser = retention)]
+    pub history_retention: Option<Duration>,
+    // Off by default, as in etcd, because it shortens the history that watches can reach, and history
+    // is bounded without it. With it, that history begins at the same revision on every member, as far as their logs reach.
     // Turn it on if a watcher that is that far behind should list the keys again and not replay the log. See
     // journal/decisions/082-commands-and-chores.md.
     /// Compact the history that is older than this, such as 30m; a bare number is hours [default: 0, never]
@@ -179,7 +183,7 @@ impl Settings {
             initial_cluster join durability segment_size log_retain memory_limit election_timeout
             background_rate scrub_rate range_count cert_file key_file client_ca_file peer_cert_file
             peer_key_file peer_ca_file log_format log_level trace_writes disk_reserve
-            buffer_memory insecure auto_compaction_retention
+            buffer_memory insecure auto_compaction_retention history_retention
         ))
     }
 

@@ -44,7 +44,7 @@ impl BlobBuffer {
                 self.bytes += size_of::<Blob>();
             }
             Write::Garbage(id, len) => self.replaced.push((id.index, len as u64)),
-            Write::Row(..) | Write::Membership(_) | Write::Opening(_) => {}
+            Write::Row(..) | Write::Undo(_) | Write::Membership(_) | Write::Opening(_) => {}
         }
     }
 

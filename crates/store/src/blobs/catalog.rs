@@ -33,6 +33,8 @@ pub(super) struct BlobCatalog {
     damage: Damage,
     debt: CollectionDebt,
     next_number: AtomicU64,
+    /// The highest horizon that a repair has had to wait for.
+    pub awaited_horizon: AtomicU64,
     is_closed: AtomicBool,
 }
 
@@ -78,6 +80,7 @@ impl BlobCatalog {
             collected: Mutex::new(list.collected),
             contents: RwLock::new(contents),
             next_number: list.next_number.into(),
+            awaited_horizon: 0.into(),
             is_closed: false.into(),
         }
     }
@@ -102,6 +105,16 @@ impl BlobCatalog {
     /// Blobs that were replaced up to this index may be gone from the files as they were until now.
     pub fn collected(&self) -> Index {
         *self.collected.lock()
+    }
+
+    pub fn note_collected(&self, horizon: Index) {
+        let mut collected = self.collected.lock();
+        *collected = horizon.max(*collected);
+    }
+
+    /// Gives up the history before `index`, because a repair cannot go on until the horizon is there.
+    pub fn await_horizon(&self, index: Index) {
+        self.awaited_horizon.fetch_max(index.0, Relaxed);
     }
 
     pub fn debt(&self) -> &CollectionDebt {

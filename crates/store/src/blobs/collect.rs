@@ -19,6 +19,7 @@ use super::horizon::Horizon;
 use super::list::BlobRecord;
 use super::policy::{FileSize, Policy, Rewrite};
 use super::repair::Repair;
+use super::retained::Retained;
 use super::tombstones::BlobTombstones;
 use super::writer::BlobWriter;
 use crate::error::StoreError;
@@ -34,8 +35,8 @@ const DELETION_PAUSE: Duration = Duration::from_micros(200);
 struct Liveness {
     /// The blobs that must be copied.
     kept: Vec<Slot>,
-    /// The size of those among `kept` that are replaced, but by an entry beyond the horizon.
-    kept_dead_bytes: u64,
+    /// For each among `kept` that an entry beyond the horizon has replaced: that entry, and its size.
+    kept_dead: Vec<(Index, u64)>,
     /// The tombstones of the blobs that are not kept.
     obsolete_tombstones: Vec<ValueId>,
     /// The file's estimate of its garbage, just before the tombstones were read.
@@ -46,31 +47,36 @@ impl Liveness {
     fn kept_bytes(&self) -> u64 {
         self.kept.iter().map(|slot| u64::from(slot.len)).sum()
     }
+
+    fn kept_dead_bytes(&self) -> u64 {
+        self.kept_dead.iter().map(|(_, bytes)| bytes).sum()
+    }
 }
 
 /// How a rewrite ended.
 enum Outcome {
     /// The inputs have been replaced in the catalog.
     Done { kept_bytes: u64, obsolete_tombstones: Vec<ValueId> },
-    /// Nothing was written, because the inputs have these sizes to keep, and that is too much.
-    TooMuchIsLive(Vec<u64>),
+    /// Nothing was written, because the inputs have this to keep, and that is too much.
+    TooMuchIsLive(Vec<Retained>),
 }
 
-/// What a run of garbage collection remembers from one rewrite to the next.
+/// What garbage collection remembers from one rewrite to the next.
 #[derive(Default)]
-struct Run {
+pub(super) struct Run {
     /// It stays the same throughout a batch.
     horizon: Index,
-    /// What some files, by number, turned out to have to keep at that horizon. A file's own estimate
+    /// What some files, by number, turned out to have to keep. A file's own estimate
     /// also counts as garbage what was replaced beyond the horizon.
-    kept_bytes: HashMap<u64, u64>,
+    retained: HashMap<u64, Retained>,
     was_last_a_merge: bool,
 }
 
 impl Run {
     fn size_of(&self, file: &BlobFile) -> FileSize {
         let record = file.record();
-        let kept_bytes = self.kept_bytes.get(&record.number).copied();
+        let kept_bytes =
+            self.retained.get(&record.number).and_then(|it| it.kept_bytes_at(self.horizon));
         FileSize {
             bytes: record.values.size,
             kept_bytes: kept_bytes.unwrap_or(record.live_bytes()),
@@ -95,11 +101,10 @@ pub(super) struct Collector<'a, T> {
 
 impl<T: BlobTombstones> Collector<'_, T> {
     /// Collects until no rewrite is worth its cost.
-    pub fn run(&self) -> Result<(), StoreError> {
-        let mut run = Run::default();
+    pub fn run(&self, run: &mut Run) -> Result<(), StoreError> {
         let mut result = Ok(true);
         while let Ok(true) = result {
-            result = self.repair().and_then(|()| self.collect_batch(&mut run));
+            result = self.repair().and_then(|()| self.collect_batch(run));
         }
         // Slowing the clients would not help a collector that has stopped.
         self.catalog.debt().set_backlog(0);
@@ -161,7 +166,7 @@ impl<T: BlobTombstones> Collector<'_, T> {
         let horizon = self.horizon.index();
         if run.horizon != horizon {
             run.horizon = horizon;
-            run.kept_bytes.clear();
+            run.retained.retain(|_, it| it.kept_bytes_at(horizon).is_some());
         }
         // An old file's space is freed only after a save, and the next rewrite may need that space.
         let rewrites_max = if context.free_space.is_short() { 1 } else { REWRITES_PER_SAVE_MAX };
@@ -198,9 +203,9 @@ impl<T: BlobTombstones> Collector<'_, T> {
                     old_files.extend_from_slice(inputs);
                     old_tombstones.extend(obsolete_tombstones);
                 }
-                Ok(Outcome::TooMuchIsLive(kept_bytes)) => {
+                Ok(Outcome::TooMuchIsLive(retained)) => {
                     let numbers = inputs.iter().map(|file| file.record().number);
-                    run.kept_bytes.extend(numbers.zip(kept_bytes));
+                    run.retained.extend(numbers.zip(retained));
                 }
                 // That input is now known to be damaged, so it is not chosen again.
                 Err(StoreError::Unrepaired { .. }) => {}
@@ -253,13 +258,15 @@ impl<T: BlobTombstones> Collector<'_, T> {
         let liveness: Vec<_> =
             inputs.iter().map(|file| self.liveness(file, horizon)).collect::<Result<_, _>>()?;
         let kept_bytes: u64 = liveness.iter().map(Liveness::kept_bytes).sum();
-        let kept_dead_bytes: u64 = liveness.iter().map(|file| file.kept_dead_bytes).sum();
+        let kept_dead_bytes: u64 = liveness.iter().map(Liveness::kept_dead_bytes).sum();
         if kept_bytes > rewrite.kept_bytes_max {
             for (input, found) in inputs.iter().zip(&liveness) {
                 let dropped_bytes = input.record().value_bytes.saturating_sub(found.kept_bytes());
-                input.set_dead_bytes(dropped_bytes + found.kept_dead_bytes);
+                input.set_dead_bytes(dropped_bytes + found.kept_dead_bytes());
             }
-            return Ok(Outcome::TooMuchIsLive(liveness.iter().map(Liveness::kept_bytes).collect()));
+            let seen = (horizon, self.catalog.buffered_through());
+            let retained = |file: Liveness| Retained::new(seen, file.kept_bytes(), file.kept_dead);
+            return Ok(Outcome::TooMuchIsLive(liveness.into_iter().map(retained).collect()));
         }
 
         let output = (kept_bytes > 0).then(|| self.copy_kept(inputs, &liveness)).transpose()?;
@@ -282,18 +289,18 @@ impl<T: BlobTombstones> Collector<'_, T> {
         let repair = Repair { catalog: self.catalog };
         let relist = |_| repair.slots(file, (horizon, self.horizon.snapshot()), self.tombstones);
         let mut kept = file.slots().or_else(relist)?;
-        let mut kept_dead_bytes = 0;
+        let mut kept_dead = Vec::new();
         kept.retain(|slot| match tombstones.binary_search_by_key(&slot.id, |(id, _)| *id) {
             Ok(at) if tombstones[at].1 <= horizon => false,
-            Ok(_) => {
-                kept_dead_bytes += u64::from(slot.len);
+            Ok(at) => {
+                kept_dead.push((tombstones[at].1, slot.len.into()));
                 true
             }
             Err(_) => true,
         });
         let obsolete = tombstones.into_iter().filter(|(_, replaced_by)| *replaced_by <= horizon);
         let obsolete_tombstones = obsolete.map(|(id, _)| id).collect();
-        Ok(Liveness { kept, kept_dead_bytes, obsolete_tombstones, estimated_dead_bytes })
+        Ok(Liveness { kept, kept_dead, obsolete_tombstones, estimated_dead_bytes })
     }
 
     /// Writes the new file. If that fails, it leaves nothing of it behind.

@@ -20,7 +20,7 @@
 //! Invariants:
 //! - Every blob up to some index is in a blob file, and every later one is in a buffer.
 //! - Before rows become durable, the list on disk covers every blob that they refer to.
-//! - A blob is dropped only once it has been replaced in the last snapshot and in every open view.
+//! - A blob is dropped only once it has been replaced in the last snapshot, and at the floor of every open view.
 //!   The list records how far that has gone, so rows that are older than that count as corrupt.
 //! - A blob file is deleted only when the list on disk no longer names it.
 //! - A blob's hash never changes, and a rewrite drops no byte of a live blob without a verified copy.
@@ -48,6 +48,7 @@ mod peers;
 mod policy;
 mod readable;
 mod repair;
+mod retained;
 mod salvage;
 mod search;
 mod segment;

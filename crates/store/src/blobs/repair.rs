@@ -297,7 +297,7 @@ impl Repair<'_> {
             let mut wanted = Vec::new();
             for &(id, (len, _)) in in_file {
                 let value = Wanted::in_table(&table, id, len);
-                if value.is_absent() || is_garbage(id, horizon, tombstones)? {
+                if value.is_absent() || is_garbage(self.catalog, id, horizon, tombstones)? {
                     damage.forget_value(id);
                 } else {
                     wanted.push(value);
@@ -397,6 +397,7 @@ impl Repair<'_> {
         if *index > horizon
             && tombstones.scan(file.first(), file.last())?.iter().any(is_needed_and_unlisted)
         {
+            self.catalog.await_horizon(*index);
             return Err(unrepaired(file));
         }
         Ok(slots.clone())
@@ -496,6 +497,7 @@ fn fill_gaps(
 /// Whether the value has been replaced up to the horizon. If it was replaced later, this asks for the
 /// snapshot that will move the horizon, since a quiet cluster might take none for days.
 fn is_garbage(
+    catalog: &BlobCatalog,
     id: ValueId,
     horizon: Index,
     tombstones: &impl BlobTombstones,
@@ -503,6 +505,7 @@ fn is_garbage(
     let tombstone = tombstones.scan(id.index, id.index)?.into_iter().find(|(it, _)| *it == id);
     let Some((_, replaced_by)) = tombstone else { return Ok(false) };
     if replaced_by > horizon {
+        catalog.await_horizon(replaced_by);
         tombstones.request_snapshot();
     }
     Ok(replaced_by <= horizon)

@@ -11,7 +11,7 @@ use tidemark_log::Index;
 
 use super::buffer::BlobBuffer;
 use super::catalog::{BlobCatalog, Location};
-use super::collect::Collector;
+use super::collect::{Collector, Run};
 use super::context::BlobContext;
 use super::damage::{DamageReport, Fate, KnownDamage};
 use super::donor::Donor;
@@ -35,7 +35,7 @@ pub(crate) struct BlobStore {
     open_files: OpenFiles,
     replaced_bytes: AtomicU64,
     /// Is held by whoever removes files from the catalog.
-    collecting: Mutex<()>,
+    collecting: Mutex<Run>,
 }
 
 impl BlobStore {
@@ -156,8 +156,29 @@ impl BlobStore {
 
     /// Repairs damaged files, and collects garbage until no rewrite is worth its cost.
     pub fn collect_garbage(&self, tombstones: &impl BlobTombstones) -> Result<(), StoreError> {
-        let _collecting = self.collecting.lock();
-        Collector { catalog: &self.catalog, horizon: &self.horizon, tombstones }.run()
+        Collector { catalog: &self.catalog, horizon: &self.horizon, tombstones }
+            .run(&mut self.collecting.lock())
+    }
+
+    /// What was replaced up to this entry may be gone.
+    pub fn collected(&self) -> Index {
+        self.catalog.collected()
+    }
+
+    /// Makes it durable that what was replaced up to `horizon` may be gone.
+    pub fn save_collected(&self, horizon: Index) -> Result<(), StoreError> {
+        self.catalog.note_collected(horizon);
+        self.catalog.save_list()
+    }
+
+    /// The highest horizon that a repair has had to wait for.
+    pub fn awaited_horizon(&self) -> Index {
+        Index(self.catalog.awaited_horizon.load(Relaxed))
+    }
+
+    /// The last entry whose blobs have been added.
+    pub fn buffered_through(&self) -> Index {
+        self.catalog.buffered_through()
     }
 
     /// Runs `task` on the present list. None of its files is deleted before `task` returns.

@@ -3,6 +3,8 @@
 //! ```text
 //! 'k' key            create_revision mod_revision ordinal version value_len (value | hash) lease?   a row
 //! 't' table key      the same, but always with its value     a row of another table
+//! 'b' key index      an old row          an [undo record](super::undo)
+//! 'c'                source floor mark*  how far back [history](crate::history) reaches
 //! 'd' index ordinal  index               a blob tombstone
 //! 'p'                term index hash     the progress, written with every batch
 //! 'm'                index payload       the latest membership entry
@@ -29,9 +31,12 @@ use rust_rocksdb::WriteBatch;
 use tidemark_kv::{Content, Membership, Meta, Opening, Progress, Row, Table, ValueId, Write};
 use tidemark_log::{Index, Position, Term};
 
+use super::undo;
 use crate::blobs::{NO_CHECK, is_blob};
 use crate::varint::{self, numbers};
 
+pub(crate) const UNDO: u8 = b'b';
+pub(crate) const FLOOR_KEY: &[u8] = b"c";
 pub(crate) const ROW: u8 = b'k';
 pub(crate) const OTHER_ROW: u8 = b't';
 pub(crate) const BLOB_TOMBSTONE: u8 = b'd';
@@ -183,21 +188,31 @@ impl Batch {
 
     /// Adds writes, which are in the order of the log and come with their entries' indexes.
     ///
-    /// Only the last change to each row is written. Sorted keys find much of their path through the
-    /// memtable in the processor's cache.
+    /// Only the last change to each row is written, but every undo record is. Sorted keys find much of
+    /// their path through the memtable in the processor's cache.
     pub fn writes(&mut self, writes: &[(Index, Write)]) {
         let (mut rows, mut replaced) = (Vec::with_capacity(writes.len()), Vec::new());
+        let mut undone = Vec::new();
         for (index, write) in writes {
             match write {
                 Write::Row(table, key, content) => {
                     rows.push(((*table, &key[..]), Reverse(rows.len()), content.as_ref()));
                 }
+                Write::Undo(record) => undone.push(record),
                 Write::Garbage(id, _) => replaced.push((*id, *index)),
                 Write::Membership(Membership { index, payload }) => {
                     self.membership(*index, payload);
                 }
                 Write::Opening(opening) => self.opening(*opening),
             }
+        }
+        undone.sort_unstable_by_key(|&record| (&record.key, record.replaced_at));
+        for record in undone {
+            self.key.clear();
+            self.value.clear();
+            undo::put_key(&record.key, record.replaced_at, &mut self.key);
+            undo::put_value(&record.previous, &mut self.value);
+            self.rocks.put(&self.key, &self.value);
         }
         rows.sort_unstable_by_key(|&(name, latest_first, _)| (name, latest_first));
         rows.dedup_by_key(|(name, ..)| *name);

@@ -17,6 +17,7 @@ mod records;
 mod repair;
 mod salvage;
 mod table;
+pub(crate) mod undo;
 mod write_hook;
 
 pub(crate) use self::files::{TableFiles, check_tables, snapshot_progress, table_checksums};

@@ -6,6 +6,7 @@ mod blobs;
 mod checkpoint;
 mod corruption;
 mod costs;
+mod history;
 mod mend;
 mod readable;
 mod store;

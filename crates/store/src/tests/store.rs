@@ -16,6 +16,7 @@ use crate::{Store, StoreConfig, StoreError};
 #[test]
 fn rocksdb_and_memory_give_the_same_answers_across_snapshots_and_restarts() {
     let dir = tempfile::tempdir().unwrap();
+    let open = super::history::open;
     let (mut model, mut requests, mut store) =
         (Serial::default(), Requests::new(4), open(dir.path()));
     let mut milestones = Vec::new();

@@ -124,10 +124,13 @@ pub fn run(args: &Args) -> Result<()> {
     let is_tidemark = system == System::Tidemark;
     let runs = (args.seed..args.seed + args.runs).map(|seed| {
         let mode = if is_tidemark { args.mode.unwrap_or(mode_of(seed)) } else { Mode::Strict };
+        let mut arguments = node_arguments(rate);
+        // With the default history, nothing would be collected during a run.
+        arguments.extend((sizes == Sizes::Churn).then(|| "--history-retention=500ms".to_owned()));
         RunPlan {
             settings: RunSettings { system, mode, seed, rate, sizes },
             binary: args.binary.clone().unwrap_or_else(|| system.binary()),
-            arguments: if is_tidemark { node_arguments(rate) } else { Vec::new() },
+            arguments: if is_tidemark { arguments } else { Vec::new() },
             disks,
             scenarios: args.scenario.clone(),
             duration: args.seconds.map(Duration::from_secs),

@@ -46,7 +46,9 @@ pub(super) fn trimming(harness: &mut Harness) -> Result<()> {
     harness.floor()?;
     let entries = harness.args.entries;
     let cycle_s = entries as f64 / harness.rate as f64;
-    let mut nodes = harness.running_cluster(&harness.retaining(cycle_s / 4.0))?;
+    let (log, history_ms) = (harness.retaining(cycle_s / 4.0), cycle_s / 4.0 * 1000.0);
+    let mut nodes =
+        harness.running_cluster(&format!("{log} --history-retention {history_ms:.0}ms"))?;
     let mut disk_bytes = Vec::new();
     let report =
         harness.measure(&mut nodes, "two cycles", &harness.bounded_keys(), |nodes, load| {

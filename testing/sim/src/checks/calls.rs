@@ -19,6 +19,7 @@ use tidemark_replica::{Identity, Membership, Role};
 
 use super::history::{History, Record};
 use super::leases::{LeaseChecker, changes_leases};
+use super::past::check_past_read;
 use crate::agenda::Time;
 use crate::clients::{CallId, writer_of};
 use crate::coverage::CoverageMark;
@@ -88,6 +89,8 @@ pub struct CallChecker {
     /// Until when a node may believe that some disk is full.
     seems_full_until: Option<Time>,
     pub leases: LeaseChecker,
+    /// No node has given up any history from this revision on.
+    history_kept_from: Index,
 }
 
 impl std::ops::Index<CallId> for CallChecker {
@@ -145,6 +148,10 @@ impl CallChecker {
         if let Some(until) = self.seems_full_until.as_mut().filter(|until| now <= **until) {
             *until = until.saturating_add(lasts);
         }
+    }
+
+    pub fn note_history_given_up(&mut self, before: Index) {
+        self.history_kept_from = self.history_kept_from.max(before);
     }
 
     /// The call with this request may be refused as malformed.
@@ -267,6 +274,7 @@ impl CallChecker {
             (_, Err(Failure::OutcomeUnknown(_))) => CoverageMark::OutcomeUnknown,
             (Operation::Kv(request), Ok(Reply::Kv(response))) => {
                 let shown = check_response(id, call, request, response, history, &mut self.leases)?;
+                check_past_read(id, request, response, history)?;
                 if call.is_linearizable() {
                     self.floor = self.floor.max(shown);
                 }
@@ -292,6 +300,10 @@ impl CallChecker {
                 if *failure == Failure::Refused(Refusal::NoSpace) {
                     let justified = Some(call.began) <= self.seems_full_until && request.may_put();
                     require!(justified, Liveness, "call {id} was refused for lack of room");
+                } else if *failure == Failure::Refused(Refusal::BelowFloor) {
+                    let justified =
+                        request.highest_revision() < self.history_kept_from.0.cast_signed();
+                    require!(justified, Liveness, "call {id} was refused above every floor");
                 } else if let Failure::Refused(refusal) = failure {
                     check_refusal(id, call, request, *refusal, history)?;
                 }

@@ -8,6 +8,7 @@
 //! | [`leases`] | No lease ends early, and a key lives as long as its lease |
 //! | [`votes`] | No disk forgets a term or a vote, or acknowledges what it does not hold |
 //! | [`replicas`] | Feeds those four after each poll, and checks old disks and false alarms |
+//! | [`past`] | A read at a past revision shows the keys as they were then |
 //! | [`watchers`] | A watcher gets exactly the committed events |
 //! | [`healing`] | Once the faults are over, the cluster serves again |
 
@@ -17,6 +18,7 @@ pub mod fixtures;
 pub mod healing;
 pub mod history;
 pub mod leases;
+pub mod past;
 pub mod replicas;
 pub mod votes;
 pub mod watchers;

@@ -143,6 +143,10 @@ impl View for Applier {
     fn applied(&self) -> Position {
         self.state.position()
     }
+
+    fn history(&self) -> Option<&dyn tidemark_kv::History> {
+        self.state.memory.history()
+    }
 }
 
 impl World {
@@ -268,9 +272,19 @@ impl World {
         for entry in batch {
             self.apply_entry(process, entry)?;
         }
+        if self.plan.reads_the_past() && self.rng.u8(..16) == 0 {
+            let floor = process.applier.applied().index.0.saturating_sub(self.rng.u64(..40));
+            self.raise_floor(process, Index(floor));
+        }
         detail!("has applied {}", At(process.applier.applied()));
         self.report(process, Input::Applied(process.applier.state.memory.progress()));
         Ok(())
+    }
+
+    fn raise_floor(&mut self, process: &mut Process, floor: Index) {
+        detail!("gives up its history before {floor}");
+        process.applier.state.memory.raise_floor(floor);
+        self.calls.note_history_given_up(floor);
     }
 
     /// The log could not supply the next entry. The core is told if only a checkpoint can help.
@@ -389,7 +403,7 @@ impl World {
         self.coverage.hit(process.machine, CoverageMark::FetchedTooOld);
     }
 
-    fn install(&mut self, process: &mut Process, state: State) {
+    fn install(&mut self, process: &mut Process, mut state: State) {
         let (machine, applier, offered) = (process.machine, &mut process.applier, state.position());
         let applied = applier.applied().index;
         if offered.index < applied || (offered.index == applied && !applier.halted) {
@@ -400,6 +414,8 @@ impl World {
         if state.has_diverged {
             self.disks[machine].mark_damaged();
         }
+        state.memory.raise_floor(offered.index);
+        self.calls.note_history_given_up(offered.index);
         self.disks[machine].snapshot = state.clone();
         applier.state = state;
         applier.halted = false;

@@ -18,6 +18,7 @@ mod new_disks;
 mod old_disks;
 mod outcomes;
 mod overload;
+mod past;
 mod raft_rs;
 mod readiness;
 mod reads;

@@ -12,6 +12,7 @@ mod members;
 
 use tidemark_mutant::{Area, Mutant};
 
+use super::past;
 use super::scenario::CAUGHT;
 use super::seeds::threads;
 use crate::soak::Soak;
@@ -31,7 +32,8 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
 
 fn is_caught(mutant: Mutant) -> bool {
     let Some(test) = scenario_test(mutant) else {
-        return !Soak::run(0..10_000, Some(mutant), threads(), 1, |_| {}).failures.is_empty();
+        let seeds = if past::MUTANTS.contains(&mutant) { past::SEEDS } else { 0..10_000 };
+        return !Soak::run(seeds, Some(mutant), threads(), 1, |_| {}).failures.is_empty();
     };
     test();
     CAUGHT.take().contains(&mutant)

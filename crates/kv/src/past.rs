@@ -1,0 +1,214 @@
+//! Reads the keys as they were at a past revision.
+//!
+//! An effect that replaces or deletes a key also leaves an *undo record*, which holds the old row. A new
+//! key leaves none, and present rows are read as if there were no history. At revision R a key had:
+//!
+//! 1. its present row, if that was put at R or earlier;
+//! 2. otherwise the row in its first undo record after R, if that was put at R or earlier;
+//! 3. otherwise no row.
+//!
+//! Each state has a *floor*. It keeps the undo records of all entries after its floor, and their values.
+//! So it answers exactly from the floor on, and may raise the floor at any time.
+
+use std::cmp::Ordering;
+
+use bytes::Bytes;
+use prost::Message;
+use tidemark_etcd::pb::{RangeRequest, RangeResponse};
+use tidemark_log::Index;
+use tidemark_mutant::mutant;
+
+use crate::budget::{ByteBudget, ROW_OVERHEAD_BYTES};
+use crate::metered::Metered;
+use crate::range::{self, Count};
+use crate::{
+    Cost, Keys, Meta, Meter, Previous, Refusal, Row, Span, Table, View, Visitor, is_long, revision,
+};
+
+/// What a key held until some entry replaced or deleted it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Undo {
+    /// The key.
+    pub key: Bytes,
+    /// That entry. A key has at most one undo record for each.
+    pub replaced_at: Index,
+    /// The old row.
+    pub previous: Previous,
+}
+
+/// The undo records of a [`View`], and the long values that they name.
+pub trait History {
+    /// The oldest revision that can be read. It is no higher than the view's own.
+    fn floor(&self) -> Index;
+
+    /// A cursor over the undo records of the keys in `span`.
+    fn undo_records(&self, span: Span<'_>) -> Box<dyn UndoCursor + '_>;
+
+    /// The [long](is_long) values of these rows. Each must have been current at the floor or later.
+    fn long_values(&self, rows: &[Meta]) -> Result<Vec<Bytes>, Refusal>;
+}
+
+/// Finds undo records, which are ordered by their keys and then by their entries.
+pub trait UndoCursor {
+    /// The first record of `key` whose entry is after `index`, or else the first of any higher key.
+    /// Each call must ask for a later record than the last call found.
+    fn seek(&mut self, key: &[u8], index: Index) -> Result<Option<Undo>, Refusal>;
+}
+
+/// Answers the ranges that name an earlier revision than the one at which their request is evaluated.
+pub(crate) trait PastRanges {
+    fn past_range(
+        &self,
+        request: &RangeRequest,
+        count: Count,
+        budget: &mut ByteBudget,
+        meter: &Meter<'_>,
+    ) -> Result<RangeResponse, Refusal>;
+}
+
+impl<V: View> PastRanges for V {
+    fn past_range(
+        &self,
+        request: &RangeRequest,
+        count: Count,
+        budget: &mut ByteBudget,
+        meter: &Meter<'_>,
+    ) -> Result<RangeResponse, Refusal> {
+        let at = Index(request.revision.cast_unsigned());
+        match at.cmp(&self.applied().index) {
+            Ordering::Less => {
+                let keys = Past::new(self, at)?;
+                range::answer(&Metered { keys, meter }, request, count, budget)
+            }
+            Ordering::Equal => {
+                range::answer(&Metered { keys: self, meter }, request, count, budget)
+            }
+            // Only a prefetch asks this. The next attempt is a draft, which waits for the store.
+            Ordering::Greater => Err(Refusal::Contended),
+        }
+    }
+}
+
+/// The answers to the past ranges of a write. No entry can change those, so its prefetch finds them.
+#[derive(Debug, Default)]
+pub(crate) struct PastAnswers(pub Vec<(RangeRequest, Result<RangeResponse, Refusal>)>);
+
+impl PastAnswers {
+    /// The memory that they hold.
+    pub fn bytes(&self) -> usize {
+        self.0.iter().flat_map(|(_, answer)| answer).map(bytes_of).sum()
+    }
+}
+
+fn bytes_of(response: &RangeResponse) -> usize {
+    response.kvs.len() * ROW_OVERHEAD_BYTES + response.encoded_len()
+}
+
+impl PastRanges for PastAnswers {
+    fn past_range(
+        &self,
+        request: &RangeRequest,
+        _: Count,
+        budget: &mut ByteBudget,
+        meter: &Meter<'_>,
+    ) -> Result<RangeResponse, Refusal> {
+        let (_, answer) = self.0.iter().find(|(it, _)| it == request).ok_or(Refusal::Stale)?;
+        let response = answer.as_ref().map_err(|refusal| *refusal)?;
+        meter.charge(response.kvs.len(), 0)?;
+        budget.take(bytes_of(response))?;
+        Ok(response.clone())
+    }
+}
+
+/// The keys of `present` as they were at the entry `at`.
+struct Past<'a, V> {
+    present: &'a V,
+    history: &'a dyn History,
+    at: Index,
+}
+
+impl<'a, V: View> Past<'a, V> {
+    /// Nothing is read below the floor.
+    ///
+    /// Entry 8 freed a slot that entry 3 had sold, and that undo record is gone. A read at revision 5 would
+    /// show the slot as free.
+    fn new(present: &'a V, at: Index) -> Result<Self, Refusal> {
+        let history = present.history().ok_or(Refusal::BelowFloor)?;
+        mutant!(ReadBelowFloor => return Ok(Self { present, history, at }));
+        if at < history.floor() {
+            return Err(Refusal::BelowFloor);
+        }
+        Ok(Self { present, history, at })
+    }
+
+    /// Shows the row in a key's first undo record after `at`, if the key had it by then.
+    ///
+    /// A slot is sold at 10 and freed at 12. At revision 5 its first undo record is that of entry 12, but
+    /// the slot was not sold yet.
+    fn show(&self, undo: &Undo, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        match &undo.previous {
+            Previous::Whole { meta, short_value, .. } => {
+                let value = (!is_long(meta.value_len)).then_some(&short_value[..]);
+                let row = Row { key: &undo.key, meta: *meta, value };
+                mutant!(ShowRowBeforeItsPut => return visit(row));
+                if meta.mod_revision <= revision(self.at) { visit(row) } else { Ok(()) }
+            }
+            // No member knows the rest of that row.
+            Previous::Abridged(id, _) if id.index <= self.at => Err(Refusal::PastRevision),
+            Previous::Abridged(..) => Ok(()),
+        }
+    }
+}
+
+impl<V: View> Keys for Past<'_, V> {
+    fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        self.scan_charging_skips(table, span, &Meter::new(Cost::UNLIMITED), visit)
+    }
+
+    fn scan_charging_skips(
+        &self,
+        table: Table,
+        span: Span<'_>,
+        meter: &Meter<'_>,
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), Refusal> {
+        assert_eq!(table, Table::Keys, "only the clients' keys have a history");
+        let mut cursor = self.history.undo_records(span);
+        let mut next = cursor.seek(span.start(), self.at)?;
+        let mut show_undone_before = |end: Option<&[u8]>, visit: &mut Visitor<'_>| {
+            while let Some(undo) = next.take_if(|it| end.is_none_or(|end| *it.key < *end)) {
+                meter.charge(1, 0)?;
+                next = if undo.replaced_at <= self.at {
+                    cursor.seek(&undo.key, self.at)?
+                } else {
+                    self.show(&undo, visit)?;
+                    cursor.seek(&[&undo.key[..], &[0]].concat(), self.at)?
+                };
+            }
+            Ok(())
+        };
+        self.present.scan_charging_skips(table, span, meter, &mut |row| {
+            show_undone_before(Some(row.key), visit)?;
+            if row.meta.mod_revision <= revision(self.at) { visit(row) } else { meter.charge(1, 0) }
+        })?;
+        show_undone_before(None, visit)
+    }
+
+    fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
+        Ok(self.values(&[(key, meta)])?.remove(0))
+    }
+
+    fn values(&self, rows: &[(&[u8], Meta)]) -> Result<Vec<Bytes>, Refusal> {
+        let long = rows.iter().map(|&(_, meta)| meta).filter(|meta| is_long(meta.value_len));
+        let mut long = self.history.long_values(&long.collect::<Vec<_>>())?.into_iter();
+        let value = |&(key, meta): &(&[u8], Meta)| {
+            let value = if is_long(meta.value_len) {
+                long.next()
+            } else {
+                self.find_value(Table::Keys, key)?
+            };
+            value.ok_or(Refusal::StateUnreadable)
+        };
+        rows.iter().map(value).collect()
+    }
+}

@@ -1,0 +1,159 @@
+//! Stores, finds and removes [undo records](Undo). Numbers in their values are LEB128.
+//!
+//! ```text
+//! key   = 'b' escaped_key 0x00 0x00 replaced_at      `replaced_at` in 8 big-endian bytes
+//! value = index ordinal value_len (create_revision version renumbered_by lease short_value)?
+//! ```
+//!
+//! Each zero byte of the key is followed by 0xff. So records sort by key and then by entry, even if one
+//! key is a prefix of another. A record is written once and never deleted: compactions leave it out once it
+//! has expired. So it may reach RocksDB in a write batch or in a sorted table.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use rust_rocksdb::{CompactionDecision, DBRawIterator, Options, Range, ReadOptions, Snapshot};
+use tidemark_kv::{Meta, Previous, Refusal, Span, Undo, UndoCursor, ValueId, is_long, revision};
+use tidemark_log::Index;
+
+use super::Rocks;
+use super::layout::UNDO;
+use crate::error::{At, StoreError};
+use crate::varint::{self, numbers};
+
+/// A cursor steps over this many records before it seeks, which costs as much as many steps.
+const STEPS_MAX: usize = 8;
+
+pub(super) fn put_key(key: &[u8], replaced_at: Index, out: &mut Vec<u8>) {
+    out.push(UNDO);
+    for part in key.split_inclusive(|byte| *byte == 0) {
+        out.extend_from_slice(part);
+        out.extend(part.ends_with(&[0]).then_some(0xff));
+    }
+    out.extend([0, 0]);
+    out.extend(replaced_at.0.to_be_bytes());
+}
+
+fn record_key(key: &[u8], replaced_at: Index) -> Vec<u8> {
+    let mut out = Vec::with_capacity(key.len() + 16);
+    put_key(key, replaced_at, &mut out);
+    out
+}
+
+pub(super) fn put_value(previous: &Previous, out: &mut Vec<u8>) {
+    let (id, len) = previous.value();
+    varint::put(out, &[id.index.0, id.ordinal.into(), len as u64]);
+    if let Previous::Whole { meta, short_value, .. } = previous {
+        let rest = [meta.create_revision, meta.version, meta.renumbered_by, meta.lease];
+        varint::put(out, &rest.map(i64::cast_unsigned));
+        out.extend_from_slice(short_value);
+    }
+}
+
+fn decode(record_key: &[u8], mut bytes: &[u8]) -> Option<Undo> {
+    let (escaped, replaced_at) = record_key.strip_prefix(&[UNDO])?.split_last_chunk()?;
+    let (mut key, mut is_escape) = (escaped.strip_suffix(&[0, 0])?.to_vec(), false);
+    key.retain(|byte| !std::mem::replace(&mut is_escape, *byte == 0));
+
+    let [index, ordinal, len] = numbers(&mut bytes)?;
+    let (id, len) =
+        (ValueId { index: Index(index), ordinal: ordinal.try_into().ok()? }, len as usize);
+    let previous = if bytes.is_empty() {
+        Previous::Abridged(id, len)
+    } else {
+        let [create_revision, version, renumbered_by, lease] =
+            numbers(&mut bytes)?.map(u64::cast_signed);
+        let mod_revision = revision(id.index).checked_add(renumbered_by)?;
+        let of_value = Meta::of_value(id, len);
+        let meta =
+            Meta { create_revision, mod_revision, version, renumbered_by, lease, ..of_value };
+        let is_whole = bytes.len() == if is_long(len) { 0 } else { len };
+        let short_value = is_whole.then(|| Bytes::copy_from_slice(bytes))?;
+        Previous::Whole { meta, short_value, hidden_at: None }
+    };
+    Some(Undo { key: key.into(), replaced_at: Index(u64::from_be_bytes(*replaced_at)), previous })
+}
+
+/// A cursor over the undo records of one span, in one of RocksDB's snapshots.
+pub(crate) struct Cursor<'a> {
+    rocks: &'a Rocks,
+    records: DBRawIterator<'a>,
+}
+
+impl<'a> Cursor<'a> {
+    pub fn new(rocks: &'a Rocks, snapshot: &'a Snapshot<'a>, span: Span<'_>) -> Self {
+        let mut options = ReadOptions::default();
+        options.set_iterate_upper_bound(match span {
+            Span::Key(key) => record_key(key, Index(u64::MAX)),
+            Span::Between(_, end) => record_key(end, Index(0)),
+            Span::From(_) => vec![UNDO + 1],
+        });
+        Self { rocks, records: snapshot.raw_iterator_opt(options) }
+    }
+}
+
+impl UndoCursor for Cursor<'_> {
+    fn seek(&mut self, key: &[u8], index: Index) -> Result<Option<Undo>, Refusal> {
+        let (Self { rocks, records }, target) = (self, record_key(key, index + 1));
+        let is_before = |records: &DBRawIterator<'_>| records.key().is_some_and(|it| *it < *target);
+        let is_new = !records.valid();
+        for _ in 0..STEPS_MAX {
+            if !is_before(records) {
+                break;
+            }
+            records.next();
+        }
+        if is_new || is_before(records) {
+            records.seek(&target);
+        }
+        // A damaged block ends the iteration just as the last record does.
+        records.status().at(rocks.path()).map_err(|error| rocks.fail_read(error))?;
+        let corrupt = || rocks.fail(StoreError::damaged(rocks.path(), "an undo record is corrupt"));
+        Ok(records.item().map(|(key, bytes)| decode(key, bytes).ok_or_else(corrupt)).transpose()?)
+    }
+}
+
+/// Tells compactions which undo records to leave out.
+pub(crate) struct Expiry(Arc<AtomicU64>);
+
+impl Expiry {
+    pub fn add_to(options: &mut Options) -> Self {
+        let expired = Arc::new(AtomicU64::new(0));
+        let through = expired.clone();
+        options.set_compaction_filter("expired-undo-records", move |_, key: &[u8], _: &[u8]| {
+            let replaced_at = key.strip_prefix(&[UNDO]).and_then(<[u8]>::last_chunk);
+            match replaced_at.map(|bytes| u64::from_be_bytes(*bytes)) {
+                Some(index) if index <= through.load(Ordering::Acquire) => {
+                    CompactionDecision::Remove
+                }
+                _ => CompactionDecision::Keep,
+            }
+        });
+        Self(expired)
+    }
+
+    pub fn expired_through(&self) -> Index {
+        Index(self.0.load(Ordering::Acquire))
+    }
+
+    /// Lets the records of the entries up to `index` go. No open view may need them, because a compaction
+    /// filter ignores RocksDB's snapshots.
+    pub fn expire_through(&self, index: Index) {
+        self.0.fetch_max(index.0, Ordering::Release);
+    }
+}
+
+impl Rocks {
+    /// About how much of the tables the undo records take.
+    pub fn undo_bytes(&self) -> u64 {
+        let sizes = self.db().get_approximate_sizes(&[Range::new(&[UNDO], &[UNDO + 1])]);
+        sizes.into_iter().flatten().sum()
+    }
+
+    /// Compacts the tables that hold undo records, and returns when that is done or has been cancelled.
+    pub fn compact_undo_records(&self) {
+        self.db().compact_range(Some([UNDO]), Some([UNDO + 1]));
+        self.note_compacted(0);
+    }
+}
