@@ -72,7 +72,8 @@ impl Meta {
         ValueId { index, ordinal: self.ordinal }
     }
 
-    pub(crate) fn key_value(self, key: Bytes, value: Bytes) -> KeyValue {
+    /// The row as a client is shown it.
+    pub fn key_value(self, key: Bytes, value: Bytes) -> KeyValue {
         let Self { create_revision, mod_revision, version, lease, .. } = self;
         KeyValue { key, create_revision, mod_revision, version, value, lease }
     }
@@ -180,5 +181,15 @@ pub trait View: Keys {
     /// What it keeps of earlier revisions, if anything.
     fn history(&self) -> Option<&dyn History> {
         None
+    }
+}
+
+impl<V: View> View for &V {
+    fn applied(&self) -> Position {
+        V::applied(self)
+    }
+
+    fn history(&self) -> Option<&dyn History> {
+        V::history(self)
     }
 }

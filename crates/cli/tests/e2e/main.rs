@@ -24,6 +24,7 @@ mod etcdctl;
 mod floods;
 mod formats;
 mod full_disk;
+mod history;
 mod hung_state;
 mod identity;
 mod init;

@@ -281,18 +281,18 @@ async fn a_watch_from_now_is_refused_while_no_majority_can_say_when_now_is() {
 
 #[tokio::test]
 async fn a_watch_that_is_not_served_is_an_error_in_every_stock_client() {
-    const WHY: &str = "prev_kv is not served";
+    const WHY: &str = "cannot be negative";
     let cluster = Cluster::start(1, "").await;
     let node = &cluster.nodes[0];
-    assert_says(&etcdctl(&node.client, "watch slot --prev-kv").await.unwrap_err(), WHY);
+    assert_says(&etcdctl(&node.client, "watch slot --rev=-1").await.unwrap_err(), WHY);
 
     // Debian's Python, which is the one that has Debian's client.
     let (host, port) = node.client.split_once(':').unwrap();
     let script =
-        format!("import etcd3; etcd3.client('{host}', {port}).watch('slot', prev_kv=True)");
+        format!("import etcd3; etcd3.client('{host}', {port}).watch('slot', start_revision=-1)");
     assert_says(&run(&mut command("/usr/bin/python3", "-"), &script).await.unwrap_err(), WHY);
 
     let mut stream = watch(node, "slot", WatchOptions::new()).await;
-    stream.watch("slot", Some(WatchOptions::new().with_prev_key())).await.unwrap();
+    stream.watch("slot", Some(WatchOptions::new().with_start_revision(-1))).await.unwrap();
     assert_says(&stream.message().await.unwrap_err().to_string(), WHY);
 }

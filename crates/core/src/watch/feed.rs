@@ -5,11 +5,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_kv::Effects;
+use tidemark_kv::{Effects, View};
 use tidemark_log::{Error, Index, Reader};
 use tidemark_replica::WatchLimit;
 
-use super::events::Events;
+use super::events::{Events, Scope};
+use super::previous::{PreviousRows, Unserved};
 use crate::failure::Failure;
 
 /// The size of one read of the log. A stream's turn also ends once it has produced this much, so
@@ -20,20 +21,31 @@ const READ_ENTRIES_MAX: u64 = 4096;
 /// The number of reads that are cached.
 const KEPT_READS_MAX: usize = 256;
 
+/// A read of the feed that some watcher needs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Wanted {
+    /// The first index.
+    pub from: u64,
+    /// If it is set, only these events are wanted, but with their previous rows.
+    pub(super) previous_in: Option<Scope>,
+}
+
 /// The events of the entries from `first` to `last`, in order.
 pub struct Changes {
     pub(super) first: u64,
     pub(super) last: u64,
     pub(super) events: Events,
+    /// See [`Wanted::previous_in`].
+    pub(super) previous_in: Option<Scope>,
 }
 
 /// What a read of the feed found.
 pub enum Read {
     /// These changes include the entry that was asked for, and may begin before it.
     Changes(Arc<Changes>),
-    /// The entry asked for is no longer in the log.
+    /// The entry asked for is no longer in the log, or its previous rows cannot be had.
     Compacted {
-        /// The first entry that is still in the log.
+        /// The first entry that can still be read.
         first: u64,
     },
     /// The entry asked for is not in memory, and has yet to be read from the log.
@@ -52,25 +64,28 @@ impl Feed {
         Self { kept: Mutex::default(), kept_bytes_max }
     }
 
-    /// Returns the changes from the index `from` on if a recent read has them. It never waits for the disk.
-    pub fn read_cached(&self, from: u64) -> Read {
+    /// Returns the wanted changes if a recent read has them. It never waits for the disk.
+    pub fn read_cached(&self, wanted: &Wanted) -> Read {
         let kept = self.kept.lock();
-        let found = kept.iter().rfind(|it| (it.first..=it.last).contains(&from));
+        let found = kept.iter().rfind(|it| {
+            (it.first..=it.last).contains(&wanted.from) && it.previous_in == wanted.previous_in
+        });
         found.map_or(Read::Uncached, |changes| Read::Changes(Arc::clone(changes)))
     }
 
-    /// Reads from the index `from` on, and may block. What is read far behind `limit` is background work: it
+    /// Reads what is wanted, and may block. What is read far behind `limit` is background work: it
     /// bypasses the page cache, and its size is added to `old_bytes` for the caller to throttle.
-    pub fn read(
+    pub fn read<V: View>(
         &self,
         log: &Reader,
-        from: u64,
+        state: impl FnOnce() -> V,
+        wanted: &Wanted,
         limit: WatchLimit,
         old_bytes: &mut usize,
     ) -> Result<Read, Failure> {
-        let limit = limit.position().index.0;
+        let (from, limit) = (wanted.from, limit.position().index.0);
         assert!(from <= limit, "the log may hold uncommitted entries beyond the limit");
-        if let cached @ Read::Changes(_) = self.read_cached(from) {
+        if let cached @ Read::Changes(_) = self.read_cached(wanted) {
             return Ok(cached);
         }
         let through = limit.min(from + READ_ENTRIES_MAX);
@@ -83,12 +98,23 @@ impl Feed {
             }
             Err(why) => return Err(unreadable(why)),
         };
-        let events = entries.iter().flat_map(|entry| Effects::of(entry).events());
-        let events = events.collect::<Result<Events, _>>().map_err(unreadable)?;
         let payload_bytes: usize = entries.iter().map(|entry| entry.payload.len()).sum();
         *old_bytes += if is_old { payload_bytes } else { 0 };
-        let last = from + entries.len() as u64 - 1;
-        let changes = Arc::new(Changes { first: from, last, events });
+        let (count, events) = if let Some(scope) = &wanted.previous_in {
+            match (PreviousRows { log, state: &state() }).events(&entries, scope) {
+                Ok((count, events)) => {
+                    *old_bytes += if is_old { events.bytes() } else { 0 };
+                    (count, events)
+                }
+                Err(Unserved::Before(first)) => return Ok(Read::Compacted { first: first.0 }),
+                Err(Unserved::Failed(why)) => return Err(why),
+            }
+        } else {
+            let events = entries.iter().flat_map(|entry| Effects::of(entry).events());
+            (entries.len(), events.collect::<Result<Events, _>>().map_err(unreadable)?)
+        };
+        let (last, previous_in) = (from + count as u64 - 1, wanted.previous_in.clone());
+        let changes = Arc::new(Changes { first: from, last, events, previous_in });
 
         let mut kept = self.kept.lock();
         kept.push_back(Arc::clone(&changes));
@@ -101,6 +127,6 @@ impl Feed {
 }
 
 /// Clients resume such a watch on another member, from where it had come.
-fn unreadable(why: impl std::fmt::Display) -> Failure {
+pub(super) fn unreadable(why: impl std::fmt::Display) -> Failure {
     Failure::Unavailable(format!("this node cannot read its log: {why}"))
 }

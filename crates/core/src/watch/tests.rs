@@ -88,7 +88,8 @@ fn no_event_is_skipped_or_repeated_and_no_report_of_progress_lies() {
                         let (begin, last) =
                             (from.saturating_sub(rng.u64(..4)), from + rng.u64(..30));
                         let events = (begin..=last).filter_map(event).collect();
-                        let changes = Arc::new(Changes { first: begin, last, events });
+                        let changes =
+                            Arc::new(Changes { first: begin, last, events, previous_in: None });
                         Ok(if from < first {
                             Read::Compacted { first }
                         } else {
@@ -98,7 +99,7 @@ fn no_event_is_skipped_or_repeated_and_no_report_of_progress_lies() {
                     let (header, mut frames) = (pb::ResponseHeader::default(), Vec::new());
                     let mut has_read = false;
                     let mut read = read;
-                    let read = |from| {
+                    let read = |Wanted { from, .. }| {
                         has_read = true;
                         read(from)
                     };
@@ -127,9 +128,10 @@ fn no_progress_is_reported_below_the_revision_that_a_majority_confirmed() {
     watchers.schedule_periodic_progress(12);
 
     let mut reports_at = |limit: u64| {
-        let nothing = |first| Changes { first, last: limit, events: Events::default() };
+        let nothing =
+            |first| Changes { first, last: limit, events: Events::default(), previous_in: None };
         let mut frames = Vec::new();
-        let read = |from| Ok(Read::Changes(Arc::new(nothing(from))));
+        let read = |Wanted { from, .. }| Ok(Read::Changes(Arc::new(nothing(from))));
         watchers.advance(limit, header, read, &mut frames).unwrap();
         assert!(watchers.wanted_index() > limit, "the stream would spin");
         let mut deframer = Deframer::new(usize::MAX);
@@ -150,9 +152,10 @@ fn a_requested_report_waits_for_a_watcher_that_starts_in_the_future() {
     watchers.schedule_progress(10);
 
     let reports_at = |limit: u64| {
-        let nothing = |first| Changes { first, last: limit, events: Events::default() };
+        let nothing =
+            |first| Changes { first, last: limit, events: Events::default(), previous_in: None };
         let mut frames = Vec::new();
-        let read = |from| Ok(Read::Changes(Arc::new(nothing(from))));
+        let read = |Wanted { from, .. }| Ok(Read::Changes(Arc::new(nothing(from))));
         watchers.advance(limit, header, read, &mut frames).unwrap();
         !frames.is_empty()
     };
@@ -167,7 +170,7 @@ fn no_report_of_progress_names_a_revision_before_an_event_that_was_sent() {
     let mut watchers = Watchers::default();
     watchers.create(&create, header, |_| Ok(())).unwrap();
     let events = (11..=16).filter_map(event).collect();
-    let cached = Arc::new(Changes { first: 11, last: 16, events });
+    let cached = Arc::new(Changes { first: 11, last: 16, events, previous_in: None });
 
     let mut seen = [Seen { key: "1".into(), through: 10, compacted: false }];
     for limit in [14, 16] {

@@ -16,9 +16,10 @@ use tidemark_etcd::grpc;
 use tidemark_etcd::pb::watch_create_request::FilterType;
 use tidemark_etcd::pb::{ResponseHeader, WatchCreateRequest, WatchResponse};
 use tidemark_kv::Span;
+use tidemark_mutant::mutant;
 
-use super::events::EncodedEvent;
-use super::feed::{BATCH_BYTES, Changes, Read};
+use super::events::{EncodedEvent, Scope};
+use super::feed::{BATCH_BYTES, Changes, Read, Wanted};
 use crate::failure::Failure;
 
 /// A turn also ends after this many events, in case its watchers match almost none of them.
@@ -36,10 +37,10 @@ fn not_beyond(header: ResponseHeader, sent: u64) -> ResponseHeader {
 }
 
 struct Watcher<Charge> {
-    key: Bytes,
-    range_end: Bytes,
-    no_put: bool,
-    no_delete: bool,
+    scope: Scope,
+    prev_kv: bool,
+    /// Whether its next events are known to replace rows, which it wants and the shared read lacks.
+    needs_own_read: bool,
     /// The first revision that it has not been sent.
     next: u64,
     /// The revision before its first. No report of progress may name a lower one, or a client
@@ -64,10 +65,28 @@ enum Progress {
 
 impl<Charge> Watcher<Charge> {
     fn wants(&self, event: &EncodedEvent<'_>, last: u64) -> bool {
-        let filtered = if event.is_put { self.no_put } else { self.no_delete };
-        !filtered
-            && (self.next..=last).contains(&event.revision)
-            && Span::new(&self.key, &self.range_end).contains(event.key)
+        (self.next..=last).contains(&event.revision) && self.scope.has(event.key, event.is_put)
+    }
+
+    /// Reads its next changes. It shares that read with all other watchers, unless it needs previous rows.
+    fn read_next(
+        &mut self,
+        read: &mut impl FnMut(Wanted) -> Result<Read, Failure>,
+    ) -> Result<Read, Failure> {
+        if !self.needs_own_read {
+            let shared = read(Wanted { from: self.next, previous_in: None })?;
+            let is_incomplete =
+                |it: EncodedEvent<'_>| it.lacks_previous && self.wants(&it, u64::MAX);
+            match &shared {
+                Read::Changes(changes)
+                    if self.prev_kv && changes.events.iter().any(is_incomplete) => {}
+                _ => return Ok(shared),
+            }
+            mutant!(OmitPreviousRow => return Ok(shared));
+        }
+        let own = read(Wanted { from: self.next, previous_in: Some(self.scope.clone()) })?;
+        self.needs_own_read = matches!(own, Read::Uncached);
+        Ok(own)
     }
 
     /// Moves through `changes` as far as `limit`, and returns the encoded events that it wants.
@@ -124,10 +143,6 @@ impl<Charge> Watchers<Charge> {
         header: ResponseHeader,
         charge: impl FnOnce(usize) -> Result<Charge, Failure>,
     ) -> Result<WatchResponse, Failure> {
-        if request.prev_kv {
-            let why = "a watch's prev_kv is not served: the log holds no previous values";
-            return Err(Failure::NotServed(why.into()));
-        }
         if request.start_revision < 0 || request.watch_id < 0 {
             return Err(Failure::Invalid("a watch's revision and id cannot be negative".into()));
         }
@@ -158,12 +173,17 @@ impl<Charge> Watchers<Charge> {
             id => id,
         };
         let charge = charge(WATCHER_BYTES + key.len() + request.range_end.len())?;
-        let watcher = Watcher {
+        let scope = Scope {
             // Copied, or each would keep a whole read buffer alive.
             key: Bytes::copy_from_slice(key),
             range_end: Bytes::copy_from_slice(&request.range_end),
             no_put: request.filters().any(|filter| filter == FilterType::Noput),
             no_delete: request.filters().any(|filter| filter == FilterType::Nodelete),
+        };
+        let watcher = Watcher {
+            scope,
+            prev_kv: request.prev_kv,
+            needs_own_read: false,
             next: floor + 1,
             floor,
             progress: if request.progress_notify { Progress::Quiet } else { Progress::Unwanted },
@@ -260,7 +280,7 @@ impl<Charge> Watchers<Charge> {
         &mut self,
         limit: u64,
         header: ResponseHeader,
-        mut read: impl FnMut(u64) -> Result<Read, Failure>,
+        mut read: impl FnMut(Wanted) -> Result<Read, Failure>,
         frames: &mut Vec<u8>,
     ) -> Result<(), Failure> {
         let at = |watch_id, revision: u64| WatchResponse {
@@ -279,7 +299,7 @@ impl<Charge> Watchers<Charge> {
             }
             let watcher = self.by_id.get_mut(&id).expect("listed just now");
             if watcher.next <= limit {
-                match read(watcher.next)? {
+                match watcher.read_next(&mut read)? {
                     Read::Changes(changes) => {
                         events_seen += changes.events.len();
                         let events = watcher.pass(&changes, limit);

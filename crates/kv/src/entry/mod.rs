@@ -77,6 +77,13 @@ impl Effects {
 
     /// The changes to the clients' keys as etcd's Watch shows them, without `prev_kv`.
     pub fn events(self) -> impl Iterator<Item = Result<Event, UnreadableEffects>> {
+        self.events_and_previous().map(|event| event.map(|(event, _)| event))
+    }
+
+    /// Like [`Self::events`], each with the row that it replaces.
+    pub fn events_and_previous(
+        self,
+    ) -> impl Iterator<Item = Result<(Event, Option<Previous>), UnreadableEffects>> {
         let mod_revision = revision(self.next.index);
         let was_hidden = |it: &Effect| it.previous.as_ref().is_some_and(Previous::was_hidden);
         let event = move |effect: Effect| {
@@ -88,7 +95,7 @@ impl Effects {
                     (EventType::Delete, KeyValue { key, mod_revision, ..KeyValue::default() })
                 }
             };
-            Some(Event { r#type: kind.into(), kv: Some(kv), prev_kv: None })
+            Some((Event { r#type: kind.into(), kv: Some(kv), prev_kv: None }, effect.previous))
         };
         self.on_keys().filter_map(move |effect| effect.map(event).transpose())
     }

@@ -21,6 +21,8 @@ macro_rules! ledger {
             ShowRowBeforeItsPut,
             /// A revision can still be read after it has been compacted.
             ReadBelowCompaction,
+            /// A watcher that asked for previous rows is sent the events that other watchers get.
+            OmitPreviousRow,
         } }
     };
 }

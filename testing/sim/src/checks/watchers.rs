@@ -10,8 +10,8 @@ use fastrand::Rng;
 use prost::Message;
 use tidemark_core::watch::{Feed, Watchers};
 use tidemark_etcd::grpc::Deframer;
-use tidemark_etcd::pb::{Event, ResponseHeader, WatchCreateRequest, WatchResponse};
-use tidemark_kv::Effects;
+use tidemark_etcd::pb::{Event, RangeRequest, ResponseHeader, WatchCreateRequest, WatchResponse};
+use tidemark_kv::{Effects, History as _, MemoryState, Request, Response, read};
 use tidemark_log::{Index, Reader, SteppedLog};
 use tidemark_replica::{WatchLimit, WatchRefusal};
 
@@ -31,6 +31,7 @@ pub struct Watcher {
     stream: Option<Watchers<()>>,
     /// The first revision that the client has not had yet.
     next: Index,
+    pub prev_kv: bool,
     rng: Rng,
 }
 
@@ -42,6 +43,7 @@ impl Watcher {
             limit: Err(WatchRefusal::Joining),
             stream: None,
             next: Index(1),
+            prev_kv: false,
             rng: Rng::with_seed(seed),
         }
     }
@@ -60,6 +62,7 @@ impl Watcher {
         &mut self,
         machine: usize,
         log: &SteppedLog,
+        state: &MemoryState,
         history: &History,
         coverage: &mut Coverage,
     ) -> Checked {
@@ -67,10 +70,12 @@ impl Watcher {
             return Ok(());
         }
         let log = log.reader();
-        for response in self.take_turn(&log)? {
+        for response in self.take_turn(&log, state)? {
             if response.canceled {
                 let first = Index(response.compact_revision.cast_unsigned());
-                let is_trimmed = self.next < first && first == log.terms().base().index + 1;
+                let is_at_floor = self.prev_kv && first == state.floor() + 1;
+                let is_trimmed =
+                    self.next < first && (is_at_floor || first == log.terms().base().index + 1);
                 require!(is_trimmed, Watch, "n{machine}'s watcher was wrongly sent on to {first}");
                 self.stream = None;
                 self.next = first;
@@ -85,17 +90,17 @@ impl Watcher {
     }
 
     /// Lets the stream take one turn, and returns what the client receives.
-    fn take_turn(&mut self, log: &Reader) -> Checked<Vec<WatchResponse>> {
+    fn take_turn(&mut self, log: &Reader, state: &MemoryState) -> Checked<Vec<WatchResponse>> {
         let Ok(limit) = self.limit else {
             self.stream = None;
             return Ok(Vec::new());
         };
-        let stream = self.stream.get_or_insert_with(|| open_stream(self.next));
+        let stream = self.stream.get_or_insert_with(|| open_stream(self.next, self.prev_kv));
         let (through, mut frames) = (limit.position().index.0, Vec::new());
         if stream.wanted_index() > through {
             return Ok(Vec::new());
         }
-        let read = |from| self.feed.read(log, from, limit, &mut 0);
+        let read = |wanted| self.feed.read(log, || state, &wanted, limit, &mut 0);
         if stream.advance(through, ResponseHeader::default(), read, &mut frames).is_err() {
             // The log is corrupt here. The entry will be dropped once the scrub has found it.
             self.stream = None;
@@ -118,7 +123,9 @@ impl Watcher {
             let count = events.iter().take_while(|event| revision_of(event) == index).count();
             let shown = events.split_off(..count).expect("counted just now");
             // In relaxed mode an index can have been committed twice: as a write, then void.
-            let committed = history.committed_at(index).any(|record| events_of(record) == shown);
+            let committed = history
+                .committed_at(index)
+                .any(|record| events_of(record, self.prev_kv, history) == shown);
             require!(
                 committed,
                 Watch,
@@ -131,11 +138,12 @@ impl Watcher {
     }
 }
 
-fn open_stream(from: Index) -> Watchers<()> {
+fn open_stream(from: Index, prev_kv: bool) -> Watchers<()> {
     let every_key = WatchCreateRequest {
         key: vec![0].into(),
         range_end: vec![0].into(),
         start_revision: from.0.cast_signed(),
+        prev_kv,
         ..WatchCreateRequest::default()
     };
     let mut stream = Watchers::default();
@@ -149,8 +157,18 @@ fn revision_of(event: &Event) -> Index {
     Index(event.kv.as_ref().map_or(0, |kv| kv.mod_revision.cast_unsigned()))
 }
 
-fn events_of(record: &Record) -> Vec<Event> {
-    Effects::of(&record.entry).events().flatten().collect()
+/// The previous rows are taken from the state before the entry, and not from the entry.
+fn events_of(record: &Record, prev_kv: bool, history: &History) -> Vec<Event> {
+    let previous = |event: &Event| {
+        let before = &history.record(record.parent).ok().filter(|_| prev_kv)?.state;
+        let get = RangeRequest { key: event.kv.as_ref()?.key.clone(), ..RangeRequest::default() };
+        let Ok(Response::Range(mut found)) = read(before, &Request::Range(get)) else {
+            return None;
+        };
+        found.kvs.pop()
+    };
+    let events = Effects::of(&record.entry).events().flatten();
+    events.map(|event| Event { prev_kv: previous(&event), ..event }).collect()
 }
 
 impl fmt::Display for Watcher {

@@ -194,7 +194,14 @@ impl World {
         }
         let Some(mut process) = self.machines[machine].process.take() else { return Ok(()) };
         let worked = self.work(&mut process, work).and_then(|()| {
-            process.watcher.run(machine, &process.log, &self.history, &mut self.coverage)
+            process.watcher.prev_kv = self.plan.reads_the_past();
+            process.watcher.run(
+                machine,
+                &process.log,
+                &process.applier.state.memory,
+                &self.history,
+                &mut self.coverage,
+            )
         });
         self.plan_log_steps(&mut process);
         self.coverage.variants.merge(process.core.exercised());

@@ -20,8 +20,12 @@ use crate::world::World;
 
 /// Seeds that read the past, and the mutants that only they can catch.
 pub const SEEDS: Range<u64> = FIRST_PAST_READING_SEED..FIRST_PAST_READING_SEED + 1000;
-pub const MUTANTS: [Mutant; 3] =
-    [Mutant::ReadBelowFloor, Mutant::ShowRowBeforeItsPut, Mutant::ReadBelowCompaction];
+pub const MUTANTS: [Mutant; 4] = [
+    Mutant::ReadBelowFloor,
+    Mutant::ShowRowBeforeItsPut,
+    Mutant::ReadBelowCompaction,
+    Mutant::OmitPreviousRow,
+];
 
 #[test]
 fn random_runs_that_read_the_past_keep_every_promise() {

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidemark_core::Failure;
-use tidemark_core::watch::{BATCH_BYTES, Read, Watchers};
+use tidemark_core::watch::{BATCH_BYTES, Read, Wanted, Watchers};
 use tidemark_etcd::pb;
 use tidemark_etcd::pb::watch_request::RequestUnion;
 use tidemark_replica::WatchLimit;
@@ -210,17 +210,17 @@ impl Stream {
             return Ok(());
         }
         let (mut frames, mut old_bytes) = (Vec::new(), 0);
-        if let Some(from) = self.advance(limit, None, &mut frames)?
+        if let Some(wanted) = self.advance(limit, None, &mut frames)?
             && frames.is_empty()
         {
             let read;
             (read, old_bytes) = tokio::select! {
-                read = self.read_log(from, limit) => read?,
+                read = self.read_log(wanted.clone(), limit) => read?,
                 why = until_refused(access) => return Err(why),
             };
             // Other streams may have taken the memory meanwhile.
             if self.replies.account.affords(BATCH_BYTES) {
-                self.advance(limit, Some((from, read)), &mut frames)?;
+                self.advance(limit, Some((wanted, read)), &mut frames)?;
             }
         }
         if !frames.is_empty() {
@@ -233,41 +233,44 @@ impl Stream {
         Ok(())
     }
 
-    /// Reads the log from this index on, if the connection can still afford a batch when its turn comes.
+    /// Reads what is wanted from the log, if the connection can still afford a batch when its turn comes.
     /// Also returns how many of the bytes were far behind `limit`.
     fn read_log(
         &self,
-        from: u64,
+        wanted: Wanted,
         limit: WatchLimit,
     ) -> impl Future<Output = Result<(Read, usize), Failure>> + use<'_> {
         let (Service { backend, feed, .. }, account) = (&*self.service, &self.replies.account);
-        let instead = move || match feed.read_cached(from) {
+        let (from, cached) = (wanted.from, wanted.clone());
+        let instead = move || match feed.read_cached(&cached) {
             Read::Uncached if account.affords(BATCH_BYTES) => None,
             read => Some(Ok((read, 0))),
         };
         let (feed, log) = (Arc::clone(feed), backend.log.clone());
+        let store = Arc::clone(&backend.store);
         let read = move || {
             let mut old_bytes = 0;
-            Ok((feed.read(&log, from, limit, &mut old_bytes)?, old_bytes))
+            Ok((feed.read(&log, || store.view(), &wanted, limit, &mut old_bytes)?, old_bytes))
         };
         let is_recent = from > self.past_limits[0];
         let reads = if is_recent { &self.service.recent_reads } else { &self.service.old_reads };
         async move { reads.run(instead, read).await? }
     }
 
-    /// Takes a turn with what is in memory, which includes `fresh` and the index that it was read from.
-    /// Returns the index from which the log must be read, if the turn has ended for that.
+    /// Takes a turn with what is in memory, which includes `fresh` and what it was read for.
+    /// Returns what must be read from the log, if the turn has ended for that.
     fn advance(
         &mut self,
         limit: WatchLimit,
-        mut fresh: Option<(u64, Read)>,
+        mut fresh: Option<(Wanted, Read)>,
         frames: &mut Vec<u8>,
-    ) -> Result<Option<u64>, Failure> {
+    ) -> Result<Option<Wanted>, Failure> {
         let mut uncached = None;
-        let read = |from| {
-            let fresh = fresh.take_if(|(index, _)| *index == from);
-            let read = fresh.map_or_else(|| self.service.feed.read_cached(from), |(_, read)| read);
-            uncached = matches!(read, Read::Uncached).then_some(from);
+        let read = |wanted| {
+            let fresh = fresh.take_if(|(it, _)| *it == wanted);
+            let read =
+                fresh.map_or_else(|| self.service.feed.read_cached(&wanted), |(_, read)| read);
+            uncached = matches!(read, Read::Uncached).then_some(wanted);
             Ok(read)
         };
         self.watchers.advance(limit.position().index.0, self.header, read, frames)?;
