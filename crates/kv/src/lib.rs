@@ -17,7 +17,8 @@
 //! evaluated on another thread instead, as a [`Draft`].
 //!
 //! A request that cannot write needs only [`read`] and a view, and any node can evaluate it. The
-//! revision of a write is its log index. Apart from that, the answers are those of etcd 3.4.
+//! revision of a write is its log index, and earlier ones are read from the view's [`History`].
+//! Apart from that, the answers are those of etcd 3.4.
 
 mod attachments;
 mod budget;

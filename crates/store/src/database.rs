@@ -93,7 +93,8 @@ impl DatabaseFactory {
         let backfill_at = Mutex::new(Some(Instant::now()));
         // If this cannot be read, only the history is given up. The scrub finds the damage.
         let record = rocks.db().get(layout::FLOOR_KEY).ok().flatten().unwrap_or_default();
-        let found = Found { source, record: &record, applied, collected: blobs.collected() };
+        let collected = blobs.collected().max(Expiry::recorded_in(&rocks).unwrap_or(applied));
+        let found = Found { source, record: &record, applied, collected };
         let retention =
             Mutex::new(Retention::new(found, self.context.config.history, Instant::now()));
         Ok(Database {
@@ -306,19 +307,14 @@ impl Database {
     /// no longer written.
     pub fn sweep_undo_records(&self) -> Result<(), StoreError> {
         let (context, horizon) = (self.blobs.context(), self.blobs.horizon().index());
-        // A manual compaction begins with a snapshot.
-        let bytes = context
-            .config
-            .compaction_space_bytes(self.rocks.property("rocksdb.live-sst-files-size"))
-            + self.rocks.property("rocksdb.cur-size-all-mem-tables")
-            + self.blobs.buffered_bytes();
-        match self.blobs.save_collected(horizon) {
-            Err(error) if error.is_shortage() => return Ok(()),
-            saved => saved?,
+        let memtable_bytes = self.rocks.property("rocksdb.cur-size-all-mem-tables");
+        if !context.free_space.fits(memtable_bytes + self.blobs.buffered_bytes()) {
+            return Ok(());
         }
-        self.expiry.expire_through(horizon);
+        self.expiry.expire_through(horizon, &self.rocks)?;
         self.sweep_at.store(self.blobs.buffered_through().max(horizon + 1).0, Relaxed);
-        if context.free_space.fits(bytes) {
+        let table_bytes = self.rocks.property("rocksdb.live-sst-files-size");
+        if context.free_space.fits(context.config.compaction_space_bytes(table_bytes)) {
             self.rocks.compact_undo_records();
         }
         Ok(())

@@ -13,12 +13,13 @@
 //! Only the time for which the node runs counts, so neither an outage nor a wrong clock shortens history.
 //!
 //! The floor is saved with the next rows, and so may fall back in a crash. That is safe, because nothing is
-//! dropped before the list of blob files durably says so, and a database opens no lower than that.
+//! dropped before the tables or the list of blob files durably say so, and a database opens no lower than that.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use tidemark_log::Index;
+use tidemark_mutant::mutant;
 
 use crate::varint::{self, numbers};
 
@@ -63,6 +64,7 @@ impl Found<'_> {
     fn own_record(mut self) -> Option<(Index, VecDeque<Index>)> {
         let [source, floor] = numbers(&mut self.record)?;
         let marks = std::iter::from_fn(|| numbers(&mut self.record).map(|[mark]| Index(mark)));
+        mutant!(InheritDonorsFloor => return Some((Index(floor), marks.collect())));
         (source == self.source).then(|| (Index(floor), marks.collect()))
     }
 
@@ -71,6 +73,7 @@ impl Found<'_> {
     /// The floor rises to 10 on an idle node, a value that entry 8 replaced is collected, and the node restarts.
     /// Its record still says 5, and a read at revision 6 would not find that value.
     fn floor_above_collected(self, recorded: Index) -> Index {
+        mutant!(ReopenBelowCollected => return recorded);
         recorded.max(self.collected)
     }
 }

@@ -71,14 +71,22 @@ struct Inner {
     options: ReadOptions,
     pinned: Pinned,
     progress: Progress,
-    /// The oldest revision that it can read. It keeps the horizon from passing that.
+    /// The oldest revision that it can read.
     floor: Index,
     renumbering: Arc<Renumbering>,
 }
 
+/// A view holds the horizon at its floor, and not at what it has applied.
+///
+/// Entry 10 cancels a booking. If its value were collected then, a read at revision 9 would not find it.
+fn pinned_index(floor: Index, progress: Progress) -> Index {
+    mutant!(CollectAboveFloor => return progress.position.index);
+    floor.min(progress.position.index)
+}
+
 impl Drop for Inner {
     fn drop(&mut self) {
-        self.pinned.borrow_owner().blobs.horizon().unpin(self.floor);
+        self.pinned.borrow_owner().blobs.horizon().unpin(pinned_index(self.floor, self.progress));
     }
 }
 
@@ -90,7 +98,7 @@ impl StoreView {
         renumbering: Arc<Renumbering>,
     ) -> Self {
         let floor = database.retention.lock().floor(progress.position.index);
-        database.blobs.horizon().pin(floor);
+        database.blobs.horizon().pin(pinned_index(floor, progress));
         let pinned = Pinned::new(database, |database| database.rocks.db().snapshot());
         let mut options = ReadOptions::default();
         options.set_snapshot(pinned.borrow_dependent());

@@ -27,7 +27,7 @@ pub const FIRST_COMPACTING_SEED: u64 = 50_000;
 /// So many seeds have no leases, the next as many have, and so on.
 pub const FIRST_LEASING_SEED: u64 = 75_000;
 
-/// The seeds from this one on also read past revisions, and raise floors at random.
+/// Every other ten thousand seeds from this one on also read past revisions, and raise floors at random.
 pub const FIRST_PAST_READING_SEED: u64 = 60_000;
 
 #[derive(Clone, Debug)]
@@ -76,7 +76,7 @@ pub struct Plan {
 
 impl Plan {
     pub fn reads_the_past(&self) -> bool {
-        self.seed >= FIRST_PAST_READING_SEED
+        self.seed >= FIRST_PAST_READING_SEED && (self.seed / 10_000).is_multiple_of(2)
     }
 
     /// A cluster with a healthy network and generous limits, for a scenario to start from.

@@ -190,8 +190,6 @@ fn a_watcher_that_etcd_would_serve_and_we_cannot_ends_its_stream() {
     let create = |request: &pb::WatchCreateRequest, charge: Result<(), Failure>| {
         Watchers::default().create(request, pb::ResponseHeader::default(), |_| charge)
     };
-    let with_previous = pb::WatchCreateRequest { prev_kv: true, ..plain.clone() };
-    assert!(matches!(create(&with_previous, Ok(())), Err(Failure::NotServed(_))));
     let negative = pb::WatchCreateRequest { start_revision: -1, ..plain.clone() };
     assert!(matches!(create(&negative, Ok(())), Err(Failure::Invalid(_))));
     assert_eq!(create(&plain, Err(Failure::Overloaded)), Err(Failure::Overloaded));

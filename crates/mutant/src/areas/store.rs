@@ -43,6 +43,12 @@ macro_rules! store {
             HashDamagedOldValue,
             /// The backfill writes back a row that an entry has since replaced.
             BackfillReplacedRow,
+            /// Values and undo records are collected although the floor is below them.
+            CollectAboveFloor,
+            /// A state that was fetched takes its donor's floor for its own.
+            InheritDonorsFloor,
+            /// After a crash, the floor falls below what has been collected.
+            ReopenBelowCollected,
         } }
     };
 }

@@ -107,11 +107,6 @@ impl BlobCatalog {
         *self.collected.lock()
     }
 
-    pub fn note_collected(&self, horizon: Index) {
-        let mut collected = self.collected.lock();
-        *collected = horizon.max(*collected);
-    }
-
     /// Gives up the history before `index`, because a repair cannot go on until the horizon is there.
     pub fn await_horizon(&self, index: Index) {
         self.awaited_horizon.fetch_max(index.0, Relaxed);

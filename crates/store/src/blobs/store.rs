@@ -165,12 +165,6 @@ impl BlobStore {
         self.catalog.collected()
     }
 
-    /// Makes it durable that what was replaced up to `horizon` may be gone.
-    pub fn save_collected(&self, horizon: Index) -> Result<(), StoreError> {
-        self.catalog.note_collected(horizon);
-        self.catalog.save_list()
-    }
-
     /// The highest horizon that a repair has had to wait for.
     pub fn awaited_horizon(&self) -> Index {
         Index(self.catalog.awaited_horizon.load(Relaxed))

@@ -239,7 +239,7 @@ impl Rocks {
         }
     }
 
-    fn write_without_wal(&self, batch: &WriteBatch) -> Result<(), StoreError> {
+    pub(super) fn write_without_wal(&self, batch: &WriteBatch) -> Result<(), StoreError> {
         let mut options = WriteOptions::new();
         options.disable_wal(true);
         self.db.write_opt(batch, &options).at(&self.path)

@@ -3,6 +3,7 @@
 //! ```text
 //! 'k' key            create_revision mod_revision ordinal version value_len (value | hash) lease?   a row
 //! 't' table key      the same, but always with its value     a row of another table
+//! 'a'                index               the undo records up to this entry may be gone
 //! 'b' key index      an old row          an [undo record](super::undo)
 //! 'c'                source floor mark*  how far back [history](crate::history) reaches
 //! 'd' index ordinal  index               a blob tombstone
@@ -35,6 +36,7 @@ use super::undo;
 use crate::blobs::{NO_CHECK, is_blob};
 use crate::varint::{self, numbers};
 
+pub(crate) const EXPIRED_KEY: &[u8] = b"a";
 pub(crate) const UNDO: u8 = b'b';
 pub(crate) const FLOOR_KEY: &[u8] = b"c";
 pub(crate) const ROW: u8 = b'k';

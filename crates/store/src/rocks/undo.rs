@@ -13,12 +13,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use rust_rocksdb::{CompactionDecision, DBRawIterator, Options, Range, ReadOptions, Snapshot};
+use rust_rocksdb::{
+    CompactionDecision, DBRawIterator, Options, Range, ReadOptions, Snapshot, WriteBatch,
+};
 use tidemark_kv::{Meta, Previous, Refusal, Span, Undo, UndoCursor, ValueId, is_long, revision};
 use tidemark_log::Index;
 
 use super::Rocks;
-use super::layout::UNDO;
+use super::layout::{EXPIRED_KEY, UNDO, decode_index};
 use crate::error::{At, StoreError};
 use crate::varint::{self, numbers};
 
@@ -139,8 +141,21 @@ impl Expiry {
 
     /// Lets the records of the entries up to `index` go. No open view may need them, because a compaction
     /// filter ignores RocksDB's snapshots.
-    pub fn expire_through(&self, index: Index) {
+    ///
+    /// The tables say so before they lack any. Otherwise a crash could bring back a lower floor.
+    pub fn expire_through(&self, index: Index, rocks: &Rocks) -> Result<(), StoreError> {
+        let (mut batch, mut record) = (WriteBatch::default(), Vec::new());
+        varint::put(&mut record, &[index.0]);
+        batch.put(EXPIRED_KEY, record);
+        rocks.write_without_wal(&batch)?;
+        rocks.flush_and_wait()?;
         self.0.fetch_max(index.0, Ordering::Release);
+        Ok(())
+    }
+
+    /// The entry up to which the tables may lack undo records, unless that cannot be read.
+    pub fn recorded_in(rocks: &Rocks) -> Option<Index> {
+        rocks.db().get(EXPIRED_KEY).ok()?.map_or(Some(Index(0)), |record| decode_index(&record))
     }
 }
 

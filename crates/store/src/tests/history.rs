@@ -31,7 +31,7 @@ fn list_at(view: &impl View, index: Index) -> Result<Response, Refusal> {
 }
 
 /// Panics unless `view` shows the keys that the log gives at `index`.
-fn assert_exact(model: &Serial, view: &StoreView, index: Index) {
+pub(super) fn assert_exact(model: &Serial, view: &StoreView, index: Index) {
     let mut then = MemoryState::default();
     then.apply(&model.log[..index.0 as usize]).unwrap();
     let Response::Range(shown) = list_at(view, index).unwrap() else { unreachable!() };
@@ -46,13 +46,13 @@ fn reclaim(store: &Store) {
     database.sweep_undo_records().unwrap();
 }
 
-fn raise_floor(store: &Store, index: Index) {
+pub(super) fn raise_floor(store: &Store, index: Index) {
     store.view().database().retention.lock().raise_floor(index);
     store.poll().unwrap();
 }
 
 #[test]
-pub(super) fn every_view_is_exact_from_its_floor_through_collections_crashes_and_transfers() {
+fn every_view_is_exact_from_its_floor_through_collections_crashes_and_transfers() {
     for seed in 0..4 {
         let (mut dir, mut rng) = (tempfile::tempdir().unwrap(), Rng::with_seed(seed));
         let (mut model, mut store) = (Serial::default(), open(dir.path()));

@@ -205,6 +205,7 @@ impl Peers for Others {
 
 /// The committed entries, and nodes that each apply them when they are told to.
 struct Cluster {
+    history: Duration,
     ledger: Mutex<Serial>,
     rng: Mutex<Rng>,
     nodes: Arc<[Node; NODES]>,
@@ -219,6 +220,10 @@ impl Drop for Cluster {
 
 impl Cluster {
     fn new(seed: u64) -> Self {
+        Self::with_history(seed, Duration::ZERO)
+    }
+
+    fn with_history(seed: u64, history: Duration) -> Self {
         let node = |()| Node {
             store: RwLock::default(),
             is_cut_off: false.into(),
@@ -229,7 +234,7 @@ impl Cluster {
             dir: directory_in_memory(),
         };
         let (nodes, rng) = (Arc::new([(); NODES].map(node)), Rng::with_seed(seed).into());
-        let cluster = Self { ledger: Mutex::default(), rng, nodes };
+        let cluster = Self { ledger: Mutex::default(), rng, nodes, history };
         (0..NODES).for_each(|node| assert!(cluster.start(node)));
         cluster
     }
@@ -251,7 +256,8 @@ impl Cluster {
         let node = &self.nodes[own];
         let has_log_failed = node.has_log_failed.clone();
         let guard = Arc::new(move |_| !has_log_failed.load(SeqCst));
-        let (store, damage) = Store::open_or_discard(node.dir.path(), config(), guard).unwrap();
+        let config = StoreConfig { history: self.history, ..config() };
+        let (store, damage) = Store::open_or_discard(node.dir.path(), config, guard).unwrap();
         store.repair_from(Arc::new(Others { own, nodes: Arc::downgrade(&self.nodes) }));
         *node.store.write() = Some(store);
         damage.is_none()

@@ -45,6 +45,8 @@ impl Run {
     /// Waits until the node's files are sound, and it has given up this many values.
     fn await_repairs(&self, node: usize, lost: u64) {
         eventually("the repairs end", || {
+            // A server's polls do this. Without history it does nothing.
+            self.store(node).advance_floor(Instant::now());
             self.store(node).collect_garbage_now().unwrap();
             let damage = self.store(node).damage();
             (damage.damaged_files, damage.missing_values, damage.lost_values) == (0, lost, lost)

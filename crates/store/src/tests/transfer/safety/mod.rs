@@ -10,8 +10,11 @@ mod accidents;
 #[cfg(feature = "mutants")]
 mod mutants;
 
+use tidemark_kv::History as _;
+
 use super::*;
 use crate::StoreView;
+use crate::tests::history::{assert_exact, raise_floor};
 
 const SEEDS: u64 = 8;
 const STEPS: usize = 250;
@@ -60,6 +63,12 @@ impl Run {
         let was_cut_off = self.cluster.nodes[node].is_cut_off.swap(true, SeqCst);
         let found = contents(view).expect("a state lacks what it has applied");
         assert!(found == self.expected_in(view), "a state differs from the model");
+        let (floor, applied) = (view.floor().max(Index(1)), view.applied().index);
+        if floor < applied {
+            for index in [floor, floor + self.below((applied.0 - floor.0) as usize) as u64] {
+                assert_exact(&self.cluster.ledger.lock(), view, index);
+            }
+        }
         self.cluster.nodes[node].is_cut_off.store(was_cut_off, SeqCst);
     }
 
@@ -84,6 +93,12 @@ impl Run {
             // A snapshot has saved the values, and has yet to save the rows.
             6 => self.store(node).view().database().blobs.prepare_snapshot().unwrap(),
             _ => cluster.settle(node).unwrap(),
+        }
+        if !cluster.history.is_zero() && self.below(4) == 0 {
+            let store = self.store(node);
+            let applied = store.progress().position.index;
+            raise_floor(&store, Index(applied.0.saturating_sub(self.below(200) as u64)));
+            store.view().database().sweep_undo_records().unwrap();
         }
         if self.below(2) == 0 {
             self.store(node).collect_garbage_now().unwrap();
@@ -159,8 +174,8 @@ impl Run {
     }
 }
 
-fn run_seed(seed: u64) {
-    let run = Run { views: Mutex::default(), cluster: Cluster::new(seed) };
+fn run_seed(seed: u64, history: Duration) {
+    let run = Run { views: Mutex::default(), cluster: Cluster::with_history(seed, history) };
     // These keep the keys out of the block that a start has to read.
     for number in 0..100 {
         run.cluster.ledger.lock().run(&put(format!("padding{number}"), vec![0; 100])).unwrap();
@@ -168,11 +183,21 @@ fn run_seed(seed: u64) {
     (0..STEPS).for_each(|_| run.take_step());
     (0..NODES).for_each(|node| run.crash(node));
     (0..NODES).for_each(|node| run.store(node).abandon_transfer().unwrap());
+    (0..NODES).for_each(|node| raise_floor(&run.store(node), Index(u64::MAX)));
     run.cluster.assert_nothing_leaks(0..NODES);
 }
 
 #[test]
 fn every_state_is_the_model_at_some_index_whatever_happens() {
+    run_seeds(Duration::ZERO);
+}
+
+#[test]
+fn every_state_is_the_model_at_some_index_whatever_happens_and_so_is_its_history() {
+    run_seeds(Duration::from_hours(24));
+}
+
+fn run_seeds(history: Duration) {
     #[cfg(feature = "mutants")]
     mutants::activate_as_told();
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
@@ -183,7 +208,7 @@ fn every_state_is_the_model_at_some_index_whatever_happens() {
             for seed in first..end.min(first + SEEDS) {
                 // A panic names its thread.
                 let named = thread::Builder::new().name(format!("seed {seed}"));
-                named.spawn_scoped(scope, move || run_seed(seed)).unwrap();
+                named.spawn_scoped(scope, move || run_seed(seed, history)).unwrap();
             }
         });
     }
