@@ -107,6 +107,15 @@ impl BlobCatalog {
         *self.collected.lock()
     }
 
+    /// Makes it durable that blobs which were replaced up to `horizon` may be gone, if the disk has room.
+    pub fn save_collected(&self, horizon: Index) -> Result<(), StoreError> {
+        if horizon <= self.collected() {
+            return Ok(());
+        }
+        self.replace_files(0..0, horizon, || None);
+        self.save_list().or_else(|error| if error.is_shortage() { Ok(()) } else { Err(error) })
+    }
+
     /// Gives up the history before `index`, because a repair cannot go on until the horizon is there.
     pub fn await_horizon(&self, index: Index) {
         self.awaited_horizon.fetch_max(index.0, Relaxed);

@@ -507,6 +507,9 @@ fn is_garbage(
     if replaced_by > horizon {
         catalog.await_horizon(replaced_by);
         tombstones.request_snapshot();
+    } else {
+        // Otherwise a crash could lower the floor, and bring the forgotten value back into history.
+        catalog.save_collected(horizon)?;
     }
     Ok(replaced_by <= horizon)
 }

@@ -144,6 +144,9 @@ impl Expiry {
     ///
     /// The tables say so before they lack any. Otherwise a crash could bring back a lower floor.
     pub fn expire_through(&self, index: Index, rocks: &Rocks) -> Result<(), StoreError> {
+        if index <= self.expired_through() {
+            return Ok(());
+        }
         let (mut batch, mut record) = (WriteBatch::default(), Vec::new());
         varint::put(&mut record, &[index.0]);
         batch.put(EXPIRED_KEY, record);
