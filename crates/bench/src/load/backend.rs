@@ -3,9 +3,7 @@
 use std::pin::Pin;
 
 use bytes::Bytes;
-use tidemark_etcd::CallError;
-
-use super::request::Answer;
+use tidemark_etcd::{CallError, pb};
 
 /// A request, with its keys and its value spelled out.
 #[derive(Clone, Debug)]
@@ -35,6 +33,15 @@ pub enum Operation {
         /// The most keys to return.
         limit: i64,
     },
+}
+
+/// The answer to a request.
+#[derive(Debug)]
+pub struct Answer {
+    /// It has the revision of a write, or the newest revision if nothing was written.
+    pub header: pb::ResponseHeader,
+    /// What was read, or `None` if the request wrote.
+    pub found: Option<Vec<pb::KeyValue>>,
 }
 
 /// A call to a [`Backend`] that is under way.

@@ -16,8 +16,9 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::SeqCst};
 use parking_lot::Mutex;
 use tidemark_etcd::pb::KeyValue;
 
+use super::backend::Answer;
 use super::key::{Class, Key, KeySpace};
-use super::request::{Answer, Request, SCAN_KEYS};
+use super::request::{Request, SCAN_KEYS};
 use super::value::Write;
 
 const ROWS: usize = 1 << 18;

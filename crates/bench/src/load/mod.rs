@@ -24,11 +24,10 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::task::JoinHandle;
 
-pub use self::backend::{Backend, Call, Operation};
+pub use self::backend::{Answer, Backend, Call, Operation};
 pub use self::key::ColdKey;
 use self::key::{Class, Key};
 pub use self::plan::Plan;
-pub use self::request::Answer;
 use self::request::Request;
 use self::session::Session;
 use self::stats::Stats;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidemark_etcd::pb::{self, compare, request_op, response_op};
 use tidemark_etcd::{CallError, Client};
 
-use super::backend::Operation;
+use super::backend::{Answer, Operation};
 use super::key::{Key, KeySpace};
 use super::value::Write;
 
@@ -20,15 +20,6 @@ pub(super) enum Request {
     Get(Key),
     /// Read a few keys from this one on.
     Scan(Key),
-}
-
-/// The answer to a request.
-#[derive(Debug)]
-pub struct Answer {
-    /// It has the revision of a write, or the newest revision if nothing was written.
-    pub header: pb::ResponseHeader,
-    /// What was read, or `None` if the request wrote.
-    pub found: Option<Vec<pb::KeyValue>>,
 }
 
 impl Request {
