@@ -77,7 +77,7 @@ pub use position::{Index, Position, Term};
 pub use reader::Reader;
 pub use runtime::Unvouched;
 pub use salvage::{KeptLog, Salvage};
-pub use shared_segment::SealedSegment;
+pub use shared_segment::{SealedSegment, SegmentPart};
 pub use stats::{Histogram, Stats};
 #[cfg(feature = "test-util")]
 pub use stepped::{Step, SteppedLog};

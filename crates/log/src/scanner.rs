@@ -29,6 +29,8 @@ pub(crate) struct Scanner {
     limit: u64,
     /// Reading ahead stops here, for as long as the records do.
     horizon: u64,
+    /// The window keeps the bytes from here on when it moves.
+    kept_from: u64,
     window: AlignedBuf,
     window_start: u64,
     window_end: u64,
@@ -58,6 +60,7 @@ impl Scanner {
             next: start,
             limit,
             horizon: limit,
+            kept_from: u64::MAX,
             window,
             window_start: 0,
             window_end: 0,
@@ -78,6 +81,22 @@ impl Scanner {
     /// The next record, if it is there and intact.
     pub fn next(&mut self) -> io::Result<Option<Record>> {
         self.advance(true)
+    }
+
+    /// Like [`next`](Self::next), and also returns all bytes from `from` to the record's end.
+    pub fn next_with_bytes(&mut self, from: u64) -> io::Result<Option<(Record, &[u8])>> {
+        self.kept_from = from;
+        let Some(record) = self.next()? else { return Ok(None) };
+        Ok(Some((record, self.exact_bytes(from, self.next.offset)?)))
+    }
+
+    /// The bytes between two offsets. It fails if any is missing, or if any read has met a bad block.
+    pub fn exact_bytes(&mut self, from: u64, to: u64) -> io::Result<&[u8]> {
+        let len = (to - from) as usize;
+        if self.bytes(from, len)?.len() < len || !self.bad_blocks.offsets.is_empty() {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        self.bytes(from, len)
     }
 
     /// Moves on to `index` by the headers alone, so that damage to one payload hides no other.
@@ -172,7 +191,7 @@ impl Scanner {
             return Ok(&[]);
         }
         if offset < self.window_start || end > self.window_end {
-            let start = offset / BLOCK * BLOCK;
+            let start = offset.min(self.kept_from) / BLOCK * BLOCK;
             let horizon = if end > self.horizon { self.limit } else { self.horizon };
             let ahead = (start + READ_BYTES_MAX).min(horizon).min(self.limit);
             let len = (end.max(ahead).next_multiple_of(BLOCK) - start) as usize;

@@ -37,6 +37,22 @@ impl SealedSegment {
     }
 }
 
+/// Some consecutive bytes of a sealed segment's file.
+#[derive(Clone, Copy, Debug)]
+pub enum SegmentPart<'a> {
+    /// The log's own bytes: the file's head, padding, or a record's header.
+    Framing(&'a [u8]),
+    /// The payload of a record that has passed its checksum.
+    Payload {
+        /// Its entry.
+        index: Index,
+        /// Where it starts in the file.
+        offset: u32,
+        /// All of it.
+        bytes: &'a [u8],
+    },
+}
+
 impl Reader {
     /// The sealed segment that holds `index`, unless the log ends with it: a repair may cut that
     /// one.
@@ -53,11 +69,28 @@ impl Reader {
     ///
     /// The caller syncs the file and the directory, and removes the link when it is done, also
     /// after a failure. It must not change the file while the log still has its own name for it.
-    pub fn link_segment(
+    pub fn link_segment(&self, segment: SealedSegment, to: &Path) -> Result<Vec<u32>> {
+        let mut offsets = Vec::new();
+        self.link_segment_with(segment, to, |part| {
+            if let SegmentPart::Payload { offset, .. } = part {
+                offsets.push(offset);
+            }
+            Ok(())
+        })?;
+        Ok(offsets)
+    }
+
+    /// Like [`Self::link_segment`], but shows `visit` the file as it is read, so that a host with
+    /// checks of its own need not read it again.
+    ///
+    /// The parts come in order, and make up exactly the first [`SealedSegment::bytes`] of the file.
+    /// An error from `visit` fails the call.
+    pub fn link_segment_with(
         &self,
         SealedSegment(segment): SealedSegment,
         to: &Path,
-    ) -> Result<Vec<u32>> {
+        mut visit: impl FnMut(SegmentPart<'_>) -> io::Result<()>,
+    ) -> Result<()> {
         let (disk, from) = (&self.source.disk, segment.id.number);
         let from = layout::segment_path(&self.source.dir, from);
         disk.hard_link(&from, to).context("link", &from)?;
@@ -68,16 +101,22 @@ impl Reader {
             return Err(Error::NotThere { index: segment.last, last: now.last });
         }
 
-        let scan = || {
+        let mut scan = || {
             let start = Point { index: segment.first, offset: head::LEN };
             let mut scanner =
                 Scanner::new(disk.open(to, OpenMode::Read)?, segment.id.salt, start, segment.end);
-            let mut offsets = Vec::new();
+            let mut shown = 0;
             while scanner.position().index <= segment.last {
-                let record = scanner.next()?.ok_or(io::ErrorKind::InvalidData)?;
-                offsets.push(record.offset as u32 + record::HEADER as u32);
+                let (record, bytes) =
+                    scanner.next_with_bytes(shown)?.ok_or(io::ErrorKind::InvalidData)?;
+                let index = record.header.position.index;
+                let offset = record.offset + record::HEADER as u64;
+                let (framing, bytes) = bytes.split_at((offset - shown) as usize);
+                visit(SegmentPart::Framing(framing))?;
+                visit(SegmentPart::Payload { index, offset: offset as u32, bytes })?;
+                shown = scanner.position().offset;
             }
-            io::Result::Ok(offsets)
+            visit(SegmentPart::Framing(scanner.exact_bytes(shown, segment.end)?))
         };
         scan().context("read", &from)
     }

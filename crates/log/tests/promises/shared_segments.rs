@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use tidemark_log::{Disk, Index, Op, Position, Salvage, SteppedLog, Term};
+use tidemark_log::{Disk, Index, Op, Position, Salvage, SegmentPart, SteppedLog, Term};
 
 use crate::rig::{Rig, apply, assert_holds, entry, fill};
 
@@ -52,6 +52,30 @@ fn a_shared_segment_never_changes_whatever_becomes_of_the_log() {
             assert!(rig.disk.read(&path).unwrap() == bytes, "{} changed", path.display());
         }
     }
+}
+
+#[test]
+fn the_parts_of_a_linked_segment_make_up_its_file() {
+    let rig = Rig::killed_at(1000);
+    let mut log = rig.open();
+    (1001..=1200).for_each(|index| fill(&mut log, index..=index));
+    let mut next = Index(1);
+    while let Some(segment) = log.reader().sealed_segment(next) {
+        let (path, mut shown) = (PathBuf::from(format!("/link-{next}")), Vec::new());
+        let collect = |part: SegmentPart<'_>| {
+            if let SegmentPart::Payload { index, offset, bytes } = part {
+                assert_eq!((index, offset as usize), (next, shown.len()));
+                assert!(bytes == entry(index.0).payload);
+                next = next + 1;
+            }
+            let (SegmentPart::Framing(bytes) | SegmentPart::Payload { bytes, .. }) = part;
+            shown.extend_from_slice(bytes);
+            Ok(())
+        };
+        log.reader().link_segment_with(segment, &path, collect).unwrap();
+        assert!(shown == rig.disk.read(&path).unwrap()[..segment.bytes() as usize]);
+    }
+    assert!(next > Index(1100));
 }
 
 #[test]
