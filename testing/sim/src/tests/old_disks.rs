@@ -572,3 +572,20 @@ pub fn a_majority_serves_although_a_late_status_brings_an_old_record_of_terms() 
         world.until("the third is compared", |it| it.node(third).committed().index > last)
     });
 }
+
+#[test]
+pub fn an_old_copy_that_hears_none_of_its_witnesses_takes_no_part() {
+    catches(Mutant::SkipVerification, Promise::OldDisk, &Plan::plain(Strict, 5), |world| {
+        let [leader, old, ..] = world.come_to_rest::<5>()?;
+        world.back_up(&[old])?;
+        world.write(leader, 3)?;
+        // Its peers save a start at once.
+        world.restart(&[old], Stop::Kill, &[])?;
+        world.run_for(A_WHILE)?;
+        world.network.drop_if(move |_, to, _| to == old);
+        world.roll_back(&[old])?;
+        world.run_for(2 * A_WHILE)?;
+        world.network.remove_filter();
+        Ok(())
+    });
+}

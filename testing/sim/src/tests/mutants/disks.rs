@@ -25,6 +25,7 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::KeepIdElsewhere => moves::copies_of_a_majority_elect_no_leader_at_other_addresses,
         Mutant::ConfirmForEver | Mutant::VouchAtOnce => moves::an_original_that_returns_to_its_old_machine_loses_no_write_of_its_adopted_copy,
         Mutant::VouchForAnyProcess => moves::a_repeated_request_to_vouch_confirms_no_later_rollback,
+        Mutant::SkipVerification => old_disks::an_old_copy_that_hears_none_of_its_witnesses_takes_no_part,
         _ => return None,
     })
 }
