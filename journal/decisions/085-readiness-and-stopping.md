@@ -38,3 +38,16 @@ Our first version stayed for three ticks after its successor's first commit, so 
 test allows. It now stays until its proposals are decided and no call has been forwarded to it for 100 ms.
 
 We had guessed that the node did not drain its clients. It already sent GOAWAY. [Our own client](../bugs/a-stopping-node-failed-calls.md) did not act on it as gRPC's clients do.
+
+## Runs
+
+Each is one run on tmpfs, on 32 cores with a load average of 55 to 95 from other work. The target at 40,000 writes/s has not been shown.
+
+| Scenario | Writes/s | Longest pause | Failed requests |
+|---|---|---|---|
+| `rolling-restart` | 10,000 | 5 ms | 0 |
+| `lagging-quorum` | 10,000 | 394 ms | 213, all by broken connections |
+| `replaced-disk`, with a late sender | 10,000 | 17 ms | 0 |
+| `rolling-restart` | 40,000 | We ended it after 300 s | Not counted |
+
+In the last run, a returning follower got about 4,000 entries/s, until it had fallen behind the log. Readiness now shows that a catch-up is too slow, but does not make it faster.
