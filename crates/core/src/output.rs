@@ -30,6 +30,8 @@ pub enum Output {
         from: Index,
         /// The last index wanted. Fewer entries will do.
         through: Index,
+        /// The most that their payloads may add up to. The first is read whatever its size.
+        bytes_max: usize,
     },
 
     /// Apply committed entries to the state, and report `Input::Applied`.

@@ -425,7 +425,9 @@ impl Driver {
                     self.submit(op, ticket, now)?;
                 }
             }
-            Output::ReadLog { from, through } => self.catch_up.read_log(from, through),
+            Output::ReadLog { from, through, bytes_max } => {
+                self.catch_up.read_log(from, through, bytes_max);
+            }
 
             Output::Apply { through, entries } => {
                 self.stage_timer.applying(through, now);

@@ -284,7 +284,9 @@ impl<C: Client> Core<C> {
                     self.router.handle_committed(&self.replica, through, entries);
                     continue;
                 }
-                Action::ReadLog { from, through } => Output::ReadLog { from, through },
+                Action::ReadLog { from, through, bytes_max } => {
+                    Output::ReadLog { from, through, bytes_max }
+                }
                 Action::SnapshotState => Output::Snapshot,
                 Action::FetchState { donors, at_least } => {
                     Output::FetchCheckpoint { donors, at_least }

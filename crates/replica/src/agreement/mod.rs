@@ -3,6 +3,7 @@
 //! | Module | What it decides or holds |
 //! |---|---|
 //! | `election` | When to campaign, and whose votes count |
+//! | `log_stream` | Which old entries are read for a follower that lags, and when they are sent |
 //! | `log_writer` | In which order changes go to the log, and when it syncs |
 //! | `outbox` | When a Raft message may leave |
 //! | `read_index` | The leader's work for reads |
@@ -10,6 +11,7 @@
 //! | `term_check` | Whether a majority confirms the leader's term, for a read on any node |
 
 pub(crate) mod election;
+pub(crate) mod log_stream;
 pub(crate) mod log_writer;
 pub(crate) mod outbox;
 pub(crate) mod read_index;

@@ -9,10 +9,10 @@ use tidemark_kv::kind::Kind;
 use tidemark_log::{Entry, Index, Mode, Position, Term};
 use tidemark_mutant::mutant;
 
+use crate::agreement::log_stream::LogStream;
 use crate::agreement::read_index::ReadIndex;
 use crate::config::ELECTION_TICKS;
 use crate::ids::DiskId;
-use crate::node::action::Action;
 use crate::node::consensus::{FollowerProgress, RaftRole};
 use crate::node::context::Context;
 use crate::protocol::status::LeaderDirective;
@@ -23,8 +23,6 @@ use crate::serving::catch_up::{StateTracker, safe_to_skip};
 use crate::serving::fitness::Fitness;
 use crate::serving::headway::STUCK_TICKS;
 
-/// How many appends of old entries one follower may have yet to acknowledge. They are large.
-const OLD_APPENDS_IN_FLIGHT_MAX: usize = 4;
 /// With fewer appends than this in flight to a follower, new entries are sent at once.
 const UNPACED_APPENDS: usize = 4;
 /// Into about how many appends a steady stream of entries is cut, for each round trip and fsync.
@@ -40,12 +38,8 @@ struct Follower {
     target: Option<Position>,
     /// An entry that it has acknowledged, and that is not in this log, and the tick when it first did.
     foreign_entry: Option<(Position, u64)>,
-    /// The first index of the read of old entries that is under way for it.
-    reading: Option<Index>,
-    /// The tick at which that read began, until the disk has done its part.
-    awaits_disk_since: Option<u64>,
-    /// What it had acknowledged when it was last checked for a stall.
-    matched_before: Index,
+    /// The old entries that are on their way to it.
+    stream: LogStream,
     /// How often it has been asked to take over, and has not.
     offers: u32,
     /// Whether it has said, in this term, that it is [confirmed](crate::safety::quorum).
@@ -154,13 +148,15 @@ impl Leadership {
             send_new_entries(cx);
         }
         self.read_index.poll(cx, has_new_entries);
-        self.read_old_entries(cx, floor);
+        self.stream_old_entries(cx, floor);
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
         self.read_index.tick(cx);
         if cx.now.is_multiple_of(ELECTION_TICKS) {
-            self.probe_stalled_followers(cx);
+            for (disk, progress) in cx.raft.followers() {
+                self.followers.entry(disk).or_default().stream.check_for_stall(progress.matched);
+            }
         }
     }
 
@@ -271,74 +267,54 @@ impl Leadership {
 
     // Entries that are no longer in memory.
 
-    fn read_old_entries(&mut self, cx: &mut Context, floor: Index) {
+    fn stream_old_entries(&mut self, cx: &mut Context, floor: Index) {
         let first_recent = cx.log().first_recent();
-        for (disk, progress) in cx.raft.followers() {
-            let from = progress.next;
-            let has_room = progress.is_probing || progress.in_flight < OLD_APPENDS_IN_FLIGHT_MAX;
-            if from <= floor || from >= first_recent || progress.is_paused || !has_room {
-                continue;
-            }
-            let follower = self.followers.entry(disk).or_default();
-            if follower.reading.is_none() {
-                follower.reading = Some(from);
-                follower.awaits_disk_since = Some(cx.now);
-                cx.actions.push(Action::ReadLog { from, through: first_recent - 1 });
-            }
+        for (disk, _) in cx.raft.followers().filter(|(_, it)| it.next < first_recent) {
+            self.followers.entry(disk).or_default();
+        }
+        for (disk, follower) in &mut self.followers {
+            follower.stream.poll(cx, *disk, floor);
         }
     }
 
-    /// The disk has answered that read, so however long the host holds it back, it does not hang.
+    /// The disk has answered one read from that index, which now waits for the host's throttle.
     pub fn handle_log_read_throttled(&mut self, from: Index) {
-        for follower in self.followers.values_mut().filter(|it| it.reading == Some(from)) {
-            follower.awaits_disk_since = None;
+        if let Some(follower) = self.followers.values_mut().find(|it| it.stream.awaits_disk(from)) {
+            follower.stream.handle_read_throttled(from);
         }
     }
 
-    /// Takes the entries that were read for followers, or none if they could not be read.
+    /// Takes the entries that were read for a follower, or none if they could not be read.
     pub fn handle_log_read(
         &mut self,
         cx: &mut Context,
         state: &StateTracker,
         from: Index,
-        entries: Vec<Entry>,
+        mut entries: Vec<Entry>,
     ) {
-        let waiting: Vec<DiskId> = (self.followers.iter_mut())
-            .filter_map(|(disk, it)| it.reading.take_if(|read| *read == from).map(|_| *disk))
-            .collect();
+        // Two followers may each have a read from that index, of which one hangs.
+        let waiting = self.followers.iter_mut().filter(|(_, it)| it.stream.is_reading(from));
+        let Some((&disk, follower)) = waiting.min_by_key(|(_, it)| it.stream.awaits_disk(from))
+        else {
+            return;
+        };
+        let is_needed_now = cx.raft.progress(disk).is_some_and(|it| it.next >= from);
         let blocks_commit = cx.raft.commit_index() < from && from <= state.corrupt_through();
         if entries.is_empty()
-            && !waiting.is_empty()
+            && is_needed_now
             && blocks_commit
             && self.unreadable.is_none_or(|(known, _)| from > known)
         {
             self.unreadable = Some((from, cx.now));
         }
         // The read may be from an earlier term of ours. If its last entry stands, they all do.
-        if entries.last().is_some_and(|last| cx.log().holds(last.position())) {
-            cx.raft.send_old_entries(&waiting, from, entries);
-        } else {
-            for follower in waiting {
-                cx.raft.probe_after_heartbeat(follower);
-            }
+        if !entries.last().is_some_and(|last| cx.log().holds(last.position())) {
+            entries.clear();
         }
-    }
-
-    /// raft-rs recovers from lost appends by sending the next one, which draws a refusal. It cannot
-    /// do so if the next one is old, because we read none while so many seem to be in flight.
-    fn probe_stalled_followers(&mut self, cx: &mut Context) {
-        let first_recent = cx.log().first_recent();
-        let followers: Vec<(DiskId, FollowerProgress)> = cx.raft.followers().collect();
-        for (disk, progress) in followers {
-            let follower = self.followers.entry(disk).or_default();
-            let is_stalled = follower.matched_before == progress.matched
-                && progress.next < first_recent
-                && progress.in_flight >= OLD_APPENDS_IN_FLIGHT_MAX;
-            follower.matched_before = progress.matched;
-            if is_stalled {
-                cx.raft.probe(disk);
-            }
+        if entries.is_empty() && is_needed_now {
+            cx.raft.probe_after_heartbeat(disk);
         }
+        follower.stream.handle_read(&cx.config, from, entries);
     }
 
     /// A corrupt entry that has failed to commit for too long. It can be sent to nobody, and no
@@ -387,8 +363,8 @@ impl Leadership {
 
     /// For how long the oldest read for a follower has waited for the disk.
     fn longest_read_ticks(&self, cx: &Context) -> u64 {
-        let reads = self.followers.values().filter(|follower| follower.reading.is_some());
-        reads.filter_map(|it| it.awaits_disk_since).map(|began| cx.now - began).max().unwrap_or(0)
+        let reads = self.followers.values().filter_map(|it| it.stream.awaits_disk_since());
+        reads.map(|began| cx.now - began).max().unwrap_or(0)
     }
 
     /// Hands over if a read for a follower has lasted `ticks_max`, and returns whether it did.
@@ -559,20 +535,6 @@ mod tests {
         assert!(is_due(6, 6, 1), "at a low rate nothing waits");
         assert!(!is_due(8, 80, 9));
         assert!(is_due(8, 80, 10));
-    }
-
-    #[test]
-    fn a_read_that_only_waits_for_the_throttle_does_not_hang() {
-        let mut cx = leader_context(Mode::Strict, 3);
-        let mut leadership = Leadership::begin(&mut cx, false);
-        let (reading, awaits_disk_since) = (Some(Index(3)), Some(cx.now));
-        let follower = Follower { reading, awaits_disk_since, ..Follower::default() };
-        leadership.followers.insert(disk(1), follower);
-        cx.now += STUCK_TICKS;
-        leadership.handle_log_read_throttled(Index(7));
-        assert_eq!(leadership.longest_read_ticks(&cx), STUCK_TICKS);
-        leadership.handle_log_read_throttled(Index(3));
-        assert_eq!(leadership.longest_read_ticks(&cx), 0);
     }
 
     #[test]

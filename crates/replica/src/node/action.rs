@@ -30,6 +30,8 @@ pub enum Action {
         from: Index,
         /// The last index wanted. Fewer entries will do.
         through: Index,
+        /// The most that their payloads may add up to. The first is read whatever its size.
+        bytes_max: usize,
     },
     /// Take a snapshot of the state, so that the entries in it can leave the log.
     SnapshotState,

@@ -26,7 +26,7 @@ use crate::saved::membership::{Member, Membership, Role};
 use crate::saved::progress::CommitStatus;
 
 /// The most that one append carries.
-const APPEND_BYTES_MAX: u64 = 256 << 10;
+pub(crate) const APPEND_BYTES_MAX: u64 = 256 << 10;
 /// The most appends that a follower may have yet to acknowledge. It bounds the memory that a
 /// slow follower takes. The leader paces its appends, so a healthy follower stays below it.
 const APPENDS_IN_FLIGHT_MAX: usize = 32;
@@ -485,14 +485,10 @@ impl Consensus {
         }
     }
 
-    /// Sends entries that were read back from the log, to those of `followers` that need them next.
-    pub fn send_old_entries(&mut self, followers: &[DiskId], from: Index, entries: Vec<Entry>) {
+    /// Sends one append with entries that were read back from the log, which the follower needs next.
+    pub fn send_old_entries(&mut self, follower: DiskId, entries: Vec<Entry>) {
         self.raft.mut_store().offer_old_entries(entries);
-        for &follower in followers {
-            if self.progress(follower).is_some_and(|progress| progress.next == from) {
-                self.send_append(follower);
-            }
-        }
+        self.send_append(follower);
         self.raft.mut_store().offer_old_entries(Vec::new());
     }
 

@@ -210,7 +210,7 @@ impl Context {
     pub fn sample(&mut self, position: Position) -> Option<Sample> {
         let hash = self.log().hash(position.index).inspect_err(|&index| {
             if self.raft.hashes_mut().begin_read(index) {
-                self.actions.push(Action::ReadLog { from: index, through: index });
+                self.actions.push(Action::ReadLog { from: index, through: index, bytes_max: 0 });
             }
         });
         Some(Sample { position, hash: hash.ok()? })

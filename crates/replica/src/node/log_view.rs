@@ -3,6 +3,7 @@
 //! Nothing here waits for the disk. Older entries are reported as not yet available, and the
 //! replica has its host read them for the follower that needs them.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
@@ -55,7 +56,7 @@ pub(crate) struct LogView {
     recent: VecDeque<Entry>,
     recent_bytes: usize,
     /// Older entries, which are here only for the one call that sends them.
-    old: Vec<Entry>,
+    old: RefCell<Vec<Entry>>,
     pub hashes: Hashes,
 }
 
@@ -65,7 +66,7 @@ impl LogView {
             terms,
             recent: VecDeque::new(),
             recent_bytes: 0,
-            old: Vec::new(),
+            old: RefCell::default(),
             hashes: Hashes::default(),
         }
     }
@@ -85,7 +86,7 @@ impl LogView {
 
     /// Offers raft-rs entries that were read back from the log, in place of any offered before.
     pub fn offer_old_entries(&mut self, entries: Vec<Entry>) {
-        self.old = entries;
+        *self.old.get_mut() = entries;
     }
 
     /// Whether the log has this entry, or starts just after it.
@@ -177,9 +178,10 @@ impl raft::Storage for LogView {
         let bytes_max = max_size.into().unwrap_or(u64::MAX);
         if Index(low) >= self.first_recent() {
             Ok(take_fitting(self.recent(Index(low), Index(high - 1)), bytes_max))
-        } else if self.old.first().is_some_and(|entry| entry.index.0 == low) {
-            // The host has chosen how much to read for one append.
-            Ok(take_fitting(self.old.iter(), u64::MAX))
+        } else if self.old.borrow().first().is_some_and(|entry| entry.index.0 == low) {
+            // They have been cut to one append. To clone a payload would cost an allocation.
+            let old = self.old.take().into_iter();
+            Ok(old.map(|entry| raft_entry(entry.position(), entry.kind, entry.payload)).collect())
         } else {
             Err(StorageError::LogTemporarilyUnavailable.into())
         }

@@ -231,7 +231,7 @@ impl Config {
             cache_limit_bytes,
             memory_warning,
             election_timeout: given.election_timeout.map_or(Duration::from_millis(300), Into::into),
-            background_bytes_per_second: bytes(given.background_rate, 200 * MIB),
+            background_bytes_per_second: bytes(given.background_rate, 512 * MIB),
             scrub_bytes_per_second: bytes(given.scrub_rate, 8 * MIB),
             client_tls: tls_files("", given.cert_file, given.key_file, given.client_ca_file)?,
             peer_tls: tls_files(

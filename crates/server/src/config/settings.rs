@@ -94,7 +94,7 @@ pub struct Settings {
     /// How long a leader may be silent before it is replaced [default: 300ms]
     #[arg(long, env = "TIDEMARK_ELECTION_TIMEOUT", value_name = "TIME")]
     pub election_timeout: Option<humantime::Duration>,
-    /// Bytes a second for catch-up, transfers and backups; 0 is no limit [default: 200MiB]
+    /// Bytes a second for catch-up, transfers and backups; 0 is no limit [default: 512MiB]
     #[arg(long, env = "TIDEMARK_BACKGROUND_RATE", value_name = "SIZE", value_parser = rate)]
     pub background_rate: Option<ByteSize>,
     /// Bytes a second that are reread to find corruption; 0 turns that off [default: 8MiB]

@@ -9,23 +9,18 @@ use std::time::Duration;
 use tidemark_log::{Entry, Index, Reader};
 use tidemark_replica::DiskId;
 use tidemark_store::{StagedCheckpoint, Store};
-use tidemark_task::BackgroundTask;
 use tokio::runtime::Handle;
 
 use crate::blocking;
 use crate::config::Config;
 use crate::mailbox::Mailbox;
 use crate::peer::Handshake;
+use crate::peer::read_threads::ReadThreads;
 use crate::peer::state_call::StateServer;
 use crate::peer::transfer::Transfer;
 use crate::peer::values::ValueClient;
 use crate::workers::throttle::IoThrottle;
 
-/// The most that is read for one append. New entries wait behind it, on the sender thread and on
-/// the disk.
-const READ_BYTES_MAX: usize = 128 << 10;
-/// While the throttle is suspended, new entries wait for the catch-up anyway, and larger reads end it sooner.
-const URGENT_READ_BYTES_MAX: usize = 1 << 20;
 /// The pause after the log's entries could not be read or kept.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -63,6 +58,7 @@ pub(crate) struct CatchUp {
     pub throttle: Arc<IoThrottle>,
     pub transfer: Arc<Transfer>,
     pub state_server: StateServer,
+    read_threads: Arc<ReadThreads>,
 }
 
 impl CatchUp {
@@ -94,6 +90,7 @@ impl CatchUp {
             log: log.clone(),
             throttle: throttle.clone(),
             transfer,
+            read_threads: Arc::default(),
             state_server: StateServer {
                 handshake: handshake.clone(),
                 store: store.clone(),
@@ -102,15 +99,11 @@ impl CatchUp {
         }
     }
 
-    /// Reads entries from index `from` for a follower, as many up to `through` as fit in one
-    /// append. A single entry is not throttled: it is read for its hash, which an election may wait for.
-    pub fn read_log(&self, from: Index, through: Index) {
+    /// Reads entries from index `from` for a follower, as many up to `through` as fit in `bytes_max`.
+    /// A single entry is not throttled: it is read for its hash, which an election may wait for.
+    pub fn read_log(&self, from: Index, through: Index, bytes_max: usize) {
         let (log, throttle, events) = (self.log.bulk(), self.throttle.clone(), self.events.clone());
         let read = move || {
-            // Many tiny entries are bounded by their number, as an append is.
-            let through = through.min(from + READ_BYTES_MAX as u64 / 64);
-            let bytes_max =
-                if throttle.is_suspended() { URGENT_READ_BYTES_MAX } else { READ_BYTES_MAX };
             let entries = log.entries(from, through, bytes_max).unwrap_or_else(|error| {
                 if let tidemark_log::Error::Damaged { through, .. } = error {
                     tracing::error!("{error}");
@@ -125,7 +118,8 @@ impl CatchUp {
             entries
         };
         let events = self.events.clone();
-        read_and_post(&self.runtime, read, move |it| events.post(CatchUpEvent::LogRead(from, it)));
+        let post = move |entries| events.post(CatchUpEvent::LogRead(from, entries));
+        read_and_post(&self.read_threads, &self.runtime, read, post);
     }
 
     /// Starts to [keep](Reader::keep_emptied) the entries that only the log has, if there are any.
@@ -171,6 +165,7 @@ impl CatchUp {
 ///
 /// Nobody drives the `runtime` until the node is ready, and a node is ready only after such a read.
 fn read_and_post(
+    threads: &Arc<ReadThreads>,
     runtime: &Handle,
     read: impl FnOnce() -> Vec<Entry> + Send + 'static,
     post: impl Fn(Vec<Entry>) + Clone + Send + 'static,
@@ -179,17 +174,12 @@ fn read_and_post(
     let read_or_pause = move || {
         catch_unwind(AssertUnwindSafe(read)).inspect_err(|_| std::thread::sleep(RETRY_PAUSE))
     };
-    match BackgroundTask::<()>::spawn("background", move |_| {
-        post(read_or_pause().unwrap_or_default());
-    }) {
-        Ok(task) => task.detach(),
-        Err(error) => {
-            tracing::warn!("cannot read the log for another member: {error}");
-            runtime.spawn(async move {
-                tokio::time::sleep(RETRY_PAUSE).await;
-                post_later(Vec::new());
-            });
-        }
+    if let Err(error) = threads.run(move || post(read_or_pause().unwrap_or_default())) {
+        tracing::warn!("cannot read the log for another member: {error}");
+        runtime.spawn(async move {
+            tokio::time::sleep(RETRY_PAUSE).await;
+            post_later(Vec::new());
+        });
     }
 }
 
@@ -201,16 +191,23 @@ mod tests {
     fn the_log_is_read_before_anyone_drives_the_background_runtime() {
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let (sender, posted) = std::sync::mpsc::channel();
-        read_and_post(runtime.handle(), Vec::new, move |it| sender.send(it).unwrap());
+        read_and_post(&Arc::default(), runtime.handle(), Vec::new, move |it| {
+            sender.send(it).unwrap();
+        });
         assert_eq!(posted.recv_timeout(Duration::from_mins(1)), Ok(Vec::new()));
     }
 
-    /// The core asks for one read at a time, so it would never ask again.
+    /// The core never asks again for entries whose read has not ended.
     #[test]
     fn a_read_of_the_log_that_panics_is_posted_without_entries() {
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let (sender, posted) = std::sync::mpsc::channel();
-        read_and_post(runtime.handle(), || panic!("a bug"), move |it| sender.send(it).unwrap());
+        read_and_post(
+            &Arc::default(),
+            runtime.handle(),
+            || panic!("a bug"),
+            move |it| sender.send(it).unwrap(),
+        );
         assert_eq!(posted.recv(), Ok(Vec::new()));
     }
 }

@@ -18,6 +18,7 @@ mod handshake;
 mod inbound;
 mod occupants;
 mod outbound;
+mod read_threads;
 mod redial;
 mod roster;
 pub(crate) mod state_call;

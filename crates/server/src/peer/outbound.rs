@@ -44,7 +44,7 @@ const KEPT_BYTES_MAX: usize = 2 << 20;
 /// The sender thread writes the messages of a round that are larger than this in all.
 const INLINE_BYTES_MAX: usize = 16 << 10;
 /// One write takes no more messages than make up this size, so that every peer gets its turn.
-const WRITE_BYTES_MAX: usize = 512 << 10;
+const WRITE_BYTES_MAX: usize = 128 << 10;
 
 /// The connections to every other member.
 pub(crate) struct Links {
@@ -157,8 +157,13 @@ impl Links {
         let mut due = Vec::new();
         for link in self.by_name.values_mut().filter(|link| !link.unflushed.is_empty()) {
             if let Some((task, queued_bytes)) = link.enqueue(self.queue_bytes_max) {
-                bytes += queued_bytes;
-                due.push((&link.shared, task));
+                if queued_bytes > INLINE_BYTES_MAX {
+                    // It may be catching up. The others' messages need not wait behind its own.
+                    task.wake();
+                } else {
+                    bytes += queued_bytes;
+                    due.push((&link.shared, task));
+                }
             }
         }
         for (shared, task) in due {

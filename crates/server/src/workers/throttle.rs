@@ -23,7 +23,7 @@ pub struct ThrottleConfig {
 
 impl Default for ThrottleConfig {
     fn default() -> Self {
-        Self { bytes_per_sec: 200 << 20 }
+        Self { bytes_per_sec: 512 << 20 }
     }
 }
 
@@ -55,7 +55,7 @@ impl IoThrottle {
     }
 
     /// Whether throttling has been turned off.
-    pub fn is_suspended(&self) -> bool {
+    fn is_suspended(&self) -> bool {
         self.suspended.load(Ordering::Relaxed)
     }
 
@@ -113,7 +113,7 @@ mod tests {
             now += throttle.reserve_at(now, 1 << 20) + Duration::from_millis(1);
             mib += 1;
         }
-        assert!(mib.abs_diff(200) <= 2, "{mib}");
+        assert!(mib.abs_diff(512) <= 2, "{mib}");
     }
 
     #[test]

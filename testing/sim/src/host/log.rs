@@ -207,8 +207,14 @@ impl World {
         {}
     }
 
-    pub fn read_log(&mut self, process: &mut Process, from: Index, through: Index) {
-        let bytes_max = self.rng.usize(1..8 << 10);
+    pub fn read_log(
+        &mut self,
+        process: &mut Process,
+        from: Index,
+        through: Index,
+        bytes_max: usize,
+    ) {
+        let bytes_max = self.rng.usize(1..8 << 10).min(bytes_max);
         let read = process.log.reader().bulk().entries(from, through, bytes_max);
         if let Err(Error::Damaged { through, .. }) = read {
             self.report_log_corruption(process, through);

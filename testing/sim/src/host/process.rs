@@ -63,7 +63,7 @@ pub enum Work {
     Prefetch(Evaluation),
     Draft(Drafting),
     Read(Read),
-    ReadLog(Index, Index),
+    ReadLog(Index, Index, usize),
     /// The result of another thread's work reaches the core.
     Input(Input<'static, Caller>),
 }
@@ -296,7 +296,9 @@ impl World {
                 self.schedule_with(machine, Latency::QUICK, served);
                 return Ok(());
             }
-            Work::ReadLog(from, through) => self.read_log(process, from, through),
+            Work::ReadLog(from, through, bytes_max) => {
+                self.read_log(process, from, through, bytes_max);
+            }
             Work::Input(input) => process.core.handle(input),
         }
         // The server handles every waiting event before it polls, so some polls are delayed here.
@@ -469,8 +471,8 @@ impl World {
                 let dropped = self.rng.u8(..8) == 0;
                 process.applier.enqueue(through, if dropped { Vec::new() } else { entries });
             }
-            Output::ReadLog { from, through } => {
-                self.schedule_with(machine, latency.read, Work::ReadLog(from, through));
+            Output::ReadLog { from, through, bytes_max } => {
+                self.schedule_with(machine, latency.read, Work::ReadLog(from, through, bytes_max));
             }
             Output::Snapshot => process.applier.request_snapshot(),
             Output::SnapshotLimit(index) => process.applier.raise_snapshot_limit(index),
