@@ -4,6 +4,7 @@ use serde_json::Value;
 
 use super::Run;
 use super::table::{median, short};
+use crate::scenario::FOR_EACH_SECOND_AWAY;
 
 const HEADING: &str =
     "p50/p99/p99.9 read99 served/s failed cpu-us driver-us stolen-ms late99 answers";
@@ -37,7 +38,13 @@ pub(super) fn lines_of(run: &Run) -> Vec<String> {
         Some(label) if measurements.len() > 1 => format!("{label}: {}", figures(measurement)),
         _ => figures(measurement),
     };
-    let lines = measurements.iter().map(line).chain(run.failure.clone());
+    let catch_up = (["checks", "notes"]
+        .iter()
+        .filter_map(|it| run.results[it].as_array())
+        .flatten())
+    .filter(|it| it["name"].as_str().is_some_and(|name| name.contains(FOR_EACH_SECOND_AWAY)))
+    .filter_map(|it| Some(format!("catch-up {} s/s away", short(it["value"].as_f64()?))));
+    let lines = measurements.iter().map(line).chain(catch_up).chain(run.failure.clone());
     lines.map(|line| format!("{} {line}", run.variant.name)).collect()
 }
 

@@ -19,6 +19,7 @@ use super::nodes::{NODES, Nodes, SHORT_WAIT};
 pub(super) const EVENT_SPACING: Duration = Duration::from_secs(3);
 /// A follower that is away for this long finds its entries still in the log.
 pub(super) const AWAY: Duration = Duration::from_secs(10);
+pub(crate) const FOR_EACH_SECOND_AWAY: &str = "catch-up for each second away, s";
 const RETAIN_S: f64 = 20.0;
 const SLOW_DISK_IOPS: u64 = 50;
 /// With this flag every key is read back, which is worth the time after a crash.
@@ -77,6 +78,7 @@ pub(super) fn main_job(harness: &mut Harness) -> Result<()> {
         nodes.sleep(length.saturating_sub(load.elapsed()).max(EVENT_SPACING))
     })?;
     harness.results.note("catch-up after 10 s away, s", catch_up_s);
+    harness.results.note(FOR_EACH_SECOND_AWAY, catch_up_s / AWAY.as_secs_f64());
     let over_floor = report.writes.latency.p99_ms / harness.results.floors[0].p99_ms;
     harness.results.note("p99 over the floor's", over_floor);
     harness.results.budget(&report);
@@ -217,6 +219,26 @@ pub(super) fn restart_all(harness: &mut Harness) -> Result<()> {
     })?;
     harness.results.note("entries to replay", unsnapshotted as f64);
     harness.results.at_most("serving again after, s", serving_s, 5.0);
+    Ok(())
+}
+
+/// The follower has no clients, so the latencies show what its return costs the others.
+pub(super) fn away(harness: &mut Harness) -> Result<()> {
+    harness.floor()?;
+    let mut nodes = harness.running_cluster(&harness.retaining(RETAIN_S))?;
+    let [_, follower, ..] = nodes.leader_first()?;
+    let flags = format!("{} {}", harness.bounded_keys(), avoiding(&nodes, follower));
+    let (away, mut catch_up_s) = (harness.length().min(AWAY), 0.0);
+    let report = harness.measure(&mut nodes, "load", &flags, |nodes, load| {
+        nodes.sleep(EVENT_SPACING)?;
+        kill(nodes, load, follower);
+        nodes.sleep(away)?;
+        start(nodes, load, follower)?;
+        catch_up_s = await_catch_up(nodes, load, follower)?;
+        Ok(())
+    })?;
+    harness.results.at_most(FOR_EACH_SECOND_AWAY, catch_up_s / away.as_secs_f64(), 0.25);
+    harness.results.budget(&report);
     Ok(())
 }
 

@@ -37,6 +37,7 @@ use clap::builder::PossibleValue;
 use tidemark_cluster::network::NetworkSettings;
 
 use self::harness::Harness;
+pub(crate) use self::loss::FOR_EACH_SECOND_AWAY;
 pub use self::usage::ensure_room;
 use crate::disks::DiskSettings;
 
@@ -66,6 +67,7 @@ const SCENARIOS: &[Scenario] = &[
     Scenario("lagging-quorum", upkeep::lagging_quorum, "two followers return from 10 s away, and the other two die"),
     Scenario("replaced-disk", upkeep::replaced_disk, "a follower starts on an empty disk, and keeps its clients"),
     Scenario("restart-all", loss::restart_all, "all five are killed at once"),
+    Scenario("away", loss::away, "the seconds of catching up by log, for each second that a follower was away"),
     Scenario("catch-up", loss::catch_up, "by log, by snapshot and from an empty disk; throttled and not"),
     Scenario("trimming", scale::trimming, "two cycles that each trim --entries entries"),
     Scenario("transfer", transfer::rebuild, "an empty disk gets a state of --size [4GB]; it crashes, and its donor dies"),
