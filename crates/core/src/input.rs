@@ -50,6 +50,8 @@ pub enum Input<'a, C> {
     },
     /// The disk can afford to retain this much more log than is configured.
     ExtraLogBytes(u64),
+    /// Whether the whole log would cost far more to send to an empty disk than the state.
+    LogOutweighsState(bool),
     /// The machine's monotonic clock, as of the inputs that follow. It goes on through a restart of the
     /// process, and serves to notice a slow leader, an overload, or a restore of the machine.
     Clock(Duration),

@@ -224,6 +224,7 @@ impl Driver {
         let stall = self.space.is_exhausted().then_some(Stall::Exhausted).or(self.watchdog.tick());
         self.report_health(stall);
         self.core.handle(Input::ExtraLogBytes(self.space.latest().extra_log_bytes));
+        self.core.handle(Input::LogOutweighsState(self.space.latest().log_outweighs_state));
         if stall.is_some() {
             self.readers.return_waiting(&mut self.core, now);
         }

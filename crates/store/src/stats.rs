@@ -20,6 +20,8 @@ pub struct StoreStats {
     pub pressure: f32,
     /// The size of the live files.
     pub disk_bytes: u64,
+    /// About how much of that a transfer to an empty disk would send. It leaves out the garbage.
+    pub copy_bytes: u64,
     /// The memory that the memtables, the buffered blobs and the block cache take.
     pub memory_bytes: u64,
     /// What compaction has yet to rewrite, by RocksDB's estimate.
@@ -82,6 +84,7 @@ impl StoreStats {
         {
             let table_bytes = rocks.property("rocksdb.live-sst-files-size");
             stats.disk_bytes = table_bytes + blobs.disk_bytes();
+            stats.copy_bytes = table_bytes + blobs.live_bytes_after(Index(0));
             stats.compaction_space_bytes = config.compaction_space_bytes(table_bytes);
         }
         stats

@@ -26,6 +26,8 @@ pub const RETENTION_TICKS: u64 = 50;
 pub const FIRST_COMPACTING_SEED: u64 = 50_000;
 /// So many seeds have no leases, the next as many have, and so on.
 pub const FIRST_LEASING_SEED: u64 = 75_000;
+/// So many seeds send an empty disk the log if they can, the next as many prefer a checkpoint, and so on.
+pub const FIRST_HEAVY_LOG_SEED: u64 = 110_000;
 
 /// Every other ten thousand seeds from this one on also read past revisions, and raise floors at random.
 pub const FIRST_PAST_READING_SEED: u64 = 60_000;
@@ -52,6 +54,8 @@ pub struct Plan {
     pub lag_entries_max: u64,
     /// How much more log than `retain_bytes` a disk with ample room can afford.
     pub extra_log_bytes: u64,
+    /// Whether a checkpoint counts as far cheaper than the whole log.
+    pub log_outweighs_state: bool,
     /// How often a follower forwards a request that the leader cannot decode, as if it ran a later release.
     pub unreadable_per_mille: u32,
     /// The core's limits on queued and unapplied writes.
@@ -118,6 +122,7 @@ impl Plan {
                 .get(seed as usize % 4)
                 .copied()
                 .filter(|_| seed >= FIRST_COMPACTING_SEED),
+            log_outweighs_state: seed / FIRST_HEAVY_LOG_SEED % 2 == 1,
             has_leases: seed / FIRST_LEASING_SEED % 2 == 1,
             mode: pick(rng, [Mode::Strict, Mode::Relaxed]),
             initial_members: pick(rng, [1, 3, 3, 3, 3, 3, 3, 5, 5, 5]),

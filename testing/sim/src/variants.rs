@@ -36,7 +36,7 @@ macro_rules! variants {
 variants! {
     Input<'_, Caller> {
         Call, Message, Dialled, Refused, Connected, Disconnected, Unreachable, MessagesLost,
-        Health, ExtraLogBytes, Clock, TimeOfDay, CpuTime, Tick, StoodStill, StepDown,
+        Health, ExtraLogBytes, LogOutweighsState, Clock, TimeOfDay, CpuTime, Tick, StoodStill, StepDown,
         Log, LogRead, LogReadThrottled, LogCorrupt,
         Applied, Hash, ApplyBlocked, SnapshotBlocked, SnapshotSaved, CompactionPressure, StateCorrupt,
         CheckpointFetched, CheckpointInstalled, CheckpointFailed, CheckpointExpected,

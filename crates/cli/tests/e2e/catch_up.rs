@@ -3,11 +3,12 @@
 use std::fs;
 
 use rustix::process::Signal;
-use tidemark_core::status::Status;
+use tidemark_core::status::{Role, Status};
 
 use crate::cluster::Cluster;
 use crate::last_copy::files_with;
 use crate::node::Node;
+use crate::program::eventually;
 use crate::tools::flip_a_bit;
 
 /// This many values of the next constant's size trim the log past a node that was away.
@@ -87,6 +88,37 @@ async fn a_transfer_that_the_log_has_overtaken_is_topped_up_and_not_repeated() {
     let status = cluster.nodes[2].status().await;
     let (fetched, whole) = (status.fetched_bytes, status.state_bytes);
     assert!(fetched < whole + (2 << 20), "it has fetched {fetched} bytes for a state of {whole}");
+}
+
+#[tokio::test]
+async fn an_empty_disk_fetches_the_state_only_once_that_is_far_smaller_than_the_log() {
+    let flags = "--segment-size 2MiB --log-retain 1GiB --memory-limit 512MiB";
+    let mut cluster = Cluster::start(3, flags).await;
+    let fetched_by_empty_disk = async |cluster: &mut Cluster| {
+        let wiped = cluster.follower().await;
+        cluster.nodes[wiped].kill();
+        cluster.nodes[wiped].wipe();
+        cluster.start_all().await;
+        cluster.assert_nothing_is_lost().await;
+        let votes = |it: &Status| it.ready && it.role == Role::Follower;
+        cluster.nodes[wiped].await_status("a vote", votes).await.fetched_bytes
+    };
+    cluster.write(FLOOD.0, FLOOD.1).await;
+    assert_eq!(fetched_by_empty_disk(&mut cluster).await, 0);
+
+    let client = cluster.nodes[0].connect().await;
+    for _ in 0..5 * FLOOD.0 {
+        let put = async || client.kv_client().put("hot", vec![7; FLOOD.1], None).await;
+        eventually("a put", put).await;
+    }
+    // A stop takes a snapshot, in which the overwritten values are garbage.
+    for node in &mut cluster.nodes {
+        node.stop().await;
+    }
+    cluster.start_all().await;
+    let fetched_bytes = fetched_by_empty_disk(&mut cluster).await;
+    assert!((20 << 20..40 << 20).contains(&fetched_bytes), "{fetched_bytes}");
+    assert_eq!(cluster.nodes[cluster.leader().await].status().await.first_index, 1);
 }
 
 #[tokio::test]

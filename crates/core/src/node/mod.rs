@@ -110,6 +110,7 @@ impl<C: Client> Core<C> {
                 replica.set_lacks_room_for_log(lacks_room_for_log);
                 replica.set_stall(stall);
             }
+            Input::LogOutweighsState(outweighs) => replica.set_log_outweighs_state(outweighs),
             Input::ExtraLogBytes(bytes) => replica.set_extra_log_bytes(bytes),
             Input::Clock(now) => {
                 replica.set_clock(now);

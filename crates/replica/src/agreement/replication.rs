@@ -135,8 +135,8 @@ impl Leadership {
         self.uncommitted_bytes.max(cx.durability.unwritten_bytes()) >= cx.config.backlog_bytes_max
     }
 
-    /// Sends whatever is new. `floor` is the index after which the log can be read.
-    pub fn poll(&mut self, cx: &mut Context, floor: Index) {
+    /// Sends whatever is new.
+    pub fn poll(&mut self, cx: &mut Context, state: &StateTracker) {
         let (last, committed) = (cx.last().index, cx.raft.commit_index());
         assert!(self.announced <= last, "a leader's log only grows");
         while let Some((_, bytes)) = self.uncommitted.pop_front_if(|it| it.0 <= committed) {
@@ -148,7 +148,7 @@ impl Leadership {
             send_new_entries(cx);
         }
         self.read_index.poll(cx, has_new_entries);
-        self.stream_old_entries(cx, floor);
+        self.stream_old_entries(cx, state);
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
@@ -212,7 +212,7 @@ impl Leadership {
         disk: DiskId,
     ) -> Option<LeaderDirective> {
         let opens = cx.peers.opens(disk)?;
-        let floor = state.readable_floor(cx);
+        let floor = state.floor_for(cx, disk);
         let behind = (cx.raft.progress(disk)?.next <= floor.index).then_some(floor);
         let skip_to = behind.and_then(|floor| safe_to_skip(cx, state).filter(|to| *to >= floor));
         // The follower's last commit is no earlier than the start of its log.
@@ -267,13 +267,13 @@ impl Leadership {
 
     // Entries that are no longer in memory.
 
-    fn stream_old_entries(&mut self, cx: &mut Context, floor: Index) {
+    fn stream_old_entries(&mut self, cx: &mut Context, state: &StateTracker) {
         let first_recent = cx.log().first_recent();
         for (disk, _) in cx.raft.followers().filter(|(_, it)| it.next < first_recent) {
             self.followers.entry(disk).or_default();
         }
         for (disk, follower) in &mut self.followers {
-            follower.stream.poll(cx, *disk, floor);
+            follower.stream.poll(cx, *disk, state.floor_for(cx, *disk).index);
         }
     }
 

@@ -318,8 +318,9 @@ impl Replica {
         // A catch-up target must lie past everything that has been proposed so far.
         self.reconcile();
         let Self { cx, state, rollback, leadership, .. } = self;
-        let samples = fork::samples_for(cx, to, state.readable_floor(cx));
         let echo = cx.peers.stamp(to);
+        let floor = echo.map_or(state.readable_floor(cx), |it| state.floor_for(cx, it.disk));
+        let samples = fork::samples_for(cx, to, floor);
         let status = PeerStatus {
             stamp: Stamp { disk: cx.disk(), process: rollback.process(), tick: cx.now },
             echo,

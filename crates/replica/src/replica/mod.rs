@@ -219,8 +219,7 @@ impl Replica {
             }
         }
         if let Some(leadership) = &mut self.leadership {
-            let floor = self.state.readable_floor(&self.cx).index;
-            leadership.poll(&mut self.cx, floor);
+            leadership.poll(&mut self.cx, &self.state);
         }
         self.outbox.poll(&mut self.cx);
         self.state.poll(&mut self.cx, self.target);

@@ -331,6 +331,11 @@ impl Replica {
         self.state.set_extra_log_bytes(bytes);
     }
 
+    /// Says whether the whole log would cost far more to send to an empty disk than the state.
+    pub fn set_log_outweighs_state(&mut self, outweighs: bool) {
+        self.state.set_log_outweighs_state(outweighs);
+    }
+
     /// What the state has applied is committed, whatever the log says. So a state that is ahead of
     /// the log counts as a Raft snapshot, also in a vote.
     ///

@@ -10,7 +10,9 @@ use tidemark_log::{Index, Position};
 use tidemark_mutant::mutant;
 
 use crate::config::ELECTION_TICKS;
+use crate::ids::DiskId;
 use crate::node::action::Action;
+use crate::node::consensus::RaftRole;
 use crate::node::context::Context;
 use crate::protocol::health::Space;
 use crate::saved::doubt::CatchUpTarget;
@@ -36,6 +38,8 @@ pub(crate) struct StateTracker {
     behind: Option<(Index, u64)>,
     /// How much more log than is configured the disk can afford to retain.
     extra_log_bytes: u64,
+    /// Whether the whole log would cost far more to send than the state.
+    log_outweighs_state: bool,
 }
 
 impl StateTracker {
@@ -51,6 +55,7 @@ impl StateTracker {
             corrupt_through: Index(0),
             behind: None,
             extra_log_bytes: 0,
+            log_outweighs_state: false,
         }
     }
 
@@ -89,6 +94,20 @@ impl StateTracker {
     pub fn readable_floor(&self, cx: &Context) -> Position {
         let corrupt = self.corrupt_through.min(cx.raft.commit_index());
         cx.log().position(corrupt).unwrap_or(cx.log().base())
+    }
+
+    /// The position after which this node sends its log to that member.
+    ///
+    /// If a checkpoint is far cheaper, a member with an empty log is treated as if the log had been trimmed
+    /// to the snapshot. Any other is sent what it missed, so that it keeps a complete state meanwhile.
+    pub fn floor_for(&self, cx: &Context, disk: DiskId) -> Position {
+        let status = || cx.peers.latest(cx.membership().member(disk)?);
+        let prefers_checkpoint = self.log_outweighs_state
+            && cx.raft.role() == RaftRole::Leader
+            && cx.raft.matched(disk) == Some(Index(0))
+            && status().is_some_and(|it| it.last.index == Index(0));
+        let skipped = || cx.log().position(safe_to_skip(cx, self)?.index.min(self.snapshot));
+        self.readable_floor(cx).max(prefers_checkpoint.then(skipped).flatten().unwrap_or_default())
     }
 
     /// The index that the state must have reached for the log to take it further.
@@ -175,6 +194,10 @@ impl StateTracker {
 
     pub fn set_extra_log_bytes(&mut self, bytes: u64) {
         self.extra_log_bytes = bytes;
+    }
+
+    pub fn set_log_outweighs_state(&mut self, outweighs: bool) {
+        self.log_outweighs_state = outweighs;
     }
 
     /// Tells the host to apply whatever has been committed.

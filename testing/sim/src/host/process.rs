@@ -353,6 +353,7 @@ impl World {
         process.core.handle(Input::Health { space, lacks_room_for_log: false, stall });
         let extra_log_bytes = if space == Space::Ample { self.plan.extra_log_bytes } else { 0 };
         process.core.handle(Input::ExtraLogBytes(extra_log_bytes));
+        process.core.handle(Input::LogOutweighsState(self.plan.log_outweighs_state));
         let cpu = self.machines[machine].cpu;
         process.cpu_time.running += as_duration(TICK * Time::from(cpu.running) / 1000);
         process.cpu_time.waiting += as_duration(TICK * Time::from(cpu.waiting) / 1000);

@@ -5,11 +5,14 @@ use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_mutant::Mutant;
 
 use super::scenario::{Scenario, breaks, heals, is_append};
+use super::seeds::threads;
 use crate::agenda::TICK;
 use crate::clients::RequestKind::{self, Claim, Look, LookLocally, Put, Read, ReadLocally};
+use crate::coverage::CoverageMark;
 use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
-use crate::plan::Plan;
+use crate::plan::{FIRST_HEAVY_LOG_SEED, Plan};
+use crate::soak::Soak;
 use crate::violation::{Checked, Promise, require};
 use crate::world::World;
 
@@ -107,4 +110,36 @@ fn a_leader_that_stops_leaves_no_write_of_a_new_disk_unknown() {
         }
         Ok(())
     });
+}
+
+fn return_after_writes(world: &mut World, faults: &[DiskFault]) -> Checked {
+    let [leader, away, _] = world.leader_first();
+    world.write(leader, 1)?;
+    world.catch_up()?;
+    world.isolate(&[away]);
+    world.write(leader, 100)?;
+    world.restart(&[away], Stop::Kill, faults)?;
+    world.isolate_only(&[]);
+    world.catch_up()?;
+    assert_eq!(world.base(leader).0, 0);
+    let has_fetched = world.coverage.count(CoverageMark::Installed) > 0;
+    assert_eq!(has_fetched, world.plan.log_outweighs_state && !faults.is_empty());
+    Ok(())
+}
+
+#[test]
+fn only_an_empty_disk_fetches_a_state_that_is_cheaper_than_the_log() {
+    for (mode, log_outweighs_state) in [(Strict, true), (Relaxed, true), (Strict, false)] {
+        let plain = Plan::plain(mode, 3);
+        let plan = Plan { log_outweighs_state, recent_bytes_max: 0, snapshot_entries: 8, ..plain };
+        heals(&plan, |world| return_after_writes(world, &[]));
+        heals(&plan, |world| return_after_writes(world, &[DiskFault::Emptied]));
+    }
+}
+
+#[test]
+fn random_runs_that_prefer_checkpoints_keep_every_promise() {
+    let seeds = FIRST_HEAVY_LOG_SEED..FIRST_HEAVY_LOG_SEED + 1000;
+    let soak = Soak::run(seeds, None, threads(), 1, |_| {});
+    assert!(soak.failures.is_empty(), "replay with `tidemark-sim --seed`: {:#?}", soak.failures);
 }

@@ -79,6 +79,8 @@ pub(crate) struct Reading {
     pub log_room_bytes: u64,
     /// How much log the disk can afford beyond `--log-retain`. It is 0 if that flag is set.
     pub extra_log_bytes: u64,
+    /// See [`retention::log_outweighs_state`].
+    pub log_outweighs_state: bool,
 }
 
 impl Reading {
@@ -275,6 +277,11 @@ impl Worker {
             log_room_bytes: (log_disk.unwrap_or(disk).free_bytes)
                 .saturating_add(self.ballast.bytes() + self.config.segment_bytes),
             extra_log_bytes,
+            log_outweighs_state: retention::log_outweighs_state(
+                self.log.upgrade().map_or(0, |log| log.stats().log_bytes),
+                stats.copy_bytes + stats.snapshot_space_bytes,
+                config.segment_bytes,
+            ),
         };
         *monitor.latest.lock() = reading;
         if space != before {

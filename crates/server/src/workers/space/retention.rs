@@ -9,6 +9,8 @@
 const SEGMENT_BYTES_PER_RETAINED_SEGMENT: u64 = 8 << 10;
 /// The log walks its segments at each truncation and when it opens, so their number is bounded too.
 const SEGMENTS_MAX: u64 = 8192;
+/// A transfer takes a few seconds to start and to finish, in which about this many segments can be sent.
+const TRANSFER_OVERHEAD_SEGMENTS: u64 = 8;
 
 /// Returns how many bytes of log are worth keeping, and affordable.
 ///
@@ -23,6 +25,13 @@ pub(super) fn affordable_bytes(spare_bytes: u64, state_bytes: u64, segment_bytes
     let segments = (segment_bytes / SEGMENT_BYTES_PER_RETAINED_SEGMENT).min(SEGMENTS_MAX);
     let useful_bytes = if state_bytes == 0 { u64::MAX } else { state_bytes };
     (spare_bytes / 2).min(useful_bytes).min(segments * segment_bytes)
+}
+
+/// Whether an empty disk should fetch a copy of the state, although the log still has every entry.
+///
+/// The log wins a close call, because it also gives the node the history that watchers resume from.
+pub(super) fn log_outweighs_state(log_bytes: u64, copy_bytes: u64, segment_bytes: u64) -> bool {
+    log_bytes > 2 * copy_bytes + TRANSFER_OVERHEAD_SEGMENTS * segment_bytes
 }
 
 #[cfg(test)]
