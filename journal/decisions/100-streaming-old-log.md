@@ -32,3 +32,8 @@ the next peer after 128 KiB or one append. A long queue for one peer no longer k
 
 The default `--background-rate` is now 512 MiB/s, which allows 0.15 s for each second away, plus the time to start. It is also the limit for transfers and backups.
 On a disk or link that has less to spare, it now protects nothing, and must be lowered.
+
+## Ahead of the watchers
+
+With 200 watchers resuming, a returning follower had got 11,000 entries/s, and fell from 373,000 entries behind to 857,000. Each watcher has a piece in the throttle's queue,
+and the follower had one. Its pieces now wait only for each other, and everything else waits for them. That orders the throttle's queue, and not the disk's. The run has not been repeated.

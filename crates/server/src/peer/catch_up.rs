@@ -113,7 +113,7 @@ impl CatchUp {
             });
             if from < through {
                 events.post(CatchUpEvent::LogReadThrottled(from));
-                throttle.take(entries.iter().map(|entry| entry.payload.len()).sum());
+                throttle.take_first(entries.iter().map(|entry| entry.payload.len()).sum());
             }
             entries
         };
