@@ -59,6 +59,7 @@ mod view;
 mod writes;
 
 pub use budget::RESPONSE_BYTES_MAX;
+pub use commands::compact::{COMPACTED_KEY, compacted_in};
 pub use commands::{Command, Compacted, GetCompacted, lease};
 pub use context::{Context, LeaderTime};
 pub use draft::{Draft, DraftReply};

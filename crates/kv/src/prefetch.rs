@@ -242,7 +242,7 @@ impl<'a> Needs<'a> {
     fn range(&mut self, range: &'a RangeRequest) {
         self.read_keys(Span::new(&range.key, &range.range_end), range::reads_values(range));
         if range.revision > 0 {
-            self.add(Table::Settings, Span::Key(compact::KEY), Use::default());
+            self.add(Table::Settings, Span::Key(compact::COMPACTED_KEY), Use::default());
         }
     }
 

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rust_rocksdb::{Cache, DB};
 use tidemark_disk::RealDisk;
-use tidemark_kv::{Membership, Progress, Row, ValueId};
+use tidemark_kv::{COMPACTED_KEY, Membership, Progress, Row, Table, ValueId, compacted_in};
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
@@ -95,13 +95,13 @@ impl DatabaseFactory {
         let record = rocks.db().get(layout::FLOOR_KEY).ok().flatten().unwrap_or_default();
         let collected = blobs.collected().max(Expiry::recorded_in(&rocks).unwrap_or(applied));
         let found = Found { source, record: &record, applied, collected };
-        let retention =
-            Mutex::new(Retention::new(found, self.context.config.history, Instant::now()));
+        let mut retention = Retention::new(found, self.context.config.history, Instant::now());
+        retention.compacted = recorded_compaction(&rocks).unwrap_or_default();
         Ok(Database {
             rocks,
             blobs,
             source,
-            retention,
+            retention: retention.into(),
             expiry,
             wants_sweep: false.into(),
             sweep_at: applied.0.into(),
@@ -144,6 +144,13 @@ impl DatabaseFactory {
         }
         rocks.flush_and_wait()
     }
+}
+
+/// The revision of the last `Compact`, if there is one and its row can be read.
+fn recorded_compaction(rocks: &Rocks) -> Option<Index> {
+    let key = layout::row_key(Table::Settings, COMPACTED_KEY);
+    let record = rocks.db().get(&key).ok()??;
+    compacted_in(layout::decode_row_and_check(&key, &record)?.0.value?)
 }
 
 /// Opens rows that nobody is writing, and changes nothing.

@@ -38,8 +38,8 @@ pub(crate) struct Retention {
     /// The applied index at the end of each recent interval, oldest first.
     marks: VecDeque<Index>,
     marked_at: Instant,
-    /// The history up to this entry is no longer wanted.
-    compacted: Index,
+    /// The revision of the last `Compact` that has been applied.
+    pub compacted: Index,
     /// The floor will rise to this index at that time.
     after_grace: (Index, Instant),
     /// Whether the database's record is out of date.
@@ -109,11 +109,6 @@ impl Retention {
         self.floor = self.floor.max(index);
     }
 
-    /// Notes a `Compact`. A watch may start at that revision, and then needs what it replaced.
-    pub fn note_compaction(&mut self, revision: Index) {
-        self.compacted = Index(revision.0.saturating_sub(1));
-    }
-
     /// Lets time pass, and raises the floor as far as is due.
     pub fn advance(&mut self, applied: Index, is_short_of_space: bool, now: Instant) {
         if self.keeps_history() && now - self.marked_at >= self.window / MARKS_PER_WINDOW {
@@ -128,7 +123,9 @@ impl Retention {
         let (unwanted, due) = self.after_grace;
         if due <= now {
             self.raise_floor(unwanted);
-            let unwanted = if is_short_of_space { applied } else { self.compacted };
+            // A watch may start at the compacted revision, and then needs what that replaced.
+            let before_compacted = Index(self.compacted.0.saturating_sub(1));
+            let unwanted = if is_short_of_space { applied } else { before_compacted };
             self.after_grace = (unwanted, now + GRACE);
         }
     }
@@ -178,7 +175,7 @@ mod tests {
     fn a_compaction_and_a_full_disk_raise_the_floor_only_after_the_grace() {
         let now = Instant::now();
         let mut retention = open(&[], 0, WINDOW, now);
-        retention.note_compaction(Index(5));
+        retention.compacted = Index(5);
         for (graces, is_short, floor) in [(0, false, 0), (1, false, 4), (2, true, 4), (3, true, 9)]
         {
             retention.advance(Index(9), is_short, now + graces * GRACE);

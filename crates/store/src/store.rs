@@ -237,6 +237,11 @@ impl Store {
         self.view().opening()
     }
 
+    /// The revision of the last `Compact` applied, or zero. This never waits for the disk.
+    pub fn compacted(&self) -> Index {
+        self.view.read().database().retention.lock().compacted
+    }
+
     /// The last entry that would survive a crash, as of the last [`Self::poll`].
     pub fn snapshot_position(&self) -> Position {
         self.stats().snapshot
@@ -383,7 +388,7 @@ impl Store {
         }
         let mut retention = database.retention.lock();
         if let Some(revision) = all_writes.iter().rev().find_map(|(_, write)| write.compaction()) {
-            retention.note_compaction(revision);
+            retention.compacted = revision;
         }
         if !retention.keeps_history() {
             all_writes.retain(|(_, write)| !matches!(write, Write::Undo(_)));

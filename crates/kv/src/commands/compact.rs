@@ -3,7 +3,7 @@
 //! The *compacted revision* is one row of [`Table::Settings`], so it is the same on every member, and is
 //! in every backup. Nothing can be read before it, and no watch can start there.
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use prost::Message;
 use tidemark_etcd::pb::{CompactionRequest, CompactionResponse};
 use tidemark_formats::ClusterVersion;
@@ -13,23 +13,28 @@ use super::kind::{Access, Kind, Rows};
 use crate::refusal::Refusal;
 use crate::span::Span;
 use crate::table::Table;
-use crate::view::Keys;
+use crate::view::{Keys, revision};
 use crate::writes::Write;
 
-/// The row's key. Its value is the revision, in eight big-endian bytes.
-pub(crate) const KEY: &[u8] = b"compacted";
+/// The key of the compacted revision's row. Its value is the revision, in eight big-endian bytes.
+pub const COMPACTED_KEY: &[u8] = b"compacted";
+
+/// Decodes the value of that row.
+pub fn compacted_in(value: &[u8]) -> Option<Index> {
+    value.first_chunk().map(|bytes| Index(u64::from_be_bytes(*bytes)))
+}
 
 /// The revision of the last `Compact`, if there has been one.
 pub(crate) fn compacted(keys: &impl Keys) -> Result<Option<i64>, Refusal> {
-    let value = keys.find_value(Table::Settings, KEY)?;
-    value.map(|mut it| it.try_get_i64().map_err(|_| Refusal::StateUnreadable)).transpose()
+    let value = keys.find_value(Table::Settings, COMPACTED_KEY)?;
+    value.map(|it| compacted_in(&it).map(revision).ok_or(Refusal::StateUnreadable)).transpose()
 }
 
 impl Write {
     /// The revision that this write compacts at, if it is that of a `Compact`.
     pub fn compaction(&self) -> Option<Index> {
         let Self::Row(Table::Settings, key, Some(content)) = self else { return None };
-        content.value.first_chunk().filter(|_| key == KEY).map(|it| Index(u64::from_be_bytes(*it)))
+        compacted_in(&content.value).filter(|_| key == COMPACTED_KEY)
     }
 }
 
@@ -39,7 +44,7 @@ impl Kind for CompactionRequest {
     type Reply = CompactionResponse;
 
     fn needs(&self) -> Vec<(Table, Span<'_>)> {
-        vec![(Table::Settings, Span::Key(KEY))]
+        vec![(Table::Settings, Span::Key(COMPACTED_KEY))]
     }
 
     fn named_revision(&self) -> Option<i64> {
@@ -54,7 +59,11 @@ impl Kind for CompactionRequest {
         if self.revision.cast_unsigned() > rows.at.0 {
             return Err(Refusal::FutureRevision);
         }
-        rows.set(Table::Settings, KEY.into(), Bytes::copy_from_slice(&self.revision.to_be_bytes()));
+        rows.set(
+            Table::Settings,
+            COMPACTED_KEY.into(),
+            Bytes::copy_from_slice(&self.revision.to_be_bytes()),
+        );
         Ok(CompactionResponse::default())
     }
 }
@@ -77,7 +86,7 @@ impl Kind for GetCompacted {
     type Reply = Compacted;
 
     fn needs(&self) -> Vec<(Table, Span<'_>)> {
-        vec![(Table::Settings, Span::Key(KEY))]
+        vec![(Table::Settings, Span::Key(COMPACTED_KEY))]
     }
 
     fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<Self::Reply, Refusal> {

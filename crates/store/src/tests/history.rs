@@ -150,3 +150,16 @@ fn a_cluster_that_is_made_from_a_seed_shows_none_of_its_revisions() {
     drop(store);
     assert_eq!(list_at(&open(dir.path()).view(), Index(99)), Err(Refusal::BelowFloor));
 }
+
+#[test]
+fn the_compacted_revision_is_known_without_a_read_also_after_a_restart() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut model, store) = (Serial::default(), open(dir.path()));
+    model.fill(&mut Rng::with_seed(0), 10);
+    model.run(&compact(7)).unwrap();
+    store.apply(&model.log).unwrap();
+    assert_eq!(store.compacted(), Index(7));
+    store.snapshot_and_wait().unwrap();
+    drop(store);
+    assert_eq!(open(dir.path()).compacted(), Index(7));
+}

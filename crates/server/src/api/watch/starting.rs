@@ -56,9 +56,9 @@ impl Starting {
             if starts_now {
                 present_revision(&service).await.map(Start::Now)
             } else {
-                Ok(Start::Named {
-                    compacted: compacted_revision(&service, &patience).await.unwrap_or(0),
-                })
+                let compacted = compacted_revision(&service, &patience).await;
+                let applied = || tidemark_kv::revision(service.backend.store.compacted());
+                Ok(Start::Named { compacted: compacted.unwrap_or_else(applied) })
             }
         };
         Self { request, start: Box::pin(start) }
@@ -77,7 +77,7 @@ async fn present_revision(service: &Service) -> Result<u64, Failure> {
     })
 }
 
-/// A node that cannot tell serves the watch from its log, whose events are right either way. So watches
+/// A node that cannot tell goes by what its store has applied. The log's events are right either way. So watches
 /// resume during an overload or an election, and on a node that has restarted and has no leader yet.
 async fn compacted_revision(service: &Service, patience: &Patience) -> Option<i64> {
     let status = &service.backend.status;
