@@ -108,7 +108,7 @@ async fn assert_holds_every_key(node: &Node) {
 #[tokio::test]
 #[ignore = "it takes minutes and 8 GB: run it with `make many-files`"]
 async fn a_state_of_400_000_files_is_backed_up_restored_transferred_and_merged() {
-    let mut old = Cluster::start(1, "").await;
+    let mut old = Cluster::start(1, "--history-retention 0").await;
     let client = old.nodes[0].connect().await.kv_client();
     let put = async |number| {
         eventually("a put", async || client.clone().put(key(number), value(number), None).await)
