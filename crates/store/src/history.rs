@@ -60,11 +60,11 @@ pub(crate) struct Found<'a> {
 impl Found<'_> {
     /// A record counts only in the database that wrote it.
     ///
-    /// B fetches A's tables, and with them A's floor. It fetches no replaced values, so it could not read from there.
+    /// A rescue copies the floor, but not an unreadable block of undo records. A past read would lack those keys.
     fn own_record(mut self) -> Option<(Index, VecDeque<Index>)> {
         let [source, floor] = numbers(&mut self.record)?;
         let marks = std::iter::from_fn(|| numbers(&mut self.record).map(|[mark]| Index(mark)));
-        mutant!(InheritDonorsFloor => return Some((Index(floor), marks.collect())));
+        mutant!(InheritFloor => return Some((Index(floor), marks.collect())));
         (source == self.source).then(|| (Index(floor), marks.collect()))
     }
 

@@ -45,8 +45,8 @@ macro_rules! store {
             BackfillReplacedRow,
             /// Values and undo records are collected although the floor is below them.
             CollectAboveFloor,
-            /// A state that was fetched takes its donor's floor for its own.
-            InheritDonorsFloor,
+            /// A state that was rescued keeps the floor of the damaged one.
+            InheritFloor,
             /// After a crash, the floor falls below what has been collected.
             ReopenBelowCollected,
         } }

@@ -130,7 +130,9 @@ impl Run {
         }
         let readable = ReadableState::read(&database, &[], &mut |_| {}).unwrap();
         replace_state(dir.path(), Some(&readable)).unwrap();
-        let (rescued, spans) = (open(dir.path()), readable.missing_spans());
+        let (rescued, spans) = (crate::tests::history::open(dir.path()), readable.missing_spans());
+        let floor = tidemark_kv::History::floor(&rescued.view());
+        assert_eq!(floor, rescued.progress().position.index, "it may have lost undo records");
         for key in (0..KEYS).map(|number| Bytes::from(key(number))) {
             let is_same =
                 get(&rescued.view(), &key) == get(&self.cluster.ledger.lock().state, &key);
