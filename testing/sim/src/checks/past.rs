@@ -6,6 +6,7 @@ use tidemark_etcd::pb::{RangeRequest, RangeResponse};
 use tidemark_kv::{Request, Response, read};
 use tidemark_log::Index;
 
+use super::calls::compacted;
 use super::history::{History, Record};
 use crate::clients::CallId;
 use crate::violation::{Checked, require};
@@ -20,6 +21,9 @@ pub fn check_past_read(
     else {
         return Ok(());
     };
+    let mut at_header = history.committed_at(Index(response.revision().cast_unsigned()));
+    let is_readable = at_header.any(|it| compacted(&it.state) <= Some(range.revision));
+    require!(is_readable, Linearizability, "call {id} has read a compacted revision");
     let present = Request::Range(RangeRequest { revision: 0, ..range.clone() });
     let agrees = |then: &Record| {
         let Ok(Response::Range(it)) = read(&then.state, &present) else { return false };

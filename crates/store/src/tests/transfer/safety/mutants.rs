@@ -10,8 +10,9 @@ const SEEDS_MAX: u64 = 64;
 
 /// Activates the mutant that the environment names, if any. The first failure of a seed then ends the process.
 pub(super) fn activate_as_told() {
+    static ACTIVATION: std::sync::Once = std::sync::Once::new();
     let Ok(name) = std::env::var(VARIABLE) else { return };
-    tidemark_mutant::activate_in_process(name.parse().unwrap());
+    ACTIVATION.call_once(|| tidemark_mutant::activate_in_process(name.parse().unwrap()));
     std::panic::set_hook(Box::new(|failure| {
         if let Some(seed) = std::thread::current().name().filter(|it| it.starts_with("seed")) {
             eprintln!("{seed} {}", failure.to_string().replace('\n', " "));
