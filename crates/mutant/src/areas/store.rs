@@ -45,7 +45,7 @@ macro_rules! store {
             BackfillReplacedRow,
             /// Values and undo records are collected although the floor is below them.
             CollectAboveFloor,
-            /// A state that was rescued keeps the floor of the damaged one.
+            /// A state that was mended or rescued keeps the floor that it has copied.
             InheritFloor,
             /// After a crash, the floor falls below what has been collected.
             ReopenBelowCollected,

@@ -1,5 +1,7 @@
 //! Damage, and the rarer races. After each accident every node is whole again.
 
+use tidemark_kv::History as _;
+
 use super::super::*;
 use super::{KEYS, Run};
 use crate::blobs::{BlobContext, BlobStore};
@@ -113,6 +115,8 @@ impl Run {
         assert!(!self.cluster.nodes[node].scrub());
         self.cluster.put(0..KEYS, ahead..ahead + 1);
         self.store(node).mend(&self.cluster.wire(&[ahead, level]), &|| true).unwrap();
+        let view = self.store(node).view();
+        assert_eq!(view.floor(), view.progress().position.index, "it has another's floor");
     }
 
     /// Each key must be as it was, or lie in a span that the rescue names. The node itself is left alone.
@@ -131,7 +135,7 @@ impl Run {
         let readable = ReadableState::read(&database, &[], &mut |_| {}).unwrap();
         replace_state(dir.path(), Some(&readable)).unwrap();
         let (rescued, spans) = (crate::tests::history::open(dir.path()), readable.missing_spans());
-        let floor = tidemark_kv::History::floor(&rescued.view());
+        let floor = rescued.view().floor();
         assert_eq!(floor, rescued.progress().position.index, "it may have lost undo records");
         for key in (0..KEYS).map(|number| Bytes::from(key(number))) {
             let is_same =
