@@ -37,3 +37,21 @@ On a disk or link that has less to spare, it now protects nothing, and must be l
 
 With 200 watchers resuming, a returning follower had got 11,000 entries/s, and fell from 373,000 entries behind to 857,000. Each watcher has a piece in the throttle's queue,
 and the follower had one. Its pieces now wait only for each other, and everything else waits for them. That orders the throttle's queue, and not the disk's. The run has not been repeated.
+
+## Measurements
+
+`tidemark-perf scenario away`, one run each, on 32 cores with a load average of 80 to 125. The sender was late in every run, and at 40,000 writes/s a fifth to a third
+of the writes were refused. So these show neither the target nor the latency budget.
+
+| Build | Writes/s offered | Disks | Away | Seconds for each second away |
+|---|---|---|---|---|
+| Before | 40,000 | Memory | 5 s | Never: it had fallen 826,000 entries behind when the run was ended |
+| Stream | 40,000 | Memory | 5 s | 0.42 |
+| Stream | 40,000 | Fast | 5 s | 0.75 |
+| Stream | 15,000 | Memory, members 2 ms apart | 10 s | 0.20 |
+| Stream | 15,000 | Fast | 10 s | 0.19 |
+| Stream, and a thread that reads ahead for the applier | 15,000 | Fast | 10 s | 0.29 |
+
+In the fourth and fifth runs the log arrived at 160,000 to 200,000 entries/s, and was level 0.6 s before the state. So the limit is now the follower's applier.
+It takes 3.7 to 4.6 us of CPU for each entry, and after a kill it first replays everything since its last snapshot. Reading ahead for it gave 3.9 us, which is within
+that range, so it was not kept.
