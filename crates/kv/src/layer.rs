@@ -69,6 +69,23 @@ impl Layer {
         };
     }
 
+    /// Like [`Self::insert`], but drops the old copy of the key, which would keep an old entry's whole
+    /// payload alive. A row that is new here takes one lookup.
+    pub fn replace(&mut self, table: Table, key: &Bytes, latest: Latest) {
+        if table == Table::Keys {
+            match self.keys.entry(key.clone()) {
+                MapEntry::Vacant(slot) => {
+                    slot.insert(latest);
+                    return;
+                }
+                MapEntry::Occupied(slot) => drop(slot.remove()),
+            }
+        } else {
+            self.remove(table, key);
+        }
+        self.insert(table, key.clone(), latest);
+    }
+
     /// Forgets the change to a row, if there is one and it `is_done`.
     pub fn remove_if(&mut self, table: Table, key: Bytes, is_done: impl FnOnce(&Latest) -> bool) {
         if table == Table::Keys {

@@ -37,7 +37,7 @@ use crate::layer::{Latest, Layer, Layered};
 use crate::prefetch::{Needs, Rows};
 use crate::{
     Cost, Draft, DraftReply, Effect, Effects, Meter, Prefetched, Receipt, Refusal, Request,
-    Response, link,
+    Response, Table, link,
 };
 
 /// What the overlay spends on an effect besides its bytes.
@@ -123,7 +123,8 @@ pub enum Outcome<R = Response> {
 #[derive(Debug)]
 struct Pending {
     index: Index,
-    effects: Bytes,
+    /// How many rows it changes.
+    rows: usize,
     bytes: usize,
 }
 
@@ -139,6 +140,8 @@ pub struct Sequencer {
     /// The latest change to each key that an entry in `pending` changes.
     overlay: Layer,
     pending: VecDeque<Pending>,
+    /// The rows that those entries change, in order, so that pruning decodes nothing.
+    pending_rows: VecDeque<(Table, Bytes)>,
     bytes: usize,
     /// How many tickets are outstanding for each applied index, oldest first.
     tickets: VecDeque<(Index, usize)>,
@@ -162,6 +165,7 @@ impl Sequencer {
             last_write: applied,
             overlay: Layer::default(),
             pending: VecDeque::new(),
+            pending_rows: VecDeque::new(),
             bytes: 0,
             tickets: VecDeque::new(),
             bulk: VecDeque::new(),
@@ -450,17 +454,19 @@ impl Sequencer {
     }
 
     fn lay_over(&mut self, index: Index, payload: &Bytes) {
-        let mut bytes = payload.len();
-        for effect in own_effects(index, payload.clone()) {
-            bytes += EFFECT_OVERHEAD_BYTES;
+        let mut rows = 0;
+        for effect in Effects::new(index, payload.clone()) {
+            let effect = effect.expect("the sequencer encoded these");
+            rows += 1;
             for (_, conflicts) in &mut self.drafts {
                 conflicts.record(index, payload, &effect);
             }
-            // A map keeps its old key, which would keep an old entry's whole payload alive.
-            self.overlay.remove(effect.table, &effect.key);
-            self.overlay.add(index, effect);
+            let Effect { table, key, content, .. } = effect;
+            self.overlay.replace(table, &key, Latest { index, content });
+            self.pending_rows.push_back((table, key));
         }
-        self.pending.push_back(Pending { index, effects: payload.clone(), bytes });
+        let bytes = payload.len() + rows * EFFECT_OVERHEAD_BYTES;
+        self.pending.push_back(Pending { index, rows, bytes });
         self.bytes += bytes;
         self.last_write = index;
     }
@@ -479,9 +485,9 @@ impl Sequencer {
         while self.bulk.pop_front_if(|(index, _)| *index <= through).is_some() {}
         while let Some(entry) = self.pending.pop_front_if(|entry| entry.index <= through) {
             self.bytes -= entry.bytes;
-            for effect in own_effects(entry.index, entry.effects) {
+            for (table, key) in self.pending_rows.drain(..entry.rows) {
                 let is_done = |latest: &Latest| is_pruned_with(latest, entry.index);
-                self.overlay.remove_if(effect.table, effect.key, is_done);
+                self.overlay.remove_if(table, key, is_done);
             }
         }
     }
@@ -494,8 +500,4 @@ impl Sequencer {
 fn is_pruned_with(latest: &Latest, pruned: Index) -> bool {
     mutant!(PruneLaterWrites => return true);
     latest.index == pruned
-}
-
-fn own_effects(index: Index, payload: Bytes) -> impl Iterator<Item = Effect> {
-    Effects::new(index, payload).map(|effect| effect.expect("the sequencer encoded these"))
 }
