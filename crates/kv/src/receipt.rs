@@ -8,6 +8,8 @@
 //!
 //! A receipt is a part of the payload, so it is the same on every node. The state ignores it.
 
+use std::ops::Deref;
+
 use bytes::{Buf, BufMut, Bytes};
 use prost::encoding::{encode_varint, encoded_len_varint};
 use tidemark_log::Entry;
@@ -21,11 +23,11 @@ pub const RECEIPT_REPLY_BYTES_MAX: usize = 4 << 10;
 
 /// Says which forwarded write an entry came from, and how that write is to be answered.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Receipt {
+pub struct Receipt<B = Bytes> {
     /// The number under which the follower forwarded the write.
     pub id: u64,
     /// The body of the [`EncodedResponse`], unless it is too large. Its revision is the entry's index.
-    pub reply: Option<Bytes>,
+    pub reply: Option<B>,
 }
 
 impl Receipt {
@@ -53,6 +55,11 @@ impl Receipt {
         Some(Self { id, reply: reply.map(Bytes::copy_from_slice) })
     }
 
+    /// The reply in the receipt of a payload of effects, if it has one. It shares the payload's memory.
+    pub fn reply_in(payload: &Bytes) -> Option<Bytes> {
+        split_receipt(link::split(payload).1)?.0.map(|reply| payload.slice_ref(reply))
+    }
+
     /// The payload of an entry with this receipt and these encoded effects.
     pub fn followed_by(&self, effects: &[u8]) -> Bytes {
         let mut payload = Vec::with_capacity(self.encoded_len() + effects.len());
@@ -66,9 +73,11 @@ impl Receipt {
         payload.advance(payload.len() - without_link_and_receipt(&payload).len());
         payload
     }
+}
 
+impl<B: Deref<Target = [u8]>> Receipt<B> {
     pub(crate) fn encoded_len(&self) -> usize {
-        let sized = |reply: &Bytes| encoded_len_varint(reply.len() as u64) + reply.len();
+        let sized = |reply: &B| encoded_len_varint(reply.len() as u64) + reply.len();
         1 + size_of::<u64>() + self.reply.as_ref().map_or(0, sized)
     }
 
@@ -107,11 +116,13 @@ mod tests {
     fn a_receipt_is_read_back_and_does_not_change_the_effects() {
         let plain = entry(EFFECTS.into());
         assert_eq!(Receipt::of(&plain), None);
+        assert_eq!(Receipt::reply_in(&plain.payload), None);
         for (bytes, has_reply) in [(200, true), (RECEIPT_REPLY_BYTES_MAX, false)] {
             let receipt = receipt_with_previous_value(bytes);
             assert_eq!(receipt.reply.is_some(), has_reply);
             let entry = entry(receipt.followed_by(EFFECTS));
             assert_eq!(entry.payload.len(), receipt.encoded_len() + EFFECTS.len());
+            assert_eq!(Receipt::reply_in(&entry.payload), receipt.reply);
             assert_eq!(Receipt::of(&entry), Some(receipt));
             assert!(Effects::of(&entry).eq(Effects::of(&plain)));
         }

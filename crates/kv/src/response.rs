@@ -75,6 +75,17 @@ impl Response {
         }
     }
 
+    /// Overwrites `buffer` with the encoding, and returns its end: the body of an [`EncodedResponse`].
+    pub(crate) fn encode_body<'a>(&self, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+        buffer.clear();
+        self.encode(buffer);
+        // Our tag comes first. Then come the header's key, its length and the header itself.
+        let mut rest = &buffer[1..];
+        assert_eq!(u32::from(rest.get_u8() >> 3), HEADER_FIELD, "every response has a header");
+        let header_len = decode_varint(&mut rest).expect("it was just encoded");
+        &rest[header_len as usize..]
+    }
+
     /// Reads all of `bytes` as one response. Undecodable bytes give `None` and not a
     /// [`Refusal`](crate::Refusal), because the request that they answer may have been written.
     pub fn decode(mut bytes: Bytes) -> Option<Self> {
@@ -112,13 +123,9 @@ impl EncodedResponse {
     /// Encodes a response, which takes time in proportion to its size.
     pub fn new(response: &Response) -> Self {
         let mut bytes = Vec::with_capacity(response.encoded_len());
-        response.encode(&mut bytes);
+        let body_len = response.encode_body(&mut bytes).len();
         let mut body = Bytes::from(bytes);
-        // Our tag comes first. Then come the header's key, its length and the header itself.
-        body.advance(1);
-        assert_eq!(u32::from(body.get_u8() >> 3), HEADER_FIELD, "every response has a header");
-        let header_len = decode_varint(&mut body).expect("it was just encoded");
-        body.advance(header_len as usize);
+        body.advance(body.len() - body_len);
         Self { revision: response.revision(), body: vec![body] }
     }
 

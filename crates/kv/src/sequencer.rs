@@ -36,8 +36,8 @@ use crate::key_set::SortedKeys;
 use crate::layer::{Latest, Layer, Layered};
 use crate::prefetch::{Needs, Rows};
 use crate::{
-    Cost, Draft, DraftReply, Effect, Effects, Meter, Prefetched, Receipt, Refusal, Request,
-    Response, Table, link,
+    Cost, Draft, DraftReply, Effect, Effects, Meter, Prefetched, RECEIPT_REPLY_BYTES_MAX, Receipt,
+    Refusal, Request, Response, Table, link,
 };
 
 /// What the overlay spends on an effect besides its bytes.
@@ -150,6 +150,8 @@ pub struct Sequencer {
     /// The outstanding drafts, by the numbers of their tickets.
     drafts: Vec<(u64, Conflicts)>,
     drafts_begun: u64,
+    /// Where the reply for a receipt is encoded. It is kept for its memory.
+    reply_buffer: Vec<u8>,
 }
 
 impl Sequencer {
@@ -171,6 +173,7 @@ impl Sequencer {
             bulk: VecDeque::new(),
             drafts: Vec::new(),
             drafts_begun: 0,
+            reply_buffer: Vec::new(),
         }
     }
 
@@ -227,6 +230,7 @@ impl Sequencer {
         let usable = self.issued(&ticket) && is_view_usable && !self.touches_bulk_entry(request);
         let rows = if usable { prefetched.rows } else { Err(Refusal::Stale) };
 
+        let mut buffer = std::mem::take(&mut self.reply_buffer);
         let outcome = rows.and_then(|rows| {
             let meter = Meter::new(Cost::SEQUENCER_MAX);
             let keys = self.with_unapplied_entries(&rows);
@@ -237,9 +241,12 @@ impl Sequencer {
                 return Ok(Outcome::ReplyTooLarge { bytes });
             }
             let id = heading.forwarded_as.filter(|_| !effects.is_empty());
-            let receipt = id.map(|id| Receipt::new(id, &response));
+            let fits = bytes <= RECEIPT_REPLY_BYTES_MAX;
+            let receipt =
+                id.map(|id| Receipt { id, reply: fits.then(|| response.encode_body(&mut buffer)) });
             self.conclude(response, heading.link, receipt.as_ref(), &effects, next_index)
         });
+        self.reply_buffer = buffer;
         self.abandon(ticket);
         outcome.unwrap_or_else(|refusal| Outcome::Refused { refusal, saw })
     }
@@ -397,7 +404,7 @@ impl Sequencer {
         &mut self,
         response: R,
         link: Option<u64>,
-        receipt: Option<&Receipt>,
+        receipt: Option<&Receipt<&[u8]>>,
         effects: &[Effect],
         index: Index,
     ) -> Result<Outcome<R>, Refusal> {
@@ -436,7 +443,7 @@ impl Sequencer {
         &mut self,
         index: Index,
         link: Option<u64>,
-        receipt: Option<&Receipt>,
+        receipt: Option<&Receipt<&[u8]>>,
         effects: &[Effect],
     ) -> Result<Bytes, Refusal> {
         // The receipt does not count, so that the limit is the same through every node.

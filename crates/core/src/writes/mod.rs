@@ -18,8 +18,8 @@ mod tests;
 
 use bytes::Bytes;
 use tidemark_kv::{
-    Context, Cost, Draft, Heading, Meter, Outcome, Prefetched, ReadTicket, Refusal, Request,
-    Sequencer, View, prefetch_within,
+    Context, Cost, Draft, EncodedResponse, Heading, Meter, Outcome, Prefetched, ReadTicket,
+    Receipt, Refusal, Request, Sequencer, View, prefetch_within,
 };
 use tidemark_log::{Index, Term};
 use tidemark_mutant::mutant;
@@ -32,7 +32,7 @@ pub(crate) use self::proposals::{Decided, Proposals};
 use self::queue::CallQueue;
 use crate::call::{Answer, Call, Reply};
 use crate::failure::Failure;
-use crate::reply_memory::{PART_BYTES_MAX, ReplyMemory, SMALL_REPLY_BYTES_MAX};
+use crate::reply_memory::{PART_BYTES_MAX, ReplyMemory, Reservation, SMALL_REPLY_BYTES_MAX};
 
 /// What the prefetch of an ordinary write may cost. It pins the overlay and holds a place in the
 /// window meanwhile, so a write that needs more is tried again as a costly one.
@@ -288,7 +288,17 @@ impl Writes {
             reply_bytes_max,
             heading,
         );
+        let in_receipt = match &outcome {
+            Outcome::Write { effects, .. } => Receipt::reply_in(effects),
+            _ => None,
+        };
         let decision = Decision::of(outcome, |response| {
+            if let Some(body) = in_receipt {
+                // A plain put has no body, and so needs no allocation.
+                let body = if body.is_empty() { Vec::new() } else { vec![body] };
+                let reply = EncodedResponse { revision: response.revision(), body };
+                return Reply::Encoded(reply, Reservation::default());
+            }
             let is_small = response.encoded_len() <= SMALL_REPLY_BYTES_MAX;
             if is_small { Reply::Kv(response) } else { Reply::encode(&response, memory) }
         });
