@@ -19,7 +19,7 @@ use tidemark_mutant::mutant;
 use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS};
 use crate::ids::DiskId;
 use crate::node::durability::Acknowledgeable;
-use crate::node::log_view::{LogView, kind_of, log_entry, raft_entry};
+use crate::node::log_view::{LogView, kind_of, raft_entry, take_log_entry};
 use crate::protocol::message::{RaftMessage, position};
 use crate::saved::hashes::Hashes;
 use crate::saved::membership::{Member, Membership, Role};
@@ -71,6 +71,8 @@ pub(crate) struct Consensus {
     raft: Raft<LogView>,
     /// What this process puts in the first entry of a term, so that no other makes the same one.
     nonce: u64,
+    /// This node's proposals that have yet to be stored, each with its hash.
+    proposed: Vec<(Position, u64)>,
 }
 
 impl Consensus {
@@ -98,7 +100,7 @@ impl Consensus {
         raft.enable_group_commit(true);
         raft.term = term.0;
         raft.vote = vote.unwrap_or(INVALID_ID);
-        Self { raft, nonce }
+        Self { raft, nonce, proposed: Vec::new() }
     }
 
     // Terms, roles and elections.
@@ -240,7 +242,10 @@ impl Consensus {
     fn hash_at(&self, index: Index) -> Option<u64> {
         mutant!(NoLinks => return None);
         match self.raft.raft_log.unstable_entries().iter().rfind(|it| it.index == index.0) {
-            Some(entry) => Some(link::hash_of_parts(kind_of(entry), &entry.data)),
+            Some(entry) => Some(match self.proposed.last() {
+                Some(&(at, hash)) if at == position(entry.term, entry.index) => hash,
+                _ => link::hash_of_parts(kind_of(entry), &entry.data),
+            }),
             None => self.log().hash(index).ok()?,
         }
     }
@@ -384,14 +389,19 @@ impl Consensus {
         assert_eq!(self.role(), RaftRole::Leader, "only a leader proposes");
         let position = Position { term: self.term(), index: self.next_index() };
         let payload = link::join(self.next_link(), body);
-        self.raft.raft_log.append(&[raft_entry(position, kind, payload)]);
+        self.proposed.push((position, link::hash_of_parts(kind, &payload)));
+        // This is `RaftLog::append` at the end of the log, without its clone.
+        let (entry, unstable) =
+            (raft_entry(position, kind, payload), &mut self.raft.raft_log.unstable);
+        unstable.entries_size += raft::util::entry_approximate_size(&entry);
+        unstable.entries.push(entry);
         position
     }
 
     /// Takes the entries that raft-rs has appended. Pass them to [`Self::store`] at once.
     pub fn take_new_entries(&mut self) -> Vec<Entry> {
         let log = &mut self.raft.raft_log;
-        let entries: Vec<Entry> = log.unstable_entries().iter().map(log_entry).collect();
+        let entries: Vec<Entry> = log.unstable.entries.iter_mut().map(take_log_entry).collect();
         if let Some(last) = entries.last() {
             log.stable_entries(last.index.0, last.term.0);
         }
@@ -406,8 +416,10 @@ impl Consensus {
             log.truncate_suffix(first);
             log.last()
         });
+        let mut proposed = self.proposed.drain(..).peekable();
         for entry in entries {
-            log.append(entry.clone());
+            let known = proposed.next_if(|(at, _)| *at == entry.position());
+            log.append(entry.clone(), known.map_or_else(|| link::hash_of(entry), |(_, hash)| hash));
         }
         kept
     }
@@ -538,6 +550,24 @@ mod tests {
         assert_eq!((raft.leader(), raft.commit_index()), (Some(disk(1)), Index(0)));
         raft.step(heartbeat(1, 8));
         assert_eq!(raft.commit_index(), Index(8));
+    }
+
+    #[test]
+    fn an_entry_that_replaces_an_unstored_proposal_has_its_own_hash() {
+        let mut raft = crate::testing::leader_context(Mode::Strict, 3).raft;
+        let [kept, _] = ["kept", "lost"].map(|it| raft.append_as_leader(0, it.into()));
+        raft.step(RaftMessage {
+            log_term: kept.term.0,
+            index: kept.index.0,
+            entries: vec![raft_entry(at(3, kept.index.0 + 1), 0, "other".into())].into(),
+            ..message_from(1, MessageType::MsgAppend, 3)
+        });
+        let entries = raft.take_new_entries();
+        raft.store(&entries);
+        assert_eq!(entries.last().unwrap().payload, "other");
+        for entry in &entries {
+            assert_eq!(raft.log().hash(entry.index), Ok(Some(link::hash_of(entry))));
+        }
     }
 
     #[test]

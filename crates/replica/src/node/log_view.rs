@@ -39,13 +39,13 @@ pub(crate) fn kind_of(entry: &eraftpb::Entry) -> u8 {
     entry.context.first().copied().unwrap_or_default()
 }
 
-/// The reverse of [`raft_entry`].
-pub(crate) fn log_entry(entry: &eraftpb::Entry) -> Entry {
+/// The reverse of [`raft_entry`]. It leaves `entry` without its payload.
+pub(crate) fn take_log_entry(entry: &mut eraftpb::Entry) -> Entry {
     Entry {
         index: Index(entry.index),
         term: Term(entry.term),
         kind: kind_of(entry),
-        payload: entry.data.clone(),
+        payload: std::mem::take(&mut entry.data),
     }
 }
 
@@ -116,8 +116,8 @@ impl LogView {
         self.recent.range(offset(from).min(end)..end)
     }
 
-    pub fn append(&mut self, entry: Entry) {
-        self.hashes.append(&entry, self.base() == self.last());
+    pub fn append(&mut self, entry: Entry, hash: u64) {
+        self.hashes.append(&entry, hash, self.base() == self.last());
         self.terms.push(entry.position());
         self.recent_bytes += weight(&entry);
         self.recent.push_back(entry);

@@ -38,11 +38,11 @@ pub(crate) struct Hashes {
 
 impl Hashes {
     /// `is_first` says that the log holds no other entry, so that only the link tells of its base.
-    pub fn append(&mut self, entry: &Entry, is_first: bool) {
+    pub fn append(&mut self, entry: &Entry, hash: u64, is_first: bool) {
         if is_first && self.newest.is_empty() {
             self.newest.extend(link::split(&entry.payload).0);
         }
-        self.newest.push_back(link::hash_of(entry));
+        self.newest.push_back(hash);
     }
 
     /// The log is empty, and this is the hash of its base, unless that is known already.
