@@ -11,7 +11,7 @@ use crate::failure::{Failure, MemberError};
 /// Asks the replica to create a cluster. The client repeats the call while it is unavailable.
 pub(crate) fn init(replica: &mut Replica, request: InitRequest) -> Answer {
     match replica.request_init(request) {
-        Ok(()) => Ok(Reply::Members(replica.identity().membership.clone())),
+        Ok(()) => Ok(Reply::Members(replica.identity().membership.clone().into())),
         Err(error) if error.is_final() => Err(Failure::Rejected(error.to_string())),
         Err(error) => Err(Failure::Unavailable(error.to_string())),
     }
@@ -20,13 +20,13 @@ pub(crate) fn init(replica: &mut Replica, request: InitRequest) -> Answer {
 /// Passes on the operator's word for the disk of that process.
 pub(crate) fn vouch(replica: &mut Replica, process: ProcessTag) -> Answer {
     replica.vouch(process).map_err(|error| Failure::Rejected(error.to_string()))?;
-    Ok(Reply::Members(replica.identity().membership.clone()))
+    Ok(Reply::Members(replica.identity().membership.clone().into()))
 }
 
 /// What became of a request to change the membership.
 pub(crate) enum ChangeOutcome {
     /// The reply holds once the entry at this position has committed, and a majority knows that.
-    Proposed(Position, Box<Reply>),
+    Proposed(Position, Reply),
     /// The leader cannot take a change yet, so the call should wait.
     Busy,
     Failed(Failure),
@@ -34,7 +34,7 @@ pub(crate) enum ChangeOutcome {
 
 pub(crate) fn change_membership(leader: &mut Replica, change: Change) -> ChangeOutcome {
     match leader.change_membership(change) {
-        Ok(next) => ChangeOutcome::Proposed(next.position, Reply::Members(next).into()),
+        Ok(next) => ChangeOutcome::Proposed(next.position, Reply::Members(next.into())),
         Err(ChangeError::Busy) => ChangeOutcome::Busy,
         Err(error) => ChangeOutcome::Failed(refusal(&error, &leader.identity().membership)),
     }
@@ -102,7 +102,7 @@ impl LeaderTransfers {
             |(successor, call): &mut (DiskId, Call)| is_leader(*successor) || call.is_expired(now);
         let answer = |(successor, call): (DiskId, Call)| {
             if is_leader(successor) {
-                return (call.origin, Ok(Reply::Members(membership.clone())));
+                return (call.origin, Ok(Reply::Members(membership.clone().into())));
             }
             let why = "that member did not become the leader in time".to_owned();
             (call.origin, Err(Failure::OutcomeUnknown(why)))

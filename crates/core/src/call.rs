@@ -52,17 +52,17 @@ impl Default for Allowance {
     }
 }
 
-/// The result of an operation that succeeded.
+/// The result of an operation that succeeded. It passes through several queues, so large variants are boxed.
 #[derive(Clone, Debug)]
 pub enum Reply {
     /// The response to an [`Operation::Kv`].
-    Kv(Response),
+    Kv(Box<Response>),
     /// Such a response in its wire form, because it is large or has come from another node.
     Encoded(EncodedResponse, Reservation),
     /// The unfinished response to a costly write. It leaves the core only as `Output::Encode`.
     Drafted(Box<DraftReply>, Reservation),
     /// The membership after any other operation.
-    Members(Membership),
+    Members(Box<Membership>),
 }
 
 impl Reply {

@@ -112,7 +112,7 @@ impl PeerMessage {
                     unreachable!("the core has a draft's reply encoded first")
                 }
                 Ok(Reply::Members(members)) => {
-                    Header::Members { id, members: Membership::pack(members) }
+                    Header::Members { id, members: Membership::pack(&**members) }
                 }
                 Err(failure) => Header::Failed { id, failure: WireFailure::of(failure) },
             },
@@ -208,9 +208,11 @@ impl PeerMessage {
             // Without the copy, the part would keep the connection's whole receive buffer alive.
             Header::Part { id } => Self::Part { id, bytes: Bytes::copy_from_slice(&bytes) },
             Header::NextPart { id } => Self::NextPart { id },
-            Header::Members { id, members } => {
-                Self::Answer { id, answer: Ok(Reply::Members(members.unpack())), hash: None }
-            }
+            Header::Members { id, members } => Self::Answer {
+                id,
+                answer: Ok(Reply::Members(Box::new(members.unpack()))),
+                hash: None,
+            },
             Header::Failed { id, failure } => {
                 Self::Answer { id, answer: Err(failure.into_failure()), hash: None }
             }

@@ -7,6 +7,9 @@ use tidemark_replica::{DiskId, Electorate, Message, Sample};
 use crate::call::{Allowance, Answer, Operation, Reply};
 use crate::ping_message::PingMessage;
 
+/// About the most memory that a message holds besides its payload, with what it has boxed.
+const OVERHEAD_BYTES: usize = 312;
+
 /// A message from one node to another.
 ///
 /// An `id` is the follower's number for a forwarded call or a ReadIndex request, and is repeated in
@@ -57,7 +60,7 @@ impl PeerMessage {
 
     /// About how much memory it holds.
     pub fn weight(&self) -> usize {
-        size_of::<Self>()
+        OVERHEAD_BYTES
             + match self {
                 Self::Replica(message) => message.payload_bytes(),
                 Self::Ping(message) => message.padding(),

@@ -477,7 +477,7 @@ impl Router {
             Operation::Kv(_) => self.answer(call.origin, Err(Failure::Overloaded)),
             Operation::Change(change) => match admin::change_membership(replica, change.clone()) {
                 ChangeOutcome::Proposed(position, reply) => {
-                    self.proposals.push(position, call, *reply);
+                    self.proposals.push(position, call, reply);
                 }
                 ChangeOutcome::Busy => self.park(call),
                 ChangeOutcome::Failed(failure) => self.answer(call.origin, Err(failure)),

@@ -36,7 +36,7 @@ fn failures(admission: &mut Admission<TestClient>) -> Vec<Failure> {
 
 #[expect(clippy::unnecessary_wraps, reason = "it is an answer")]
 fn success() -> Answer {
-    Ok(Reply::Members(Membership::default()))
+    Ok(Reply::Members(Membership::default().into()))
 }
 
 #[test]

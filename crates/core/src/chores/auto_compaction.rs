@@ -101,7 +101,7 @@ mod tests {
             committed = committed + 1;
             compactions.push((now, request.revision.cast_unsigned()));
             let reply = EncodedResponse { revision: revision(committed), body: Vec::new() };
-            chore.handle_answer(asked, Ok(Reply::Kv(Response::Command(reply))));
+            chore.handle_answer(asked, Ok(Reply::Kv(Response::Command(reply).into())));
         }
         (compactions, revisions)
     }

@@ -239,7 +239,11 @@ impl Round {
 
 fn body<M: Message + Default>(answer: &Answer) -> Option<M> {
     match answer {
-        Ok(Reply::Kv(Response::Command(reply)) | Reply::Encoded(reply, _)) => reply.decode_body(),
+        Ok(Reply::Encoded(reply, _)) => reply.decode_body(),
+        Ok(Reply::Kv(response)) => match response.as_ref() {
+            Response::Command(reply) => reply.decode_body(),
+            _ => None,
+        },
         _ => None,
     }
 }

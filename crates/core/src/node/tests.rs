@@ -102,9 +102,10 @@ fn a_write_is_answered_once_it_is_durable_and_a_later_read_sees_it() {
     host.is_disk_hung = false;
     host.run(Input::Tick);
     host.call(read(1).operation);
-    let [Ok(Reply::Kv(Response::Put(_))), Ok(Reply::Encoded(reply, _))] = &host.answers[..] else {
+    let [Ok(Reply::Kv(put)), Ok(Reply::Encoded(reply, _))] = &host.answers[..] else {
         panic!("{:?}", host.answers)
     };
+    assert!(matches!(**put, Response::Put(_)));
     let Some(Response::Range(range)) = reply.decode(read(1).request()) else { panic!("{reply:?}") };
     assert_eq!(range.kvs[0].value, "sold");
 }

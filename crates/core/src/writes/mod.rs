@@ -300,7 +300,7 @@ impl Writes {
                 return Reply::Encoded(reply, Reservation::default());
             }
             let is_small = response.encoded_len() <= SMALL_REPLY_BYTES_MAX;
-            if is_small { Reply::Kv(response) } else { Reply::encode(&response, memory) }
+            if is_small { Reply::Kv(response.into()) } else { Reply::encode(&response, memory) }
         });
         self.end_prefetch(bytes);
         (call, decision)

@@ -139,7 +139,7 @@ mod tests {
     /// One proposal, at index 10 of term 2.
     fn proposed() -> Proposals {
         let mut proposals = Proposals::new();
-        proposals.push(at(2, 10), write(1), Reply::Members(Membership::default()));
+        proposals.push(at(2, 10), write(1), Reply::Members(Membership::default().into()));
         proposals
     }
 

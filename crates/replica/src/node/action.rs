@@ -6,7 +6,6 @@ use crate::{DiskId, Message, Name};
 
 /// One thing for the host to do. None of them may block the thread that runs the replica.
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "most actions are messages")]
 pub enum Action {
     /// Submit this to the log. Its notices go to `Replica::handle_notice`.
     Log {

@@ -236,8 +236,15 @@ impl Context {
         let (from, opens) = (self.disk(), self.identity.opens);
         let cluster_id = self.membership().cluster_id().expect("only a cluster has members");
         let clock = self.reading();
-        let message =
-            Message(Body::Addressed { cluster_id, from, opens, to, content, clock, sample });
+        let message = Message(Box::new(Body::Addressed {
+            cluster_id,
+            from,
+            opens,
+            to,
+            content,
+            clock,
+            sample,
+        }));
         self.actions.push(Action::Send(member.name.clone(), message));
     }
 

@@ -17,8 +17,10 @@ pub(crate) fn position(term: u64, index: u64) -> Position {
 }
 
 /// A message from one replica to another. Hosts carry it, and need not look inside.
+///
+/// It is boxed because it shares queues with forwarded writes and their answers, which are many more.
 #[derive(Clone, Debug)]
-pub struct Message(pub(crate) Body);
+pub struct Message(pub(crate) Box<Body>);
 
 #[derive(Clone, Debug)]
 #[expect(clippy::large_enum_variant, reason = "nearly every message is the large one")]
@@ -111,7 +113,7 @@ pub enum MessageKind {
 impl Message {
     /// What it is.
     pub fn kind(&self) -> MessageKind {
-        let content = match &self.0 {
+        let content = match &*self.0 {
             Body::Status(_) => return MessageKind::Status,
             Body::Addressed { content, .. } => content,
         };
@@ -137,7 +139,7 @@ impl Message {
 
     /// What it commits its sender to.
     pub fn pledge(&self) -> Pledge {
-        let Body::Addressed { from, to, content, .. } = &self.0 else { return Pledge::Nothing };
+        let Body::Addressed { from, to, content, .. } = &*self.0 else { return Pledge::Nothing };
         let raft = match content {
             Content::Raft(raft, _) => raft,
             Content::Confirm { .. } | Content::Confirmed { .. } => {
@@ -161,13 +163,13 @@ impl Message {
 
     /// The peer address that the sender gives as its own, if this kind of message has one.
     pub fn claimed_address(&self) -> Option<&str> {
-        let Body::Status(status) = &self.0 else { return None };
+        let Body::Status(status) = &*self.0 else { return None };
         Some(&status.peer_address)
     }
 
     /// The disk that it says it comes from.
     pub(crate) fn claimed_disk(&self) -> DiskId {
-        match &self.0 {
+        match &*self.0 {
             Body::Status(status) => status.stamp.disk,
             Body::Addressed { from, .. } => *from,
         }
@@ -175,27 +177,27 @@ impl Message {
 
     /// The size of the entries that it carries.
     pub fn payload_bytes(&self) -> usize {
-        let Body::Addressed { content: Content::Raft(raft, _), .. } = &self.0 else { return 0 };
+        let Body::Addressed { content: Content::Raft(raft, _), .. } = &*self.0 else { return 0 };
         raft.entries.iter().map(|entry| entry.data.len()).sum()
     }
 
     /// The index of the last entry that it carries, if it has any.
     pub fn last_entry(&self) -> Option<Index> {
-        let Body::Addressed { content: Content::Raft(raft, _), .. } = &self.0 else { return None };
+        let Body::Addressed { content: Content::Raft(raft, _), .. } = &*self.0 else { return None };
         raft.entries.last().map(|entry| Index(entry.index))
     }
 
     /// Whether it belongs to the stream of entries, which must stay in order and may be long.
     /// Everything else is small, and must not wait behind that stream.
     pub fn is_bulk(&self) -> bool {
-        matches!(&self.0, Body::Addressed { content, .. } if content.as_append().is_some())
+        matches!(&*self.0, Body::Addressed { content, .. } if content.as_append().is_some())
     }
 }
 
 /// One line, for a trace. A position is written `term/index`.
 impl fmt::Display for Message {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (raft, doubt) = match &self.0 {
+        let (raft, doubt) = match &*self.0 {
             Body::Status(status) => {
                 write!(f, "Status")?;
                 return status.directive.as_ref().map_or(Ok(()), |it| write!(f, " with {it:?}"));

@@ -107,7 +107,7 @@ impl Carries<crate::Doubt> for Doubt {
 impl Message {
     /// Everything in this message but its entries.
     pub fn header(&self) -> MessageHeader {
-        let (cluster_id, from, opens, to, content, clock, sample) = match &self.0 {
+        let (cluster_id, from, opens, to, content, clock, sample) = match &*self.0 {
             Body::Status(status) => {
                 return MessageHeader(Header::Status(PeerStatus::pack(status).into()));
             }
@@ -137,7 +137,7 @@ impl Message {
 
     /// Passes the term, the kind and the payload of each of this message's entries to `visit`.
     pub fn for_each_entry(&self, mut visit: impl FnMut(Term, u8, &[u8])) {
-        if let Body::Addressed { content: Content::Raft(raft, _), .. } = &self.0 {
+        if let Body::Addressed { content: Content::Raft(raft, _), .. } = &*self.0 {
             for entry in &raft.entries {
                 visit(Term(entry.term), kind_of(entry), &entry.data);
             }
@@ -166,7 +166,7 @@ impl Message {
             ContentHeader::Recount { term, round } => Content::Recount { term, round },
             ContentHeader::Recounted { term, round } => Content::Recounted { term, round },
         };
-        Ok(Self(Body::Addressed { cluster_id, from, opens, to, content, clock, sample }))
+        Ok(Self(Box::new(Body::Addressed { cluster_id, from, opens, to, content, clock, sample })))
     }
 
     /// A node takes its membership from any status. If it saved one of a later cluster version than it
@@ -176,7 +176,7 @@ impl Message {
         if status.membership.version > ClusterVersion::NEWEST {
             return Err(WireError("its cluster has a later version than this build"));
         }
-        Ok(Self(Body::Status(status.into())))
+        Ok(Self(Box::new(Body::Status(status.into()))))
     }
 }
 

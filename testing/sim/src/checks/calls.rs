@@ -56,7 +56,7 @@ impl Call {
     fn receive(&self, id: CallId, answer: Answer) -> Answer {
         let answer = match (answer, &self.operation) {
             (Ok(Reply::Encoded(reply, _)), Operation::Kv(request)) => {
-                Ok(Reply::Kv(reply.decode(request).expect("a client can read the reply")))
+                Ok(Reply::Kv(reply.decode(request).expect("a client can read the reply").into()))
             }
             (answer, _) => answer,
         };
