@@ -84,7 +84,7 @@ impl Draft {
     }
 }
 
-fn lowest_named_revision(txn: &TxnRequest, from: i64) -> Option<i64> {
+pub(crate) fn lowest_named_revision(txn: &TxnRequest, from: i64) -> Option<i64> {
     let lowest = |op: &Op| match op {
         Op::RequestRange(range) => [
             range.revision,

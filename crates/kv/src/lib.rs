@@ -7,7 +7,7 @@
 //!
 //! 1. The node that receives it calls [`Request::validate`].
 //! 2. The leader calls [`Sequencer::begin`]. Then any thread calls [`prefetch`], which reads from a
-//!    [`View`] of the state all that the write could need.
+//!    [`View`] of the state all that the write could need, and prepares the entry of a plain write.
 //! 3. [`Sequencer::evaluate`] returns the [`Response`], and the [`Effects`] that become the payload
 //!    of a log entry.
 //! 4. Once that entry has committed, every node applies it, as the blind writes of [`writes_of`]. The
@@ -30,6 +30,7 @@ mod draft;
 mod effect;
 mod entry;
 mod evaluate;
+mod heading;
 mod key_set;
 pub mod kind;
 mod layer;
@@ -39,6 +40,7 @@ mod meter;
 mod metered;
 mod past;
 mod prefetch;
+mod prepared;
 mod progress;
 mod range;
 mod receipt;
@@ -66,6 +68,7 @@ pub use draft::{Draft, DraftReply};
 pub use effect::{Effect, Previous, remove_key};
 pub use entry::{Effects, UnreadableEffects, has_corrupt_body};
 pub use evaluate::{read, read_within};
+pub use heading::Heading;
 pub use memory::MemoryState;
 pub use meter::{Cancellation, Cost, Meter};
 pub use past::{History, Undo, UndoCursor};
@@ -77,7 +80,7 @@ pub use recent::{Patch, RecentRows};
 pub use refusal::Refusal;
 pub use request::Request;
 pub use response::{EncodedResponse, Response};
-pub use sequencer::{DraftTicket, Heading, Outcome, ReadTicket, Sequencer};
+pub use sequencer::{DraftTicket, Outcome, ReadTicket, Sequencer};
 pub use span::Span;
 pub use table::{Table, attachment_key};
 pub use view::{Keys, Meta, Row, ValueId, View, Visitor, is_long, revision};

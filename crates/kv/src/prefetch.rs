@@ -20,6 +20,7 @@ use crate::context::Context;
 use crate::evaluate::evaluate;
 use crate::metered::Metered;
 use crate::past::{PastAnswers, PastRanges};
+use crate::prepared::Prepared;
 use crate::range;
 use crate::txn::ops;
 use crate::{Cost, Keys, Meta, Meter, Refusal, Request, Row, Span, Table, View, Visitor};
@@ -38,9 +39,17 @@ pub struct Prefetched {
     /// The index of the view.
     pub(crate) at: Index,
     pub(crate) rows: Result<Rows, Refusal>,
+    pub(crate) prepared: Option<Prepared>,
 }
 
 impl Prefetched {
+    /// If `request` is a plain write, also lays out its entry, which leaves the sequencer little to do.
+    #[must_use]
+    pub fn prepare(self, request: &Request, is_forwarded: bool) -> Self {
+        let prepare = |rows| Prepared::new(rows, self.at, request, is_forwarded);
+        Self { prepared: self.rows.as_ref().ok().and_then(prepare), ..self }
+    }
+
     /// Why the rows could not be read, if they could not.
     pub fn refusal(&self) -> Option<Refusal> {
         self.rows.as_ref().err().copied()
@@ -62,10 +71,10 @@ impl Prefetched {
 ///
 /// If a read fails, the result records that, and the sequencer refuses the request.
 pub fn prefetch(view: &impl View, request: &Request) -> Prefetched {
-    prefetch_within(view, request, &Meter::new(Cost::UNLIMITED))
+    prefetch_within(view, request, &Meter::new(Cost::UNLIMITED)).prepare(request, false)
 }
 
-/// Like [`prefetch`], but ends as soon as `meter` refuses.
+/// Like [`prefetch`], but ends as soon as `meter` refuses, and does not [prepare](Prefetched::prepare).
 pub fn prefetch_within(view: &impl View, request: &Request, meter: &Meter<'_>) -> Prefetched {
     let rows = Needs::of(request).fetch(&Metered { keys: view, meter });
     let rows = rows.and_then(|(rows, values)| match values {
@@ -76,7 +85,7 @@ pub fn prefetch_within(view: &impl View, request: &Request, meter: &Meter<'_>) -
         Values::Some => with_used_values(rows, view, request, &meter.fresh()),
     });
     let rows = rows.and_then(|rows| Ok(Rows(rows.0, past_answers(view, request, meter)?)));
-    Prefetched { at: view.applied().index, rows }
+    Prefetched { at: view.applied().index, rows, prepared: None }
 }
 
 /// Adds the row of each key whose attachment is in `rows`. A key that is attached after this read is

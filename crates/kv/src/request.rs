@@ -63,6 +63,11 @@ impl Request {
         }
     }
 
+    /// Whether it is a put, a delete or a transaction that may write, and names only a few single keys.
+    pub fn is_plain_write(&self) -> bool {
+        !matches!(self, Self::Command(_)) && !self.is_read_only() && !self.is_wide()
+    }
+
     /// Whether some branch of it puts a key, and so needs space on the disk.
     pub fn may_put(&self) -> bool {
         match self {

@@ -75,6 +75,12 @@ impl Response {
         }
     }
 
+    /// How much of the encoding is the tag and the header, which holds only the revision.
+    pub(crate) fn len_before_body(&self) -> usize {
+        let header = ResponseHeader { revision: self.revision(), ..ResponseHeader::default() };
+        1 + message::encoded_len(HEADER_FIELD, &header)
+    }
+
     /// Overwrites `buffer` with the encoding, and returns its end: the body of an [`EncodedResponse`].
     pub(crate) fn encode_body<'a>(&self, buffer: &'a mut Vec<u8>) -> &'a [u8] {
         buffer.clear();

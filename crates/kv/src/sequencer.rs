@@ -10,6 +10,8 @@
 //! pruned no further than the oldest ticket. Without that rule a slot is sold twice: B reads
 //! "free"; A's claim is sequenced, applied and pruned; B is evaluated against what it read.
 //!
+//! Most writes arrive [prepared](Prefetched::prepare), and are only checked against the overlay.
+//!
 //! The sequencer runs on the consensus thread, so it spends at most [`Cost::SEQUENCER_MAX`] on a
 //! request. A write that needs more is evaluated elsewhere as a [`Draft`], which pins nothing, and
 //! is then [adopted](Sequencer::adopt).
@@ -35,9 +37,10 @@ use crate::evaluate::evaluate;
 use crate::key_set::SortedKeys;
 use crate::layer::{Latest, Layer, Layered};
 use crate::prefetch::{Needs, Rows};
+use crate::prepared::Prepared;
 use crate::{
-    Cost, Draft, DraftReply, Effect, Effects, Meter, Prefetched, RECEIPT_REPLY_BYTES_MAX, Receipt,
-    Refusal, Request, Response, Table, link,
+    Cost, Draft, DraftReply, Effect, Effects, Heading, Meter, Prefetched, Refusal, Request,
+    Response, Table,
 };
 
 /// What the overlay spends on an effect besides its bytes.
@@ -77,15 +80,6 @@ impl DraftTicket {
 pub struct ReadTicket {
     sequencer: u64,
     applied: Index,
-}
-
-/// What precedes the effects in a write's entry. Given this, the sequencer makes the whole payload at once.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Heading {
-    /// The [hash](link::hash_of) of the entry before it.
-    pub link: Option<u64>,
-    /// The id under which the write was forwarded, if it was. Its entry then has a [`Receipt`].
-    pub forwarded_as: Option<u64>,
 }
 
 /// What became of a request.
@@ -150,8 +144,8 @@ pub struct Sequencer {
     /// The outstanding drafts, by the numbers of their tickets.
     drafts: Vec<(u64, Conflicts)>,
     drafts_begun: u64,
-    /// Where the reply for a receipt is encoded. It is kept for its memory.
-    reply_buffer: Vec<u8>,
+    /// Where headings are encoded. They are kept for their memory.
+    buffers: [Vec<u8>; 2],
 }
 
 impl Sequencer {
@@ -173,7 +167,7 @@ impl Sequencer {
             bulk: VecDeque::new(),
             drafts: Vec::new(),
             drafts_begun: 0,
-            reply_buffer: Vec::new(),
+            buffers: Default::default(),
         }
     }
 
@@ -230,8 +224,11 @@ impl Sequencer {
         let usable = self.issued(&ticket) && is_view_usable && !self.touches_bulk_entry(request);
         let rows = if usable { prefetched.rows } else { Err(Refusal::Stale) };
 
-        let mut buffer = std::mem::take(&mut self.reply_buffer);
+        let prepared = prefetched.prepared.filter(|it| self.may_take_as_it_is(it));
         let outcome = rows.and_then(|rows| {
+            if let Some(prepared) = prepared {
+                return Ok(self.order(prepared, next_index, reply_bytes_max, heading));
+            }
             let meter = Meter::new(Cost::SEQUENCER_MAX);
             let keys = self.with_unapplied_entries(&rows);
             let (response, effects) =
@@ -240,15 +237,35 @@ impl Sequencer {
             if bytes > reply_bytes_max {
                 return Ok(Outcome::ReplyTooLarge { bytes });
             }
-            let id = heading.forwarded_as.filter(|_| !effects.is_empty());
-            let fits = bytes <= RECEIPT_REPLY_BYTES_MAX;
-            let receipt =
-                id.map(|id| Receipt { id, reply: fits.then(|| response.encode_body(&mut buffer)) });
-            self.conclude(response, heading.link, receipt.as_ref(), &effects, next_index)
+            let payload = self.encode(next_index, heading, &response, &effects)?;
+            Ok(self.conclude(response, payload, next_index))
         });
-        self.reply_buffer = buffer;
         self.abandon(ticket);
         outcome.unwrap_or_else(|refusal| Outcome::Refused { refusal, saw })
+    }
+
+    /// A prepared write stands only if the overlay has none of the rows that it names.
+    ///
+    /// Two claims are prepared side by side, and each finds the slot free. If both were taken as they
+    /// are, it would be sold twice.
+    fn may_take_as_it_is(&self, prepared: &Prepared) -> bool {
+        mutant!(IgnoreOverlay => return prepared.effects_len() <= self.entry_bytes_max);
+        prepared.effects_len() <= self.entry_bytes_max
+            && prepared.named_rows().all(|(table, key)| self.overlay.get(table, key).is_none())
+    }
+
+    fn order(
+        &mut self,
+        prepared: Prepared,
+        index: Index,
+        reply_bytes_max: usize,
+        heading: Heading,
+    ) -> Outcome {
+        let (response, payload) = prepared.finish(index - 1, heading, &mut self.buffers);
+        match response.encoded_len() {
+            bytes if bytes > reply_bytes_max => Outcome::ReplyTooLarge { bytes },
+            _ => self.conclude(response, payload, index),
+        }
     }
 
     /// Rows that were read for another term's sequencer are never evaluated.
@@ -393,25 +410,19 @@ impl Sequencer {
             Err(Refusal::TooCostly) => Err(Refusal::Contended),
             outcome => outcome,
         }?;
-        let reply = DraftReply::new(response, saw);
-        if reply.encoded_len() > reply_bytes_max {
-            return Ok(Outcome::ReplyTooLarge { bytes: reply.encoded_len() });
+        let bytes = response.encoded_len();
+        if bytes > reply_bytes_max {
+            return Ok(Outcome::ReplyTooLarge { bytes });
         }
-        self.conclude(reply, None, None, &effects, index)
+        let payload = self.encode(index, Heading::default(), &response, &effects)?;
+        Ok(self.conclude(DraftReply::new(response, saw), payload, index))
     }
 
-    fn conclude<R>(
-        &mut self,
-        response: R,
-        link: Option<u64>,
-        receipt: Option<&Receipt<&[u8]>>,
-        effects: &[Effect],
-        index: Index,
-    ) -> Result<Outcome<R>, Refusal> {
-        if effects.is_empty() {
-            return Ok(Outcome::Read { response, saw: Index(index.0 - 1) });
-        }
-        Ok(Outcome::Write { effects: self.push(index, link, receipt, effects)?, response })
+    /// Makes `payload`, if there is one, the entry at `index`.
+    fn conclude<R>(&mut self, response: R, payload: Option<Bytes>, index: Index) -> Outcome<R> {
+        let Some(effects) = payload else { return Outcome::Read { response, saw: index - 1 } };
+        self.lay_over(index, &effects);
+        Outcome::Write { effects, response }
     }
 
     /// Takes back the ticket of a request that will not be evaluated.
@@ -437,29 +448,26 @@ impl Sequencer {
         self.bytes
     }
 
-    /// Encodes an entry and lays it over the state. The overlay points into the entry, so a value
-    /// is copied once, and no client's receive buffer is kept alive.
-    fn push(
+    /// The payload of an entry with these effects, unless there are none.
+    fn encode(
         &mut self,
         index: Index,
-        link: Option<u64>,
-        receipt: Option<&Receipt<&[u8]>>,
+        heading: Heading,
+        response: &Response,
         effects: &[Effect],
-    ) -> Result<Bytes, Refusal> {
+    ) -> Result<Option<Bytes>, Refusal> {
+        if effects.is_empty() {
+            return Ok(None);
+        }
         // The receipt does not count, so that the limit is the same through every node.
         let effects = Encoder::new(effects, index, self.entry_bytes_max)?;
-        let heading_len = link.map_or(0, |_| link::BYTES) + receipt.map_or(0, Receipt::encoded_len);
-        let mut payload = Vec::with_capacity(heading_len + effects.encoded_len());
-        link::encode(link, &mut payload);
-        if let Some(receipt) = receipt {
-            receipt.encode(&mut payload);
-        }
+        let mut payload = Vec::with_capacity(heading.encoded_len(response) + effects.encoded_len());
+        heading.encode(response, &mut payload, &mut self.buffers[0]);
         effects.encode(&mut payload);
-        let payload = Bytes::from(payload);
-        self.lay_over(index, &payload);
-        Ok(payload)
+        Ok(Some(payload.into()))
     }
 
+    /// The overlay points into the entry, so a value is copied once, and no receive buffer is kept alive.
     fn lay_over(&mut self, index: Index, payload: &Bytes) {
         let mut rows = 0;
         for effect in Effects::new(index, payload.clone()) {

@@ -29,6 +29,10 @@ use crate::plan::{Compactor, Plan};
 use crate::trace::{self, detail};
 use crate::violation::Checked;
 
+#[expect(
+    clippy::large_enum_variant,
+    reason = "prefetched writes are the large ones, and are common"
+)]
 pub enum Event {
     /// A process starts on this machine.
     Boot(usize),

@@ -79,7 +79,8 @@ impl Evaluation {
     /// Reads what the write could need, unless that costs too much or the call is cancelled.
     pub fn prefetch(&self, view: &impl View) -> Prefetched {
         let meter = Meter::new(PREFETCH_COST_MAX).until(&self.call.cancellation);
-        prefetch_within(view, self.request(), &meter)
+        let is_forwarded = self.call.origin.forwarded_as().is_some();
+        prefetch_within(view, self.request(), &meter).prepare(self.request(), is_forwarded)
     }
 
     /// The request to prefetch for.

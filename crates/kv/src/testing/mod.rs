@@ -12,7 +12,7 @@ pub use self::requests::Requests;
 use crate::entry::Encoder;
 use crate::{
     Command, Compacted, Cost, Draft, Effect, GetCompacted, MemoryState, Meter, Outcome, Refusal,
-    Request, Response, Sequencer, Table, ValueId, View, kind, prefetch, read,
+    Request, Response, Sequencer, Table, ValueId, View, kind, prefetch_within, read,
 };
 
 /// The largest entry that the model writes.
@@ -72,7 +72,10 @@ impl Serial {
             return read(&self.state, request);
         }
         let mut sequencer = Sequencer::new(self.state.applied().index, ENTRY_BYTES_MAX);
-        let (ticket, prefetched) = (sequencer.begin(), prefetch(&self.state, request));
+        // Nothing is prepared, so that this model can judge the writes that are.
+        let meter = Meter::new(Cost::UNLIMITED);
+        let (ticket, prefetched) =
+            (sequencer.begin(), prefetch_within(&self.state, request, &meter));
         match sequencer.evaluate(ticket, request, prefetched, self.next_index()) {
             Outcome::Write { effects, response } => {
                 self.append(kind::EFFECTS, effects);

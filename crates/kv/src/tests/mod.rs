@@ -9,4 +9,5 @@ mod limits;
 mod overlay;
 mod pages;
 mod prefetch;
+mod prepared;
 mod recent;
