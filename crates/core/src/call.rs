@@ -1,9 +1,10 @@
 //! A call is one request of a client, from its arrival at the core to its answer.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_kv::{Cancellation, DraftReply, EncodedResponse, Request, Response};
+use tidemark_kv::{Cancellation, DraftReply, EncodedResponse, Record, Refusal, Request, Response};
 use tidemark_log::{Index, Term};
 use tidemark_replica::{Change, DiskId, ELECTION_TICKS, InitRequest, Membership, Name, ProcessTag};
 
@@ -18,6 +19,8 @@ pub const CALL_TICKS_MAX: u64 = 17 * ELECTION_TICKS;
 pub enum Operation {
     /// A validated request of etcd's `KV` service.
     Kv(Arc<Request>),
+    /// Such a request as the leader receives it from another node, if it is a plain write.
+    Record(Record),
     /// A change of membership.
     Change(Change),
     /// A transfer of leadership to this member.
@@ -32,6 +35,36 @@ impl Operation {
     /// Whether it cannot change anything, so that it is safe to repeat.
     pub fn is_read(&self) -> bool {
         matches!(self, Self::Kv(request) if request.is_read_only())
+    }
+
+    /// The request of a `Kv` operation, or of a `Record`, which is decoded for this.
+    pub fn decode(&self) -> Result<Cow<'_, Request>, Refusal> {
+        match self {
+            Self::Kv(request) => Ok(Cow::Borrowed(request)),
+            Self::Record(record) => record.decode().map(Cow::Owned),
+            _ => unreachable!("only KV calls are evaluated"),
+        }
+    }
+
+    pub(crate) fn is_urgent(&self) -> bool {
+        matches!(self, Self::Kv(request) if request.is_urgent())
+    }
+
+    pub(crate) fn may_put(&self) -> bool {
+        match self {
+            Self::Kv(request) => request.may_put(),
+            Self::Record(record) => record.may_put,
+            _ => false,
+        }
+    }
+
+    /// The size of its request, if it has one.
+    pub(crate) fn request_bytes(&self) -> usize {
+        match self {
+            Self::Kv(request) => request.encoded_len(),
+            Self::Record(record) => record.bytes.len(),
+            _ => 0,
+        }
     }
 }
 

@@ -5,7 +5,7 @@
 //! | Message | Body |
 //! |---|---|
 //! | An append | Its entries, each a term (8 bytes), a kind (1), a length (4) and a payload |
-//! | A forwarded `KV` call | The request |
+//! | A forwarded `KV` call | The request. That of a plain write is left undecoded, as a [`Record`] |
 //! | An answer to one, or a part of it | The response, or that part |
 //! | A ping that measures bandwidth | Zeroes |
 //!
@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
-use tidemark_kv::{EncodedResponse, Refusal, Request};
+use tidemark_kv::{EncodedResponse, Record, Refusal, Request};
 use tidemark_log::Term;
 use tidemark_replica::wire::{
     Carries, Change, Electorate, Membership, MessageHeader, Sample, WireEntry, WireError,
@@ -48,6 +48,7 @@ enum Header {
     Fence { to: DiskId, first: u64, through: u64 },
     Fenced { through: u64, cutoff: Sample },
     Ping(PingMessage),
+    Record { id: u64, to: DiskId, term: Term, reply_bytes: usize, may_put: bool },
 }
 
 /// The failures that a leader can give. As in [`Header`], new variants go last.
@@ -74,6 +75,9 @@ impl PeerMessage {
                 out.put_slice(payload);
             }),
             Self::Forward { operation: Operation::Kv(request), .. } => request.encode(out),
+            Self::Forward { operation: Operation::Record(record), .. } => {
+                out.put_slice(&record.bytes);
+            }
             Self::Answer { answer: Ok(Reply::Kv(response)), .. } => {
                 out.extend_from_slice(&EncodedResponse::new(response).body[0]);
             }
@@ -90,7 +94,13 @@ impl PeerMessage {
         match *self {
             Self::Replica(ref message) => Header::Replica(message.header()),
             Self::Forward { id, to, term, ref operation, allowance } => match operation {
-                Operation::Kv(_) => Header::Request { id, to, term, allowance },
+                Operation::Kv(request) if allowance.costly || !request.is_plain_write() => {
+                    Header::Request { id, to, term, allowance }
+                }
+                Operation::Kv(_) | Operation::Record(_) => {
+                    let (reply_bytes, may_put) = (allowance.reply_bytes, operation.may_put());
+                    Header::Record { id, to, term, reply_bytes, may_put }
+                }
                 Operation::Change(change) => {
                     Header::Change { id, to, change: Change::pack(change) }
                 }
@@ -183,6 +193,14 @@ impl PeerMessage {
                     allowance,
                 },
                 _ => Self::Unreadable { id },
+            },
+            // An outsider's record is never read either, because the router sends it back first.
+            Header::Record { id, to, term, reply_bytes, may_put } => Self::Forward {
+                id,
+                to: if is_from_member { to } else { DiskId(0) },
+                term,
+                operation: Operation::Record(Record { bytes, may_put }),
+                allowance: Allowance { costly: false, reply_bytes },
             },
             // Only a `KV` call is ever sent twice, so the others need no term.
             Header::Change { id, to, change } => Self::Forward {

@@ -64,7 +64,7 @@ impl PeerMessage {
             + match self {
                 Self::Replica(message) => message.payload_bytes(),
                 Self::Ping(message) => message.padding(),
-                Self::Forward { operation: Operation::Kv(request), .. } => request.encoded_len(),
+                Self::Forward { operation, .. } => operation.request_bytes(),
                 Self::Answer { answer: Ok(Reply::Kv(response)), .. } => response.encoded_len(),
                 Self::Answer { answer: Ok(Reply::Encoded(reply, _)), .. } => reply.body_len(),
                 Self::Part { bytes, .. } => bytes.len(),

@@ -468,13 +468,21 @@ impl Router {
                 unreachable!("such a request is answered where it arrives")
             }
             _ if !replica.is_leader() => self.forward(replica, call),
-            Operation::Kv(_) if !self.fences.admits(&call, replica.term()) => self.park(call),
+            Operation::Kv(_) | Operation::Record(_)
+                if !self.fences.admits(&call, replica.term()) =>
+            {
+                self.park(call);
+            }
             // This is asked for each put. A fast disk can use up its reserve within one tick.
-            Operation::Kv(request) if request.may_put() && replica.refuses_puts() => {
+            operation if operation.may_put() && replica.refuses_puts() => {
                 self.answer(call.origin, Err(Refusal::NoSpace.into()));
             }
-            Operation::Kv(_) if self.writes.has_room_for(&call) => self.writes.admit(call),
-            Operation::Kv(_) => self.answer(call.origin, Err(Failure::Overloaded)),
+            Operation::Kv(_) | Operation::Record(_) if self.writes.has_room_for(&call) => {
+                self.writes.admit(call);
+            }
+            Operation::Kv(_) | Operation::Record(_) => {
+                self.answer(call.origin, Err(Failure::Overloaded));
+            }
             Operation::Change(change) => match admin::change_membership(replica, change.clone()) {
                 ChangeOutcome::Proposed(position, reply) => {
                     self.proposals.push(position, call, reply);
@@ -621,7 +629,9 @@ impl Router {
     fn carry_out(&mut self, replica: &mut Replica, call: Call, decision: Decision) {
         match decision {
             Decision::Propose(effects, reply) => {
-                if matches!(call.request(), Request::Command(Command::Grant(_))) {
+                if let Operation::Kv(request) = &call.operation
+                    && matches!(**request, Request::Command(Command::Grant(_)))
+                {
                     self.last_grant = replica.next_index();
                 }
                 self.proposals.push(replica.propose(effects), call, reply);

@@ -43,6 +43,11 @@ pub struct Prefetched {
 }
 
 impl Prefetched {
+    /// For a write that the sequencer is to refuse, whatever `view` shows.
+    pub fn refused(view: &impl View, refusal: Refusal) -> Self {
+        Self { at: view.applied().index, rows: Err(refusal), prepared: None }
+    }
+
     /// If `request` is a plain write, also lays out its entry, which leaves the sequencer little to do.
     #[must_use]
     pub fn prepare(self, request: &Request, is_forwarded: bool) -> Self {

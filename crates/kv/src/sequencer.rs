@@ -23,6 +23,7 @@
 //! - Give a write's response only when that index is committed in this term, and any other
 //!   outcome only when `saw` is committed and leadership is confirmed.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -197,7 +198,7 @@ impl Sequencer {
     ) -> Outcome {
         self.evaluate_within(
             ticket,
-            request,
+            || Ok(Cow::Borrowed(request)),
             prefetched,
             next_index,
             usize::MAX,
@@ -206,11 +207,11 @@ impl Sequencer {
     }
 
     /// Like [`Self::evaluate`], for a caller that has room for `reply_bytes_max` of answer, and
-    /// wants the entry to begin with `heading`.
-    pub fn evaluate_within(
+    /// wants the entry to begin with `heading`. It asks for the `request` only if it needs that.
+    pub fn evaluate_within<'a>(
         &mut self,
         ticket: ReadTicket,
-        request: &Request,
+        request: impl Fn() -> Result<Cow<'a, Request>, Refusal>,
         prefetched: Prefetched,
         next_index: Index,
         reply_bytes_max: usize,
@@ -221,7 +222,9 @@ impl Sequencer {
         // A view outside these bounds means that the state was replaced, or that it has applied
         // the entries of a later leader.
         let is_view_usable = (ticket.applied..=saw).contains(&prefetched.at);
-        let usable = self.issued(&ticket) && is_view_usable && !self.touches_bulk_entry(request);
+        let meets_bulk_entry =
+            !self.bulk.is_empty() && request().is_ok_and(|it| self.touches_bulk_entry(&it));
+        let usable = self.issued(&ticket) && is_view_usable && !meets_bulk_entry;
         let rows = if usable { prefetched.rows } else { Err(Refusal::Stale) };
 
         let prepared = prefetched.prepared.filter(|it| self.may_take_as_it_is(it));
@@ -230,9 +233,9 @@ impl Sequencer {
                 return Ok(self.order(prepared, next_index, reply_bytes_max, heading));
             }
             let meter = Meter::new(Cost::SEQUENCER_MAX);
-            let keys = self.with_unapplied_entries(&rows);
+            let (request, keys) = (request()?, self.with_unapplied_entries(&rows));
             let (response, effects) =
-                evaluate(&keys, rows.past(), saw, request, self.context, &meter)?;
+                evaluate(&keys, rows.past(), saw, &request, self.context, &meter)?;
             let bytes = response.encoded_len();
             if bytes > reply_bytes_max {
                 return Ok(Outcome::ReplyTooLarge { bytes });

@@ -39,11 +39,12 @@ static STATE: LazyLock<MemoryState> = LazyLock::new(|| {
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some(request) = receive(input).filter(|request| request.validate().is_ok()) else { return };
     let (operation, allowance) = (Operation::Kv(Arc::new(request.clone())), Allowance::default());
-    let PeerMessage::Forward { operation: Operation::Kv(forwarded), .. } =
+    let PeerMessage::Forward { operation, .. } =
         over_a_link(&PeerMessage::Forward { id: 1, to: DiskId(1), term: tidemark_log::Term(1), operation, allowance })
     else {
         panic!("the leader cannot read what the follower accepted");
     };
+    let forwarded = operation.decode().expect("the leader can read what the follower accepted");
     assert_eq!(*forwarded, request);
 
     let answer = evaluate(&forwarded);

@@ -49,7 +49,7 @@ variants! {
         SteppedDown, Restart, Quit,
     }
     Action { Log, Send, Apply, ReadLog, SnapshotState, FetchState, Restart, Quit }
-    Operation { Kv, Change, MoveLeader, Init, Vouch }
+    Operation { Kv, Record, Change, MoveLeader, Init, Vouch }
     Change { Add, Promote, Remove }
     PeerMessage {
         Replica, Ping, Forward, Unreadable, Cancel, Part, NextPart, Answer, NotLeader,
@@ -143,6 +143,7 @@ impl RecordingCore {
                 match message {
                     PeerMessage::Replica(message) => exercised.insert(message.kind().variant()),
                     PeerMessage::Ping(message) => exercised.insert(message.variant()),
+                    PeerMessage::Forward { operation, .. } => exercised.insert(operation.variant()),
                     _ => {}
                 }
             }

@@ -3,7 +3,7 @@
 //! A write waits in the *queue* until there is room in the *window*, which holds the writes that
 //! are being prefetched or are not yet committed. A full queue refuses at once, which bounds the
 //! latency of the writes that are admitted. The window shrinks as compaction falls behind.
-//! [Urgent](Request::is_urgent) writes have a queue of their own, and need no room in the window.
+//! [Urgent](tidemark_kv::Request::is_urgent) writes have a queue of their own, and need no room in the window.
 //!
 //! To *prefetch* is to read the rows that a write needs, on another thread. The sequencer then
 //! evaluates the write against those rows and its *overlay*, which holds the effects of the writes
@@ -19,7 +19,7 @@ mod tests;
 use bytes::Bytes;
 use tidemark_kv::{
     Context, Cost, Draft, EncodedResponse, Heading, Meter, Outcome, Prefetched, ReadTicket,
-    Receipt, Refusal, Request, Sequencer, View, prefetch_within,
+    Receipt, Refusal, Sequencer, View, prefetch_within,
 };
 use tidemark_log::{Index, Term};
 use tidemark_mutant::mutant;
@@ -30,7 +30,7 @@ pub use self::drafts::{Drafting, Encoding};
 pub(crate) use self::fences::Fences;
 pub(crate) use self::proposals::{Decided, Proposals};
 use self::queue::CallQueue;
-use crate::call::{Answer, Call, Reply};
+use crate::call::{Answer, Call, Operation, Reply};
 use crate::failure::Failure;
 use crate::reply_memory::{PART_BYTES_MAX, ReplyMemory, Reservation, SMALL_REPLY_BYTES_MAX};
 
@@ -80,12 +80,15 @@ impl Evaluation {
     pub fn prefetch(&self, view: &impl View) -> Prefetched {
         let meter = Meter::new(PREFETCH_COST_MAX).until(&self.call.cancellation);
         let is_forwarded = self.call.origin.forwarded_as().is_some();
-        prefetch_within(view, self.request(), &meter).prepare(self.request(), is_forwarded)
+        match self.call.operation.decode() {
+            Ok(request) => prefetch_within(view, &request, &meter).prepare(&request, is_forwarded),
+            Err(refusal) => Prefetched::refused(view, refusal),
+        }
     }
 
-    /// The request to prefetch for.
-    pub fn request(&self) -> &Request {
-        self.call.request()
+    /// Whether the request is [wide](tidemark_kv::Request::is_wide). A record never is.
+    pub fn is_wide(&self) -> bool {
+        matches!(&self.call.operation, Operation::Kv(request) if request.is_wide())
     }
 
     pub(crate) fn call(&self) -> &Call {
@@ -205,7 +208,7 @@ impl Writes {
         mutant!(UnboundedQueue => return true);
         if write.allowance.costly {
             self.drafts.has_room()
-        } else if write.request().is_urgent() {
+        } else if write.operation.is_urgent() {
             self.urgent.has_room()
         } else {
             self.queue.has_room()
@@ -215,7 +218,7 @@ impl Writes {
     pub fn admit(&mut self, write: Call) {
         if write.allowance.costly {
             self.drafts.push(write);
-        } else if write.request().is_urgent() {
+        } else if write.operation.is_urgent() {
             self.urgent.push(write);
         } else {
             self.queue.push(write);
@@ -283,7 +286,7 @@ impl Writes {
         let heading = Heading { link, forwarded_as: call.origin.forwarded_as() };
         let outcome = sequencer.evaluate_within(
             ticket,
-            call.request(),
+            || call.operation.decode(),
             rows,
             index,
             reply_bytes_max,

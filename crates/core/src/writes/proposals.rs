@@ -37,7 +37,9 @@ impl Proposer {
     fn of(call: Call) -> Self {
         match (&call.operation, &call.origin) {
             (Operation::Kv(_), Origin::Client(_) | Origin::Leader(_)) => Self::Client(call),
-            (Operation::Kv(_), Origin::Peer(name, id)) => Self::Peer(name.clone(), *id),
+            (Operation::Kv(_) | Operation::Record(_), Origin::Peer(name, id)) => {
+                Self::Peer(name.clone(), *id)
+            }
             _ => Self::Operator(call.origin),
         }
     }
@@ -156,6 +158,16 @@ mod tests {
         assert!(matches!(answer(10, CommitStatus::Committed), Some(Ok(_))));
         let overwritten = proposed().pop_decided(Index(10), |_| CommitStatus::Overwritten);
         assert!(matches!(overwritten, Some(Decided::Reroute(_))));
+    }
+
+    #[test]
+    fn an_overwritten_record_goes_back_to_its_sender() {
+        let operation = Operation::Record(tidemark_kv::Record { bytes: "".into(), may_put: true });
+        let call = Call { origin: Origin::Peer("n2".into(), 5), operation, ..write(1) };
+        let mut proposals = Proposals::new();
+        proposals.push(at(2, 10), call, Reply::Members(Membership::default().into()));
+        let overwritten = proposals.pop_decided(Index(10), |_| CommitStatus::Overwritten);
+        assert!(matches!(overwritten, Some(Decided::Return(_, 5))));
     }
 
     #[test]

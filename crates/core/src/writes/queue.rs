@@ -28,7 +28,7 @@ impl CallQueue {
     }
 
     pub fn push(&mut self, call: Call) {
-        let bytes = call.request().encoded_len();
+        let bytes = call.operation.request_bytes();
         self.bytes += bytes;
         self.calls.push_back((call, bytes));
     }

@@ -72,7 +72,7 @@ fn a_write_whose_reply_has_no_room_is_refused_before_it_is_written() {
     let (mut writes, state) = (leading(0), state_with_long_value());
     writes.note_applied(Index(1));
     let put = PutRequest { key: "slot".into(), prev_kv: true, ..PutRequest::default() };
-    writes.admit(call(1, Request::Put(put)));
+    writes.admit(call(1, tidemark_kv::Request::Put(put)));
     let _held: Vec<_> = (0..LIMITS.reply_bytes_max / PART_BYTES_MAX)
         .map(|_| writes.reply_memory().reserve(PART_BYTES_MAX))
         .collect();

@@ -1,5 +1,7 @@
 //! What a write's entry holds besides the new value: previous rows, leases and other tables.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{Compare, DeleteRangeRequest, PutRequest, RequestOp, TxnRequest};
@@ -92,7 +94,14 @@ fn a_payload_that_the_sequencer_has_linked_is_not_copied_again() {
     let mut sequencer = Sequencer::new(Index(0), ENTRY_BYTES_MAX);
     let (ticket, rows) = (sequencer.begin(), prefetch(&model.state, &request));
     let heading = Heading { link: Some(5), forwarded_as: Some(6) };
-    let outcome = sequencer.evaluate_within(ticket, &request, rows, Index(1), usize::MAX, heading);
+    let outcome = sequencer.evaluate_within(
+        ticket,
+        || Ok(Cow::Borrowed(&request)),
+        rows,
+        Index(1),
+        usize::MAX,
+        heading,
+    );
     let Outcome::Write { effects, .. } = outcome else { panic!("{outcome:?}") };
     assert_eq!(link::join(Some(5), effects.clone()).as_ptr(), effects.as_ptr());
 }

@@ -1,5 +1,7 @@
 //! A prepared write against the same write as the sequencer evaluates it.
 
+use std::borrow::Cow;
+
 use tidemark_log::Index;
 
 use crate::testing::{ENTRY_BYTES_MAX, Requests, Serial};
@@ -34,7 +36,14 @@ fn preparing_a_write_changes_no_byte_of_its_entry_or_its_answer() {
                 prepared += usize::from(rows.prepared.is_some());
                 format!(
                     "{:?}",
-                    sequencer.evaluate_within(ticket, &request, rows, index, room, heading)
+                    sequencer.evaluate_within(
+                        ticket,
+                        || Ok(Cow::Borrowed(&request)),
+                        rows,
+                        index,
+                        room,
+                        heading
+                    )
                 )
             });
             assert_eq!(with, without, "seed {seed}: {request:?}");

@@ -93,9 +93,11 @@ impl WriteTrace {
                     self.reach(ack_step, Some(peer), last.index);
                 }
             }
-            PeerMessage::Forward { id, operation: Operation::Kv(request), .. }
-                if !request.is_read_only() =>
-            {
+            PeerMessage::Forward {
+                id,
+                operation: operation @ (Operation::Kv(_) | Operation::Record(_)),
+                ..
+            } if !operation.is_read() => {
                 if self.forwards.len() >= OPEN_MAX {
                     self.forwards.clear();
                 }

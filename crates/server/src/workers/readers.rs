@@ -104,7 +104,7 @@ impl Readers {
     /// Reads the rows that a write depends on. Even a row in memory is read on another thread,
     /// because any read may take RocksDB's mutex, which RocksDB sometimes holds across I/O.
     pub fn prefetch(&mut self, evaluation: Evaluation) {
-        if evaluation.request().is_wide() {
+        if evaluation.is_wide() {
             self.wide_prefetchers.push(evaluation);
         } else {
             self.narrow_prefetchers.push(evaluation);

@@ -156,13 +156,14 @@ impl Peer {
             if body.is_empty() {
                 continue;
             }
-            let Ok(PeerMessage::Forward { id, operation: Operation::Kv(request), .. }) =
-                PeerMessage::decode(body)
-            else {
+            let Ok(PeerMessage::Forward { id, operation, .. }) = PeerMessage::decode(body) else {
                 panic!("message {} is not one that was sent", self.next)
             };
             assert_eq!(id, self.next as u64);
-            assert!(*request == put(id, sent[self.next]), "message {id} was changed");
+            assert!(
+                *operation.decode().unwrap() == put(id, sent[self.next]),
+                "message {id} was changed"
+            );
             self.next += 1;
         }
         Ok(())
