@@ -11,6 +11,7 @@ use crate::ids::DiskId;
 use crate::node::consensus::Outgoing;
 use crate::node::context::Context;
 use crate::protocol::message::Content;
+use crate::protocol::shared_entries::SharedEntries;
 
 /// Raft resends what matters, so a hung disk need not make messages pile up.
 const HELD_MAX: usize = 1024;
@@ -18,7 +19,7 @@ const HELD_MAX: usize = 1024;
 #[derive(Default)]
 pub(crate) struct Outbox {
     /// Messages that wait for a save.
-    held: Vec<(DiskId, Content)>,
+    held: Vec<(DiskId, Content, SharedEntries)>,
     /// The leader that `pending_acks` are for, and its term.
     ack_to: Option<(DiskId, Term)>,
     /// Indexes to acknowledge once the log has got that far.
@@ -42,8 +43,8 @@ impl Outbox {
         let (term, doubt) = (cx.raft.term(), cx.identity.doubt);
         cx.raft.drain_messages(|outgoing| match outgoing {
             Outgoing::AckDue { leader, index } => self.queue_ack(leader, term, index),
-            Outgoing::Message(message) => {
-                self.hold(DiskId(message.to), Content::Raft(message, doubt));
+            Outgoing::Message(message, shared) => {
+                self.hold(DiskId(message.to), Content::Raft(message, doubt), shared);
             }
         });
         // An acknowledgement of an earlier term may be about entries that have been replaced.
@@ -54,8 +55,8 @@ impl Outbox {
             _ => self.pending_acks.clear(),
         }
         if may_send(cx) {
-            for (to, content) in self.held.drain(..) {
-                cx.send(to, content);
+            for (to, content, shared) in self.held.drain(..) {
+                cx.send_with(to, content, shared);
             }
         }
     }
@@ -66,13 +67,13 @@ impl Outbox {
         let highest = self.pending_acks.extract_if(.., |index| *index <= limit.index()).max();
         let held = highest.and_then(|index| limit.narrow_to(index));
         if let Some(message) = held.and_then(|held| cx.raft.acknowledgement(leader, held)) {
-            self.hold(leader, Content::Raft(message, cx.identity.doubt));
+            self.hold(leader, Content::Raft(message, cx.identity.doubt), SharedEntries::default());
         }
     }
 
-    fn hold(&mut self, to: DiskId, content: Content) {
+    fn hold(&mut self, to: DiskId, content: Content, shared: SharedEntries) {
         if self.held.len() < HELD_MAX {
-            self.held.push((to, content));
+            self.held.push((to, content, shared));
         }
     }
 }

@@ -21,6 +21,7 @@ use crate::ids::DiskId;
 use crate::node::durability::Acknowledgeable;
 use crate::node::log_view::{LogView, kind_of, raft_entry, take_log_entry};
 use crate::protocol::message::{RaftMessage, position};
+use crate::protocol::shared_entries::SharedEntries;
 use crate::saved::hashes::Hashes;
 use crate::saved::membership::{Member, Membership, Role};
 use crate::saved::progress::CommitStatus;
@@ -63,7 +64,7 @@ pub(crate) enum Outgoing {
     /// The leader of the current term should be told of this index once the log holds it safely.
     AckDue { leader: DiskId, index: Index },
     /// Any other message.
-    Message(RaftMessage),
+    Message(RaftMessage, SharedEntries),
 }
 
 /// The Raft state machine, with the part of the log that is in memory.
@@ -265,6 +266,7 @@ impl Consensus {
     /// Passes on everything that raft-rs wants to send, in order.
     pub fn drain_messages(&mut self, mut send: impl FnMut(Outgoing)) {
         let mut messages = std::mem::take(&mut self.raft.msgs);
+        let mut latest = SharedEntries::default();
         for mut message in messages.drain(..) {
             match message.msg_type {
                 MessageType::MsgAppendResponse if !message.reject && message.index > 0 => {
@@ -280,7 +282,8 @@ impl Consensus {
                 }
                 _ => {}
             }
-            send(Outgoing::Message(message));
+            let shared = latest.split_from(&mut message, self.log());
+            send(Outgoing::Message(message, shared));
         }
         // The allocation is used again.
         self.raft.msgs = messages;
@@ -487,7 +490,10 @@ impl Consensus {
     }
 
     /// Sends appends until the follower has been sent the whole log, or may be sent no more.
+    ///
+    /// Their entries are [shared](SharedEntries), so [`Self::drain_messages`] must come before the log changes.
     pub fn send_all_that_fits(&mut self, follower: DiskId) {
+        self.raft.mut_store().shows_ends_only = true;
         let next = |this: &Self| this.progress(follower).map(|progress| progress.next);
         while let Some(before) = next(self).filter(|next| *next < self.next_index()) {
             self.send_append(follower);
@@ -495,6 +501,7 @@ impl Consensus {
                 break;
             }
         }
+        self.raft.mut_store().shows_ends_only = false;
     }
 
     /// Sends one append with entries that were read back from the log, which the follower needs next.

@@ -14,6 +14,7 @@ use crate::node::log_view::LogView;
 use crate::node::peers::Peers;
 use crate::node::saved_starts::SavedStarts;
 use crate::protocol::message::{Body, Content, Message, position};
+use crate::protocol::shared_entries::SharedEntries;
 use crate::protocol::status::PeerStatus;
 use crate::saved::hashes::Sample;
 use crate::saved::identity::Identity;
@@ -231,20 +232,18 @@ impl Context {
     /// Sends a message to one member's disk, without waiting for any save. It is lost if the entry
     /// that it must name has yet to be read.
     pub fn send(&mut self, to: DiskId, content: Content) {
+        self.send_with(to, content, SharedEntries::default());
+    }
+
+    /// Like [`Self::send`], for a message that may have more entries beside it.
+    pub fn send_with(&mut self, to: DiskId, content: Content, shared: SharedEntries) {
         let Some(sample) = self.sample_in(&content) else { return };
         let Some(member) = self.membership().member(to) else { return };
         let (from, opens) = (self.disk(), self.identity.opens);
         let cluster_id = self.membership().cluster_id().expect("only a cluster has members");
         let clock = self.reading();
-        let message = Message(Box::new(Body::Addressed {
-            cluster_id,
-            from,
-            opens,
-            to,
-            content,
-            clock,
-            sample,
-        }));
+        let body = Body::Addressed { cluster_id, from, opens, to, content, clock, sample };
+        let message = Message(Box::new(body), shared);
         self.actions.push(Action::Send(member.name.clone(), message));
     }
 

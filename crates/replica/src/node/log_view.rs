@@ -52,6 +52,8 @@ pub(crate) fn take_log_entry(entry: &mut eraftpb::Entry) -> Entry {
 /// The term of every entry in the log, and the newest entries themselves.
 pub(crate) struct LogView {
     terms: Terms,
+    /// Whether raft-rs is given only the first and the last of the recent entries for an append.
+    pub shows_ends_only: bool,
     /// The end of the log, without gaps. It always holds what is not yet written.
     recent: VecDeque<Entry>,
     recent_bytes: usize,
@@ -64,6 +66,7 @@ impl LogView {
     pub fn new(terms: Terms) -> Self {
         Self {
             terms,
+            shows_ends_only: false,
             recent: VecDeque::new(),
             recent_bytes: 0,
             old: RefCell::default(),
@@ -147,17 +150,25 @@ impl LogView {
 }
 
 /// At least one of the entries, and then as many as fit.
+fn fitting<'a>(
+    entries: impl Iterator<Item = &'a Entry>,
+    bytes_max: u64,
+) -> impl Iterator<Item = &'a Entry> {
+    let mut bytes = 0;
+    entries.take_while(move |entry| {
+        let first = bytes == 0;
+        bytes += weight(entry) as u64;
+        first || bytes <= bytes_max
+    })
+}
+
 fn take_fitting<'a>(
     entries: impl Iterator<Item = &'a Entry>,
     bytes_max: u64,
 ) -> Vec<eraftpb::Entry> {
-    let mut bytes = 0;
-    let fitting = entries.take_while(|entry| {
-        let first = bytes == 0;
-        bytes += weight(entry) as u64;
-        first || bytes <= bytes_max
-    });
-    fitting.map(|entry| raft_entry(entry.position(), entry.kind, entry.payload.clone())).collect()
+    fitting(entries, bytes_max)
+        .map(|entry| raft_entry(entry.position(), entry.kind, entry.payload.clone()))
+        .collect()
 }
 
 impl raft::Storage for LogView {
@@ -176,6 +187,10 @@ impl raft::Storage for LogView {
         // raft-rs also reads entries, without a bound, to look for membership changes.
         assert!(context.can_async(), "entries are read only to be sent");
         let bytes_max = max_size.into().unwrap_or(u64::MAX);
+        if self.shows_ends_only && Index(low) >= self.first_recent() {
+            let mut run = fitting(self.recent(Index(low), Index(high - 1)), bytes_max);
+            return Ok(take_fitting([run.next(), run.last()].into_iter().flatten(), u64::MAX));
+        }
         if Index(low) >= self.first_recent() {
             Ok(take_fitting(self.recent(Index(low), Index(high - 1)), bytes_max))
         } else if self.old.borrow().first().is_some_and(|entry| entry.index.0 == low) {

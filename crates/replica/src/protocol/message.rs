@@ -5,6 +5,7 @@ use std::fmt;
 use raft::eraftpb::MessageType;
 use tidemark_log::{Index, Position, Term};
 
+use crate::protocol::shared_entries::SharedEntries;
 use crate::protocol::status::PeerStatus;
 use crate::saved::lost_time::Reading;
 use crate::{DiskId, Doubt, Sample};
@@ -20,7 +21,7 @@ pub(crate) fn position(term: u64, index: u64) -> Position {
 ///
 /// It is boxed because it shares queues with forwarded writes and their answers, which are many more.
 #[derive(Clone, Debug)]
-pub struct Message(pub(crate) Box<Body>);
+pub struct Message(pub(crate) Box<Body>, pub(crate) SharedEntries);
 
 #[derive(Clone, Debug)]
 #[expect(clippy::large_enum_variant, reason = "nearly every message is the large one")]
@@ -111,6 +112,18 @@ pub enum MessageKind {
 }
 
 impl Message {
+    pub(crate) fn new(body: Body) -> Self {
+        Self(Box::new(body), SharedEntries::default())
+    }
+
+    /// The body, with all of an append's entries in its Raft message.
+    pub(crate) fn into_body(mut self) -> Body {
+        if let Body::Addressed { content: Content::Raft(raft, _), .. } = &mut *self.0 {
+            self.1.join_to(raft);
+        }
+        *self.0
+    }
+
     /// What it is.
     pub fn kind(&self) -> MessageKind {
         let content = match &*self.0 {
@@ -177,14 +190,16 @@ impl Message {
 
     /// The size of the entries that it carries.
     pub fn payload_bytes(&self) -> usize {
-        let Body::Addressed { content: Content::Raft(raft, _), .. } = &*self.0 else { return 0 };
-        raft.entries.iter().map(|entry| entry.data.len()).sum()
+        let mut bytes = 0;
+        self.for_each_entry(|_, _, payload| bytes += payload.len());
+        bytes
     }
 
     /// The index of the last entry that it carries, if it has any.
     pub fn last_entry(&self) -> Option<Index> {
         let Body::Addressed { content: Content::Raft(raft, _), .. } = &*self.0 else { return None };
-        raft.entries.last().map(|entry| Index(entry.index))
+        let shared = self.1.entries().last().map(|entry| entry.index);
+        shared.or_else(|| raft.entries.last().map(|entry| Index(entry.index)))
     }
 
     /// Whether it belongs to the stream of entries, which must stay in order and may be long.
@@ -207,7 +222,7 @@ impl fmt::Display for Message {
         };
         write!(f, "{:?} in term {} at {}/{}", raft.msg_type, raft.term, raft.log_term, raft.index)?;
         if !raft.entries.is_empty() {
-            write!(f, ", {} entries", raft.entries.len())?;
+            write!(f, ", {} entries", raft.entries.len() + self.1.entries().len())?;
         }
         if raft.commit > 0 {
             write!(f, ", commit {}", raft.commit)?;

@@ -8,4 +8,5 @@
 
 pub(crate) mod health;
 pub(crate) mod message;
+pub(crate) mod shared_entries;
 pub(crate) mod status;

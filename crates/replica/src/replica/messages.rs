@@ -32,7 +32,7 @@ impl Replica {
             return;
         }
         self.links.note_heard(from);
-        match *message.0 {
+        match message.into_body() {
             Body::Status(status) => self.handle_status(from, status),
             Body::Addressed { cluster_id, from, opens, to, content, clock, sample } => {
                 let is_for_us = (Some(cluster_id), to)
@@ -368,7 +368,7 @@ impl Replica {
             samples,
             term_ends: fork::term_ends(cx),
         };
-        cx.actions.push(Action::Send(to.clone(), Message(Body::Status(status.into()).into())));
+        cx.actions.push(Action::Send(to.clone(), Message::new(Body::Status(status.into()))));
     }
 
     fn handle_status(&mut self, from: &Name, status: Box<PeerStatus>) {

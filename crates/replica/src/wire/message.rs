@@ -142,6 +142,9 @@ impl Message {
                 visit(Term(entry.term), kind_of(entry), &entry.data);
             }
         }
+        for entry in self.1.entries() {
+            visit(entry.term, entry.kind, &entry.payload);
+        }
     }
 
     /// Puts a message together, unless it is one that no correct peer could have sent.
@@ -166,7 +169,7 @@ impl Message {
             ContentHeader::Recount { term, round } => Content::Recount { term, round },
             ContentHeader::Recounted { term, round } => Content::Recounted { term, round },
         };
-        Ok(Self(Box::new(Body::Addressed { cluster_id, from, opens, to, content, clock, sample })))
+        Ok(Self::new(Body::Addressed { cluster_id, from, opens, to, content, clock, sample }))
     }
 
     /// A node takes its membership from any status. If it saved one of a later cluster version than it
@@ -176,7 +179,7 @@ impl Message {
         if status.membership.version > ClusterVersion::NEWEST {
             return Err(WireError("its cluster has a later version than this build"));
         }
-        Ok(Self(Box::new(Body::Status(status.into()))))
+        Ok(Self::new(Body::Status(status.into())))
     }
 }
 

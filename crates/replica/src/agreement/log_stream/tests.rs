@@ -41,7 +41,7 @@ impl Rig {
             self.reads.push_back((from, through, bytes_max));
         }
         self.cx.raft.drain_messages(|outgoing| {
-            if let Outgoing::Message(append) = outgoing {
+            if let Outgoing::Message(append, _) = outgoing {
                 self.sent.extend(append.entries.iter().map(|entry| entry.index));
             }
         });

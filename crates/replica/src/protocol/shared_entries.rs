@@ -1,0 +1,86 @@
+//! New entries that the appends to all followers share.
+//!
+//! raft-rs would make a copy of each entry for each follower, and count a reference to its payload.
+//! Instead it is shown only the first and the last entry of an append. The first stays in its message, and
+//! the others travel beside that, in one list for all followers.
+
+use std::sync::Arc;
+
+use tidemark_log::{Entry, Index};
+
+use crate::node::log_view::{LogView, raft_entry};
+use crate::protocol::message::RaftMessage;
+
+/// The entries of an append that follow those in its Raft message.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct SharedEntries {
+    list: Option<Arc<[Entry]>>,
+    /// How many at the front of the list are not in this append.
+    skipped: usize,
+}
+
+impl SharedEntries {
+    /// If `append` has only the ends of a run of entries, leaves it the first and returns the others. They
+    /// come from this list if it has them, and otherwise replace it.
+    pub fn split_from(&mut self, append: &mut RaftMessage, log: &LogView) -> Self {
+        let (from, through) = match append.entries.as_slice() {
+            [first, last] if last.index > first.index + 1 => {
+                (Index(first.index + 1), Index(last.index))
+            }
+            _ => return Self::default(),
+        };
+        append.entries.pop();
+        let count = (through.0 + 1 - from.0) as usize;
+        if self.entries().len() < count
+            || self.entries().last().is_none_or(|it| it.index != through)
+        {
+            self.list = Some(log.recent(from, through).cloned().collect());
+        }
+        let skipped = self.entries().len().checked_sub(count);
+        Self {
+            list: self.list.clone(),
+            skipped: skipped.expect("they were in memory earlier in this poll"),
+        }
+    }
+
+    pub fn entries(&self) -> &[Entry] {
+        self.list.as_ref().map_or(&[], |list| &list[self.skipped..])
+    }
+
+    /// Undoes [`Self::split_from`], for a host that delivers a message without encoding it.
+    pub fn join_to(&self, append: &mut RaftMessage) {
+        for entry in self.entries() {
+            append.entries.push(raft_entry(entry.position(), entry.kind, entry.payload.clone()));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_log::{Term, Terms};
+
+    use super::*;
+    use crate::testing::at;
+
+    #[test]
+    fn appends_that_end_together_share_one_list() {
+        let mut log = LogView::new(Terms::new(at(0, 0)));
+        for index in 1..=9 {
+            log.append(
+                Entry { index: Index(index), term: Term(1), kind: 0, payload: "".into() },
+                0,
+            );
+        }
+        let mut latest = SharedEntries::default();
+        let [a, b, c, _] = [[1, 9], [4, 9], [4, 8], [4, 5]].map(|ends| {
+            let entries = ends.map(|index| raft_entry(at(1, index), 0, "".into())).to_vec().into();
+            let mut append = RaftMessage { entries, ..RaftMessage::default() };
+            let shared = latest.split_from(&mut append, &log);
+            shared.join_to(&mut append);
+            assert!(append.entries.iter().map(|it| it.index).eq(ends[0]..=ends[1]));
+            shared.list
+        });
+        let [a, b, c] = [a, b, c].map(Option::unwrap);
+        assert!(Arc::ptr_eq(&a, &b) && !Arc::ptr_eq(&a, &c));
+    }
+}
