@@ -84,6 +84,31 @@ the next number.
 | 68 | [One way to commit](decisions/068-one-way-to-commit.md) | Early commits are removed. A strict write commits only on a majority of ack marks. |
 | 69 | [Rescue what can be read](decisions/069-rescue-what-can-be-read.md) | `recover` reads damaged tables itself, keeps every readable row, and names the spans of keys that may be wrong. |
 | 70 | [No quorum rests on one rebooted disk](decisions/070-unconfirmed-voters.md) | A majority that needs a voter which has rebooted needs one voter more. |
+| 71 | [A disk keeps its id only at its own address](decisions/071-an-id-is-bound-to-its-address.md) | Elsewhere it takes a new id, which replaces the guesses about staging clusters. |
+| 72 | [A runtime directory's word is a lease, and the operator's word names a process](decisions/072-a-runtime-directory-gives-a-lease.md) | A runtime directory confirms a voter for five minutes, and `tidemark vouch` confirms a running one. |
+| 73 | [One outsider's word is not enough](decisions/073-one-outsider-is-not-enough.md) | A membership needs two outsiders that agree, or a name that the operator has listed. |
+| 74 | [In the adapters, an accepted loss begins a new cluster](decisions/074-adapters-new-cluster.md) | The outlines and the host's required calls are gone. |
+| 75 | [Test the last write with faults of whole flushes](decisions/075-log-faults-of-whole-flushes.md) | Designs with one flush pass flipped bits, and fail these. |
+| 76 | [Settings and tools that are safe as people really use them](decisions/076-safe-settings-and-tools.md) | Plain text, variables, cgroups, locks and balancers. |
+| 77 | [One migration knows the older formats](decisions/077-one-migration.md) | The rest of the store knows no value that has only a CRC. |
+| 78 | [Tables say whose they are](decisions/078-tables-say-whose-they-are.md) | Each table's properties name its cluster. |
+| 79 | [One function says what an entry writes, and a row belongs to a table](decisions/079-one-way-to-apply.md) | The store, a mend, a rescue and the simulator share `writes_of`. |
+| 80 | [An entry has a head and a body](decisions/080-an-entry-has-a-head-and-a-body.md) | The link covers a small head, which names long values by offset and hash. |
+| 81 | [The wire has its own types, and the cluster has a version](decisions/081-wire-types-and-the-cluster-version.md) | The cluster's version chooses the formats that a node writes. |
+| 82 | [Commands and chores, proved by `Compact`](decisions/082-commands-and-chores.md) | Each kind of request has a file, and a chore only advises. |
+| 83 | [How a member is dialled, and when a leader counts as dead](decisions/083-dialling-and-dead-leaders.md) | A leader is dead only if it has hung up and cannot be dialled again. |
+| 84 | [Accept any `:authority` by overwriting it](decisions/084-any-authority.md) | Clients that send a malformed one can connect. |
+| 85 | [Readiness, stopping, and the catch-up that writes wait for](decisions/085-readiness-and-stopping.md) | A node is ready once it is level, and drains before it stops. |
+| 86 | [A new disk passes calls to the leader](decisions/086-a-new-disk-passes-calls-on.md) | It answers nothing from its own state. |
+| 87 | [Leases, their deadlines and their clock are rows](decisions/087-leases-are-rows.md) | A new leader loads nothing, and no lease ends early. |
+| 89 | [Measuring what users have](decisions/089-measuring-what-users-have.md) | A disk for each node, continuous arrivals in the floor, and PostgreSQL as a peer. |
+| 90 | [The roofline of the main job](decisions/090-the-roofline.md) | What the hardware forces, in latency and in rate. |
+| 91 | [Each fsync is one trip](decisions/091-one-trip-for-each-fsync.md) | Every segment is filled with zeroes, unless the disk cannot take them. Supersedes 50. |
+| 94 | [The leader's driver only orders](decisions/094-the-driver-only-orders.md) | Plain writes are evaluated and laid out before the driver sees them. The aim of 2.5 µs is not reached. |
+| 100 | [Streaming old log](decisions/100-streaming-old-log.md) | Four pieces of 1 MiB are read ahead. |
+| 101 | [Log or transfer, for an empty disk](decisions/101-log-or-transfer.md) | The cheaper one is chosen. |
+| 103 | [History from undo records, above a floor of each node's own](decisions/103-history-from-undo-records.md) | Past reads undo the present state. |
+| 104 | [Previous values are read for the watcher that wants them](decisions/104-previous-values-in-watches.md) | `prev_kv` is read from history. |
 
 ## Run logs
 
@@ -125,3 +150,5 @@ These record measurements and test runs in the order in which they were made, th
 | [The outside check at `1a1f2cf`](runs/outside-check-1a1f2cf.md) | No random run lost a write or gave a wrong answer. In a recovered cluster, one flipped bit kept a node from starting. Three simulator seeds failed, one on a known bug. |
 | [The outside check at `8f9fc7a`](runs/outside-check-8f9fc7a.md) | No new bug. No random run lost a write or gave a wrong answer, and the 13 cases of open bugs still fail. |
 | [The large runs at `8f9fc7a`](runs/large-runs-at-8f9fc7a.md) | The fleet and the peak load kept every promise. The restart behind 50 GB ran out of disk. |
+| [Changed tests after the fixes of losses](runs/changed-tests-after-the-loss-fixes.md) | Whether each changed test is as strict as before. |
+| [The store's first mutants](runs/store-mutants.md) | What the seeded test of the store catches. |

@@ -198,7 +198,7 @@ mod tests {
         assert_eq!(compared().compare(PEER, at(65_000), None, 200), Finding::LostTime(59_800));
     }
 
-    /// No system could promise this: two sound clocks can drift that far apart.
+    /// Tidemark cannot detect this: two sound clocks can drift that far apart.
     #[test]
     #[should_panic(expected = "InStep")]
     fn five_minutes_are_seen_to_be_lost_against_a_member_that_was_away_for_a_week() {

@@ -1,4 +1,4 @@
-//! What no system could promise. Each test requires such a promise, and is expected to fail.
+//! What Tidemark cannot detect. Each test requires that it does, and is expected to fail.
 //!
 //! Its comment gives a correct run in which the nodes that act see exactly the same.
 
