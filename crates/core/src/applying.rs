@@ -1,6 +1,6 @@
 //! Takes committed entries to the state: into memory at once, and into the store in large batches.
 //!
-//! Reads of single keys see an entry as soon as it is among the [recent rows](RecentRows). A batch
+//! Reads see an entry as soon as it is among the [recent rows](RecentRows). A batch
 //! goes to the store once in each tick or once it is large, and at once if anything waits for it. So
 //! a quiet node applies each entry as soon as it commits.
 
@@ -41,12 +41,12 @@ impl Applying {
         }
     }
 
-    /// The last entry that a read of single keys now shows.
+    /// The last entry that a read now shows.
     pub fn shown(&self) -> Index {
         self.recent.shown()
     }
 
-    pub fn patch_for(&self, request: &Request) -> Patch {
+    pub fn patch_for(&mut self, request: &Request) -> Patch {
         self.recent.patch_for(request)
     }
 

@@ -16,10 +16,6 @@ use crate::writes::{Drafting, Evaluation};
 
 /// One thing that has happened. `C` is whatever the host needs to reach a client.
 #[derive(Debug)]
-#[expect(
-    clippy::large_enum_variant,
-    reason = "the server queues none, and a box would cost each write an allocation"
-)]
 pub enum Input<'a, C> {
     /// A client has made a call.
     Call(NewCall<C>),

@@ -10,7 +10,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidemark_kv::{
-    Cancellation, Command, Context, Draft, LeaderTime, Prefetched, Refusal, Request,
+    Cancellation, Command, Context, Draft, LeaderTime, Patch, Prefetched, Refusal, Request,
 };
 use tidemark_log::{Entry, Index};
 use tidemark_mutant::mutant;
@@ -59,9 +59,9 @@ pub(crate) struct Router {
     confirmations: Confirmations,
     read_index_requests: ReadIndexRequests,
     applying: Applying,
-    /// Reads of single keys wait for the recent rows, and wide reads wait for the store.
-    narrow_reads: ApplyWaits,
-    wide_reads: ApplyWaits,
+    /// Most reads wait for the recent rows, and see them. A few wait for the store, and see only that.
+    recent_reads: ApplyWaits,
+    store_reads: ApplyWaits,
     past_reads: PastReads,
     /// Reads that were below some member's floor, each with the member to ask next.
     referrals: Vec<(Name, Call)>,
@@ -90,8 +90,8 @@ impl Router {
             confirmations: Confirmations::new(),
             read_index_requests: ReadIndexRequests::new(),
             applying: Applying::new(stored, limits),
-            narrow_reads: ApplyWaits::new(),
-            wide_reads: ApplyWaits::new(),
+            recent_reads: ApplyWaits::new(),
+            store_reads: ApplyWaits::new(),
             past_reads: PastReads::default(),
             referrals: Vec::new(),
             shown_by_leader: Index(0),
@@ -296,7 +296,7 @@ impl Router {
 
     /// Passes committed entries on to the store, if that is due.
     pub fn poll_applying(&mut self, replica: &mut Replica) {
-        if !self.wide_reads.is_empty() || self.writes.awaits_store() {
+        if !self.store_reads.is_empty() || self.writes.awaits_store() {
             self.applying.hurry();
         }
         if let Some(apply) = self.applying.take_due() {
@@ -404,11 +404,12 @@ impl Router {
             self.handle_read_index(replica, resolution, calls);
         }
         self.read_index_requests.offer_commit(|entry| replica.handle_commit(entry));
-        while let Some(call) = self.narrow_reads.pop_applied(self.applying.shown()) {
-            self.serve(replica, call);
+        while let Some(call) = self.recent_reads.pop_applied(self.applying.shown()) {
+            let patch = self.applying.patch_for(call.request());
+            self.serve(replica, call, patch);
         }
-        while let Some(call) = self.wide_reads.pop_applied(replica.applied()) {
-            self.serve(replica, call);
+        while let Some(call) = self.store_reads.pop_applied(replica.applied()) {
+            self.serve(replica, call, Patch::default());
         }
         while let Some((member, call)) = self.referrals.pop() {
             self.refer(replica, member, call);
@@ -428,14 +429,13 @@ impl Router {
     }
 
     fn await_state(&mut self, index: Index, read: Call) {
-        let is_wide = read.request().is_wide();
-        let waits = if is_wide { &mut self.wide_reads } else { &mut self.narrow_reads };
+        let waits =
+            if reads::needs_store(&read) { &mut self.store_reads } else { &mut self.recent_reads };
         waits.push(index, read, self.now);
     }
 
     /// Answers a read from the recent rows if they suffice, and otherwise has the host run it.
-    fn serve(&mut self, replica: &Replica, call: Call) {
-        let patch = self.applying.patch_for(call.request());
+    fn serve(&mut self, replica: &Replica, call: Call, patch: Patch) {
         let read = Read::new(call, replica.applied(), patch, context_of(replica));
         match read.run_in_memory(self.writes.reply_memory()) {
             Some(answer) => self.answer(read.origin, answer),
@@ -723,7 +723,7 @@ impl Router {
         if self.read_index_requests.is_overdue(self.now) {
             self.abandon_read_index_requests(replica);
         }
-        let waits = [&mut self.narrow_reads, &mut self.wide_reads];
+        let waits = [&mut self.recent_reads, &mut self.store_reads];
         let is_best_here = |read: &Call| {
             replica.is_leader() || matches!(reads::choose_path(replica, read), ReadPath::Local)
         };

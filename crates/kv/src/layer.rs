@@ -24,6 +24,22 @@ pub(crate) struct Latest {
     pub content: Option<(Meta, Bytes)>,
 }
 
+/// The latest change to each of some rows, as a read needs them.
+pub(crate) trait Changes {
+    fn latest(&self, table: Table, key: &[u8]) -> Option<&Latest>;
+
+    /// Whether it is quick to see that none of these keys has changed.
+    fn surely_spares(&self, rows: &[(&[u8], Meta)]) -> bool;
+
+    /// The changes within `span`, in the order of their keys.
+    fn within(
+        &self,
+        table: Table,
+        span: Span<'_>,
+        meter: &Meter<'_>,
+    ) -> Result<impl Iterator<Item = (&Bytes, &Latest)>, Refusal>;
+}
+
 /// The latest change to each of some rows.
 #[derive(Debug, Default)]
 pub(crate) struct Layer {
@@ -105,14 +121,23 @@ impl Layer {
             _ => self.others.get_mut(&table).and_then(|rows| rows.remove(key)),
         };
     }
+}
 
-    /// The changes within `span`, in the order of their keys.
+impl Changes for Layer {
+    fn surely_spares(&self, _: &[(&[u8], Meta)]) -> bool {
+        self.keys.is_empty()
+    }
+
+    fn latest(&self, table: Table, key: &[u8]) -> Option<&Latest> {
+        self.get(table, key).map(|(_, latest)| latest)
+    }
+
     fn within(
         &self,
         table: Table,
         span: Span<'_>,
         meter: &Meter<'_>,
-    ) -> Result<Vec<(&Bytes, &Latest)>, Refusal> {
+    ) -> Result<impl Iterator<Item = (&Bytes, &Latest)>, Refusal> {
         let mut changes = Vec::new();
         if table == Table::Keys {
             meter.charge(self.keys.len() / CHECKS_PER_ROW, 0)?;
@@ -122,17 +147,17 @@ impl Layer {
         }
         meter.charge(changes.len(), 0)?;
         changes.sort_unstable_by_key(|&(key, _)| key);
-        Ok(changes)
+        Ok(changes.into_iter())
     }
 }
 
 /// The keys of `below`, with the changes of `above` applied.
-pub(crate) struct Layered<'a, K> {
-    pub above: &'a Layer,
+pub(crate) struct Layered<'a, K, C = Layer> {
+    pub above: &'a C,
     pub below: &'a K,
 }
 
-impl<K: Keys> Keys for Layered<'_, K> {
+impl<K: Keys, C: Changes> Keys for Layered<'_, K, C> {
     fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
         self.scan_charging_skips(table, span, &Meter::new(Cost::UNLIMITED), visit)
     }
@@ -145,12 +170,12 @@ impl<K: Keys> Keys for Layered<'_, K> {
         visit: &mut Visitor<'_>,
     ) -> Result<(), Refusal> {
         if let Span::Key(key) = span {
-            return match self.above.get(table, key) {
-                Some((_, latest)) => show(table, key, latest, visit),
+            return match self.above.latest(table, key) {
+                Some(latest) => show(table, key, latest, visit),
                 None => self.below.scan(table, span, visit),
             };
         }
-        let mut above = self.above.within(table, span, meter)?.into_iter().peekable();
+        let mut above = self.above.within(table, span, meter)?.peekable();
         self.below.scan_charging_skips(table, span, meter, &mut |row| {
             while let Some((key, latest)) = above.next_if(|(key, _)| key[..] <= *row.key) {
                 show(table, key, latest, visit)?;
@@ -164,17 +189,24 @@ impl<K: Keys> Keys for Layered<'_, K> {
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
-        match self.above.keys.get(key).and_then(|latest| latest.content.as_ref()) {
-            Some((_, value)) => Ok(value.clone()),
-            None => self.below.value(key, meta),
-        }
+        self.changed_value(key).map_or_else(|| self.below.value(key, meta), Ok)
     }
 
     fn values(&self, rows: &[(&[u8], Meta)]) -> Result<Vec<Bytes>, Refusal> {
-        if self.above.keys.is_empty() {
+        if self.above.surely_spares(rows) {
             return self.below.values(rows);
         }
-        rows.iter().map(|&(key, meta)| self.value(key, meta)).collect()
+        let changed: Vec<_> = rows.iter().map(|(key, _)| self.changed_value(key)).collect();
+        let unchanged = rows.iter().zip(&changed).filter(|(_, value)| value.is_none());
+        let unchanged: Vec<_> = unchanged.map(|(row, _)| *row).collect();
+        let mut read = self.below.values(&unchanged)?.into_iter();
+        Ok(changed.into_iter().filter_map(|value| value.or_else(|| read.next())).collect())
+    }
+}
+
+impl<K, C: Changes> Layered<'_, K, C> {
+    fn changed_value(&self, key: &[u8]) -> Option<Bytes> {
+        self.above.latest(Table::Keys, key)?.content.as_ref().map(|(_, value)| value.clone())
     }
 }
 

@@ -57,6 +57,7 @@ pub mod testing;
 #[cfg(test)]
 mod tests;
 mod txn;
+mod unstored;
 mod validate;
 mod view;
 mod writes;

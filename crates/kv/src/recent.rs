@@ -6,14 +6,15 @@
 //!
 //! > the store has applied every entry before the first recent one.
 //!
-//! Only single keys are looked up here. A request that names a range waits for the store instead.
+//! A few single keys are looked up in hash maps. A wide request gets an [ordered index](Unstored).
 
 use bytes::Bytes;
 use tidemark_log::{Entry, Index, Position};
 use tidemark_mutant::mutant;
 
-use crate::layer::{Latest, Layer, Layered};
+use crate::layer::{Changes, Latest, Layer, Layered};
 use crate::prefetch::Needs;
+use crate::unstored::{Runs, Unstored};
 use crate::{
     Cost, Effect, Effects, History, Keys, Meta, Meter, Refusal, Request, Span, Table, View, Visitor,
 };
@@ -42,6 +43,8 @@ pub struct RecentRows {
     older_through: Index,
     older: Generation,
     newer: Generation,
+    /// Those of the same entries that the store lacks.
+    unstored: Unstored,
     /// The last entry that the store has applied.
     stored: Index,
     bytes_max: usize,
@@ -58,13 +61,14 @@ impl RecentRows {
             older_through: stored,
             older: Generation::default(),
             newer: Generation::default(),
+            unstored: Unstored::default(),
             stored,
             bytes_max,
             effects: Vec::new(),
         }
     }
 
-    /// The last entry that a read of single keys now shows. It never falls.
+    /// The last entry that a read now shows. It never falls.
     pub fn shown(&self) -> Index {
         if self.joins_store() { self.through.index } else { self.stored }
     }
@@ -81,6 +85,7 @@ impl RecentRows {
     /// Notes that every view of the store that is taken from now on shows `index`.
     pub fn note_stored(&mut self, index: Index) {
         self.stored = self.stored.max(index);
+        self.unstored.note_stored(self.stored);
         if self.newer.bytes >= self.bytes_max / GENERATION_SHARE
             && self.older_through <= self.stored
         {
@@ -127,19 +132,24 @@ impl RecentRows {
                 self.newer.rows.add(entry.index, effect);
             }
             self.newer.bytes += bytes;
+            self.unstored.push(entry);
             self.through = entry.position();
         }
         self.effects.clear();
     }
 
     /// What the store may lack of the keys that a request names. A [wide](Request::is_wide) request
-    /// gets nothing, and sees the store as it is.
-    pub fn patch_for(&self, request: &Request) -> Patch {
+    /// gets all that the store may lack.
+    pub fn patch_for(&mut self, request: &Request) -> Patch {
         let mut patch = Patch::default();
-        if request.is_wide() || !self.joins_store() {
+        if !self.joins_store() {
             return patch;
         }
         patch.through = self.through;
+        if request.is_wide() {
+            patch.runs = self.unstored.share();
+            return patch;
+        }
         patch.is_complete = true;
         for (table, span) in Needs::of(request).spans() {
             let generations = [&self.newer, &self.older];
@@ -162,7 +172,9 @@ impl Generation {
 /// The recent rows of one request's keys. It can go to another thread.
 #[derive(Debug, Default)]
 pub struct Patch {
+    /// A wide request has only `runs`, and any other has only `rows`.
     rows: Layer,
+    runs: Runs,
     through: Position,
     /// Whether every key of the request has a row here.
     is_complete: bool,
@@ -174,7 +186,7 @@ impl Patch {
         let values = self.rows.changes().filter_map(|latest| latest.content.as_ref());
         let is_small = values.map(|(_, value)| value.len()).sum::<usize>() <= bytes_max;
         (self.is_complete && is_small).then_some(Patched {
-            keys: Layered { above: &self.rows, below: &NoKeys },
+            keys: Layered { above: self, below: &NoKeys },
             applied: self.through,
         })
     }
@@ -184,12 +196,12 @@ impl Patch {
     /// A view that has overtaken the patch is shown as it is. Otherwise the patch could hide a later
     /// change, at a revision that should show it.
     pub fn over<'a, V: View>(&'a self, view: &'a V) -> impl View {
-        static NO_ROWS: std::sync::LazyLock<Layer> = std::sync::LazyLock::new(Layer::default);
+        static NO_ROWS: std::sync::LazyLock<Patch> = std::sync::LazyLock::new(Patch::default);
         let (above, applied) = if view.applied().index < self.through.index {
-            (&self.rows, self.through)
+            (self, self.through)
         } else {
             mutant!(PatchOverLaterView => return Patched {
-                keys: Layered { above: &self.rows, below: view },
+                keys: Layered { above: self, below: view },
                 applied: view.applied(),
             });
             (&*NO_ROWS, view.applied())
@@ -198,8 +210,30 @@ impl Patch {
     }
 }
 
+impl Changes for Patch {
+    fn surely_spares(&self, rows: &[(&[u8], Meta)]) -> bool {
+        let keys = rows.iter().map(|(key, _)| *key);
+        let Some((low, high)) = keys.clone().min().zip(keys.max()) else { return true };
+        let next = self.runs.within(Table::Keys, Span::From(low)).next();
+        self.rows.surely_spares(rows) && next.is_none_or(|(key, _)| key[..] > *high)
+    }
+
+    fn latest(&self, table: Table, key: &[u8]) -> Option<&Latest> {
+        self.rows.latest(table, key).or_else(|| self.runs.latest(table, key))
+    }
+
+    fn within(
+        &self,
+        table: Table,
+        span: Span<'_>,
+        meter: &Meter<'_>,
+    ) -> Result<impl Iterator<Item = (&Bytes, &Latest)>, Refusal> {
+        Ok(self.rows.within(table, span, meter)?.chain(self.runs.within(table, span)))
+    }
+}
+
 struct Patched<'a, K> {
-    keys: Layered<'a, K>,
+    keys: Layered<'a, K, Patch>,
     applied: Position,
 }
 

@@ -2,7 +2,8 @@
 
 use std::collections::VecDeque;
 
-use tidemark_kv::{Cost, Response};
+use tidemark_etcd::pb::RangeRequest;
+use tidemark_kv::{Cost, Request, Response};
 use tidemark_log::{Step, SteppedLog};
 
 use super::*;
@@ -108,6 +109,24 @@ fn a_write_is_answered_once_it_is_durable_and_a_later_read_sees_it() {
     assert!(matches!(**put, Response::Put(_)));
     let Some(Response::Range(range)) = reply.decode(read(1).request()) else { panic!("{reply:?}") };
     assert_eq!(range.kvs[0].value, "sold");
+}
+
+#[test]
+fn a_range_shows_a_write_that_the_store_lacks_and_does_not_hurry_it() {
+    let mut host = Host::leader();
+    // The first write after a tick is stored at once.
+    host.call(write(1).operation);
+    host.call(write(1).operation);
+    let all = RangeRequest { key: "a".into(), range_end: "z".into(), ..RangeRequest::default() };
+    let request = Request::Range(all);
+    host.call(Operation::Kv(request.clone().into()));
+    let [_, _, Ok(Reply::Encoded(reply, _))] = &host.answers[..] else {
+        panic!("{:?}", host.answers)
+    };
+    let Some(Response::Range(range)) = reply.decode(&request) else { panic!("{reply:?}") };
+    assert_eq!((range.count, range.kvs[0].version), (1, 2));
+    let replica = host.core.replica();
+    assert_eq!(replica.applied() + 1, replica.committed().index);
 }
 
 #[test]

@@ -170,6 +170,15 @@ impl Read {
     }
 }
 
+/// Whether a read waits for the store, and does without the recent rows.
+///
+/// Only the store has the undo records that a past revision needs. A costly scan may queue and run
+/// for seconds, and each would keep a whole batch of entries in memory for that long.
+pub(crate) fn needs_store(read: &Call) -> bool {
+    let request = read.request();
+    request.is_wide() && (read.allowance.costly || request.highest_revision() > 0)
+}
+
 #[cfg(test)]
 mod tests {
     use tidemark_kv::MemoryState;

@@ -26,12 +26,13 @@ fn get(key: impl Into<bytes::Bytes>) -> Request {
 
 #[test]
 fn whatever_is_left_out_and_however_far_the_store_lags_a_read_shows_one_state() {
-    let mut answered_alone = 0;
-    for seed in 0..200 {
+    let (mut answered_alone, mut wide_over_store) = (0, 0);
+    for seed in 0..300 {
         let ((serial, states), mut rng) = (history(seed), Rng::with_seed(seed));
         let keys: Vec<_> = (serial.log.iter().flat_map(crate::Effects::of).flatten()).collect();
         let bytes_max = *rng.choice(&[500, 4000, 1 << 20]).unwrap();
         let mut recent = RecentRows::new(states[0].applied().index, bytes_max);
+        let (mut requests, lag) = (Requests::new(!seed), *rng.choice(&[4, 4, 100]).unwrap());
         let (mut committed, mut stored, mut shown) = (0, 0, 0);
         while committed < serial.log.len() {
             let next = serial.log.len().min(committed + rng.usize(1..4));
@@ -39,7 +40,7 @@ fn whatever_is_left_out_and_however_far_the_store_lags_a_read_shows_one_state() 
                 recent.extend(&serial.log[committed..next]);
             }
             committed = next;
-            if rng.u8(..4) == 0 {
+            if rng.u8(..lag) == 0 {
                 stored = rng.usize(stored..=committed);
                 recent.note_stored(states[stored].applied().index);
             }
@@ -54,9 +55,17 @@ fn whatever_is_left_out_and_however_far_the_store_lags_a_read_shows_one_state() 
                 assert_eq!(read(&alone, &request), read(&states[shown], &request));
                 answered_alone += 1;
             }
+
+            let drawn = (0..8).map(|_| requests.next(revision(states[shown].applied().index)));
+            let reads = drawn.filter(|it| it.is_read_only() && it.validate().is_ok());
+            for request in reads.filter(|it| it.highest_revision() == 0) {
+                let answer = read(&recent.patch_for(&request).over(&states[view]), &request);
+                assert_eq!(answer, read(&states[view.max(shown)], &request), "seed {seed}");
+                wide_over_store += usize::from(request.is_wide() && view < shown);
+            }
         }
     }
-    assert!(answered_alone > 1000);
+    assert!(answered_alone > 1000 && wide_over_store > 1000);
 }
 
 #[test]

@@ -13,6 +13,8 @@ macro_rules! ledger {
             ShowRowsPastGap,
             /// A read sees recent rows in place of the store's later ones.
             PatchOverLaterView,
+            /// A range sees only those recent rows that an earlier one has seen.
+            RangeMissesNewestRows,
             /// What was read for one term's sequencer is judged by another's.
             AcceptForeignTicket,
             /// A node reads at a revision whose undo records it has dropped.

@@ -37,10 +37,6 @@ const DIAL_TICKS_MAX: u64 = 4 * tidemark_replica::ELECTION_TICKS;
 const PROMPT_ANSWER_TIME: Time = tidemark_replica::ELECTION_TICKS / 3 * TICK;
 
 /// Something that happens inside one process.
-#[expect(
-    clippy::large_enum_variant,
-    reason = "prefetched writes are the large ones, and are common"
-)]
 pub enum Work {
     Tick,
     Poll,
