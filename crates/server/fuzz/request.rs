@@ -49,7 +49,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
 
     let answer = evaluate(&forwarded);
     let sent = answer.clone().map(|it| Reply::Kv(it.into())).map_err(Into::into);
-    match (over_a_link(&PeerMessage::Answer { id: 1, answer: sent }), answer) {
+    match (over_a_link(&PeerMessage::Answer { id: 1, answer: sent, hash: None }), answer) {
         (PeerMessage::Answer { answer: Ok(Reply::Encoded(reply, _)), .. }, Ok(response)) => {
             assert_eq!(reply, EncodedResponse::new(&response));
             // A client may find it too deep to read. If it can read it, it must be the same.
