@@ -1,6 +1,7 @@
 //! Calls, limits and storage for this crate's unit tests.
 
 use std::sync::Arc;
+use std::task::Waker;
 
 use bytes::Bytes;
 use tidemark_etcd::pb::{PutRequest, RangeRequest};
@@ -36,15 +37,30 @@ pub const LIMITS: Limits = Limits {
 
 #[derive(Debug, Default)]
 pub struct TestClient {
-    pub has_left: bool,
+    has_left: bool,
+    waker: Option<Waker>,
+    pub times_asked: usize,
 }
 
 impl TestClient {
     pub const MEMORY_BYTES: usize = 1 << 20;
+
+    pub fn leave(&mut self) {
+        self.has_left = true;
+        self.wake();
+    }
+
+    pub fn wake(&mut self) {
+        if let Some(waker) = self.waker.take() {
+            waker.wake();
+        }
+    }
 }
 
 impl Client for TestClient {
-    fn has_left(&mut self) -> bool {
+    fn has_left(&mut self, waker: &Waker) -> bool {
+        self.times_asked += 1;
+        self.waker = Some(waker.clone());
         self.has_left
     }
 

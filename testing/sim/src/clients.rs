@@ -3,6 +3,10 @@
 //! Every value begins with the number of the call that wrote it, so that the checks can tell which
 //! call a committed entry came from.
 
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::task::Waker;
+
 use bytes::{Buf, BufMut, Bytes};
 use fastrand::Rng;
 use tidemark_core::Operation;
@@ -67,17 +71,34 @@ impl RequestKind {
     }
 }
 
+/// Whether a client has given up its call. As `h2` does, it wakes the node that has asked about that.
+#[derive(Debug, Default)]
+pub struct Cancellation {
+    is_cancelled: Cell<bool>,
+    waker: RefCell<Option<Waker>>,
+}
+
+impl Cancellation {
+    pub fn cancel(&self) {
+        self.is_cancelled.set(true);
+        if let Some(waker) = self.waker.take() {
+            waker.wake();
+        }
+    }
+}
+
 /// What a node keeps of a call.
 #[derive(Debug)]
 pub struct Caller {
     pub id: CallId,
     /// It is set when the client gives up.
-    pub cancellation: tidemark_kv::Cancellation,
+    pub cancellation: Rc<Cancellation>,
 }
 
 impl tidemark_core::Client for Caller {
-    fn has_left(&mut self) -> bool {
-        self.cancellation.is_cancelled()
+    fn has_left(&mut self, waker: &Waker) -> bool {
+        self.cancellation.waker.replace(Some(waker.clone()));
+        self.cancellation.is_cancelled.get()
     }
 
     fn reserve_reply(&mut self, _: usize) -> bool {

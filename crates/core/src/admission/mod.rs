@@ -14,10 +14,13 @@
 //! the disk keeps only its memory: the node may still be able to pass new calls on to the leader.
 
 mod overload;
+mod schedule;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{HashMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap, VecDeque};
+use std::task::Waker;
 use std::time::Duration;
 
 use slab::Slab;
@@ -26,6 +29,7 @@ use tidemark_log::Term;
 use tidemark_mutant::mutant;
 
 use self::overload::WriteLimit;
+use self::schedule::Schedule;
 use crate::call::{Allowance, Answer, CALL_TICKS_MAX, CallHandle, Operation};
 use crate::failure::Failure;
 use crate::writes::Limits;
@@ -42,8 +46,9 @@ const CALL_OVERHEAD_BYTES: usize = 2 << 10;
 
 /// What the host keeps of a call in order to answer it.
 pub trait Client {
-    /// Whether nobody waits for the answer any more. It is asked once a tick.
-    fn has_left(&mut self) -> bool;
+    /// Whether nobody waits for the answer any more. If somebody does, `waker` must be woken when they
+    /// leave. Only a call that has waited for more than a tick is asked.
+    fn has_left(&mut self, waker: &Waker) -> bool;
 
     /// Sets aside memory for a reply of this size, in place of any that was set aside before. Returns
     /// whether there is that much.
@@ -108,6 +113,21 @@ impl<C> Open<C> {
         self.kind == Kind::Write && self.attempts == 1 && self.may_be_refused()
     }
 
+    /// When the router got this call, if it has it now as an ordinary write.
+    fn write_routed_at(&self) -> Option<Duration> {
+        let Stage::Routed { at, .. } = self.stage else { return None };
+        self.is_ordinary_write().then_some(at)
+    }
+
+    /// The next tick at which time alone changes what [`Admission::tick`] does with this call. It is never
+    /// far off, because an entry in the schedule outlives its call.
+    fn next_look(&self, now: u64) -> u64 {
+        let (slow, overdue) = (self.since + 2, self.since + CALL_TICKS_MAX + 1);
+        let (cancelled, late) = (self.deadline.saturating_add(1), self.deadline.saturating_add(2));
+        let to_come = [slow, overdue, cancelled, late].into_iter().filter(|tick| *tick > now);
+        to_come.fold(now + CALL_TICKS_MAX, u64::min)
+    }
+
     /// An operator can act, and leases are renewed, however busy the node is.
     fn may_be_refused(&self) -> bool {
         matches!(&self.operation, Operation::Kv(request) if !request.is_urgent())
@@ -133,6 +153,12 @@ pub(crate) struct Admission<C> {
     now: u64,
     clock: Duration,
     calls: Slab<Open<C>>,
+    /// A call is due in the tick after it enters a stage, at its [`Open::next_look`], and when its client leaves.
+    schedule: Schedule,
+    /// The ordinary writes that a tick has found with the router, oldest first. Some have ended since.
+    writes_by_age: BinaryHeap<Reverse<(Duration, CallHandle)>>,
+    /// Whether the disk held calls up at the last tick.
+    was_stalled: bool,
     /// The shares of each connection that has open calls.
     connections: HashMap<u64, [Share; 3], foldhash::fast::FixedState>,
     /// The size of the requests of all those calls.
@@ -155,6 +181,9 @@ impl<C: Client> Admission<C> {
             now: 0,
             clock: Duration::ZERO,
             calls: Slab::new(),
+            schedule: Schedule::new(),
+            writes_by_age: BinaryHeap::new(),
+            was_stalled: false,
             connections: HashMap::default(),
             request_bytes: 0,
             routed: 0,
@@ -276,20 +305,28 @@ impl<C: Client> Admission<C> {
     /// Ends the calls whose time is up. `stall` says why the node's disk holds calls up, if it does.
     pub fn tick(&mut self, awaits_leader: bool, stall: Option<&str>) {
         self.now += 1;
-        let (mut given_up, mut hung_calls, mut oldest_write) = (Vec::new(), Vec::new(), self.clock);
-        for (handle, call) in &mut self.calls {
+        if stall.is_some() && !self.was_stalled {
+            self.calls.iter().for_each(|(handle, _)| self.schedule.enter(handle, self.now));
+        }
+        self.was_stalled = stall.is_some();
+        let (mut given_up, mut hung_calls) = (Vec::new(), Vec::new());
+        for handle in self.schedule.take_due(self.now) {
+            let Some(call) = self.calls.get_mut(handle) else { continue };
+            self.schedule.enter(handle, call.next_look(self.now));
             let waited = self.now - call.since;
             // The router has answered by now, unless it waits for a thread that hangs on the disk.
             let hung = stall.filter(|_| waited > CALL_TICKS_MAX);
             match call.stage {
                 Stage::Routed { .. } if hung.is_some() => hung_calls.push(handle),
-                Stage::Routed { at, .. } if call.is_ordinary_write() => {
-                    oldest_write = oldest_write.min(at);
+                Stage::Routed { at, .. } if waited == 1 && call.is_ordinary_write() => {
+                    self.writes_by_age.push(Reverse((at, handle)));
                 }
                 _ => {}
             }
             let Some(client) = &mut call.client else { continue };
-            if self.now > call.deadline || (waited > 1 && client.has_left()) {
+            if self.now > call.deadline
+                || (waited > 1 && client.has_left(&self.schedule.waker(handle)))
+            {
                 call.cancellation.cancel();
             }
             // The router has had a tick in which to say that the cancelled call was not applied.
@@ -312,12 +349,25 @@ impl<C: Client> Admission<C> {
                 _ => {}
             }
         }
-        self.write_limit.tick(self.clock, self.clock.saturating_sub(oldest_write), awaits_leader);
+        let oldest_write_age = self.oldest_write_age(&hung_calls);
+        self.write_limit.tick(self.clock, oldest_write_age, awaits_leader);
         self.stop_waiting(given_up);
         for handle in hung_calls {
             self.write_off(handle);
         }
         self.admit_deferred();
+    }
+
+    /// How long the router has had its oldest ordinary write, apart from `hung_calls`, which is sorted.
+    fn oldest_write_age(&mut self, hung_calls: &[CallHandle]) -> Duration {
+        while let Some(&Reverse((at, handle))) = self.writes_by_age.peek() {
+            let is_routed = self.calls.get(handle).and_then(Open::write_routed_at) == Some(at);
+            if is_routed && hung_calls.binary_search(&handle).is_err() {
+                return self.clock.saturating_sub(at);
+            }
+            self.writes_by_age.pop();
+        }
+        Duration::ZERO
     }
 
     /// Gives a turn to the writes that wait for room, which another connection may have made.
@@ -350,21 +400,31 @@ impl<C: Client> Admission<C> {
         let mut affected = Vec::new();
         for (handle, why) in given_up {
             affected.push((self.calls[handle].connection, self.calls[handle].kind));
+            self.leave_queue(handle);
             self.close(handle, Err(why));
         }
         affected.sort_unstable_by_key(|(connection, kind)| (*connection, *kind as u8));
         affected.dedup();
-        for (connection, _) in &affected {
-            for share in self.connections.get_mut(connection).into_iter().flatten() {
-                share.waiting.retain(|handle| self.calls.contains(*handle));
-            }
-        }
         for (connection, kind) in affected {
             self.admit_waiting(connection, kind);
         }
     }
 
+    /// Takes a waiting call out of its share's queue, which is in the order of [`Open::since`].
+    fn leave_queue(&mut self, handle: CallHandle) {
+        let call = &self.calls[handle];
+        let Stage::Waiting(kind) = call.stage else {
+            unreachable!("only a waiting call is queued")
+        };
+        let shares = self.connections.get_mut(&call.connection).expect("it has an open call");
+        let queue = &mut shares[kind as usize].waiting;
+        let older = queue.partition_point(|it| self.calls[*it].since < call.since);
+        let place = queue.range(older..).position(|it| *it == handle).expect("it is queued");
+        queue.remove(older + place);
+    }
+
     fn wait_for(&mut self, kind: Kind, handle: CallHandle) {
+        self.schedule.enter(handle, self.now + 1);
         let call = &mut self.calls[handle];
         call.stage = Stage::Waiting(kind);
         call.since = self.now;
@@ -420,7 +480,10 @@ impl<C: Client> Admission<C> {
         let call = &mut self.calls[handle];
         call.attempts += 1;
         call.stage = Stage::Routed { at: self.clock, beside: self.routed_write_units };
-        call.since = self.now;
+        if call.since != self.now {
+            call.since = self.now;
+            self.schedule.enter(handle, self.now + 1);
+        }
         let reserves = |client: &mut C| client.reserve_reply(call.allowance.reply_bytes);
         if !has_room || (call.attempts > 1 && !call.client.as_mut().is_some_and(reserves)) {
             return self.close(handle, Err(Failure::no_room(self.write_limit.has_leader())));

@@ -159,7 +159,7 @@ fn a_call_keeps_its_room_until_the_router_has_answered_although_its_client_has_l
     send(&mut admission, 1, &write(0).operation, SHARE + 1);
     let routed = attempts(&mut admission);
     for (_, call) in &mut admission.calls {
-        call.client = Some(TestClient { has_left: true });
+        call.client.as_mut().unwrap().leave();
     }
     admission.tick(false, None);
     admission.tick(false, None);
@@ -167,6 +167,73 @@ fn a_call_keeps_its_room_until_the_router_has_answered_although_its_client_has_l
     assert!(routed.iter().all(|attempt| attempt.cancellation.is_cancelled()));
     send(&mut admission, 1, &write(0).operation, 1);
     assert!(!admission.has_attempts());
+}
+
+fn client(admission: &mut Admission<TestClient>, handle: CallHandle) -> &mut TestClient {
+    admission.calls[handle].client.as_mut().unwrap()
+}
+
+#[test]
+fn a_client_is_asked_once_however_long_it_waits_and_not_at_all_if_it_is_answered_promptly() {
+    let mut admission = Admission::new(LIMITS);
+    send(&mut admission, 1, &read(0).operation, 3 * SHARE);
+    admission.tick(false, None);
+    assert!((0..3 * SHARE).all(|it| client(&mut admission, it).times_asked == 0));
+    (1..CALL_TICKS_MAX).for_each(|_| admission.tick(false, None));
+    assert!((0..3 * SHARE).all(|it| client(&mut admission, it).times_asked == 1));
+}
+
+#[test]
+fn a_call_is_cancelled_in_the_tick_after_its_client_leaves_and_not_by_a_false_alarm() {
+    let mut admission = Admission::new(LIMITS);
+    for _ in 0..3 {
+        send(&mut admission, 1, &read(0).operation, SHARE);
+        (0..5).for_each(|_| admission.tick(false, None));
+    }
+    let routed = attempts(&mut admission);
+    let cancelled = || routed.iter().filter(|it| it.cancellation.is_cancelled()).count();
+    let queued = 2 * SHARE + 1;
+    let mut failures_after = |act: fn(&mut TestClient)| {
+        act(client(&mut admission, routed[0].handle));
+        act(client(&mut admission, queued));
+        admission.tick(false, None);
+        failures(&mut admission)
+    };
+    assert_eq!((failures_after(TestClient::wake), cancelled()), (vec![], 0));
+    assert_eq!(failures_after(TestClient::leave), [Refusal::Cancelled.into()]);
+    assert_eq!(cancelled(), 1);
+    let others: Vec<_> = (SHARE..3 * SHARE).filter(|it| *it != queued).collect();
+    assert_eq!(admission.connections[&1][Kind::Read as usize].waiting, others);
+}
+
+#[test]
+fn an_overdue_call_is_given_up_in_the_tick_in_which_the_disk_is_found_stalled() {
+    let mut admission = Admission::new(LIMITS);
+    send(&mut admission, 1, &write(0).operation, 1);
+    (0..CALL_TICKS_MAX + 10).for_each(|_| admission.tick(false, None));
+    admission.tick(false, Some("stalled"));
+    assert_eq!(failures(&mut admission), [Failure::OutcomeUnknown("stalled".into())]);
+}
+
+#[test]
+fn the_age_of_the_oldest_write_is_what_a_look_at_every_call_would_find() {
+    let mut admission = Admission::new(FULL_SIZE);
+    let mut routed = Vec::new();
+    for tick in 0..300 {
+        let clock = Duration::from_millis(25 * tick as u64);
+        admission.set_clock(clock);
+        send(&mut admission, 1, &write(0).operation, tick % 5);
+        send(&mut admission, 1, &read(0).operation, 1);
+        routed.extend(attempts(&mut admission));
+        for turn in 0..(tick % 8).min(routed.len()) {
+            let attempt = routed.swap_remove(tick * 31 % routed.len());
+            let answer = if turn == 3 { Err(Refusal::TooCostly.into()) } else { success() };
+            admission.finish(attempt.handle, answer);
+        }
+        admission.tick(false, None);
+        let oldest = admission.calls.iter().filter_map(|(_, it)| it.write_routed_at()).min();
+        assert_eq!(admission.oldest_write_age(&[]), clock.saturating_sub(oldest.unwrap_or(clock)));
+    }
 }
 
 #[test]

@@ -223,9 +223,9 @@ impl Call {
 }
 
 impl Responder {
-    /// Whether the client has cancelled the call, or closed its connection.
-    pub(super) fn is_abandoned(&mut self) -> bool {
-        self.respond.stream.poll_reset(&mut Context::from_waker(Waker::noop())).is_ready()
+    /// Whether the client has cancelled the call, or closed its connection. If not, either wakes `waker`.
+    pub(super) fn is_abandoned(&mut self, waker: &Waker) -> bool {
+        self.respond.stream.poll_reset(&mut Context::from_waker(waker)).is_ready()
     }
 
     /// Answers a call of the `KV` service. A read is refused if there is no memory for its answer.
@@ -429,6 +429,40 @@ mod tests {
         tokio::spawn(async move { server.accept().await.map(drop) });
         let response = response.await.expect("the stream is not reset");
         Code::from_number(response.headers()["grpc-status"].to_str().unwrap().parse().unwrap())
+    }
+
+    #[tokio::test]
+    async fn a_reset_and_a_closed_connection_each_wake_whoever_has_asked_about_the_call() {
+        struct Woken(tokio::sync::Notify);
+        impl std::task::Wake for Woken {
+            fn wake(self: Arc<Self>) {
+                self.0.notify_one();
+            }
+        }
+        for is_reset in [true, false] {
+            let (near, far) = tokio::io::duplex(1 << 16);
+            let (mut client, connection) = h2::client::handshake(near).await.unwrap();
+            let connection = tokio::spawn(connection);
+            let head = http::Request::post("http://node/").body(()).unwrap();
+            let (_response, mut body) = client.send_request(head, true).unwrap();
+            let mut server = h2::server::Builder::new().handshake(far).await.unwrap();
+            let (_, stream) = server.accept().await.unwrap().unwrap();
+            tokio::spawn(async move { server.accept().await.map(drop) });
+            let respond = Unanswered { stream, if_dropped: IfDropped::NotApplied };
+            let charge = Budget::new(0).open_account().overdraw(0);
+            let mut responder = Responder { respond, charge };
+
+            let woken = Arc::new(Woken(tokio::sync::Notify::new()));
+            assert!(!responder.is_abandoned(&Arc::clone(&woken).into()));
+            if is_reset {
+                body.send_reset(h2::Reason::CANCEL);
+            } else {
+                connection.abort();
+            }
+            let patience = std::time::Duration::from_secs(30);
+            tokio::time::timeout(patience, woken.0.notified()).await.expect("it is woken");
+            assert!(responder.is_abandoned(Waker::noop()));
+        }
     }
 
     #[tokio::test]

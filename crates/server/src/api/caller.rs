@@ -1,5 +1,6 @@
 //! Whoever waits for the answer to a call that the core has.
 
+use std::task::{Context, Waker};
 use std::time::Instant;
 
 use tidemark_core::{Answer, Client, Failure, Reply};
@@ -71,10 +72,13 @@ impl Caller {
 }
 
 impl Client for Caller {
-    fn has_left(&mut self) -> bool {
+    fn has_left(&mut self, waker: &Waker) -> bool {
         match self {
-            Self::Stream(stream) => stream.responder.is_abandoned(),
-            Self::Task(sender) => sender.is_closed(),
+            Self::Stream(stream) => stream.responder.is_abandoned(waker),
+            // A poll finds nothing while the driver's task has used up its budget with tokio.
+            Self::Task(sender) => {
+                sender.is_closed() || sender.poll_closed(&mut Context::from_waker(waker)).is_ready()
+            }
         }
     }
 

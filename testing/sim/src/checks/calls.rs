@@ -6,13 +6,14 @@
 //! before its call began. For a serializable read, only the answers of the same node count.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Buf;
 use tidemark_core::{Answer, Failure, Operation, PeerMessage, Reply};
 use tidemark_kv::{
-    Cancellation, Command, Effects, Keys, MemoryState, Outcome, Receipt, Refusal, Request,
-    Response, Sequencer, Table, View, prefetch, read,
+    Command, Effects, Keys, MemoryState, Outcome, Receipt, Refusal, Request, Response, Sequencer,
+    Table, View, prefetch, read,
 };
 use tidemark_log::{Index, Position};
 use tidemark_replica::{Identity, Membership, Role};
@@ -21,7 +22,7 @@ use super::history::{History, Record};
 use super::leases::{LeaseChecker, changes_leases};
 use super::past::check_past_read;
 use crate::agenda::Time;
-use crate::clients::{CallId, writer_of};
+use crate::clients::{CallId, Cancellation, writer_of};
 use crate::coverage::CoverageMark;
 use crate::trace::{At, detail};
 use crate::violation::{Checked, broken, require};
@@ -34,7 +35,7 @@ pub struct Call {
     pub operation: Operation,
     pub began: Time,
     /// Set once the client has stopped waiting. The answer is checked all the same.
-    pub cancellation: Cancellation,
+    pub cancellation: Rc<Cancellation>,
     /// Whether it has reached a leader in a form that the leader could not decode.
     was_unreadable: bool,
     /// The id under which its node last forwarded it.
@@ -124,7 +125,7 @@ impl CallChecker {
         self.all.push(Call {
             operation,
             began: now,
-            cancellation: Cancellation::default(),
+            cancellation: Rc::default(),
             was_unreadable: false,
             forwarded_as: None,
             floor,
