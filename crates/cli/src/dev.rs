@@ -1,6 +1,7 @@
 //! `tidemark dev`: a cluster on this machine, each node a `tidemark serve` of its own.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -9,6 +10,7 @@ use anyhow::{bail, ensure};
 use rustix::process::Signal;
 use tidemark_cluster::{NodeSpec, Process, System, node_name};
 use tidemark_etcd::Client;
+use tidemark_replica::Identity;
 use tidemark_server::DirectoryLock;
 use tidemark_server::config::{Durability, default_runtime_dir};
 use tidemark_task::outln;
@@ -16,6 +18,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::endpoints::statuses;
 use crate::init::Init;
+use crate::inspect::log_of;
 
 const POLL: Duration = Duration::from_millis(50);
 const STOP_TIME_MAX: Duration = Duration::from_secs(10);
@@ -28,7 +31,8 @@ pub struct Args {
     /// Keep the nodes' data and messages here [default: a temporary directory]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
-    /// Node k, from 0, serves clients on this port + 10k, peers on the next, HTTP on the one after
+    /// Node k, from 0, serves clients on this port + 10k, peers on the next, HTTP on the one after.
+    /// A --data-dir keeps the ports with which it was made
     #[arg(long, value_name = "PORT", default_value_t = 2379)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=65_400))]
     base_port: u16,
@@ -63,6 +67,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let dir = std::path::absolute(dir.expect("one of the two is set"))?;
     let _lock = DirectoryLock::take(&dir)?;
     let mut nodes = (0..args.nodes).map(|number| Node::new(args, &dir, number)).collect::<Vec<_>>();
+    nodes.iter().try_for_each(|node| node.check_ports(args.base_port))?;
 
     let outcome = crate::block_on(async {
         let (mut interrupt, mut terminate) =
@@ -171,6 +176,29 @@ impl Node {
         ];
         let flags = given.into_iter().flatten().chain(args.serve.iter().cloned()).collect();
         Self { spec: NodeSpec { members, ..spec_of(number) }, flags, process: None }
+    }
+
+    /// A disk keeps its id only at its own peer address, so on other ports no member would be left.
+    fn check_ports(&self, base_port: u16) -> anyhow::Result<()> {
+        let port = |address: &str| address.parse().ok().map(|it: SocketAddr| it.port());
+        let (Some(own), Some(given)) =
+            (self.members_address().as_deref().and_then(port), port(&self.spec.peer))
+        else {
+            return Ok(());
+        };
+        ensure!(
+            own == given,
+            "the cluster in this directory has other ports, and its members would lose their ids \
+             on these: give --base-port {}, or another --data-dir. Nothing has been changed",
+            own.saturating_sub(given - base_port)
+        );
+        Ok(())
+    }
+
+    /// The peer address to which a member's disk is bound. If the log cannot be read, its node will say so.
+    fn members_address(&self) -> Option<String> {
+        let identity = Identity::decode(&log_of(&self.spec.data_dir).ok()?.meta?.host).ok()?;
+        identity.address.filter(|_| identity.has_joined)
     }
 
     fn start(&mut self, program: &Path) -> anyhow::Result<()> {

@@ -65,6 +65,27 @@ async fn dev_runs_a_process_a_node_and_ctrl_c_stops_them_all() {
 }
 
 #[tokio::test]
+async fn dev_refuses_to_give_its_cluster_other_ports() {
+    let (ports, dir) = (PortRange::claim().unwrap(), tempfile::tempdir().unwrap());
+    let on = |port| {
+        let dir = dir.path().display();
+        format!("dev --nodes 2 --base-port {port} --segment-size 4MiB --data-dir {dir}")
+    };
+    let run_until_ready = async || {
+        let mut dev = command(TIDEMARK, &on(ports.base)).spawn().unwrap();
+        let mut lines = BufReader::new(dev.stdout.take().unwrap()).lines();
+        let mut next = async || within_limit("dev", lines.next_line()).await.unwrap().unwrap();
+        while !next().await.contains("is ready") {}
+        kill_process(Pid::from_raw(dev.id().unwrap().cast_signed()).unwrap(), Signal::INT).unwrap();
+        assert!(within_limit("its end", dev.wait()).await.unwrap().success());
+    };
+    run_until_ready().await;
+    let refusal = tidemark(&on(ports.base + 20)).await.unwrap_err();
+    assert_says(&refusal, &format!("give --base-port {}", ports.base));
+    run_until_ready().await;
+}
+
+#[tokio::test]
 async fn dev_leaves_to_the_variables_what_it_was_not_given() {
     let ports = PortRange::claim().unwrap();
     for variable in ["TIDEMARK_SEGMENT_SIZE", "TIDEMARK_LOG_RETAIN", "TIDEMARK_DURABILITY"] {
