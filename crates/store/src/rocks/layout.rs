@@ -5,16 +5,19 @@
 //! 't' table key      the same, but always with its value     a row of another table
 //! 'a'                index               the undo records up to this entry may be gone
 //! 'b' key index      an old row          an [undo record](super::undo)
-//! 'c'                source floor mark*  how far back [history](crate::history) reaches
 //! 'd' index ordinal  index               a blob tombstone
 //! 'p'                term index hash     the progress, written with every batch
 //! 'm'                index payload       the latest membership entry
 //! 'o'                term hash           the first entry of the latest term; earlier builds wrote none
+//! 'q'                source floor mark*  how far back [history](crate::history) reaches
 //! 'r'                (first last by)*    after a recovery: the revisions that are shown higher
 //! 's'                index               in a seed only: the first revision that may be lost
 //! 'u'                (len first len last)*   in a seed only: the keys among which a rescue could not read
 //! 'z'                'k' key | 'l'       where the backfill of hashes goes on, or that it has finished
 //! ```
+//!
+//! What every start writes sorts after the rows. A table that has nothing else then does not span them, and a
+//! rescue that cannot read it knows that no row is missing.
 //!
 //! A row contains its value only if that is short. A longer value is a *blob*, and is kept in a
 //! [blob file](crate::blobs). Its row has the same hash as its slot, in 8 bytes, so that a copy can be recognised
@@ -38,13 +41,13 @@ use crate::varint::{self, numbers};
 
 pub(crate) const EXPIRED_KEY: &[u8] = b"a";
 pub(crate) const UNDO: u8 = b'b';
-pub(crate) const FLOOR_KEY: &[u8] = b"c";
 pub(crate) const ROW: u8 = b'k';
 pub(crate) const OTHER_ROW: u8 = b't';
 pub(crate) const BLOB_TOMBSTONE: u8 = b'd';
 pub(crate) const PROGRESS_KEY: &[u8] = b"p";
 pub(crate) const MEMBERSHIP_KEY: &[u8] = b"m";
 pub(crate) const OPENING_KEY: &[u8] = b"o";
+pub(crate) const FLOOR_KEY: &[u8] = b"q";
 pub(crate) const RENUMBERING_KEY: &[u8] = b"r";
 pub(crate) const FIRST_LOST_KEY: &[u8] = b"s";
 pub(crate) const GAPS_KEY: &[u8] = b"u";
