@@ -180,7 +180,7 @@ impl Applier {
         self.post(|queue| queue.commands.push_back(Command::Install(staged)));
     }
 
-    /// Takes a snapshot of what is applied, leaves the rest to the next start, and waits for the
+    /// Applies one more batch, takes a snapshot, leaves the rest to the next start, and waits for the
     /// thread.
     pub fn stop(self) {}
 

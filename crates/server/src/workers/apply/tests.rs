@@ -6,7 +6,7 @@ use tidemark_kv::{HASH_INTERVAL, kind};
 use tidemark_log::{Entry, Index, Log};
 use tidemark_store::{StagedCheckpoint, Store, StoreConfig};
 
-use super::{Applier, ApplyConfig, Report};
+use super::{Applier, ApplyConfig, Command, Report, memory_bytes};
 use crate::fixture::{
     Home, PATIENCE, append, assert_applied, eventually, flip, history, history_below,
 };
@@ -85,6 +85,22 @@ fn nothing_beyond_the_commit_is_applied_and_stopping_saves_a_snapshot() {
     append(&node.log, &entries);
     node.applier.apply(Index(60), Vec::new());
     node.until_applied(60);
+    node.applier.stop();
+    drop(node.store);
+    assert_applied(&node.home.store(), &entries[..60]);
+}
+
+#[test]
+fn stopping_saves_the_entries_that_wait_as_far_as_the_log_has_them() {
+    let (node, entries) = (Node::start(ApplyConfig::default()), history(100, 10));
+    append(&node.log, &entries[..60]);
+    // The thread gets no turn between the entries and the stop.
+    node.applier.post(|queue| {
+        queue.through = Index(100);
+        queue.bytes = entries.iter().map(memory_bytes).sum();
+        queue.entries.extend(entries.clone());
+        queue.commands.push_back(Command::Stop);
+    });
     node.applier.stop();
     drop(node.store);
     assert_applied(&node.home.store(), &entries[..60]);

@@ -11,7 +11,7 @@ use tidemark_log::{Entry, Error, Index, Reader};
 use tidemark_replica::Stall;
 use tidemark_store::{StagedCheckpoint, Store, StoreError, StoreStats};
 
-use super::{ApplyConfig, Command, Report, SharedQueue, memory_bytes};
+use super::{ApplyConfig, Command, Queue, Report, SharedQueue, memory_bytes};
 use crate::workers::throttle::IoThrottle;
 
 /// The size of one write to RocksDB. The core's batches are usually smaller.
@@ -113,9 +113,7 @@ impl<R: FnMut(Report)> Worker<R> {
             Work::Command(Command::Install(staged)) => self.install(staged),
             Work::Command(Command::Snapshot | Command::Stop) if self.halted => Ok(()),
             Work::Command(Command::Snapshot) => self.start_snapshot(),
-            Work::Command(Command::Stop) => {
-                self.store.snapshot_and_wait().and_then(|_| self.poll())
-            }
+            Work::Command(Command::Stop) => self.finish(),
         };
         if let Err(error) = result {
             self.halted = true;
@@ -143,15 +141,7 @@ impl<R: FnMut(Report)> Worker<R> {
                 return Work::Poll;
             }
 
-            while queue.pop_if(|entry| entry.index <= self.applied).is_some() {}
-            let (mut batch, mut bytes, mut next) = (Vec::new(), 0, self.applied + 1);
-            while bytes < BATCH_BYTES_MAX
-                && let Some(entry) = queue.pop_if(|entry| entry.index == next)
-            {
-                bytes += memory_bytes(&entry);
-                next = next + 1;
-                batch.push(entry);
-            }
+            let batch = take_batch(&mut queue, self.applied);
             if !batch.is_empty() {
                 return Work::Entries(batch);
             }
@@ -166,6 +156,20 @@ impl<R: FnMut(Report)> Worker<R> {
             }
             self.shared.changed.wait_until(&mut queue, wake_at);
         }
+    }
+
+    /// Applies one more batch, and takes the last snapshot. A write is answered before it is applied, so
+    /// even a node that keeps up has entries waiting. A longer backlog must not delay the stop.
+    fn finish(&mut self) -> Result<(), StoreError> {
+        let mut batch = take_batch(&mut self.shared.queue.lock(), self.applied);
+        // The barrier would refuse a snapshot that goes beyond the log.
+        let written = self.log.terms().last().index;
+        batch.retain(|entry| entry.index <= written);
+        if !batch.is_empty() && self.stats.pressure == 0.0 {
+            self.apply(&batch)?;
+        }
+        self.store.snapshot_and_wait()?;
+        self.poll()
     }
 
     /// Applies entries that are not in the queue, by reading them from the log.
@@ -289,4 +293,18 @@ impl<R: FnMut(Report)> Worker<R> {
         self.report_applied();
         Ok(())
     }
+}
+
+/// Takes the queued entries that follow `applied` without a gap, as far as they fit in one batch.
+fn take_batch(queue: &mut Queue, applied: Index) -> Vec<Entry> {
+    while queue.pop_if(|entry| entry.index <= applied).is_some() {}
+    let (mut batch, mut bytes, mut next) = (Vec::new(), 0, applied + 1);
+    while bytes < BATCH_BYTES_MAX
+        && let Some(entry) = queue.pop_if(|entry| entry.index == next)
+    {
+        bytes += memory_bytes(&entry);
+        next = next + 1;
+        batch.push(entry);
+    }
+    batch
 }
