@@ -69,9 +69,14 @@ impl Process {
     /// Sends SIGSTOP, and says whether every thread had stopped within a second.
     pub fn pause(&mut self) -> bool {
         self.signal(Signal::STOP);
+        self.is_paused_within(Duration::from_secs(1))
+    }
+
+    /// Waits up to `limit` for a SIGSTOP to have stopped every thread.
+    pub fn is_paused_within(&self, limit: Duration) -> bool {
         let pid = Pid::from_child(&self.child);
         let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-        within(Duration::from_secs(1), || matches!(waitid(WaitId::Pid(pid), options), Ok(Some(_))))
+        within(limit, || matches!(waitid(WaitId::Pid(pid), options), Ok(Some(_))))
     }
 
     /// How the process ended, if it has.

@@ -15,7 +15,7 @@ use tidemark_core::status::Status;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::program::{TIDEMARK, eventually, tidemark};
+use crate::program::{TIDEMARK, TIME_LIMIT, eventually, tidemark};
 
 /// These flags give small files and few threads, and prevent elections that only a busy machine
 /// would cause.
@@ -96,8 +96,14 @@ impl Node {
         self.process.as_ref().unwrap().id()
     }
 
+    /// After SIGSTOP, it waits until the node has stopped. The kernel gives that signal to one thread,
+    /// and the others go on serving until that one has had a core.
     pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_raw(self.pid().cast_signed()).unwrap(), signal).unwrap();
+        if signal == Signal::STOP {
+            let has_stopped = self.process.as_ref().unwrap().is_paused_within(TIME_LIMIT);
+            assert!(has_stopped, "{} has not stopped", self.name);
+        }
     }
 
     pub fn freeze(&self) {
