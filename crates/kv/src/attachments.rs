@@ -3,9 +3,9 @@
 use bytes::Bytes;
 
 use crate::effect::Effect;
+use crate::keys::ValueId;
 use crate::span::Span;
 use crate::table::{Table, attachment_key};
-use crate::view::ValueId;
 
 /// The effect that attaches a key to its lease, if it has one.
 ///

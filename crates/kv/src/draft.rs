@@ -3,23 +3,22 @@
 //! A *draft* is the outcome that a write would have if it came right after the entry that a view
 //! shows. A worker thread makes it, at whatever cost. The sequencer
 //! [adopts](crate::Sequencer::adopt) it at a later index, if no write in between has changed a key
-//! that the request names. Only the response's revisions then differ, and they are corrected here.
+//! that the request names. Only the response's revisions then differ, and [`DraftReply`] corrects them.
 //! This is optimistic concurrency control: other writes never wait for a draft.
 
 use bytes::Bytes;
 use tidemark_etcd::pb::request_op::Request as Op;
-use tidemark_etcd::pb::response_op::Response as OpResponse;
-use tidemark_etcd::pb::{KeyValue, RequestOp, ResponseHeader, TxnRequest, TxnResponse};
+use tidemark_etcd::pb::{RequestOp, TxnRequest};
 use tidemark_log::Index;
 
 use crate::entry::Encoder;
 use crate::evaluate::evaluate;
 use crate::key_set::SortedKeys;
 use crate::prefetch::Rows;
-use crate::txn::ops;
+use crate::txn::lowest_named_revision;
 use crate::{
-    Context, Cost, Effect, Meter, RECEIPT_REPLY_BYTES_MAX, Receipt, Refusal, Request, Response,
-    View, prefetch_within, revision,
+    Context, Cost, DraftReply, Effect, Meter, Refusal, Request, Response, View, prefetch_within,
+    revision,
 };
 
 /// A write's outcome against one view. It can be large, so drop it on a thread that has time.
@@ -84,24 +83,6 @@ impl Draft {
     }
 }
 
-pub(crate) fn lowest_named_revision(txn: &TxnRequest, from: i64) -> Option<i64> {
-    let lowest = |op: &Op| match op {
-        Op::RequestRange(range) => [
-            range.revision,
-            range.min_mod_revision,
-            range.max_mod_revision,
-            range.min_create_revision,
-            range.max_create_revision,
-        ]
-        .into_iter()
-        .filter(|&named| named != 0 && named >= from)
-        .min(),
-        Op::RequestTxn(inner) => lowest_named_revision(inner, from),
-        Op::RequestPut(_) | Op::RequestDeleteRange(_) => None,
-    };
-    ops(&txn.success).chain(ops(&txn.failure)).filter_map(lowest).min()
-}
-
 /// A draft's effects. Their encoding does not depend on the index that they are given.
 #[derive(Debug)]
 pub(crate) struct DraftEffects {
@@ -114,90 +95,5 @@ impl DraftEffects {
         let payload = Encoder::new(effects, at + 1, entry_bytes_max)?.to_bytes();
         let keys = SortedKeys::new(effects.iter().map(|effect| (effect.table, &effect.key[..])));
         Ok(Self { payload, keys })
-    }
-}
-
-/// A draft's response, whose revisions have yet to be corrected.
-#[derive(Clone, Debug)]
-pub struct DraftReply {
-    response: Response,
-    encoded_len: usize,
-    /// The entry that the response was evaluated after.
-    drafted_after: Index,
-    /// The entry that the request came after in the end.
-    pub(crate) adopted_after: Index,
-}
-
-impl DraftReply {
-    pub(crate) fn new(response: Response, at: Index) -> Self {
-        Self { encoded_len: response.encoded_len(), response, drafted_after: at, adopted_after: at }
-    }
-
-    /// The size of the encoded response. Correcting its revisions may change that by a few bytes.
-    pub fn encoded_len(&self) -> usize {
-        self.encoded_len
-    }
-
-    /// The receipt for this response, if its request was forwarded under `id`.
-    pub fn receipt(&self, id: u64) -> Receipt {
-        if self.encoded_len > RECEIPT_REPLY_BYTES_MAX {
-            return Receipt { id, reply: None };
-        }
-        Receipt::new(id, &self.clone().finish())
-    }
-
-    /// The response that the sequencer would have given. This visits every key in it.
-    pub fn finish(mut self) -> Response {
-        let shift = Shift { from: revision(self.drafted_after), to: revision(self.adopted_after) };
-        match &mut self.response {
-            Response::Range(it) => shift.apply(it.header.as_mut(), &mut it.kvs),
-            Response::Put(it) => shift.apply(it.header.as_mut(), it.prev_kv.as_mut_slice()),
-            Response::DeleteRange(it) => shift.apply(it.header.as_mut(), &mut it.prev_kvs),
-            Response::Command(it) => it.revision += shift.to - shift.from,
-            Response::Txn(it) => {
-                shift.apply(it.header.as_mut(), &mut []);
-                shift.apply_within(it);
-            }
-        }
-        self.response
-    }
-}
-
-/// Corrects a response that was evaluated at revision `from`, and takes effect at revision `to`.
-#[derive(Clone, Copy)]
-struct Shift {
-    from: i64,
-    to: i64,
-}
-
-impl Shift {
-    fn apply(self, header: Option<&mut ResponseHeader>, kvs: &mut [KeyValue]) {
-        if let Some(header) = header {
-            header.revision += self.to - self.from;
-        }
-        for kv in kvs {
-            for revision in [&mut kv.create_revision, &mut kv.mod_revision] {
-                // Only the request's own puts are newer than its view.
-                if *revision > self.from {
-                    *revision = self.to + 1;
-                }
-            }
-        }
-    }
-
-    /// A nested transaction's own header is empty, and stays so.
-    fn apply_within(self, txn: &mut TxnResponse) {
-        for response in txn.responses.iter_mut().filter_map(|op| op.response.as_mut()) {
-            match response {
-                OpResponse::ResponseRange(it) => self.apply(it.header.as_mut(), &mut it.kvs),
-                OpResponse::ResponsePut(it) => {
-                    self.apply(it.header.as_mut(), it.prev_kv.as_mut_slice());
-                }
-                OpResponse::ResponseDeleteRange(it) => {
-                    self.apply(it.header.as_mut(), &mut it.prev_kvs);
-                }
-                OpResponse::ResponseTxn(it) => self.apply_within(it),
-            }
-        }
     }
 }

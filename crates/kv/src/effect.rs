@@ -5,8 +5,8 @@
 use bytes::Bytes;
 use tidemark_log::Index;
 
+use crate::keys::{Meta, Row, ValueId, is_long};
 use crate::table::{Table, attachment_key};
-use crate::view::{Meta, Row, ValueId, is_long};
 
 /// The change to one row.
 #[derive(Clone, Debug, PartialEq, Eq)]

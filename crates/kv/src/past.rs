@@ -22,38 +22,9 @@ use crate::budget::{ByteBudget, ROW_OVERHEAD_BYTES};
 use crate::metered::Metered;
 use crate::range::{self, Count};
 use crate::{
-    Cost, Keys, Meta, Meter, Previous, Refusal, Row, Span, Table, View, Visitor, is_long, revision,
+    Cost, History, Keys, Meta, Meter, Previous, Refusal, Row, Span, Table, Undo, View, Visitor,
+    is_long, revision,
 };
-
-/// What a key held until some entry replaced or deleted it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Undo {
-    /// The key.
-    pub key: Bytes,
-    /// That entry. A key has at most one undo record for each.
-    pub replaced_at: Index,
-    /// The old row.
-    pub previous: Previous,
-}
-
-/// The undo records of a [`View`], and the long values that they name.
-pub trait History {
-    /// The oldest revision that can be read. It is no higher than the view's own.
-    fn floor(&self) -> Index;
-
-    /// A cursor over the undo records of the keys in `span`.
-    fn undo_records(&self, span: Span<'_>) -> Box<dyn UndoCursor + '_>;
-
-    /// The [long](is_long) values of these rows. Each must have been current at the floor or later.
-    fn long_values(&self, rows: &[Meta]) -> Result<Vec<Bytes>, Refusal>;
-}
-
-/// Finds undo records, which are ordered by their keys and then by their entries.
-pub trait UndoCursor {
-    /// The first record of `key` whose entry is after `index`, or else the first of any higher key.
-    /// Each call must ask for a later record than the last call found.
-    fn seek(&mut self, key: &[u8], index: Index) -> Result<Option<Undo>, Refusal>;
-}
 
 /// Answers the ranges that name an earlier revision than the one at which their request is evaluated.
 pub(crate) trait PastRanges {

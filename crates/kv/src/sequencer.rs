@@ -37,8 +37,7 @@ use crate::entry::Encoder;
 use crate::evaluate::evaluate;
 use crate::key_set::SortedKeys;
 use crate::layer::{Latest, Layer, Layered};
-use crate::prefetch::{Needs, Rows};
-use crate::prepared::Prepared;
+use crate::prefetch::{Needs, Prepared, Rows};
 use crate::{
     Cost, Draft, DraftReply, Effect, Effects, Heading, Meter, Prefetched, Refusal, Request,
     Response, Table,

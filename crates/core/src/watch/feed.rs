@@ -11,11 +11,9 @@ use tidemark_replica::WatchLimit;
 
 use super::events::{Events, Scope};
 use super::previous::{PreviousRows, Unserved};
+use super::reading::{BATCH_BYTES, unreadable};
 use crate::failure::Failure;
 
-/// The size of one read of the log. A stream's turn also ends once it has produced this much, so
-/// that other streams get theirs.
-pub const BATCH_BYTES: usize = 256 << 10;
 /// Void entries have no bytes, so a read is bounded in entries too.
 const READ_ENTRIES_MAX: u64 = 4096;
 /// The number of reads that are cached.
@@ -124,9 +122,4 @@ impl Feed {
         }
         Ok(Read::Changes(changes))
     }
-}
-
-/// Clients resume such a watch on another member, from where it had come.
-pub(super) fn unreadable(why: impl std::fmt::Display) -> Failure {
-    Failure::Unavailable(format!("this node cannot read its log: {why}"))
 }

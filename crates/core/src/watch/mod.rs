@@ -7,9 +7,11 @@
 mod events;
 mod feed;
 mod previous;
+mod reading;
 #[cfg(test)]
 mod tests;
 mod watchers;
 
-pub use self::feed::{BATCH_BYTES, Changes, Feed, Read, Wanted};
+pub use self::feed::{Changes, Feed, Read, Wanted};
+pub use self::reading::BATCH_BYTES;
 pub use self::watchers::Watchers;

@@ -14,7 +14,7 @@ use tidemark_kv::{Effects, Meta, Previous, RESPONSE_BYTES_MAX, ValueId, View, is
 use tidemark_log::{Entry, Index, Reader};
 
 use super::events::{Events, Scope};
-use super::feed::{BATCH_BYTES, unreadable};
+use super::reading::{BATCH_BYTES, unreadable};
 use crate::failure::Failure;
 
 /// Why an entry's events cannot be given their previous rows.

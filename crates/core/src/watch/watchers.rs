@@ -19,7 +19,8 @@ use tidemark_kv::Span;
 use tidemark_mutant::mutant;
 
 use super::events::{EncodedEvent, Scope};
-use super::feed::{BATCH_BYTES, Changes, Read, Wanted};
+use super::feed::{Changes, Read, Wanted};
+use super::reading::BATCH_BYTES;
 use crate::failure::Failure;
 
 /// A turn also ends after this many events, in case its watchers match almost none of them.

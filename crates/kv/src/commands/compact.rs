@@ -10,10 +10,10 @@ use tidemark_formats::ClusterVersion;
 use tidemark_log::Index;
 
 use super::kind::{Access, Kind, Rows};
+use crate::keys::{Keys, revision};
 use crate::refusal::Refusal;
 use crate::span::Span;
 use crate::table::Table;
-use crate::view::{Keys, revision};
 use crate::writes::Write;
 
 /// The key of the compacted revision's row. Its value is the revision, in eight big-endian bytes.

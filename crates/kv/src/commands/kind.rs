@@ -8,10 +8,10 @@ use tidemark_log::Index;
 use crate::attachments::Named;
 use crate::context::Context;
 use crate::effect::Effect;
+use crate::keys::{Keys, ValueId};
 use crate::refusal::Refusal;
 use crate::span::Span;
 use crate::table::Table;
-use crate::view::{Keys, ValueId};
 
 /// Where a command is evaluated.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -17,10 +17,10 @@ use tidemark_etcd::pb::{
 pub use self::compact::{Compacted, GetCompacted};
 pub(crate) use self::kind::{Access, Kind, Rows};
 use crate::attachments::Named;
+use crate::keys::Keys;
 use crate::refusal::Refusal;
 use crate::span::Span;
 use crate::table::Table;
-use crate::view::Keys;
 
 /// A command is refused until the cluster's version has it.
 ///

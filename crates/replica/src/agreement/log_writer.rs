@@ -252,7 +252,7 @@ mod tests {
     use tidemark_log::Op;
 
     use super::*;
-    use crate::node::log_view::raft_entry;
+    use crate::protocol::entry::raft_entry;
     use crate::protocol::message::RaftMessage;
     use crate::testing::{at, context, message_from};
 

@@ -95,7 +95,7 @@ mod tests {
     use super::*;
     use crate::Action;
     use crate::agreement::log_writer::{LogWriter, NewEntries};
-    use crate::node::log_view::raft_entry;
+    use crate::protocol::entry::raft_entry;
     use crate::protocol::message::{Pledge, RaftMessage};
     use crate::testing::{at, context, disk, message_from};
 

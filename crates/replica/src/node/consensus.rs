@@ -19,7 +19,8 @@ use tidemark_mutant::mutant;
 use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS};
 use crate::ids::DiskId;
 use crate::node::durability::Acknowledgeable;
-use crate::node::log_view::{LogView, kind_of, raft_entry, take_log_entry};
+use crate::node::log_view::LogView;
+use crate::protocol::entry::{kind_of, raft_entry, take_log_entry};
 use crate::protocol::message::{RaftMessage, position};
 use crate::protocol::shared_entries::SharedEntries;
 use crate::saved::hashes::Hashes;
@@ -282,7 +283,8 @@ impl Consensus {
                 }
                 _ => {}
             }
-            let shared = latest.split_from(&mut message, self.log());
+            let shared =
+                latest.split_from(&mut message, |from, through| self.log().recent(from, through));
             send(Outgoing::Message(message, shared));
         }
         // The allocation is used again.

@@ -6,6 +6,7 @@
 //! | `message` | Every message |
 //! | `status` | What each node tells every other, whoever leads |
 
+pub(crate) mod entry;
 pub(crate) mod health;
 pub(crate) mod message;
 pub(crate) mod shared_entries;

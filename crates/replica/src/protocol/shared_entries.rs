@@ -6,10 +6,10 @@
 
 use std::sync::Arc;
 
+use raft::eraftpb::Message as RaftMessage;
 use tidemark_log::{Entry, Index};
 
-use crate::node::log_view::{LogView, raft_entry};
-use crate::protocol::message::RaftMessage;
+use crate::protocol::entry::raft_entry;
 
 /// The entries of an append that follow those in its Raft message.
 #[derive(Clone, Debug, Default)]
@@ -21,8 +21,12 @@ pub(crate) struct SharedEntries {
 
 impl SharedEntries {
     /// If `append` has only the ends of a run of entries, leaves it the first and returns the others. They
-    /// come from this list if it has them, and otherwise replace it.
-    pub fn split_from(&mut self, append: &mut RaftMessage, log: &LogView) -> Self {
+    /// come from this list if it has them, and otherwise from `recent`, and then replace it.
+    pub fn split_from<'a, I: Iterator<Item = &'a Entry>>(
+        &mut self,
+        append: &mut RaftMessage,
+        recent: impl FnOnce(Index, Index) -> I,
+    ) -> Self {
         let (from, through) = match append.entries.as_slice() {
             [first, last] if last.index > first.index + 1 => {
                 (Index(first.index + 1), Index(last.index))
@@ -34,7 +38,7 @@ impl SharedEntries {
         if self.entries().len() < count
             || self.entries().last().is_none_or(|it| it.index != through)
         {
-            self.list = Some(log.recent(from, through).cloned().collect());
+            self.list = Some(recent(from, through).cloned().collect());
         }
         let skipped = self.entries().len().checked_sub(count);
         Self {
@@ -60,6 +64,7 @@ mod tests {
     use tidemark_log::{Term, Terms};
 
     use super::*;
+    use crate::node::log_view::LogView;
     use crate::testing::at;
 
     #[test]
@@ -75,7 +80,7 @@ mod tests {
         let [a, b, c, _] = [[1, 9], [4, 9], [4, 8], [4, 5]].map(|ends| {
             let entries = ends.map(|index| raft_entry(at(1, index), 0, "".into())).to_vec().into();
             let mut append = RaftMessage { entries, ..RaftMessage::default() };
-            let shared = latest.split_from(&mut append, &log);
+            let shared = latest.split_from(&mut append, |from, through| log.recent(from, through));
             shared.join_to(&mut append);
             assert!(append.entries.iter().map(|it| it.index).eq(ends[0]..=ends[1]));
             shared.list

@@ -16,7 +16,7 @@ use tidemark_mutant::mutant;
 use crate::ids::Name;
 use crate::node::consensus::RaftRole;
 use crate::node::context::{Context, Urgency};
-use crate::node::log_view::kind_of;
+use crate::protocol::entry::kind_of;
 use crate::protocol::message::{Content, RaftMessage, position};
 use crate::protocol::status::PeerStatus;
 use crate::saved::hashes::Sample;
@@ -228,7 +228,7 @@ mod tests {
 
     use super::*;
     use crate::Action;
-    use crate::node::log_view::raft_entry;
+    use crate::protocol::entry::raft_entry;
     use crate::testing::{at, context, entries, leader_context, name, store_new_entries};
 
     fn reads(cx: &mut Context) -> Vec<u64> {

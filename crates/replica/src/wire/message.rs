@@ -13,7 +13,7 @@ use tidemark_log::{Index, Position, Term};
 use super::carry::{Carries, WireError, wire_struct};
 use super::status::{PeerStatus, Reading, Sample};
 use crate::DiskId;
-use crate::node::log_view::{kind_of, raft_entry};
+use crate::protocol::entry::{kind_of, raft_entry};
 use crate::protocol::message::{Body, Content, Message, RaftMessage};
 
 /// No index or term comes near this, so arithmetic on what a peer sent cannot overflow.

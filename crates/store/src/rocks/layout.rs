@@ -4,7 +4,7 @@
 //! 'k' key            create_revision mod_revision ordinal version value_len (value | hash) lease?   a row
 //! 't' table key      the same, but always with its value     a row of another table
 //! 'a'                index               the undo records up to this entry may be gone
-//! 'b' key index      an old row          an [undo record](super::undo)
+//! 'b' key index      an old row          an [undo record](super::undo_record)
 //! 'd' index ordinal  index               a blob tombstone
 //! 'p'                term index hash     the progress, written with every batch
 //! 'm'                index payload       the latest membership entry
@@ -35,12 +35,11 @@ use rust_rocksdb::WriteBatch;
 use tidemark_kv::{Content, Membership, Meta, Opening, Progress, Row, Table, ValueId, Write};
 use tidemark_log::{Index, Position, Term};
 
-use super::undo;
+use super::undo_record;
 use crate::blobs::{NO_CHECK, is_blob};
 use crate::varint::{self, numbers};
 
 pub(crate) const EXPIRED_KEY: &[u8] = b"a";
-pub(crate) const UNDO: u8 = b'b';
 pub(crate) const ROW: u8 = b'k';
 pub(crate) const OTHER_ROW: u8 = b't';
 pub(crate) const BLOB_TOMBSTONE: u8 = b'd';
@@ -215,8 +214,8 @@ impl Batch {
         for record in undone {
             self.key.clear();
             self.value.clear();
-            undo::put_key(&record.key, record.replaced_at, &mut self.key);
-            undo::put_value(&record.previous, &mut self.value);
+            undo_record::put_key(&record.key, record.replaced_at, &mut self.key);
+            undo_record::put_value(&record.previous, &mut self.value);
             self.rocks.put(&self.key, &self.value);
         }
         rows.sort_unstable_by_key(|&(name, latest_first, _)| (name, latest_first));

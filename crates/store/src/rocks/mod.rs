@@ -18,6 +18,7 @@ mod repair;
 mod salvage;
 mod table;
 pub(crate) mod undo;
+pub(crate) mod undo_record;
 mod write_hook;
 
 pub(crate) use self::files::{TableFiles, check_tables, snapshot_progress, table_checksums};

@@ -1,81 +1,25 @@
-//! Stores, finds and removes [undo records](Undo). Numbers in their values are LEB128.
+//! Finds and removes [undo records](super::undo_record).
 //!
-//! ```text
-//! key   = 'b' escaped_key 0x00 0x00 replaced_at      `replaced_at` in 8 big-endian bytes
-//! value = index ordinal value_len (create_revision version renumbered_by lease short_value)?
-//! ```
-//!
-//! Each zero byte of the key is followed by 0xff. So records sort by key and then by entry, even if one
-//! key is a prefix of another. A record is written once and never deleted: compactions leave it out once it
-//! has expired. So it may reach RocksDB in a write batch or in a sorted table.
+//! A record is written once and never deleted: compactions leave it out once it has expired. So it may reach
+//! RocksDB in a write batch or in a sorted table.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use bytes::Bytes;
 use rust_rocksdb::{
     CompactionDecision, DBRawIterator, Options, Range, ReadOptions, Snapshot, WriteBatch,
 };
-use tidemark_kv::{Meta, Previous, Refusal, Span, Undo, UndoCursor, ValueId, is_long, revision};
+use tidemark_kv::{Refusal, Span, Undo, UndoCursor};
 use tidemark_log::Index;
 
 use super::Rocks;
-use super::layout::{EXPIRED_KEY, UNDO, decode_index};
+use super::layout::{EXPIRED_KEY, decode_index};
+use super::undo_record::{UNDO, decode, record_key};
 use crate::error::{At, StoreError};
-use crate::varint::{self, numbers};
+use crate::varint;
 
 /// A cursor steps over this many records before it seeks, which costs as much as many steps.
 const STEPS_MAX: usize = 8;
-
-pub(super) fn put_key(key: &[u8], replaced_at: Index, out: &mut Vec<u8>) {
-    out.push(UNDO);
-    for part in key.split_inclusive(|byte| *byte == 0) {
-        out.extend_from_slice(part);
-        out.extend(part.ends_with(&[0]).then_some(0xff));
-    }
-    out.extend([0, 0]);
-    out.extend(replaced_at.0.to_be_bytes());
-}
-
-fn record_key(key: &[u8], replaced_at: Index) -> Vec<u8> {
-    let mut out = Vec::with_capacity(key.len() + 16);
-    put_key(key, replaced_at, &mut out);
-    out
-}
-
-pub(super) fn put_value(previous: &Previous, out: &mut Vec<u8>) {
-    let (id, len) = previous.value();
-    varint::put(out, &[id.index.0, id.ordinal.into(), len as u64]);
-    if let Previous::Whole { meta, short_value, .. } = previous {
-        let rest = [meta.create_revision, meta.version, meta.renumbered_by, meta.lease];
-        varint::put(out, &rest.map(i64::cast_unsigned));
-        out.extend_from_slice(short_value);
-    }
-}
-
-fn decode(record_key: &[u8], mut bytes: &[u8]) -> Option<Undo> {
-    let (escaped, replaced_at) = record_key.strip_prefix(&[UNDO])?.split_last_chunk()?;
-    let (mut key, mut is_escape) = (escaped.strip_suffix(&[0, 0])?.to_vec(), false);
-    key.retain(|byte| !std::mem::replace(&mut is_escape, *byte == 0));
-
-    let [index, ordinal, len] = numbers(&mut bytes)?;
-    let (id, len) =
-        (ValueId { index: Index(index), ordinal: ordinal.try_into().ok()? }, len as usize);
-    let previous = if bytes.is_empty() {
-        Previous::Abridged(id, len)
-    } else {
-        let [create_revision, version, renumbered_by, lease] =
-            numbers(&mut bytes)?.map(u64::cast_signed);
-        let mod_revision = revision(id.index).checked_add(renumbered_by)?;
-        let of_value = Meta::of_value(id, len);
-        let meta =
-            Meta { create_revision, mod_revision, version, renumbered_by, lease, ..of_value };
-        let is_whole = bytes.len() == if is_long(len) { 0 } else { len };
-        let short_value = is_whole.then(|| Bytes::copy_from_slice(bytes))?;
-        Previous::Whole { meta, short_value, hidden_at: None }
-    };
-    Some(Undo { key: key.into(), replaced_at: Index(u64::from_be_bytes(*replaced_at)), previous })
-}
 
 /// A cursor over the undo records of one span, in one of RocksDB's snapshots.
 pub(crate) struct Cursor<'a> {

@@ -12,7 +12,7 @@ use tidemark_log::{Index, Position, Term};
 
 use super::History;
 use crate::rocks::Records;
-use crate::rocks::layout::UNDO;
+use crate::rocks::undo_record::UNDO;
 use crate::{FetchPlan, Store, StoreConfig, StoreView};
 
 pub(super) fn open(path: &Path) -> Store {

@@ -14,10 +14,10 @@ use super::rows::Lease;
 use crate::attachments::{Named, attached_key};
 use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX};
 use crate::commands::{Access, Kind, Rows};
+use crate::keys::Keys;
 use crate::refusal::Refusal;
 use crate::span::Span;
 use crate::table::Table;
-use crate::view::Keys;
 
 /// etcd's bounds on a TTL, at its default election timeout. A lower one is raised.
 const TTL_SECONDS_MIN: i64 = 2;

@@ -13,10 +13,10 @@ use tidemark_mutant::mutant;
 
 use crate::commands::{Access, Kind, Rows};
 use crate::context::LeaderTime;
+use crate::keys::Keys;
 use crate::refusal::Refusal;
 use crate::span::Span;
 use crate::table::Table;
-use crate::view::Keys;
 
 const KEY: &[u8] = b"lease-clock";
 /// What a command that reads the clock needs.

@@ -14,10 +14,10 @@ use crate::attachments::{Named, attached_key};
 use crate::budget::ByteBudget;
 use crate::commands::{Access, Kind, Rows};
 use crate::effect::{Effect, remove_key};
+use crate::keys::Keys;
 use crate::refusal::Refusal;
 use crate::span::Span;
 use crate::table::Table;
-use crate::view::Keys;
 
 /// How much of an entry the deletions of one lease's keys may take.
 const DELETION_BYTES_MAX: usize = 1792 << 10;

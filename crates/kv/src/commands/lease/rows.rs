@@ -6,10 +6,10 @@ use tidemark_mutant::mutant;
 
 use super::clock::{Clock, GRACE_MILLIS};
 use crate::commands::Rows;
+use crate::keys::Keys;
 use crate::refusal::Refusal;
 use crate::span::Span;
 use crate::table::Table;
-use crate::view::Keys;
 
 /// A row of `Leases`.
 #[derive(Clone, Copy, Message)]

@@ -8,10 +8,10 @@
 use bytes::Bytes;
 use tidemark_log::Index;
 
-use crate::draft::lowest_named_revision;
+use super::{Needs, Rows};
 use crate::entry::Encoder;
 use crate::evaluate::evaluate;
-use crate::prefetch::{Needs, Rows};
+use crate::txn::lowest_named_revision;
 use crate::{
     Context, Cost, DraftReply, Heading, Meter, RECEIPT_REPLY_BYTES_MAX, Request, Response, Span,
     Table, revision,

@@ -5,6 +5,8 @@
 //! of a transaction are read, because entries that are not yet applied may decide which one runs.
 //! If that is too much, or meets a damaged value, only the values that the request uses are read.
 
+mod prepared;
+
 use std::cell::{OnceCell, RefCell};
 
 use bytes::Bytes;
@@ -13,6 +15,7 @@ use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
 use tidemark_log::Index;
 
+pub(crate) use self::prepared::Prepared;
 use crate::attachments::{Named, attached_key};
 use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
 use crate::commands::compact;
@@ -20,7 +23,6 @@ use crate::context::Context;
 use crate::evaluate::evaluate;
 use crate::metered::Metered;
 use crate::past::{PastAnswers, PastRanges};
-use crate::prepared::Prepared;
 use crate::range;
 use crate::txn::ops;
 use crate::{Cost, Keys, Meta, Meter, Refusal, Request, Row, Span, Table, View, Visitor};
