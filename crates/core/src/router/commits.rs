@@ -1,0 +1,46 @@
+//! Learns which entries are committed, and passes them on to the store.
+
+use tidemark_log::{Entry, Index};
+use tidemark_replica::{Replica, Sample};
+
+use super::Router;
+
+impl Router {
+    /// Takes the entries that are newly committed up to `through`, as far as they are in memory.
+    pub fn handle_committed(&mut self, replica: &Replica, through: Index, entries: Vec<Entry>) {
+        // A new disk answers from its log no more than from its state.
+        let searchable = if replica.may_answer() { &entries[..] } else { &[] };
+        for (origin, reply) in self.forwards.search(through, searchable) {
+            self.answer(origin, Ok(reply));
+        }
+        self.applying.commit(through, entries);
+    }
+
+    /// The store has applied more entries, or has been replaced.
+    pub fn handle_stored(&mut self, replica: &Replica) {
+        self.applying.note_stored(replica.applied());
+    }
+
+    /// The node is about to stop, and should leave a state that holds all that it has acknowledged.
+    pub fn stop_batching(&mut self) {
+        self.applying.stop_batching();
+    }
+
+    /// Passes committed entries on to the store, if that is due.
+    pub fn poll_applying(&mut self, replica: &mut Replica) {
+        if !self.store_reads.is_empty() || self.writes.awaits_store() {
+            self.applying.hurry();
+        }
+        if let Some(apply) = self.applying.take_due() {
+            self.outbox.push(apply);
+        }
+        replica.handle_shown(self.applying.shown());
+    }
+
+    /// Takes an entry that the leader has committed, perhaps before it has arrived.
+    pub(super) fn learn_commit(&mut self, replica: &mut Replica, entry: Sample) {
+        if !replica.handle_commit(entry) {
+            self.read_index_requests.remember_commit(entry);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Takes what peers send to the router, and the news that a connection has come or gone.
+
+use tidemark_kv::{Cancellation, Refusal};
+use tidemark_mutant::mutant;
+use tidemark_replica::{DiskId, Name, Replica, Sample};
+
+use super::{FORWARDS_EXPECTED_TICKS, Router};
+use crate::call::{Call, Origin, Reply};
+use crate::forwarding::FORWARDED_TICKS_MAX;
+use crate::message::PeerMessage;
+
+impl Router {
+    pub fn handle_message(&mut self, replica: &mut Replica, from: &Name, message: PeerMessage) {
+        self.forwards.note_heard_from(from, self.now);
+        match message {
+            PeerMessage::Replica(message) => replica.handle_message(from, message),
+            PeerMessage::Forward { id, to, term, operation, allowance } => {
+                self.expects_forwards_until = self.now + FORWARDS_EXPECTED_TICKS;
+                let origin = Origin::Peer(from.clone(), id);
+                let deadline = self.now + FORWARDED_TICKS_MAX;
+                let cancellation =
+                    if allowance.costly { Cancellation::default() } else { Cancellation::NEVER };
+                let call =
+                    Call { origin, operation, deadline, allowance, cancellation, term: Some(term) };
+                if !accepts_requests(replica, from, to) {
+                    return self.park(call);
+                }
+                if allowance.costly {
+                    self.costly_peer_calls.insert(from, id, call.cancellation.clone(), deadline);
+                }
+                self.route(replica, call);
+            }
+            PeerMessage::Ping(_) => unreachable!("the core keeps pings from the router"),
+            PeerMessage::Unreadable { id } => {
+                self.answer(Origin::Peer(from.clone(), id), Err(Refusal::Malformed.into()));
+            }
+            PeerMessage::Cancel { id } => {
+                self.outbox.drop_reply(from, id);
+                self.costly_peer_calls.cancel(from, id);
+            }
+            PeerMessage::Answer { id, answer, hash } => {
+                if let Some((origin, answer, committed)) = self.forwards.finish(from, id, answer) {
+                    let revision = answer.as_ref().ok().and_then(Reply::revision);
+                    self.shown_by_leader = self.shown_by_leader.max(revision.unwrap_or_default());
+                    self.past_reads.note_answered_by(&origin, from);
+                    if let Some(position) = committed {
+                        self.learn_commit(replica, Sample { position, hash });
+                    }
+                    self.answer(origin, answer);
+                }
+            }
+            PeerMessage::NotLeader { id } => match self.forwards.take_back(from, id) {
+                Some(call) if replica.leader().is_some_and(|leader| leader.name != *from) => {
+                    self.route(replica, call);
+                }
+                Some(call) => self.park(call),
+                None => {}
+            },
+            PeerMessage::Fence { to, first, through } => {
+                self.follow_term(replica);
+                if replica.is_leader() && accepts_requests(replica, from, to) {
+                    self.fences.insert(from, first..=through, replica.next_index() - 1);
+                }
+            }
+            PeerMessage::Fenced { through, cutoff } => {
+                if self.forwards.handle_fenced(from, through, cutoff.position) {
+                    replica.handle_commit(cutoff);
+                }
+            }
+            PeerMessage::Part { id, bytes } => {
+                let response = self.forwards.add_part(from, id, bytes, self.now);
+                self.outbox.send(from.clone(), response);
+            }
+            PeerMessage::NextPart { id } => self.outbox.send_next_part(from, id, self.now),
+            PeerMessage::ReadIndexRequest { id, to, electorate } => {
+                let is_accepted = accepts_requests(replica, from, to);
+                let read_index =
+                    is_accepted.then(|| replica.read_index_for(from, electorate)).flatten();
+                self.outbox.send(from.clone(), PeerMessage::ReadIndexResponse { id, read_index });
+            }
+            PeerMessage::ReadIndexResponse { id, read_index } => {
+                self.read_index_requests.note_response(from, id, read_index, self.now);
+            }
+        }
+    }
+
+    pub fn handle_connected(&mut self, replica: &mut Replica, peer: &Name) {
+        self.connected.insert(peer.clone());
+        self.route_parked(replica);
+    }
+
+    pub fn handle_disconnected(&mut self, replica: &mut Replica, peer: &Name) {
+        self.connected.remove(peer);
+        self.handle_messages_lost(replica, peer);
+    }
+
+    pub fn handle_messages_lost(&mut self, replica: &mut Replica, peer: &Name) {
+        self.outbox.drop_replies_to(peer);
+        let lost = self.forwards.note_lost(peer);
+        self.end_forwards(replica, lost, "the connection to the leader broke");
+        self.abandon_read_index_requests(replica);
+    }
+}
+
+/// A forwarded call or a ReadIndex request is accepted only from a member, and only if it is meant
+/// for this disk.
+///
+/// A forwarded call has passed no check of the client's certificate here. Without this rule, a
+/// removed member could go on reading and writing the ledger, and could add itself again.
+fn accepts_requests(replica: &Replica, from: &Name, to: DiskId) -> bool {
+    mutant!(AcceptOutsidersRequests => return to == replica.identity().disk);
+    to == replica.identity().disk && replica.is_member(from)
+}

@@ -1,0 +1,170 @@
+//! Moves a read through the confirmation of the leader to a state that is recent enough, and serves it.
+
+use tidemark_kv::{Patch, Refusal};
+use tidemark_log::Index;
+use tidemark_mutant::mutant;
+use tidemark_replica::{Name, Replica};
+
+use super::{Router, context_of, unavailable};
+use crate::call::{CALL_TICKS_MAX, Call};
+use crate::message::PeerMessage;
+use crate::output::Output;
+use crate::reads::{self, Overdue, Read, ReadPath, Resolution, Waiter};
+
+impl Router {
+    /// The state has stalled, so the leader is asked instead, if that is another node.
+    pub fn handle_not_read(&mut self, replica: &Replica, read: Read) {
+        if self.reachable_leader(replica).is_none() {
+            return self.answer(read.origin, Err(unavailable(replica)));
+        }
+        self.forward(replica, read.into_call(self.now + CALL_TICKS_MAX));
+    }
+
+    pub fn poll_reads(&mut self, replica: &mut Replica) {
+        let (confirmed, committed) = (replica.confirmed(), replica.committed().index);
+        while let Some(waiter) = self.confirmations.pop_ready(confirmed, committed) {
+            match waiter {
+                Waiter::Read(call) => self.await_state(committed, call),
+                Waiter::NoOpWrite { call, answer, .. } => self.answer(call.origin, *answer),
+            }
+        }
+        while let Some((resolution, calls)) =
+            self.read_index_requests.pop_resolved(self.now, |it| replica.term_check_status(it))
+        {
+            self.handle_read_index(replica, resolution, calls);
+        }
+        self.read_index_requests.offer_commit(|entry| replica.handle_commit(entry));
+        while let Some(call) = self.recent_reads.pop_applied(self.applying.shown()) {
+            let patch = self.applying.patch_for(call.request());
+            self.serve(replica, call, patch);
+        }
+        while let Some(call) = self.store_reads.pop_applied(replica.applied()) {
+            self.serve(replica, call, Patch::default());
+        }
+        while let Some((member, call)) = self.referrals.pop() {
+            self.refer(replica, member, call);
+        }
+    }
+
+    /// Passes a read at a past revision to a member that may have a lower floor.
+    fn refer(&mut self, replica: &Replica, name: Name, call: Call) {
+        let member = replica.identity().membership.members.iter().find(|it| it.name == name);
+        let Some(to) = member.map(|it| it.disk).filter(|_| self.is_connected_to(&name)) else {
+            return self.answer(call.origin, Err(Refusal::BelowFloor.into()));
+        };
+        let (id, term) = (self.request_ids.next(), replica.term());
+        let (operation, allowance) = (call.operation.clone(), call.allowance);
+        self.outbox.send(name.clone(), PeerMessage::Forward { id, to, term, operation, allowance });
+        self.forwards.insert_referral(id, name, call, self.now);
+    }
+
+    pub(super) fn await_state(&mut self, index: Index, read: Call) {
+        let waits =
+            if reads::needs_store(&read) { &mut self.store_reads } else { &mut self.recent_reads };
+        waits.push(index, read, self.now);
+    }
+
+    /// Answers a read from the recent rows if they suffice, and otherwise has the host run it.
+    fn serve(&mut self, replica: &Replica, call: Call, patch: Patch) {
+        let read = Read::new(call, replica.applied(), patch, context_of(replica));
+        match read.run_in_memory(self.writes.reply_memory()) {
+            Some(answer) => self.answer(read.origin, answer),
+            None => self.outbox.push(Output::Read(read)),
+        }
+    }
+
+    pub(super) fn route_read(&mut self, replica: &mut Replica, call: Call) {
+        match reads::choose_path(replica, &call) {
+            ReadPath::Local => self.await_state(self.local_read_index(replica), call),
+            ReadPath::ConfirmLeadership => {
+                match replica.round_for_read().filter(|_| replica.has_complete_state()) {
+                    Some(round) => self.confirmations.push(round, Waiter::Read(call)),
+                    None => self.park(call),
+                }
+            }
+            ReadPath::AskLeader => self.read_index_requests.push(call),
+            ReadPath::Forward => self.forward(replica, call),
+        }
+    }
+
+    /// A node never shows an older state than it has shown or acknowledged. Every answer that it has
+    /// given came from its own committed entries or from the leader, so a serializable read waits for both.
+    ///
+    /// A lagging follower passes a read to the leader, which shows a slot as sold at revision 50. The
+    /// follower's next read, served from its own state at 40, would show the slot as free again.
+    fn local_read_index(&self, replica: &Replica) -> Index {
+        mutant!(ForgetLeadersAnswers => return replica.committed().index);
+        mutant!(ReadStateAsItIs => return replica.applied());
+        self.shown_by_leader.max(replica.committed().index)
+    }
+
+    /// Asks the leader for its commit index, and the other voters whether it still leads.
+    pub(super) fn request_read_index(&mut self, replica: &mut Replica) {
+        if !self.read_index_requests.is_request_due(self.now) {
+            return;
+        }
+        if let Some((leader, to)) = self.reachable_leader(replica)
+            && let Some(check) = replica.begin_term_check()
+        {
+            let (id, electorate) = (self.request_ids.next(), check.electorate());
+            self.read_index_requests.mark_sent(id, leader.clone(), check, self.now);
+            self.outbox.send(leader, PeerMessage::ReadIndexRequest { id, to, electorate });
+        } else {
+            for call in self.read_index_requests.take_unsent() {
+                self.forward(replica, call);
+            }
+        }
+    }
+
+    fn handle_read_index(
+        &mut self,
+        replica: &mut Replica,
+        resolution: Resolution,
+        calls: Vec<Call>,
+    ) {
+        let committed = match resolution {
+            Resolution::ReadIndex(committed)
+                if reads::is_worth_waiting_for(committed.position.index, self.applying.shown()) =>
+            {
+                committed
+            }
+            _ => return calls.into_iter().for_each(|call| self.forward(replica, call)),
+        };
+        self.learn_commit(replica, committed);
+        for call in calls {
+            self.await_state(committed.position.index, call);
+        }
+    }
+
+    pub(super) fn abandon_confirmation(&mut self, replica: &mut Replica, waiter: Waiter) {
+        match waiter {
+            Waiter::Read(call) | Waiter::NoOpWrite { call, .. } => self.route(replica, call),
+        }
+    }
+
+    /// The leader has changed, or its responses may have been lost.
+    pub(super) fn abandon_read_index_requests(&mut self, replica: &mut Replica) {
+        let calls = self.read_index_requests.take_sent();
+        self.route_all(replica, calls);
+    }
+
+    pub(super) fn tick_reads(&mut self, replica: &mut Replica) {
+        while let Some(waiter) = self.confirmations.pop_expired(self.now) {
+            self.abandon_confirmation(replica, waiter);
+        }
+        if self.read_index_requests.is_overdue(self.now) {
+            self.abandon_read_index_requests(replica);
+        }
+        let waits = [&mut self.recent_reads, &mut self.store_reads];
+        let is_best_here = |read: &Call| {
+            replica.is_leader() || matches!(reads::choose_path(replica, read), ReadPath::Local)
+        };
+        let overdue = waits.map(|it| it.take_overdue(self.now, is_best_here));
+        for overdue in overdue.into_iter().flatten() {
+            match overdue {
+                Overdue::Expired(call) => self.route(replica, call),
+                Overdue::BetterOnLeader(call) => self.forward(replica, call),
+            }
+        }
+    }
+}
