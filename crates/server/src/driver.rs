@@ -230,7 +230,7 @@ impl Driver {
         }
         self.core.handle(Input::Tick);
         let has_caught_up = self.core.replica().has_caught_up();
-        self.catch_up.transfer.update(self.space.latest().reserve_bytes, has_caught_up);
+        self.catch_up.transfer.update(self.space.latest().fetch_reserve_bytes(), has_caught_up);
         let replica = self.core.replica();
         self.catch_up.transfer.set_lacks_donor(
             !replica.has_complete_state()

@@ -66,6 +66,8 @@ pub(crate) struct Reading {
     pub space: Space,
     pub free_bytes: u64,
     pub reserve_bytes: u64,
+    /// The ballast, if the state's disk has it and a damaged state. Otherwise 0.
+    ballast_beside_damage_bytes: u64,
     /// The free space that would refill the ballast and end the alarm.
     all_clear_bytes: u64,
     /// The free space that would refill the ballast and leave the reserve.
@@ -96,6 +98,15 @@ impl Reading {
         let pause_min = if is_filling { PAUSE_MIN_WHILE_FILLING } else { PAUSE_MIN };
         let headroom = self.free_bytes.saturating_sub(self.reserve_bytes);
         Duration::from_secs_f64(headroom as f64 / FILL_BYTES_PER_SEC).clamp(pause_min, PAUSE_MAX)
+    }
+
+    /// The reserve of which a fetch must leave a quarter free.
+    ///
+    /// A damaged state can give up neither garbage nor history, so only a fetch frees that space. The ballast
+    /// then counts towards the quarter. Enough is left that the fetch does not release any of it.
+    pub fn fetch_reserve_bytes(self) -> u64 {
+        let uncovered = self.reserve_bytes.saturating_sub(4 * self.ballast_beside_damage_bytes);
+        uncovered.max(8 * WORKING_BYTES).min(self.reserve_bytes)
     }
 
     /// How much more free space the node needs to end its alarm, if it has raised one, and to take the
@@ -243,6 +254,8 @@ impl Worker {
         let Some(disk) = fullest(disks, budget_of) else { return };
         let (free_bytes, budget) = (disk.free_bytes, budget_of(disk));
         let state_free_bytes = state_disk.unwrap_or(disk).free_bytes;
+        let is_beside_damage =
+            !self.has_two_disks && Store::keeps_damaged_state(&config.state_dir());
 
         let missing_bytes = self.ballast.missing_bytes(budget.ballast_bytes());
         let before = monitor.latest().space;
@@ -273,6 +286,7 @@ impl Worker {
             all_clear_bytes: budget.all_clear_bytes().saturating_add(missing_bytes),
             no_alarm_bytes: budget.reserve_bytes().saturating_add(missing_bytes),
             ample_bytes: budget.ample_bytes().saturating_add(missing_bytes),
+            ballast_beside_damage_bytes: if is_beside_damage { self.ballast.bytes() } else { 0 },
             state_free_bytes,
             log_room_bytes: (log_disk.unwrap_or(disk).free_bytes)
                 .saturating_add(self.ballast.bytes() + self.config.segment_bytes),
