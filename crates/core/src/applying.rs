@@ -10,9 +10,11 @@ use tidemark_log::{Entry, Index};
 use crate::output::Output;
 use crate::writes::Limits;
 
-/// A batch is due once it is this share of what a leader may have proposed and not yet applied, in
-/// entries or in bytes. The store sorts a batch, so each row of a larger one costs less to insert.
+/// A batch is due once it is this share of what a leader may have proposed and not yet applied.
 const BATCH_SHARE: usize = 8;
+/// It is also due at this length. The store takes about a millisecond for that many entries, and any
+/// thread that the kernel has queued on the same core waits as long.
+const BATCH_ENTRIES_MAX: usize = 200;
 
 pub(crate) struct Applying {
     recent: RecentRows,
@@ -81,6 +83,7 @@ impl Applying {
         let is_due = self.is_due
             || !self.is_batching
             || self.shown() < self.committed
+            || self.batch.len() >= BATCH_ENTRIES_MAX
             || self.batch.len() * BATCH_SHARE >= self.limits.unapplied_max as usize
             || self.batch_bytes * BATCH_SHARE >= self.limits.overlay_bytes_max;
         if !is_due || self.requested == self.committed {
