@@ -104,7 +104,11 @@ the next number.
 | 89 | [Measuring what users have](decisions/089-measuring-what-users-have.md) | A disk for each node, continuous arrivals in the floor, and PostgreSQL as a peer. |
 | 90 | [The roofline of the main job](decisions/090-the-roofline.md) | What the hardware forces, in latency and in rate. |
 | 91 | [Each fsync is one trip](decisions/091-one-trip-for-each-fsync.md) | Every segment is filled with zeroes, unless the disk cannot take them. Supersedes 50. |
+| 92 | [A profile for installing](decisions/092-a-profile-for-installing.md) | `dist` optimises across crates, and developers do not wait for that. |
 | 94 | [The leader's driver only orders](decisions/094-the-driver-only-orders.md) | Plain writes are evaluated and laid out before the driver sees them. The aim of 2.5 µs is not reached. |
+| 95 | [A call costs nothing while it waits](decisions/095-a-waiting-call-costs-nothing.md) | A tick no longer polls every waiting call. |
+| 97 | [Larger batches for the store, and one read of a sealed segment](decisions/097-larger-batches-and-one-read.md) | One read of a sealed segment stays. Larger batches raised the p99. |
+| 98 | [Ranges see the recent rows](decisions/098-ranges-over-recent-rows.md) | Ordinary ranges no longer hurry the applier. |
 | 100 | [Streaming old log](decisions/100-streaming-old-log.md) | Four pieces of 1 MiB are read ahead. |
 | 101 | [Log or transfer, for an empty disk](decisions/101-log-or-transfer.md) | The cheaper one is chosen. |
 | 103 | [History from undo records, above a floor of each node's own](decisions/103-history-from-undo-records.md) | Past reads undo the present state. |
@@ -152,3 +156,6 @@ These record measurements and test runs in the order in which they were made, th
 | [The large runs at `8f9fc7a`](runs/large-runs-at-8f9fc7a.md) | The fleet and the peak load kept every promise. The restart behind 50 GB ran out of disk. |
 | [Changed tests after the fixes of losses](runs/changed-tests-after-the-loss-fixes.md) | Whether each changed test is as strict as before. |
 | [The store's first mutants](runs/store-mutants.md) | What the seeded test of the store catches. |
+| [Changed tests for addresses and readiness](runs/changed-tests-for-addresses-and-readiness.md) | Whether each changed test is as strict as before. |
+| [Each step on the write path, alone](runs/each-step-alone.md) | Undecoded forwards gain most. Larger batches lost. |
+| [Two failures after a large merge, and whether either was a regression](runs/two-failures-after-the-merge.md) | Neither was a regression. |

@@ -42,8 +42,8 @@ build served what was offered, and refused calls count in the driver's time. The
 | The same | 37.4 | 17.8 | 9,600 | 10,988 |
 | `harbor`, 50,000/s | 37.3 | 6.0 | 7,395 | 37,259 |
 
-That shows a direction, and not that the target is met. The last pair is mostly noise. No step was timed alone here, so none is
-yet known to be a loser.
+That shows a direction, and not that the target is met. The last pair is mostly noise. The steps were later [timed apart](../runs/each-step-alone.md)
+on a quiet machine.
 
 Two costs were not measured. A write whose key is in the overlay is evaluated twice, and decoded twice if it was forwarded, so contended
 claims cost more CPU in all. The leader's own clients pay one more allocation for the boxed reply.

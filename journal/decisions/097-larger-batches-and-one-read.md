@@ -5,7 +5,7 @@
 In a profile of the main job, applying took 33 µs of CPU a write over five nodes, mostly for inserts into RocksDB's skip list. Taking over
 sealed segments took 11.5 µs, and read each of them twice.
 
-## What we chose
+## What we built
 
 **A batch is due at 1,024 entries, not 200.** The store sorts a batch, so the rows of a larger one lie closer together. We deleted the limit of
 [decision 61](061-smaller-changes-to-the-hot-path.md#batches-of-200-entries). What remains is an eighth of what a leader may leave unapplied, in entries
@@ -25,7 +25,9 @@ about 85 on 32 cores, and runs in turn differed by more than the gain. So the tw
 | `state-blobs`, which reads the segments | 6.2, 6.0 | 5.7, 5.2 |
 
 An earlier experiment on a quieter machine took applying from 30 to about 20 µs with the same batches. We suppose that a starved applier
-makes large batches by itself. **Latency was not measured.** Decision 61 saw a worse p99 with large batches, and that experiment did not.
+makes large batches by itself. 
+
+**The larger batches lost.** On a quiet machine they [raised the p99 by about 1 ms](../runs/each-step-alone.md), so a batch is due at 200 entries again. The single read stays.
 
 ## What we did not build
 

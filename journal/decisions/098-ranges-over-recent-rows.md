@@ -36,7 +36,7 @@ As in [decision 97](097-larger-batches-and-one-read.md#the-figures), with one sc
 
 **The readers spend much of what the applier saves.** We had expected a clear gain, and saw one only in the quietest pair. In two pairs at a load of 110,
 the applier saved 0.6 and 3.5 µs, and the readers spent 3.9 and 1.3 more. An applier that waits for a core cannot be hurried much. The p99 was 70 ms or more in
-both builds, and higher with the change in two pairs of three. It remains to be measured on a quiet machine.
+both builds, and higher with the change in two pairs of three. [On a quiet machine](../runs/each-step-alone.md) the reads' p99 fell by 0.6 ms.
 
 The first version looked for each long value in every run. A range now first checks whether any change lies among its keys. Still to try: a joined run
 sorts its entries afresh, and could merge the rows that are already sorted.
