@@ -49,28 +49,45 @@ pub(super) fn hash_of(bytes: &[u8]) -> u64 {
     xxh3_64(bytes)
 }
 
+/// How much of what only helps its readers a list leaves out, in order to fit.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Form {
+    Whole,
+    /// The previous rows are [abridged](Previous::Abridged).
+    Abridged,
+    /// Besides, long keys and values are in the list, which saves their offsets and hashes. No effect is
+    /// then larger than it is in version 4.
+    WithoutBody,
+}
+
+impl Form {
+    fn has_in_body(self, bytes: &[u8]) -> bool {
+        self != Self::WithoutBody && is_long(bytes.len())
+    }
+}
+
 /// The effects of one entry, measured and known to fit.
 pub(crate) struct Encoder<'a> {
     effects: &'a [Effect],
     /// The index that the effects take for their entry's.
     index: Index,
-    /// Whether the previous rows are [abridged](Previous::Abridged).
-    abridges: bool,
+    form: Form,
     list_len: usize,
     body_len: usize,
 }
 
 impl<'a> Encoder<'a> {
-    /// Refuses effects that exceed `bytes_max` even with their previous rows abridged.
+    /// Refuses effects that exceed `bytes_max` even in their shortest form.
     pub fn new(effects: &'a [Effect], index: Index, bytes_max: usize) -> Result<Self, Refusal> {
-        let measure = |abridges| {
-            let encoder = Self { effects, index, abridges, list_len: 0, body_len: 0 };
+        let measure = |form| {
+            let encoder = Self { effects, index, form, list_len: 0, body_len: 0 };
             let mut length = Length(0);
             let body_len = encoder.put_list(&mut length);
             Self { list_len: length.0, body_len, ..encoder }
         };
         let fits = |it: &Self| it.list_len + it.body_len <= bytes_max;
-        [false, true].into_iter().map(measure).find(fits).ok_or(Refusal::WriteTooLarge)
+        let forms = [Form::Whole, Form::Abridged, Form::WithoutBody];
+        forms.into_iter().map(measure).find(fits).ok_or(Refusal::WriteTooLarge)
     }
 
     /// The number of bytes that [`Self::encode`] appends.
@@ -85,7 +102,7 @@ impl<'a> Encoder<'a> {
         self.put_list(out);
         for Effect { key, content, .. } in self.effects {
             let value = content.as_ref().map(|(_, value)| value);
-            for bytes in std::iter::once(key).chain(value).filter(|it| is_long(it.len())) {
+            for bytes in std::iter::once(key).chain(value).filter(|it| self.form.has_in_body(it)) {
                 out.extend_from_slice(bytes);
             }
         }
@@ -100,7 +117,7 @@ impl<'a> Encoder<'a> {
 
     /// Returns the length of the body.
     fn put_list(&self, out: &mut impl Sink) -> usize {
-        let mut writer = Writer { out, index: self.index, abridges: self.abridges, body_len: 0 };
+        let mut writer = Writer { out, index: self.index, form: self.form, body_len: 0 };
         for effect in self.effects {
             writer.effect(effect);
         }
@@ -148,7 +165,7 @@ impl Sink for Length {
 struct Writer<'a, S> {
     out: &'a mut S,
     index: Index,
-    abridges: bool,
+    form: Form,
     /// How much of the body the effects so far have taken.
     body_len: usize,
 }
@@ -161,14 +178,16 @@ impl<S: Sink> Writer<'_, S> {
     fn effect(&mut self, Effect { table, key, content, previous }: &Effect) {
         // Without `hidden_at`, a watcher would be told twice that the key was deleted.
         let has_row = previous.as_ref().is_some_and(|it| {
-            matches!(it, Previous::Whole { .. }) && (!self.abridges || it.was_hidden())
+            matches!(it, Previous::Whole { .. }) && (self.form == Form::Whole || it.was_hidden())
         });
         let of_content = |(meta, value): &(Meta, Bytes)| {
-            HAS_VALUE | flag(VALUE_IN_BODY, is_long(value.len())) | flag(HAS_LEASE, meta.lease != 0)
+            HAS_VALUE
+                | flag(VALUE_IN_BODY, self.form.has_in_body(value))
+                | flag(HAS_LEASE, meta.lease != 0)
         };
         self.out.bytes(&[content.as_ref().map_or(0, of_content)
             | flag(HAS_TABLE, *table != Table::Keys)
-            | flag(KEY_IN_BODY, is_long(key.len()))
+            | flag(KEY_IN_BODY, self.form.has_in_body(key))
             | flag(HAS_PREVIOUS, previous.is_some())
             | flag(HAS_PREVIOUS_ROW, has_row)]);
         if *table != Table::Keys {
@@ -224,7 +243,7 @@ impl<S: Sink> Writer<'_, S> {
 
     fn key_or_value(&mut self, bytes: &[u8]) {
         self.out.number(bytes.len() as u64);
-        if is_long(bytes.len()) {
+        if self.form.has_in_body(bytes) {
             self.out.number(self.body_len as u64);
             self.out.hash_of(bytes);
             self.body_len += bytes.len();
