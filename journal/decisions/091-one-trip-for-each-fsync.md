@@ -39,7 +39,7 @@ All answers were right. "Neither" has the new formats, and so also shows that th
 
 - Filling takes the median to 0.68 on fast disks and 0.43 on network volumes. The mark at once gains 10 to 20% without it.
 - On a capped disk the rests work: filling is no worse there than not filling.
-- **On one shared disk without a journal, filling costs about 1.5 ms of p99,** and gains 0.2 ms of the median. Five logs then write 750 MB/s to one disk. No real cluster shares a disk, so we accept that.
+- **On one shared disk without a journal, filling costs about 1.5 ms of p99,** and gains 0.2 ms of the median. Five logs then write 750 MB/s to one disk. No real cluster shares a disk, so we accept that. [Later runs](../runs/main-job-against-6aff338.md) of 5 s were level with `6aff338` there.
 - The first run of "neither" on fast disks failed 11,000 requests with a late sender and little stolen time. It is unexplained.
 
 ## Not done

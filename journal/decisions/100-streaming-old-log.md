@@ -55,3 +55,5 @@ of the writes were refused. So these show neither the target nor the latency bud
 In the fourth and fifth runs the log arrived at 160,000 to 200,000 entries/s, and was level 0.6 s before the state. So the limit is now the follower's applier.
 It takes 3.7 to 4.6 us of CPU for each entry, and after a kill it first replays everything since its last snapshot. Reading ahead for it gave 3.9 us, which is within
 that range, so it was not kept.
+
+On a quiet machine at 40,000 writes/s, it [took 0.27 to 0.32 s](../runs/main-job-against-6aff338.md#other-loads) for each second away, with a p99 of 9 to 10 ms.
