@@ -161,3 +161,4 @@ These record measurements and test runs in the order in which they were made, th
 | [Two failures after a large merge, and whether either was a regression](runs/two-failures-after-the-merge.md) | Neither was a regression. |
 | [Changed tests for leases, history and entry version 5](runs/changed-tests-for-leases-and-history.md) | Whether each changed test is as strict as before. |
 | [The main job at `03aa6f9`, against `6aff338` and PostgreSQL](runs/main-job-against-6aff338.md) | Each kind of disk, beside PostgreSQL and the floor. |
+| [The outside check at `03aa6f9`](runs/outside-check-03aa6f9.md) | No random run broke a promise. Two cases failed, probably both through their set-ups, and one unit test has become weaker. |
