@@ -16,6 +16,8 @@ The case must kill each node in the 200 ms between the write of its intent and t
 In a copy that timed those writes, four runs with prompt kills served. One with kills 200 ms later had the same three doubts, and waited. 6aff338 did the same in all five.
 So the kills probably came late. The failed run did not record its own times, but it reached its first kill about 0.5 s later than the prompt runs.
 The case should report a missed premise if it kills a node after the second write.
+Since `65023f5e` it does. [An independent check](tests-that-were-wrong.md#a-power-cut-that-came-after-the-first-fsync), model-labelled, found the old case wrong and the new one as strict, except that a second write that came early only at times would be taken for a late kill.
+Both torn cases passed once armed and once disarmed. With kills 200 ms late, both missed the premise in all four set-ups.
 
 **`upgrade-with-rotten-values`, from 6aff338 only: "n1 has not finished its backfill".** The case waits for a line that a node logs only if its backfill takes over 100 ms.
 The rows of 6aff338 already have their hashes, so there is nothing to add. A copy without that wait showed all 80,000 seats on each member, and passed `verify`. The case was written for e089171, and passes from there.

@@ -727,3 +727,13 @@ No seed changed, and no limit on a promise was raised. Only the four cases below
 
 Five expected failures were fixed without a change to what they require: `a_node_that_is_behind_learns_that_its_own_entries_are_committed`, `witness-in-repeated-term-halts`, its stateless twin, `witness-with-empty-log-later-terms` and `bulk-deletes-pass-memory-limit-busy`.
 `make test` no longer runs those four cases, and the last two [had passed without their fixes](outside-check-aaf51c1.md) at times. Scenarios hold the witnesses' rules, but nothing in `make test` fails if a small node keeps its freed memory again.
+
+## A power cut that came after the first fsync
+
+`65023f5e` gives `torn-three-of-five` and `torn-four-of-five` a premise: exactly one ack mark block has changed on each disk that is to be torn. Somebody who did not write it checked it. The verdict is model-labelled.
+
+**The case was wrong, and the new one is as strict about the fault that it names.** The second block is written only after the entry's fsync. Damage after that is no torn write, and the node must be in doubt. No limit, timing, workload or requirement changed.
+
+- **By running:** both cases passed at their first set-up, once armed and once disarmed. With kills 200 ms late, both missed the premise four times and ended in `ERROR`. Without the premise, four of five then waited, even if only one kill was late, as [`voice_of`](../../docs/doubt.md#11-no-quorum-rests-on-one-rebooted-disk) requires.
+- **By reading:** the premise counts blocks and does not read them, so a first block that claims too much still meets the old requirements. An acknowledged claim ends the case before the premise. A syncer that always wrote both blocks before the fsync would end in `ERROR`.
+- **Milder in one thing:** a syncer that did so only at times would look like a late kill, and the case would be set up again. `sync_entries` has no such path.
