@@ -13,7 +13,7 @@ lint:
 
 # The crates that do not depend on RocksDB: all of the logic that has no I/O, the simulator and the
 # model that test it, and the log.
-QUICK := $(addprefix -p tidemark-,kv replica core sim model mutant formats task dial \
+QUICK := $(addprefix -p tidemark-,kv replica core sim model mutant formats task scheduler dial \
 	disk log log-member log-raft-rs log-openraft)
 
 # Lints and tests those crates, with every mutant, in about a minute. It does not replace `make test`.

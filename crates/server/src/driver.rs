@@ -241,7 +241,7 @@ impl Driver {
         self.links.connect_to(self.core.replica().addresses());
         self.answers.tick(self.core.replica().is_leader(), now);
         self.reporter.tick(self.core.replica());
-        self.catch_up.throttle.set_suspended(self.core.replica().do_writes_await_catch_up());
+        self.catch_up.scheduler.set_member_awaited(self.core.replica().do_writes_await_catch_up());
     }
 
     fn handle(&mut self, event: Event, now: Instant) -> Flow {

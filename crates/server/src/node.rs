@@ -5,6 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use tidemark_core::watchdog::Watchdog;
+use tidemark_scheduler::Scheduler;
 use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::Signal;
 use tokio::sync::{oneshot, watch};
@@ -59,9 +60,9 @@ impl Node {
         let (peer_socket, tls, lock) = claim_ports_and_directory(config)?;
 
         let (inbox, events) = Inbox::new();
-        let throttle = Arc::new(config.throttle());
+        let scheduler = Scheduler::new(config.background_bytes_per_second);
         let watchdog = Watchdog::default();
-        let (storage, store, core) = Storage::open(config, &inbox, &throttle, &watchdog)?;
+        let (storage, store, core) = Storage::open(config, &inbox, &scheduler, &watchdog)?;
         let replica = core.replica();
         let Storage { log, applier, barrier, .. } = &storage;
         let space = SpaceMonitor::start(config, log, &store, inbox.mailbox(Event::Space))?;
@@ -78,7 +79,7 @@ impl Node {
             watch_limit: watched_limit,
             log: log.reader(),
             store: store.clone(),
-            throttle: throttle.clone(),
+            scheduler: scheduler.clone(),
         };
         let roster = RosterPublisher::new(replica);
         let handshake = Handshake::new(config, replica.identity(), tls.clone(), roster.subscribe());
@@ -86,7 +87,7 @@ impl Node {
             config,
             &handshake,
             (&log.reader(), &store),
-            &throttle,
+            &scheduler,
             inbox.mailbox(Event::CatchUp),
             background,
         );

@@ -7,7 +7,8 @@ use tidemark_core::{AutoCompaction, Core, LogDirectory, Storage};
 use tidemark_kv::Progress;
 use tidemark_log::{Found, Log, Loss, Position, Verdict};
 use tidemark_replica::{Identity, Start};
-use tidemark_store::{SnapshotGuard, Store};
+use tidemark_scheduler::Scheduler;
+use tidemark_store::{SnapshotGuard, Store, StoreConfig};
 
 use crate::api::caller::Caller;
 use crate::config::Config;
@@ -28,11 +29,19 @@ pub(crate) fn open(
     config: &Config,
     snapshot_guard: &SnapshotGuard,
     inbox: &Inbox,
+    scheduler: &Scheduler,
 ) -> Result<Opened, NodeError> {
     crate::recover::restore::refuse_if_unfinished(&config.data_dir)?;
     let log = LogFiles(config.for_log());
-    let mut directory =
-        DataDirectory { config, snapshot_guard, inbox, log, store: None, corruptions: 0 };
+    let mut directory = DataDirectory {
+        config,
+        scheduler,
+        snapshot_guard,
+        inbox,
+        log,
+        store: None,
+        corruptions: 0,
+    };
     let replica_config = config.for_replica(fastrand::u64(..));
     let (mut core, log) = Core::boot(&mut directory, replica_config, config.for_core())?;
     core.expire_leases(config.tick());
@@ -47,6 +56,7 @@ pub(crate) fn open(
 
 struct DataDirectory<'a> {
     config: &'a Config,
+    scheduler: &'a Scheduler,
     snapshot_guard: &'a SnapshotGuard,
     inbox: &'a Inbox,
     log: LogFiles,
@@ -62,7 +72,8 @@ impl DataDirectory<'_> {
             return Ok(store);
         }
         let (dir, guard) = (self.config.state_dir(), self.snapshot_guard.clone());
-        let (store, damage) = Store::open_or_discard(&dir, self.config.for_store(), guard)?;
+        let config = StoreConfig { scheduler: self.scheduler.clone(), ..self.config.for_store() };
+        let (store, damage) = Store::open_or_discard(&dir, config, guard)?;
         if let Some(damage) = damage {
             tracing::error!("{damage}");
             self.corruptions += 1;

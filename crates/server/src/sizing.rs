@@ -22,7 +22,6 @@ use tidemark_store::{Store, StoreConfig};
 use crate::config::{Config, Durability, is_default_runtime_dir};
 use crate::workers::apply::ApplyConfig;
 use crate::workers::scrub::ScrubConfig;
-use crate::workers::throttle::{IoThrottle, ThrottleConfig};
 
 /// How long a node listens for an existing cluster before it lets `tidemark init` create one. At
 /// the default election timeout a cluster redials a silent member at least this often, even if that
@@ -188,9 +187,5 @@ impl Config {
     pub(crate) fn for_scrub(&self) -> Option<ScrubConfig> {
         let bytes_per_sec = self.scrub_bytes_per_second;
         (bytes_per_sec > 0).then(|| ScrubConfig { bytes_per_sec, ..ScrubConfig::default() })
-    }
-
-    pub(crate) fn throttle(&self) -> IoThrottle {
-        IoThrottle::new(ThrottleConfig { bytes_per_sec: self.background_bytes_per_second })
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidemark_core::Core;
 use tidemark_core::watchdog::Watchdog;
 use tidemark_log::Log;
+use tidemark_scheduler::Scheduler;
 use tidemark_store::{SnapshotGuard, Store};
 use tidemark_task::BackgroundTask;
 
@@ -18,7 +19,6 @@ use crate::runtime_thread::RuntimeThread;
 use crate::workers::apply::Applier;
 use crate::workers::scrub::Scrubber;
 use crate::workers::snapshot_barrier::SnapshotBarrier;
-use crate::workers::throttle::IoThrottle;
 
 /// How long a node that restarts or has failed waits for its disk. After that it goes on as if it had been killed.
 const CLOSE_TIME_MAX: Duration = Duration::from_secs(10);
@@ -52,7 +52,7 @@ impl Storage {
     pub fn open(
         config: &Config,
         inbox: &Inbox,
-        throttle: &Arc<IoThrottle>,
+        scheduler: &Scheduler,
         watchdog: &Watchdog,
     ) -> Result<(Self, Arc<Store>, Core<Caller>), NodeError> {
         let barrier = Arc::new(SnapshotBarrier::new(inbox.mailbox(|()| Event::SyncWanted)));
@@ -60,13 +60,13 @@ impl Storage {
             let barrier = barrier.clone();
             Arc::new(move |index| barrier.wait_until_durable(index))
         };
-        let Opened { log, store, core, corruptions } = open(config, &guard, inbox)?;
+        let Opened { log, store, core, corruptions } = open(config, &guard, inbox, scheduler)?;
 
         let reports = inbox.mailbox(Event::State);
         let applier = Applier::start(
             store.clone(),
             &log.reader(),
-            throttle.clone(),
+            scheduler.clone(),
             config.for_applier(),
             watchdog,
             move |report| reports.post(report),
@@ -74,7 +74,7 @@ impl Storage {
         let start_scrubber = |scrub| {
             let corruptions = inbox.mailbox(Event::LogCorrupted);
             let report = move |through| corruptions.post(through);
-            Scrubber::start(store.clone(), log.reader(), throttle.clone(), scrub, report)
+            Scrubber::start(store.clone(), log.reader(), scheduler.clone(), scrub, report)
         };
         let scrubber = config.for_scrub().map(start_scrubber).transpose()?;
         let storage = Self {

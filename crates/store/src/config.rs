@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
+use tidemark_scheduler::Scheduler;
 
 pub(crate) const KIB: usize = 1 << 10;
 pub(crate) const MIB: usize = 1 << 20;
@@ -28,7 +29,7 @@ pub(crate) struct Backlog {
 }
 
 /// What the state may use.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct StoreConfig {
     /// The memory for memtables, buffered blobs and the block cache. Indexes and filters are kept in
     /// that cache, so the limit holds for a state of any size. It does not include the page cache.
@@ -52,6 +53,8 @@ pub struct StoreConfig {
     pub file_bytes_max: u64,
     /// For how long a past revision can be read. Zero keeps no history, which suits every tool.
     pub history: Duration,
+    /// Gives the store's background work its turns at the disk.
+    pub scheduler: Scheduler,
 }
 
 impl Default for StoreConfig {
@@ -83,6 +86,7 @@ impl StoreConfig {
             cached_value_bytes: memory_bytes as u64 / 8,
             file_bytes_max: u64::MAX,
             history: Duration::ZERO,
+            scheduler: Scheduler::default(),
         }
     }
 

@@ -8,13 +8,13 @@ use tidemark_core::{Allowance, Answer, Failure, NewCall, Operation, Reply};
 use tidemark_kv::{Command, Request};
 use tidemark_log::Reader;
 use tidemark_replica::{WatchLimit, WatchRefusal};
+use tidemark_scheduler::Scheduler;
 use tidemark_store::Store;
 use tokio::sync::{oneshot, watch};
 
 use super::caller::{Caller, encoded, mismatched_reply};
 use crate::mailbox::Mailbox;
 use crate::observe::shared_status::SharedStatus;
-use crate::workers::throttle::IoThrottle;
 
 /// The node as the API server sees it.
 ///
@@ -31,7 +31,7 @@ pub(crate) struct Backend {
     pub log: Reader,
     pub store: Arc<Store>,
     /// Limits backups, and watchers that read old entries.
-    pub throttle: Arc<IoThrottle>,
+    pub scheduler: Scheduler,
 }
 
 impl Backend {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tidemark_core::Failure;
 use tidemark_etcd::grpc;
 use tidemark_log::Index;
+use tidemark_scheduler::Class;
 use tidemark_store::StateRequest;
 use tokio::time::timeout;
 
@@ -86,7 +87,7 @@ async fn answer(
     let store = Arc::clone(&backend.store);
     let reply = blocking::run(move || store.answer(&request).encode()).await;
     let reply = reply.map_err(|error| Failure::Unavailable(error.to_string()))?;
-    backend.throttle.take_async(reply.len()).await;
+    backend.scheduler.take_async(Class::Backup, reply.len(), tokio::time::sleep).await;
     let batch_permit = replies.batch_permit().await;
     let reply = BackupReply { reply: reply.into(), is_misdirected: false };
     replies.send_batch(grpc::encode(&reply), batch_permit)

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tidemark_log::{Entry, Index, Reader};
 use tidemark_replica::DiskId;
+use tidemark_scheduler::{Class, Scheduler};
 use tidemark_store::{StagedCheckpoint, Store};
 use tokio::runtime::Handle;
 
@@ -19,7 +20,6 @@ use crate::peer::read_threads::ReadThreads;
 use crate::peer::state_call::StateServer;
 use crate::peer::transfer::Transfer;
 use crate::peer::values::ValueClient;
-use crate::workers::throttle::IoThrottle;
 
 /// The pause after the log's entries could not be read or kept.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -55,7 +55,7 @@ pub(crate) struct CatchUp {
     pub events: Mailbox<CatchUpEvent>,
     pub handshake: Handshake,
     pub log: Reader,
-    pub throttle: Arc<IoThrottle>,
+    pub scheduler: Scheduler,
     pub transfer: Arc<Transfer>,
     pub state_server: StateServer,
     read_threads: Arc<ReadThreads>,
@@ -67,12 +67,12 @@ impl CatchUp {
         config: &Config,
         handshake: &Handshake,
         (log, store): (&Reader, &Arc<Store>),
-        throttle: &Arc<IoThrottle>,
+        scheduler: &Scheduler,
         events: Mailbox<CatchUpEvent>,
         runtime: &Handle,
     ) -> Self {
         store.repair_from(Arc::new(ValueClient::new(config, handshake.clone(), runtime)));
-        let transfer = Transfer::start(handshake, store, throttle, runtime);
+        let transfer = Transfer::start(handshake, store, scheduler, runtime);
         let (watched, readable) = (transfer.clone(), events.clone());
         runtime.spawn(async move {
             watched.until_state_is_readable_again().await;
@@ -88,13 +88,13 @@ impl CatchUp {
             events,
             handshake: handshake.clone(),
             log: log.clone(),
-            throttle: throttle.clone(),
+            scheduler: scheduler.clone(),
             transfer,
             read_threads: Arc::default(),
             state_server: StateServer {
                 handshake: handshake.clone(),
                 store: store.clone(),
-                throttle: throttle.clone(),
+                scheduler: scheduler.clone(),
             },
         }
     }
@@ -102,7 +102,8 @@ impl CatchUp {
     /// Reads entries from index `from` for a follower, as many up to `through` as fit in `bytes_max`.
     /// A single entry is not throttled: it is read for its hash, which an election may wait for.
     pub fn read_log(&self, from: Index, through: Index, bytes_max: usize) {
-        let (log, throttle, events) = (self.log.bulk(), self.throttle.clone(), self.events.clone());
+        let (log, scheduler, events) =
+            (self.log.bulk(), self.scheduler.clone(), self.events.clone());
         let read = move || {
             let entries = log.entries(from, through, bytes_max).unwrap_or_else(|error| {
                 if let tidemark_log::Error::Damaged { through, .. } = error {
@@ -113,7 +114,8 @@ impl CatchUp {
             });
             if from < through {
                 events.post(CatchUpEvent::LogReadThrottled(from));
-                throttle.take_first(entries.iter().map(|entry| entry.payload.len()).sum());
+                scheduler
+                    .take(Class::Member, entries.iter().map(|entry| entry.payload.len()).sum());
             }
             entries
         };

@@ -232,6 +232,7 @@ async fn hold<S: Ord + Clone, T>(
 #[cfg(test)]
 mod tests {
     use tidemark_replica::DiskId;
+    use tidemark_scheduler::Scheduler;
     use tokio::io::AsyncWriteExt;
 
     use super::*;
@@ -239,7 +240,6 @@ mod tests {
     use crate::fixture::{Home, PATIENCE};
     use crate::net::tls::PeerTls;
     use crate::peer::occupants::Occupants;
-    use crate::workers::throttle::IoThrottle;
 
     #[tokio::test]
     async fn only_the_end_of_a_connection_that_was_used_counts_as_a_loss() {
@@ -266,7 +266,7 @@ mod tests {
             &Config::new(settings).unwrap(),
             &newcomer,
             (&log.reader(), &store),
-            &Arc::new(IoThrottle::off()),
+            &Scheduler::default(),
             Mailbox::new(drop),
             &runtime,
         );

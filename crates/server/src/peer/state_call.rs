@@ -13,6 +13,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 use tidemark_replica::{DiskId, Name};
+use tidemark_scheduler::{Class, Scheduler};
 use tidemark_store::{StateReply, StateRequest, Store};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
@@ -22,7 +23,6 @@ use super::handshake::{Handshake, Purpose};
 use super::roster::Peer;
 use crate::blocking;
 use crate::net::tls::Stream;
-use crate::workers::throttle::IoThrottle;
 
 /// A member that sends nothing for this long is given up.
 pub(super) const SILENCE_MAX: Duration = Duration::from_secs(10);
@@ -149,7 +149,7 @@ async fn exchange(
 pub(crate) struct StateServer {
     pub handshake: Handshake,
     pub store: Arc<Store>,
-    pub throttle: Arc<IoThrottle>,
+    pub scheduler: Scheduler,
 }
 
 impl StateServer {
@@ -175,10 +175,10 @@ impl StateServer {
         let store = self.store.clone();
         let reply = blocking::run(move || framed(&store.answer(&request).encode())).await?;
         if purpose == Purpose::Transfer {
-            self.throttle.take_async(reply.len()).await;
+            self.scheduler.take_async(Class::Member, reply.len(), tokio::time::sleep).await;
         } else {
             // A client may be waiting for a repair, so it is other background work that yields.
-            self.throttle.charge(reply.len() as u64);
+            self.scheduler.charge(Class::Member, reply.len());
         }
         Ok(reply)
     }

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidemark_log::Index;
 use tidemark_replica::DiskId;
+use tidemark_scheduler::{Class, Scheduler};
 use tidemark_store::{
     Donors, FetchPlan, StagedCheckpoint, StateReply, StateRequest, Store, StoreError,
 };
@@ -20,7 +21,6 @@ use tokio::runtime::Handle;
 use super::handshake::{Handshake, Purpose};
 use super::state_call::{Link, Patience, framed};
 use crate::blocking;
-use crate::workers::throttle::IoThrottle;
 
 /// A request whose connection breaks is repeated for this long, with this pause.
 const RETRY_TIME_MAX: Duration = Duration::from_secs(3);
@@ -90,7 +90,7 @@ impl Fetching {
 pub(crate) struct Transfer {
     handshake: Handshake,
     store: Arc<Store>,
-    throttle: Arc<IoThrottle>,
+    scheduler: Scheduler,
     runtime: Handle,
     progress: Mutex<TransferProgress>,
     reserve_bytes: AtomicU64,
@@ -107,13 +107,13 @@ impl Transfer {
     pub fn start(
         handshake: &Handshake,
         store: &Arc<Store>,
-        throttle: &Arc<IoThrottle>,
+        scheduler: &Scheduler,
         runtime: &Handle,
     ) -> Arc<Self> {
         let transfer = Arc::new(Self {
             handshake: handshake.clone(),
             store: store.clone(),
-            throttle: throttle.clone(),
+            scheduler: scheduler.clone(),
             runtime: runtime.clone(),
             progress: Mutex::default(),
             reserve_bytes: 0.into(),
@@ -361,7 +361,7 @@ impl<E: Fn(Index) + Sync> Donors for Members<E> {
         if transfer.is_needless.load(Relaxed) {
             return Err("the log has brought this node up to date".to_owned());
         }
-        transfer.throttle.take(bytes);
+        transfer.scheduler.take(Class::Member, bytes);
         let mut progress = transfer.progress.lock();
         progress.received_bytes += bytes as u64;
         if let Some(fetching) = &mut progress.fetching {
@@ -407,7 +407,6 @@ mod tests {
     use crate::fixture::{Home, PATIENCE};
     use crate::net::tls::PeerTls;
     use crate::peer::occupants::Occupants;
-    use crate::workers::throttle::ThrottleConfig;
 
     const MIB: u64 = 1 << 20;
 
@@ -422,8 +421,8 @@ mod tests {
             occupants: Occupants::new(),
             timeout: PATIENCE,
         };
-        let throttle = Arc::new(IoThrottle::new(ThrottleConfig::default()));
-        let transfer = Transfer::start(&handshake, &home.store(), &throttle, &Handle::current());
+        let scheduler = Scheduler::default();
+        let transfer = Transfer::start(&handshake, &home.store(), &scheduler, &Handle::current());
         let link = Link::new((DiskId(2), "n2".into(), String::new()), Purpose::Transfer);
         let links = vec![Arc::new(link)];
         Members { transfer, links, has_choice: false, expect: |_| {}, began: Instant::now() }

@@ -5,7 +5,6 @@
 //! - `readers` reads the state for clients' requests, on the threads of several `pool`s.
 //! - [`scrub`] rereads the log and the state to find corruption.
 //! - `space` watches the free disk space.
-//! - [`throttle`] limits the rate of background I/O.
 
 pub mod apply;
 mod pool;
@@ -13,4 +12,3 @@ pub(crate) mod readers;
 pub mod scrub;
 pub(crate) mod snapshot_barrier;
 pub(crate) mod space;
-pub mod throttle;

@@ -23,6 +23,7 @@ use tidemark_core::watch::{BATCH_BYTES, Read, Wanted, Watchers};
 use tidemark_etcd::pb;
 use tidemark_etcd::pb::watch_request::RequestUnion;
 use tidemark_replica::WatchLimit;
+use tidemark_scheduler::Class;
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
@@ -227,7 +228,11 @@ impl Stream {
             self.replies.send_batch(Bytes::from(frames), batch_permit)?;
         }
         if old_bytes > 0 {
-            self.service.backend.throttle.take_async(old_bytes).await;
+            self.service
+                .backend
+                .scheduler
+                .take_async(Class::Watch, old_bytes, tokio::time::sleep)
+                .await;
         }
         tokio::task::yield_now().await;
         Ok(())

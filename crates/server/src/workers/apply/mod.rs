@@ -26,11 +26,11 @@ use parking_lot::{Condvar, Mutex};
 use tidemark_core::watchdog::Watchdog;
 use tidemark_kv::{Membership, Progress};
 use tidemark_log::{Entry, Index, Position, Reader};
+use tidemark_scheduler::Scheduler;
 use tidemark_store::{StagedCheckpoint, Store, StoreError};
 use tidemark_task::BackgroundTask;
 
 use self::worker::Worker;
-use crate::workers::throttle::IoThrottle;
 
 /// The applier's bounds.
 #[derive(Clone, Copy, Debug)]
@@ -130,7 +130,7 @@ impl Applier {
     pub fn start(
         store: Arc<Store>,
         log: &Reader,
-        throttle: Arc<IoThrottle>,
+        scheduler: Scheduler,
         config: ApplyConfig,
         watchdog: &Watchdog,
         report: impl FnMut(Report) + Send + 'static,
@@ -140,7 +140,7 @@ impl Applier {
             shared.clone(),
             store.clone(),
             log.clone(),
-            throttle,
+            scheduler,
             config,
             watchdog,
             report,

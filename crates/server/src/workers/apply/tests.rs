@@ -4,13 +4,13 @@ use parking_lot::Mutex;
 use tidemark_core::watchdog::{LONG_WORK_TICKS, SHORT_WORK_TICKS, Watchdog};
 use tidemark_kv::{HASH_INTERVAL, kind};
 use tidemark_log::{Entry, Index, Log};
+use tidemark_scheduler::Scheduler;
 use tidemark_store::{StagedCheckpoint, Store, StoreConfig};
 
 use super::{Applier, ApplyConfig, Command, Report, memory_bytes};
 use crate::fixture::{
     Home, PATIENCE, append, assert_applied, eventually, flip, history, history_below,
 };
-use crate::workers::throttle::{IoThrottle, ThrottleConfig};
 
 struct Node {
     applier: Applier,
@@ -24,12 +24,12 @@ impl Node {
     fn start(config: ApplyConfig) -> Self {
         let (home, (report, reports)) = (Home::new(), mpsc::channel());
         let (store, log) = (home.store(), home.log());
-        let throttle = Arc::new(IoThrottle::new(ThrottleConfig::default()));
+        let scheduler = Scheduler::default();
         let report = move |news| drop(report.send(news));
         let applier = Applier::start(
             store.clone(),
             &log.reader(),
-            throttle,
+            scheduler,
             config,
             &Watchdog::default(),
             report,
@@ -231,10 +231,10 @@ fn ticks_allowed(is_from_log: bool, has_pressure: bool) -> u64 {
             sender.send((0..1000).find(|_| clock.tick().is_some())).unwrap();
         }
     };
-    let throttle = Arc::new(IoThrottle::new(ThrottleConfig::default()));
+    let scheduler = Scheduler::default();
     let config = ApplyConfig::default();
     let applier =
-        Applier::start(store, &log.reader(), throttle, config, &watchdog, report).unwrap();
+        Applier::start(store, &log.reader(), scheduler, config, &watchdog, report).unwrap();
     applier.apply(next[0].index, if is_from_log { Vec::new() } else { next.to_vec() });
     let allowed = allowed.recv_timeout(PATIENCE);
     drop(held);

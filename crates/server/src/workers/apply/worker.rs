@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 use tidemark_core::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
 use tidemark_log::{Entry, Error, Index, Reader};
 use tidemark_replica::Stall;
+use tidemark_scheduler::{Class, Scheduler, Turn};
 use tidemark_store::{StagedCheckpoint, Store, StoreError, StoreStats};
 
 use super::{ApplyConfig, Command, Queue, Report, SharedQueue, memory_bytes};
-use crate::workers::throttle::IoThrottle;
 
 /// The size of one write to RocksDB. The core's batches are usually smaller.
 const BATCH_BYTES_MAX: usize = 4 << 20;
@@ -41,7 +41,7 @@ pub(super) struct Worker<R> {
     shared: Arc<SharedQueue>,
     store: Arc<Store>,
     log: Reader,
-    throttle: Arc<IoThrottle>,
+    scheduler: Scheduler,
     config: ApplyConfig,
     report: R,
     /// These two let the watchdog notice a step, or a snapshot, that hangs.
@@ -56,6 +56,8 @@ pub(super) struct Worker<R> {
     snapshot_began: Instant,
     poll_at: Instant,
     read_at: Instant,
+    /// The next read of the log also waits for this.
+    read_turn: Option<Turn>,
     /// The store has failed, and that has been reported.
     halted: bool,
 }
@@ -65,7 +67,7 @@ impl<R: FnMut(Report)> Worker<R> {
         shared: Arc<SharedQueue>,
         store: Arc<Store>,
         log: Reader,
-        throttle: Arc<IoThrottle>,
+        scheduler: Scheduler,
         config: ApplyConfig,
         watchdog: &Watchdog,
         report: R,
@@ -76,7 +78,7 @@ impl<R: FnMut(Report)> Worker<R> {
             shared,
             store,
             log,
-            throttle,
+            scheduler,
             config,
             report,
             step_lane: watchdog.lane(Stall::Applying, SHORT_WORK_TICKS),
@@ -88,6 +90,7 @@ impl<R: FnMut(Report)> Worker<R> {
             snapshot_began: now,
             poll_at: now,
             read_at: now,
+            read_turn: None,
             halted: false,
         }
     }
@@ -149,6 +152,9 @@ impl<R: FnMut(Report)> Worker<R> {
             let through = queue.entries.front().map_or(queue.through, |first| first.index - 1);
             let mut wake_at = self.poll_at;
             if through > self.applied {
+                if let Some(nap) = self.read_turn.as_mut().and_then(Turn::next) {
+                    self.read_at = self.read_at.max(now + nap);
+                }
                 if now >= self.read_at {
                     return Work::Read { through };
                 }
@@ -179,7 +185,7 @@ impl<R: FnMut(Report)> Worker<R> {
             Ok(entries) => {
                 // Only half counts: applying must gain on a log that arrives at the full budget.
                 let bytes: usize = entries.iter().map(memory_bytes).sum();
-                self.read_at = Instant::now() + self.throttle.reserve(bytes / 2);
+                self.read_turn = Some(self.scheduler.turn(Class::Member, bytes / 2));
                 return self.apply(&entries);
             }
             Err(Error::NotThere { .. }) => RETRY_UNWRITTEN,

@@ -13,10 +13,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidemark_log::{Error, Index, Reader};
+use tidemark_scheduler::{Class, Scheduler};
 use tidemark_store::{PIECE_BYTES, Scrub, Store};
 use tidemark_task::{BackgroundTask, TaskQueue};
-
-use crate::workers::throttle::IoThrottle;
 
 /// Every step counts as at least this many bytes, which covers the cost of opening a file.
 const STEP_BYTES_MIN: usize = 4 << 10;
@@ -26,7 +25,7 @@ const CREDIT_MAX: Duration = Duration::from_millis(100);
 /// How hard the scrub works.
 #[derive(Clone, Copy, Debug)]
 pub struct ScrubConfig {
-    /// The rate at which the state is read, if the throttle allows it. This is `--scrub-rate`. The
+    /// The rate at which the state is read, if the scheduler allows it. This is `--scrub-rate`. The
     /// log, which is small and soon truncated, is read at half of that rate.
     pub bytes_per_sec: u64,
     /// The pause before the first pass, and after each.
@@ -84,13 +83,13 @@ impl Scrubber {
     pub fn start(
         store: Arc<Store>,
         log: Reader,
-        throttle: Arc<IoThrottle>,
+        scheduler: Scheduler,
         config: ScrubConfig,
         on_log_corruption: impl FnMut(Index) + Send + 'static,
     ) -> io::Result<Self> {
         let mut passes = Passes { store, log, on_log_corruption, log_next: Index(0), state: None };
         let thread =
-            BackgroundTask::spawn("scrub", move |queue| passes.run(&throttle, config, &queue))?;
+            BackgroundTask::spawn("scrub", move |queue| passes.run(&scheduler, config, &queue))?;
         Ok(Self { _thread: thread })
     }
 }
@@ -105,15 +104,18 @@ struct Passes<F> {
 }
 
 impl<F: FnMut(Index)> Passes<F> {
-    fn run(&mut self, throttle: &IoThrottle, config: ScrubConfig, queue: &TaskQueue) {
+    fn run(&mut self, scheduler: &Scheduler, config: ScrubConfig, queue: &TaskQueue) {
         let (mut schedule, mut pause) = (Schedule::new(config, Instant::now()), config.rest);
         while queue.recv_timeout(pause).is_ok() {
             let (part, _) = schedule.next();
             let read = if part == Part::Log { self.log_step() } else { self.state_step() };
             let (read, now) = (read.map(|bytes| bytes.max(STEP_BYTES_MIN)), Instant::now());
             schedule.advance(part, read, now);
-            let (_, due) = schedule.next();
-            pause = due.saturating_duration_since(now).max(throttle.reserve(read.unwrap_or(0)));
+            let mut turn = scheduler.turn(Class::Scrub, read.unwrap_or(0));
+            if turn.any(|nap| queue.recv_timeout(nap).is_err()) {
+                return;
+            }
+            pause = schedule.next().1.saturating_duration_since(Instant::now());
         }
     }
 

@@ -1,11 +1,11 @@
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use tidemark_log::Index;
+use tidemark_scheduler::Scheduler;
 
 use super::{Part, Passes, Schedule, ScrubConfig, Scrubber};
 use crate::fixture::{Home, PATIENCE, append, eventually, flip, history};
-use crate::workers::throttle::IoThrottle;
 
 #[test]
 fn corruption_that_no_read_would_touch_is_found_in_the_log_and_the_state() {
@@ -17,8 +17,7 @@ fn corruption_that_no_read_would_touch_is_found_in_the_log_and_the_state() {
     let config = ScrubConfig { bytes_per_sec: 1 << 30, rest: Duration::from_millis(1) };
     let found = move |through| _ = found.send(through);
     let _scrubber =
-        Scrubber::start(store.clone(), log.reader(), Arc::new(IoThrottle::off()), config, found)
-            .unwrap();
+        Scrubber::start(store.clone(), log.reader(), Scheduler::default(), config, found).unwrap();
 
     assert!(corruption.recv_timeout(Duration::from_millis(200)).is_err() && store.poll().is_ok());
 
