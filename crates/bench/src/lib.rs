@@ -14,6 +14,7 @@ pub mod bench;
 pub mod chart;
 pub mod floor;
 mod latency;
+mod lean;
 mod load;
 mod report;
 mod schedule;

@@ -34,14 +34,15 @@ pub(crate) fn schedule(rate: f64, burst: f64, length: Duration) -> impl Iterator
     .take_while(move |due| *due < length)
 }
 
-/// Calls `fire` with each time of the schedule, as soon as it has come.
+/// Calls `fire` with each group of times of the schedule, as soon as the last of those has come.
 ///
 /// Tokio's timers tick once a millisecond, which would add half of that to every latency, and
 /// spinning would take cores from the cluster. A timer descriptor does neither.
 pub(crate) async fn pace(
     start: Instant,
-    schedule: impl Iterator<Item = Duration>,
-    mut fire: impl FnMut(Instant) -> ControlFlow<()>,
+    mut schedule: impl Iterator<Item = Duration>,
+    group_size: usize,
+    mut fire: impl FnMut(&[Instant]) -> ControlFlow<()>,
 ) -> io::Result<()> {
     let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
     let timer = timerfd_create(TimerfdClockId::Monotonic, flags)?;
@@ -49,7 +50,11 @@ pub(crate) async fn pace(
     // `unsafe`.
     let timer = pipe::Receiver::from_owned_fd_unchecked(timer)?;
     let mut in_a_row = 0;
-    for due in schedule.map(|offset| start + offset) {
+    let mut group = Vec::new();
+    loop {
+        group.clear();
+        group.extend(schedule.by_ref().take(group_size).map(|offset| start + offset));
+        let Some(&due) = group.last() else { break };
         while let wait = due.saturating_duration_since(Instant::now())
             && !wait.is_zero()
         {
@@ -61,11 +66,12 @@ pub(crate) async fn pace(
             let _ = timer.try_io(|| Err::<(), _>(io::ErrorKind::WouldBlock.into()));
             in_a_row = 0;
         }
-        if fire(due).is_break() {
+        if fire(&group).is_break() {
             break;
         }
-        in_a_row += 1;
-        if in_a_row % FIRINGS_IN_A_ROW_MAX == 0 {
+        in_a_row += group.len();
+        if in_a_row >= FIRINGS_IN_A_ROW_MAX {
+            in_a_row = 0;
             tokio::task::yield_now().await;
         }
     }
@@ -90,15 +96,15 @@ mod tests {
         let start = Instant::now();
         let offsets: Vec<_> = schedule(5000.0, 1.0, Duration::from_millis(50)).collect();
         let mut fired = Vec::new();
-        let fire = |due| {
-            assert!(Instant::now() >= due);
-            if fired.len() == 10 {
+        let fire = |group: &[Instant]| {
+            assert!(group.iter().all(|due| Instant::now() >= *due));
+            if fired.len() == 12 {
                 std::thread::sleep(Duration::from_millis(20));
             }
-            fired.push(due - start);
+            fired.extend(group.iter().map(|due| *due - start));
             ControlFlow::Continue(())
         };
-        pace(start, offsets.iter().copied(), fire).await.unwrap();
+        pace(start, offsets.iter().copied(), 3, fire).await.unwrap();
         assert_eq!(fired, offsets);
     }
 }

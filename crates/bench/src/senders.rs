@@ -9,14 +9,18 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tidemark_etcd::{CallError, Client, pb};
+use tidemark_etcd::{CallError, method, pb};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, JoinSet};
 
+use crate::lean::Client;
+
 const REDIAL_PERIOD: Duration = Duration::from_millis(100);
 /// A thread can send several times as many, but its own queue would then show in the tail.
 const REQUESTS_PER_THREAD: f64 = 10_000.0;
+/// A write to a socket costs a thread several times what a request does, so it makes no more than this many a second.
+const WRITES_PER_THREAD_MAX: f64 = 20_000.0;
 
 pub(crate) struct SenderPool {
     threads: Vec<Thread>,
@@ -43,6 +47,11 @@ impl SenderPool {
     pub(crate) fn threads_for(request_rate: f64) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         ((request_rate / REQUESTS_PER_THREAD).ceil() as usize).min(cores / 4).max(1)
+    }
+
+    /// How many requests in a row share a connection and a write, on a thread that sends so many a second.
+    pub(crate) fn group_size(request_rate: f64) -> usize {
+        (request_rate / WRITES_PER_THREAD_MAX).ceil() as usize
     }
 
     /// Connects the clients, and keeps reconnecting them. Fails only if no endpoint answers.
@@ -76,6 +85,8 @@ impl SenderPool {
                 checks_health,
             };
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            // As the nodes' threads do, or it would wait for a core behind them.
+            runtime.spawn(async { tidemark_task::prefer_short_time_slices() });
             let (end, ended) = oneshot::channel();
             threads.push(Thread {
                 runtime: runtime.handle().clone(),
@@ -145,7 +156,8 @@ impl Balancer {
         self.admitted[number].store(false, Relaxed);
         client.connect().await?;
         if self.checks_health {
-            client.range(&pb::RangeRequest { key: "bench/".into(), ..Default::default() }).await?;
+            let read = pb::RangeRequest { key: "bench/".into(), ..Default::default() };
+            client.call::<pb::RangeResponse>(method::RANGE, &read).await?;
         }
         self.admitted[number].store(true, Relaxed);
         Ok(())

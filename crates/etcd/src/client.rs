@@ -19,6 +19,11 @@ use crate::{Answers, CallError, Tls, grpc, method, pb};
 /// Calls fail at once for this long after a failed attempt to connect.
 const REDIAL_PAUSE: Duration = Duration::from_millis(20);
 
+/// The `host:port` of an endpoint that may have a scheme.
+pub fn address_of(endpoint: &str) -> &str {
+    endpoint.split_once("://").map_or(endpoint, |(_scheme, address)| address).trim_end_matches('/')
+}
+
 /// A connection to one node. Clones share it, and any number of calls may be under way on it.
 #[derive(Clone, Debug)]
 pub struct Client {
@@ -46,9 +51,8 @@ impl Client {
 
     /// Creates a client as [`Client::new`] does, which uses TLS if settings are given.
     pub fn with_tls(endpoint: &str, tls: Option<Tls>) -> Self {
-        let address = endpoint.split_once("://").map_or(endpoint, |(_scheme, address)| address);
         let node = Node {
-            address: address.trim_end_matches('/').to_owned(),
+            address: address_of(endpoint).to_owned(),
             tls,
             connection: Mutex::default(),
             dialler: Dialler::default(),

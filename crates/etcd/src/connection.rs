@@ -16,7 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::answers::broken;
 use crate::grpc::{self, Deframer};
-use crate::{Answers, CallError, Code, Status, Tls};
+use crate::{Answers, CallError, Status, Tls};
 
 /// The HTTP/2 window, which is wide enough that flow control never delays an answer.
 const WINDOW_BYTES: u32 = 64 << 20;
@@ -182,9 +182,6 @@ async fn read_answer(response: Response<RecvStream>) -> Result<Result<Bytes, Sta
         }
         status = body.trailers().await.map_err(broken)?.as_ref().and_then(Status::read_from);
     }
-    match (status, deframer.pop()) {
-        (Some(status), _) if status.code != Code::Ok => Ok(Err(status)),
-        (Some(_), Ok(Some(message))) if deframer.is_empty() => Ok(Ok(message)),
-        _ => Err(CallError::NoAnswer(format!("the response (HTTP {}) is not gRPC", head.status))),
-    }
+    let not_grpc = || format!("the response (HTTP {}) is not gRPC", head.status);
+    deframer.conclude(status).ok_or_else(|| CallError::NoAnswer(not_grpc()))
 }

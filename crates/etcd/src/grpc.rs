@@ -90,6 +90,15 @@ impl Deframer {
         Ok(Some(frame))
     }
 
+    /// The outcome of a unary call whose whole body has been pushed, or `None` if that is not gRPC.
+    pub fn conclude(mut self, status: Option<Status>) -> Option<Result<Bytes, Status>> {
+        match (status?, self.pop()) {
+            (status, _) if status.code != Code::Ok => Some(Err(status)),
+            (_, Ok(Some(message))) if self.is_empty() => Some(Ok(message)),
+            _ => None,
+        }
+    }
+
     /// Whether no bytes are waiting. If some are when the stream ends, a message was cut short.
     pub fn is_empty(&self) -> bool {
         self.chunk.is_empty() && self.joined.is_empty()

@@ -24,7 +24,7 @@ pub mod tls_errors;
 #[cfg(feature = "client")]
 pub use answers::Answers;
 #[cfg(feature = "client")]
-pub use client::Client;
+pub use client::{Client, address_of};
 #[cfg(feature = "client")]
 pub use error::CallError;
 pub use status::{Code, NOT_APPLIED, OUTCOME_UNKNOWN, Status};

@@ -74,6 +74,11 @@ impl Code {
     pub fn from_number(number: usize) -> Self {
         Self::ALL.get(number).copied().unwrap_or(Self::Unknown)
     }
+
+    /// Reads the value of `grpc-status`.
+    pub fn parse(value: &[u8]) -> Option<Self> {
+        str::from_utf8(value).ok()?.parse().ok().map(Self::from_number)
+    }
 }
 
 /// The outcome of a call, as the server reports it.
@@ -111,9 +116,14 @@ impl Status {
 
     /// The status in these headers or trailers, if they hold one.
     pub fn read_from(headers: &HeaderMap) -> Option<Self> {
-        let number = headers.get("grpc-status")?.to_str().ok()?.parse().ok()?;
+        let code = Code::parse(headers.get("grpc-status")?.as_bytes())?;
         let escaped = headers.get("grpc-message").map_or(&[][..], HeaderValue::as_bytes);
-        Some(Self::new(Code::from_number(number), percent_decode(escaped).decode_utf8_lossy()))
+        Some(Self::new(code, Self::unescape(escaped)))
+    }
+
+    /// Reads the value of `grpc-message`.
+    pub fn unescape(value: &[u8]) -> String {
+        percent_decode(value).decode_utf8_lossy().into_owned()
     }
 }
 

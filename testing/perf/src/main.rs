@@ -20,6 +20,10 @@ mod scenario;
 
 use clap::Parser;
 
+/// The allocator of the `tidemark` program, so that the load generator and the log cost here what they do there.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Benchmarks of a Tidemark cluster, and of its log alone.
 #[derive(Parser)]
 #[command(version)]

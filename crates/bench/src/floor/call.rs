@@ -5,33 +5,39 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use tidemark_etcd::{Client, method};
+use tidemark_etcd::method;
 use tokio::sync::mpsc;
 
 use crate::Percentiles;
 use crate::latency::Latencies;
+use crate::lean::Client;
 use crate::schedule::{pace, schedule};
 use crate::senders::SenderPool;
 
 const CONNECTIONS: usize = 100;
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) fn measure(peers: &[String], rate: u64, length: Duration) -> Result<Percentiles> {
     let clients: Vec<_> =
-        peers.iter().cycle().take(CONNECTIONS).map(|it| Client::new(it)).collect();
+        peers.iter().cycle().take(CONNECTIONS).map(|it| Client::new(it, None, TIMEOUT)).collect();
     let pool = SenderPool::connect(&clients, SenderPool::threads_for(rate as f64), false)?;
     let (outcomes, mut ended) = mpsc::unbounded_channel();
     let start = Instant::now();
     let senders = pool.spawn(|_, balancer| {
         let outcomes = outcomes.clone();
-        let fire = move |due: Instant| {
-            let (balancer, outcomes) = (Arc::clone(&balancer), outcomes.clone());
-            tokio::spawn(async move {
-                let answer = balancer.client(balancer.pick()).call(method::PUT, &()).await;
-                outcomes.send(answer.map(|()| due.elapsed()))
-            });
+        let fire = move |group: &[Instant]| {
+            let connection = balancer.pick();
+            for &due in group {
+                let (balancer, outcomes) = (Arc::clone(&balancer), outcomes.clone());
+                tokio::spawn(async move {
+                    let answer = balancer.client(connection).call(method::PUT, &()).await;
+                    outcomes.send(answer.map(|()| due.elapsed()))
+                });
+            }
             ControlFlow::Continue(())
         };
-        pace(start, schedule(rate as f64 / pool.len() as f64, 1.0, length), fire)
+        let rate = rate as f64 / pool.len() as f64;
+        pace(start, schedule(rate, 1.0, length), SenderPool::group_size(rate), fire)
     });
     drop(outcomes);
 

@@ -55,13 +55,13 @@ pub(super) async fn measure(
     }
 
     let (mut rng, mut end) = (fastrand::Rng::new(), 0);
-    let fire = |due| {
+    let fire = |due: &[Instant]| {
         end += workload.sizes().draw(&mut rng) as u64;
-        progress.lock().waiting.push_back((due, end));
+        progress.lock().waiting.push_back((due[0], end));
         bytes_due.send_replace(end);
         ControlFlow::Continue(())
     };
-    pace(Instant::now(), schedule(rate as f64, 1.0, length), fire).await?;
+    pace(Instant::now(), schedule(rate as f64, 1.0, length), 1, fire).await?;
 
     let ended = Instant::now();
     while !progress.lock().waiting.is_empty() {

@@ -55,13 +55,27 @@ impl ColdKey {
 
 impl Key {
     fn name(self, run: u32) -> Bytes {
-        let (letter, number) = (self.class.letter(), self.number);
-        format!("bench/{:08x}/{letter}{number:x}-{run:x}", self.place(run)).into()
+        let mut name = Vec::with_capacity(48);
+        name.extend_from_slice(b"bench/");
+        put_hex(&mut name, self.place(run).into(), 8);
+        name.extend_from_slice(&[b'/', self.class.letter() as u8]);
+        put_hex(&mut name, self.number, 1);
+        name.push(b'-');
+        put_hex(&mut name, run.into(), 1);
+        name.into()
     }
 
     fn place(self, run: u32) -> u32 {
         hash(hash(u64::from(run) << 2 | self.class as u64) ^ self.number) as u32
     }
+}
+
+/// `format!` would take a tenth of the time of a request.
+fn put_hex(text: &mut Vec<u8>, number: u64, digits_min: u32) {
+    let digits = (u64::BITS - number.leading_zeros()).div_ceil(4).max(digits_min);
+    text.extend(
+        (0..digits).rev().map(|at| b"0123456789abcdef"[(number >> (4 * at)) as usize & 15]),
+    );
 }
 
 /// Cold keys belong to no run, and have this in its place.

@@ -6,9 +6,10 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::{Parser, value_parser};
 use serde::Serialize;
-use tidemark_etcd::{Client, Tls};
+use tidemark_etcd::Tls;
 
 use super::Traffic;
+use crate::lean::Client;
 use crate::senders::SenderPool;
 
 /// Everything that defines a load.
@@ -110,13 +111,12 @@ impl Plan {
     }
 
     /// A client for each connection, going round the endpoints.
-    pub fn clients(&self) -> Result<Vec<Client>> {
+    pub(super) fn clients(&self) -> Result<Vec<Client>> {
         let identity = self.cert.as_deref().zip(self.key.as_deref());
         let tls = self.cacert.as_ref().map(|ca| Tls::from_pem_files(ca, identity)).transpose()?;
         let secure = self.endpoints.iter().any(|endpoint| endpoint.starts_with("https://"));
         ensure!(tls.is_some() || !secure, "an https endpoint needs --cacert");
         let endpoints = self.endpoints.iter().cycle().take(self.connections);
-        let clients = endpoints.map(|endpoint| Client::with_tls(endpoint, tls.clone()));
-        Ok(clients.map(|client| client.with_timeout(self.timeout())).collect())
+        Ok(endpoints.map(|endpoint| Client::new(endpoint, tls.clone(), self.timeout())).collect())
     }
 }

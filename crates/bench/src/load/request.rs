@@ -4,11 +4,12 @@ use std::fmt;
 
 use bytes::Bytes;
 use tidemark_etcd::pb::{self, compare, request_op, response_op};
-use tidemark_etcd::{CallError, Client};
+use tidemark_etcd::{CallError, grpc, method};
 
 use super::backend::{Answer, Operation};
 use super::key::{Key, KeySpace};
 use super::value::Write;
+use crate::lean::{Client, decode};
 
 pub(super) const SCAN_KEYS: usize = 10;
 
@@ -51,22 +52,36 @@ impl Request {
         }
     }
 
-    pub(super) async fn send(self, client: &Client, keys: &KeySpace) -> Result<Answer, CallError> {
-        let read = |answer: pb::RangeResponse| (answer.header, Some(answer.kvs));
-        let (header, found) = match self.operation(keys) {
+    fn encode(self, keys: &KeySpace) -> (&'static str, Bytes) {
+        match self.operation(keys) {
             Operation::Claim { key, value, released } => {
-                let mut answer = client.txn(&claim(key, value, released)).await?;
+                (method::TXN, grpc::encode(&claim(key, value, released)))
+            }
+            Operation::Put { key, value } => (method::PUT, grpc::encode(&put(key, value))),
+            Operation::Get(key) => (method::RANGE, grpc::encode(&get(key))),
+            Operation::Scan { keys, limit } => {
+                let range = pb::RangeRequest { range_end: keys.end, limit, ..get(keys.start) };
+                (method::RANGE, grpc::encode(&range))
+            }
+        }
+    }
+
+    pub(super) async fn send(self, client: &Client, keys: &KeySpace) -> Result<Answer, CallError> {
+        let (path, request) = self.encode(keys);
+        let answer = client.call_framed(path, request).await?;
+        let (header, found) = match self {
+            Self::Claim(..) => {
+                let mut answer: pb::TxnResponse = decode(answer)?;
                 let holder = match answer.responses.pop().and_then(|op| op.response) {
                     Some(response_op::Response::ResponseRange(range)) => range.kvs,
                     _ => Vec::new(),
                 };
                 (answer.header, (!answer.succeeded).then_some(holder))
             }
-            Operation::Put { key, value } => (client.put(&put(key, value)).await?.header, None),
-            Operation::Get(key) => read(client.range(&get(key)).await?),
-            Operation::Scan { keys, limit } => {
-                let range = pb::RangeRequest { range_end: keys.end, limit, ..get(keys.start) };
-                read(client.range(&range).await?)
+            Self::Put(..) => (decode::<pb::PutResponse>(answer)?.header, None),
+            Self::Get(_) | Self::Scan(_) => {
+                let answer: pb::RangeResponse = decode(answer)?;
+                (answer.header, Some(answer.kvs))
             }
         };
         Ok(Answer { header: header.unwrap_or_default(), found })

@@ -20,7 +20,7 @@ use super::stats::Outcome;
 use super::traffic::Generator;
 use super::{Backend, Plan};
 use crate::schedule::{pace, schedule};
-use crate::senders::Balancer;
+use crate::senders::{Balancer, SenderPool};
 
 /// This bounds memory when the cluster stops answering. Further requests fail without being sent.
 const IN_FLIGHT_MAX: u32 = 200_000;
@@ -77,35 +77,42 @@ impl Session {
     ) -> Result<()> {
         let (plan, threads) = (&self.plan, self.outcomes.len());
         let length = Duration::from_secs(plan.warm_up + plan.seconds);
-        let schedule = schedule(plan.request_rate() / threads as f64, plan.traffic.burst, length);
+        let rate = plan.request_rate() / threads as f64;
+        let schedule = schedule(rate, plan.traffic.burst, length);
         let places = IN_FLIGHT_MAX / threads as u32;
         let in_flight = Arc::new(Semaphore::new(places as usize));
         let (mut connection, mut sharing) = (0, 0);
-        let fire = |due: Instant| {
+        let sender = Arc::new((Arc::clone(&self), balancer));
+        let fire = |group: &[Instant]| {
             if self.stopped.load(Relaxed) {
                 return ControlFlow::Break(());
             }
             sharing += 1;
-            let is_late = due.elapsed() > LATE && sharing < LATE_SHARING_MAX;
+            let is_late = group[0].elapsed() > LATE && sharing < LATE_SHARING_MAX;
             if !(is_late || generator.is_behind_big()) {
-                connection = balancer.pick();
+                connection = sender.1.pick();
                 sharing = 0;
             }
-            let request = generator.request();
-            let place = Arc::clone(&in_flight).try_acquire_owned();
-            let (session, balancer) = (Arc::clone(&self), Arc::clone(&balancer));
-            tokio::spawn(async move {
-                let sent = Instant::now();
-                let term = match &place {
-                    Ok(_) => session.call(&balancer, connection, request).await,
-                    Err(_) => Err(CallError::NotSent("too many requests are unanswered".into())),
-                };
-                let (is_write, ended) = (request.write().is_some(), Instant::now());
-                session.outcomes[thread].lock().push(Outcome { is_write, due, sent, ended, term });
-            });
+            for &due in group {
+                let request = generator.request();
+                let place = Arc::clone(&in_flight).try_acquire_owned();
+                let sender = Arc::clone(&sender);
+                tokio::spawn(async move {
+                    let ((session, balancer), sent) = (&*sender, Instant::now());
+                    let term = match &place {
+                        Ok(_) => session.call(balancer, connection, request).await,
+                        Err(_) => {
+                            Err(CallError::NotSent("too many requests are unanswered".into()))
+                        }
+                    };
+                    let (is_write, ended) = (request.write().is_some(), Instant::now());
+                    let outcome = Outcome { is_write, due, sent, ended, term };
+                    session.outcomes[thread].lock().push(outcome);
+                });
+            }
             ControlFlow::Continue(())
         };
-        pace(start, schedule, fire).await?;
+        pace(start, schedule, SenderPool::group_size(rate), fire).await?;
         drop(in_flight.acquire_many(places).await?);
         Ok(())
     }
@@ -157,6 +164,8 @@ impl Session {
         let known = self.checker.known(request.key());
         let (answer, node) = if let Some(backend) = &self.backend {
             let call = timeout(self.plan.timeout(), backend.call(request.operation(&self.keys)));
+            // Boxed, so that the timer does not enlarge every other call's future.
+            let call = Box::pin(call);
             let timed_out = |_| Err(CallError::NoAnswer("timed out".into()));
             (call.await.unwrap_or_else(timed_out), "the backend")
         } else {
