@@ -28,6 +28,7 @@ use crate::observe::stage_timer::StageTimer;
 use crate::observe::write_trace::WriteTrace;
 use crate::peer::catch_up::{CatchUp, CatchUpEvent};
 use crate::peer::{Links, PeerEvent, RosterPublisher};
+use crate::polling::Polling;
 use crate::workers::apply::{Applier, Report};
 use crate::workers::readers::{ReaderEvent, Readers};
 use crate::workers::snapshot_barrier::SnapshotBarrier;
@@ -68,6 +69,7 @@ pub(crate) struct Driver {
     pub held_ops: Vec<(Op, Ticket)>,
     /// The calls that have arrived, and that the core has yet to be given.
     pub new_calls: VecDeque<NewCall<Caller>>,
+    pub polling: Polling,
     pub stop: StopProgress,
 }
 
@@ -111,6 +113,7 @@ async fn next_round<E>(
     inbox: &mut mpsc::UnboundedReceiver<E>,
     events: &mut Vec<E>,
     has_work: bool,
+    polling: &mut Polling,
 ) -> bool {
     tokio::select! {
         biased;
@@ -120,6 +123,7 @@ async fn next_round<E>(
         }
         _ = inbox.recv_many(events, EVENTS_PER_ROUND_MAX) => false,
         () = std::future::ready(()), if has_work => false,
+        never = polling.keep_awake() => never,
     }
 }
 
@@ -136,7 +140,8 @@ impl Driver {
         let mut last_round = (Instant::now(), SystemTime::now());
         loop {
             let has_calls = !self.new_calls.is_empty();
-            let ticked = next_round(&mut ticks, &mut inbox, &mut events, has_calls).await;
+            let ticked =
+                next_round(&mut ticks, &mut inbox, &mut events, has_calls, &mut self.polling).await;
             let round = (Instant::now(), SystemTime::now());
             if time_between(std::mem::replace(&mut last_round, round), round) > STANDSTILL + tick {
                 self.core.handle(Input::StoodStill);
@@ -161,7 +166,7 @@ impl Driver {
     }
 
     fn run_round(&mut self, ticked: bool, events: &mut Vec<Event>) -> Flow {
-        let now = Instant::now();
+        let (now, committed_before) = (Instant::now(), self.core.replica().committed().index);
         for event in events.drain(..) {
             self.handle(event, now)?;
         }
@@ -178,6 +183,7 @@ impl Driver {
         }
         self.outputs = outputs;
         let committed = self.core.replica().committed().index;
+        self.polling.count(committed.0.saturating_sub(committed_before.0));
         self.stage_timer.committed(committed, now);
         if let Some(trace) = &mut self.write_trace {
             trace.note_committed(committed);
@@ -201,6 +207,7 @@ impl Driver {
         let began = Instant::now();
         while let Some(call) = self.new_calls.pop_front() {
             self.core.handle(Input::Call(call));
+            self.polling.count(1);
             if began.elapsed() > NEW_CALLS_TIME_MAX {
                 break;
             }
@@ -240,6 +247,7 @@ impl Driver {
         self.catch_up.transfer.ask_what_is_missed(leader.map(|leader| leader.disk));
         self.links.connect_to(self.core.replica().addresses());
         self.answers.tick(self.core.replica().is_leader(), now);
+        self.polling.tick(now);
         self.reporter.tick(self.core.replica());
         self.catch_up.scheduler.set_member_awaited(self.core.replica().do_writes_await_catch_up());
     }
@@ -487,10 +495,11 @@ mod tests {
         let mut ticks = tokio::time::interval(tick);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let ((sender, mut inbox), mut events) = (mpsc::unbounded_channel(), Vec::new());
+        let mut polling = Polling::for_this_machine();
         for round in 1..=3 {
             sender.send(round).unwrap();
             tokio::time::sleep(10 * tick).await;
-            assert!(next_round(&mut ticks, &mut inbox, &mut events, false).await);
+            assert!(next_round(&mut ticks, &mut inbox, &mut events, false, &mut polling).await);
             assert_eq!(std::mem::take(&mut events), [round]);
         }
     }

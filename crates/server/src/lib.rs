@@ -33,6 +33,7 @@ pub mod observe;
 mod open;
 pub mod peer;
 mod pending;
+mod polling;
 pub mod recover;
 mod run;
 mod runtime_thread;

@@ -31,6 +31,7 @@ use crate::observe::stage_timer::StageTimer;
 use crate::observe::write_trace::WriteTrace;
 use crate::peer::catch_up::CatchUp;
 use crate::peer::{Handshake, Links, PeerListener, RosterPublisher};
+use crate::polling::Polling;
 use crate::runtime_thread::RuntimeThread;
 use crate::storage::Storage;
 use crate::workers::readers::Readers;
@@ -114,7 +115,6 @@ impl Node {
         let driver_runtime = driver_thread.handle().clone();
         let (answers, placement, client_threads) =
             Answers::start(&driver_runtime, status.clone(), metrics.clone())?;
-        let serving_threads = (client_threads, driver_thread);
         let driver = Driver {
             core,
             answers,
@@ -138,6 +138,7 @@ impl Node {
             held_ops: Vec::new(),
             lacks_room_for_log: false,
             new_calls: std::collections::VecDeque::new(),
+            polling: Polling::for_this_machine(),
             stop: StopProgress::default(),
         };
 
@@ -157,7 +158,7 @@ impl Node {
             reloader,
             inbox,
             driver,
-            serving_threads,
+            serving_threads: (client_threads, driver_thread),
             storage,
             election_timeout: config.election_timeout,
             _lock: lock,
