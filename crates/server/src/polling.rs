@@ -21,7 +21,7 @@ const CORES_MIN: usize = 4;
 const PERIOD: Duration = Duration::from_millis(100);
 /// The machine is crowded if other threads keep the core for this share of a period when it is offered to them.
 /// A thread that sleeps then gets its core back sooner than one that yields.
-const CROWDED_SHARE: f64 = 0.2;
+const CROWDED_SHARE: f64 = 0.4;
 /// How long the driver does not poll after that.
 const CROWDED_PAUSE: Duration = Duration::from_secs(1);
 
@@ -120,7 +120,7 @@ mod tests {
     #[test]
     fn it_pauses_when_other_threads_want_its_core() {
         let mut periods = [(4000, 0); 12];
-        periods[1].1 = 30;
+        periods[1].1 = 50;
         let polls = polls(8, &periods);
         assert!(polls[0] && !polls[1..11].contains(&true) && polls[11]);
     }
