@@ -4,7 +4,9 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_kv::{Cancellation, DraftReply, EncodedResponse, Record, Refusal, Request, Response};
+use tidemark_kv::{
+    Cancellation, DraftReply, EncodedResponse, Record, Records, Refusal, Request, Response,
+};
 use tidemark_log::{Index, Term};
 use tidemark_replica::{Change, DiskId, ELECTION_TICKS, InitRequest, Membership, Name, ProcessTag};
 
@@ -19,8 +21,10 @@ pub const CALL_TICKS_MAX: u64 = 17 * ELECTION_TICKS;
 pub enum Operation {
     /// A validated request of etcd's `KV` service.
     Kv(Arc<Request>),
-    /// Such a request as the leader receives it from another node, if it is a plain write.
+    /// Such a request, if it is a plain write. See [`Self::of`].
     Record(Record),
+    /// Plain writes that one message forwards under consecutive ids. No single call has this form.
+    Records(Records),
     /// A change of membership.
     Change(Change),
     /// A transfer of leadership to this member.
@@ -32,6 +36,12 @@ pub enum Operation {
 }
 
 impl Operation {
+    /// The form in which a host should give the core a validated request. It lays out a plain write as a
+    /// record, which costs the core less, so call it on the thread that has decoded the request.
+    pub fn of(request: Request) -> Self {
+        Record::of(&request).map_or_else(|| Self::Kv(Arc::new(request)), Self::Record)
+    }
+
     /// Whether it cannot change anything, so that it is safe to repeat.
     pub fn is_read(&self) -> bool {
         matches!(self, Self::Kv(request) if request.is_read_only())
@@ -41,9 +51,18 @@ impl Operation {
     pub fn decode(&self) -> Result<Cow<'_, Request>, Refusal> {
         match self {
             Self::Kv(request) => Ok(Cow::Borrowed(request)),
-            Self::Record(record) => record.decode().map(Cow::Owned),
+            Self::Record(record) => record.clone().decode().map(Cow::Owned),
             _ => unreachable!("only KV calls are evaluated"),
         }
+    }
+
+    /// Whether it is a request of the `KV` service, or a command, in either form.
+    pub(crate) fn is_kv(&self) -> bool {
+        matches!(self, Self::Kv(_) | Self::Record(_))
+    }
+
+    pub(crate) fn is_wide(&self) -> bool {
+        matches!(self, Self::Kv(request) if request.is_wide())
     }
 
     pub(crate) fn is_urgent(&self) -> bool {
@@ -53,7 +72,7 @@ impl Operation {
     pub(crate) fn may_put(&self) -> bool {
         match self {
             Self::Kv(request) => request.may_put(),
-            Self::Record(record) => record.may_put,
+            Self::Record(record) => record.may_put(),
             _ => false,
         }
     }
@@ -62,7 +81,8 @@ impl Operation {
     pub(crate) fn request_bytes(&self) -> usize {
         match self {
             Self::Kv(request) => request.encoded_len(),
-            Self::Record(record) => record.bytes.len(),
+            Self::Record(record) => record.request_len(),
+            Self::Records(records) => records.as_bytes().len(),
             _ => 0,
         }
     }

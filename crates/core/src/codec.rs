@@ -5,8 +5,10 @@
 //! | Message | Body |
 //! |---|---|
 //! | An append | Its entries, each a term (8 bytes), a kind (1), a length (4) and a payload |
-//! | A forwarded `KV` call | The request. That of a plain write is left undecoded, as a [`Record`] |
+//! | A forwarded `KV` call | The request |
 //! | An answer to one, or a part of it | The response, or that part |
+//! | A batch of plain writes | Their [`Records`], which are left undecoded |
+//! | The answer to those | Their [`Replies`] |
 //! | A ping that measures bandwidth | Zeroes |
 //!
 //! A call or an answer that cannot be understood fails that call alone. If it closed the connection
@@ -16,7 +18,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
-use tidemark_kv::{EncodedResponse, Record, Refusal, Request};
+use tidemark_kv::{EncodedResponse, Records, Refusal, Request};
 use tidemark_log::Term;
 use tidemark_replica::wire::{
     Carries, Change, Electorate, Membership, MessageHeader, Sample, WireEntry, WireError,
@@ -27,7 +29,11 @@ use crate::call::{Allowance, Operation, Reply};
 use crate::failure::{Failure, MemberError};
 use crate::message::PeerMessage;
 use crate::ping_message::PingMessage;
+use crate::replies::Replies;
 use crate::reply_memory::Reservation;
+
+/// The most writes that one message may forward. Each may cost its recipient an answer.
+const RECORDS_MAX: usize = 256;
 
 /// The start of every message. A variant is sent as its position in this list, so new ones go last.
 #[derive(Serialize, Deserialize)]
@@ -48,7 +54,8 @@ enum Header {
     Fence { to: DiskId, first: u64, through: u64 },
     Fenced { through: u64, cutoff: Sample },
     Ping(PingMessage),
-    Record { id: u64, to: DiskId, term: Term, reply_bytes: usize, may_put: bool },
+    Records { id: u64, to: DiskId, term: Term, reply_bytes: usize },
+    Written { hash: Option<u64> },
 }
 
 /// The failures that a leader can give. As in [`Header`], new variants go last.
@@ -75,9 +82,10 @@ impl PeerMessage {
                 out.put_slice(payload);
             }),
             Self::Forward { operation: Operation::Kv(request), .. } => request.encode(out),
-            Self::Forward { operation: Operation::Record(record), .. } => {
-                out.put_slice(&record.bytes);
+            Self::Forward { operation: Operation::Records(records), .. } => {
+                out.extend_from_slice(records.as_bytes());
             }
+            Self::Written { replies, .. } => out.extend_from_slice(replies.as_bytes()),
             Self::Answer { answer: Ok(Reply::Kv(response)), .. } => {
                 out.extend_from_slice(&EncodedResponse::new(response).body[0]);
             }
@@ -94,12 +102,9 @@ impl PeerMessage {
         match *self {
             Self::Replica(ref message) => Header::Replica(message.header()),
             Self::Forward { id, to, term, ref operation, allowance } => match operation {
-                Operation::Kv(request) if allowance.costly || !request.is_plain_write() => {
-                    Header::Request { id, to, term, allowance }
-                }
-                Operation::Kv(_) | Operation::Record(_) => {
-                    let (reply_bytes, may_put) = (allowance.reply_bytes, operation.may_put());
-                    Header::Record { id, to, term, reply_bytes, may_put }
+                Operation::Kv(_) => Header::Request { id, to, term, allowance },
+                Operation::Records(_) => {
+                    Header::Records { id, to, term, reply_bytes: allowance.reply_bytes }
                 }
                 Operation::Change(change) => {
                     Header::Change { id, to, change: Change::pack(change) }
@@ -107,8 +112,8 @@ impl PeerMessage {
                 Operation::MoveLeader(successor) => {
                     Header::MoveLeader { id, to, successor: *successor }
                 }
-                Operation::Init(_) | Operation::Vouch(_) => {
-                    unreachable!("such a request is never forwarded")
+                Operation::Record(_) | Operation::Init(_) | Operation::Vouch(_) => {
+                    unreachable!("such a request is never forwarded by itself")
                 }
             },
             Self::Answer { id, ref answer, hash } => match answer {
@@ -132,6 +137,7 @@ impl PeerMessage {
                 term: Term(0),
                 allowance: Allowance::default(),
             },
+            Self::Written { hash, .. } => Header::Written { hash },
             Self::Ping(message) => Header::Ping(message),
             Self::Cancel { id } => Header::Cancel { id },
             Self::Part { id, .. } => Header::Part { id },
@@ -194,13 +200,22 @@ impl PeerMessage {
                 },
                 _ => Self::Unreadable { id },
             },
-            // An outsider's record is never read either, because the router sends it back first.
-            Header::Record { id, to, term, reply_bytes, may_put } => Self::Forward {
-                id,
-                to: if is_from_member { to } else { DiskId(0) },
-                term,
-                operation: Operation::Record(Record { bytes, may_put }),
-                allowance: Allowance { costly: false, reply_bytes },
+            // An outsider's records are never read either, because the router sends them back first.
+            Header::Records { id, to, term, reply_bytes } => {
+                let fit =
+                    |it: &Records| it.count() <= RECORDS_MAX && id < u64::MAX - RECORDS_MAX as u64;
+                let records = Records::parse(bytes).filter(fit).ok_or(WireError("bad records"))?;
+                Self::Forward {
+                    id,
+                    to: if is_from_member { to } else { DiskId(0) },
+                    term,
+                    operation: Operation::Records(records),
+                    allowance: Allowance { costly: false, reply_bytes },
+                }
+            }
+            Header::Written { hash } => Self::Written {
+                replies: Replies::parse(bytes).ok_or(WireError("bad replies"))?,
+                hash,
             },
             // Only a `KV` call is ever sent twice, so the others need no term.
             Header::Change { id, to, change } => Self::Forward {
@@ -349,6 +364,11 @@ mod tests {
                  { running: 4, waiting: 5, rounds_per_second: 6 }, has_overdue_write: true }",
             ),
             (&[15, 3, 1, 0], "Offer { since: 1s }"),
+            (&[16, 5, 6, 7, 8, 1, 0, 0, 0, 1, b'a', 0, 0, 0, 0, 0], "count: 2"),
+            (
+                &[17, 1, 9, 5, 0, 0, 0, 0, 0, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, b'a'],
+                "count: 1",
+            ),
         ] {
             let message = PeerMessage::decode(bytes.to_vec().into()).unwrap();
             assert!(format!("{message:?}").contains(meaning), "{message:?}");

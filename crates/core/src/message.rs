@@ -6,6 +6,7 @@ use tidemark_replica::{DiskId, Electorate, Message, Sample};
 
 use crate::call::{Allowance, Answer, Operation, Reply};
 use crate::ping_message::PingMessage;
+use crate::replies::Replies;
 
 /// About the most memory that a message holds besides its payload, with what it has boxed.
 const OVERHEAD_BYTES: usize = 312;
@@ -21,7 +22,7 @@ pub enum PeerMessage {
     Replica(Message),
     /// A measurement of the network, from which a leader learns that it is slow.
     Ping(PingMessage),
-    /// A follower passes a client's call to the leader of `term`.
+    /// A follower passes a client's call, or a batch of plain writes, to the leader of `term`.
     Forward { id: u64, to: DiskId, term: Term, operation: Operation, allowance: Allowance },
     /// A forwarded call has arrived in a form that this node cannot decode.
     Unreadable { id: u64 },
@@ -33,6 +34,8 @@ pub enum PeerMessage {
     NextPart { id: u64 },
     /// The leader answers a forwarded call. `hash` is that of the entry at the reply's revision.
     Answer { id: u64, answer: Answer, hash: Option<u64> },
+    /// The leader answers writes of one batch, whose entries have committed. `hash` is that of the last.
+    Written { replies: Replies, hash: Option<u64> },
     /// The call certainly has not been written, and the follower may route it again.
     NotLeader { id: u64 },
     /// A follower asks the leader not to propose its writes with the ids `first..=through`.
@@ -58,6 +61,11 @@ impl PeerMessage {
         }
     }
 
+    /// Whether it gives the outcome of any forwarded call.
+    pub fn is_answer(&self) -> bool {
+        matches!(self, Self::Answer { .. } | Self::Written { .. })
+    }
+
     /// About how much memory it holds.
     pub fn weight(&self) -> usize {
         OVERHEAD_BYTES
@@ -67,6 +75,7 @@ impl PeerMessage {
                 Self::Forward { operation, .. } => operation.request_bytes(),
                 Self::Answer { answer: Ok(Reply::Kv(response)), .. } => response.encoded_len(),
                 Self::Answer { answer: Ok(Reply::Encoded(reply, _)), .. } => reply.body_len(),
+                Self::Written { replies, .. } => replies.as_bytes().len(),
                 Self::Part { bytes, .. } => bytes.len(),
                 _ => 0,
             }

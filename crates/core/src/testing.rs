@@ -204,3 +204,16 @@ impl Storage for MemoryStorage {
         Ok(found.accept_stepped(start.meta())?)
     }
 }
+
+/// Puts of one key that `n2` has forwarded in term 1, under the ids from `first_id` on.
+pub fn forwarded_puts(first_id: u64, count: usize) -> crate::writes::Forwarded {
+    let record = tidemark_kv::Record::of(write(0).request()).unwrap();
+    crate::writes::Forwarded {
+        sender: "n2".into(),
+        first_id,
+        term: Term(1),
+        deadline: DEADLINE,
+        allowance: Allowance::default(),
+        records: tidemark_kv::Records::join(&vec![record; count]),
+    }
+}

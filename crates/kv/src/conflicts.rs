@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tidemark_log::Index;
 
+use crate::chunks::SHARED_BYTES_MAX;
 use crate::key_set::{KeyRanges, SortedKeys};
-use crate::layer::Layer;
+use crate::layer::{Latest, Layer};
 use crate::prefetch::Needs;
 use crate::{Effect, Request, Table};
 
@@ -52,7 +53,12 @@ impl Conflicts {
             self.last = index;
             self.bytes += entry.len();
         }
-        self.changes.add(index, effect.clone());
+        // A short entry shares its memory with others, which must not be kept too.
+        let own = |it: &Bytes| {
+            if entry.len() > SHARED_BYTES_MAX { it.clone() } else { Bytes::copy_from_slice(it) }
+        };
+        let content = effect.content.as_ref().map(|(meta, value)| (*meta, own(value)));
+        self.changes.insert(effect.table, own(&effect.key), Latest { index, content });
         if self.changes.len() > KEYS_MAX || self.bytes > BYTES_MAX {
             self.forget_through(index);
         }

@@ -14,12 +14,9 @@ use tidemark_log::Index;
 use crate::entry::Encoder;
 use crate::evaluate::evaluate;
 use crate::key_set::SortedKeys;
-use crate::prefetch::Rows;
+use crate::prefetch::{Rows, fetch_rows};
 use crate::txn::lowest_named_revision;
-use crate::{
-    Context, Cost, DraftReply, Effect, Meter, Refusal, Request, Response, View, prefetch_within,
-    revision,
-};
+use crate::{Context, Cost, DraftReply, Effect, Meter, Refusal, Request, Response, View, revision};
 
 /// A write's outcome against one view. It can be large, so drop it on a thread that has time.
 #[derive(Debug)]
@@ -64,7 +61,7 @@ impl Draft {
             let outcome = evaluate(view, view, at, request, context, meter).and_then(encode);
             return Self { at, named_revision, outcome, rows: None };
         }
-        let rows = match prefetch_within(view, request, meter).rows {
+        let rows = match fetch_rows(view, request, meter) {
             Ok(rows) => rows,
             Err(refusal) => return Self { at, named_revision, outcome: Err(refusal), rows: None },
         };

@@ -37,22 +37,26 @@ impl DraftReply {
 
     /// The response that the sequencer would have given. This visits every key in it.
     pub fn finish(mut self) -> Response {
-        let shift = Shift { from: revision(self.drafted_after), to: revision(self.adopted_after) };
-        match &mut self.response {
-            Response::Range(it) => shift.apply(it.header.as_mut(), &mut it.kvs),
-            Response::Put(it) => shift.apply(it.header.as_mut(), it.prev_kv.as_mut_slice()),
-            Response::DeleteRange(it) => shift.apply(it.header.as_mut(), &mut it.prev_kvs),
-            Response::Command(it) => it.revision += shift.to - shift.from,
-            Response::Txn(it) => {
-                shift.apply(it.header.as_mut(), &mut []);
-                shift.apply_within(it);
-            }
-        }
+        shift(&mut self.response, self.drafted_after, self.adopted_after);
         self.response
     }
 }
 
-/// Corrects a response that was evaluated at revision `from`, and takes effect at revision `to`.
+/// Corrects a response that was evaluated after the entry `from`, and takes effect after the entry `to`.
+pub(crate) fn shift(response: &mut Response, from: Index, to: Index) {
+    let shift = Shift { from: revision(from), to: revision(to) };
+    match response {
+        Response::Range(it) => shift.apply(it.header.as_mut(), &mut it.kvs),
+        Response::Put(it) => shift.apply(it.header.as_mut(), it.prev_kv.as_mut_slice()),
+        Response::DeleteRange(it) => shift.apply(it.header.as_mut(), &mut it.prev_kvs),
+        Response::Command(it) => it.revision += shift.to - shift.from,
+        Response::Txn(it) => {
+            shift.apply(it.header.as_mut(), &mut []);
+            shift.apply_within(it);
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Shift {
     from: i64,

@@ -1,8 +1,8 @@
 //! The *heading* of a write's entry: its link and its receipt, which are known only with its index.
 
-use prost::encoding::encoded_len_varint;
+use bytes::BufMut;
 
-use crate::{RECEIPT_REPLY_BYTES_MAX, Receipt, Response, link};
+use crate::{RECEIPT_REPLY_BYTES_MAX, Receipt, ResponseRef, link};
 
 /// What precedes the effects in a write's entry. Given this, the sequencer makes the whole payload at once.
 #[derive(Clone, Copy, Debug, Default)]
@@ -14,24 +14,25 @@ pub struct Heading {
 }
 
 impl Heading {
-    /// The number of bytes that [`Self::encode`] appends.
-    pub(crate) fn encoded_len(self, response: &Response) -> usize {
-        let receipt_len = |id| {
-            let len = response.encoded_len();
-            let body_len = len - response.len_before_body();
-            let sized = encoded_len_varint(body_len as u64) + body_len;
-            let bare: Receipt = Receipt { id, reply: None };
-            bare.encoded_len() + if len <= RECEIPT_REPLY_BYTES_MAX { sized } else { 0 }
-        };
-        self.link.map_or(0, |_| link::BYTES) + self.forwarded_as.map_or(0, receipt_len)
+    /// No heading takes more bytes than this one.
+    pub(crate) const LONGEST: Self = Self { link: Some(0), forwarded_as: Some(0) };
+
+    /// The number of bytes that [`Self::encode`] writes.
+    pub(crate) fn encoded_len(self, response: ResponseRef<'_>) -> usize {
+        let receipt_len = self.receipt(response).map_or(0, |it| it.encoded_len());
+        self.link.map_or(0, |_| link::BYTES) + receipt_len
     }
 
-    /// Appends the heading of a write with this response. It overwrites `buffer`.
-    pub(crate) fn encode(self, response: &Response, out: &mut Vec<u8>, buffer: &mut Vec<u8>) {
+    /// Writes the heading of a write with this response.
+    pub(crate) fn encode(self, response: ResponseRef<'_>, out: &mut impl BufMut) {
         link::encode(self.link, out);
-        if let Some(id) = self.forwarded_as {
-            let fits = response.encoded_len() <= RECEIPT_REPLY_BYTES_MAX;
-            Receipt { id, reply: fits.then(|| response.encode_body(buffer)) }.encode(out);
+        if let Some(receipt) = self.receipt(response) {
+            receipt.encode(out);
         }
+    }
+
+    fn receipt(self, response: ResponseRef<'_>) -> Option<Receipt<&[u8]>> {
+        let reply = (response.encoded_len() <= RECEIPT_REPLY_BYTES_MAX).then_some(response.body);
+        self.forwarded_as.map(|id| Receipt { id, reply })
     }
 }

@@ -6,9 +6,9 @@
 //! write takes these steps:
 //!
 //! 1. The node that receives it calls [`Request::validate`].
-//! 2. The leader calls [`Sequencer::begin`]. Then any thread calls [`prefetch`], which reads from a
-//!    [`View`] of the state all that the write could need, and prepares the entry of a plain write.
-//! 3. [`Sequencer::evaluate`] returns the [`Response`], and the [`Effects`] that become the payload
+//! 2. The leader calls [`Sequencer::begin`]. Then any thread makes a [`Prefetched`] batch: it reads from
+//!    a [`View`] of the state all that each write could need, and prepares the entry of a plain one.
+//! 3. [`Sequencer::order`] returns the response, and the [`Effects`] that become the payload
 //!    of a log entry.
 //! 4. Once that entry has committed, every node applies it, as the blind writes of [`writes_of`]. The
 //!    changed rows are among the node's [`RecentRows`] at once, and reach the store later.
@@ -22,6 +22,7 @@
 
 mod attachments;
 mod budget;
+mod chunks;
 mod commands;
 mod compare;
 mod conflicts;
@@ -40,6 +41,7 @@ pub mod link;
 mod memory;
 mod meter;
 mod metered;
+mod overlay;
 mod past;
 mod prefetch;
 mod progress;
@@ -76,16 +78,16 @@ pub use heading::Heading;
 pub use keys::{Keys, Meta, Row, ValueId, Visitor, is_long, revision};
 pub use memory::MemoryState;
 pub use meter::{Cancellation, Cost, Meter};
-pub use prefetch::{Prefetched, prefetch, prefetch_within};
+pub use prefetch::{Prefetched, prefetch};
 pub use progress::{HASH_INTERVAL, Progress};
 pub use range::NOT_COUNTED;
 pub use receipt::{RECEIPT_REPLY_BYTES_MAX, Receipt};
 pub use recent::{Patch, RecentRows};
-pub use record::Record;
+pub use record::{Record, Records};
 pub use refusal::Refusal;
 pub use request::Request;
-pub use response::{EncodedResponse, Response};
-pub use sequencer::{DraftTicket, Outcome, ReadTicket, Sequencer};
+pub use response::{EncodedResponse, Response, ResponseRef};
+pub use sequencer::{DraftTicket, Outcome, ReadTicket, Sequencer, Turn};
 pub use span::Span;
 pub use table::{Table, attachment_key};
 pub use view::{History, Undo, UndoCursor, View};

@@ -45,9 +45,9 @@ pub fn join(link: Option<u64>, rest: Bytes) -> Bytes {
     payload.into()
 }
 
-pub(crate) fn encode(link: Option<u64>, out: &mut Vec<u8>) {
+pub(crate) fn encode(link: Option<u64>, out: &mut impl BufMut) {
     if let Some(link) = link {
-        out.push(LINK);
+        out.put_u8(LINK);
         out.put_u64_le(link);
     }
 }

@@ -64,13 +64,6 @@ impl<V: View> PastRanges for V {
 #[derive(Debug, Default)]
 pub(crate) struct PastAnswers(pub Vec<(RangeRequest, Result<RangeResponse, Refusal>)>);
 
-impl PastAnswers {
-    /// The memory that they hold.
-    pub fn bytes(&self) -> usize {
-        self.0.iter().flat_map(|(_, answer)| answer).map(bytes_of).sum()
-    }
-}
-
 fn bytes_of(response: &RangeResponse) -> usize {
     response.kvs.len() * ROW_OVERHEAD_BYTES + response.encoded_len()
 }

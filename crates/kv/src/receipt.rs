@@ -55,11 +55,6 @@ impl Receipt {
         Some(Self { id, reply: reply.map(Bytes::copy_from_slice) })
     }
 
-    /// The reply in the receipt of a payload of effects, if it has one. It shares the payload's memory.
-    pub fn reply_in(payload: &Bytes) -> Option<Bytes> {
-        split_receipt(link::split(payload).1)?.0.map(|reply| payload.slice_ref(reply))
-    }
-
     /// The payload of an entry with this receipt and these encoded effects.
     pub fn followed_by(&self, effects: &[u8]) -> Bytes {
         let mut payload = Vec::with_capacity(self.encoded_len() + effects.len());
@@ -81,12 +76,12 @@ impl<B: Deref<Target = [u8]>> Receipt<B> {
         1 + size_of::<u64>() + self.reply.as_ref().map_or(0, sized)
     }
 
-    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
-        out.push(if self.reply.is_some() { RECEIPT } else { BARE_RECEIPT });
+    pub(crate) fn encode(&self, out: &mut impl BufMut) {
+        out.put_u8(if self.reply.is_some() { RECEIPT } else { BARE_RECEIPT });
         out.put_u64_le(self.id);
         if let Some(reply) = &self.reply {
             encode_varint(reply.len() as u64, out);
-            out.extend_from_slice(reply);
+            out.put_slice(reply);
         }
     }
 }
@@ -116,13 +111,11 @@ mod tests {
     fn a_receipt_is_read_back_and_does_not_change_the_effects() {
         let plain = entry(EFFECTS.into());
         assert_eq!(Receipt::of(&plain), None);
-        assert_eq!(Receipt::reply_in(&plain.payload), None);
         for (bytes, has_reply) in [(200, true), (RECEIPT_REPLY_BYTES_MAX, false)] {
             let receipt = receipt_with_previous_value(bytes);
             assert_eq!(receipt.reply.is_some(), has_reply);
             let entry = entry(receipt.followed_by(EFFECTS));
             assert_eq!(entry.payload.len(), receipt.encoded_len() + EFFECTS.len());
-            assert_eq!(Receipt::reply_in(&entry.payload), receipt.reply);
             assert_eq!(Receipt::of(&entry), Some(receipt));
             assert!(Effects::of(&entry).eq(Effects::of(&plain)));
         }

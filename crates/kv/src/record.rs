@@ -1,29 +1,129 @@
-//! A *record* is a [plain write](Request::is_plain_write) in the bytes in which it was forwarded.
+//! A *record* is a [plain write](Request::is_plain_write) as flat bytes.
 //!
-//! The leader's driver queues a record without reading it. The thread that prefetches its rows decodes it,
-//! prepares its entry and frees the decoded request, all while that is in its own cache.
+//! ```text
+//! records = record*
+//! record  = length may_put request      `length` is that of the request, in 4 bytes
+//! ```
+//!
+//! The thread that receives a call validates it and lays it out. No driver ever reads the request in it:
+//! a follower's joins the records of one round, and the leader's queues them as they arrive. The thread
+//! that prefetches their rows decodes each, and frees it while it is in that thread's own cache.
 
-use bytes::Bytes;
+use bytes::{Buf, BufMut, Bytes};
 
 use crate::{Refusal, Request};
 
-/// A plain write that has not been decoded.
+const PREFIX_BYTES: usize = size_of::<u32>() + 1;
+
+/// One plain write.
 #[derive(Clone, Debug)]
 pub struct Record {
-    /// What [`Request::encode`] wrote.
-    pub bytes: Bytes,
-    /// What its sender says of [`Request::may_put`].
-    pub may_put: bool,
+    bytes: Bytes,
+    may_put: bool,
 }
 
 impl Record {
+    /// Lays out a validated request, if it is a plain write.
+    pub fn of(request: &Request) -> Option<Self> {
+        request
+            .is_plain_write()
+            .then(|| Self::new(request.encoded_len(), request.may_put(), |out| request.encode(out)))
+    }
+
+    /// A record whose request is the `len` bytes that `encode` appends, whatever they mean.
+    pub fn new(len: usize, may_put: bool, encode: impl FnOnce(&mut Vec<u8>)) -> Self {
+        let mut bytes = Vec::with_capacity(PREFIX_BYTES + len);
+        bytes.put_u32_le(len as u32);
+        bytes.put_u8(may_put.into());
+        encode(&mut bytes);
+        assert_eq!(bytes.len(), PREFIX_BYTES + len, "a record has the length that it says");
+        Self { bytes: bytes.into(), may_put }
+    }
+
+    /// What its sender says of [`Request::may_put`].
+    pub fn may_put(&self) -> bool {
+        self.may_put
+    }
+
+    /// The size of its request.
+    pub fn request_len(&self) -> usize {
+        self.bytes.len() - PREFIX_BYTES
+    }
+
     /// The request, unless it is invalid or is not what its sender said.
-    pub fn decode(&self) -> Result<Request, Refusal> {
-        let request = Request::decode(self.bytes.clone())?;
+    pub fn decode(self) -> Result<Request, Refusal> {
+        let Self { mut bytes, may_put } = self;
+        bytes.advance(PREFIX_BYTES);
+        let request = Request::decode(bytes)?;
         let is_as_said = request.validate_parts().is_ok()
             && request.is_plain_write()
-            && request.may_put() == self.may_put;
+            && request.may_put() == may_put;
         if is_as_said { Ok(request) } else { Err(Refusal::Malformed) }
+    }
+}
+
+/// Some records, one after another in one buffer.
+#[derive(Clone, Debug, Default)]
+pub struct Records {
+    bytes: Bytes,
+    count: usize,
+}
+
+/// Takes the first record from `rest`, and returns it with what it says of `may_put`.
+fn take_record<'a>(rest: &mut &'a [u8]) -> Option<(&'a [u8], bool)> {
+    let &[a, b, c, d, may_put] = rest.first_chunk()?;
+    let record = rest.split_off(..PREFIX_BYTES + u32::from_le_bytes([a, b, c, d]) as usize)?;
+    Some((record, may_put != 0))
+}
+
+impl Records {
+    /// Copies the records into one buffer, unless there is only one.
+    pub fn join(records: &[Record]) -> Self {
+        if let [only] = records {
+            return Self { bytes: only.bytes.clone(), count: 1 };
+        }
+        let mut bytes = Vec::with_capacity(records.iter().map(|it| it.bytes.len()).sum());
+        for record in records {
+            bytes.extend_from_slice(&record.bytes);
+        }
+        Self { bytes: bytes.into(), count: records.len() }
+    }
+
+    /// Counts the records in `bytes`, unless there are none or the last is cut short.
+    pub fn parse(bytes: Bytes) -> Option<Self> {
+        let mut rest = &bytes[..];
+        let count = std::iter::from_fn(|| take_record(&mut rest)).count();
+        (rest.is_empty() && count > 0).then_some(Self { bytes, count })
+    }
+
+    /// What [`Self::parse`] reads.
+    pub fn as_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// How many there are.
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    /// The records from the one at `first` on. They share this buffer.
+    pub fn from(&self, first: usize) -> impl Iterator<Item = Record> {
+        let shared = |(bytes, may_put)| Record { bytes: self.bytes.slice_ref(bytes), may_put };
+        self.slices().skip(first).map(shared)
+    }
+
+    /// Removes the first `count` records, and returns them.
+    #[must_use]
+    pub fn split_front(&mut self, count: usize) -> Self {
+        assert!(count <= self.count, "only records that are here can be removed");
+        let len = self.slices().take(count).map(|(bytes, _)| bytes.len()).sum();
+        self.count -= count;
+        Self { bytes: self.bytes.split_to(len), count }
+    }
+
+    fn slices(&self) -> impl Iterator<Item = (&[u8], bool)> {
+        let mut rest = &self.bytes[..];
+        std::iter::from_fn(move || take_record(&mut rest))
     }
 }
 
@@ -37,9 +137,7 @@ mod tests {
     #[test]
     fn a_record_must_be_what_its_sender_said() {
         let decoded = |request: Request, may_put| {
-            let mut bytes = Vec::new();
-            request.encode(&mut bytes);
-            Record { bytes: bytes.into(), may_put }.decode()
+            Record::new(request.encoded_len(), may_put, |out| request.encode(out)).decode()
         };
         assert_eq!(decoded(put("slot", "sold"), true), Ok(put("slot", "sold")));
         let read = Request::Range(RangeRequest { key: "slot".into(), ..RangeRequest::default() });
@@ -48,5 +146,20 @@ mod tests {
         {
             assert_eq!(decoded(request, may_put), Err(Refusal::Malformed));
         }
+    }
+
+    #[test]
+    fn records_are_joined_parsed_and_split_without_losing_any() {
+        let requests = [put("a", "1"), put("b", vec![2; 300]), put("c", "")];
+        let joined = Records::join(&requests.each_ref().map(|it| Record::of(it).unwrap()));
+        let decoded = |it: &Records| it.from(0).map(|it| it.decode().unwrap()).collect::<Vec<_>>();
+        let mut parsed = Records::parse(joined.as_bytes().clone()).unwrap();
+        let front = parsed.split_front(2);
+        assert_eq!((front.count(), parsed.count()), (2, 1));
+        assert_eq!([decoded(&front), decoded(&parsed)].concat(), requests);
+
+        let bytes = joined.as_bytes();
+        let whole = (0..=bytes.len()).filter_map(|len| Records::parse(bytes.slice(..len)));
+        assert!(whole.map(|it| it.count()).eq([1, 2, 3]));
     }
 }

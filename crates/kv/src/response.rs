@@ -75,12 +75,6 @@ impl Response {
         }
     }
 
-    /// How much of the encoding is the tag and the header, which holds only the revision.
-    pub(crate) fn len_before_body(&self) -> usize {
-        let header = ResponseHeader { revision: self.revision(), ..ResponseHeader::default() };
-        1 + message::encoded_len(HEADER_FIELD, &header)
-    }
-
     /// Overwrites `buffer` with the encoding, and returns its end: the body of an [`EncodedResponse`].
     pub(crate) fn encode_body<'a>(&self, buffer: &'a mut Vec<u8>) -> &'a [u8] {
         buffer.clear();
@@ -120,6 +114,29 @@ pub struct EncodedResponse {
     pub revision: i64,
     /// The fields of etcd's message that follow the header, in any number of pieces.
     pub body: Vec<Bytes>,
+}
+
+/// Like an [`EncodedResponse`], in memory that is only borrowed.
+#[derive(Clone, Copy, Debug)]
+pub struct ResponseRef<'a> {
+    /// The revision in the outer header.
+    pub revision: i64,
+    /// The fields of etcd's message that follow the header.
+    pub body: &'a [u8],
+}
+
+impl ResponseRef<'_> {
+    /// Its [`Response::encoded_len`].
+    pub fn encoded_len(self) -> usize {
+        let header = ResponseHeader { revision: self.revision, ..ResponseHeader::default() };
+        1 + message::encoded_len(HEADER_FIELD, &header) + self.body.len()
+    }
+
+    /// Copies it. The response to a plain put has no body, and so needs no allocation.
+    pub fn to_encoded(self) -> EncodedResponse {
+        let piece = (!self.body.is_empty()).then(|| Bytes::copy_from_slice(self.body));
+        EncodedResponse { revision: self.revision, body: piece.into_iter().collect() }
+    }
 }
 
 /// The number of the header's field, in every response.

@@ -10,7 +10,7 @@
 //! pruned no further than the oldest ticket. Without that rule a slot is sold twice: B reads
 //! "free"; A's claim is sequenced, applied and pruned; B is evaluated against what it read.
 //!
-//! Most writes arrive [prepared](Prefetched::prepare), and are only checked against the overlay.
+//! Most writes arrive [prepared](Prefetched::add), and are only checked against the overlay.
 //!
 //! The sequencer runs on the consensus thread, so it spends at most [`Cost::SEQUENCER_MAX`] on a
 //! request. A write that needs more is evaluated elsewhere as a [`Draft`], which pins nothing, and
@@ -31,20 +31,19 @@ use bytes::Bytes;
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
+use crate::chunks::Chunks;
 use crate::conflicts::Conflicts;
 use crate::context::Context;
 use crate::entry::Encoder;
 use crate::evaluate::evaluate;
 use crate::key_set::SortedKeys;
-use crate::layer::{Latest, Layer, Layered};
-use crate::prefetch::{Needs, Prepared, Rows};
+use crate::layer::Layered;
+use crate::overlay::{Change, Overlay, changes_in};
+use crate::prefetch::{Lists, Needs, Prepared, Rows, have_one_length};
 use crate::{
-    Cost, Draft, DraftReply, Effect, Effects, Heading, Meter, Prefetched, Refusal, Request,
-    Response, Table,
+    Cost, Draft, DraftReply, Effect, Effects, Heading, Keys, Meter, Prefetched, Refusal, Request,
+    Response, ResponseRef, revision,
 };
-
-/// What the overlay spends on an effect besides its bytes.
-const EFFECT_OVERHEAD_BYTES: usize = 2 * size_of::<(Bytes, Latest)>();
 
 /// An entry that changes more keys than this is a bulk entry: there is no time to put them in the
 /// overlay. Tests use a few keys only.
@@ -73,8 +72,8 @@ impl DraftTicket {
     }
 }
 
-/// The right to have one request evaluated. Until it is handed back, to [`Sequencer::evaluate`]
-/// or [`Sequencer::abandon`], the overlay only grows.
+/// The right to have one batch of writes ordered. Until it is handed back to [`Sequencer::abandon`], the
+/// overlay only grows.
 #[derive(Debug)]
 #[must_use]
 pub struct ReadTicket {
@@ -113,13 +112,28 @@ pub enum Outcome<R = Response> {
     },
 }
 
-/// An entry in the overlay.
-#[derive(Debug)]
-struct Pending {
-    index: Index,
-    /// How many rows it changes.
-    rows: usize,
-    bytes: usize,
+impl<R> Outcome<R> {
+    fn map<T>(self, convert: impl FnOnce(R) -> T) -> Outcome<T> {
+        match self {
+            Self::Write { effects, response } => {
+                Outcome::Write { effects, response: convert(response) }
+            }
+            Self::Read { response, saw } => Outcome::Read { response: convert(response), saw },
+            Self::Refused { refusal, saw } => Outcome::Refused { refusal, saw },
+            Self::ReplyTooLarge { bytes } => Outcome::ReplyTooLarge { bytes },
+        }
+    }
+}
+
+/// What the sequencer is told of a write when its turn has come.
+#[derive(Clone, Copy, Debug)]
+pub struct Turn {
+    /// The index that its entry would take.
+    pub index: Index,
+    /// What that entry would begin with.
+    pub heading: Heading,
+    /// The size of the answer that its caller has room for.
+    pub reply_bytes_max: usize,
 }
 
 /// Turns requests into entries, one at a time, for one term of one leader.
@@ -131,12 +145,7 @@ pub struct Sequencer {
     context: Context,
     applied: Index,
     last_write: Index,
-    /// The latest change to each key that an entry in `pending` changes.
-    overlay: Layer,
-    pending: VecDeque<Pending>,
-    /// The rows that those entries change, in order, so that pruning decodes nothing.
-    pending_rows: VecDeque<(Table, Bytes)>,
-    bytes: usize,
+    overlay: Overlay,
     /// How many tickets are outstanding for each applied index, oldest first.
     tickets: VecDeque<(Index, usize)>,
     /// The keys of the bulk entries that a view may lack, oldest first.
@@ -144,8 +153,9 @@ pub struct Sequencer {
     /// The outstanding drafts, by the numbers of their tickets.
     drafts: Vec<(u64, Conflicts)>,
     drafts_begun: u64,
-    /// Where headings are encoded. They are kept for their memory.
-    buffers: [Vec<u8>; 2],
+    chunks: Chunks,
+    /// The body of the last response, at the end of a buffer that is kept for its memory.
+    response: Vec<u8>,
 }
 
 impl Sequencer {
@@ -159,15 +169,13 @@ impl Sequencer {
             context: Context::default(),
             applied,
             last_write: applied,
-            overlay: Layer::default(),
-            pending: VecDeque::new(),
-            pending_rows: VecDeque::new(),
-            bytes: 0,
+            overlay: Overlay::new(),
             tickets: VecDeque::new(),
             bulk: VecDeque::new(),
             drafts: Vec::new(),
             drafts_begun: 0,
-            buffers: Default::default(),
+            chunks: Chunks::default(),
+            response: Vec::new(),
         }
     }
 
@@ -176,7 +184,7 @@ impl Sequencer {
         self.context = context;
     }
 
-    /// Admits a request. Its view must be taken after this call.
+    /// Admits a batch of writes. Their view must be taken after this call.
     pub fn begin(&mut self) -> ReadTicket {
         match self.tickets.back_mut() {
             Some((applied, count)) if *applied == self.applied => *count += 1,
@@ -185,89 +193,112 @@ impl Sequencer {
         ReadTicket { sequencer: self.id, applied: self.applied }
     }
 
-    /// Evaluates `request` as the entry at `next_index`, from what was prefetched for it.
-    ///
-    /// Tickets may come back in any order. One from another sequencer is refused as stale.
+    /// Orders a batch that has only `request`, without a heading, and takes back its ticket.
     pub fn evaluate(
         &mut self,
         ticket: ReadTicket,
         request: &Request,
-        prefetched: Prefetched,
-        next_index: Index,
+        mut batch: Prefetched,
+        index: Index,
     ) -> Outcome {
-        self.evaluate_within(
-            ticket,
-            || Ok(Cow::Borrowed(request)),
-            prefetched,
-            next_index,
-            usize::MAX,
-            Heading::default(),
-        )
+        let turn = Turn { index, heading: Heading::default(), reply_bytes_max: usize::MAX };
+        let outcome = self.order(&ticket, &mut batch, 0, || Ok(Cow::Borrowed(request)), turn);
+        let outcome = outcome.map(|it| it.to_encoded().decode(request).expect("it answers that"));
+        self.abandon(ticket);
+        outcome
     }
 
-    /// Like [`Self::evaluate`], for a caller that has room for `reply_bytes_max` of answer, and
-    /// wants the entry to begin with `heading`. It asks for the `request` only if it needs that.
-    pub fn evaluate_within<'a>(
+    /// Decides the write at `number` in its batch. It asks for the `request` only if it needs that.
+    ///
+    /// Batches may come in any order. One with a ticket of another sequencer is refused as stale.
+    pub fn order<'a>(
         &mut self,
-        ticket: ReadTicket,
+        ticket: &ReadTicket,
+        batch: &mut Prefetched,
+        number: usize,
         request: impl Fn() -> Result<Cow<'a, Request>, Refusal>,
-        prefetched: Prefetched,
-        next_index: Index,
-        reply_bytes_max: usize,
-        heading: Heading,
-    ) -> Outcome {
-        assert!(next_index > self.last_write, "an index is given to one write only");
-        let saw = Index(next_index.0 - 1);
+        turn: Turn,
+    ) -> Outcome<ResponseRef<'_>> {
+        assert!(turn.index > self.last_write, "an index is given to one write only");
+        let (at, saw) = (batch.at, turn.index - 1);
         // A view outside these bounds means that the state was replaced, or that it has applied
         // the entries of a later leader.
-        let is_view_usable = (ticket.applied..=saw).contains(&prefetched.at);
+        let is_view_usable = (ticket.applied..=saw).contains(&at);
         let meets_bulk_entry =
             !self.bulk.is_empty() && request().is_ok_and(|it| self.touches_bulk_entry(&it));
-        let usable = self.issued(&ticket) && is_view_usable && !meets_bulk_entry;
-        let rows = if usable { prefetched.rows } else { Err(Refusal::Stale) };
-
-        let prepared = prefetched.prepared.filter(|it| self.may_take_as_it_is(it));
-        let outcome = rows.and_then(|rows| {
-            if let Some(prepared) = prepared {
-                return Ok(self.order(prepared, next_index, reply_bytes_max, heading));
+        if !self.issued(ticket) || !is_view_usable || meets_bulk_entry {
+            return Outcome::Refused { refusal: Refusal::Stale, saw };
+        }
+        let outcome = match &mut batch.prepared[number] {
+            Some(write) if self.may_take_as_it_is(&batch.lists, write, at, turn.index) => {
+                self.take_prepared(&batch.lists, write, at, turn)
             }
-            let meter = Meter::new(Cost::SEQUENCER_MAX);
-            let (request, keys) = (request()?, self.with_unapplied_entries(&rows));
-            let (response, effects) =
-                evaluate(&keys, rows.past(), saw, &request, self.context, &meter)?;
-            let bytes = response.encoded_len();
-            if bytes > reply_bytes_max {
-                return Ok(Outcome::ReplyTooLarge { bytes });
+            _ => {
+                let rows = batch.rows[number].as_ref().map_err(|refusal| *refusal);
+                let outcome = rows.and_then(|rows| self.evaluate_here(rows, &*request()?, turn));
+                outcome.unwrap_or_else(|refusal| Outcome::Refused { refusal, saw })
             }
-            let payload = self.encode(next_index, heading, &response, &effects)?;
-            Ok(self.conclude(response, payload, next_index))
-        });
-        self.abandon(ticket);
-        outcome.unwrap_or_else(|refusal| Outcome::Refused { refusal, saw })
+        };
+        batch.prepared[number] = None;
+        outcome.map(|(revision, body_len)| ResponseRef {
+            revision,
+            body: &self.response[self.response.len() - body_len..],
+        })
     }
 
-    /// A prepared write stands only if the overlay has none of the rows that it names.
+    /// A prepared write stands only if no entry after its view has changed a row that it names.
     ///
     /// Two claims are prepared side by side, and each finds the slot free. If both were taken as they
     /// are, it would be sold twice.
-    fn may_take_as_it_is(&self, prepared: &Prepared) -> bool {
-        mutant!(IgnoreOverlay => return prepared.effects_len() <= self.entry_bytes_max);
-        prepared.effects_len() <= self.entry_bytes_max
-            && prepared.named_rows().all(|(table, key)| self.overlay.get(table, key).is_none())
+    fn may_take_as_it_is(&self, lists: &Lists, write: &Prepared, at: Index, index: Index) -> bool {
+        let fits = write.effects_len <= self.entry_bytes_max && have_one_length(at, index);
+        mutant!(IgnoreOverlay => return fits);
+        fits && !lists.names(write).iter().any(|&row| self.overlay.may_change_after(row, at))
     }
 
-    fn order(
+    /// The outcome has the response's revision and the length of its body.
+    fn take_prepared(
         &mut self,
-        prepared: Prepared,
-        index: Index,
-        reply_bytes_max: usize,
-        heading: Heading,
-    ) -> Outcome {
-        let (response, payload) = prepared.finish(index - 1, heading, &mut self.buffers);
-        match response.encoded_len() {
-            bytes if bytes > reply_bytes_max => Outcome::ReplyTooLarge { bytes },
-            _ => self.conclude(response, payload, index),
+        lists: &Lists,
+        write: &mut Prepared,
+        at: Index,
+        Turn { index, heading, reply_bytes_max }: Turn,
+    ) -> Outcome<(i64, usize)> {
+        let saw = index - 1;
+        lists.copy_body(write, saw.0 - at.0, &mut self.response);
+        let revision = revision(if write.effects_len > 0 { index } else { saw });
+        let encoded = ResponseRef { revision, body: &self.response };
+        let (bytes, response) = (encoded.encoded_len(), (revision, encoded.body.len()));
+        if bytes > reply_bytes_max {
+            return Outcome::ReplyTooLarge { bytes };
         }
+        let Some(effects) = lists.take_payload(write, heading, encoded, &mut self.chunks) else {
+            return Outcome::Read { response, saw };
+        };
+        self.lay_over(index, &effects, lists.changes(write).iter().copied());
+        Outcome::Write { effects, response }
+    }
+
+    /// Like [`Self::take_prepared`], for a write that has yet to be evaluated.
+    fn evaluate_here(
+        &mut self,
+        rows: &Rows,
+        request: &Request,
+        Turn { index, heading, reply_bytes_max }: Turn,
+    ) -> Result<Outcome<(i64, usize)>, Refusal> {
+        let (response, effects) = {
+            let (keys, meter) =
+                (self.with_unapplied_entries(rows), Meter::new(Cost::SEQUENCER_MAX));
+            evaluate(&keys, rows.past(), index - 1, request, self.context, &meter)?
+        };
+        let (revision, bytes) = (response.revision(), response.encoded_len());
+        if bytes > reply_bytes_max {
+            return Ok(Outcome::ReplyTooLarge { bytes });
+        }
+        let encoded = ResponseRef { revision, body: response.encode_body(&mut self.response) };
+        let (chunks, body_len) = (&mut self.chunks, encoded.body.len());
+        let payload = encode(chunks, (heading, encoded), &effects, index, self.entry_bytes_max)?;
+        Ok(self.conclude((revision, body_len), payload, index))
     }
 
     /// Rows that were read for another term's sequencer are never evaluated.
@@ -282,12 +313,12 @@ impl Sequencer {
     /// A request sees every entry that was sequenced before it, whether or not that is applied.
     ///
     /// Otherwise two claims that arrive together would both find their slot free.
-    fn with_unapplied_entries<'a>(&'a self, rows: &'a Rows) -> Layered<'a, Rows> {
+    fn with_unapplied_entries<'a>(&'a self, rows: &'a Rows) -> impl Keys {
         mutant!(IgnoreOverlay => {
-            static EMPTY: std::sync::LazyLock<Layer> = std::sync::LazyLock::new(Layer::default);
-            return Layered { above: &EMPTY, below: rows };
+            static EMPTY: std::sync::LazyLock<Overlay> = std::sync::LazyLock::new(Overlay::new);
+            return EMPTY.over(rows);
         });
-        Layered { above: &self.overlay, below: rows }
+        self.overlay.over(rows)
     }
 
     /// A request is not evaluated while a bulk entry that changes its keys is outstanding.
@@ -372,7 +403,9 @@ impl Sequencer {
         response.adopted_after = saw;
         match effects.keys.len() {
             0 => return Ok(Outcome::Read { response, saw }),
-            1..=OVERLAID_KEYS_MAX => self.lay_over(index, &effects.payload),
+            1..=OVERLAID_KEYS_MAX => {
+                self.lay_over(index, &effects.payload, changes_in(&effects.payload));
+            }
             _ => {
                 for (_, conflicts) in &mut self.drafts {
                     conflicts.record_bulk(index, &effects.keys);
@@ -416,18 +449,20 @@ impl Sequencer {
         if bytes > reply_bytes_max {
             return Ok(Outcome::ReplyTooLarge { bytes });
         }
-        let payload = self.encode(index, Heading::default(), &response, &effects)?;
+        // Its receipt is added later, so the response is of no use here.
+        let heading = (Heading::default(), ResponseRef { revision: 0, body: &[] });
+        let payload = encode(&mut self.chunks, heading, &effects, index, self.entry_bytes_max)?;
         Ok(self.conclude(DraftReply::new(response, saw), payload, index))
     }
 
     /// Makes `payload`, if there is one, the entry at `index`.
     fn conclude<R>(&mut self, response: R, payload: Option<Bytes>, index: Index) -> Outcome<R> {
         let Some(effects) = payload else { return Outcome::Read { response, saw: index - 1 } };
-        self.lay_over(index, &effects);
+        self.lay_over(index, &effects, changes_in(&effects));
         Outcome::Write { effects, response }
     }
 
-    /// Takes back the ticket of a request that will not be evaluated.
+    /// Takes back the ticket of a batch, of which no more will be ordered.
     #[expect(clippy::needless_pass_by_value, reason = "a ticket is handed back once")]
     pub fn abandon(&mut self, ticket: ReadTicket) {
         if ticket.sequencer != self.id {
@@ -447,44 +482,19 @@ impl Sequencer {
 
     /// The memory that the overlay holds. It grows while applying lags or a read is slow.
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.overlay.bytes()
     }
 
-    /// The payload of an entry with these effects, unless there are none.
-    fn encode(
-        &mut self,
-        index: Index,
-        heading: Heading,
-        response: &Response,
-        effects: &[Effect],
-    ) -> Result<Option<Bytes>, Refusal> {
-        if effects.is_empty() {
-            return Ok(None);
-        }
-        // The receipt does not count, so that the limit is the same through every node.
-        let effects = Encoder::new(effects, index, self.entry_bytes_max)?;
-        let mut payload = Vec::with_capacity(heading.encoded_len(response) + effects.encoded_len());
-        heading.encode(response, &mut payload, &mut self.buffers[0]);
-        effects.encode(&mut payload);
-        Ok(Some(payload.into()))
-    }
-
-    /// The overlay points into the entry, so a value is copied once, and no receive buffer is kept alive.
-    fn lay_over(&mut self, index: Index, payload: &Bytes) {
-        let mut rows = 0;
-        for effect in Effects::new(index, payload.clone()) {
-            let effect = effect.expect("the sequencer encoded these");
-            rows += 1;
-            for (_, conflicts) in &mut self.drafts {
-                conflicts.record(index, payload, &effect);
+    fn lay_over(&mut self, index: Index, payload: &Bytes, changes: impl Iterator<Item = Change>) {
+        if !self.drafts.is_empty() {
+            for effect in Effects::new(index, payload.clone()) {
+                let effect = effect.expect("the sequencer encoded these");
+                for (_, conflicts) in &mut self.drafts {
+                    conflicts.record(index, payload, &effect);
+                }
             }
-            let Effect { table, key, content, .. } = effect;
-            self.overlay.replace(table, &key, Latest { index, content });
-            self.pending_rows.push_back((table, key));
         }
-        let bytes = payload.len() + rows * EFFECT_OVERHEAD_BYTES;
-        self.pending.push_back(Pending { index, rows, bytes });
-        self.bytes += bytes;
+        self.overlay.push(index, payload.clone(), changes);
         self.last_write = index;
     }
 
@@ -500,21 +510,25 @@ impl Sequencer {
     fn prune(&mut self) {
         let through = self.prunable_through();
         while self.bulk.pop_front_if(|(index, _)| *index <= through).is_some() {}
-        while let Some(entry) = self.pending.pop_front_if(|entry| entry.index <= through) {
-            self.bytes -= entry.bytes;
-            for (table, key) in self.pending_rows.drain(..entry.rows) {
-                let is_done = |latest: &Latest| is_pruned_with(latest, entry.index);
-                self.overlay.remove_if(table, key, is_done);
-            }
-        }
+        self.overlay.prune(through);
     }
 }
 
-/// Pruning an entry leaves a later entry's change to the same key in the overlay.
-///
-/// Entry 5 frees a slot and entry 6 sells it. If pruning entry 5 dropped the key, a claim whose view
-/// is at entry 5 would find the slot free.
-fn is_pruned_with(latest: &Latest, pruned: Index) -> bool {
-    mutant!(PruneLaterWrites => return true);
-    latest.index == pruned
+/// The payload of an entry with this heading and these effects, unless there are none.
+fn encode(
+    chunks: &mut Chunks,
+    (heading, response): (Heading, ResponseRef<'_>),
+    effects: &[Effect],
+    index: Index,
+    entry_bytes_max: usize,
+) -> Result<Option<Bytes>, Refusal> {
+    if effects.is_empty() {
+        return Ok(None);
+    }
+    // The receipt does not count, so that the limit is the same through every node.
+    let effects = Encoder::new(effects, index, entry_bytes_max)?;
+    Ok(Some(chunks.lay_out(heading.encoded_len(response) + effects.encoded_len(), |out| {
+        heading.encode(response, out);
+        effects.encode(out);
+    })))
 }

@@ -11,7 +11,7 @@
 #[path = "../src/api/decode.rs"]
 mod decode;
 
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use bytes::{Bytes, BytesMut};
 use prost::encoding::bytes::encode as encode_field;
@@ -38,11 +38,19 @@ static STATE: LazyLock<MemoryState> = LazyLock::new(|| {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some(request) = receive(input).filter(|request| request.validate().is_ok()) else { return };
-    let (operation, allowance) = (Operation::Kv(Arc::new(request.clone())), Allowance::default());
+    let (operation, allowance) = (Operation::of(request.clone()), Allowance::default());
+    let operation = match operation {
+        Operation::Record(record) => Operation::Records(tidemark_kv::Records::join(&[record])),
+        operation => operation,
+    };
     let PeerMessage::Forward { operation, .. } =
         over_a_link(&PeerMessage::Forward { id: 1, to: DiskId(1), term: tidemark_log::Term(1), operation, allowance })
     else {
         panic!("the leader cannot read what the follower accepted");
+    };
+    let operation = match operation {
+        Operation::Records(records) => Operation::Record(records.from(0).next().unwrap()),
+        operation => operation,
     };
     let forwarded = operation.decode().expect("the leader can read what the follower accepted");
     assert_eq!(*forwarded, request);

@@ -5,7 +5,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use bytes::BytesMut;
 use fastrand::Rng;
-use tidemark_core::PeerMessage;
+use tidemark_core::{Operation, PeerMessage};
+use tidemark_kv::{Record, Records};
 
 use crate::agenda::{TICK, Time};
 use crate::latency::LatencyProfile;
@@ -41,6 +42,7 @@ impl Connection {
                 matches!(it.kind(), AppendResponse | Confirm | Confirmed)
             }
             PeerMessage::Answer { .. }
+            | PeerMessage::Written { .. }
             | PeerMessage::ReadIndexRequest { .. }
             | PeerMessage::ReadIndexResponse { .. } => true,
             _ => false,
@@ -229,6 +231,23 @@ impl Network {
 
 /// What the receiver makes of a message whose end it does not understand.
 pub fn with_unknown_field(message: &PeerMessage) -> Checked<PeerMessage> {
+    if let &PeerMessage::Forward {
+        id,
+        to,
+        term,
+        operation: Operation::Records(ref all),
+        allowance,
+    } = message
+    {
+        let mut records: Vec<_> = all.from(0).collect();
+        let first = records[0].clone().decode().map_err(crash)?;
+        records[0] = Record::new(first.encoded_len() + 1, first.may_put(), |out| {
+            first.encode(out);
+            out.push(0xff);
+        });
+        let operation = Operation::Records(Records::join(&records));
+        return Ok(PeerMessage::Forward { id, to, term, operation, allowance });
+    }
     let mut bytes = BytesMut::new();
     message.encode(&mut bytes);
     bytes.extend_from_slice(&[0xff]);

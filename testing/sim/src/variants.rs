@@ -49,10 +49,10 @@ variants! {
         SteppedDown, Restart, Quit,
     }
     Action { Log, Send, Apply, ReadLog, SnapshotState, FetchState, Restart, Quit }
-    Operation { Kv, Record, Change, MoveLeader, Init, Vouch }
+    Operation { Kv, Record, Records, Change, MoveLeader, Init, Vouch }
     Change { Add, Promote, Remove }
     PeerMessage {
-        Replica, Ping, Forward, Unreadable, Cancel, Part, NextPart, Answer, NotLeader,
+        Replica, Ping, Forward, Unreadable, Cancel, Part, NextPart, Answer, Written, NotLeader,
         Fence, Fenced, ReadIndexRequest, ReadIndexResponse,
     }
     PingMessage { Ping, Pong, Challenge, Offer }

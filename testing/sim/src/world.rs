@@ -231,11 +231,12 @@ impl World {
 
     /// A node sends a message to another.
     pub fn send(&mut self, from: usize, to: usize, mut message: PeerMessage) -> Checked {
-        self.calls.note_sent(&message);
-        if let PeerMessage::Forward { operation: Operation::Kv(request), .. } = &message
+        self.calls.note_sent(from, &message);
+        if let PeerMessage::Forward { operation, .. } = &message
+            && matches!(operation, Operation::Kv(_) | Operation::Records(_))
             && self.rng.u32(..1000) < self.plan.unreadable_per_mille
         {
-            self.calls.note_unreadable(request);
+            self.calls.note_unreadable(from, operation);
             message = with_unknown_field(&message)?;
         }
         let packet = Packet { from, to, sent_at: self.now(), message };

@@ -130,7 +130,7 @@ impl<C> Open<C> {
 
     /// An operator can act, and leases are renewed, however busy the node is.
     fn may_be_refused(&self) -> bool {
-        matches!(&self.operation, Operation::Kv(request) if !request.is_urgent())
+        self.operation.is_kv() && !self.operation.is_urgent()
     }
 }
 
@@ -207,10 +207,8 @@ impl<C: Client> Admission<C> {
 
     pub fn receive(&mut self, call: NewCall<C>) {
         let NewCall { client, connection, operation, allowance, timeout_ticks } = call;
-        let (request_bytes, wide_units) = match &operation {
-            Operation::Kv(it) => (it.encoded_len(), if it.is_wide() { WIDE_UNITS } else { 0 }),
-            _ => (0, 0),
-        };
+        let request_bytes = operation.request_bytes();
+        let wide_units = if operation.is_wide() { WIDE_UNITS } else { 0 };
         let kind = if operation.is_read() { Kind::Read } else { Kind::Write };
         self.request_bytes += request_bytes;
         let handle = self.calls.insert(Open {

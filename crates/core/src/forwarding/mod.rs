@@ -19,6 +19,7 @@
 //! the outcome is unknown.
 
 mod inquiry;
+mod outgoing;
 
 use std::collections::BTreeMap;
 
@@ -29,7 +30,8 @@ use tidemark_mutant::mutant;
 use tidemark_replica::{ELECTION_TICKS, Name};
 
 use self::inquiry::Inquiry;
-use crate::call::{Answer, CALL_TICKS_MAX, Call, Operation, Origin, Reply};
+pub(crate) use self::outgoing::{Envelope, Outgoing};
+use crate::call::{Answer, CALL_TICKS_MAX, Call, Origin, Reply};
 use crate::failure::Failure;
 use crate::message::PeerMessage;
 use crate::reply_memory::Reservation;
@@ -123,8 +125,8 @@ impl Forwards {
         start: Option<(Term, Index)>,
         now: u64,
     ) {
-        let trace = match (&call.operation, start) {
-            (Operation::Kv(request), Some((term, after))) if !request.is_read_only() => {
+        let trace = match start {
+            Some((term, after)) if call.operation.is_kv() && !call.operation.is_read() => {
                 Trace::Traceable { sent_at: now, term, after }
             }
             _ => Trace::Untraceable,
@@ -188,6 +190,11 @@ impl Forwards {
             _ => None,
         };
         Some((call.origin, answer, committed))
+    }
+
+    /// Whether the call with this id has yet to be answered.
+    pub fn is_open(&self, id: u64) -> bool {
+        self.sent.contains_key(&id)
     }
 
     /// Returns a call that its recipient has sent back unwritten.

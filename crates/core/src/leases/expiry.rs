@@ -12,7 +12,7 @@ use prost::Message;
 use tidemark_kv::lease::{
     AdvanceClock, Close, Closed, Deadline, Due, Expire, FindDue, Revoke, Revoked,
 };
-use tidemark_kv::{Command, Refusal, Request, Response};
+use tidemark_kv::{Command, Refusal, Request};
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
@@ -240,10 +240,6 @@ impl Round {
 fn body<M: Message + Default>(answer: &Answer) -> Option<M> {
     match answer {
         Ok(Reply::Encoded(reply, _)) => reply.decode_body(),
-        Ok(Reply::Kv(response)) => match response.as_ref() {
-            Response::Command(reply) => reply.decode_body(),
-            _ => None,
-        },
         _ => None,
     }
 }

@@ -200,6 +200,7 @@ impl<C: Client> Core<C> {
         if let Some(departure) = &mut self.departure {
             departure.poll(&self.replica, &mut self.router);
         }
+        self.router.send_outgoing();
         let first_new = outputs.len();
         self.router.outbox().add_hashes(|index| self.replica.hash_at(index));
         self.router.outbox().drain_into(outputs);

@@ -78,8 +78,8 @@ impl Host {
                 state.apply(&entries).unwrap();
                 return Some(Input::Applied(state.progress()));
             }
-            Output::Prefetch(write) => {
-                let rows = write.prefetch(state);
+            Output::Prefetch(mut write) => {
+                let rows = write.prefetch(state, || false);
                 return Some(Input::Prefetched(write, rows));
             }
             Output::Read(read) => {
@@ -103,10 +103,10 @@ fn a_write_is_answered_once_it_is_durable_and_a_later_read_sees_it() {
     host.is_disk_hung = false;
     host.run(Input::Tick);
     host.call(read(1).operation);
-    let [Ok(Reply::Kv(put)), Ok(Reply::Encoded(reply, _))] = &host.answers[..] else {
+    let [Ok(Reply::Encoded(put, _)), Ok(Reply::Encoded(reply, _))] = &host.answers[..] else {
         panic!("{:?}", host.answers)
     };
-    assert!(matches!(**put, Response::Put(_)));
+    assert!(matches!(put.decode(write(1).request()), Some(Response::Put(_))));
     let Some(Response::Range(range)) = reply.decode(read(1).request()) else { panic!("{reply:?}") };
     assert_eq!(range.kvs[0].value, "sold");
 }

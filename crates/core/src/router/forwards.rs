@@ -3,8 +3,8 @@
 use tidemark_replica::{DiskId, Name, Replica};
 
 use super::Router;
-use crate::call::{Call, Origin};
-use crate::forwarding::LostForward;
+use crate::call::{Call, Operation, Origin};
+use crate::forwarding::{Envelope, LostForward};
 use crate::message::PeerMessage;
 
 impl Router {
@@ -22,13 +22,31 @@ impl Router {
             return self.park(call);
         };
         let id = self.request_ids.next();
-        let (operation, allowance) = (call.operation.clone(), call.allowance);
-        let (term, committed) = (replica.term(), replica.committed().index);
-        self.outbox
-            .send(leader.clone(), PeerMessage::Forward { id, to, term, operation, allowance });
+        let (term, committed, allowance) =
+            (replica.term(), replica.committed().index, call.allowance);
+        let message = match call.operation.clone() {
+            Operation::Record(write) => self.outgoing.add(
+                Envelope { leader: leader.clone(), to, term, allowance },
+                id,
+                write,
+            ),
+            operation => {
+                Some((leader.clone(), PeerMessage::Forward { id, to, term, operation, allowance }))
+            }
+        };
+        if let Some((leader, message)) = message {
+            self.outbox.send(leader, message);
+        }
         // A new disk is not trusted to show that a write has no entry, so it sends none again.
         let start = replica.may_answer().then_some((term, committed));
         self.forwards.insert(id, leader, call, start, self.now);
+    }
+
+    /// Sends the plain writes that have been forwarded since the last poll.
+    pub fn send_outgoing(&mut self) {
+        if let Some((leader, message)) = self.outgoing.take() {
+            self.outbox.send(leader, message);
+        }
     }
 
     /// Asks for a cutoff if one is needed, and routes the writes that turn out not to be written.

@@ -1,13 +1,16 @@
 //! Takes what peers send to the router, and the news that a connection has come or gone.
 
 use tidemark_kv::{Cancellation, Refusal};
+use tidemark_log::Position;
 use tidemark_mutant::mutant;
 use tidemark_replica::{DiskId, Name, Replica, Sample};
 
 use super::{FORWARDS_EXPECTED_TICKS, Router};
-use crate::call::{Call, Origin, Reply};
+use crate::call::{Answer, Call, Operation, Origin, Reply};
 use crate::forwarding::FORWARDED_TICKS_MAX;
 use crate::message::PeerMessage;
+use crate::reply_memory::Reservation;
+use crate::writes::{Batch, Forwarded};
 
 impl Router {
     pub fn handle_message(&mut self, replica: &mut Replica, from: &Name, message: PeerMessage) {
@@ -16,8 +19,19 @@ impl Router {
             PeerMessage::Replica(message) => replica.handle_message(from, message),
             PeerMessage::Forward { id, to, term, operation, allowance } => {
                 self.expects_forwards_until = self.now + FORWARDS_EXPECTED_TICKS;
-                let origin = Origin::Peer(from.clone(), id);
                 let deadline = self.now + FORWARDED_TICKS_MAX;
+                if let Operation::Records(records) = operation {
+                    let (sender, first_id) = (from.clone(), id);
+                    let writes = Forwarded { sender, first_id, term, deadline, allowance, records };
+                    if accepts_requests(replica, from, to) {
+                        return self.route_forwarded(replica, writes);
+                    }
+                    return Batch::Forwarded(writes)
+                        .into_calls()
+                        .into_iter()
+                        .for_each(|it| self.park(it));
+                }
+                let origin = Origin::Peer(from.clone(), id);
                 let cancellation =
                     if allowance.costly { Cancellation::default() } else { Cancellation::NEVER };
                 let call =
@@ -39,14 +53,20 @@ impl Router {
                 self.costly_peer_calls.cancel(from, id);
             }
             PeerMessage::Answer { id, answer, hash } => {
-                if let Some((origin, answer, committed)) = self.forwards.finish(from, id, answer) {
-                    let revision = answer.as_ref().ok().and_then(Reply::revision);
-                    self.shown_by_leader = self.shown_by_leader.max(revision.unwrap_or_default());
-                    self.past_reads.note_answered_by(&origin, from);
-                    if let Some(position) = committed {
+                if let Some(position) = self.take_answer(from, id, answer) {
+                    self.learn_commit(replica, Sample { position, hash });
+                }
+            }
+            PeerMessage::Written { replies, hash } => {
+                // Most have been answered from their receipts, unless this node lags.
+                for (id, reply) in replies.iter() {
+                    if self.forwards.is_open(id)
+                        && let reply = Reply::Encoded(reply.to_encoded(), Reservation::default())
+                        && let Some(position) = self.take_answer(from, id, Ok(reply))
+                        && position.index == replies.last()
+                    {
                         self.learn_commit(replica, Sample { position, hash });
                     }
-                    self.answer(origin, answer);
                 }
             }
             PeerMessage::NotLeader { id } => match self.forwards.take_back(from, id) {
@@ -82,6 +102,16 @@ impl Router {
                 self.read_index_requests.note_response(from, id, read_index, self.now);
             }
         }
+    }
+
+    /// Passes on the answer to a forwarded call. Returns the committed position that it shows, if any.
+    fn take_answer(&mut self, from: &Name, id: u64, answer: Answer) -> Option<Position> {
+        let (origin, answer, committed) = self.forwards.finish(from, id, answer)?;
+        let revision = answer.as_ref().ok().and_then(Reply::revision);
+        self.shown_by_leader = self.shown_by_leader.max(revision.unwrap_or_default());
+        self.past_reads.note_answered_by(&origin, from);
+        self.answer(origin, answer);
+        committed
     }
 
     pub fn handle_connected(&mut self, replica: &mut Replica, peer: &Name) {

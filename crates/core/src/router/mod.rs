@@ -26,7 +26,7 @@ use crate::applying::Applying;
 use crate::call::{Allowance, Answer, CALL_TICKS_MAX, Call, ChoreId, Operation, Origin};
 use crate::chores::Leading;
 use crate::failure::Failure;
-use crate::forwarding::{CostlyPeerCalls, Forwards, RequestIds};
+use crate::forwarding::{CostlyPeerCalls, Forwards, Outgoing, RequestIds};
 use crate::leases::Stopwatch;
 use crate::message::PeerMessage;
 use crate::outbox::Outbox;
@@ -66,6 +66,7 @@ pub(crate) struct Router {
     /// The highest revision that the leader's answers have shown to this node's clients.
     shown_by_leader: Index,
     forwards: Forwards,
+    outgoing: Outgoing,
     request_ids: RequestIds,
     costly_peer_calls: CostlyPeerCalls,
     transfers: LeaderTransfers,
@@ -94,6 +95,7 @@ impl Router {
             referrals: Vec::new(),
             shown_by_leader: Index(0),
             forwards: Forwards::new(),
+            outgoing: Outgoing::default(),
             request_ids: RequestIds::new(seed),
             costly_peer_calls: CostlyPeerCalls::default(),
             transfers: LeaderTransfers::new(),
@@ -153,6 +155,14 @@ impl Router {
         if let Operation::Vouch(process) = operation {
             return self.answer(origin, admin::vouch(replica, process));
         }
+        // A draft is made from the request itself.
+        let operation = match operation {
+            Operation::Record(record) if allowance.costly => match record.decode() {
+                Ok(request) => Operation::Kv(Arc::new(request)),
+                Err(refusal) => return self.answer(origin, Err(refusal.into())),
+            },
+            operation => operation,
+        };
         let deadline = self.now + CALL_TICKS_MAX;
         let call = Call { origin, operation, deadline, allowance, cancellation, term: None };
         self.past_reads.note_call(handle, &call);
@@ -231,6 +241,7 @@ impl Router {
             Operation::Init(_) | Operation::Vouch(_) => {
                 unreachable!("such a request is answered where it arrives")
             }
+            Operation::Records(_) => unreachable!("each of them is a call of its own"),
             _ if !replica.is_leader() => self.forward(replica, call),
             Operation::Kv(_) | Operation::Record(_)
                 if !self.fences.admits(&call, replica.term()) =>

@@ -1,29 +1,101 @@
 //! Moves a leader's writes from its queue through evaluation to a proposal, and answers them.
 
-use tidemark_kv::{Command, Context, Draft, LeaderTime, Prefetched, Request};
+use tidemark_kv::{Command, Context, Draft, Heading, LeaderTime, Prefetched, Request, Turn};
 use tidemark_log::Index;
 use tidemark_replica::{ELECTION_TICKS, Replica, Sample};
 
 use super::{Router, context_of};
 use crate::admin;
-use crate::call::{Answer, CALL_TICKS_MAX, Call, Operation};
+use crate::call::{Allowance, Answer, CALL_TICKS_MAX, Call, Operation};
 use crate::message::PeerMessage;
 use crate::output::Output;
 use crate::reads::Waiter;
-use crate::writes::{self, Decided, Decision, Drafting, Evaluation};
+use crate::replies::Replies;
+use crate::reply_memory::SMALL_REPLY_BYTES_MAX;
+use crate::writes::{self, Batch, Decided, Decision, Drafting, Evaluation, Forwarded, Ordering};
+
+/// What the reply to a claim takes among [`Replies`].
+const REPLY_BYTES_USUAL: usize = 40;
 
 impl Router {
+    /// Queues the writes together, if [`Self::route`] would queue each of them. Otherwise it routes each.
+    pub(super) fn route_forwarded(&mut self, replica: &mut Replica, writes: Forwarded) {
+        self.follow_term(replica);
+        if replica.is_leader()
+            && replica.may_answer()
+            && !replica.refuses_puts()
+            && self.fences.admits_all(&writes, replica.term())
+            && self.writes.has_room_for_all(&writes)
+        {
+            return self.writes.admit_all(writes);
+        }
+        self.route_all(replica, Batch::Forwarded(writes).into_calls());
+    }
+
     pub fn handle_prefetched(
         &mut self,
         replica: &mut Replica,
-        write: Evaluation,
+        writes: Evaluation,
         rows: Prefetched,
     ) {
         self.follow_term(replica);
-        let index = self.index_to_propose_at(replica, write.call());
-        let link = index.and_then(|_| replica.next_link());
-        let (call, decision) = self.writes.evaluate(write, rows, index, link);
-        self.carry_out(replica, call, decision);
+        let prefetched = rows.count();
+        let (mut batch, mut ordering) = self.writes.begin_ordering(writes, rows);
+        match batch.split_off(prefetched) {
+            Some(rest) if replica.is_leader() => self.writes.readmit_singly(rest),
+            Some(rest) => self.route_all(replica, rest.into_calls()),
+            None => {}
+        }
+        match batch {
+            Batch::Forwarded(writes)
+                if may_propose(replica) && self.fences.admits_all(&writes, replica.term()) =>
+            {
+                self.order_forwarded(replica, writes, &mut ordering);
+            }
+            batch => self.order_calls(replica, batch.into_calls(), &mut ordering),
+        }
+        self.writes.end_ordering(ordering);
+    }
+
+    fn order_calls(&mut self, replica: &mut Replica, calls: Vec<Call>, ordering: &mut Ordering) {
+        for (number, call) in calls.into_iter().enumerate() {
+            let turn = self
+                .index_to_propose_at(replica, &call)
+                .map(|_| next_turn(replica, call.origin.forwarded_as(), call.allowance));
+            let (decision, memory) =
+                self.writes.order(ordering, number, || call.operation.decode(), turn);
+            let decision = decision.into_owned(memory);
+            self.carry_out(replica, call, decision);
+        }
+    }
+
+    /// The writes that become entries, with replies that need no reservation, stay together as a run.
+    fn order_forwarded(
+        &mut self,
+        replica: &mut Replica,
+        writes: Forwarded,
+        ordering: &mut Ordering,
+    ) {
+        let mut replies = Vec::with_capacity(REPLY_BYTES_USUAL * writes.records.count());
+        for number in 0..writes.records.count() {
+            let id = writes.id_of(number);
+            let turn = next_turn(replica, Some(id), writes.allowance);
+            match self.writes.order(ordering, number, || writes.request(number), Some(turn)) {
+                (Decision::Propose(effects, reply), _)
+                    if reply.body.len() <= SMALL_REPLY_BYTES_MAX =>
+                {
+                    Replies::encode(id, reply, &mut replies);
+                    replica.propose(effects);
+                }
+                (decision, memory) => {
+                    let decision = decision.into_owned(memory);
+                    self.carry_out(replica, writes.call(number), decision);
+                }
+            }
+        }
+        if let Some(replies) = Replies::parse(replies.into()) {
+            self.proposals.push_run(writes, replies);
+        }
     }
 
     pub fn handle_drafted(
@@ -39,9 +111,10 @@ impl Router {
         self.outbox.push(Output::Discard(draft));
     }
 
-    pub fn handle_not_prefetched(&mut self, write: Evaluation) {
-        let call = self.writes.abandon(write);
-        self.park(call);
+    pub fn handle_not_prefetched(&mut self, writes: Evaluation) {
+        for call in self.writes.abandon(writes) {
+            self.park(call);
+        }
     }
 
     pub fn handle_not_drafted(&mut self, write: Drafting) {
@@ -65,6 +138,10 @@ impl Router {
         {
             match decided {
                 Decided::Answer(origin, answer) => self.answer(origin, answer),
+                Decided::Written(name, replies) => {
+                    let hash = replica.hash_at(replies.last());
+                    self.outbox.send(name, PeerMessage::Written { replies, hash });
+                }
                 Decided::Reroute(call) => self.route(replica, call),
                 Decided::Return(name, id) => self.outbox.send(name, PeerMessage::NotLeader { id }),
             }
@@ -92,8 +169,8 @@ impl Router {
 
     /// The index that this write would take, or `None` if this node may not propose it now.
     fn index_to_propose_at(&self, replica: &Replica, write: &Call) -> Option<Index> {
-        let may_propose = replica.is_leader() && !replica.is_handing_over();
-        (may_propose && self.fences.admits(write, replica.term())).then(|| replica.next_index())
+        (may_propose(replica) && self.fences.admits(write, replica.term()))
+            .then(|| replica.next_index())
     }
 
     fn carry_out(&mut self, replica: &mut Replica, call: Call, decision: Decision) {
@@ -124,6 +201,7 @@ impl Router {
     }
 
     pub(super) fn tick_writes(&mut self, replica: &mut Replica) {
+        self.writes.drop_spent();
         let now = self.now;
         let is_over = |call: &Call| call.is_expired(now) || call.cancellation.is_cancelled();
         let costly = self.writes.take_costly(is_over);
@@ -135,6 +213,15 @@ impl Router {
             self.answer(origin, answer);
         }
     }
+}
+
+fn may_propose(replica: &Replica) -> bool {
+    replica.is_leader() && !replica.is_handing_over()
+}
+
+fn next_turn(replica: &Replica, forwarded_as: Option<u64>, allowance: Allowance) -> Turn {
+    let heading = Heading { link: replica.next_link(), forwarded_as };
+    Turn { index: replica.next_index(), heading, reply_bytes_max: allowance.reply_bytes }
 }
 
 fn leader_time(replica: &Replica, millis: u64) -> LeaderTime {

@@ -10,7 +10,7 @@ use tidemark_kv::{Cost, Draft, DraftReply, DraftTicket, EncodedResponse, Meter, 
 use tidemark_log::Index;
 
 use super::Limits;
-use super::queue::CallQueue;
+use super::queue::WriteQueue;
 use crate::call::{Answer, Call, Origin, Reply};
 use crate::reply_memory::{ReplyMemory, Reservation};
 
@@ -61,7 +61,7 @@ impl Encoding {
 
 pub(super) struct Drafts {
     limits: Limits,
-    queue: CallQueue,
+    queue: WriteQueue,
     /// The writes whose turn has come, until the state has applied what their tickets require.
     awaiting_state: VecDeque<Drafting>,
     /// How many are with a worker thread.
@@ -70,12 +70,12 @@ pub(super) struct Drafts {
 
 impl Drafts {
     pub fn new(limits: Limits) -> Self {
-        let queue = CallQueue::new(limits.window_max, limits.queue_bytes_max);
+        let queue = WriteQueue::new(limits.window_max, limits.queue_bytes_max);
         Self { limits, queue, awaiting_state: VecDeque::new(), running: 0 }
     }
 
     pub fn has_room(&self) -> bool {
-        self.queue.has_room()
+        self.queue.has_room_for(1)
     }
 
     pub fn awaits_store(&self) -> bool {
@@ -83,7 +83,7 @@ impl Drafts {
     }
 
     pub fn push(&mut self, call: Call) {
-        self.queue.push(call);
+        self.queue.push_call(call);
     }
 
     /// Returns a write that a worker thread may now evaluate. It must come back to [`Self::finish`].
@@ -95,8 +95,8 @@ impl Drafts {
     ) -> Option<Drafting> {
         while self.running + self.awaiting_state.len() < self.limits.drafts_max
             && sequencer.bulk_entries() < BULK_ENTRIES_MAX
-            && let Some((call, _)) =
-                self.queue.pop_if(|call| memory.has_room_for(call.allowance.reply_bytes))
+            && let Some(call) =
+                self.queue.pop_call_if(|call| memory.has_room_for(call.allowance.reply_bytes))
         {
             let ticket = sequencer.begin_draft(call.request());
             let entry_bytes_max = self.limits.entry_bytes_max;

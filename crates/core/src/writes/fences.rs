@@ -11,6 +11,7 @@ use tidemark_log::{Index, Term};
 use tidemark_mutant::mutant;
 use tidemark_replica::Name;
 
+use super::Forwarded;
 use crate::call::{Call, Origin};
 
 /// The fences of one term of leadership.
@@ -51,16 +52,21 @@ impl Fences {
     /// Whether the leader of `term` may propose this write.
     pub fn admits(&self, write: &Call, term: Term) -> bool {
         let Origin::Peer(_, id) = write.origin else { return true };
-        is_meant_for(write, term) && !self.is_fenced(id)
+        is_meant_for(write.term, term) && !self.is_any_fenced(id..=id)
+    }
+
+    /// Whether it may propose every one of these.
+    pub fn admits_all(&self, writes: &Forwarded, term: Term) -> bool {
+        is_meant_for(Some(writes.term), term) && !self.is_any_fenced(writes.ids())
     }
 
     /// A write that has been fenced is never proposed.
     ///
     /// A sale is delayed on a connection that has broken. Its sender fences it, finds no receipt and
     /// sends it again. If the first copy were proposed when it arrived, the sale would happen twice.
-    fn is_fenced(&self, id: u64) -> bool {
+    fn is_any_fenced(&self, ids: RangeInclusive<u64>) -> bool {
         mutant!(IgnoreFence => return false);
-        self.ranges.range(..=id).next_back().is_some_and(|(_, last)| id <= *last)
+        self.ranges.range(..=ids.end()).any(|(_, last)| ids.start() <= last)
     }
 }
 
@@ -68,15 +74,15 @@ impl Fences {
 ///
 /// A sale is on its way to A in term 1. B leads term 2, and the sender, which finds no receipt,
 /// sends the sale to B. If A led term 3 and proposed the first copy, the sale would happen twice.
-fn is_meant_for(write: &Call, term: Term) -> bool {
+fn is_meant_for(named: Option<Term>, term: Term) -> bool {
     mutant!(ProposeInAnyTerm => return true);
-    write.term == Some(term)
+    named == Some(term)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::write;
+    use crate::testing::{forwarded_puts, write};
 
     fn forwarded(id: u64, term: u64) -> Call {
         Call { origin: Origin::Peer("n1".into(), id), term: Some(Term(term)), ..write(0) }
@@ -91,6 +97,15 @@ mod tests {
         assert_eq!([9, 10, 20, 21].map(|id| admits(id, 2)), [true, false, false, true]);
         assert!(!admits(21, 1) && !admits(21, 3));
         assert!(fences.admits(&write(1), Term(2)));
+    }
+
+    #[test]
+    fn a_batch_is_admitted_whole_only_if_no_fence_has_any_of_its_ids() {
+        let mut fences = Fences::default();
+        fences.insert(&"n2".into(), 10..=11, Index(5));
+        let admits = |first, term| fences.admits_all(&forwarded_puts(first, 4), Term(term));
+        assert_eq!([6, 7, 9, 11, 12].map(|it| admits(it, 1)), [true, false, false, false, true]);
+        assert!(!admits(12, 2));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! On the leader: takes each write from its arrival to the decision whether to propose it.
 //!
-//! A write waits in the *queue* until there is room in the *window*, which holds the writes that
+//! Writes move in [batches](Batch). A write waits in the *queue* until there is room in the *window*, which holds the writes that
 //! are being prefetched or are not yet committed. A full queue refuses at once, which bounds the
 //! latency of the writes that are admitted. The window shrinks as compaction falls behind.
 //! [Urgent](tidemark_kv::Request::is_urgent) writes have a queue of their own, and need no room in the window.
@@ -9,34 +9,38 @@
 //! evaluates the write against those rows and its *overlay*, which holds the effects of the writes
 //! that have been proposed and not yet applied.
 
+mod batch;
 mod drafts;
+mod evaluation;
 mod fences;
 mod proposals;
 mod queue;
 #[cfg(test)]
 mod tests;
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use tidemark_kv::{
-    Context, Cost, Draft, EncodedResponse, Heading, Meter, Outcome, Prefetched, ReadTicket,
-    Receipt, Refusal, Sequencer, View, prefetch_within,
+    Context, Draft, Outcome, Prefetched, ReadTicket, Refusal, Request, ResponseRef, Sequencer, Turn,
 };
 use tidemark_log::{Index, Term};
 use tidemark_mutant::mutant;
 use tidemark_replica::Replica;
 
+pub(crate) use self::batch::{Batch, Forwarded, fit_one_batch};
 use self::drafts::Drafts;
 pub use self::drafts::{Drafting, Encoding};
+pub use self::evaluation::Evaluation;
 pub(crate) use self::fences::Fences;
 pub(crate) use self::proposals::{Decided, Proposals};
-use self::queue::CallQueue;
-use crate::call::{Answer, Call, Operation, Reply};
+use self::queue::WriteQueue;
+use crate::call::{Call, Reply};
 use crate::failure::Failure;
-use crate::reply_memory::{PART_BYTES_MAX, ReplyMemory, Reservation, SMALL_REPLY_BYTES_MAX};
+use crate::reply_memory::{PART_BYTES_MAX, ReplyMemory, SMALL_REPLY_BYTES_MAX};
 
-/// What the prefetch of an ordinary write may cost. It pins the overlay and holds a place in the
-/// window meanwhile, so a write that needs more is tried again as a costly one.
-const PREFETCH_COST_MAX: Cost = Cost { rows: 768, bytes: 512 << 10 };
+/// The memory of this many prefetched batches is kept for the next ones.
+const SPENT_MAX: usize = 128;
 
 /// The bounds on the work that a node has in hand.
 #[derive(Clone, Copy, Debug)]
@@ -67,42 +71,19 @@ pub struct Limits {
     pub reply_bytes_max: usize,
 }
 
-/// An ordinary write on its way through a prefetch.
-#[derive(Debug)]
-pub struct Evaluation {
-    call: Call,
+/// A batch that has come back from its prefetch, until it is given to [`Writes::end_ordering`].
+pub(crate) struct Ordering {
     ticket: ReadTicket,
-    bytes: usize,
-}
-
-impl Evaluation {
-    /// Reads what the write could need, unless that costs too much or the call is cancelled.
-    pub fn prefetch(&self, view: &impl View) -> Prefetched {
-        let meter = Meter::new(PREFETCH_COST_MAX).until(&self.call.cancellation);
-        let is_forwarded = self.call.origin.forwarded_as().is_some();
-        match self.call.operation.decode() {
-            Ok(request) => prefetch_within(view, &request, &meter).prepare(&request, is_forwarded),
-            Err(refusal) => Prefetched::refused(view, refusal),
-        }
-    }
-
-    /// Whether the request is [wide](tidemark_kv::Request::is_wide). A record never is.
-    pub fn is_wide(&self) -> bool {
-        matches!(&self.call.operation, Operation::Kv(request) if request.is_wide())
-    }
-
-    pub(crate) fn call(&self) -> &Call {
-        &self.call
-    }
+    rows: Prefetched,
 }
 
 /// What to do with a write that has come back from another thread.
 #[derive(Debug)]
-pub(crate) enum Decision {
+pub(crate) enum Decision<R = Reply> {
     /// Propose these effects at once, and give this reply when they commit.
-    Propose(Bytes, Reply),
+    Propose(Bytes, R),
     /// It changes nothing. Give this answer once leadership is confirmed and this index committed.
-    Confirm(Index, Answer),
+    Confirm(Index, Result<R, Failure>),
     /// Give this failure at once, since it says nothing about the state.
     Fail(Failure),
     /// It failed for a passing reason, and another attempt may do better.
@@ -111,11 +92,11 @@ pub(crate) enum Decision {
     Reroute,
 }
 
-impl Decision {
-    fn of<R>(outcome: Outcome<R>, reply: impl FnOnce(R) -> Reply) -> Self {
+impl<R> Decision<R> {
+    fn of(outcome: Outcome<R>) -> Self {
         match outcome {
-            Outcome::Write { effects, response } => Self::Propose(effects, reply(response)),
-            Outcome::Read { response, saw } => Self::Confirm(saw, Ok(reply(response))),
+            Outcome::Write { effects, response } => Self::Propose(effects, response),
+            Outcome::Read { response, saw } => Self::Confirm(saw, Ok(response)),
             // The client's node decides whether to try these again, and with what allowance.
             Outcome::ReplyTooLarge { bytes } => Self::Fail(Failure::ReplyTooLarge(bytes)),
             Outcome::Refused {
@@ -125,6 +106,23 @@ impl Decision {
             Outcome::Refused { refusal, .. } if refusal.is_transient() => Self::RetryLater,
             Outcome::Refused { refusal, saw } => Self::Confirm(saw, Err(refusal.into())),
         }
+    }
+
+    fn map(self, reply: impl FnOnce(R) -> Reply) -> Decision {
+        match self {
+            Self::Propose(effects, response) => Decision::Propose(effects, reply(response)),
+            Self::Confirm(saw, answer) => Decision::Confirm(saw, answer.map(reply)),
+            Self::Fail(failure) => Decision::Fail(failure),
+            Self::RetryLater => Decision::RetryLater,
+            Self::Reroute => Decision::Reroute,
+        }
+    }
+}
+
+impl Decision<ResponseRef<'_>> {
+    /// Copies the response, and counts it against `memory` until it is dropped.
+    pub fn into_owned(self, memory: &ReplyMemory) -> Decision {
+        self.map(|it| Reply::Encoded(it.to_encoded(), memory.reserve(it.body.len())))
     }
 }
 
@@ -146,12 +144,14 @@ pub(crate) struct Writes {
     sequencer: Option<Sequencer>,
     /// The applied index that the sequencer was last told.
     applied: Index,
-    queue: CallQueue,
-    urgent: CallQueue,
+    queue: WriteQueue,
+    urgent: WriteQueue,
     /// The present size of the window.
     window: usize,
     prefetching: usize,
     prefetching_bytes: usize,
+    /// The results of earlier prefetches, which are kept for their memory.
+    spent: Vec<Prefetched>,
     drafts: Drafts,
     reply_memory: ReplyMemory,
 }
@@ -163,11 +163,12 @@ impl Writes {
             term: None,
             sequencer: None,
             applied: Index(0),
-            queue: CallQueue::new(limits.queue_max, limits.queue_bytes_max),
-            urgent: CallQueue::new(limits.queue_max, limits.queue_bytes_max),
+            queue: WriteQueue::new(limits.queue_max, limits.queue_bytes_max),
+            urgent: WriteQueue::new(limits.queue_max, limits.queue_bytes_max),
             window: limits.window_max,
             prefetching: 0,
             prefetching_bytes: 0,
+            spent: Vec::new(),
             drafts: Drafts::new(limits),
             reply_memory: ReplyMemory::new(limits.reply_bytes_max),
         }
@@ -209,9 +210,9 @@ impl Writes {
         if write.allowance.costly {
             self.drafts.has_room()
         } else if write.operation.is_urgent() {
-            self.urgent.has_room()
+            self.urgent.has_room_for(1)
         } else {
-            self.queue.has_room()
+            self.queue.has_room_for(1)
         }
     }
 
@@ -219,10 +220,32 @@ impl Writes {
         if write.allowance.costly {
             self.drafts.push(write);
         } else if write.operation.is_urgent() {
-            self.urgent.push(write);
+            self.urgent.push_call(write);
         } else {
-            self.queue.push(write);
+            self.queue.push_call(write);
         }
+    }
+
+    pub fn has_room_for_all(&self, writes: &Forwarded) -> bool {
+        mutant!(UnboundedQueue => return true);
+        self.queue.has_room_for(writes.records.count())
+    }
+
+    pub fn admit_all(&mut self, writes: Forwarded) {
+        self.queue.push(Batch::Forwarded(writes));
+    }
+
+    /// Takes back writes whose prefetch was not begun because the disk is slow. They are next, and each
+    /// is a batch of its own, so that their reads overlap.
+    pub fn readmit_singly(&mut self, mut writes: Batch) {
+        let queue = match &writes {
+            Batch::Calls(calls, _) if calls[0].operation.is_urgent() => &mut self.urgent,
+            _ => &mut self.queue,
+        };
+        for count in (1..writes.count()).rev() {
+            queue.push_front(writes.split_off(count).expect("it has one more"));
+        }
+        queue.push_front(writes);
     }
 
     /// Takes the state's progress. The first call in a term begins evaluation, so it must wait
@@ -244,17 +267,23 @@ impl Writes {
         next_index.0.saturating_sub(self.applied.0) > self.limits.unapplied_max
     }
 
-    /// Moves the oldest write into the window, if there is room beside the `proposed` writes that
-    /// wait for their commit.
+    /// Moves the oldest batch into the window, or as much of it as has room beside the `proposed` writes
+    /// that wait for their commit.
     pub fn next_to_prefetch(&mut self, proposed: usize) -> Option<Evaluation> {
         let sequencer = self.sequencer.as_mut()?;
-        let has_memory = sequencer.bytes() + self.prefetching_bytes < self.limits.overlay_bytes_max;
-        let has_room = has_memory && self.prefetching + proposed < self.window;
-        let (call, bytes) =
-            self.urgent.pop_if(|_| has_memory).or_else(|| self.queue.pop_if(|_| has_room))?;
-        self.prefetching += 1;
-        self.prefetching_bytes += bytes;
-        Some(Evaluation { call, ticket: sequencer.begin(), bytes })
+        if sequencer.bytes() + self.prefetching_bytes >= self.limits.overlay_bytes_max {
+            return None;
+        }
+        let room = self.window.saturating_sub(self.prefetching + proposed);
+        let batch = self.urgent.pop(usize::MAX).or_else(|| self.queue.pop(room))?;
+        self.prefetching += batch.count();
+        self.prefetching_bytes += batch.bytes();
+        Some(Evaluation { batch, ticket: sequencer.begin(), spent: self.spent.pop().map(Box::new) })
+    }
+
+    /// Frees what is kept for the next batches, which may have large values.
+    pub fn drop_spent(&mut self) {
+        self.spent.clear();
     }
 
     /// Whether a costly write waits for the store to apply the writes before it.
@@ -266,51 +295,38 @@ impl Writes {
         self.drafts.start_next(self.sequencer.as_mut()?, self.applied, &self.reply_memory)
     }
 
-    /// Evaluates an ordinary write, given the index that it would take if this node may propose, and
-    /// the link that it would have.
-    pub fn evaluate(
-        &mut self,
-        write: Evaluation,
-        rows: Prefetched,
-        index: Option<Index>,
-        link: Option<u64>,
-    ) -> (Call, Decision) {
-        let (Some(sequencer), Some(index)) = (&mut self.sequencer, index) else {
-            return (self.abandon(write), Decision::Reroute);
-        };
-        let Evaluation { call, ticket, bytes } = write;
-        let memory = &self.reply_memory;
-        let has_room = memory.has_room_for(PART_BYTES_MAX);
-        let room = if has_room { PART_BYTES_MAX } else { SMALL_REPLY_BYTES_MAX };
-        let reply_bytes_max = room.min(call.allowance.reply_bytes);
-        let heading = Heading { link, forwarded_as: call.origin.forwarded_as() };
-        let outcome = sequencer.evaluate_within(
-            ticket,
-            || call.operation.decode(),
-            rows,
-            index,
-            reply_bytes_max,
-            heading,
-        );
-        let in_receipt = match &outcome {
-            Outcome::Write { effects, .. } => Receipt::reply_in(effects),
-            _ => None,
-        };
-        let decision = Decision::of(outcome, |response| {
-            if let Some(body) = in_receipt {
-                // A plain put has no body, and so needs no allocation.
-                let body = if body.is_empty() { Vec::new() } else { vec![body] };
-                let reply = EncodedResponse { revision: response.revision(), body };
-                return Reply::Encoded(reply, Reservation::default());
-            }
-            let is_small = response.encoded_len() <= SMALL_REPLY_BYTES_MAX;
-            if is_small { Reply::Kv(response.into()) } else { Reply::encode(&response, memory) }
-        });
-        self.end_prefetch(bytes);
-        (call, decision)
+    /// Takes a batch out of the window. Returns it, and what [`Self::order`] needs for its writes.
+    pub fn begin_ordering(&mut self, writes: Evaluation, rows: Prefetched) -> (Batch, Ordering) {
+        self.end_prefetch(&writes.batch);
+        (writes.batch, Ordering { ticket: writes.ticket, rows })
     }
 
-    /// Like [`Self::evaluate`], for a costly write and its draft.
+    /// Decides the write at `number` in its batch. It has a `turn` if this node may propose it.
+    pub fn order<'a>(
+        &mut self,
+        Ordering { ticket, rows }: &mut Ordering,
+        number: usize,
+        request: impl Fn() -> Result<Cow<'a, Request>, Refusal>,
+        turn: Option<Turn>,
+    ) -> (Decision<ResponseRef<'_>>, &ReplyMemory) {
+        let memory = &self.reply_memory;
+        let (Some(sequencer), Some(turn)) = (&mut self.sequencer, turn) else {
+            return (Decision::Reroute, memory);
+        };
+        let has_room = memory.has_room_for(PART_BYTES_MAX);
+        let room = if has_room { PART_BYTES_MAX } else { SMALL_REPLY_BYTES_MAX };
+        let turn = Turn { reply_bytes_max: turn.reply_bytes_max.min(room), ..turn };
+        (Decision::of(sequencer.order(ticket, rows, number, request, turn)), memory)
+    }
+
+    pub fn end_ordering(&mut self, Ordering { ticket, rows }: Ordering) {
+        self.return_ticket(ticket);
+        if self.spent.len() < SPENT_MAX {
+            self.spent.push(rows);
+        }
+    }
+
+    /// Decides a costly write from its draft, given the index that it would take if this node may propose.
     pub fn adopt(
         &mut self,
         write: Drafting,
@@ -328,20 +344,18 @@ impl Writes {
         {
             *effects = response.receipt(id).followed_by(effects);
         }
-        let decision = Decision::of(outcome, |reply| {
+        let decision = Decision::of(outcome).map(|reply| {
             let reservation = self.reply_memory.reserve(reply.encoded_len());
             Reply::Drafted(Box::new(reply), reservation)
         });
         (call, decision)
     }
 
-    /// Takes back an ordinary write without evaluating it.
-    pub fn abandon(&mut self, write: Evaluation) -> Call {
-        self.end_prefetch(write.bytes);
-        if let Some(sequencer) = &mut self.sequencer {
-            sequencer.abandon(write.ticket);
-        }
-        write.call
+    /// Takes back a batch without evaluating it.
+    pub fn abandon(&mut self, writes: Evaluation) -> Vec<Call> {
+        self.end_prefetch(&writes.batch);
+        self.return_ticket(writes.ticket);
+        writes.batch.into_calls()
     }
 
     /// Takes back a costly write without evaluating it.
@@ -361,10 +375,7 @@ impl Writes {
     /// Removes the oldest ordinary write from the queue if its time is up.
     pub fn pop_expired(&mut self, now: u64) -> Option<Call> {
         let is_expired = |call: &Call| call.is_expired(now);
-        self.urgent
-            .pop_if(is_expired)
-            .or_else(|| self.queue.pop_if(is_expired))
-            .map(|(call, _)| call)
+        self.urgent.pop_call_if(is_expired).or_else(|| self.queue.pop_call_if(is_expired))
     }
 
     /// Removes every ordinary write from the queue.
@@ -379,8 +390,14 @@ impl Writes {
         self.drafts.take_if(self.sequencer.as_mut(), wanted)
     }
 
-    fn end_prefetch(&mut self, bytes: usize) {
-        self.prefetching -= 1;
-        self.prefetching_bytes -= bytes;
+    fn end_prefetch(&mut self, batch: &Batch) {
+        self.prefetching -= batch.count();
+        self.prefetching_bytes -= batch.bytes();
+    }
+
+    fn return_ticket(&mut self, ticket: ReadTicket) {
+        if let Some(sequencer) = &mut self.sequencer {
+            sequencer.abandon(ticket);
+        }
     }
 }

@@ -2,17 +2,27 @@
 
 use std::collections::VecDeque;
 
-use tidemark_log::{Index, Position};
+use tidemark_log::{Index, Position, Term};
 use tidemark_mutant::mutant;
 use tidemark_replica::{CommitStatus, Name};
 
-use crate::call::{Answer, Call, Operation, Origin, Reply};
+use super::Forwarded;
+use crate::call::{Answer, Call, Origin, Reply};
 use crate::failure::Failure;
+use crate::replies::Replies;
+use crate::reply_memory::Reservation;
 
 /// The proposals in the order of their positions. They outlive the term in which they were made,
 /// because the next leader may commit them.
 pub(crate) struct Proposals {
-    waiting: VecDeque<Proposal>,
+    waiting: VecDeque<Waiting>,
+    /// The number of their entries.
+    entries: usize,
+}
+
+enum Waiting {
+    One(Proposal),
+    Run(Run),
 }
 
 struct Proposal {
@@ -21,6 +31,30 @@ struct Proposal {
     /// The answer, if the entry commits.
     reply: Reply,
     deadline: u64,
+}
+
+/// The entries of a batch that another node has forwarded. They nearly always commit together, and are
+/// then answered together. Otherwise each becomes a proposal of its own.
+struct Run {
+    sender: Name,
+    term: Term,
+    replies: Replies,
+    deadline: u64,
+}
+
+impl Waiting {
+    /// The position of its first entry.
+    fn position(&self) -> Position {
+        match self {
+            Self::One(proposal) => proposal.position,
+            Self::Run(run) => Position { term: run.term, index: run.replies.first() },
+        }
+    }
+
+    fn deadline(&self) -> u64 {
+        let (Self::One(Proposal { deadline, .. }) | Self::Run(Run { deadline, .. })) = self;
+        *deadline
+    }
 }
 
 /// What is kept of a proposed call.
@@ -35,12 +69,10 @@ enum Proposer {
 
 impl Proposer {
     fn of(call: Call) -> Self {
-        match (&call.operation, &call.origin) {
-            (Operation::Kv(_), Origin::Client(_) | Origin::Leader(_)) => Self::Client(call),
-            (Operation::Kv(_) | Operation::Record(_), Origin::Peer(name, id)) => {
-                Self::Peer(name.clone(), *id)
-            }
-            _ => Self::Operator(call.origin),
+        match call.origin {
+            origin if !call.operation.is_kv() => Self::Operator(origin),
+            Origin::Peer(name, id) => Self::Peer(name, id),
+            Origin::Client(_) | Origin::Leader(_) => Self::Client(call),
         }
     }
 
@@ -56,6 +88,8 @@ impl Proposer {
 /// What to do about a proposal of which there is nothing more to learn.
 pub(crate) enum Decided {
     Answer(Origin, Answer),
+    /// These writes of the node of this name have committed.
+    Written(Name, Replies),
     /// The entry can never commit, so the write may be routed again.
     Reroute(Call),
     /// The same holds for a write that this node forwarded under this id, and which it must route.
@@ -64,28 +98,36 @@ pub(crate) enum Decided {
 
 impl Proposals {
     pub fn new() -> Self {
-        Self { waiting: VecDeque::new() }
+        Self { waiting: VecDeque::new(), entries: 0 }
     }
 
     pub fn len(&self) -> usize {
-        self.waiting.len()
+        self.entries
     }
 
     /// The deadline of the oldest proposal.
     pub fn first_deadline(&self) -> Option<u64> {
-        self.waiting.front().map(|proposal| proposal.deadline)
+        self.waiting.front().map(Waiting::deadline)
     }
 
     /// The position of the oldest proposal, if that is a change of membership.
     pub fn first_change(&self) -> Option<Position> {
-        let first = self.waiting.front()?;
+        let Waiting::One(first) = self.waiting.front()? else { return None };
         matches!(first.proposer, Proposer::Operator(_)).then_some(first.position)
     }
 
     /// The call comes back as a call only if its entry is overwritten.
     pub fn push(&mut self, position: Position, call: Call, reply: Reply) {
         let (deadline, proposer) = (call.deadline, Proposer::of(call));
-        self.waiting.push_back(Proposal { position, proposer, reply, deadline });
+        self.entries += 1;
+        self.waiting.push_back(Waiting::One(Proposal { position, proposer, reply, deadline }));
+    }
+
+    /// Takes the replies to those of `writes` that have just been proposed, in the term that they name.
+    pub fn push_run(&mut self, writes: Forwarded, replies: Replies) {
+        let Forwarded { sender, term, deadline, .. } = writes;
+        self.entries += replies.count();
+        self.waiting.push_back(Waiting::Run(Run { sender, term, replies, deadline }));
     }
 
     /// Removes the oldest proposal if there is nothing more to learn of it.
@@ -94,9 +136,17 @@ impl Proposals {
         committed: Index,
         status_of: impl Fn(Position) -> CommitStatus,
     ) -> Option<Decided> {
-        let position = self.waiting.front()?.position;
-        let status = final_status(status_of(position), position.index <= committed)?;
-        let Proposal { proposer, reply, .. } = self.waiting.pop_front()?;
+        let status_of = |it: Position| final_status(status_of(it), it.index <= committed);
+        let status = status_of(self.waiting.front()?.position())?;
+        let is_committed = |it: &mut Waiting| {
+            let last = |run: &Run| Position { term: run.term, index: run.replies.last() };
+            matches!(it, Waiting::Run(run) if status_of(last(run)) == Some(CommitStatus::Committed))
+        };
+        if let Some(Waiting::Run(run)) = self.waiting.pop_front_if(is_committed) {
+            self.entries -= run.replies.count();
+            return Some(Decided::Written(run.sender, run.replies));
+        }
+        let Proposal { proposer, reply, .. } = self.pop_one()?;
         let why = || "the leader changed".to_owned();
         Some(match (status, proposer) {
             (CommitStatus::Committed, proposer) => {
@@ -115,9 +165,29 @@ impl Proposals {
 
     /// Removes the oldest proposal if its time is up. Its entry may still commit.
     pub fn pop_expired(&mut self, now: u64) -> Option<(Origin, Answer)> {
-        let proposal = self.waiting.pop_front_if(|proposal| proposal.deadline <= now)?;
+        self.first_deadline().filter(|deadline| *deadline <= now)?;
         let why = "no majority acknowledged the write in time".to_owned();
-        Some((proposal.proposer.into_origin(), Err(Failure::OutcomeUnknown(why))))
+        Some((self.pop_one()?.proposer.into_origin(), Err(Failure::OutcomeUnknown(why))))
+    }
+
+    /// Removes the first entry's proposal. If that is in a run, the run falls apart.
+    fn pop_one(&mut self) -> Option<Proposal> {
+        match self.waiting.pop_front()? {
+            Waiting::One(proposal) => {
+                self.entries -= 1;
+                Some(proposal)
+            }
+            Waiting::Run(Run { sender, term, replies, deadline }) => {
+                for (at, (id, reply)) in replies.iter().enumerate() {
+                    let position = Position { term, index: Index(reply.revision.cast_unsigned()) };
+                    let proposer = Proposer::Peer(sender.clone(), id);
+                    let reply = Reply::Encoded(reply.to_encoded(), Reservation::default());
+                    let proposal = Proposal { position, proposer, reply, deadline };
+                    self.waiting.insert(at, Waiting::One(proposal));
+                }
+                self.pop_one()
+            }
+        }
     }
 }
 
@@ -136,7 +206,7 @@ mod tests {
     use tidemark_replica::Membership;
 
     use super::*;
-    use crate::testing::{DEADLINE, at, write};
+    use crate::testing::{DEADLINE, at, forwarded_puts, write};
 
     /// One proposal, at index 10 of term 2.
     fn proposed() -> Proposals {
@@ -148,7 +218,7 @@ mod tests {
     fn answer(committed: u64, status: CommitStatus) -> Option<Answer> {
         match proposed().pop_decided(Index(committed), |_| status)? {
             Decided::Answer(_, answer) => Some(answer),
-            Decided::Reroute(_) | Decided::Return(..) => panic!("it is routed again"),
+            _ => panic!("it is routed again"),
         }
     }
 
@@ -162,12 +232,53 @@ mod tests {
 
     #[test]
     fn an_overwritten_record_goes_back_to_its_sender() {
-        let operation = Operation::Record(tidemark_kv::Record { bytes: "".into(), may_put: true });
-        let call = Call { origin: Origin::Peer("n2".into(), 5), operation, ..write(1) };
+        let call = forwarded_puts(5, 1).call(0);
         let mut proposals = Proposals::new();
         proposals.push(at(2, 10), call, Reply::Members(Membership::default().into()));
         let overwritten = proposals.pop_decided(Index(10), |_| CommitStatus::Overwritten);
         assert!(matches!(overwritten, Some(Decided::Return(_, 5))));
+    }
+
+    /// The writes 5 to 7 of another node, at the indexes 10 to 12 of term 1.
+    fn run() -> Proposals {
+        let (mut proposals, mut replies) = (Proposals::new(), Vec::new());
+        for (id, revision) in (5..=7).zip(10..) {
+            Replies::encode(id, tidemark_kv::ResponseRef { revision, body: b"ok" }, &mut replies);
+        }
+        proposals.push_run(forwarded_puts(5, 3), Replies::parse(replies.into()).unwrap());
+        proposals
+    }
+
+    #[test]
+    fn a_run_is_answered_together_only_if_its_last_entry_commits() {
+        let mut proposals = run();
+        assert!(proposals.pop_decided(Index(9), |_| CommitStatus::Unknown).is_none());
+        let written = proposals.pop_decided(Index(12), |_| CommitStatus::Committed);
+        assert!(matches!(written, Some(Decided::Written(_, it)) if it.count() == 3));
+        assert_eq!(proposals.len(), 0);
+
+        let mut proposals = run();
+        let status = |it: Position| match it.index.0 {
+            10 => CommitStatus::Committed,
+            _ => CommitStatus::Overwritten,
+        };
+        let decided: Vec<_> =
+            std::iter::from_fn(|| proposals.pop_decided(Index(12), status)).collect();
+        assert!(matches!(
+            decided[..],
+            [
+                Decided::Answer(Origin::Peer(_, 5), Ok(_)),
+                Decided::Return(_, 6),
+                Decided::Return(_, 7)
+            ]
+        ));
+        assert_eq!(proposals.len(), 0);
+    }
+
+    #[test]
+    fn each_write_of_a_run_that_times_out_is_answered() {
+        let mut proposals = run();
+        assert_eq!(std::iter::from_fn(|| proposals.pop_expired(DEADLINE)).count(), 3);
     }
 
     #[test]

@@ -1,16 +1,16 @@
 use tidemark_etcd::pb::PutRequest;
-use tidemark_kv::MemoryState;
+use tidemark_kv::{Heading, MemoryState};
 
 use super::*;
-use crate::testing::{LIMITS, call, costly_write, state_with_long_value, write};
+use crate::testing::{LIMITS, call, costly_write, forwarded_puts, state_with_long_value, write};
 
-/// The leader of term 1, with an empty state and this many writes in its queue.
+/// The leader of term 1, with an empty state and this many writes in its queue, each in a batch of its own.
 fn leading(queued: usize) -> Writes {
     let mut writes = Writes::new(LIMITS);
     writes.enter_term(Some(Term(1)));
     writes.note_applied(Index(0));
-    for client in 0..queued {
-        writes.admit(write(client));
+    for id in 0..queued {
+        writes.admit_all(forwarded_puts(id as u64, 1));
     }
     writes
 }
@@ -20,8 +20,56 @@ fn start_all(writes: &mut Writes, proposed: usize) -> Vec<Evaluation> {
 }
 
 fn decide(writes: &mut Writes, write: Evaluation, index: Option<Index>) -> Decision {
-    let rows = write.prefetch(&MemoryState::default());
-    writes.evaluate(write, rows, index, None).1
+    decide_against(&MemoryState::default(), writes, write, index)
+}
+
+fn decide_against(
+    state: &MemoryState,
+    writes: &mut Writes,
+    mut write: Evaluation,
+    index: Option<Index>,
+) -> Decision {
+    let rows = write.prefetch(state, || false);
+    let (batch, mut ordering) = writes.begin_ordering(write, rows);
+    let [call] = batch.into_calls().try_into().unwrap();
+    let turn = |index| Turn { index, heading: Heading::default(), reply_bytes_max: usize::MAX };
+    let (decision, memory) =
+        writes.order(&mut ordering, 0, || call.operation.decode(), index.map(turn));
+    let decision = decision.into_owned(memory);
+    writes.end_ordering(ordering);
+    decision
+}
+
+fn counts(started: &[Evaluation]) -> Vec<usize> {
+    started.iter().map(|it| it.batch.count()).collect()
+}
+
+#[test]
+fn a_batch_is_cut_to_the_room_in_the_window() {
+    let mut writes = leading(0);
+    writes.admit_all(forwarded_puts(10, 3));
+    (0..3).for_each(|client| writes.admit(write(client)));
+    assert_eq!(counts(&start_all(&mut writes, 2)), [2]);
+    let started = start_all(&mut writes, 0);
+    assert_eq!(counts(&started), [1, 1]);
+    assert!(matches!(&started[0].batch, Batch::Forwarded(it) if it.ids() == (12..=12)));
+}
+
+#[test]
+fn the_writes_behind_a_slow_read_are_prefetched_one_by_one() {
+    let mut writes = leading(0);
+    writes.admit_all(forwarded_puts(10, 4));
+    let mut started = writes.next_to_prefetch(0).unwrap();
+    let rows = started.prefetch(&MemoryState::default(), || true);
+    assert_eq!(rows.count(), 1);
+    let (mut batch, ordering) = writes.begin_ordering(started, rows);
+    writes.readmit_singly(batch.split_off(1).unwrap());
+    writes.end_ordering(ordering);
+    let ids = start_all(&mut writes, 0).into_iter().map(|it| match it.batch {
+        Batch::Forwarded(writes) => writes.ids(),
+        Batch::Calls(..) => panic!("they have become calls"),
+    });
+    assert!(ids.eq([11..=11, 12..=12, 13..=13]));
 }
 
 #[test]
@@ -77,8 +125,7 @@ fn a_write_whose_reply_has_no_room_is_refused_before_it_is_written() {
         .map(|_| writes.reply_memory().reserve(PART_BYTES_MAX))
         .collect();
     let write = writes.next_to_prefetch(0).unwrap();
-    let rows = write.prefetch(&state);
-    let (_, decision) = writes.evaluate(write, rows, Some(Index(2)), None);
+    let decision = decide_against(&state, &mut writes, write, Some(Index(2)));
     assert!(matches!(decision, Decision::Fail(Failure::ReplyTooLarge(_))), "{decision:?}");
 }
 

@@ -19,7 +19,7 @@
 //! A put's `mod_revision` is the entry's index, and an `index` or a `create_revision` of 0 stands for
 //! that too. So a list can be encoded before its place in the log is known.
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use prost::encoding::{encode_varint, encoded_len_varint};
 use tidemark_log::Index;
 use xxhash_rust::xxh3::xxh3_64;
@@ -96,14 +96,14 @@ impl<'a> Encoder<'a> {
     }
 
     /// Appends the list and the body. Each long value is hashed once and copied once.
-    pub fn encode(&self, out: &mut Vec<u8>) {
-        out.push(LIST);
-        out.extend((self.list_len as u32).to_le_bytes());
+    pub fn encode(&self, out: &mut impl BufMut) {
+        out.put_u8(LIST);
+        out.put_u32_le(self.list_len as u32);
         self.put_list(out);
         for Effect { key, content, .. } in self.effects {
             let value = content.as_ref().map(|(_, value)| value);
             for bytes in std::iter::once(key).chain(value).filter(|it| self.form.has_in_body(it)) {
-                out.extend_from_slice(bytes);
+                out.put_slice(bytes);
             }
         }
     }
@@ -132,9 +132,9 @@ trait Sink {
     fn hash_of(&mut self, bytes: &[u8]);
 }
 
-impl Sink for Vec<u8> {
+impl<B: BufMut> Sink for B {
     fn bytes(&mut self, bytes: &[u8]) {
-        self.extend_from_slice(bytes);
+        self.put_slice(bytes);
     }
 
     fn number(&mut self, number: u64) {
@@ -142,7 +142,7 @@ impl Sink for Vec<u8> {
     }
 
     fn hash_of(&mut self, bytes: &[u8]) {
-        self.extend(hash_of(bytes).to_le_bytes());
+        self.put_u64_le(hash_of(bytes));
     }
 }
 
@@ -267,6 +267,14 @@ pub(super) fn take_effect<'a>(
     effect
 }
 
+/// The table and the key of the effect at the front of `rest`.
+pub(super) fn row_of<'a>(rest: &'a [u8], body: &'a [u8]) -> Option<(Table, &'a [u8])> {
+    let id = ValueId { index: Index(0), ordinal: 0 };
+    let mut reader = Reader { rest, body, id, share: |_: &[u8], _| Bytes::new() };
+    let mut flags = Flags(reader.byte()?);
+    Some((reader.table(&mut flags)?, reader.slice(flags.take(KEY_IN_BODY))?.0))
+}
+
 /// Flags that have yet to be acted on. One that is left over is from a later version.
 struct Flags(u8);
 
@@ -289,11 +297,10 @@ struct Reader<'a, F> {
     share: F,
 }
 
-impl<F: FnMut(&[u8], Option<u64>) -> Bytes> Reader<'_, F> {
+impl<'a, F: FnMut(&[u8], Option<u64>) -> Bytes> Reader<'a, F> {
     fn effect(&mut self) -> Option<Effect> {
         let mut flags = Flags(self.byte()?);
-        let table =
-            if flags.take(HAS_TABLE) { Table::from_byte(self.byte()?)? } else { Table::Keys };
+        let table = self.table(&mut flags)?;
         let key = self.key_or_value(flags.take(KEY_IN_BODY))?;
         let (mut previous, mut content) = (None, None);
         if table == Table::Keys && flags.take(HAS_PREVIOUS) {
@@ -342,14 +349,24 @@ impl<F: FnMut(&[u8], Option<u64>) -> Bytes> Reader<'_, F> {
         take_number(&mut self.rest).map(|it| if it == 0 { self.id.index } else { Index(it) })
     }
 
+    fn table(&mut self, flags: &mut Flags) -> Option<Table> {
+        if flags.take(HAS_TABLE) { Table::from_byte(self.byte()?) } else { Some(Table::Keys) }
+    }
+
     fn key_or_value(&mut self, is_in_body: bool) -> Option<Bytes> {
+        let (bytes, hash) = self.slice(is_in_body)?;
+        Some((self.share)(bytes, hash))
+    }
+
+    /// A key or a value, with its hash if it lies in the body.
+    fn slice(&mut self, is_in_body: bool) -> Option<(&'a [u8], Option<u64>)> {
         let len: usize = take_number(&mut self.rest)?;
         if !is_in_body {
-            return Some((self.share)(self.rest.split_off(..len)?, None));
+            return Some((self.rest.split_off(..len)?, None));
         }
         let offset: usize = take_number(&mut self.rest)?;
         let hash = self.rest.try_get_u64_le().ok()?;
-        Some((self.share)(self.body.get(offset..)?.get(..len)?, Some(hash)))
+        Some((self.body.get(offset..)?.get(..len)?, Some(hash)))
     }
 
     fn byte(&mut self) -> Option<u8> {

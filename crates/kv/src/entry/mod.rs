@@ -70,6 +70,13 @@ impl Effects {
         Self { next, payload, rest, version, is_unknown: false }
     }
 
+    /// The one effect at `place`, in a payload that this node has encoded.
+    pub(crate) fn at(index: Index, payload: &Bytes, place: Place) -> Effect {
+        let ((mut rest, body), id) =
+            (place.split(payload), ValueId { index, ordinal: place.ordinal });
+        list::take_effect(&mut rest, body, id, |it, _| payload.slice_ref(it)).expect(ENCODED_HERE)
+    }
+
     /// Those that change the clients' keys, and any error.
     pub fn on_keys(self) -> impl Iterator<Item = Result<Effect, UnreadableEffects>> {
         self.filter(|effect| !effect.as_ref().is_ok_and(|it| it.table != Table::Keys))
@@ -121,6 +128,40 @@ impl Iterator for Effects {
         self.next.ordinal += 1;
         Some(effect.ok_or(UnreadableEffects(id.index)))
     }
+}
+
+const ENCODED_HERE: &str = "this node has encoded the payload";
+
+/// Where one effect lies in its list. That does not depend on the link or the receipt before the list.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Place {
+    offset: u32,
+    ordinal: u32,
+}
+
+impl Place {
+    /// The table and the key of the effect.
+    pub fn row_in(self, payload: &[u8]) -> (Table, &[u8]) {
+        let (rest, body) = self.split(payload);
+        list::row_of(rest, body).expect(ENCODED_HERE)
+    }
+
+    /// The list from this effect on, and the body.
+    fn split(self, payload: &[u8]) -> (&[u8], &[u8]) {
+        let list = Frame::of(payload).list;
+        (&payload[list.start + self.offset as usize..list.end], &payload[list.end..])
+    }
+}
+
+/// The place of each effect in a payload that this node has encoded.
+pub(crate) fn places(payload: &[u8]) -> impl Iterator<Item = Place> {
+    let (list, body) = Place { offset: 0, ordinal: 0 }.split(payload);
+    let mut rest = list;
+    (0..).map_while(move |ordinal| {
+        let place = Place { offset: (list.len() - rest.len()) as u32, ordinal };
+        let id = ValueId { index: Index(0), ordinal };
+        list::take_effect(&mut rest, body, id, |_, _| Bytes::new()).map(|_| place)
+    })
 }
 
 /// Whether an entry's body lacks some key or value that its head names, or has other bytes in its place.

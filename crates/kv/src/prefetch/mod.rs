@@ -15,7 +15,7 @@ use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
 use tidemark_log::Index;
 
-pub(crate) use self::prepared::Prepared;
+pub(crate) use self::prepared::{Lists, Prepared, have_one_length};
 use crate::attachments::{Named, attached_key};
 use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
 use crate::commands::compact;
@@ -35,64 +35,85 @@ const VALUE_BYTES_MAX: usize = RESPONSE_BYTES_MAX / 2;
 /// has room for more.
 const PREVIOUS_BYTES_MAX: usize = 2 << 20;
 
-/// The part of a view that one request can touch.
-#[derive(Debug)]
+/// A batch of writes, each with the part of one view that it can touch.
+#[derive(Debug, Default)]
 pub struct Prefetched {
     /// The index of the view.
     pub(crate) at: Index,
-    pub(crate) rows: Result<Rows, Refusal>,
-    pub(crate) prepared: Option<Prepared>,
+    pub(crate) rows: Vec<Result<Rows, Refusal>>,
+    pub(crate) prepared: Vec<Option<Prepared>>,
+    pub(crate) lists: Lists,
 }
 
 impl Prefetched {
-    /// For a write that the sequencer is to refuse, whatever `view` shows.
-    pub fn refused(view: &impl View, refusal: Refusal) -> Self {
-        Self { at: view.applied().index, rows: Err(refusal), prepared: None }
-    }
-
-    /// If `request` is a plain write, also lays out its entry, which leaves the sequencer little to do.
+    /// Begins a batch in the memory of this one. Take `view` after [`Sequencer::begin`](crate::Sequencer::begin).
     #[must_use]
-    pub fn prepare(self, request: &Request, is_forwarded: bool) -> Self {
-        let prepare = |rows| Prepared::new(rows, self.at, request, is_forwarded);
-        Self { prepared: self.rows.as_ref().ok().and_then(prepare), ..self }
+    pub fn reused_for(mut self, view: &impl View) -> Self {
+        self.at = view.applied().index;
+        self.rows.clear();
+        self.prepared.clear();
+        self.lists.clear();
+        self
     }
 
-    /// Why the rows could not be read, if they could not.
+    /// Adds a write, and reads what it could need unless `meter` refuses. If it is a plain write, this also
+    /// lays out its entry, which leaves the sequencer little to do.
+    ///
+    /// If a read fails, the batch records that, and the sequencer refuses the write.
+    pub fn add(&mut self, view: &impl View, request: &Request, meter: &Meter<'_>) {
+        assert_eq!(view.applied().index, self.at, "the writes of a batch share one view");
+        let rows = fetch_rows(view, request, meter);
+        let prepare = |rows| self.lists.prepare(rows, self.at, request);
+        self.prepared.push(rows.as_ref().ok().and_then(prepare));
+        self.rows.push(rows);
+    }
+
+    /// Adds a write that the sequencer is to refuse, whatever the view shows.
+    pub fn add_refused(&mut self, refusal: Refusal) {
+        self.prepared.push(None);
+        self.rows.push(Err(refusal));
+    }
+
+    /// The number of its writes.
+    pub fn count(&self) -> usize {
+        self.prepared.len()
+    }
+
+    /// Why the rows of some write could not be read, if they could not.
     pub fn refusal(&self) -> Option<Refusal> {
-        self.rows.as_ref().err().copied()
-    }
-
-    /// The memory that it holds.
-    pub fn bytes(&self) -> usize {
-        let bytes = |row: &Fetched| {
-            let value = row.value.get().and_then(|value| value.as_ref().ok());
-            ROW_OVERHEAD_BYTES + row.key.len() + value.map_or(0, Bytes::len)
-        };
-        self.rows
-            .as_ref()
-            .map_or(0, |rows| rows.0.iter().map(bytes).sum::<usize>() + rows.1.bytes())
+        self.rows.iter().find_map(|rows| rows.as_ref().err().copied())
     }
 }
 
-/// Reads what `request` could need. Take `view` after [`Sequencer::begin`](crate::Sequencer::begin).
-///
-/// If a read fails, the result records that, and the sequencer refuses the request.
+/// A batch of this one write.
 pub fn prefetch(view: &impl View, request: &Request) -> Prefetched {
-    prefetch_within(view, request, &Meter::new(Cost::UNLIMITED)).prepare(request, false)
+    let mut batch = Prefetched::default().reused_for(view);
+    batch.add(view, request, &Meter::new(Cost::UNLIMITED));
+    batch
 }
 
-/// Like [`prefetch`], but ends as soon as `meter` refuses, and does not [prepare](Prefetched::prepare).
-pub fn prefetch_within(view: &impl View, request: &Request, meter: &Meter<'_>) -> Prefetched {
-    let rows = Needs::of(request).fetch(&Metered { keys: view, meter });
-    let rows = rows.and_then(|(rows, values)| match values {
+/// Like [`prefetch`], but prepares nothing, and so leaves all of the evaluation to the sequencer.
+#[cfg(any(test, feature = "test-util"))]
+pub(crate) fn prefetch_unprepared(view: &impl View, request: &Request) -> Prefetched {
+    let rows = vec![fetch_rows(view, request, &Meter::new(Cost::UNLIMITED))];
+    Prefetched { at: view.applied().index, rows, prepared: vec![None], lists: Lists::default() }
+}
+
+/// Reads what `request` could need, and ends as soon as `meter` refuses.
+pub(crate) fn fetch_rows(
+    view: &impl View,
+    request: &Request,
+    meter: &Meter<'_>,
+) -> Result<Rows, Refusal> {
+    let (rows, values) = Needs::of(request).fetch(&Metered { keys: view, meter })?;
+    let rows = match values {
         Values::All if request.follows_attachments() => {
-            with_attached_keys(rows, &Metered { keys: view, meter })
+            with_attached_keys(rows, &Metered { keys: view, meter })?
         }
-        Values::All => Ok(rows),
-        Values::Some => with_used_values(rows, view, request, &meter.fresh()),
-    });
-    let rows = rows.and_then(|rows| Ok(Rows(rows.0, past_answers(view, request, meter)?)));
-    Prefetched { at: view.applied().index, rows, prepared: None }
+        Values::All => rows,
+        Values::Some => with_used_values(rows, view, request, &meter.fresh())?,
+    };
+    Ok(Rows(rows.0, past_answers(view, request, meter)?))
 }
 
 /// Adds the row of each key whose attachment is in `rows`. A key that is attached after this read is

@@ -1,36 +1,67 @@
 //! Evaluates a [plain write](Request::is_plain_write) on the thread that has prefetched its rows.
 //!
 //! Few writes name a key that an unapplied entry changes. For the others the prefetched rows are the
-//! truth, so the entry can be hashed and laid out before the sequencer sees it. The sequencer then only
-//! looks the keys up in its overlay, and fills in what depends on the index. If it finds any of them, it
-//! drops what was prepared and evaluates the request itself.
+//! truth, so the entry and the response can be encoded before the sequencer sees them. The sequencer then
+//! only looks up the keys' hashes in its overlay, and fills in what depends on the index. If it finds any
+//! of them, it ignores what was prepared and evaluates the request itself.
 
-use bytes::Bytes;
+use std::ops::Range;
+
+use bytes::{Buf, Bytes};
+use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
 use tidemark_log::Index;
 
 use super::{Needs, Rows};
+use crate::chunks::{Chunks, SHARED_BYTES_MAX};
+use crate::draft_reply::shift;
 use crate::entry::Encoder;
 use crate::evaluate::evaluate;
+use crate::overlay::{Change, RowHash, changes_in};
 use crate::txn::lowest_named_revision;
-use crate::{
-    Context, Cost, DraftReply, Heading, Meter, RECEIPT_REPLY_BYTES_MAX, Request, Response, Span,
-    Table, revision,
-};
+use crate::{Context, Cost, Heading, Meter, Request, Response, ResponseRef, revision};
 
-/// A write's outcome, provided that no row which it names has changed since its view.
-#[derive(Debug)]
-pub(crate) struct Prepared {
-    /// Room for the heading, the effects, and last the table, length and key of each row that is named.
+/// A longer response is left to the sequencer, which knows whether there is room for it.
+const BODY_BYTES_MAX: usize = 16 << 10;
+
+/// What has been prepared for all the writes of a batch. The sequencer reads each list once, in order.
+#[derive(Debug, Default)]
+pub(crate) struct Lists {
+    /// The rows that each request may read or write, in either branch.
+    names: Vec<RowHash>,
+    changes: Vec<Change>,
+    /// Each response's body, and then its write's effects unless those are long.
     bytes: Vec<u8>,
-    heading_len: usize,
-    effects_len: usize,
-    reply: DraftReply,
+    /// Where each body has a revision that moves with the write's index.
+    revisions: Vec<usize>,
+    /// Where responses are encoded. They are kept for their memory.
+    buffers: [Vec<u8>; 2],
 }
 
-impl Prepared {
+/// A write's outcome, provided that no row which it names has changed since its view. Each range is a
+/// part of the [`Lists`].
+#[derive(Debug)]
+pub(crate) struct Prepared {
+    names: Range<usize>,
+    changes: Range<usize>,
+    body: Range<usize>,
+    revisions: Range<usize>,
+    /// The size of the encoded effects, which is 0 if the write changes nothing.
+    pub effects_len: usize,
+    /// Room for the heading and then the effects, if those are long. Otherwise they follow the body.
+    long_payload: Vec<u8>,
+}
+
+impl Lists {
+    pub fn clear(&mut self) {
+        self.names.clear();
+        self.changes.clear();
+        self.bytes.clear();
+        self.revisions.clear();
+    }
+
     /// Evaluates `request` against `rows`, the state at `at`. Returns `None` if it is not plain, is refused,
     /// has a large reply, or could have another outcome at another index.
-    pub fn new(rows: &Rows, at: Index, request: &Request, is_forwarded: bool) -> Option<Self> {
+    pub fn prepare(&mut self, rows: &Rows, at: Index, request: &Request) -> Option<Prepared> {
         let names_later_revision = matches!(request, Request::Txn(txn) if lowest_named_revision(txn, revision(at)).is_some());
         if !request.is_plain_write() || names_later_revision {
             return None;
@@ -38,76 +69,114 @@ impl Prepared {
         // Only a command looks at the context.
         let (context, meter) = (Context::default(), Meter::new(Cost::SEQUENCER_MAX));
         let (response, effects) = evaluate(rows, rows.past(), at, request, context, &meter).ok()?;
-        if response.encoded_len() > RECEIPT_REPLY_BYTES_MAX {
-            return None;
-        }
         let encoder = Encoder::new(&effects, at + 1, usize::MAX).ok()?;
-        let heading = Heading { link: Some(0), forwarded_as: is_forwarded.then_some(0) };
-        let (heading_len, effects_len) = if effects.is_empty() {
-            (0, 0)
-        } else {
-            (heading.encoded_len(&response), encoder.encoded_len())
-        };
-        let needs = Needs::of(request);
-        let names_len: usize =
-            needs.spans().map(|(_, span)| 1 + size_of::<u32>() + span.start().len()).sum();
-        let mut bytes = Vec::with_capacity(heading_len + effects_len + names_len);
-        if !effects.is_empty() {
-            bytes.resize(heading_len, 0);
-            encoder.encode(&mut bytes);
-        }
-        for (table, span) in needs.spans() {
-            let Span::Key(key) = span else { return None };
-            bytes.push(table as u8);
-            bytes.extend((key.len() as u32).to_le_bytes());
-            bytes.extend_from_slice(key);
-        }
-        Some(Self { bytes, heading_len, effects_len, reply: DraftReply::new(response, at) })
-    }
+        let (first_revision, revision) = (self.revisions.len(), response.revision());
+        let body = self.add_body(response, at)?;
 
-    /// Every row that the request may read or write, in either branch.
-    pub fn named_rows(&self) -> impl Iterator<Item = (Table, &[u8])> {
-        let mut rest = &self.bytes[self.heading_len + self.effects_len..];
-        std::iter::from_fn(move || {
-            let (&[table, a, b, c, d], after) = rest.split_first_chunk()?;
-            let key;
-            (key, rest) = after.split_at(u32::from_le_bytes([a, b, c, d]) as usize);
-            Some((Table::from_byte(table).expect("it was written from a table"), key))
+        let (first_name, first_change) = (self.names.len(), self.changes.len());
+        let needs = Needs::of(request);
+        self.names.extend(needs.spans().map(|(table, span)| RowHash::of(table, span.start())));
+        let effects_len = if effects.is_empty() { 0 } else { encoder.encoded_len() };
+        let mut long_payload = Vec::new();
+        if effects_len > 0 {
+            let out = if effects_len > SHARED_BYTES_MAX {
+                let response = ResponseRef { revision, body: &self.bytes[body.clone()] };
+                let room = Heading::LONGEST.encoded_len(response);
+                long_payload.reserve_exact(room + effects_len);
+                long_payload.resize(room, 0);
+                &mut long_payload
+            } else {
+                &mut self.bytes
+            };
+            encoder.encode(out);
+            self.changes.extend(changes_in(&out[out.len() - effects_len..]));
+        }
+        Some(Prepared {
+            names: first_name..self.names.len(),
+            changes: first_change..self.changes.len(),
+            body,
+            revisions: first_revision..self.revisions.len(),
+            effects_len,
+            long_payload,
         })
     }
 
-    /// The size of the encoded effects, which is 0 if the write changes nothing.
-    pub fn effects_len(&self) -> usize {
-        self.effects_len
+    /// Adds the body of a response that was evaluated after `at`, and finds the revisions in it that
+    /// move. They are where it differs from the response one entry later.
+    fn add_body(&mut self, mut response: Response, at: Index) -> Option<Range<usize>> {
+        if !have_one_length(at, at + 2) || response.encoded_len() > BODY_BYTES_MAX {
+            return None;
+        }
+        let [now, later] = &mut self.buffers;
+        let (start, body) = (self.bytes.len(), response.encode_body(now));
+        self.bytes.extend_from_slice(body);
+        if !body.is_empty() {
+            shift(&mut response, at, at + 1);
+            let later = response.encode_body(later);
+            assert_eq!(body.len(), later.len(), "the revisions have one length");
+            let (mut offset, revision_len) = (0, encoded_len_varint(at.0));
+            while let Some(same) = first_difference(&body[offset..], &later[offset..]) {
+                self.revisions.push(offset + same);
+                offset += same + revision_len;
+            }
+        }
+        Some(start..self.bytes.len())
     }
 
-    /// The response and the entry's payload, if there is one, when the write comes right after `saw`.
-    pub fn finish(
-        self,
-        saw: Index,
-        heading: Heading,
-        buffers: &mut [Vec<u8>; 2],
-    ) -> (Response, Option<Bytes>) {
-        let Self { mut bytes, heading_len, effects_len, mut reply } = self;
-        reply.adopted_after = saw;
-        let response = reply.finish();
-        if effects_len == 0 {
-            return (response, None);
-        }
-        let [encoded, buffer] = buffers;
-        encoded.clear();
-        heading.encode(&response, encoded, buffer);
-        bytes.truncate(heading_len + effects_len);
-        if encoded.len() == heading_len {
-            bytes[..heading_len].copy_from_slice(encoded);
-        } else {
-            // A revision in the receipt has grown by a byte, or there is no link.
-            bytes = [encoded, &bytes[heading_len..]].concat();
-        }
-        // Memory is counted by the payload's length, so long names must not stay behind it.
-        if bytes.capacity() > 2 * bytes.len() {
-            bytes.shrink_to_fit();
-        }
-        (response, Some(bytes.into()))
+    pub fn names(&self, write: &Prepared) -> &[RowHash] {
+        &self.names[write.names.clone()]
     }
+
+    pub fn changes(&self, write: &Prepared) -> &[Change] {
+        &self.changes[write.changes.clone()]
+    }
+
+    /// Overwrites `out` with the body of the response, for a write that comes `distance` entries later
+    /// than it was prepared for. The revisions must [keep their length](have_one_length).
+    pub fn copy_body(&self, write: &Prepared, distance: u64, out: &mut Vec<u8>) {
+        out.clear();
+        out.extend_from_slice(&self.bytes[write.body.clone()]);
+        for &offset in &self.revisions[write.revisions.clone()] {
+            let prepared = decode_varint(&mut &out[offset..]).expect("it was encoded here");
+            encode_varint(prepared + distance, &mut &mut out[offset..]);
+        }
+    }
+
+    /// The payload of the write's entry, unless it changes nothing.
+    pub fn take_payload(
+        &self,
+        write: &mut Prepared,
+        heading: Heading,
+        response: ResponseRef<'_>,
+        chunks: &mut Chunks,
+    ) -> Option<Bytes> {
+        let (heading_len, effects_len) = (heading.encoded_len(response), write.effects_len);
+        if effects_len <= SHARED_BYTES_MAX {
+            let effects = &self.bytes[write.body.end..][..effects_len];
+            return (effects_len > 0).then(|| {
+                chunks.lay_out(heading_len + effects_len, |out| {
+                    heading.encode(response, out);
+                    out.extend_from_slice(effects);
+                })
+            });
+        }
+        let mut payload = std::mem::take(&mut write.long_payload);
+        let unused = payload.len() - effects_len - heading_len;
+        heading.encode(response, &mut &mut payload[unused..]);
+        let mut payload = Bytes::from(payload);
+        payload.advance(unused);
+        Some(payload)
+    }
+}
+
+/// Whether the revisions from `low` to `high` all take the same number of bytes in a response.
+pub(crate) fn have_one_length(low: Index, high: Index) -> bool {
+    low.0 > 0 && encoded_len_varint(low.0) == encoded_len_varint(high.0)
+}
+
+fn first_difference(a: &[u8], b: &[u8]) -> Option<usize> {
+    // Most of a long body is one value, and whole blocks are compared much faster than bytes.
+    let blocks = a.as_chunks::<16>().0.iter().zip(b.as_chunks::<16>().0);
+    let same = 16 * blocks.take_while(|(a, b)| a == b).count();
+    a[same..].iter().zip(&b[same..]).position(|(a, b)| a != b).map(|at| same + at)
 }

@@ -10,9 +10,10 @@ use tidemark_log::{Entry, Index, Term};
 
 pub use self::requests::Requests;
 use crate::entry::Encoder;
+use crate::prefetch::prefetch_unprepared;
 use crate::{
     Command, Compacted, Cost, Draft, Effect, GetCompacted, MemoryState, Meter, Outcome, Refusal,
-    Request, Response, Sequencer, Table, ValueId, View, kind, prefetch_within, read,
+    Request, Response, Sequencer, Table, ValueId, View, kind, read,
 };
 
 /// The largest entry that the model writes.
@@ -73,9 +74,7 @@ impl Serial {
         }
         let mut sequencer = Sequencer::new(self.state.applied().index, ENTRY_BYTES_MAX);
         // Nothing is prepared, so that this model can judge the writes that are.
-        let meter = Meter::new(Cost::UNLIMITED);
-        let (ticket, prefetched) =
-            (sequencer.begin(), prefetch_within(&self.state, request, &meter));
+        let (ticket, prefetched) = (sequencer.begin(), prefetch_unprepared(&self.state, request));
         match sequencer.evaluate(ticket, request, prefetched, self.next_index()) {
             Outcome::Write { effects, response } => {
                 self.append(kind::EFFECTS, effects);

@@ -92,16 +92,10 @@ fn neither_a_lost_claim_nor_an_untaken_branch_puts_its_value_in_the_log() {
 fn a_payload_that_the_sequencer_has_linked_is_not_copied_again() {
     let (model, request) = (Serial::default(), put("slot", vec![1; 1000]));
     let mut sequencer = Sequencer::new(Index(0), ENTRY_BYTES_MAX);
-    let (ticket, rows) = (sequencer.begin(), prefetch(&model.state, &request));
+    let (ticket, mut batch) = (sequencer.begin(), prefetch(&model.state, &request));
     let heading = Heading { link: Some(5), forwarded_as: Some(6) };
-    let outcome = sequencer.evaluate_within(
-        ticket,
-        || Ok(Cow::Borrowed(&request)),
-        rows,
-        Index(1),
-        usize::MAX,
-        heading,
-    );
+    let turn = crate::Turn { index: Index(1), heading, reply_bytes_max: usize::MAX };
+    let outcome = sequencer.order(&ticket, &mut batch, 0, || Ok(Cow::Borrowed(&request)), turn);
     let Outcome::Write { effects, .. } = outcome else { panic!("{outcome:?}") };
     assert_eq!(link::join(Some(5), effects.clone()).as_ptr(), effects.as_ptr());
 }

@@ -4,8 +4,9 @@ use std::borrow::Cow;
 
 use tidemark_log::Index;
 
+use crate::prefetch::prefetch_unprepared;
 use crate::testing::{ENTRY_BYTES_MAX, Requests, Serial};
-use crate::{Cost, Heading, Meter, Sequencer, View, prefetch_within, revision};
+use crate::{Heading, Sequencer, Turn, View, prefetch, revision};
 
 #[test]
 fn preparing_a_write_changes_no_byte_of_its_entry_or_its_answer() {
@@ -28,23 +29,15 @@ fn preparing_a_write_changes_no_byte_of_its_entry_or_its_answer() {
             let [with, without] = [true, false].map(|prepares| {
                 let mut sequencer = Sequencer::new(at, entry_bytes_max);
                 let ticket = sequencer.begin();
-                let mut rows =
-                    prefetch_within(&model.state, &request, &Meter::new(Cost::UNLIMITED));
-                if prepares {
-                    rows = rows.prepare(&request, heading.forwarded_as.is_some());
-                }
-                prepared += usize::from(rows.prepared.is_some());
-                format!(
-                    "{:?}",
-                    sequencer.evaluate_within(
-                        ticket,
-                        || Ok(Cow::Borrowed(&request)),
-                        rows,
-                        index,
-                        room,
-                        heading
-                    )
-                )
+                let mut batch = if prepares {
+                    prefetch(&model.state, &request)
+                } else {
+                    prefetch_unprepared(&model.state, &request)
+                };
+                prepared += usize::from(batch.prepared[0].is_some());
+                let turn = Turn { index, heading, reply_bytes_max: room };
+                let request = || Ok(Cow::Borrowed(&request));
+                format!("{:?}", sequencer.order(&ticket, &mut batch, 0, request, turn))
             });
             assert_eq!(with, without, "seed {seed}: {request:?}");
             drop(model.run(&request));

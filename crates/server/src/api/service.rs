@@ -92,7 +92,7 @@ impl Service {
         self.backend.calls.post(NewCall {
             client: Caller::of(call, connection, !request.is_read_only()),
             connection,
-            operation: Operation::Kv(Arc::new(request)),
+            operation: Operation::of(request),
             allowance: Allowance { costly: false, reply_bytes: self.unreserved_reply_bytes },
             timeout_ticks: timeout_ticks.saturating_add(1),
         });

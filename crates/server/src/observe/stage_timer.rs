@@ -79,6 +79,11 @@ impl StageTimer {
     pub fn received(&mut self, message: &PeerMessage, now: Instant) {
         let (timed, id, stage) = match *message {
             PeerMessage::Answer { id, .. } => (&mut self.forward, id, Stage::Forward),
+            PeerMessage::Written { ref replies, .. } => {
+                let is_timed = |id: &u64| replies.iter().any(|(answered, _)| answered == *id);
+                let Some(id) = self.forward.map(|(id, _)| id).filter(is_timed) else { return };
+                (&mut self.forward, id, Stage::Forward)
+            }
             PeerMessage::ReadIndexResponse { id, .. } => {
                 (&mut self.read_index, id, Stage::ReadIndex)
             }

@@ -93,24 +93,33 @@ impl WriteTrace {
                     self.reach(ack_step, Some(peer), last.index);
                 }
             }
-            PeerMessage::Forward {
-                id,
-                operation: operation @ (Operation::Kv(_) | Operation::Record(_)),
-                ..
-            } if !operation.is_read() => {
+            PeerMessage::Forward { id, operation, .. } if !operation.is_read() => {
                 if self.forwards.len() >= OPEN_MAX {
                     self.forwards.clear();
                 }
-                self.forwards.insert((peer.clone(), *id), Instant::now());
+                let count = if let Operation::Records(it) = operation { it.count() } else { 1 };
+                let now = Instant::now();
+                self.forwards.extend((*id..).take(count).map(|id| ((peer.clone(), id), now)));
             }
             PeerMessage::Answer { id, answer, .. } => {
-                let began = self.forwards.remove(&(peer.clone(), *id));
-                if let (Some(began), Some(index)) = (began, self.sampled_revision(answer)) {
-                    log_step(index, forward_step, Some(peer), began);
-                    log_step(index, answer_step, Some(peer), Instant::now());
+                let index = self.sampled_revision(answer);
+                self.note_peer_answer(peer, *id, index, [forward_step, answer_step]);
+            }
+            PeerMessage::Written { replies, .. } => {
+                for (id, reply) in replies.iter() {
+                    let index = Some(Index(reply.revision.cast_unsigned()));
+                    let index = index.filter(|index| self.sampler.includes(*index));
+                    self.note_peer_answer(peer, id, index, [forward_step, answer_step]);
                 }
             }
             _ => {}
+        }
+    }
+
+    fn note_peer_answer(&mut self, peer: &Name, id: u64, sampled: Option<Index>, steps: [&str; 2]) {
+        if let (Some(began), Some(index)) = (self.forwards.remove(&(peer.clone(), id)), sampled) {
+            log_step(index, steps[0], Some(peer), began);
+            log_step(index, steps[1], Some(peer), Instant::now());
         }
     }
 

@@ -19,7 +19,7 @@ use tidemark_replica::Stall;
 use tidemark_task::{BackgroundTask, messages};
 
 /// A job that took longer than this went to the disk, and the next ones probably will.
-const SLOW: Duration = Duration::from_micros(100);
+pub(super) const SLOW: Duration = Duration::from_micros(100);
 /// A thread ends after it has had no job for this long.
 const IDLE_MAX: Duration = Duration::from_secs(5);
 /// The most results that a thread collects before it delivers them.

@@ -19,7 +19,7 @@ use tidemark_kv::{Cost, Draft, Prefetched};
 use tidemark_store::Store;
 
 use crate::mailbox::Mailbox;
-use crate::workers::pool::{Pool, Standby, Work};
+use crate::workers::pool::{Pool, SLOW, Standby, Work};
 
 /// While the state is stalled, a job that has waited this long for a thread is taken back.
 const STALLED_WAIT_MAX: Duration = Duration::from_millis(500);
@@ -176,8 +176,13 @@ impl Work for Prefetcher {
     type Job = Evaluation;
     type Output = (Evaluation, Prefetched);
 
-    fn run(&self, evaluation: Self::Job, _: &dyn Fn(usize)) -> Option<Self::Output> {
-        let prefetched = evaluation.prefetch(&self.store.view());
+    fn run(&self, mut evaluation: Self::Job, _: &dyn Fn(usize)) -> Option<Self::Output> {
+        let mut began = Instant::now();
+        let was_slow = || {
+            let now = Instant::now();
+            now - std::mem::replace(&mut began, now) > SLOW
+        };
+        let prefetched = evaluation.prefetch(&self.store.view(), was_slow);
         Some((evaluation, prefetched))
     }
 

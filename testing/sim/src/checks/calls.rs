@@ -38,8 +38,8 @@ pub struct Call {
     pub cancellation: Rc<Cancellation>,
     /// Whether it has reached a leader in a form that the leader could not decode.
     was_unreadable: bool,
-    /// The id under which its node last forwarded it.
-    forwarded_as: Option<u64>,
+    /// The ids under which its node has forwarded it, or an equal write.
+    forwarded_as: Vec<u64>,
     /// The latest write that any answer had shown when the call began.
     floor: Index,
     /// The machine that was called, and the highest revision in its answers when the call began.
@@ -127,7 +127,7 @@ impl CallChecker {
             began: now,
             cancellation: Rc::default(),
             was_unreadable: false,
-            forwarded_as: None,
+            forwarded_as: Vec::new(),
             floor,
             machine,
             local_floor,
@@ -155,29 +155,55 @@ impl CallChecker {
         self.history_kept_from = self.history_kept_from.max(before);
     }
 
-    /// The call with this request may be refused as malformed.
-    pub fn note_unreadable(&mut self, request: &Arc<Request>) {
-        self.call_with(request).expect("a client has made it").was_unreadable = true;
+    /// The first call that `operation` forwards may be refused as malformed.
+    pub fn note_unreadable(&mut self, machine: usize, operation: &Operation) {
+        for call in self.calls_in(machine, operation, 0) {
+            call.was_unreadable = true;
+        }
     }
 
     /// Follows the calls that are forwarded, and their answers.
-    pub fn note_sent(&mut self, message: &PeerMessage) {
+    pub fn note_sent(&mut self, machine: usize, message: &PeerMessage) {
         match message {
-            PeerMessage::Forward { id, operation: Operation::Kv(request), .. } => {
-                if let Some(call) = self.call_with(request) {
-                    call.forwarded_as = Some(*id);
+            PeerMessage::Forward { id, operation, .. } => {
+                let count = if let Operation::Records(it) = operation { it.count() } else { 1 };
+                for number in 0..count {
+                    for call in self.calls_in(machine, operation, number) {
+                        call.forwarded_as.push(id + number as u64);
+                    }
                 }
             }
             PeerMessage::Answer { id, answer: Ok(reply), .. } => {
                 self.served_by_leader.insert(*id, reply.revision());
             }
+            PeerMessage::Written { replies, .. } => {
+                let served = replies.iter().map(|(id, it)| (id, Some(Index(it.revision as u64))));
+                self.served_by_leader.extend(served);
+            }
             _ => {}
         }
     }
 
-    fn call_with(&mut self, request: &Arc<Request>) -> Option<&mut Call> {
-        let is_it = |call: &&mut Call| matches!(&call.operation, Operation::Kv(it) if Arc::ptr_eq(it, request));
-        self.all.iter_mut().rfind(is_it)
+    /// The open call at that machine whose request is at `number` in a forwarded `operation`. A write is
+    /// forwarded as a copy, so any open call with an equal request may be the one.
+    fn calls_in(
+        &mut self,
+        machine: usize,
+        operation: &Operation,
+        number: usize,
+    ) -> impl Iterator<Item = &mut Call> + use<'_> {
+        let sent = match operation {
+            Operation::Kv(request) => Some(request.clone()),
+            Operation::Records(all) => {
+                all.from(number).next().and_then(|it| it.decode().ok()).map(Arc::new)
+            }
+            _ => None,
+        };
+        self.all.iter_mut().filter(move |call| {
+            let (Operation::Kv(made), Some(sent)) = (&call.operation, &sent) else { return false };
+            let may_be_copy = call.machine == machine && call.answer.is_none();
+            Arc::ptr_eq(made, sent) || (may_be_copy && made.is_plain_write() && made == sent)
+        })
     }
 
     /// Whether that machine has answered a linearizable call that began after `time`.
@@ -201,8 +227,10 @@ impl CallChecker {
             let is_initial_member = membership.position.index.0 == 0 && membership.is_voter(*disk);
             let has_seat = is_initial_member
                 || history.ever_had(*disk, |it| it.role == Role::Voter || !it.promote);
-            let served = call.forwarded_as.and_then(|id| self.served_by_leader.get(&id));
-            let passes_on = served == Some(&reply.revision()) && history.ever_had(*disk, |_| true);
+            let mut served =
+                call.forwarded_as.iter().filter_map(|id| self.served_by_leader.get(id));
+            let passes_on =
+                served.any(|it| *it == reply.revision()) && history.ever_had(*disk, |_| true);
             require!(
                 has_seat || passes_on,
                 OldDisk,

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use tidemark_core::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
 use tidemark_core::{
-    Allowance, CALL_TICKS_MAX, Core, CpuTime, Drafting, Evaluation, Input, NewCall, Output,
-    PeerMessage, Read,
+    Allowance, CALL_TICKS_MAX, Core, CpuTime, Drafting, Evaluation, Input, NewCall, Operation,
+    Output, PeerMessage, Read,
 };
 use tidemark_kv::Cost;
 use tidemark_log::{Index, Position, Step, SteppedLog, Term};
@@ -274,8 +274,8 @@ impl World {
                     return Ok(());
                 }
             }
-            Work::Prefetch(evaluation) => {
-                let prefetched = evaluation.prefetch(&process.applier);
+            Work::Prefetch(mut evaluation) => {
+                let prefetched = evaluation.prefetch(&process.applier, || self.rng.u8(..8) == 0);
                 let work = Work::Input(Input::Prefetched(evaluation, prefetched));
                 self.schedule_with(machine, self.latency.read, work);
                 return Ok(());
@@ -326,12 +326,13 @@ impl World {
         };
         let (client, connection) = (Caller { id, cancellation }, id as u64 % self.plan.connections);
         // As in the server, it does not queue behind a client's writes, which wait for the leader that it would allow.
-        let connection = if matches!(operation, tidemark_core::Operation::Vouch(_)) {
-            u64::MAX
-        } else {
-            connection
-        };
+        let connection =
+            if matches!(operation, Operation::Vouch(_)) { u64::MAX } else { connection };
         let timeout_ticks = CALL_TICKS_MAX;
+        let operation = match operation {
+            Operation::Kv(request) if request.is_plain_write() => Operation::of((*request).clone()),
+            operation => operation,
+        };
         process.core.handle(Input::Call(NewCall {
             client,
             connection,

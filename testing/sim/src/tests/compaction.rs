@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_core::{Operation, PeerMessage};
+use tidemark_core::Operation;
 use tidemark_etcd::pb::CompactionRequest;
 use tidemark_kv::{Command, Request};
 use tidemark_log::Mode::Strict;
@@ -38,7 +38,7 @@ fn a_forwarded_compaction_whose_answer_is_lost_is_answered_from_its_receipt() {
     heals(&Plan::plain(Strict, 3), |world| {
         let [leader, follower, _] = world.come_to_rest()?;
         let revision = revision(world);
-        world.network.drop_if(|_, _, message| matches!(message, PeerMessage::Answer { .. }));
+        world.network.drop_if(|_, _, message| message.is_answer());
         let compact = Command::Compact(CompactionRequest { revision, physical: false });
         let call = world.call(follower, Operation::Kv(Arc::new(Request::Command(compact))));
         world.until("it commits", |it| compacted_revision(it) == Some(revision))?;

@@ -61,7 +61,7 @@ pub fn a_new_disk_never_sends_a_write_again() {
     let scenario: Scenario = |world| {
         let [leader, new] = replace_a_disk(world)?;
         world.network.drop_if(move |_, to, message| {
-            to == new && (is_append(message) || matches!(message, PeerMessage::Answer { .. }))
+            to == new && (is_append(message) || message.is_answer())
         });
         let call = world.request(new, Put);
         world.run_for(5 * TICK)?;

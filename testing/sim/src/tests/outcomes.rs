@@ -93,7 +93,7 @@ fn a_deposed_leader_sends_its_own_clients_overwritten_writes_to_its_successor() 
 }
 
 fn is_answer(message: &PeerMessage) -> bool {
-    matches!(message, PeerMessage::Answer { .. })
+    message.is_answer()
 }
 
 /// Makes a put through `follower`, and holds back the message that forwards it.

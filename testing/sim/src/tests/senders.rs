@@ -45,6 +45,7 @@ fn expect_refusal(world: &mut World, from: usize, message: PeerMessage) -> Check
         matches!(
             message,
             PeerMessage::Answer { .. }
+                | PeerMessage::Written { .. }
                 | PeerMessage::Fenced { .. }
                 | PeerMessage::ReadIndexResponse { read_index: Some(_), .. }
         )
@@ -118,7 +119,9 @@ pub fn a_removed_member_can_neither_read_nor_write_nor_add_itself_again() {
         let forwarded = intercept(world, |_, it| matches!(it, PeerMessage::Forward { .. }));
         let write = world.request(removed, RequestKind::Put);
         world.until("it forwards", |_| forwarded.borrow().is_some())?;
-        let Some(PeerMessage::Forward { id, to, term, allowance, .. }) = forwarded.take() else {
+        let Some(PeerMessage::Forward { id, to, term, allowance, operation: records }) =
+            forwarded.take()
+        else {
             unreachable!("nothing else is intercepted")
         };
         world.inject(Fault::Stop { machine: removed, how: Stop::Kill, down: LONG })?;
@@ -131,7 +134,7 @@ pub fn a_removed_member_can_neither_read_nor_write_nor_add_itself_again() {
         let add =
             Operation::Change(Change::Add { peer_address: address_of(removed), learner: false });
         let operations = [write, read].map(|call| world.calls[call].operation.clone());
-        for (id, operation) in (id..).zip(operations.into_iter().chain([add])) {
+        for (id, operation) in (id..).zip(operations.into_iter().chain([add, records])) {
             expect_refusal(
                 world,
                 removed,

@@ -1,0 +1,54 @@
+//! The work that another thread does for a batch of writes, before the sequencer orders them.
+
+use std::borrow::Cow;
+
+use tidemark_kv::{Cancellation, Cost, Meter, Prefetched, ReadTicket, Refusal, Request, View};
+
+use super::Batch;
+
+/// What the prefetch of an ordinary write may cost. It pins the overlay and holds a place in the
+/// window meanwhile, so a write that needs more is tried again as a costly one.
+const PREFETCH_COST_MAX: Cost = Cost { rows: 768, bytes: 512 << 10 };
+
+/// A batch of ordinary writes on its way through a prefetch.
+#[derive(Debug)]
+pub struct Evaluation {
+    pub(super) batch: Batch,
+    pub(super) ticket: ReadTicket,
+    /// The result of an earlier prefetch. The thread that fills its memory again also frees its rows.
+    pub(super) spent: Option<Box<Prefetched>>,
+}
+
+impl Evaluation {
+    /// Reads what each write could need, unless that costs too much or its call is cancelled.
+    ///
+    /// After each write but the last, it stops if `was_slow`: the reads are going to the disk, and should
+    /// not wait for each other. The core then hands out the remaining writes one by one.
+    pub fn prefetch(&mut self, view: &impl View, mut was_slow: impl FnMut() -> bool) -> Prefetched {
+        let mut rows =
+            self.spent.take().map_or_else(Prefetched::default, |it| *it).reused_for(view);
+        let count = self.batch.count();
+        let mut add = |request: Result<Cow<'_, Request>, Refusal>, cancellation: &Cancellation| {
+            match request {
+                Ok(it) => rows.add(view, &it, &Meter::new(PREFETCH_COST_MAX).until(cancellation)),
+                Err(refusal) => rows.add_refused(refusal),
+            }
+            rows.count() < count && !was_slow()
+        };
+        match &self.batch {
+            Batch::Calls(calls, _) => {
+                calls.iter().all(|call| add(call.operation.decode(), &call.cancellation))
+            }
+            Batch::Forwarded(writes) => writes
+                .records
+                .from(0)
+                .all(|it| add(it.decode().map(Cow::Owned), &Cancellation::NEVER)),
+        };
+        rows
+    }
+
+    /// Whether it is one [wide](Request::is_wide) write.
+    pub fn is_wide(&self) -> bool {
+        self.batch.is_wide()
+    }
+}
