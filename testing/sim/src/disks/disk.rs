@@ -271,6 +271,22 @@ impl Disk {
         Some(error)
     }
 
+    /// Whether damage to this entry would count as corruption. In the log's tail it would look like a torn write.
+    #[cfg(test)]
+    pub fn is_sealed(&self, index: Index) -> bool {
+        let trial = self.scratch_copy();
+        let Some(before) = inspect(&trial) else { return false };
+        for name in trial.list(Path::new(LOG_DIR)).unwrap_or_default() {
+            let path = in_log(&name);
+            if path.extension().is_some_and(|it| it == "seg")
+                && let Some(offset) = record_offset(&trial, &path, &before, index)
+            {
+                let _ = trial.flip_bit(&path, offset);
+            }
+        }
+        inspect(&trial).is_some_and(|after| after.terms == before.terms)
+    }
+
     pub fn take_backup(&mut self) {
         let log = self.files.copy_dir(Path::new(LOG_DIR)).ok();
         self.backup = log.map(|log| Backup { log, snapshot: self.snapshot.clone() });
