@@ -17,7 +17,6 @@
 //! not serve is written again, and each value that it still has is taken from it. A file of the mirror waits
 //! in `replaced/` meanwhile, so that a crash loses none of them.
 
-use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -26,36 +25,24 @@ use bytes::Bytes;
 use tidemark_disk::Disk;
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
-use tidemark_mutant::mutant;
 
+use super::candidate::{Candidate, candidates};
 use super::catalog::BlobCatalog;
 use super::context::BlobContext;
 use super::damage::{Fate, KnownDamage};
 use super::file::BlobFile;
 use super::list::{BlobList, BlobRecord, LIST_FILE, SLOTS, VALUES, file_name, number_of};
-use super::peers::{Holding, SlotList};
+use super::lister::{Lister, ValueSource};
+use super::peers::Holding;
 use super::readable::list_from_files;
 use super::search::{Copies, files_in};
 use super::store::BlobStore;
 use super::writer::BlobWriter;
 use crate::durable;
 use crate::error::{At, StoreError};
-use crate::slot::{SLOT_BYTES, Slot, id_after};
+use crate::slot::{SLOT_BYTES, Slot};
 
 const REPLACED: &str = "replaced";
-
-/// Takes each fetched value. That is intact, collected, lost, lacking for now, or an unconfirmed copy from this disk.
-pub(crate) type TakeValue<'a> = &'a mut dyn FnMut(Slot, Holding<Bytes>) -> Result<(), StoreError>;
-
-/// Where values come from.
-pub(crate) trait ValueSource {
-    /// Lists the first values among `ids` that are live.
-    fn list(&self, ids: &RangeInclusive<ValueId>) -> Result<SlotList, StoreError>;
-
-    /// Fetches the values of `slots`, and passes them to `take` in order. An intact one matches its slot,
-    /// if that has a check.
-    fn fetch(&self, slots: &[Slot], take: TakeValue<'_>) -> Result<(), StoreError>;
-}
 
 /// Is called before each file is fetched, with its first entry and its size.
 pub(crate) type BeforeFile<'a> = &'a mut dyn FnMut(Index, u64) -> Result<(), StoreError>;
@@ -129,7 +116,7 @@ impl Mirror {
     ) -> Result<(), StoreError> {
         let mut lister = Lister::new(source, &(Index(1)..=index));
         let mut assembly = Assembly::new(target, index);
-        let mut candidates = self.candidates(held, index).into_iter();
+        let mut candidates = candidates(self.catalog(), held, index).into_iter();
         let mut unfit_bytes = 0;
         let mut replaced: Option<(RangeInclusive<ValueId>, [PathBuf; 2])> = None;
         loop {
@@ -177,36 +164,6 @@ impl Mirror {
             return Err(StoreError::NoRoom { bytes: unfit_bytes });
         }
         assembly.finish(self.catalog().context())
-    }
-
-    /// The files that may serve for the entries up to `index`, in order. No two cover the same entry.
-    fn candidates<'a>(&'a self, held: Option<&'a BlobStore>, index: Index) -> Vec<Candidate<'a>> {
-        let mirrored = self.catalog().files();
-        let mut candidates = Vec::new();
-        for file in mirrored.iter().cloned() {
-            candidates.push(Candidate {
-                last: file.last().min(index),
-                file,
-                catalog: self.catalog(),
-                is_of_this_history: false,
-            });
-        }
-        if let Some(catalog) = held.map(BlobStore::catalog) {
-            let is_of_this_history = !catalog.context().is_of_backup();
-            for file in catalog.files().iter().cloned() {
-                let next = mirrored.get(mirrored.partition_point(|it| it.last() < file.first()));
-                let last = next.map_or(file.last(), |next| file.last().min(next.first() - 1));
-                candidates.push(Candidate {
-                    file,
-                    last: last.min(index),
-                    catalog,
-                    is_of_this_history,
-                });
-            }
-        }
-        candidates.retain(|it| it.file.first() <= it.last && it.file.record().is_converted());
-        candidates.sort_by_key(|it| it.file.first());
-        candidates
     }
 
     /// The files, among those that were replaced and those of `held`, that may have values of these entries.
@@ -376,68 +333,12 @@ fn write_file(
     written
 }
 
-/// The ids of those of our `own` slots that are not `live` on the donor. Returns `None` if a live value
-/// is not among them, or has another length or checksum.
-fn surplus(own: Vec<Slot>, live: &[Slot], is_of_this_history: bool) -> Option<Vec<ValueId>> {
-    let (mut live, mut garbage) = (live.iter().peekable(), Vec::new());
-    for slot in own {
-        match live.next_if(|listed| listed.id == slot.id) {
-            Some(listed) if may_stand_for(slot, *listed, is_of_this_history) => {}
-            Some(_) => return None,
-            None => garbage.push(slot.id),
-        }
-    }
-    live.peek().is_none().then_some(garbage)
-}
-
-/// Whether our `own` value is the one that the donor has `listed` under its id.
-///
-/// If the donor does not know a value's hash, ours is kept only if it `is_of_this_history`. A cluster is rolled
-/// back, and sells to Bob at the index at which a base has Alice's record. That base must not supply Bob's.
-fn may_stand_for(own: Slot, listed: Slot, is_of_this_history: bool) -> bool {
-    mutant!(LinkValueOfOtherHash => if listed.has_check() { return true });
-    mutant!(LinkValueOfUnknownHash => if !listed.has_check() { return true });
-    let is_believed = is_of_this_history && !listed.has_check();
-    own.len == listed.len && (own.check() == listed.check() || is_believed)
-}
-
 fn bytes_of(slots: &[Slot]) -> u64 {
     slots.iter().map(|slot| u64::from(slot.len)).sum()
 }
 
 fn outdated() -> StoreError {
     StoreError::donor("it has collected values of its checkpoint")
-}
-
-/// A blob file that may serve for its entries up to `last`.
-struct Candidate<'a> {
-    file: Arc<BlobFile>,
-    last: Index,
-    catalog: &'a BlobCatalog,
-    /// Whether this node has applied its values, or has just fetched them.
-    is_of_this_history: bool,
-}
-
-impl Candidate<'_> {
-    /// A node repairs a missing value later, from its peers. A backup has none, so it writes such a file
-    /// again.
-    ///
-    /// A disk gives `EIO` while Monday's backup is taken, so that holds zeroes for one value. If each later
-    /// backup linked that file, none would ever have the value, although the cluster serves it.
-    fn would_keep_a_hole(&self, live: &[Slot]) -> bool {
-        let missing = self.catalog.damage().missing_among(self.file.ids());
-        self.catalog.context().is_of_backup()
-            && missing.iter().any(|(id, _)| live.binary_search_by_key(id, |slot| slot.id).is_ok())
-    }
-
-    /// The ids of the values that it has beyond the `live` ones, unless it lacks one of those.
-    fn surplus_over(&self, live: &[Slot]) -> Option<Vec<ValueId>> {
-        let stat = self.catalog.context().disk().stat(self.file.values_path()).ok()?;
-        let mut own =
-            self.file.slots().ok().filter(|_| stat.len >= self.file.record().values.size)?;
-        own.retain(|slot| slot.id.index <= self.last);
-        surplus(own, live, self.is_of_this_history)
-    }
 }
 
 /// The blob files of a new database, which are links to those of the mirror and of the old state.
@@ -477,68 +378,4 @@ impl<'a> Assembly<'a> {
         self.damage.save(&**context.disk(), self.path)?;
         self.list.save(&**context.disk(), self.path)
     }
-}
-
-/// Goes through a donor's lists in the order of the ids, and holds about one file's worth of them.
-struct Lister<'a, S> {
-    source: &'a S,
-    /// The ids that have yet to be listed.
-    unlisted: RangeInclusive<ValueId>,
-    slots: VecDeque<Slot>,
-}
-
-impl<'a, S: ValueSource> Lister<'a, S> {
-    fn new(source: &'a S, entries: &RangeInclusive<Index>) -> Self {
-        let unlisted =
-            first_id(*entries.start())..=ValueId { index: *entries.end(), ordinal: u32::MAX };
-        Self { source, unlisted, slots: VecDeque::new() }
-    }
-
-    /// Gets the next list, unless the entries up to `last` are listed. Returns whether it did.
-    fn list_more(&mut self, last: Index) -> Result<bool, StoreError> {
-        if self.unlisted.is_empty() || self.unlisted.start().index > last {
-            return Ok(false);
-        }
-        let list = self.source.list(&self.unlisted)?;
-        if !list.fits(&self.unlisted) {
-            return Err(StoreError::donor("its list of values is malformed"));
-        }
-        let slot = |(id, len, check)| Slot::with_check(id, 0, len, check);
-        self.slots.extend(list.slots.into_iter().map(slot));
-        self.unlisted = id_after(list.through)..=*self.unlisted.end();
-        Ok(true)
-    }
-
-    /// The next values, up to those of the entry `last`.
-    fn peek_through(&mut self, last: Index) -> Result<&[Slot], StoreError> {
-        while self.list_more(last)? {}
-        let slots = self.slots.make_contiguous();
-        Ok(&slots[..slots.partition_point(|slot| slot.id.index <= last)])
-    }
-
-    fn skip_through(&mut self, last: Index) {
-        self.slots.drain(..self.slots.partition_point(|slot| slot.id.index <= last));
-        self.unlisted = first_id(last + 1).max(*self.unlisted.start())..=*self.unlisted.end();
-    }
-
-    /// Takes the values of the next whole entries up to `last`, until they have `bytes_max`.
-    fn take_file(&mut self, last: Index, bytes_max: u64) -> Result<Option<Vec<Slot>>, StoreError> {
-        let (mut taken, mut bytes, mut last) = (Vec::new(), 0, last);
-        loop {
-            while let Some(slot) = self.slots.pop_front_if(|slot| slot.id.index <= last) {
-                bytes += u64::from(slot.len);
-                if bytes >= bytes_max {
-                    last = slot.id.index;
-                }
-                taken.push(slot);
-            }
-            if !self.list_more(last)? {
-                return Ok((!taken.is_empty()).then_some(taken));
-            }
-        }
-    }
-}
-
-fn first_id(index: Index) -> ValueId {
-    ValueId { index, ordinal: 0 }
 }

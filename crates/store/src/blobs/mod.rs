@@ -29,6 +29,7 @@
 //! [`Disk`](tidemark_disk::Disk) seam. So its tests can cut the power at every step.
 
 mod buffer;
+mod candidate;
 mod catalog;
 mod census;
 mod collect;
@@ -42,6 +43,7 @@ mod flush;
 mod horizon;
 mod kept;
 mod list;
+mod lister;
 mod logged;
 mod mirror;
 mod peers;
@@ -67,7 +69,8 @@ pub(crate) use self::damage::DAMAGE_FILE;
 pub use self::damage::DamageReport;
 pub(crate) use self::file::BlobRead;
 pub(crate) use self::list::{BlobList, LIST_FILE};
-pub(crate) use self::mirror::{Mirror, TakeValue, ValueSource};
+pub(crate) use self::lister::{TakeValue, ValueSource};
+pub(crate) use self::mirror::Mirror;
 pub(crate) use self::peers::fitting;
 pub use self::peers::{Answered, Holding, Peers, SlotList, ValueReply, ValueRequest, Waiter};
 pub(crate) use self::readable::ReadableBlobs;

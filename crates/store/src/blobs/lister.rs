@@ -1,0 +1,93 @@
+//! Reads a donor's lists of live values.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use tidemark_kv::ValueId;
+use tidemark_log::Index;
+
+use super::peers::{Holding, SlotList};
+use crate::error::StoreError;
+use crate::slot::{Slot, id_after};
+
+/// Takes each fetched value. That is intact, collected, lost, lacking for now, or an unconfirmed copy from this disk.
+pub(crate) type TakeValue<'a> = &'a mut dyn FnMut(Slot, Holding<Bytes>) -> Result<(), StoreError>;
+
+/// Where values come from.
+pub(crate) trait ValueSource {
+    /// Lists the first values among `ids` that are live.
+    fn list(&self, ids: &RangeInclusive<ValueId>) -> Result<SlotList, StoreError>;
+
+    /// Fetches the values of `slots`, and passes them to `take` in order. An intact one matches its slot,
+    /// if that has a check.
+    fn fetch(&self, slots: &[Slot], take: TakeValue<'_>) -> Result<(), StoreError>;
+}
+
+/// Goes through a donor's lists in the order of the ids, and holds about one file's worth of them.
+pub(super) struct Lister<'a, S> {
+    source: &'a S,
+    /// The ids that have yet to be listed.
+    unlisted: RangeInclusive<ValueId>,
+    slots: VecDeque<Slot>,
+}
+
+impl<'a, S: ValueSource> Lister<'a, S> {
+    pub fn new(source: &'a S, entries: &RangeInclusive<Index>) -> Self {
+        let unlisted =
+            first_id(*entries.start())..=ValueId { index: *entries.end(), ordinal: u32::MAX };
+        Self { source, unlisted, slots: VecDeque::new() }
+    }
+
+    /// Gets the next list, unless the entries up to `last` are listed. Returns whether it did.
+    fn list_more(&mut self, last: Index) -> Result<bool, StoreError> {
+        if self.unlisted.is_empty() || self.unlisted.start().index > last {
+            return Ok(false);
+        }
+        let list = self.source.list(&self.unlisted)?;
+        if !list.fits(&self.unlisted) {
+            return Err(StoreError::donor("its list of values is malformed"));
+        }
+        let slot = |(id, len, check)| Slot::with_check(id, 0, len, check);
+        self.slots.extend(list.slots.into_iter().map(slot));
+        self.unlisted = id_after(list.through)..=*self.unlisted.end();
+        Ok(true)
+    }
+
+    /// The next values, up to those of the entry `last`.
+    pub fn peek_through(&mut self, last: Index) -> Result<&[Slot], StoreError> {
+        while self.list_more(last)? {}
+        let slots = self.slots.make_contiguous();
+        Ok(&slots[..slots.partition_point(|slot| slot.id.index <= last)])
+    }
+
+    pub fn skip_through(&mut self, last: Index) {
+        self.slots.drain(..self.slots.partition_point(|slot| slot.id.index <= last));
+        self.unlisted = first_id(last + 1).max(*self.unlisted.start())..=*self.unlisted.end();
+    }
+
+    /// Takes the values of the next whole entries up to `last`, until they have `bytes_max`.
+    pub fn take_file(
+        &mut self,
+        last: Index,
+        bytes_max: u64,
+    ) -> Result<Option<Vec<Slot>>, StoreError> {
+        let (mut taken, mut bytes, mut last) = (Vec::new(), 0, last);
+        loop {
+            while let Some(slot) = self.slots.pop_front_if(|slot| slot.id.index <= last) {
+                bytes += u64::from(slot.len);
+                if bytes >= bytes_max {
+                    last = slot.id.index;
+                }
+                taken.push(slot);
+            }
+            if !self.list_more(last)? {
+                return Ok((!taken.is_empty()).then_some(taken));
+            }
+        }
+    }
+}
+
+fn first_id(index: Index) -> ValueId {
+    ValueId { index, ordinal: 0 }
+}
