@@ -17,7 +17,7 @@ use tidemark_mutant::mutant;
 use crate::backfill::{self, Backfill};
 use crate::blobs::{
     BlobContext, BlobList, BlobStore, BlobTombstones, DAMAGE_FILE, LIST_FILE,
-    check_rows_have_values, find_orphans,
+    check_rows_have_values, files_add_up_to, find_orphans,
 };
 use crate::checksum::{FileInfo, crc32c};
 use crate::config::StoreConfig;
@@ -27,7 +27,7 @@ use crate::history::{Found, Retention};
 use crate::migration::settle_pruning;
 use crate::rocks::layout::{self, Batch};
 use crate::rocks::undo::Expiry;
-use crate::rocks::{Records, Rocks, TableFiles, check_tables, options, snapshot_progress};
+use crate::rocks::{Records, Rocks, TableFiles, check_tables, options, scan, snapshot_progress};
 
 /// All tables are compacted once this share of their rows are RocksDB's tombstones.
 const TOMBSTONE_SHARE_MIN: f64 = 0.02;
@@ -109,11 +109,6 @@ impl DatabaseFactory {
             compacted_through: 0.into(),
             _lock: lock,
         })
-    }
-
-    /// The progress of the rows in `path`, which nobody has open. It changes nothing there.
-    pub fn progress_of(&self, path: &Path) -> Result<Progress, StoreError> {
-        snapshot_progress(&open_rows(path, &self.context.config, &self.cache)?, path)
     }
 
     /// [The orphans](find_orphans) of the database in `path`, which nobody has open. Its blob files may be
@@ -439,12 +434,18 @@ impl<'a> ReadOnlyDatabase<'a> {
 
     /// Fails unless the blob files have a slot for the value of every row. It reads all rows and slots.
     pub fn check_rows_have_values(&self) -> Result<(), StoreError> {
-        check_rows_have_values(&&self.db, &self.blob_list, self.path)
+        let Self { db, blob_list, path, .. } = self;
+        let replaced = |first, last| scan::replaced_blobs(db, first, last);
+        if files_add_up_to(|empty| scan::tally_rows(db, empty), &replaced, blob_list, path)? {
+            return Ok(());
+        }
+        // Only the slow way tells a row without a value from a value without a row, which does no harm.
+        check_rows_have_values(&db, blob_list, path)
     }
 
     /// All the files that it consists of.
     pub fn all_files(&self) -> Result<Vec<FileInfo>, StoreError> {
-        let TableFiles { tables, manifest_name, .. } = TableFiles::read(&self.db, self.path)?;
+        let TableFiles { tables, manifest_name } = TableFiles::read(&self.db, self.path)?;
         let mut files: Vec<_> = self.blob_list.files().chain(tables).collect();
         for name in [&manifest_name, "CURRENT", LIST_FILE, DAMAGE_FILE] {
             let path = self.path.join(name);

@@ -30,7 +30,7 @@
 //! | `migration` | Reading what earlier versions wrote |
 //! | `slot` | Where a blob is in its file, and the hash that identifies it |
 //! | `deleter`, `directory`, `space` | Slow deletion; the directory's layout; free disk space |
-//! | `checksum`, `durable`, `varint`, `config`, `error` | Building blocks |
+//! | `checksum`, `durable`, `varint`, `parallel`, `config`, `error` | Building blocks |
 
 mod backfill;
 mod blobs;
@@ -45,6 +45,7 @@ mod format;
 mod history;
 mod job;
 mod migration;
+mod parallel;
 mod readable;
 mod renumbering;
 mod rocks;
@@ -74,8 +75,8 @@ pub use readable::{
 };
 pub use scrub::{Scrub, damage_in_state};
 pub use snapshot::{
-    Backup, Donors, FetchPlan, Incoming, IncomingFile, Listing, REQUESTS_MAX, StagedCheckpoint,
-    StateReply, StateRequest, Summary, copy_raw_files,
+    Backup, Changes, Donors, FetchPlan, Incoming, IncomingFile, Listing, REQUESTS_MAX, RowReply,
+    RowRequest, StagedCheckpoint, StateReply, StateRequest, Summary, copy_raw_files,
 };
 pub use stats::StoreStats;
 pub use store::Store;

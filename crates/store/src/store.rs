@@ -24,8 +24,8 @@ use crate::rocks::layout::{Batch, FLOOR_KEY, RENUMBERING_KEY};
 use crate::rocks::options::block_cache;
 use crate::scrub::Scrub;
 use crate::snapshot::{
-    self, Backup, Checkpoints, Donors, FetchPlan, Incoming, Listing, Mending, StagedCheckpoint,
-    StateReceiver, StateReply, StateRequest, Summary,
+    self, Backup, Checkpoints, Donors, FetchPlan, Held, Incoming, Listing, Mending,
+    StagedCheckpoint, StateReceiver, StateReply, StateRequest, Summary,
 };
 use crate::space::FreeSpace;
 use crate::stats::StoreStats;
@@ -479,6 +479,19 @@ impl Store {
                 let piece = self.checkpoints.read((checkpoint, place as usize), &file, offset);
                 StateReply::Piece(piece.inspect_err(|_| self.check_file(checkpoint, file))?)
             }
+            StateRequest::Rows(ref request) => {
+                let check_table = |error: &StoreError| {
+                    if let Some(file) = self.checkpoints.file_named_in(request.checkpoint(), error)
+                    {
+                        self.check_file(request.checkpoint(), file);
+                    }
+                };
+                let reply = self
+                    .checkpoints
+                    .read_rows(request, &self.factory.context.config.scheduler)
+                    .ok_or_else(given_up)?;
+                StateReply::Rows(reply.inspect_err(check_table)?)
+            }
             StateRequest::Page(ref from) => StateReply::Page(self.view().page(from)),
             StateRequest::RawFiles(id) => StateReply::RawFiles(self.checkpoints.create_raw(
                 id,
@@ -543,19 +556,22 @@ impl Donors for Store {
 impl Store {
     /// Fetches a state from `donors`, for [`Self::install`]. This blocks, for hours if need be.
     ///
-    /// It fetches no value that this state has, even if its rows are corrupt. After an error or a crash,
+    /// It fetches no row and no value that this state has. Its values serve even if its rows are corrupt.
+    /// After an error or a crash,
     /// the next call keeps what has arrived, from whichever donors.
     pub fn fetch(
         &self,
         donors: &dyn Donors,
         plan: FetchPlan,
     ) -> Result<StagedCheckpoint, StoreError> {
-        let (live, path) = (self.database().blobs.clone(), self.directory.damaged());
+        let (database, path) = (self.database(), self.directory.damaged());
+        let live = &*database.blobs;
         let list = BlobList::read(&**self.directory.disk(), &path);
         let damaged =
             list.and_then(|list| BlobStore::open_listed(&path, list, self.factory.context.clone()));
         let damaged = damaged.ok().filter(|it| it.flushed_through() > live.flushed_through());
-        let held = (Some(damaged.as_ref().unwrap_or(&live)), None);
+        let rows = Some(&database.rocks).filter(|it| damaged.is_none() && it.check().is_ok());
+        let held = Held { values: Some(damaged.as_ref().unwrap_or(live)), rows, backup: None };
         snapshot::fetch(&self.receiver, (donors, Some(self)), plan, held, &self.factory)
     }
 
@@ -616,7 +632,7 @@ impl Store {
             &store.receiver,
             (donors, None),
             plan,
-            (held.as_ref(), base),
+            Held { values: held.as_ref(), rows: None, backup: base },
             &store.factory,
         )?;
         Backup::of_database(&staged.files, staged.listing)

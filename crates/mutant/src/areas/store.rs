@@ -29,6 +29,12 @@ macro_rules! store {
             BelieveAnyDonor,
             /// A transfer keeps values that the donor has collected, without their tombstones.
             TransferLeaksGarbage,
+            /// An update keeps the rows that the donor has deleted.
+            UpdateKeepsDeletedRows,
+            /// An update takes old rows for the donor's without comparing their hashes.
+            UpdateTrustsBase,
+            /// An update keeps a blob file that has the ids and lengths of the rows' values, but other bytes.
+            VouchWithoutChecks,
             /// A checkpoint replaces a state that has overtaken it.
             InstallOlderState,
             /// A mend takes rows from a member that has applied more.

@@ -69,7 +69,7 @@ pub(crate) struct Fetching {
     pub done_bytes: u64,
     /// About how much is still to come. It grows with the writes that the cluster takes meanwhile.
     pub left_bytes: u64,
-    /// Whether all has arrived, and is being [checked](Donors::note_checking).
+    /// Whether the rows are being [checked](Donors::note_checking).
     pub is_checking: bool,
     began: Instant,
 }

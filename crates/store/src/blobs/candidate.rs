@@ -32,11 +32,22 @@ impl Candidate<'_> {
             && missing.iter().any(|(id, _)| live.binary_search_by_key(id, |slot| slot.id).is_ok())
     }
 
+    /// Whether nothing is known to be wrong with it.
+    pub fn seems_sound(&self) -> bool {
+        let damage = self.catalog.damage();
+        self.has_full_size()
+            && !damage.is_damaged(self.file.record().number)
+            && damage.missing_among(self.file.ids()).is_empty()
+    }
+
+    fn has_full_size(&self) -> bool {
+        let stat = self.catalog.context().disk().stat(self.file.values_path());
+        stat.is_ok_and(|stat| stat.len >= self.file.record().values.size)
+    }
+
     /// The ids of the values that it has beyond the `live` ones, unless it lacks one of those.
     pub fn surplus_over(&self, live: &[Slot]) -> Option<Vec<ValueId>> {
-        let stat = self.catalog.context().disk().stat(self.file.values_path()).ok()?;
-        let mut own =
-            self.file.slots().ok().filter(|_| stat.len >= self.file.record().values.size)?;
+        let mut own = self.file.slots().ok().filter(|_| self.has_full_size())?;
         own.retain(|slot| slot.id.index <= self.last);
         surplus(own, live, self.is_of_this_history)
     }

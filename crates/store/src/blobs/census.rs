@@ -3,9 +3,8 @@
 //! Checksums show that each file is as it was written. They cannot show that the files belong together:
 //! a list of values that lost some on its way to a backup leaves sound files, and rows without values.
 //!
-//! Rows are in the order of their keys, blobs in that of their ids, and a billion of either do not fit in
-//! memory. So one pass adds up, for each blob file, a hash of the blobs that the rows refer to. Only the
-//! files whose own sum differs are compared blob by blob, in further passes.
+//! One pass [adds up](Tally), for each blob file, the blobs that the rows refer to. Only the files whose own
+//! sum differs are compared blob by blob, in further passes.
 
 use std::cell::RefCell;
 use std::path::Path;
@@ -14,11 +13,13 @@ use std::sync::Arc;
 use tidemark_disk::RealDisk;
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::file::BlobFile;
-use super::list::BlobList;
+use super::list::{BlobList, BlobRecord};
+use super::tally::{Replaced, Sum, Tally, unreplaced_slots};
 use crate::error::StoreError;
+use crate::parallel::fold_in_parallel;
+use crate::slot::{NO_CHECK, Slot};
 
 /// One further pass compares files that the rows refer to about this often.
 const REFERENCES_PER_PASS: u64 = if cfg!(test) { 64 } else { 4 << 20 };
@@ -47,18 +48,23 @@ pub(super) enum Difference {
     Orphan(ValueId),
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-struct Sum {
-    count: u64,
-    hash: u64,
-}
-
-impl Sum {
-    fn add(&mut self, (id, len): Reference) {
-        let bytes = [id.index.0, id.ordinal.into(), len.into()].map(u64::to_le_bytes);
-        self.count += 1;
-        self.hash = self.hash.wrapping_add(xxh3_64(bytes.as_flattened()));
-    }
+/// Whether the blob files of `list`, which are in `path`, have a slot for the blob of each row, and a tombstone for
+/// every other. `tally_rows` adds the rows to an empty tally. This reads the slots on several threads.
+pub(crate) fn files_add_up_to(
+    tally_rows: impl FnOnce(&Tally) -> Result<Tally, StoreError>,
+    replaced: Replaced<'_>,
+    list: &BlobList,
+    path: &Path,
+) -> Result<bool, StoreError> {
+    let rows = tally_rows(&Tally::new(list.records.iter().map(|record| record.last)))?;
+    let compare = |all_agree: &mut bool, record: &BlobRecord| {
+        let file = BlobFile::new(Arc::new(RealDisk), path, *record);
+        let held = Sum::of(unreplaced_slots(&file, record.last, replaced)?);
+        *all_agree &= held.has_ids_of(rows.sums()[rows.place_of(record.last)]);
+        Ok(())
+    };
+    let agreements = fold_in_parallel(&list.records, || true, compare)?;
+    Ok(!agreements.contains(&false) && rows.sums()[list.records.len()].count == 0)
 }
 
 /// Fails unless the blob files of `list`, which are in `path`, have a slot for the blob of each row. It
@@ -123,20 +129,19 @@ pub(super) fn compare(
     note: &mut dyn FnMut(Difference) -> Result<(), StoreError>,
 ) -> Result<(), StoreError> {
     // The place after the last file stands for the entries beyond it, and holds nothing.
-    let place_of = |(id, _): Reference| ends.partition_point(|end| *end < id.index);
     let mut held = |place| if place < ends.len() { held(place) } else { Ok(Vec::new()) };
-    let mut sums = vec![Sum::default(); ends.len() + 1];
+    let unchecked = |(id, len): Reference| Slot::with_check(id, 0, len, NO_CHECK);
+    let mut tally = Tally::new(ends.iter().copied());
     for reference in rows.references() {
-        let reference = reference?;
-        sums[place_of(reference)].add(reference);
+        tally.extend([unchecked(reference?)]);
     }
+    let (sums, place_of) = (tally.sums(), |(id, _): Reference| tally.place_of(id.index));
 
     let mut tombstones = Tombstones::of(rows)?;
     let mut differing = Vec::new();
     for (place, referenced) in sums.iter().enumerate() {
-        let mut sum = Sum::default();
-        tombstones.without_replaced(held(place)?)?.into_iter().for_each(|blob| sum.add(blob));
-        if sum != *referenced {
+        let live = tombstones.without_replaced(held(place)?)?;
+        if !Sum::of(live.into_iter().map(unchecked)).has_ids_of(*referenced) {
             differing.push(place);
         }
     }

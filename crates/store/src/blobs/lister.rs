@@ -9,7 +9,7 @@ use tidemark_log::Index;
 
 use super::peers::{Holding, SlotList};
 use crate::error::StoreError;
-use crate::slot::{Slot, id_after};
+use crate::slot::{Slot, id_after, id_before};
 
 /// Takes each fetched value. That is intact, collected, lost, lacking for now, or an unconfirmed copy from this disk.
 pub(crate) type TakeValue<'a> = &'a mut dyn FnMut(Slot, Holding<Bytes>) -> Result<(), StoreError>;
@@ -29,6 +29,8 @@ pub(super) struct Lister<'a, S> {
     source: &'a S,
     /// The ids that have yet to be listed.
     unlisted: RangeInclusive<ValueId>,
+    /// Runs of entries that are left out, in order.
+    left_out: VecDeque<RangeInclusive<Index>>,
     slots: VecDeque<Slot>,
 }
 
@@ -36,16 +38,32 @@ impl<'a, S: ValueSource> Lister<'a, S> {
     pub fn new(source: &'a S, entries: &RangeInclusive<Index>) -> Self {
         let unlisted =
             first_id(*entries.start())..=ValueId { index: *entries.end(), ordinal: u32::MAX };
-        Self { source, unlisted, slots: VecDeque::new() }
+        Self { source, unlisted, left_out: VecDeque::new(), slots: VecDeque::new() }
+    }
+
+    /// Has it act as if these runs of entries, which are in order, had no values.
+    pub fn leave_out(&mut self, entries: Vec<RangeInclusive<Index>>) {
+        self.left_out = entries.into();
+    }
+
+    fn list_from(&mut self, index: Index) {
+        self.unlisted = first_id(index).max(*self.unlisted.start())..=*self.unlisted.end();
     }
 
     /// Gets the next list, unless the entries up to `last` are listed. Returns whether it did.
     fn list_more(&mut self, last: Index) -> Result<bool, StoreError> {
+        while let Some(run) =
+            self.left_out.pop_front_if(|run| *run.start() <= self.unlisted.start().index)
+        {
+            self.list_from(*run.end() + 1);
+        }
         if self.unlisted.is_empty() || self.unlisted.start().index > last {
             return Ok(false);
         }
-        let list = self.source.list(&self.unlisted)?;
-        if !list.fits(&self.unlisted) {
+        let before_run = self.left_out.front().map(|run| id_before(first_id(*run.start())));
+        let ids = *self.unlisted.start()..=before_run.unwrap_or(*self.unlisted.end());
+        let list = self.source.list(&ids)?;
+        if !list.fits(&ids) {
             return Err(StoreError::donor("its list of values is malformed"));
         }
         let slot = |(id, len, check)| Slot::with_check(id, 0, len, check);
@@ -63,7 +81,7 @@ impl<'a, S: ValueSource> Lister<'a, S> {
 
     pub fn skip_through(&mut self, last: Index) {
         self.slots.drain(..self.slots.partition_point(|slot| slot.id.index <= last));
-        self.unlisted = first_id(last + 1).max(*self.unlisted.start())..=*self.unlisted.end();
+        self.list_from(last + 1);
     }
 
     /// Takes the values of the next whole entries up to `last`, until they have `bytes_max`.

@@ -10,7 +10,8 @@
 //!    fetches what is still missing, and links every file that is needed into the new database.
 //!
 //! One invariant makes the result right: *step 2 has found each value that is listed for the rows in a
-//! linked file, with the same id, length and checksum.* Step 1 only saves it work. So a crash, a change
+//! linked file, with the same id, length and checksum.* Rows that are here already [stand in](super::survey) for
+//! most of that list. Step 1 only saves it work. So a crash, a change
 //! of donor or a lost file in between can cost time, but no value.
 //!
 //! A second one protects last copies: *no value that is here intact is replaced by a hole.* A file that does
@@ -20,6 +21,7 @@
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use tidemark_disk::Disk;
@@ -37,18 +39,26 @@ use super::peers::Holding;
 use super::readable::list_from_files;
 use super::search::{Copies, files_in};
 use super::store::BlobStore;
+use super::survey::{KnownRows, Survey};
 use super::writer::BlobWriter;
 use crate::durable;
 use crate::error::{At, StoreError};
 use crate::slot::{SLOT_BYTES, Slot};
 
 const REPLACED: &str = "replaced";
+/// The list on disk may lack one in so many files, which a crash then costs. To save it for each of the 32,000 files
+/// of 2 TB would write 20 GB of lists.
+const FILES_PER_UNLISTED: usize = 64;
 
 /// Is called before each file is fetched, with its first entry and its size.
 pub(crate) type BeforeFile<'a> = &'a mut dyn FnMut(Index, u64) -> Result<(), StoreError>;
 
 /// The values that have been fetched so far.
-pub(crate) struct Mirror(BlobStore);
+pub(crate) struct Mirror {
+    blobs: BlobStore,
+    /// How many of its files the list on disk lacks.
+    unlisted_files: AtomicUsize,
+}
 
 impl Mirror {
     /// Opens the mirror in `path`. If its list is damaged, it makes a new one, which reads all of its files.
@@ -59,7 +69,8 @@ impl Mirror {
             Err(_) if durable::exists(disk, &path.join(LIST_FILE))? => relist(path, context)?,
             list => list.unwrap_or_default(),
         };
-        BlobStore::open_listed(path, list, context.clone()).map(Self)
+        let blobs = BlobStore::open_listed(path, list, context.clone())?;
+        Ok(Self { blobs, unlisted_files: 0.into() })
     }
 
     /// The directories in which the mirror in `path` has blob files.
@@ -99,7 +110,12 @@ impl Mirror {
         Ok(bytes)
     }
 
-    /// Fills the directory `target` with the values of the rows at `index`, and with their list.
+    /// Looks for the files, here and in `held`, that may serve for the rows at `index`.
+    pub fn survey<'a>(&'a self, held: Option<&'a BlobStore>, index: Index) -> Survey<'a> {
+        Survey { index, candidates: candidates(self.catalog(), held, index), rows: None }
+    }
+
+    /// Fills the directory `target` with the values of the rows of a [`Self::survey`], and with their list.
     ///
     /// `source` must list what is live at that very index. Files of `held` are used where they match.
     /// Each value in the linked files that is not live is passed to `note_garbage`, since the donor
@@ -109,14 +125,15 @@ impl Mirror {
     pub fn complete(
         &self,
         source: &impl ValueSource,
-        (index, target): (Index, &Path),
+        (Survey { index, candidates, rows }, target): (Survey<'_>, &Path),
         held: Option<&BlobStore>,
         fits: &dyn Fn(u64) -> bool,
         note_garbage: &mut dyn FnMut(ValueId) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         let mut lister = Lister::new(source, &(Index(1)..=index));
-        let mut assembly = Assembly::new(target, index);
-        let mut candidates = candidates(self.catalog(), held, index).into_iter();
+        lister.leave_out(rows.as_ref().map(KnownRows::settled_entries).unwrap_or_default());
+        let mut assembly = Assembly::new(target, index, rows);
+        let mut candidates = candidates.into_iter();
         let mut unfit_bytes = 0;
         let mut replaced: Option<(RangeInclusive<ValueId>, [PathBuf; 2])> = None;
         loop {
@@ -139,11 +156,16 @@ impl Mirror {
                 && ids.end().index <= gap_end
                 && self.catalog().damage().missing_among(ids).is_empty()
             {
+                // The new file may now have the last copy of a value.
+                self.save_list()?;
                 let directory = &self.catalog().context().directory;
                 links.iter().try_for_each(|link| directory.throw_away(link))?;
             }
 
             let Some(candidate) = candidate else { break };
+            if assembly.link_if_vouched_for(&candidate)? {
+                continue;
+            }
             let live = lister.peek_through(candidate.last)?;
             if live.is_empty() {
                 continue;
@@ -157,7 +179,7 @@ impl Mirror {
                 // Its values stay in the lister, so they are written again with the next gap.
                 let links = link_as_replaced(candidate.file.disk(), candidate.file.values_path())?;
                 replaced = Some((candidate.file.ids(), links));
-                self.0.remove_file(&candidate.file)?;
+                self.blobs.remove_file(&candidate.file)?;
             }
         }
         if unfit_bytes > 0 {
@@ -239,8 +261,19 @@ impl Mirror {
         catalog.save_damage()?;
         let at = catalog.files().partition_point(|file| file.last() < record.first);
         catalog.replace_files(at..at, Index(0), || Some(record));
-        catalog.save_list()?;
+        if self.unlisted_files.fetch_add(1, Relaxed) >= catalog.files().len() / FILES_PER_UNLISTED {
+            self.save_list()?;
+        }
         Ok(Some(catalog.files()[at].clone()))
+    }
+
+    /// Makes every file so far outlast a crash.
+    fn save_list(&self) -> Result<(), StoreError> {
+        if self.unlisted_files.load(Relaxed) > 0 {
+            self.catalog().save_list()?;
+            self.unlisted_files.store(0, Relaxed);
+        }
+        Ok(())
     }
 
     /// Zeroes fail the value's checksum, so a read of it fails here as it does on the donor.
@@ -269,7 +302,14 @@ impl Mirror {
     }
 
     fn catalog(&self) -> &BlobCatalog {
-        self.0.catalog()
+        self.blobs.catalog()
+    }
+}
+
+impl Drop for Mirror {
+    fn drop(&mut self) {
+        // If this fails, the next try fetches the last few files again.
+        let _ = self.save_list();
     }
 }
 
@@ -346,15 +386,32 @@ struct Assembly<'a> {
     path: &'a Path,
     list: BlobList,
     damage: KnownDamage,
+    rows: Option<KnownRows<'a>>,
 }
 
 impl<'a> Assembly<'a> {
-    fn new(path: &'a Path, index: Index) -> Self {
+    fn new(path: &'a Path, index: Index, rows: Option<KnownRows<'a>>) -> Self {
         let list = BlobList { through: index, collected: index, ..BlobList::default() };
-        Self { path, list, damage: KnownDamage::default() }
+        Self { path, list, damage: KnownDamage::default(), rows }
     }
 
+    /// A file without a live value is linked too, so that the collector deletes its tombstones along with it.
+    fn link_if_vouched_for(&mut self, from: &Candidate<'_>) -> Result<bool, StoreError> {
+        let live_bytes = self.rows.as_ref().and_then(|rows| rows.vouched_bytes(from));
+        live_bytes.map_or(Ok(false), |bytes| self.link_file(from, bytes).map(|()| true))
+    }
+
+    /// Links a file that has these `live` values of the donor's list.
     fn link(&mut self, from: &Candidate<'_>, live: &[Slot]) -> Result<(), StoreError> {
+        self.rows.as_mut().map_or(Ok(()), |rows| rows.note_listed(live))?;
+        // What a list says of a value outlasts its file, so only live values are carried over.
+        let known = from.catalog.damage().missing_among(from.file.ids());
+        let is_live = |id: &ValueId| live.binary_search_by_key(id, |slot| slot.id).is_ok();
+        self.damage.missing.extend(known.into_iter().filter(|(id, _)| is_live(id)));
+        self.link_file(from, bytes_of(live))
+    }
+
+    fn link_file(&mut self, from: &Candidate<'_>, live_bytes: u64) -> Result<(), StoreError> {
         let (Candidate { file, last, catalog, .. }, number) = (from, self.list.next_number);
         for (path, extension) in [(file.values_path(), VALUES), (file.slots_path(), SLOTS)] {
             let to = self.path.join(file_name(number, extension));
@@ -364,17 +421,16 @@ impl<'a> Assembly<'a> {
         if catalog.damage().is_damaged(record.number) {
             self.damage.files.insert(number);
         }
-        let dead_bytes = record.value_bytes.saturating_sub(bytes_of(live));
+        let dead_bytes = record.value_bytes.saturating_sub(live_bytes);
         self.list.records.push(BlobRecord { number, last: *last, dead_bytes, ..record });
         self.list.next_number += 1;
-        // What a list says of a value outlasts its file, so only live values are carried over.
-        let known = catalog.damage().missing_among(file.ids());
-        let is_live = |id: &ValueId| live.binary_search_by_key(id, |slot| slot.id).is_ok();
-        self.damage.missing.extend(known.into_iter().filter(|(id, _)| is_live(id)));
         Ok(())
     }
 
     fn finish(self, context: &BlobContext) -> Result<(), StoreError> {
+        if self.rows.is_some_and(|rows| !rows.have_their_values()) {
+            return Err(StoreError::damaged(self.path, "its rows do not match the donor's values"));
+        }
         self.damage.save(&**context.disk(), self.path)?;
         self.list.save(&**context.disk(), self.path)
     }

@@ -57,13 +57,17 @@ mod segment;
 #[cfg(feature = "sparse")]
 pub(crate) mod sparse;
 mod store;
+mod survey;
+mod tally;
 #[cfg(test)]
 mod tests;
 mod tombstones;
 mod writer;
 
 pub(crate) use self::buffer::{BlobBuffer, is_blob};
-pub(crate) use self::census::{Reference, Rows, Stream, check_rows_have_values, find_orphans};
+pub(crate) use self::census::{
+    Reference, Rows, Stream, check_rows_have_values, files_add_up_to, find_orphans,
+};
 pub(crate) use self::context::BlobContext;
 pub(crate) use self::damage::DAMAGE_FILE;
 pub use self::damage::DamageReport;
@@ -76,5 +80,7 @@ pub use self::peers::{Answered, Holding, Peers, SlotList, ValueReply, ValueReque
 pub(crate) use self::readable::ReadableBlobs;
 pub(crate) use self::search::Copies;
 pub(crate) use self::store::{BlobStore, recorded_damage};
+pub(crate) use self::survey::Survey;
+pub(crate) use self::tally::Tally;
 pub(crate) use self::tombstones::BlobTombstones;
 pub(crate) use crate::slot::{NO_CHECK, Slot, SlotChecker};

@@ -16,8 +16,6 @@ use crate::error::{At, StoreError};
 pub(crate) struct TableFiles {
     pub tables: Vec<FileInfo>,
     pub manifest_name: String,
-    /// The MANIFEST, as far as it describes `tables`.
-    pub manifest: Vec<u8>,
 }
 
 impl TableFiles {
@@ -46,7 +44,7 @@ impl TableFiles {
                 tables.push(FileInfo { name, size: file.size(), crc });
             }
         }
-        Ok(Self { tables, manifest_name, manifest })
+        Ok(Self { tables, manifest_name })
     }
 }
 

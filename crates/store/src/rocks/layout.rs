@@ -51,6 +51,10 @@ pub(crate) const RENUMBERING_KEY: &[u8] = b"r";
 pub(crate) const FIRST_LOST_KEY: &[u8] = b"s";
 pub(crate) const GAPS_KEY: &[u8] = b"u";
 pub(crate) const BACKFILL_KEY: &[u8] = b"z";
+/// A transfer makes these records equal to the donor's. Those below depend on what a node has collected, and
+/// those above are caches.
+pub(crate) const SHARED_KEYS: std::ops::Range<[u8; 1]> =
+    [BLOB_TOMBSTONE + 1]..[BACKFILL_KEY[0] + 1];
 
 /// The first and the last key of some records that could not be read.
 pub(crate) type Gap = (Box<[u8]>, Box<[u8]>);
@@ -250,6 +254,10 @@ impl Batch {
     /// Adds a record of another database as it is.
     pub fn record(&mut self, key: &[u8], value: &[u8]) {
         self.rocks.put(key, value);
+    }
+
+    pub fn remove_record(&mut self, key: &[u8]) {
+        self.rocks.delete(key);
     }
 
     pub fn first_lost(&mut self, index: Index) {

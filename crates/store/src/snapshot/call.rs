@@ -5,9 +5,10 @@
 //! ```text
 //! request = 0 checkpoint value_request | 1 after at_least | 2 checkpoint at_least
 //!         | 3 checkpoint file offset   | 4 checkpoint suspect+1 | 5 key_len key | 6 checkpoint
+//!         | 7 row_request
 //! reply   = 0 value_reply | 1 snapshot value_bytes later_bytes table_bytes log_bytes+1
 //!         | 2 listing     | 3 bytes | 4 | 5 reason
-//!         | 6 term index hash is_last (key_len value_len key value)* | 7 listing
+//!         | 6 term index hash is_last (key_len value_len key value)* | 7 listing | 8 row_reply
 //! ```
 //!
 //! Numbers are LEB128. The peer transport adds a checksum, but a backup's does not. So the receiver checks
@@ -19,6 +20,7 @@ use bytes::Bytes;
 use tidemark_kv::Progress;
 use tidemark_log::{Index, Position, Term};
 
+use super::changes::{RowReply, RowRequest};
 use super::listing::{Listing, is_valid_path};
 use crate::blobs::{ValueReply, ValueRequest};
 use crate::varint::{numbers, put};
@@ -54,6 +56,8 @@ pub enum StateRequest {
     Page(Bytes),
     /// List the node's files as they are, as a checkpoint of this name. A damaged state answers too.
     RawFiles(u64),
+    /// What has changed in a range of a checkpoint's rows. No piece may have been asked for yet.
+    Rows(RowRequest),
 }
 
 /// The reply to a [`StateRequest`].
@@ -67,6 +71,7 @@ pub enum StateReply {
     Released,
     Page(Page),
     RawFiles(Listing),
+    Rows(RowReply),
     /// The donor cannot help now, for this reason.
     Declined(String),
 }
@@ -125,12 +130,19 @@ impl StateRequest {
                 out.extend_from_slice(from);
             }
             Self::RawFiles(checkpoint) => put(&mut out, &[6, checkpoint]),
+            Self::Rows(ref request) => {
+                out.push(7);
+                request.encode(&mut out);
+            }
         }
         out
     }
 
     /// Decodes a request from an untrusted source.
     pub fn decode(mut bytes: &[u8]) -> Option<Self> {
+        if let [7, request @ ..] = bytes {
+            return RowRequest::decode(request).map(Self::Rows);
+        }
         let [kind, first] = numbers(&mut bytes)?;
         if kind == 0 {
             return ValueRequest::decode(bytes).map(|request| Self::Values(first, request));
@@ -178,6 +190,11 @@ impl StateReply {
             Self::Released => vec![4],
             Self::Page(page) => encode_page(page),
             Self::RawFiles(listing) => [&[7], &listing.encode()[..]].concat(),
+            Self::Rows(reply) => {
+                let mut out = vec![8];
+                reply.encode(&mut out);
+                out
+            }
             Self::Declined(reason) => [&[5], reason.as_bytes()].concat(),
         }
     }
@@ -207,6 +224,7 @@ impl StateReply {
             6 => Self::Page(decode_page(rest)?),
             7 => Listing::decode_with(rest, Path::new("the donor's files"), is_valid_path)
                 .map_or_else(|error| Self::Declined(error.to_string()), Self::RawFiles),
+            8 => Self::Rows(RowReply::decode(rest)?),
             _ => return None,
         })
     }

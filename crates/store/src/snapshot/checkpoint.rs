@@ -5,36 +5,41 @@
 //! for minutes, so a checkpoint does not outlive a restart.
 
 use std::collections::HashMap;
-use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rust_rocksdb::DB;
 use tidemark_disk::RealDisk;
 use tidemark_kv::Progress;
 use tidemark_log::{Index, Position};
+use tidemark_scheduler::Scheduler;
 
+use super::changes::{RowReply, RowRequest};
 use super::listing::Listing;
 use super::raw::{self, Source};
 use crate::blobs::BlobStore;
-use crate::checksum::{CheckedFile, FileInfo, crc32c};
-use crate::database::{Database, DatabaseFactory};
+use crate::checksum::{CheckedFile, FileInfo};
+use crate::config::StoreConfig;
+use crate::database::{Database, DatabaseFactory, open_rows};
 use crate::deleter::FileDeleter;
 use crate::directory::StateDirectory;
 use crate::durable;
-use crate::error::{At, StoreError};
-use crate::rocks::TableFiles;
+use crate::error::StoreError;
+use crate::rocks::{link_snapshot, snapshot_progress};
 
 /// How many checkpoints a donor keeps at a time. A further one replaces the least recently used.
 const CHECKPOINTS_MAX: usize = 8;
 /// A running transfer uses its checkpoint more often than this.
 const IDLE_MAX: Duration = Duration::from_mins(1);
+/// Its rows are read in order, so they need few of the node's file descriptors.
+const OPEN_FILES_MAX: usize = 32;
 
 struct Checkpoint {
     listing: Listing,
-    pin: Option<Pin>,
+    whole: Option<Whole>,
     /// The source of each listed file, if these are the node's [raw files](raw). It is empty otherwise.
     sources: Vec<Source>,
     /// The links to the files before this place in the listing have been dropped.
@@ -42,6 +47,12 @@ struct Checkpoint {
     used_at: Instant,
     /// The most that has been free while it existed and space was short.
     free_bytes_max: u64,
+}
+
+/// What a checkpoint has until the first piece of a file is asked for.
+struct Whole {
+    rows: Arc<DB>,
+    _pin: Pin,
 }
 
 /// Keeps the values that are live at an index from being collected.
@@ -88,19 +99,24 @@ impl Checkpoints {
         if let Some(made) = self.all.lock().get(&id) {
             return Ok(made.listing.clone());
         }
-        let pin = Some(Pin::new(&database.blobs));
+        let pin = Pin::new(&database.blobs);
         database.rocks.flush_and_wait()?;
         self.directory.ensure()?;
         let path = self.path(id);
         // Applying goes on meanwhile, so only the files themselves know their position.
-        let made =
-            self.link(id, database).and_then(|files| Ok((files, factory.progress_of(&path)?)));
-        let (files, progress) = made.map_err(|error| {
+        let made = link_snapshot(database.path(), &path).and_then(|files| {
+            let config =
+                StoreConfig { open_files_max: OPEN_FILES_MAX, ..factory.context.config.clone() };
+            let rows = open_rows(&path, &config, &factory.cache)?;
+            Ok((files, snapshot_progress(&rows, &path)?, Arc::new(rows)))
+        });
+        let (files, progress, rows) = made.map_err(|error| {
             drop(self.deleter.delete(&path));
             database.fail_if_damage(error)
         })?;
 
-        self.insert(Listing { id, source: database.source, progress, files }, pin, Vec::new())
+        let listing = Listing { id, source: database.source, progress, files };
+        self.insert(listing, Some(Whole { rows, _pin: pin }), Vec::new())
     }
 
     /// Links and lists the node's [raw files](raw), unless that checkpoint exists already.
@@ -136,13 +152,13 @@ impl Checkpoints {
     fn insert(
         &self,
         listing: Listing,
-        pin: Option<Pin>,
+        whole: Option<Whole>,
         sources: Vec<Source>,
     ) -> Result<Listing, StoreError> {
         let (id, used_at) = (listing.id, Instant::now());
         let made = Checkpoint {
             listing: listing.clone(),
-            pin,
+            whole,
             sources,
             kept_from: 0,
             used_at,
@@ -157,23 +173,22 @@ impl Checkpoints {
         Ok(listing)
     }
 
-    fn link(&self, id: u64, database: &Database) -> Result<Vec<FileInfo>, StoreError> {
-        let path = self.path(id);
-        fs::create_dir(&path).at(&path)?;
-        database.rocks.without_deletions(|| {
-            let TableFiles { tables: mut files, manifest_name, manifest } =
-                TableFiles::read(database.rocks.db(), database.path())?;
-            for FileInfo { name, .. } in &files {
-                let original = database.path().join(name);
-                fs::hard_link(&original, path.join(name)).at(&original)?;
-            }
-            let current = ("CURRENT".into(), format!("{manifest_name}\n").into_bytes());
-            for (name, bytes) in [(manifest_name, manifest), current] {
-                fs::write(path.join(&name), &bytes).at(&path)?;
-                files.push(FileInfo { name, size: bytes.len() as u64, crc: crc32c(&bytes) });
-            }
-            Ok(files)
-        })?
+    /// Answers a request for rows, unless that checkpoint is gone, or has begun to give its files.
+    pub fn read_rows(
+        &self,
+        request: &RowRequest,
+        scheduler: &Scheduler,
+    ) -> Option<Result<RowReply, StoreError>> {
+        self.note_used(request.checkpoint);
+        let rows = self.all.lock().get(&request.checkpoint)?.whole.as_ref()?.rows.clone();
+        Some(request.answer(&rows, scheduler))
+    }
+
+    /// The file of a checkpoint that `error` speaks of.
+    pub fn file_named_in(&self, id: u64, error: &StoreError) -> Option<FileInfo> {
+        let (all, message) = (self.all.lock(), error.to_string());
+        let mut files = all.get(&id)?.listing.files.iter();
+        files.find(|file| message.contains(&format!("/{}", file.name))).cloned()
     }
 
     /// Postpones the expiry of a checkpoint, if it exists.
@@ -201,14 +216,15 @@ impl Checkpoints {
         file: &FileInfo,
         offset: u64,
     ) -> Result<Bytes, StoreError> {
-        let (path, mut passed) = (self.path(id), Vec::new());
+        let (path, mut passed, mut whole) = (self.path(id), Vec::new(), None);
         if let Some(checkpoint) = self.all.lock().get_mut(&id) {
             checkpoint.used_at = Instant::now();
-            checkpoint.pin = None;
+            whole = checkpoint.whole.take();
             passed =
                 checkpoint.listing.files.get(checkpoint.kept_from..place).unwrap_or(&[]).to_vec();
             checkpoint.kept_from = checkpoint.kept_from.max(place);
         }
+        drop(whole);
         passed.iter().try_for_each(|file| self.deleter.unlink(&path.join(&file.name)))?;
         let file = CheckedFile::open(Arc::new(RealDisk), &path, file)?;
         Ok(file.starting_at(offset).next_piece()?.map(Bytes::copy_from_slice).unwrap_or_default())

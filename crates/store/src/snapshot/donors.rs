@@ -13,6 +13,7 @@ use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
 use super::call::{StateReply, StateRequest, Summary};
+use super::changes::{RowReply, RowRequest};
 use super::listing::Listing;
 use crate::blobs::{
     Holding, Slot, SlotList, TakeValue, ValueReply, ValueRequest, ValueSource, fitting,
@@ -51,8 +52,8 @@ pub trait Donors: Sync {
     /// Is told from time to time whether the copy of the values gains on the writes.
     fn note_gaining(&self, _is_gaining: bool) {}
 
-    /// Is told that all has arrived. The fetch then checks that every row has its value, which takes
-    /// minutes in a large state.
+    /// Is told that the fetch now checks all rows, against the donor's or against the values. That takes
+    /// minutes in a large state, and little arrives meanwhile.
     fn note_checking(&self) {}
 }
 
@@ -62,7 +63,7 @@ pub(super) struct Session<'a> {
     /// The receiver's own store, unless the fetch makes a backup.
     own: Option<&'a dyn Donors>,
     /// The name of this fetch's checkpoint.
-    checkpoint: u64,
+    pub checkpoint: u64,
     /// When each donor last failed to reply, and why.
     failures: Mutex<Vec<Option<(Instant, String)>>>,
     /// Counts the requests for values, which go to each donor in turn.
@@ -96,6 +97,13 @@ impl<'a> Session<'a> {
     pub fn summary(&self, after: Index, at_least: Option<Index>) -> Result<Summary, StoreError> {
         match self.ask(&StateRequest::Summary { after, at_least })? {
             StateReply::Summary(summary) => Ok(summary),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub fn rows(&self, request: &RowRequest) -> Result<RowReply, StoreError> {
+        match self.ask(&StateRequest::Rows(request.clone()))? {
+            StateReply::Rows(reply) => Ok(reply),
             _ => Err(unexpected()),
         }
     }
@@ -361,6 +369,6 @@ fn no_thread(error: &std::io::Error) -> StoreError {
     StoreError::NoThread { detail: tidemark_task::refusal(error).to_string() }
 }
 
-fn unexpected() -> StoreError {
+pub(super) fn unexpected() -> StoreError {
     StoreError::donor("its reply does not fit the request")
 }

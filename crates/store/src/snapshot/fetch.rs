@@ -1,10 +1,13 @@
-//! Fetches a state from donors: first the values that this node lacks, and last the tables.
+//! Fetches a state from donors: first the values that this node lacks, and last the rows.
 //!
 //! | Step | What the first donor keeps for us | How long it takes at 2 TB |
 //! |---|---|---|
 //! | 1. Copy the values up to the donor's last snapshot, again and again while that gains on it | Nothing | Hours for an empty disk |
 //! | 2. Have it make a checkpoint, and [complete](Mirror::complete) the values for those rows | Its garbage, and the tables | Minutes |
 //! | 3. Copy the tables | The tables that are still to come | Minutes |
+//!
+//! A node that has sound rows copies no table. It [updates](super::update) its own before it completes the values.
+//! If they turn out to be damaged or of another history, it goes on as if it had none.
 //!
 //! The result is a new database, most of whose files are links. The old state is left as it is.
 //! Each step goes on only while the disk has room for all that is still to come.
@@ -23,13 +26,18 @@ use super::call::Summary;
 use super::donors::{Donors, LiveValues, Session};
 use super::incoming::{Incoming, StagedCheckpoint, StateReceiver};
 use super::listing::{Listing, is_of_blobs, is_table};
-use crate::blobs::{BlobStore, Mirror};
+use super::update::Update;
+use crate::blobs::{BlobContext, BlobStore, Mirror, Survey};
 use crate::database::{DatabaseFactory, ReadOnlyDatabase};
 use crate::durable;
 use crate::error::{At, StoreError};
+use crate::rocks::scan::replaced_blobs;
+use crate::rocks::{Rocks, link_snapshot, options};
 
 /// Step 1 ends after a round that copies no more than this many full blob files.
 const LAST_ROUND_FILES_MAX: u64 = 8;
+/// Old rows are updated, however few they are, if the donor's take no more than this many full tables.
+const UPDATED_TABLES_MAX: u64 = 16;
 
 /// What to fetch.
 #[derive(Clone, Copy, Debug, Default)]
@@ -53,38 +61,69 @@ impl FetchPlan {
     }
 }
 
-/// Fetches a state from `donors`. It uses the `held` values, and the tables of `base`, where it can.
-/// A node also passes its `own` store.
+/// What the receiver has already.
+#[derive(Clone, Copy)]
+pub(crate) struct Held<'a> {
+    /// The values of the old state, or of an earlier backup.
+    pub values: Option<&'a BlobStore>,
+    /// The rows of the old state, unless they are known to be damaged.
+    pub rows: Option<&'a Rocks>,
+    /// That earlier backup, whose tables may be the donor's.
+    pub backup: Option<&'a Backup>,
+}
+
+/// Fetches a state from `donors`, and uses what is `held` where it can. A node also passes its `own` store.
 pub(crate) fn fetch(
     receiver: &StateReceiver,
     (donors, own): (&dyn Donors, Option<&dyn Donors>),
     plan: FetchPlan,
-    (held, base): (Option<&BlobStore>, Option<&Backup>),
+    held: Held<'_>,
     factory: &DatabaseFactory,
 ) -> Result<StagedCheckpoint, StoreError> {
     let place = receiver.begin_fetch(plan.history, own.is_none())?;
     let session = Session::new(donors, own, plan.takes_what_there_is);
     let mirror = Mirror::open(&place.values, &factory.context)?;
     let fetch = Fetch { session, plan, factory, mirror, held, kept_bytes: receiver.kept_bytes() };
-    fetch.copy_values()?;
+    let summary = fetch.copy_values()?;
 
     let target = &place.database;
     let assembled = fetch.session.with_checkpoint(plan.at_least, |listing| {
         refuse_names_of_blobs(&listing)?;
+        if let Some(rows) = fetch.base_for(summary) {
+            match fetch.update(rows, &listing, target) {
+                Err(error) if is_of_base(&error) => {
+                    tracing::warn!("copying all tables, since the old rows are of no use: {error}");
+                    receiver.clear_database(&place)?;
+                }
+                updated => return updated.map(|listing| (listing, Rows::Checked)),
+            }
+        }
         let incoming = receiver.begin(listing.clone(), place.claim.clone())?;
         fs::create_dir(target).at(target)?;
-        fetch.assemble(&incoming, base, target).map(|()| listing)
+        fetch.copy_tables(&incoming, target).map(|()| (listing, Rows::Unchecked))
     });
-    let checked = assembled.and_then(|listing| {
-        donors.note_checking();
-        let database = ReadOnlyDatabase::open(target, &factory.context.config, &factory.cache)?;
-        if database.progress != listing.progress {
-            return Err(StoreError::damaged(target, "it is not at the position announced"));
+    let checked = assembled.and_then(|(listing, rows)| match rows {
+        Rows::Checked => Ok(listing),
+        Rows::Unchecked => {
+            donors.note_checking();
+            let database = fetch.open_result(&listing, target)?;
+            database.check_rows_have_values()?;
+            Ok(Listing { files: database.all_files()?, ..listing })
         }
-        database.check_rows_have_values()?;
-        Ok(Listing { files: database.all_files()?, ..listing })
     });
+    drop(fetch);
     receiver.end_fetch(place, checked)
+}
+
+/// Whether it is known that each of the new rows has its value.
+enum Rows {
+    Checked,
+    Unchecked,
+}
+
+/// Whether an update may have failed because of the old rows, so that a copy of the tables could succeed.
+fn is_of_base(error: &StoreError) -> bool {
+    error.is_damage() || matches!(error, StoreError::Io { .. })
 }
 
 /// A checkpoint brings the rows, and none of the files that the receiver makes for the values.
@@ -104,15 +143,14 @@ struct Fetch<'a> {
     plan: FetchPlan,
     factory: &'a DatabaseFactory,
     mirror: Mirror,
-    /// The values that were here before: those of the old state, or of an earlier backup.
-    held: Option<&'a BlobStore>,
+    held: Held<'a>,
     /// The size of the tables that earlier tries have left. Each is used, or deleted before others arrive.
     kept_bytes: u64,
 }
 
 impl Fetch<'_> {
-    /// Step 1. If the copy is slower than the writes, step 2 has to do the rest.
-    fn copy_values(&self) -> Result<(), StoreError> {
+    /// Step 1. If the copy is slower than the writes, step 2 has to do the rest. Returns the last summary.
+    fn copy_values(&self) -> Result<Summary, StoreError> {
         let source = LiveValues { session: &self.session, at: None };
         let config = &self.factory.context.config;
         let few_bytes = LAST_ROUND_FILES_MAX * config.blob_file_bytes_max();
@@ -120,7 +158,7 @@ impl Fetch<'_> {
         let stretch_bytes = few_bytes.max(4 * config.blob_buffer_bytes_max() as u64);
         let mut pace = Pace { stretch_bytes, ..Pace::default() };
         let mut through =
-            self.held.map_or(Index(0), BlobStore::flushed_through).max(self.mirror.last());
+            self.held.values.map_or(Index(0), BlobStore::flushed_through).max(self.mirror.last());
         let mut bytes_before = u64::MAX;
         loop {
             let summary = self.session.summary(through, Some(self.plan.at_least))?;
@@ -136,39 +174,105 @@ impl Fetch<'_> {
                 self.mirror.extend(&source, through + 1..=summary.snapshot, &mut before_file)?;
             through = through.max(summary.snapshot);
             if bytes <= few_bytes || bytes > bytes_before / 4 * 3 {
-                return Ok(());
+                return Ok(summary);
             }
             bytes_before = bytes;
         }
     }
 
-    /// Steps 2 and 3. Puts the database together in `target`.
-    fn assemble(
+    /// The old rows, if an update of them is cheaper than a copy of the donor's tables.
+    ///
+    /// Tables arrive faster than rows can be written, and a later try keeps them. That counts if there are many,
+    /// and most of their rows are new anyway.
+    fn base_for(&self, Summary { table_bytes, .. }: Summary) -> Option<&Rocks> {
+        let few_bytes = UPDATED_TABLES_MAX * self.factory.context.config.table_file_bytes();
+        self.held.rows.filter(|rows| {
+            let own_bytes = rows.property("rocksdb.live-sst-files-size");
+            own_bytes > 0 && table_bytes <= few_bytes.max(4 * own_bytes)
+        })
+    }
+
+    /// Steps 2 and 3 for a node that has old `rows`. Puts the database together in `target`, and lists it.
+    fn update(
         &self,
-        incoming: &Incoming,
-        base: Option<&Backup>,
+        rows: &Rocks,
+        listing: &Listing,
         target: &Path,
-    ) -> Result<(), StoreError> {
-        let index = incoming.listing().progress.position.index;
-        self.session.donors.note_progress(index, incoming.missing_bytes());
-        let mut garbage = GarbageFile::create(target.join("GARBAGE"))?;
-        let mut table_bytes = incoming.missing_bytes();
-        let mut complete = || {
-            self.mirror.complete(
-                &LiveValues { session: &self.session, at: Some(index) },
-                (index, target),
-                self.held,
-                &|bytes| self.require_room(bytes.saturating_add(table_bytes)).is_ok(),
-                &mut |id| garbage.push(id),
-            )
+    ) -> Result<Listing, StoreError> {
+        let (session, index) = (&self.session, listing.progress.position.index);
+        let BlobContext { config, free_space, .. } = &*self.factory.context;
+        session.donors.note_progress(index, 0);
+        session.donors.note_checking();
+        let mut survey = self.mirror.survey(self.held.values, index);
+        link_snapshot(rows.path(), target)?;
+        let options = options::write_options(config, &self.factory.cache).at(target)?;
+        let rocks = Rocks::open(target, options, Box::new(|_| Ok(())))?;
+        // A compaction would write second copies of the tables that the old state still has.
+        rocks.pause_compactions(!free_space.fits(self.plan.room_for(2 * listing.bytes())));
+
+        let too_little_room = |_| StoreError::NoRoom { bytes: listing.bytes() };
+        let update = Update {
+            session,
+            rocks: &rocks,
+            indexes: rocks.snapshot_progress()?.position.index..index,
+            config,
+            require_room: &|bytes| self.require_room(bytes).map_err(too_little_room),
         };
-        // A backup's base may be on another file system, so that each link is a slow copy.
-        let completed =
-            if base.is_some() { self.session.keeping_alive(complete) } else { complete() };
+        let referenced = update.run(&survey.tally())?;
+        let replaced = |first, last| replaced_blobs(rocks.db(), first, last);
+        let garbage = session.keeping_alive(|| {
+            survey.compare_with_rows(referenced, &replaced)?;
+            self.complete_values(survey, 0, target)
+        })?;
+        drop(rocks);
+        garbage.write_tombstones(self.factory, index, target)?;
+        Ok(Listing { files: self.open_result(listing, target)?.all_files()?, ..*listing })
+    }
+
+    /// Gives `target` the values of the checkpoint, and keeps room for the `table_bytes` that are still to come.
+    fn complete_values(
+        &self,
+        survey: Survey<'_>,
+        table_bytes: u64,
+        target: &Path,
+    ) -> Result<GarbageFile, StoreError> {
+        let mut garbage = GarbageFile::create(target.join("GARBAGE"))?;
+        let completed = self.mirror.complete(
+            &LiveValues { session: &self.session, at: Some(survey.index()) },
+            (survey, target),
+            self.held.values,
+            &|bytes| self.require_room(bytes.saturating_add(table_bytes)).is_ok(),
+            &mut |id| garbage.push(id),
+        );
         if let Err(StoreError::NoRoom { bytes }) = completed {
             return Err(StoreError::NoRoom { bytes: bytes.saturating_add(table_bytes) });
         }
-        completed?;
+        completed.map(|()| garbage)
+    }
+
+    fn open_result<'t>(
+        &self,
+        listing: &Listing,
+        target: &'t Path,
+    ) -> Result<ReadOnlyDatabase<'t>, StoreError> {
+        let database =
+            ReadOnlyDatabase::open(target, &self.factory.context.config, &self.factory.cache)?;
+        if database.progress != listing.progress {
+            return Err(StoreError::damaged(target, "it is not at the position announced"));
+        }
+        Ok(database)
+    }
+
+    /// Steps 2 and 3 for any other receiver. Puts the database together in `target`.
+    fn copy_tables(&self, incoming: &Incoming, target: &Path) -> Result<(), StoreError> {
+        let (index, base) = (incoming.listing().progress.position.index, self.held.backup);
+        let mut table_bytes = incoming.missing_bytes();
+        self.session.donors.note_progress(index, table_bytes);
+        let survey = self.mirror.survey(self.held.values, index);
+        let complete = || self.complete_values(survey, table_bytes, target);
+        // A backup's base may be on another file system, so that each link is a slow copy.
+        let garbage =
+            if base.is_some() { self.session.keeping_alive(complete) } else { complete() }?;
 
         self.session.donors.note_progress(index, incoming.missing_bytes());
         let in_base = incoming.listing().names_shared_with(base.map(Backup::listing));
@@ -200,7 +304,11 @@ impl Fetch<'_> {
 
     /// Reports how much is still to come, by the donor's `summary`, and requires room for all of it.
     fn begin_values(&self, summary: Summary) -> Result<(), StoreError> {
-        let table_bytes = summary.table_bytes.saturating_sub(self.kept_bytes);
+        let table_bytes = match self.base_for(summary) {
+            // This is a guess: a row seldom takes half as much as its blob.
+            Some(_) => summary.table_bytes.min(summary.later_bytes / 2),
+            None => summary.table_bytes.saturating_sub(self.kept_bytes),
+        };
         let left_bytes = summary.later_bytes.saturating_add(table_bytes);
         self.session.donors.note_progress(summary.snapshot, left_bytes);
         self.require_room(left_bytes)

@@ -128,6 +128,11 @@ impl StateReceiver {
         Ok(Workplace { values, database, claim })
     }
 
+    /// Deletes what that try has put together so far.
+    pub(super) fn clear_database(&self, place: &Workplace) -> Result<(), StoreError> {
+        self.deleter.delete(&place.database)
+    }
+
     /// Ends that try, with the files of the database that it has put together, or with its failure.
     pub(super) fn end_fetch(
         &self,
@@ -136,7 +141,7 @@ impl StateReceiver {
     ) -> Result<StagedCheckpoint, StoreError> {
         if let Err(error) = &outcome {
             // The links would keep the files that the old state goes on to drop.
-            self.deleter.delete(&place.database)?;
+            self.clear_database(&place)?;
             if error.is_damage() {
                 self.deleter.delete(&self.directory.incoming().join(FILES))?;
             }

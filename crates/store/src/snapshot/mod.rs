@@ -2,13 +2,15 @@
 //!
 //! The receiver does the work, and its *donors* only answer requests. It copies the values that it
 //! lacks by their ids, from any donor. One donor then makes a *checkpoint*: hard links to the tables of
-//! one snapshot. Those tables and the values become a [`StagedCheckpoint`], which replaces the
+//! one snapshot. A node that has an older state fetches the rows that differ from its own, and any other
+//! receiver copies those tables. The rows and the values become a [`StagedCheckpoint`], which replaces the
 //! receiver's state with one rename, or becomes a [`Backup`].
 //!
 //! | Module | Its job |
 //! |---|---|
 //! | `fetch` | The steps of a transfer, and its need for room |
 //! | `donors`, `call` | The receiver's requests, and their encoding |
+//! | `update`, `changes`, `sketch` | Fetching only the rows that have changed, instead of the tables |
 //! | `incoming` | The receiver's directory, and what a later try keeps of it |
 //! | `checkpoint` | What a donor keeps for a receiver |
 //! | `mend` | What a node does instead if every member has a damaged table |
@@ -17,6 +19,7 @@
 
 mod backup;
 mod call;
+mod changes;
 mod checkpoint;
 mod donors;
 mod fetch;
@@ -24,13 +27,16 @@ mod incoming;
 mod listing;
 mod mend;
 mod raw;
+mod sketch;
+mod update;
 
 pub use self::backup::Backup;
 pub use self::call::{StateReply, StateRequest, Summary};
+pub use self::changes::{Changes, RowReply, RowRequest};
 pub(crate) use self::checkpoint::Checkpoints;
 pub use self::donors::{Donors, REQUESTS_MAX};
 pub use self::fetch::FetchPlan;
-pub(crate) use self::fetch::fetch;
+pub(crate) use self::fetch::{Held, fetch};
 pub(crate) use self::incoming::StateReceiver;
 pub use self::incoming::{Incoming, IncomingFile, StagedCheckpoint};
 pub use self::listing::Listing;

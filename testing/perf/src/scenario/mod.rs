@@ -71,6 +71,7 @@ const SCENARIOS: &[Scenario] = &[
     Scenario("catch-up", loss::catch_up, "by log, by snapshot and from an empty disk; throttled and not"),
     Scenario("trimming", scale::trimming, "two cycles that each trim --entries entries"),
     Scenario("transfer", transfer::rebuild, "an empty disk gets a state of --size [4GB]; it crashes, and its donor dies"),
+    Scenario("copy", transfer::copy_rates, "the rates of a rebuild and of a full backup, with a state of --size [4GB]"),
     Scenario("return", transfer::comeback, "what a node with a state of --size [4GB] fetches after it was away"),
     Scenario("restart", scale::restart, "a node with --size [50GB] of log, a torn tail and a cold cache"),
     Scenario("large-state", scale::large_state, "cold keys, as the state doubles up to --size [8GB] in --memory"),

@@ -187,8 +187,8 @@ impl Run<'_> {
         self.caches.empty(&self.harness.args.data_dir)
     }
 
-    /// Lets a follower fall behind the log, and brings it back under load. It has to compare all of
-    /// its slots with a donor's, and to copy the tables, however little it has missed.
+    /// Lets a follower fall behind the log, and brings it back under load. It and its donor read all
+    /// of their rows, however little it has missed.
     fn comeback(&mut self) -> Result<()> {
         let mut nodes = self.stopped_cluster(NODES)?;
         nodes.cluster.start_all()?;

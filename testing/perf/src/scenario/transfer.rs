@@ -1,9 +1,9 @@
 //! Scenarios that count the bytes of a state transfer.
 
-use std::fs;
-use std::time::Duration;
+use std::process::Command;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tidemark_etcd::{Client, pb};
 use tidemark_harness::runtime::runtime;
 
@@ -76,6 +76,39 @@ pub(super) fn rebuild(harness: &mut Harness) -> Result<()> {
     Ok(())
 }
 
+/// The load has stopped, so that the size of what is copied stands still.
+pub(super) fn copy_rates(harness: &mut Harness) -> Result<()> {
+    harness.floor()?;
+    let mut nodes = harness.running_cluster(&harness.retaining(1.0))?;
+    let flags = filling_flags(harness);
+    harness.measure(&mut nodes, "fill", &flags, |nodes, _| nodes.sleep(EVENT_SPACING))?;
+    let [_, receiver, ..] = nodes.leader_first()?;
+    nodes.cluster.kill(receiver);
+    nodes.cluster.wipe(receiver)?;
+    nodes.cluster.start(receiver)?;
+    let is_fetching = |nodes: &Nodes| nodes.status(receiver).filter(|it| it.fetched_bytes > 0);
+    let first = nodes.wait_for("a transfer to begin", LONG_WAIT, is_fetching)?;
+    let began = Instant::now();
+    let is_installed = |nodes: &Nodes| nodes.status(receiver).filter(|it| it.applied_index > 0);
+    let last = nodes.wait_for("a transfer to end", LONG_WAIT, is_installed)?;
+    let fetched_bytes = (last.fetched_bytes - first.fetched_bytes) as f64;
+    harness.results.note("fetched, MB", fetched_bytes / 1e6);
+    harness.results.note("a rebuild, MB/s", fetched_bytes / 1e6 / began.elapsed().as_secs_f64());
+    nodes.wait_caught_up(receiver)?;
+
+    // The backup takes the place of that node on its disk.
+    nodes.cluster.kill(receiver);
+    nodes.cluster.wipe(receiver)?;
+    let backup = nodes.cluster.nodes()[receiver].data_dir.join("backup");
+    let mut command = Command::new(&nodes.cluster.spec().binary);
+    command.arg("backup").arg(&backup).args(["--endpoints", &nodes.cluster.endpoints().join(",")]);
+    let (began, output) = (Instant::now(), command.output()?);
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let rate = last.state_bytes as f64 / 1e6 / began.elapsed().as_secs_f64();
+    harness.results.note("a backup and its verification, MB/s", rate);
+    Ok(())
+}
+
 /// The load stops before the node comes back, so that what it has missed can be counted exactly.
 pub(super) fn comeback(harness: &mut Harness) -> Result<()> {
     harness.floor()?;
@@ -95,25 +128,18 @@ pub(super) fn comeback(harness: &mut Harness) -> Result<()> {
     nodes.cluster.start(away)?;
     let took_s = nodes.wait_caught_up(away)?;
     let status = nodes.status(away).context("the follower is silent")?;
-    let [tables, slots] = ["sst", "slots"].map(|extension| file_bytes(&nodes, away, extension));
 
     let results = &mut harness.results;
     results.note("caught up after, s", took_s);
     for (name, bytes) in [
         ("its state", status.state_bytes),
         ("live values that it missed", missed),
-        ("tables", tables),
-        ("slots", slots),
         ("fetched", status.fetched_bytes),
     ] {
         results.note(&format!("{name}, MB"), bytes as f64 / 1e6);
     }
-    let beyond = status.fetched_bytes as f64 - (tables + slots) as f64;
-    results.at_most_anyway(
-        "fetched beyond tables and slots, over what it missed",
-        beyond / missed as f64,
-        1.25,
-    );
+    let ratio = status.fetched_bytes as f64 / missed as f64;
+    results.at_most_anyway("fetched over what it missed", ratio, 1.25);
     Ok(())
 }
 
@@ -135,15 +161,4 @@ async fn value_bytes_after(nodes: &Nodes, node: usize, revision: u64) -> Result<
         let Some(last) = found.kvs.last().filter(|_| found.more) else { return Ok(bytes) };
         page.key = [&last.key[..], b"\0"].concat().into();
     }
-}
-
-/// The size of the files with this extension in a node's live database.
-fn file_bytes(nodes: &Nodes, node: usize, extension: &str) -> u64 {
-    let list = |path| fs::read_dir(path).into_iter().flatten().flatten();
-    let databases = list(nodes.cluster.nodes()[node].data_dir.join("state"));
-    let live =
-        databases.map(|it| it.path()).filter(|it| it.to_string_lossy().contains("/db-")).max();
-    let files = live.into_iter().flat_map(list);
-    let wanted = files.filter(|file| file.path().extension().is_some_and(|it| it == extension));
-    wanted.flat_map(|file| file.metadata()).map(|it| it.len()).sum()
 }

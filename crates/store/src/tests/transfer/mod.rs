@@ -1,12 +1,13 @@
 //! Transfers between the real stores of a small cluster, checked against the serial model.
 //!
-//! This file has the cluster and the wire. `stories` counts what single transfers cost, `faults` breaks
+//! This file has the cluster and the wire. `stories` and `updates` count what single transfers cost, `faults` breaks
 //! them in one way each, and `model` mixes all of that at random. `safety` adds the rest of a store's life, and its mutants.
 
 mod faults;
 mod model;
 mod safety;
 mod stories;
+mod updates;
 
 use std::collections::HashMap;
 use std::fs;
@@ -370,6 +371,8 @@ impl Cluster {
 struct Traffic {
     bytes: u64,
     table_bytes: u64,
+    /// How many values the lists have named.
+    listed_values: usize,
     /// The size of the values from each node.
     value_bytes_from: [u64; NODES],
     lost_values: usize,
@@ -388,6 +391,9 @@ impl Traffic {
         self.bytes += bytes as u64;
         match reply {
             StateReply::Piece(piece) => self.table_bytes += piece.len() as u64,
+            StateReply::Values(ValueReply::Slots(Holding::Intact(list))) => {
+                self.listed_values += list.slots.len();
+            }
             StateReply::Values(ValueReply::Values(values)) => {
                 for value in values {
                     match value {

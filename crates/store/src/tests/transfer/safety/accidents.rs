@@ -23,6 +23,7 @@ impl Run {
             Self::lose_a_value,
             Self::upgrade_with_a_rotten_value,
             Self::overtake_the_backfill,
+            Self::return_from_a_fork,
         ];
         accidents[self.below(accidents.len())](self, node);
         self.check(node);
@@ -208,6 +209,31 @@ impl Run {
         it.is_cut_off.store(false, SeqCst);
         self.await_repairs(node, 0);
         assert!(read_from_a_backup() == Ok(value), "a backup has another history's value");
+    }
+
+    /// Another history has a value of the same id, length and CRC as ours. The node has applied that, or fetched it.
+    fn return_from_a_fork(&self, node: usize) {
+        let (cluster, donor) = (&self.cluster, (node + 1) % NODES);
+        self.put_everywhere();
+        self.store(node).abandon_transfer().unwrap();
+        let ledger = cluster.ledger.lock();
+        let mut fork = Serial { state: ledger.state.clone(), log: ledger.log.clone() };
+        drop(ledger);
+        fork.run(&put(key(0), self_checked(&mut cluster.rng.lock(), VALUE_BYTES as usize)))
+            .unwrap();
+        cluster.put([0, 1], donor..donor + 1);
+
+        let store = self.store(node);
+        if self.below(2) == 0 {
+            store.apply(&fork.log[fork.log.len() - 1..]).unwrap();
+            store.snapshot_and_wait().unwrap();
+        } else {
+            let dir = directory_in_memory();
+            let forked = open(dir.path());
+            forked.apply(&fork.log).unwrap();
+            drop(store.fetch(&forked, FetchPlan::default()).unwrap());
+        }
+        cluster.install(node, &cluster.wire(&[donor]));
     }
 
     /// Entries are applied between the backfill's read of some rows and its write.

@@ -1,0 +1,54 @@
+//! Shares a list of jobs among a few threads.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::thread;
+
+use crate::error::StoreError;
+
+/// Each thread reads the disk about half of the time, so these keep two or three cores busy.
+const THREADS_MAX: usize = 6;
+
+/// Runs `work` on each job, with a `start` value for each thread, and returns those values.
+///
+/// No job begins after one has failed. If the system refuses threads, the caller's own does all jobs.
+pub(crate) fn fold_in_parallel<J: Sync, T: Send>(
+    jobs: &[J],
+    start: impl Fn() -> T + Sync,
+    work: impl Fn(&mut T, &J) -> Result<(), StoreError> + Sync,
+) -> Result<Vec<T>, StoreError> {
+    let next = AtomicUsize::new(0);
+    let take_jobs = || {
+        let mut own = start();
+        while let Some(job) = jobs.get(next.fetch_add(1, Relaxed)) {
+            work(&mut own, job).inspect_err(|_| next.store(jobs.len(), Relaxed))?;
+        }
+        Ok(own)
+    };
+    thread::scope(|scope| {
+        let spawn =
+            |_| thread::Builder::new().name("transfer".into()).spawn_scoped(scope, take_jobs);
+        let others: Vec<_> = (1..THREADS_MAX.min(jobs.len())).flat_map(spawn).collect();
+        let own = take_jobs();
+        let others = others.into_iter().map(|it| it.join().expect("a job does not panic"));
+        others.chain([own]).collect()
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_job_is_done_once_and_any_failure_is_returned() {
+        let jobs: Vec<u64> = (1..=1000).collect();
+        let sum_unless = |bad| {
+            let add = |sum: &mut u64, job: &u64| {
+                *sum += job;
+                if *job == bad { Err(StoreError::donor("bad")) } else { Ok(()) }
+            };
+            fold_in_parallel(&jobs, || 0, add).map(|sums| sums.iter().sum::<u64>())
+        };
+        assert_eq!(sum_unless(0), Ok(500_500));
+        assert_eq!(sum_unless(700), Err(StoreError::donor("bad")));
+    }
+}
