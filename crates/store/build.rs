@@ -1,7 +1,8 @@
-//! Compiles the C++ that defines a rate limiter and a table property, which RocksDB's C API cannot.
+//! Compiles the C++ that defines a rate limiter, a table property and a memtable, which RocksDB's C API cannot.
 
 fn main() {
-    const SOURCES: [&str; 2] = ["src/rocks/label.cc", "src/rocks/write_hook.cc"];
+    const SOURCES: [&str; 3] =
+        ["src/rocks/handover.cc", "src/rocks/label.cc", "src/rocks/write_hook.cc"];
     for source in SOURCES {
         println!("cargo::rerun-if-changed={source}");
     }

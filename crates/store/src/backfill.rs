@@ -10,13 +10,12 @@
 use std::time::Instant;
 
 use bytes::Bytes;
-use rust_rocksdb::ReadOptions;
 use tidemark_kv::Content;
 
 use crate::blobs::{BlobRead, BlobStore};
-use crate::error::{At, StoreError};
-use crate::rocks::Rocks;
+use crate::error::StoreError;
 use crate::rocks::layout::{self, BACKFILL_KEY, ROW};
+use crate::rocks::{Purpose, Rocks};
 use crate::slot::NO_CHECK;
 
 const FIRST: &[u8] = &[ROW];
@@ -37,32 +36,30 @@ pub(crate) fn take_step(
     blobs: &BlobStore,
     deadline: Instant,
 ) -> Result<Backfill, StoreError> {
-    let place = rocks.db().get(BACKFILL_KEY).at(rocks.path())?;
+    let view = rocks.view();
+    let place = view.get(BACKFILL_KEY)?;
     if place.as_deref() == Some(END) {
         return Ok(Backfill::Finished);
     }
-    let mut options = ReadOptions::default();
-    options.set_iterate_upper_bound(END);
-    options.fill_cache(false);
-    let mut rows = rocks.db().raw_iterator_opt(options);
-    rows.seek(place.as_deref().unwrap_or(FIRST));
-    while let Some((key, row)) = rows.item() {
+    let mut rows = view.cursor(place.as_deref().unwrap_or(FIRST), END, Purpose::Background);
+    rows.next()?;
+    while let Some((key, row)) = rows.record() {
         match add_hash(rocks, blobs, key, row) {
-            Ok(()) | Err(StoreError::ValueLost { .. }) => rows.next(),
+            Ok(()) | Err(StoreError::ValueLost { .. }) => rows.next()?,
             Err(error) => return Err(error),
-        }
+        };
         if Instant::now() >= deadline {
             break;
         }
     }
-    rows.status().at(rocks.path())?;
-    if place.is_some() || rows.valid() {
-        rocks.replace_if_unchanged(BACKFILL_KEY, place.as_deref(), rows.key().unwrap_or(END))?;
+    let next = rows.record().map(|(key, _)| key);
+    if place.is_some() || next.is_some() {
+        rocks.replace_if_unchanged(BACKFILL_KEY, place.as_deref(), next.unwrap_or(END))?;
     }
-    if place.is_some() && !rows.valid() {
+    if place.is_some() && next.is_none() {
         tracing::info!("the backfill of hashes into old rows has finished");
     }
-    Ok(if rows.valid() { Backfill::Unfinished } else { Backfill::Finished })
+    Ok(if next.is_some() { Backfill::Unfinished } else { Backfill::Finished })
 }
 
 /// The hash is taken from the verified value, since a slot alone may be damaged.

@@ -9,13 +9,13 @@ pub(crate) const KIB: usize = 1 << 10;
 pub(crate) const MIB: usize = 1 << 20;
 const GIB: u64 = 1 << 30;
 
-/// One memtable takes writes while the others wait to be flushed. RocksDB delays writes when all but one wait.
+/// One memtable takes writes while the others wait to be flushed. A write waits once all are full.
 pub(crate) const MEMTABLES_MAX: u8 = 5;
 /// Bounds the replay after a crash, which is usually one memtable's worth and at most all of them.
 const MEMTABLE_BYTES_MAX: usize = 64 * MIB;
 
 /// Two signs that compaction lags. Each pair gives the value at which write pressure starts, and the
-/// value at which it reaches 1. RocksDB's own write stalls are abrupt, so they are set beyond these.
+/// value at which it reaches 1. RocksDB's own write stalls hold up flushes abruptly, so they are set beyond these.
 pub(crate) const LEVEL_0_FILES: (u64, u64) = (24, 56);
 pub(crate) const COMPACTION_DEBT_BYTES: (u64, u64) = (32 * GIB, 128 * GIB);
 
@@ -36,7 +36,7 @@ pub struct StoreConfig {
     pub memory_bytes: usize,
     /// How many files are kept open. A read of any other file has to open it first.
     pub open_files_max: usize,
-    /// How many threads compact, at low priority. One more flushes memtables, at normal priority.
+    /// How many threads compact, at low priority. One more flushes the memtables, at normal priority.
     pub compaction_threads: usize,
     /// The rate at which RocksDB writes while it keeps up. As long as RocksDB uses all of it, the rate
     /// rises by 5% every 100 ms. So it smooths bursts without capping the throughput.

@@ -27,7 +27,7 @@ use crate::history::{Found, Retention};
 use crate::migration::settle_pruning;
 use crate::rocks::layout::{self, Batch};
 use crate::rocks::undo::Expiry;
-use crate::rocks::{Records, Rocks, TableFiles, check_tables, options, scan, snapshot_progress};
+use crate::rocks::{Purpose, Rocks, TableFiles, check_tables, options, scan, snapshot_progress};
 
 /// All tables are compacted once this share of their rows are RocksDB's tombstones.
 const TOMBSTONE_SHARE_MIN: f64 = 0.02;
@@ -40,7 +40,7 @@ const BACKFILL_PAUSE: Duration = Duration::from_millis(500);
 
 /// Is called before a snapshot makes the entries up to the given index durable in the state.
 ///
-/// It runs on one of RocksDB's threads, and may block until the log is durable that far. Applying
+/// It runs on the thread that flushes, and may block until the log is durable that far. Applying
 /// goes on meanwhile, as long as there are free memtables. If it returns `false`, this database
 /// never takes a snapshot again.
 pub type SnapshotGuard = Arc<dyn Fn(Index) -> bool + Send + Sync>;
@@ -228,6 +228,12 @@ impl Database {
         self.rocks.path()
     }
 
+    /// Makes all background work end soon.
+    pub fn close(&self) {
+        self.blobs.close();
+        self.rocks.close();
+    }
+
     /// The names of RocksDB's present tables. It reads no directory.
     pub fn table_names(&self) -> Result<Vec<String>, StoreError> {
         let tables = self.rocks.db().live_files().at(self.path())?;
@@ -309,7 +315,7 @@ impl Database {
     /// no longer written.
     pub fn sweep_undo_records(&self) -> Result<(), StoreError> {
         let (context, horizon) = (self.blobs.context(), self.blobs.horizon().index());
-        let memtable_bytes = self.rocks.property("rocksdb.cur-size-all-mem-tables");
+        let memtable_bytes = self.rocks.memtable_bytes().0;
         if !context.free_space.fits(memtable_bytes + self.blobs.buffered_bytes()) {
             return Ok(());
         }
@@ -364,8 +370,7 @@ impl Database {
 
 impl Drop for Database {
     fn drop(&mut self) {
-        // Closing RocksDB waits for a running snapshot, whose blob flush should therefore not pause.
-        self.blobs.close();
+        self.close();
     }
 }
 
@@ -378,10 +383,12 @@ impl BlobTombstones for Rocks {
         &self,
         ids: &RangeInclusive<ValueId>,
     ) -> Result<Vec<(ValueId, u32, u64)>, StoreError> {
-        let mut blobs = Vec::new();
-        for record in self.db().with_prefix(layout::ROW) {
-            let record = record?;
-            let (Row { meta, value, .. }, check) = self.db().row_and_check(&record)?;
+        let (view, mut blobs) = (self.view(), Vec::new());
+        let mut rows = view.cursor(&[layout::ROW], &[layout::ROW + 1], Purpose::Background);
+        while let Some((key, bytes)) = rows.next()? {
+            let corrupt = || StoreError::damaged(self.path(), "a record is corrupt or incomplete");
+            let (Row { meta, value, .. }, check) =
+                layout::decode_row_and_check(key, bytes).ok_or_else(corrupt)?;
             if value.is_none() && ids.contains(&meta.value_id()) {
                 blobs.push((meta.value_id(), meta.value_len as u32, check));
             }

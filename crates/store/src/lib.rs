@@ -26,6 +26,7 @@
 //! | `history` | How far back past revisions can be read |
 //! | `backfill` | Adding hashes to the rows that have none |
 //! | `rocks` | The rows: their encoding, RocksDB's options and the repair of its MANIFEST |
+//! | `memtable` | The records that have changed since the last snapshot |
 //! | `blobs` | Blob buffers, blob files, their garbage collection and their repair |
 //! | `migration` | Reading what earlier versions wrote |
 //! | `slot` | Where a blob is in its file, and the hash that identifies it |
@@ -44,6 +45,7 @@ mod error;
 mod format;
 mod history;
 mod job;
+mod memtable;
 mod migration;
 mod parallel;
 mod readable;

@@ -6,7 +6,7 @@
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use rust_rocksdb::{IngestExternalFileOptions, Options, SstFileWriter, WriteBatchIterator};
+use rust_rocksdb::{IngestExternalFileOptions, Options, SstFileWriter};
 use tidemark_kv::{Content, Meta, Progress, Table, Write, revision};
 use tidemark_log::Index;
 
@@ -80,17 +80,19 @@ impl SparseState {
     ) -> Result<SparseTable, StoreError> {
         let path = self.rocks.path().join(format!("{:016x}.table", fastrand::u64(..)));
         let mut writer = SstFileWriter::create(&self.options);
-        let mut table = TableWriter { result: writer.open(&path), writer };
+        writer.open(&path).at(&path)?;
         let mut batch = Batch::default();
         for (key, SparseBlob { id, len, .. }) in rows {
             let (create_revision, value) = (revision(id.index), self.zeroes.slice(..len));
             let meta = Meta { create_revision, version: 1, ..Meta::of_value(id, len) };
             let content = Content { meta, blob_check: Some(id.check_of(&value)), value };
             batch.clear();
-            batch.writes(&[(id.index, Write::Row(Table::Keys, key, Some(content)))]);
-            batch.as_write_batch().iterate(&mut table);
+            batch.write(id.index, &Write::Row(Table::Keys, key, Some(content)));
+            for version in batch.changes().versions() {
+                writer.put(version.key, version.value().expect("it is a put")).at(&path)?;
+            }
         }
-        table.result.and_then(|()| table.writer.finish()).at(&path)?;
+        writer.finish().at(&path)?;
         Ok(SparseTable(path))
     }
 
@@ -109,23 +111,5 @@ impl SparseState {
         batch.progress(progress);
         self.rocks.write(&batch, progress.position.index)?;
         self.rocks.flush_and_wait()
-    }
-}
-
-/// Copies batches to a table, so that its rows are encoded just as applying encodes them.
-struct TableWriter<'a> {
-    writer: SstFileWriter<'a>,
-    result: Result<(), rust_rocksdb::Error>,
-}
-
-impl WriteBatchIterator for TableWriter<'_> {
-    fn put(&mut self, key: &[u8], value: &[u8]) {
-        if self.result.is_ok() {
-            self.result = self.writer.put(key, value);
-        }
-    }
-
-    fn delete(&mut self, _: &[u8]) {
-        unreachable!("a sparse state's tables hold only puts")
     }
 }

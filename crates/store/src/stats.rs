@@ -15,7 +15,7 @@ pub struct StoreStats {
     /// How long the last snapshot took, including its wait for the log.
     pub snapshot_time: Duration,
     /// How much to slow the clients. It is 0 while flushes, compactions and garbage collection keep
-    /// up. It rises evenly to 1 shortly before RocksDB would stall the thread that applies, or as
+    /// up. It rises evenly to 1 shortly before the thread that applies would have to wait, or as
     /// the collector's debt reaches its limit.
     pub pressure: f32,
     /// The size of the live files.
@@ -39,7 +39,7 @@ pub struct StoreStats {
     pub snapshot_space_bytes: u64,
     /// The free space that the largest compaction would need.
     pub compaction_space_bytes: u64,
-    /// Whether RocksDB will soon take a snapshot by itself, at a moment when that may cost more.
+    /// Whether a full memtable will soon cause a snapshot, at a moment when that may cost more.
     pub memtable_filling: bool,
     /// The blobs of the entries up to this index are in files.
     pub flushed_blobs: Index,
@@ -55,13 +55,13 @@ impl StoreStats {
     ) -> Self {
         let Database { rocks, blobs, .. } = database;
         let config = &blobs.context().config;
+        let (memtable_bytes, active_bytes) = rocks.memtable_bytes();
         let backlog = Backlog {
-            memtable_bytes: rocks.property("rocksdb.cur-size-all-mem-tables"),
+            memtable_bytes,
             buffered_bytes: blobs.buffered_bytes(),
             level_0_files: rocks.property("rocksdb.num-files-at-level0"),
             debt_bytes: rocks.property("rocksdb.estimate-pending-compaction-bytes"),
         };
-        let active_bytes = rocks.property("rocksdb.cur-size-active-mem-table");
         let mut stats = Self {
             snapshot,
             snapshot_time: rocks.last_flush_time(),

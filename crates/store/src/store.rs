@@ -41,6 +41,7 @@ const CATCH_UP_POLL: Duration = Duration::from_millis(10);
 pub struct Store {
     // Fields are dropped in order. The jobs come first, so that they end before the database closes.
     blob_flusher: DatabaseJob,
+    table_flusher: DatabaseJob,
     collector: DatabaseJob,
     compactor: DatabaseJob,
     /// The newest view, which also owns the live database.
@@ -59,9 +60,7 @@ pub struct Store {
 
 impl Drop for Store {
     fn drop(&mut self) {
-        let database = self.database();
-        database.blobs.close();
-        database.rocks.db().disable_manual_compaction();
+        self.database().close();
     }
 }
 
@@ -104,6 +103,10 @@ impl Store {
         Ok(Self {
             blob_flusher: DatabaseJob::start("state-blobs", |database| database.blobs.flush_due())
                 .at(path)?,
+            table_flusher: DatabaseJob::start("state-tables", |database| {
+                database.rocks.flush_due()
+            })
+            .at(path)?,
             collector: DatabaseJob::start("state-collector", Database::collect_and_backfill)
                 .at(path)?,
             compactor: DatabaseJob::on_demand("state-compactor", Database::compact),
@@ -303,7 +306,10 @@ impl Store {
 
     /// Starts a snapshot of everything applied. [`Self::poll`] shows when it is durable.
     pub fn start_snapshot(&self) -> Result<(), StoreError> {
-        self.database().rocks.start_flush()
+        let database = self.database();
+        database.rocks.start_flush()?;
+        self.table_flusher.request(&database);
+        Ok(())
     }
 
     /// Takes a snapshot of everything applied, and returns its position once it is durable.
@@ -325,6 +331,9 @@ impl Store {
             database.blobs.horizon().note_snapshot(snapshot.index);
         }
         self.advance_floor(Instant::now());
+        if database.rocks.is_flush_due() {
+            self.table_flusher.request(&database);
+        }
         if database.wants_sweep.swap(false, std::sync::atomic::Ordering::Relaxed) {
             self.compactor.request(&database);
         }
@@ -351,7 +360,8 @@ impl Store {
         retention.raise_floor(database.blobs.awaited_horizon().min(applied));
         let has_risen = retention.floor(applied) > view.floor();
         drop(retention);
-        if has_risen {
+        // On an idle node, nothing else would let go of the memtables that have been flushed.
+        if has_risen || view.is_outdated() {
             self.publish(StoreView::new(
                 database.clone(),
                 view.progress(),
@@ -372,13 +382,16 @@ impl Store {
         database.rocks.check()?;
         let mut blobs = BlobBuffer::default();
         let mut milestones = Vec::new();
-        let mut all_writes = Vec::with_capacity(entries.len());
+        let (keeps_history, mut compacted) = (database.retention.lock().keeps_history(), None);
         for entry in entries {
             let mut writes = writes_of(entry);
             for write in &mut writes {
                 let write = write?;
                 blobs.add_write(entry, &write);
-                all_writes.push((entry.index, write));
+                compacted = write.compaction().or(compacted);
+                if keeps_history || !matches!(write, Write::Undo(_)) {
+                    batch.write(entry.index, &write);
+                }
             }
             blobs.add_entry(entry);
             progress.advance(writes);
@@ -387,17 +400,11 @@ impl Store {
             }
         }
         let mut retention = database.retention.lock();
-        if let Some(revision) = all_writes.iter().rev().find_map(|(_, write)| write.compaction()) {
-            retention.compacted = revision;
-        }
-        if !retention.keeps_history() {
-            all_writes.retain(|(_, write)| !matches!(write, Write::Undo(_)));
-        }
+        retention.compacted = compacted.unwrap_or(retention.compacted);
         if let Some(record) = retention.take_record() {
             batch.record(FLOOR_KEY, &record);
         }
         drop(retention);
-        batch.writes(&all_writes);
         batch.progress(progress);
         let renumbering =
             renumbering.map_or_else(|| self.view.read().renumbering().clone(), Arc::new);
@@ -406,18 +413,21 @@ impl Store {
             batch.record(RENUMBERING_KEY, &renumbering.encode());
         }
 
-        // The blobs go first, because RocksDB may start a snapshot as soon as it has the rows.
+        // The blobs go first, because a snapshot may start as soon as the rows are written.
         let is_flush_due = database.blobs.add(blobs).map_err(|error| database.rocks.fail(error))?;
         if is_flush_due {
             self.blob_flusher.request(&database);
         }
         database.rocks.write(batch, progress.position.index)?;
+        if database.rocks.is_flush_due() {
+            self.table_flusher.request(&database);
+        }
         self.publish(StoreView::new(database, progress, renumbering));
         Ok(milestones)
     }
 
     fn publish(&self, view: StoreView) {
-        // Dropping a view takes RocksDB's mutex. That must happen outside the lock that readers need.
+        // Dropping a view may take RocksDB's mutex. That must happen outside the lock that readers need.
         let previous = std::mem::replace(&mut *self.view.write(), view);
         drop(previous);
     }
@@ -746,8 +756,7 @@ impl Store {
         *self.stats.lock() = stats;
         self.deleter.link_tables(view.database().path(), view.database().table_names()?);
         self.publish(view);
-        old.blobs.close();
-        old.rocks.db().cancel_all_background_work(false);
+        old.close();
         self.deleter.retire(old.path().to_owned(), old);
         Ok(())
     }

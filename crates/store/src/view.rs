@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rust_rocksdb::{DBPinnableSlice, ErrorKind, ReadOptions, Snapshot};
 use tidemark_kv::{
     Cost, History, Keys, Membership, Meta, Meter, Opening, Progress, Refusal, Row, Span, Table,
     UndoCursor, View, Visitor,
@@ -14,15 +13,12 @@ use tidemark_mutant::mutant;
 use crate::StoreError;
 use crate::blobs::{BlobRead, is_blob};
 use crate::database::Database;
-use crate::error::At;
 use crate::renumbering::Renumbering;
-use crate::rocks::Record;
 use crate::rocks::layout::{self, row_key, table_end};
 use crate::rocks::undo::Cursor;
+use crate::rocks::{Purpose, Record, RecordView, Step, Value};
 
-/// A scan may step over this many tombstones and old versions between two rows without charge.
-const FREE_SKIPS_MAX: usize = 64;
-/// Stepping over this many of them costs about as much as visiting one row.
+/// Stepping over this many deletions and old versions costs about as much as visiting one row.
 const SKIPS_PER_ROW: usize = 4;
 /// A page ends once it is this large.
 const PAGE_BYTES: usize = if cfg!(test) { 2 << 10 } else { 256 << 10 };
@@ -50,14 +46,6 @@ impl Page {
     }
 }
 
-self_cell::self_cell!(
-    struct Pinned {
-        owner: Arc<Database>,
-        #[covariant]
-        dependent: Snapshot,
-    }
-);
-
 /// The state at one applied position. It stays readable after the store has moved on or been
 /// replaced, and keeps old versions alive meanwhile, so hold it for a request and no longer.
 ///
@@ -68,8 +56,9 @@ self_cell::self_cell!(
 pub struct StoreView(Arc<Inner>);
 
 struct Inner {
-    options: ReadOptions,
-    pinned: Pinned,
+    /// This comes first, so that the database is the last to let go of RocksDB.
+    records: RecordView,
+    database: Arc<Database>,
     progress: Progress,
     /// The oldest revision that it can read.
     floor: Index,
@@ -86,7 +75,7 @@ fn pinned_index(floor: Index, progress: Progress) -> Index {
 
 impl Drop for Inner {
     fn drop(&mut self) {
-        self.pinned.borrow_owner().blobs.horizon().unpin(pinned_index(self.floor, self.progress));
+        self.database.blobs.horizon().unpin(pinned_index(self.floor, self.progress));
     }
 }
 
@@ -99,10 +88,8 @@ impl StoreView {
     ) -> Self {
         let floor = database.retention.lock().floor(progress.position.index);
         database.blobs.horizon().pin(pinned_index(floor, progress));
-        let pinned = Pinned::new(database, |database| database.rocks.db().snapshot());
-        let mut options = ReadOptions::default();
-        options.set_snapshot(pinned.borrow_dependent());
-        Self(Arc::new(Inner { options, pinned, progress, floor, renumbering }))
+        let records = database.rocks.view();
+        Self(Arc::new(Inner { records, database, progress, floor, renumbering }))
     }
 
     /// Takes the first view of a database that has just been opened.
@@ -111,6 +98,11 @@ impl StoreView {
         let record = view.get(layout::RENUMBERING_KEY)?;
         let renumbering = Renumbering::decode(record.as_deref().unwrap_or_default());
         Ok(Self::new(database, progress, renumbering.ok_or_else(|| view.corrupt_record())?.into()))
+    }
+
+    /// Whether a flush has replaced some of its memtables.
+    pub(crate) fn is_outdated(&self) -> bool {
+        !self.0.records.has_tables_of(&self.database().rocks.view())
     }
 
     pub(crate) fn renumbering(&self) -> &Arc<Renumbering> {
@@ -136,17 +128,17 @@ impl StoreView {
 
     /// The records from the key `from` on, as far as they can be read. An error fails nothing.
     pub(crate) fn page(&self, from: &[u8]) -> Page {
-        let mut options = ReadOptions::default();
-        options.fill_cache(false);
-        let mut cursor = self.0.pinned.borrow_dependent().raw_iterator_opt(options);
+        let mut cursor = self.0.records.cursor(from, &[u8::MAX], Purpose::Background);
         let (mut records, mut bytes) = (Vec::new(), 0);
-        cursor.seek(from);
-        while let Some((key, value)) = cursor.item().filter(|_| bytes < PAGE_BYTES) {
-            bytes += key.len() + value.len();
-            records.push((key.into(), value.into()));
-            cursor.next();
-        }
-        let is_last = !cursor.valid() && cursor.status().is_ok();
+        let is_last = loop {
+            match cursor.next() {
+                Ok(Some((key, value))) if bytes < PAGE_BYTES => {
+                    bytes += key.len() + value.len();
+                    records.push((key.into(), value.into()));
+                }
+                found => break matches!(found, Ok(None)),
+            }
+        };
         Page { progress: self.progress(), records, is_last }
     }
 
@@ -155,13 +147,11 @@ impl StoreView {
     }
 
     pub(crate) fn database(&self) -> &Arc<Database> {
-        self.0.pinned.borrow_owner()
+        &self.0.database
     }
 
-    fn get(&self, key: &[u8]) -> Result<Option<DBPinnableSlice<'_>>, StoreError> {
-        let database = self.database();
-        let found = database.rocks.db().get_pinned_opt(key, &self.0.options);
-        found.at(database.path()).map_err(|error| database.rocks.fail_read(error))
+    fn get(&self, key: &[u8]) -> Result<Option<Value<'_>>, StoreError> {
+        self.0.records.get(key).map_err(|error| self.database().rocks.fail_read(error))
     }
 
     fn row<'a>(&self, record_key: &'a [u8], bytes: &'a [u8]) -> Result<Row<'a>, StoreError> {
@@ -192,9 +182,6 @@ impl Keys for StoreView {
         self.scan_charging_skips(table, span, &Meter::new(Cost::UNLIMITED), visit)
     }
 
-    /// RocksDB steps over any number of tombstones in one call. It can be told to give up after
-    /// some, but does not say where it was. So a long run is tried again from its start with a
-    /// higher limit each time, and the meter is charged before each attempt.
     fn scan_charging_skips(
         &self,
         table: Table,
@@ -211,38 +198,17 @@ impl Keys for StoreView {
             Span::Between(_, end) => row_key(table, end),
             Span::From(_) => table_end(table),
         };
-        let mut unvisited = row_key(table, span.start());
-        let mut skips_max = FREE_SKIPS_MAX;
-        'attempts: loop {
-            let mut options = ReadOptions::default();
-            options.set_iterate_upper_bound(end.clone());
-            options.set_max_skippable_internal_keys(skips_max as u64);
-            let mut rows = self.0.pinned.borrow_dependent().raw_iterator_opt(options);
-            rows.seek(&unvisited);
-            while let Some((key, bytes)) = rows.item() {
-                visit(self.row(key, bytes)?)?;
-                unvisited.clear();
-                unvisited.extend_from_slice(key);
-                unvisited.push(0);
-                // The higher limit was paid for one run only.
-                if skips_max > FREE_SKIPS_MAX {
-                    skips_max = FREE_SKIPS_MAX;
-                    continue 'attempts;
+        let first = row_key(table, span.start());
+        let mut rows = self.0.records.cursor(&first, &end, Purpose::MeteredRequest);
+        loop {
+            match rows.step().map_err(|error| self.database().rocks.fail_read(error))? {
+                Step::Record => {
+                    let (key, bytes) = rows.record().expect("the cursor is at a record");
+                    visit(self.row(key, bytes)?)?;
                 }
-                rows.next();
+                Step::Skipping(skips) => meter.charge(skips / SKIPS_PER_ROW, 0)?,
+                Step::End => return Ok(()),
             }
-            // A damaged block ends the iteration just as the last key does.
-            mutant!(EndScanAtBadBlock => if rows.status().is_err_and(|it| it.kind() == ErrorKind::Corruption) {
-                return Ok(());
-            });
-            let (database, status) = (self.database(), rows.status());
-            if !status.as_ref().is_err_and(|error| error.kind() == ErrorKind::Incomplete) {
-                return Ok(status
-                    .at(database.path())
-                    .map_err(|error| database.rocks.fail_read(error))?);
-            }
-            skips_max = skips_max.saturating_mul(4);
-            meter.charge(skips_max / SKIPS_PER_ROW, 0)?;
         }
     }
 
@@ -288,7 +254,7 @@ impl History for StoreView {
     }
 
     fn undo_records(&self, span: Span<'_>) -> Box<dyn UndoCursor + '_> {
-        Box::new(Cursor::new(&self.database().rocks, self.0.pinned.borrow_dependent(), span))
+        Box::new(Cursor::new(&self.database().rocks, &self.0.records, span))
     }
 
     fn long_values(&self, rows: &[Meta]) -> Result<Vec<Bytes>, Refusal> {

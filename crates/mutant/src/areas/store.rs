@@ -55,6 +55,14 @@ macro_rules! store {
             InheritFloor,
             /// After a crash, the floor falls below what has been collected.
             ReopenBelowCollected,
+            /// A view finds a version of a row that was written after it was taken.
+            ViewShowsLaterVersion,
+            /// A scan takes a key's version from the older of two memtables.
+            OlderMemtableWins,
+            /// A scan shows a row of the tables although a memtable has deleted it.
+            ScanShowsDeletedRow,
+            /// Views lose a flushed memtable, and do not get the table that has replaced it.
+            DropMemtableEarly,
         } }
     };
 }

@@ -3,32 +3,49 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
-use rust_rocksdb::{
-    BottommostLevelCompaction, CompactOptions, DB, ErrorKind, FlushOptions, Options, ReadOptions,
-    WriteBatch, WriteOptions,
-};
+use parking_lot::{Mutex, MutexGuard};
+use rust_rocksdb::{BottommostLevelCompaction, CompactOptions, DB, Options};
 use tidemark_kv::{Progress, ValueId};
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
-use super::events::{BeforeFlush, Listener, Signals};
+use super::events::{Listener, Signals};
 use super::files::{check_tables, snapshot_progress};
+use super::handover::Handover;
 use super::label::Label;
+use super::layers::Layers;
 use super::layout::{Batch, blob_tombstone_key, decode_blob_tombstone};
 use super::repair::ManifestRepair;
+use super::sealed::SealedRecords;
+use super::view::{Purpose, RecordView, Tables};
 use crate::error::{At, StoreError};
+use crate::memtable::Changes;
 
-/// An open RocksDB database that remembers its first failure.
+const DELETIONS_PER_WRITE: usize = 1024;
+
+/// Is called before rows are flushed, with an index that none of those rows is later than. It may block. If it
+/// fails, no flush of this database ever commits again.
+pub(crate) type BeforeFlush = Box<dyn Fn(Index) -> Result<(), StoreError> + Send + Sync>;
+
+/// An open RocksDB database with its memtables, which remembers its first failure.
+///
+/// It starts no thread. Its owner calls [`Self::flush_due`] in the background, or else leaves flushing to the writes.
 pub(crate) struct Rocks {
     db: Arc<DB>,
     path: PathBuf,
     signals: Arc<Signals>,
     are_compactions_paused: AtomicBool,
-    /// Is held by whoever writes rows.
-    writing: Mutex<()>,
+    /// Is held by whoever writes rows, and never across a call to RocksDB that takes RocksDB's mutex.
+    layers: Mutex<Layers>,
+    /// Is held by whoever flushes, and is taken before `layers`.
+    flushing: Mutex<Handover>,
+    before_flush: BeforeFlush,
+    label: Label,
+    /// It is set after each flush, and cleared when the new snapshot's position is read.
+    has_new_snapshot: AtomicBool,
+    last_flush_time: Mutex<Duration>,
 }
 
 impl Rocks {
@@ -40,31 +57,37 @@ impl Rocks {
         before_flush: BeforeFlush,
     ) -> Result<Self, StoreError> {
         let signals = Arc::new(Signals::default());
-        let label = Arc::new(Label::add_to(&mut options));
-        options.add_event_listener(Listener {
-            path: path.to_owned(),
-            signals: signals.clone(),
-            before_flush,
-            label: label.clone(),
-        });
+        let label = Label::add_to(&mut options);
+        let handover = Handover::add_to(&mut options);
+        options.add_event_listener(Listener { path: path.to_owned(), signals: signals.clone() });
         if let Some(repair) = ManifestRepair::needed(path)? {
             repair.carry_out(path)?;
         }
         let db = Arc::new(super::options::open_guarded(path, || DB::open(&options, path))?);
-        label.update_from(&db);
-        signals.db.get_or_init(|| Arc::downgrade(&db));
+        let layers = Layers::new(Tables::of(&db), options.get_write_buffer_size());
+        label.update_from(&layers.view());
         Ok(Self {
             db,
             path: path.to_owned(),
             signals,
-            writing: Mutex::default(),
             are_compactions_paused: false.into(),
+            layers: layers.into(),
+            flushing: handover.into(),
+            before_flush,
+            label,
+            has_new_snapshot: false.into(),
+            last_flush_time: Mutex::default(),
         })
     }
 
-    /// The database, for reading.
+    /// The tables, which have the records of the last snapshot and no later ones.
     pub fn db(&self) -> &DB {
         &self.db
+    }
+
+    /// All the records, as they are now.
+    pub fn view(&self) -> RecordView {
+        self.layers.lock().view()
     }
 
     pub fn path(&self) -> &Path {
@@ -87,11 +110,34 @@ impl Rocks {
         Ok(result)
     }
 
-    /// Writes the rows of the entries up to `last`, all or none.
+    /// Writes the rows of the entries up to `last`, all or none. If every memtable is full, it flushes one first.
     pub fn write(&self, batch: &Batch, last: Index) -> Result<(), StoreError> {
-        let _writing = self.writing.lock();
-        self.signals.applying.store(last.0, Ordering::Release);
-        self.write_without_wal(batch.as_write_batch()).map_err(|error| self.fail(error))
+        self.write_changes(batch.changes(), last)
+    }
+
+    fn write_changes(&self, changes: &Changes, last: Index) -> Result<(), StoreError> {
+        if !changes.is_empty() {
+            self.layers_with_room_for(changes)?.write(changes, last);
+        }
+        Ok(())
+    }
+
+    fn layers_with_room_for(
+        &self,
+        changes: &Changes,
+    ) -> Result<MutexGuard<'_, Layers>, StoreError> {
+        loop {
+            self.check()?;
+            let layers = self.layers.lock();
+            if layers.has_room_for(changes) {
+                return Ok(layers);
+            }
+            drop(layers);
+            let mut handover = self.flushing.lock();
+            if !self.layers.lock().has_room_for(changes) {
+                self.flush_oldest(&mut handover)?;
+            }
+        }
     }
 
     /// Gives a record a `new` value, unless it no longer has the `old` one.
@@ -103,27 +149,81 @@ impl Rocks {
         old: Option<&[u8]>,
         new: &[u8],
     ) -> Result<(), StoreError> {
-        let mut batch = WriteBatch::default();
-        batch.put(key, new);
-        let _writing = self.writing.lock();
-        mutant!(BackfillReplacedRow => return self.write_without_wal(&batch));
-        if self.db.get_pinned(key).at(&self.path)?.as_deref() != old {
-            return Ok(());
+        let mut changes = Changes::default();
+        changes.put(key, new);
+        mutant!(BackfillReplacedRow => return self.write_changes(&changes, Index(0)));
+        let mut layers = self.layers_with_room_for(&changes)?;
+        if layers.view().get(key)?.as_deref() == old {
+            layers.write(&changes, Index(0));
         }
-        self.write_without_wal(&batch)
+        Ok(())
     }
 
-    /// Starts to flush the memtables. It waits for them only if writes have to wait too.
+    /// Has [`Self::flush_due`] flush all that has been written. It waits only if every memtable is in use.
     pub fn start_flush(&self) -> Result<(), StoreError> {
-        self.flush(false)
+        self.check()?;
+        let mut layers = self.layers.lock();
+        if !layers.may_seal() {
+            drop(layers);
+            return self.flush_and_wait();
+        }
+        layers.seal();
+        Ok(())
+    }
+
+    /// Whether [`Self::flush_due`] has work to do.
+    pub fn is_flush_due(&self) -> bool {
+        !self.layers.lock().sealed().is_empty()
+    }
+
+    /// Flushes sealed memtables until there are none.
+    pub fn flush_due(&self) -> Result<(), StoreError> {
+        while self.is_flush_due() {
+            self.flush_oldest(&mut self.flushing.lock())?;
+        }
+        Ok(())
     }
 
     /// Flushes the memtables, and returns once they are durable.
     pub fn flush_and_wait(&self) -> Result<(), StoreError> {
-        self.flush(true)?;
-        // RocksDB may wake us before it tells the listener.
-        self.signals.has_new_snapshot.store(true, Ordering::Release);
+        let mut handover = self.flushing.lock();
+        self.check()?;
+        let mut layers = self.layers.lock();
+        layers.seal();
+        let count = layers.sealed().len();
+        drop(layers);
+        (0..count).try_for_each(|_| self.flush_oldest(&mut handover))
+    }
+
+    /// Turns the oldest sealed memtable, if there is one, into a table. That is durable once it has been added, so it is a snapshot.
+    fn flush_oldest(&self, handover: &mut Handover) -> Result<(), StoreError> {
+        self.check()?;
+        let Some((memtable, last)) = self.layers.lock().sealed().front().cloned() else {
+            return Ok(());
+        };
+        let began = Instant::now();
+        (self.before_flush)(last).map_err(|error| self.fail(error))?;
+        self.label.update_from(&self.view());
+        let records = Box::new(SealedRecords::of(memtable));
+        handover.flush(&self.db, records).map_err(|error| self.fail(error))?;
+
+        let tables = Tables::of(&self.db);
+        let replaced = self.layers.lock().note_flushed(tables);
+        drop(replaced);
+        *self.last_flush_time.lock() = began.elapsed();
+        self.has_new_snapshot.store(true, Ordering::Release);
         Ok(())
+    }
+
+    /// Makes flushes and compactions end soon, and starts no more. The records stay readable.
+    pub fn close(&self) {
+        self.db.disable_manual_compaction();
+        self.db.cancel_all_background_work(false);
+    }
+
+    /// The memory of all memtables that are not flushed, and of the one that takes the writes.
+    pub fn memtable_bytes(&self) -> (u64, u64) {
+        self.layers.lock().bytes()
     }
 
     /// The progress that would survive a crash now.
@@ -133,7 +233,7 @@ impl Rocks {
 
     /// The progress of the last snapshot, if a flush has finished since the last call.
     pub fn take_new_snapshot(&self) -> Result<Option<Progress>, StoreError> {
-        if !self.signals.has_new_snapshot.swap(false, Ordering::Acquire) {
+        if !self.has_new_snapshot.swap(false, Ordering::Acquire) {
             return Ok(None);
         }
         self.snapshot_progress().map(Some).map_err(|error| self.fail(error))
@@ -141,7 +241,7 @@ impl Rocks {
 
     /// How long the last flush took, including its wait for the log and the blobs.
     pub fn last_flush_time(&self) -> Duration {
-        self.signals.flush_timer.lock().last
+        *self.last_flush_time.lock()
     }
 
     /// One of RocksDB's numeric properties, or 0 if it is not available.
@@ -155,28 +255,26 @@ impl Rocks {
         first: Index,
         last: Index,
     ) -> Result<Vec<(ValueId, Index)>, StoreError> {
-        let mut options = ReadOptions::default();
-        options
-            .set_iterate_upper_bound(blob_tombstone_key(ValueId { index: last + 1, ordinal: 0 }));
-        options.fill_cache(false);
-        let mut rows = self.db.raw_iterator_opt(options);
-        let mut tombstones = Vec::new();
-        rows.seek(blob_tombstone_key(ValueId { index: first, ordinal: 0 }));
-        while let Some((key, bytes)) = rows.item() {
+        let [first, end] =
+            [first, last + 1].map(|index| blob_tombstone_key(ValueId { index, ordinal: 0 }));
+        let (view, mut tombstones) = (self.view(), Vec::new());
+        let mut records = view.cursor(&first, &end, Purpose::Background);
+        while let Some((key, bytes)) = records.next()? {
             let corrupt = || StoreError::damaged(&self.path, "a blob tombstone is corrupt");
             tombstones.push(decode_blob_tombstone(key, bytes).ok_or_else(corrupt)?);
-            rows.next();
         }
-        rows.status().at(&self.path)?;
         Ok(tombstones)
     }
 
     pub fn delete_blob_tombstones(&self, ids: &[ValueId]) -> Result<(), StoreError> {
-        let mut batch = WriteBatch::default();
-        for id in ids {
-            batch.delete(blob_tombstone_key(*id));
-        }
-        self.write_without_wal(&batch)
+        // Applying waits for each write, so they are kept short.
+        ids.chunks(DELETIONS_PER_WRITE).try_for_each(|ids| {
+            let mut changes = Changes::default();
+            for id in ids {
+                changes.delete(&blob_tombstone_key(*id));
+            }
+            self.write_changes(&changes, Index(0))
+        })
     }
 
     /// Stops RocksDB from starting compactions by itself, or lets it again.
@@ -187,8 +285,10 @@ impl Rocks {
         }
     }
 
-    /// Compacts all tables, and returns when that is done or has been cancelled.
+    /// Flushes, compacts all tables, and returns when that is done or has been cancelled.
     pub fn compact_all(&self) {
+        // A failure is recorded.
+        let _ = self.flush_and_wait();
         let mut options = CompactOptions::default();
         options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
         self.db.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
@@ -225,30 +325,10 @@ impl Rocks {
     pub fn fail(&self, error: StoreError) -> StoreError {
         self.signals.fault.get_or_init(|| error).clone()
     }
-
-    fn flush(&self, wait: bool) -> Result<(), StoreError> {
-        let mut options = FlushOptions::new();
-        options.set_wait(wait);
-        // Without this, even a flush that was told not to wait would wait for compaction to catch up.
-        options.set_allow_write_stall(true);
-        self.check()?;
-        match self.db.flush_opt(&options) {
-            // While writes are stopped, RocksDB refuses a flush that does not wait. That is no failure.
-            Err(error) if !wait && error.kind() == ErrorKind::TryAgain => self.flush_and_wait(),
-            flushed => flushed.at(&self.path).map_err(|error| self.fail(error)),
-        }
-    }
-
-    pub(super) fn write_without_wal(&self, batch: &WriteBatch) -> Result<(), StoreError> {
-        let mut options = WriteOptions::new();
-        options.disable_wal(true);
-        self.db.write_opt(batch, &options).at(&self.path)
-    }
 }
 
 impl Drop for Rocks {
     fn drop(&mut self) {
-        // The listener refers to the database for a moment. It must never be the one to close it.
         self.db.cancel_all_background_work(true);
     }
 }

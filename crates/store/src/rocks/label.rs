@@ -12,9 +12,10 @@
 use std::ffi::c_void;
 
 use rust_librocksdb_sys::rocksdb_options_t;
-use rust_rocksdb::{AsRawPtr, DB, Options};
+use rust_rocksdb::{AsRawPtr, Options};
 
 use super::layout::MEMBERSHIP_KEY;
+use super::view::RecordView;
 
 /// The name of the property.
 pub(super) const LABEL_NAME: &[u8] = b"tidemark.membership";
@@ -47,9 +48,9 @@ impl Label {
         unsafe { tidemark_label_set(self.0, membership.as_ptr(), membership.len()) }
     }
 
-    /// Takes the membership that `db` has now, if that can be read.
-    pub fn update_from(&self, db: &DB) {
-        if let Ok(Some(membership)) = db.get_pinned(MEMBERSHIP_KEY) {
+    /// Takes the membership that `records` have, if that can be read.
+    pub fn update_from(&self, records: &RecordView) {
+        if let Ok(Some(membership)) = records.get(MEMBERSHIP_KEY) {
             self.set(&membership);
         }
     }
@@ -64,7 +65,7 @@ impl Drop for Label {
 
 #[cfg(test)]
 mod tests {
-    use rust_rocksdb::SstFileWriter;
+    use rust_rocksdb::{DB, SstFileWriter};
     use tidemark_log::Index;
 
     use super::*;

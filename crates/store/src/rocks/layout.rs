@@ -27,16 +27,14 @@
 //! A *blob tombstone* says that a blob is garbage, and which entry
 //! replaced it. Its key is big-endian, so that the tombstones of one blob file are one range of keys.
 
-use std::cmp::Reverse;
-
 use bytes::{Buf, Bytes};
 use prost::encoding::encode_varint;
-use rust_rocksdb::WriteBatch;
 use tidemark_kv::{Content, Membership, Meta, Opening, Progress, Row, Table, ValueId, Write};
 use tidemark_log::{Index, Position, Term};
 
 use super::undo_record;
 use crate::blobs::{NO_CHECK, is_blob};
+use crate::memtable::Changes;
 use crate::varint::{self, numbers};
 
 pub(crate) const EXPIRED_KEY: &[u8] = b"a";
@@ -58,6 +56,11 @@ pub(crate) const SHARED_KEYS: std::ops::Range<[u8; 1]> =
 
 /// The first and the last key of some records that could not be read.
 pub(crate) type Gap = (Box<[u8]>, Box<[u8]>);
+
+/// Whether a record may be asked for by its key. Undo records and blob tombstones are only scanned.
+pub(crate) fn is_looked_up(record_key: &[u8]) -> bool {
+    !matches!(record_key.first(), Some(&(undo_record::UNDO | BLOB_TOMBSTONE)))
+}
 
 pub(crate) fn blob_tombstone_key(ValueId { index, ordinal }: ValueId) -> [u8; 13] {
     let mut key = [BLOB_TOMBSTONE; 13];
@@ -180,63 +183,48 @@ pub(crate) fn decode_opening(mut bytes: &[u8]) -> Option<Opening> {
 /// One atomic write. Its buffers are reused, so applying allocates nothing.
 #[derive(Default)]
 pub(crate) struct Batch {
-    rocks: WriteBatch,
+    changes: Changes,
     key: Vec<u8>,
     value: Vec<u8>,
 }
 
 impl Batch {
     pub fn clear(&mut self) {
-        self.rocks.clear();
+        self.changes.clear();
     }
 
-    pub fn as_write_batch(&self) -> &WriteBatch {
-        &self.rocks
+    pub fn changes(&self) -> &Changes {
+        &self.changes
     }
 
     /// Adds writes, which are in the order of the log and come with their entries' indexes.
-    ///
-    /// Only the last change to each row is written, but every undo record is. Sorted keys find much of
-    /// their path through the memtable in the processor's cache.
     pub fn writes(&mut self, writes: &[(Index, Write)]) {
-        let (mut rows, mut replaced) = (Vec::with_capacity(writes.len()), Vec::new());
-        let mut undone = Vec::new();
         for (index, write) in writes {
-            match write {
-                Write::Row(table, key, content) => {
-                    rows.push(((*table, &key[..]), Reverse(rows.len()), content.as_ref()));
-                }
-                Write::Undo(record) => undone.push(record),
-                Write::Garbage(id, _) => replaced.push((*id, *index)),
-                Write::Membership(Membership { index, payload }) => {
-                    self.membership(*index, payload);
-                }
-                Write::Opening(opening) => self.opening(*opening),
+            self.write(*index, write);
+        }
+    }
+
+    /// Adds a write of the entry at `index`. It takes the place of any earlier one to the same record.
+    pub fn write(&mut self, index: Index, write: &Write) {
+        match write {
+            Write::Row(table, key, content) => self.row(*table, key, content.as_ref()),
+            Write::Undo(record) => {
+                self.key.clear();
+                self.value.clear();
+                undo_record::put_key(&record.key, record.replaced_at, &mut self.key);
+                undo_record::put_value(&record.previous, &mut self.value);
+                self.changes.put(&self.key, &self.value);
             }
-        }
-        undone.sort_unstable_by_key(|&record| (&record.key, record.replaced_at));
-        for record in undone {
-            self.key.clear();
-            self.value.clear();
-            undo_record::put_key(&record.key, record.replaced_at, &mut self.key);
-            undo_record::put_value(&record.previous, &mut self.value);
-            self.rocks.put(&self.key, &self.value);
-        }
-        rows.sort_unstable_by_key(|&(name, latest_first, _)| (name, latest_first));
-        rows.dedup_by_key(|(name, ..)| *name);
-        for ((table, key), _, content) in rows {
-            self.row(table, key, content);
-        }
-        replaced.sort_unstable();
-        for (id, index) in replaced {
-            self.blob_tombstone(id, index);
+            Write::Garbage(id, _) => self.blob_tombstone(*id, index),
+            Write::Membership(Membership { index, payload }) => self.membership(*index, payload),
+            Write::Opening(opening) => self.opening(*opening),
         }
     }
 
     /// Notes that the entry at `index` has replaced a blob.
     pub fn blob_tombstone(&mut self, id: ValueId, index: Index) {
         self.fill(&[index.0], &[]);
-        self.rocks.put(blob_tombstone_key(id), &self.value);
+        self.changes.put(&blob_tombstone_key(id), &self.value);
     }
 
     fn row(&mut self, table: Table, key: &[u8], content: Option<&Content>) {
@@ -245,24 +233,24 @@ impl Batch {
         if let Some(content) = content {
             self.value.clear();
             encode_row(content, &mut self.value);
-            self.rocks.put(&self.key, &self.value);
+            self.changes.put(&self.key, &self.value);
         } else {
-            self.rocks.delete(&self.key);
+            self.changes.delete(&self.key);
         }
     }
 
     /// Adds a record of another database as it is.
     pub fn record(&mut self, key: &[u8], value: &[u8]) {
-        self.rocks.put(key, value);
+        self.changes.put(key, value);
     }
 
     pub fn remove_record(&mut self, key: &[u8]) {
-        self.rocks.delete(key);
+        self.changes.delete(key);
     }
 
     pub fn first_lost(&mut self, index: Index) {
         self.fill(&[index.0], &[]);
-        self.rocks.put(FIRST_LOST_KEY, &self.value);
+        self.changes.put(FIRST_LOST_KEY, &self.value);
     }
 
     pub fn gaps<'a>(&mut self, gaps: impl IntoIterator<Item = &'a Gap>) {
@@ -271,28 +259,28 @@ impl Batch {
             encode_varint(key.len() as u64, &mut self.value);
             self.value.extend_from_slice(key);
         }
-        self.rocks.put(GAPS_KEY, &self.value);
+        self.changes.put(GAPS_KEY, &self.value);
     }
 
     /// Deletes the records that only a seed has.
     pub fn end_seed(&mut self) {
-        self.rocks.delete(FIRST_LOST_KEY);
-        self.rocks.delete(GAPS_KEY);
+        self.changes.delete(FIRST_LOST_KEY);
+        self.changes.delete(GAPS_KEY);
     }
 
     fn membership(&mut self, index: Index, payload: &[u8]) {
         self.fill(&[index.0], payload);
-        self.rocks.put(MEMBERSHIP_KEY, &self.value);
+        self.changes.put(MEMBERSHIP_KEY, &self.value);
     }
 
     fn opening(&mut self, Opening { term, hash }: Opening) {
         self.fill(&[term.0, hash], &[]);
-        self.rocks.put(OPENING_KEY, &self.value);
+        self.changes.put(OPENING_KEY, &self.value);
     }
 
     pub fn progress(&mut self, Progress { position, hash }: Progress) {
         self.fill(&[position.term.0, position.index.0, hash], &[]);
-        self.rocks.put(PROGRESS_KEY, &self.value);
+        self.changes.put(PROGRESS_KEY, &self.value);
     }
 
     fn fill(&mut self, numbers: &[u64], tail: &[u8]) {

@@ -1,14 +1,16 @@
 //! The rows of the state, in RocksDB.
 //!
-//! RocksDB runs without its own write-ahead log, because Tidemark's log already has every entry.
-//! So a write is durable only once its memtable has been flushed. Each batch includes the position
-//! of its last entry, and memtables are flushed in order. Whatever survives a crash is therefore
-//! the state at some index, and says which. We call that a *snapshot*.
+//! RocksDB's write path is not used: neither its log, since Tidemark's has every entry, nor its skip lists. Writes go
+//! to [memtables of our own](crate::memtable), and a *flush* [hands those over](handover) to become one table.
+//! Each batch includes the position of its last entry, and memtables are flushed in order. Whatever survives a
+//! crash is therefore the state at some index, and says which. We call that a *snapshot*.
 
 mod events;
 mod files;
+mod handover;
 mod instance;
 mod label;
+mod layers;
 pub(crate) mod layout;
 mod link;
 mod manifest;
@@ -18,9 +20,11 @@ mod records;
 mod repair;
 mod salvage;
 pub(crate) mod scan;
+mod sealed;
 mod table;
 pub(crate) mod undo;
 pub(crate) mod undo_record;
+mod view;
 mod write_hook;
 
 pub(crate) use self::files::{TableFiles, check_tables, snapshot_progress, table_checksums};
@@ -29,3 +33,4 @@ pub(crate) use self::link::link_snapshot;
 pub(crate) use self::records::{Record, Records};
 pub(crate) use self::repair::ManifestRepair;
 pub(crate) use self::salvage::SalvagedRecords;
+pub(crate) use self::view::{Purpose, RecordView, Step, Value};

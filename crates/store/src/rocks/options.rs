@@ -101,12 +101,11 @@ pub(crate) fn write_options(
 
 fn set_shape(config: &StoreConfig, options: &mut Options) {
     let memtable = config.memtable_bytes();
+    // This is the size of our own memtables. RocksDB takes it for that of a table in level 0.
     options.set_write_buffer_size(memtable);
-    options.set_max_write_buffer_number(MEMTABLES_MAX.into());
+    // Its own memtables hold one marker each.
+    options.set_arena_block_size(4 * KIB);
     options.set_allow_concurrent_memtable_write(false);
-    // Most lookups are for keys that do not exist yet. This filter answers those without a search.
-    options.set_memtable_whole_key_filtering(true);
-    options.set_memtable_prefix_bloom_ratio(0.02);
 
     options.set_target_file_size_base(config.table_file_bytes());
     options.set_level_zero_file_num_compaction_trigger(int(LEVEL_0_FILES_MERGED));

@@ -1,62 +1,46 @@
 //! Finds and removes [undo records](super::undo_record).
 //!
-//! A record is written once and never deleted: compactions leave it out once it has expired. So it may reach
-//! RocksDB in a write batch or in a sorted table.
+//! A record is written once and never deleted: compactions leave it out once it has expired.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use rust_rocksdb::{
-    CompactionDecision, DBRawIterator, Options, Range, ReadOptions, Snapshot, WriteBatch,
-};
+use rust_rocksdb::{CompactionDecision, Options, Range};
 use tidemark_kv::{Refusal, Span, Undo, UndoCursor};
 use tidemark_log::Index;
 
 use super::Rocks;
-use super::layout::{EXPIRED_KEY, decode_index};
+use super::layout::{Batch, EXPIRED_KEY, decode_index};
 use super::undo_record::{UNDO, decode, record_key};
-use crate::error::{At, StoreError};
+use super::view::{self, Purpose, RecordView};
+use crate::error::StoreError;
 use crate::varint;
 
-/// A cursor steps over this many records before it seeks, which costs as much as many steps.
-const STEPS_MAX: usize = 8;
-
-/// A cursor over the undo records of one span, in one of RocksDB's snapshots.
+/// A cursor over the undo records of one span.
 pub(crate) struct Cursor<'a> {
     rocks: &'a Rocks,
-    records: DBRawIterator<'a>,
+    records: view::Cursor<'a>,
 }
 
 impl<'a> Cursor<'a> {
-    pub fn new(rocks: &'a Rocks, snapshot: &'a Snapshot<'a>, span: Span<'_>) -> Self {
-        let mut options = ReadOptions::default();
-        options.set_iterate_upper_bound(match span {
+    pub fn new(rocks: &'a Rocks, view: &'a RecordView, span: Span<'_>) -> Self {
+        let end = match span {
             Span::Key(key) => record_key(key, Index(u64::MAX)),
             Span::Between(_, end) => record_key(end, Index(0)),
             Span::From(_) => vec![UNDO + 1],
-        });
-        Self { rocks, records: snapshot.raw_iterator_opt(options) }
+        };
+        let first = record_key(span.start(), Index(0));
+        Self { rocks, records: view.cursor(&first, &end, Purpose::Request) }
     }
 }
 
 impl UndoCursor for Cursor<'_> {
     fn seek(&mut self, key: &[u8], index: Index) -> Result<Option<Undo>, Refusal> {
-        let (Self { rocks, records }, target) = (self, record_key(key, index + 1));
-        let is_before = |records: &DBRawIterator<'_>| records.key().is_some_and(|it| *it < *target);
-        let is_new = !records.valid();
-        for _ in 0..STEPS_MAX {
-            if !is_before(records) {
-                break;
-            }
-            records.next();
-        }
-        if is_new || is_before(records) {
-            records.seek(&target);
-        }
-        // A damaged block ends the iteration just as the last record does.
-        records.status().at(rocks.path()).map_err(|error| rocks.fail_read(error))?;
+        let Self { rocks, records } = self;
+        let found = records.skip_to(&record_key(key, index + 1));
+        let found = found.map_err(|error| rocks.fail_read(error))?;
         let corrupt = || rocks.fail(StoreError::damaged(rocks.path(), "an undo record is corrupt"));
-        Ok(records.item().map(|(key, bytes)| decode(key, bytes).ok_or_else(corrupt)).transpose()?)
+        Ok(found.map(|(key, bytes)| decode(key, bytes).ok_or_else(corrupt)).transpose()?)
     }
 }
 
@@ -91,10 +75,10 @@ impl Expiry {
         if index <= self.expired_through() {
             return Ok(());
         }
-        let (mut batch, mut record) = (WriteBatch::default(), Vec::new());
+        let (mut batch, mut record) = (Batch::default(), Vec::new());
         varint::put(&mut record, &[index.0]);
-        batch.put(EXPIRED_KEY, record);
-        rocks.write_without_wal(&batch)?;
+        batch.record(EXPIRED_KEY, &record);
+        rocks.write(&batch, Index(0))?;
         rocks.flush_and_wait()?;
         self.0.fetch_max(index.0, Ordering::Release);
         Ok(())

@@ -6,11 +6,11 @@ use super::checkpoint::fetch;
 use super::{History, Serial, files_named, flip, open, put, remove_hashes_from_rows};
 use crate::Store;
 use crate::backfill::{Backfill, take_step};
+use crate::rocks::Record;
 use crate::rocks::layout::ROW;
-use crate::rocks::{Record, Records};
 
 fn rows_of(store: &Store) -> Vec<Record> {
-    store.view().database().rocks.db().with_prefix(ROW).map(Result::unwrap).collect()
+    super::records_of(store, ROW)
 }
 
 /// Gives `store` ten rows without hashes, and returns them as they would be with those.

@@ -11,7 +11,6 @@ use tidemark_kv::{History as _, MemoryState, Refusal, Request, Response, View, r
 use tidemark_log::{Index, Position, Term};
 
 use super::History;
-use crate::rocks::Records;
 use crate::rocks::undo_record::UNDO;
 use crate::{FetchPlan, Store, StoreConfig, StoreView};
 
@@ -121,7 +120,7 @@ fn time_a_compaction_or_a_full_disk_gives_back_all_the_space_of_history() {
         let step = Duration::from_secs(if cause == "time" { 60 } else { 1 });
         (1..=62).for_each(|steps| store.advance_floor(Instant::now() + steps * step));
         reclaim(&store);
-        let undo_records = store.view().database().rocks.db().with_prefix(UNDO).count();
+        let undo_records = super::records_of(&store, UNDO).len();
         assert!(undo_records <= 1, "{undo_records} are left after {cause}");
         let bytes = store.poll().unwrap().disk_bytes;
         assert!(bytes < 200_000, "{bytes} bytes are left after {cause}");
@@ -137,7 +136,7 @@ fn expired_undo_records_are_swept_unasked() {
     raise_floor(&store, Index(40_000));
     super::eventually("the sweep", || {
         store.poll().unwrap();
-        store.view().database().rocks.db().with_prefix(UNDO).next().is_none()
+        super::records_of(&store, UNDO).is_empty()
     });
 }
 

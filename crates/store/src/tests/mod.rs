@@ -20,8 +20,8 @@ use tidemark_kv::testing::{Requests, Serial, contents, everything, put};
 use tidemark_kv::{MemoryState, View};
 use tidemark_log::Entry;
 
-use crate::rocks::Records;
 use crate::rocks::layout::{Batch, ROW};
+use crate::rocks::{Purpose, Record};
 use crate::{Store, StoreConfig};
 
 /// What the store's tests need from the serial model.
@@ -62,12 +62,22 @@ fn open(path: &Path) -> Store {
     Store::open(path, StoreConfig::small(), Arc::new(|_| true)).unwrap()
 }
 
+/// The records whose keys begin with `prefix`, in memory and in the tables.
+fn records_of(store: &Store, prefix: u8) -> Vec<Record> {
+    let (view, mut records) = (store.view().database().rocks.view(), Vec::new());
+    let mut cursor = view.cursor(&[prefix], &[prefix + 1], Purpose::Background);
+    while let Some((key, value)) = cursor.next().unwrap() {
+        records.push((key.into(), value.into()));
+    }
+    records
+}
+
 /// Saves the rows, which must all have blobs, as version 3 of the state wrote them. They stay so until a restart.
 fn remove_hashes_from_rows(store: &Store) {
     let (view, mut batch) = (store.view(), Batch::default());
     view.database().stop_backfill();
     let rocks = &view.database().rocks;
-    for (key, row) in rocks.db().with_prefix(ROW).map(Result::unwrap) {
+    for (key, row) in records_of(store, ROW) {
         batch.record(&key, &row[..row.len() - 8]);
     }
     batch.progress(view.progress());

@@ -305,7 +305,10 @@ fn with_rows(rows: Rows, nodes: Range<usize>) -> Cluster {
     let cluster = Cluster::with_keys(20, nodes.clone());
     for node in nodes.filter(|_| rows != Rows::WithHashes) {
         let store = || cluster.nodes[node].store();
-        let row = || store().view().database().rocks.db().get(format!("k{}", key(19))).unwrap();
+        let row = || {
+            let records = store().view().database().rocks.view();
+            records.get(format!("k{}", key(19)).as_bytes()).unwrap().map(|row| row.to_vec())
+        };
         let with_hash = row();
         remove_hashes_from_rows(&store());
         assert_ne!(row(), with_hash);

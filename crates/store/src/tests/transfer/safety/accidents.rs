@@ -5,10 +5,9 @@ use tidemark_kv::History as _;
 use super::super::*;
 use super::{KEYS, Run};
 use crate::blobs::{BlobContext, BlobStore};
-use crate::rocks::Records;
 use crate::rocks::layout::ROW;
 use crate::tests::checkpoint::{back_up, receive};
-use crate::tests::open;
+use crate::tests::{open, records_of};
 use crate::{ReadableState, replace_state};
 
 impl Run {
@@ -239,7 +238,7 @@ impl Run {
     /// Entries are applied between the backfill's read of some rows and its write.
     fn overtake_the_backfill(&self, node: usize) {
         let database = self.store(node).view().database().clone();
-        let rows: Vec<_> = database.rocks.db().with_prefix(ROW).map(Result::unwrap).collect();
+        let rows = records_of(&self.store(node), ROW);
         self.write();
         self.cluster.apply(node, self.cluster.last()).unwrap();
         for (key, row) in rows {

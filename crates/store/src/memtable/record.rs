@@ -1,0 +1,109 @@
+//! The bytes of one version of a record in memory. They are never stored. Numbers are little-endian.
+//!
+//! ```text
+//! earlier u32 | key_len u32 | value_len u32 | is_deletion u8 | key | value
+//! ```
+//!
+//! `earlier` is the offset of the key's previous version in the same memtable.
+
+/// Where a version is in its memtable.
+pub(super) type Offset = u32;
+
+/// Stands for the version before a key's first.
+pub(super) const NOWHERE: Offset = Offset::MAX;
+const HEADER_BYTES: usize = 13;
+
+/// One put or deletion.
+#[derive(Clone, Copy)]
+pub(crate) struct Version<'a> {
+    /// It begins with this version, and may go on beyond it.
+    bytes: &'a [u8],
+    pub key: &'a [u8],
+}
+
+impl<'a> Version<'a> {
+    pub(super) fn at(bytes: &'a [u8], offset: Offset) -> Self {
+        let bytes = &bytes[offset as usize..];
+        Self { bytes, key: &bytes[HEADER_BYTES..][..number_at(bytes, 4) as usize] }
+    }
+
+    /// Its value, or `None` if it is a deletion.
+    pub fn value(&self) -> Option<&'a [u8]> {
+        (self.bytes[12] == 0).then(|| &self.bytes[HEADER_BYTES + self.key.len()..self.len()])
+    }
+
+    pub(super) fn earlier(&self) -> Offset {
+        number_at(self.bytes, 0)
+    }
+
+    /// All of its bytes after the field `earlier`.
+    pub(super) fn body(&self) -> &'a [u8] {
+        &self.bytes[size_of::<Offset>()..self.len()]
+    }
+
+    fn len(&self) -> usize {
+        HEADER_BYTES + self.key.len() + number_at(self.bytes, 8) as usize
+    }
+}
+
+fn number_at(bytes: &[u8], at: usize) -> u32 {
+    u32::from_le_bytes(*bytes[at..].first_chunk().expect("a version has a header"))
+}
+
+/// The versions that lie one after another in `bytes`.
+pub(super) fn versions_in(mut bytes: &[u8]) -> impl Iterator<Item = Version<'_>> {
+    std::iter::from_fn(move || {
+        let version = (!bytes.is_empty()).then(|| Version::at(bytes, 0))?;
+        bytes = &bytes[version.len()..];
+        Some(version)
+    })
+}
+
+/// Puts and deletions that are written together, in order.
+#[derive(Default)]
+pub(crate) struct Changes {
+    bytes: Vec<u8>,
+    count: usize,
+}
+
+impl Changes {
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.count = 0;
+    }
+
+    pub fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.push(key, Some(value));
+    }
+
+    pub fn delete(&mut self, key: &[u8]) {
+        self.push(key, None);
+    }
+
+    pub fn versions(&self) -> impl Iterator<Item = Version<'_>> {
+        versions_in(&self.bytes)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    pub(super) fn count(&self) -> usize {
+        self.count
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn push(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let bytes = value.unwrap_or_default();
+        for number in [NOWHERE, key.len() as u32, bytes.len() as u32] {
+            self.bytes.extend(number.to_le_bytes());
+        }
+        self.bytes.push(value.is_none().into());
+        self.bytes.extend_from_slice(key);
+        self.bytes.extend_from_slice(bytes);
+        self.count += 1;
+    }
+}
