@@ -15,7 +15,7 @@ None was measured.
 | Encode a second form of each shared read | One watch of one key would read every replaced value in the cluster. An entry of 2 MB can replace gigabytes |
 | A watcher uses the shared read, and makes its own only if one of its events replaces a row | Chosen. Watchers of the same range share that too |
 
-The price is one more read of a batch of the log for each distinct range that has such an event in it. An index of the watchers should replace that.
+The price is one more read of a batch of the log for each distinct range that has such an event in it. [The index of the watchers](133-passes-and-an-index-of-the-watchers.md) has since replaced that.
 
 ## When the value is gone
 

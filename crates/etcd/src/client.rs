@@ -140,9 +140,18 @@ impl Client {
         path: &'static str,
         request: &impl Message,
     ) -> Result<Answers, CallError> {
+        self.stream_framed(path, grpc::encode(request)).await
+    }
+
+    /// Like [`Self::stream`], with these bytes as the whole body, which may be many requests.
+    pub async fn stream_framed(
+        &self,
+        path: &'static str,
+        frames: Bytes,
+    ) -> Result<Answers, CallError> {
         let deadline = Instant::now() + self.timeout;
         let connection = self.node.connection(deadline).await?;
-        let answers = connection.stream(path, grpc::encode(request), self.timeout);
+        let answers = connection.stream(path, frames, self.timeout);
         timeout_at(deadline, answers).await.map_err(broken)?
     }
 

@@ -12,15 +12,16 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tidemark_cluster::{Cluster, ClusterSpec, System};
 use tidemark_etcd::pb::watch_create_request::FilterType;
 use tidemark_etcd::pb::watch_request::RequestUnion;
-use tidemark_etcd::{Answers, CallError, Client, Code, method, pb};
+use tidemark_etcd::{Answers, CallError, Client, method, pb};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::probing::{PAUSE, find_leader, insist, peak_memory, summary, time_a_put};
 
 const CONNECTIONS_PER_NODE: usize = 4;
 const HOLDS_OPEN_MAX: usize = 2048;
 const TTL_MIN: Duration = Duration::from_secs(2);
 const STALL: Duration = Duration::from_millis(tidemark_kv::lease::GRACE_MILLIS);
-const PAUSE: Duration = Duration::from_millis(10);
 
 /// Measures how many leases a cluster holds, and how fast and how late they expire.
 #[derive(clap::Args)]
@@ -98,27 +99,9 @@ async fn measure(args: &Args, cluster: &mut Cluster) -> anyhow::Result<()> {
     println!("puts meanwhile took {}", summary(puts));
     println!("they stalled for {stalled:.1?} in all, which may have stopped the leases' clock");
     for (node, pid) in (0..args.nodes).filter_map(|node| Some((node, cluster.pid(node)?))) {
-        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
-        println!(
-            "peak memory of {}: {}",
-            cluster.nodes()[node].name,
-            peak.unwrap_or("unknown").trim()
-        );
+        println!("peak memory of {}: {}", cluster.nodes()[node].name, peak_memory(pid));
     }
     Ok(())
-}
-
-async fn find_leader(endpoints: &[String]) -> anyhow::Result<usize> {
-    for (node, endpoint) in endpoints.iter().enumerate() {
-        let client = Client::new(endpoint);
-        time_a_put(&client).await?;
-        let status = client.status().await?;
-        if status.header.is_some_and(|header| header.member_id == status.leader) {
-            return Ok(node);
-        }
-    }
-    anyhow::bail!("no node leads")
 }
 
 async fn hold_all(
@@ -182,40 +165,4 @@ async fn time_puts(client: Client, lapses: AbortHandle) -> Result<Vec<Duration>,
         sleep(PAUSE).await;
     }
     Ok(times)
-}
-
-async fn time_a_put(client: &Client) -> Result<Duration, CallError> {
-    let (began, put) =
-        (Instant::now(), pb::PutRequest { key: "probe".into(), ..Default::default() });
-    insist(|| client.put(&put)).await.map(|_| began.elapsed())
-}
-
-/// Repeats a call through an overload or an election.
-async fn insist<T, F: Future<Output = Result<T, CallError>>>(
-    call: impl Fn() -> F,
-) -> Result<T, CallError> {
-    let deadline = Instant::now() + Duration::from_secs(30);
-    loop {
-        match call().await {
-            Err(CallError::Status(status)) if status.code == Code::NotFound => {
-                return Err(status.into());
-            }
-            Err(_) if Instant::now() < deadline => sleep(PAUSE).await,
-            outcome => return outcome,
-        }
-    }
-}
-
-fn summary(mut times: Vec<Duration>) -> String {
-    times.sort_unstable();
-    let at = |percent| {
-        times.get(times.len().saturating_sub(1) * percent / 100).copied().unwrap_or_default()
-    };
-    format!(
-        "{:.1?} at least, {:.1?} at p50, {:.1?} at p99 and {:.1?} at most",
-        at(0),
-        at(50),
-        at(99),
-        at(100)
-    )
 }

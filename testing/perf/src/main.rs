@@ -2,6 +2,7 @@
 //!
 //! - [`scenario`] measures a five-node cluster while nodes fail, slow down or fill up.
 //! - [`leases`] measures how many leases a cluster holds, and how late they expire.
+//! - [`watches`] measures how late events come to many watches.
 //! - [`compare`] runs those scenarios on several builds in turn, and says which figures got worse.
 //! - [`logbench`] measures the log alone, beside a bare file and other logs.
 //!
@@ -16,7 +17,9 @@ mod disks;
 mod leases;
 mod logbench;
 mod postgres;
+mod probing;
 mod scenario;
+mod watches;
 
 use clap::Parser;
 
@@ -31,6 +34,7 @@ enum Command {
     Scenario(Box<scenario::Args>),
     Compare(compare::Args),
     Leases(leases::Args),
+    Watches(watches::Args),
     Logbench(logbench::Args),
     #[command(hide = true)]
     Device(disks::device::Args),
@@ -44,6 +48,7 @@ fn main() -> anyhow::Result<()> {
         Command::Scenario(args) => scenario::run(&args),
         Command::Compare(args) => compare::run(&args),
         Command::Leases(args) => leases::run(&args),
+        Command::Watches(args) => watches::run(&args),
         Command::Logbench(args) => logbench::run(&args),
         Command::Device(args) => disks::device::run(&args),
         Command::Floor(args) => tidemark_bench::floor::run(&args),

@@ -1,9 +1,12 @@
 //! Past revisions and previous values, on every member and with the answers that etcd gives.
 
+use std::fmt::Debug;
+
 use bytes::Bytes;
 use tidemark_cluster::{ClusterSpec, System};
+use tidemark_etcd::pb::watch_create_request::FilterType;
 use tidemark_etcd::pb::watch_request::RequestUnion;
-use tidemark_etcd::{Answers, Client, method, pb};
+use tidemark_etcd::{Answers, Client, grpc, method, pb};
 
 use crate::catch_up::{SHORT_LOG, trim_past};
 use crate::cluster::Cluster;
@@ -101,17 +104,24 @@ async fn story(client: Client) -> (Vec<pb::Event>, Vec<Vec<pb::KeyValue>>) {
     for revision in &revisions {
         lists.push(list(std::slice::from_ref(&client), *revision).await);
     }
-    let in_events = events.iter_mut().flat_map(|it| it.kv.iter_mut().chain(&mut it.prev_kv));
-    for kv in in_events.chain(lists.iter_mut().flatten()) {
+    renumber(events.iter_mut().flat_map(rows_of).chain(lists.iter_mut().flatten()), &revisions);
+    (events, lists)
+}
+
+fn rows_of(event: &mut pb::Event) -> impl Iterator<Item = &mut pb::KeyValue> {
+    event.kv.iter_mut().chain(&mut event.prev_kv)
+}
+
+fn renumber<'a>(rows: impl Iterator<Item = &'a mut pb::KeyValue>, revisions: &[i64]) {
+    for kv in rows {
         for revision in [&mut kv.create_revision, &mut kv.mod_revision] {
             *revision = revisions.binary_search(revision).map_or(-1, |at| at.try_into().unwrap());
         }
     }
-    (events, lists)
 }
 
-#[tokio::test]
-async fn past_lists_and_previous_values_are_those_that_etcd_gives() {
+/// Requires that a story goes the same way on a real etcd, and on one of three members.
+async fn assert_as_in_etcd<T: PartialEq + Debug>(story: impl AsyncFn(Client) -> T) {
     let dir = tempfile::tempdir().unwrap();
     let spec = ClusterSpec { nodes: 1, ..ClusterSpec::new(System::Etcd, dir.path()) };
     let mut etcd = tidemark_cluster::Cluster::new(spec).unwrap();
@@ -119,6 +129,107 @@ async fn past_lists_and_previous_values_are_those_that_etcd_gives() {
     let expected = story(client_of(&etcd.nodes()[0].client)).await;
     let cluster = Cluster::start(3, "").await;
     assert_eq!(story(client_of(&cluster.nodes[1].client)).await, expected);
+}
+
+#[tokio::test]
+async fn past_lists_and_previous_values_are_those_that_etcd_gives() {
+    assert_as_in_etcd(story).await;
+}
+
+/// The events of each of many watchers on one stream, which start in the past or now, and are sent in fragments.
+async fn story_of_many_watchers(client: Client) -> Vec<Vec<pb::Event>> {
+    const WATCHERS: usize = 300;
+    const LAST: &[u8] = b"last";
+    let (mut revisions, _) = sell(&client, 4).await;
+    let (mut rng, mut frames) = (fastrand::Rng::with_seed(5), Vec::new());
+    for _ in 0..WATCHERS {
+        let (first, beyond) = (rng.u8(..9), rng.u8(1..6));
+        let ends = [String::new(), format!("seat/{}", (first + beyond).min(9)), "\0".to_owned()];
+        let create = pb::WatchCreateRequest {
+            key: format!("seat/{first}").into(),
+            range_end: rng.choice(ends).unwrap().into(),
+            start_revision: if rng.bool() { 0 } else { *rng.choice(&revisions).unwrap() },
+            filters: rng.bool().then_some(FilterType::Nodelete.into()).into_iter().collect(),
+            prev_kv: rng.bool(),
+            fragment: true,
+            ..Default::default()
+        };
+        let request = pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
+        grpc::encode_into(&mut frames, &request, &[]);
+    }
+    let mut watch = client.stream_framed(method::WATCH, frames.into()).await.unwrap();
+    let (mut events, mut created) = (vec![Vec::new(); WATCHERS], 0);
+    while created < WATCHERS {
+        let response = next(&mut watch).await;
+        created += usize::from(response.created);
+        events[response.watch_id as usize].extend(response.events);
+    }
+    revisions.extend(sell(&client, 6).await.0);
+    let has_ended = |events: &Vec<pb::Event>| {
+        events.last().is_some_and(|it| it.kv.as_ref().unwrap().value == LAST)
+    };
+    let put_last = |seat| {
+        let put = pb::PutRequest {
+            key: format!("seat/{seat}").into(),
+            value: LAST.into(),
+            ..Default::default()
+        };
+        pb::RequestOp { request: Some(pb::request_op::Request::RequestPut(put)) }
+    };
+    client
+        .txn(&pb::TxnRequest { success: (0..10).map(put_last).collect(), ..Default::default() })
+        .await
+        .unwrap();
+    while !events.iter().all(has_ended) {
+        let response = next(&mut watch).await;
+        assert!(!response.canceled, "{response:?}");
+        events[response.watch_id as usize].extend(response.events);
+    }
+    renumber(events.iter_mut().flatten().flat_map(rows_of), &revisions);
+    events
+}
+
+#[tokio::test]
+async fn many_watchers_of_one_stream_get_the_events_that_etcd_gives() {
+    assert_as_in_etcd(story_of_many_watchers).await;
+}
+
+#[tokio::test]
+async fn a_large_revision_is_sent_in_fragments_as_in_etcd() {
+    assert_as_in_etcd(async |client| {
+        for seat in 0..5 {
+            put(&client, &format!("seat/{seat}"), vec![seat; 1 << 20]).await;
+        }
+        let (key, range_end) = (Bytes::from("seat/"), Bytes::from("seat0"));
+        let delete = pb::DeleteRangeRequest {
+            key: key.clone(),
+            range_end: range_end.clone(),
+            prev_kv: false,
+        };
+        let start_revision = client.delete_range(&delete).await.unwrap().header.unwrap().revision;
+        let create = pb::WatchCreateRequest {
+            key,
+            range_end,
+            start_revision,
+            prev_kv: true,
+            fragment: true,
+            ..Default::default()
+        };
+        let request = pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
+        let mut watch = client.stream(method::WATCH, &request).await.unwrap();
+        assert!(next(&mut watch).await.created);
+        let mut fragments = Vec::new();
+        while fragments.last().is_none_or(|(is_fragment, _)| *is_fragment) {
+            let response = next(&mut watch).await;
+            let rows = response.events.into_iter().filter_map(|it| it.prev_kv);
+            fragments.push((
+                response.fragment,
+                rows.map(|it| (it.key, it.value.len())).collect::<Vec<_>>(),
+            ));
+        }
+        fragments
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -1,57 +1,57 @@
 //! Holds watch events in the form in which they are sent.
 //!
 //! An entry of under 2 MB can delete 130,000 keys. Decoded, its events would take over 25 MB in the
-//! feed, and as much again in each response.
+//! node's memory of the log, and as much again in each response.
 
-use bytes::Bytes;
-use tidemark_etcd::pb::Event;
+use prost::Message;
+use tidemark_etcd::pb;
 use tidemark_etcd::pb::event::EventType;
-use tidemark_kv::Span;
-
-/// The number of the field `events` in a `WatchResponse`.
-const EVENTS_FIELD: u32 = 11;
+use tidemark_kv::{Meta, Previous, is_long};
 
 /// Some events, in order.
 #[derive(Default)]
 pub(super) struct Events {
-    /// Each event's key, and then its encoding.
+    /// Each event's key, its encoding, and the value that it replaces if that is short.
     bytes: Vec<u8>,
     summaries: Vec<Summary>,
+    /// The rows that are replaced, each with the number of its event.
+    replaced: Vec<(usize, Meta)>,
 }
 
+#[derive(Clone, Copy)]
 struct Summary {
     revision: u64,
+    start: u32,
     key_bytes: u32,
     encoded_bytes: u32,
     is_put: bool,
-    lacks_previous: bool,
+    replaces_a_row: bool,
 }
 
-/// Which events a watcher wants.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Scope {
-    pub key: Bytes,
-    pub range_end: Bytes,
-    pub no_put: bool,
-    pub no_delete: bool,
-}
-
-impl Scope {
-    pub fn has(&self, key: &[u8], is_put: bool) -> bool {
-        let filtered = if is_put { self.no_put } else { self.no_delete };
-        !filtered && Span::new(&self.key, &self.range_end).contains(key)
-    }
-}
-
-/// What a watcher needs of one event.
-pub(super) struct EncodedEvent<'a> {
+/// One event, without its previous row.
+#[derive(Clone, Copy)]
+pub(super) struct Event<'a> {
     pub revision: u64,
     pub is_put: bool,
-    /// Whether it replaces a row, and was encoded without that.
-    pub lacks_previous: bool,
     pub key: &'a [u8],
-    /// Appended to an encoded `WatchResponse`, these bytes add the event to it.
+    /// An encoded [`pb::Event`].
     pub encoded: &'a [u8],
+}
+
+/// What an event's entry says of the row that the event replaces.
+#[derive(Clone, Copy)]
+pub(super) enum Replaced<'a> {
+    Nothing,
+    /// The row, and its value unless that is long.
+    Row(Meta, &'a [u8]),
+    /// The entry had no room to describe it.
+    Unknown,
+}
+
+impl Replaced<'_> {
+    pub fn value_bytes(self) -> usize {
+        if let Self::Row(meta, _) = self { meta.value_len } else { 0 }
+    }
 }
 
 impl Events {
@@ -61,39 +61,92 @@ impl Events {
 
     /// The memory that they hold.
     pub fn bytes(&self) -> usize {
-        self.bytes.capacity() + self.summaries.capacity() * size_of::<Summary>()
+        self.bytes.capacity()
+            + self.summaries.capacity() * size_of::<Summary>()
+            + self.replaced.capacity() * size_of::<(usize, Meta)>()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = EncodedEvent<'_>> {
-        let mut rest = &self.bytes[..];
-        self.summaries.iter().map(move |summary| {
-            let (key, encoded);
-            (key, rest) = rest.split_at(summary.key_bytes as usize);
-            (encoded, rest) = rest.split_at(summary.encoded_bytes as usize);
-            let Summary { revision, is_put, lacks_previous, .. } = *summary;
-            EncodedEvent { revision, is_put, lacks_previous, key, encoded }
-        })
+    pub fn get(&self, number: usize) -> Event<'_> {
+        let Summary { revision, start, key_bytes, encoded_bytes, is_put, .. } =
+            self.summaries[number];
+        let (key, rest) = self.bytes[start as usize..].split_at(key_bytes as usize);
+        Event { revision, is_put, key, encoded: &rest[..encoded_bytes as usize] }
     }
-}
 
-impl FromIterator<Event> for Events {
-    fn from_iter<I: IntoIterator<Item = Event>>(events: I) -> Self {
-        let Self { mut bytes, mut summaries } = Self::default();
-        for event in events {
-            let kv = event.kv.as_ref().expect("every event has a key");
-            bytes.extend_from_slice(&kv.key);
-            let start = bytes.len();
-            prost::encoding::message::encode(EVENTS_FIELD, &event, &mut bytes);
-            summaries.push(Summary {
-                revision: kv.mod_revision.cast_unsigned(),
-                key_bytes: kv.key.len() as u32,
-                encoded_bytes: (bytes.len() - start) as u32,
-                is_put: event.r#type() == EventType::Put,
-                lacks_previous: kv.version != 1 && event.prev_kv.is_none(),
-            });
+    pub fn replaced(&self, number: usize) -> Replaced<'_> {
+        let summary = &self.summaries[number];
+        if !summary.replaces_a_row {
+            return Replaced::Nothing;
         }
-        bytes.shrink_to_fit();
-        summaries.shrink_to_fit();
-        Self { bytes, summaries }
+        let Ok(at) = self.replaced.binary_search_by_key(&number, |(number, _)| *number) else {
+            return Replaced::Unknown;
+        };
+        let meta = self.replaced[at].1;
+        let start = (summary.start + summary.key_bytes + summary.encoded_bytes) as usize;
+        let len = if is_long(meta.value_len) { 0 } else { meta.value_len };
+        Replaced::Row(meta, &self.bytes[start..start + len])
+    }
+
+    /// Whether any of them replaces a value that its entry names only by its id.
+    pub fn replaces_a_long_value(&self) -> bool {
+        self.replaced.iter().any(|(_, meta)| is_long(meta.value_len))
+    }
+
+    /// Makes room for about this many bytes of keys and values.
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), ..Self::default() }
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        self.bytes.shrink_to_fit();
+        self.summaries.shrink_to_fit();
+        self.replaced.shrink_to_fit();
+    }
+
+    /// Appends an event of an entry.
+    pub fn encode(&mut self, event: &pb::Event, previous: Option<&Previous>) {
+        let kv = event.kv.as_ref().expect("every event has a key");
+        let replaced = match previous {
+            None => Replaced::Nothing,
+            Some(Previous::Whole { meta, short_value, .. }) => Replaced::Row(*meta, short_value),
+            Some(Previous::Abridged(..)) => Replaced::Unknown,
+        };
+        let (revision, is_put) =
+            (kv.mod_revision.cast_unsigned(), event.r#type() == EventType::Put);
+        let write = |bytes: &mut Vec<u8>| event.encode(bytes).expect("a vector grows as needed");
+        self.append(revision, is_put, &kv.key, write, replaced);
+    }
+
+    /// Appends a copy of an event.
+    pub fn push(&mut self, event: Event<'_>, replaced: Replaced<'_>) {
+        self.bytes.reserve(event.key.len() + event.encoded.len());
+        let write = |bytes: &mut Vec<u8>| bytes.extend_from_slice(event.encoded);
+        self.append(event.revision, event.is_put, event.key, write, replaced);
+    }
+
+    fn append(
+        &mut self,
+        revision: u64,
+        is_put: bool,
+        key: &[u8],
+        write_event: impl FnOnce(&mut Vec<u8>),
+        replaced: Replaced<'_>,
+    ) {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(key);
+        write_event(&mut self.bytes);
+        let encoded_bytes = (self.bytes.len() - start - key.len()) as u32;
+        if let Replaced::Row(meta, short_value) = replaced {
+            self.bytes.extend_from_slice(short_value);
+            self.replaced.push((self.len(), meta));
+        }
+        self.summaries.push(Summary {
+            revision,
+            start: u32::try_from(start).expect("reads and responses are far below 4 GiB"),
+            key_bytes: key.len() as u32,
+            encoded_bytes,
+            is_put,
+            replaces_a_row: !matches!(replaced, Replaced::Nothing),
+        });
     }
 }

@@ -1,17 +1,33 @@
-//! The logic of etcd's watch API. The log itself is the change feed.
+//! The logic of etcd's watch API. The log itself is the change feed, and a watcher is a cursor in it.
 //!
-//! A [`Feed`] turns log entries into events, and [`Watchers`] tracks how far each watcher of one
-//! client stream has come. Neither uses a socket or a clock. They run on the API threads, beside
-//! the core rather than inside it, and read the log and the state only through what they are given.
+//! The [`Hub`] has every stream and watcher of one node. It uses no socket and no clock, and reads nothing: it
+//! says which part of the log it [wants](Wanted), and is given that. It runs on the API's threads, beside the core
+//! rather than inside it.
+//!
+//! | Module | Its job |
+//! |---|---|
+//! | `reading`, `events`, `changes` | Turn entries into events, sorted by their keys |
+//! | `memory`, `digest` | Keep the latest reads, and fingerprints of the keys in older ones |
+//! | `index` | Finds the watchers that a read concerns |
+//! | `passes` | Moves all watchers that are at one place in the log together |
+//! | `hub`, `stream` | Answer a client's requests, and decide what its stream is sent next |
+//! | `turn`, `previous` | Encode that, with previous values and in fragments |
 
+mod changes;
+mod digest;
 mod events;
-mod feed;
+mod hub;
+mod index;
+mod memory;
+mod passes;
 mod previous;
 mod reading;
+mod stream;
 #[cfg(test)]
 mod tests;
-mod watchers;
+mod turn;
 
-pub use self::feed::{Changes, Feed, Read, Wanted};
-pub use self::reading::BATCH_BYTES;
-pub use self::watchers::Watchers;
+pub use self::hub::{Held, Hub, StreamId};
+pub use self::previous::PreviousValues;
+pub use self::reading::{Read, Wanted};
+pub use self::turn::{BATCH_BYTES, Batch, Turn};

@@ -1,10 +1,80 @@
-//! What all reads of the log for watchers have in common.
+//! Reads the log for watchers. This may block, so the hub only says what it wants.
 
+use std::sync::Arc;
+
+use tidemark_kv::Effects;
+use tidemark_log::{Error, Index, Reader};
+
+use super::changes::Changes;
+use super::events::Events;
+use super::memory::Audience;
 use crate::failure::Failure;
 
-/// The size of one read of the log. A stream's turn also ends once it has produced this much, so
-/// that other streams get theirs.
-pub const BATCH_BYTES: usize = 256 << 10;
+const READ_BYTES: usize = 1 << 20;
+/// Void entries have no bytes, so a read is bounded in entries too.
+const READ_ENTRIES_MAX: u64 = 4096;
+
+/// A part of the log that some watchers wait for. It is committed, so it never changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Wanted {
+    pub(super) from: u64,
+    pub(super) through: u64,
+    pub(super) audience: Audience,
+    is_old: bool,
+}
+
+/// What a read of the log found.
+pub enum Read {
+    /// These changes begin with the entry that was wanted.
+    Changes(Arc<Changes>),
+    /// That entry is no longer in the log.
+    Compacted {
+        /// The first entry that can still be read.
+        first: u64,
+    },
+}
+
+/// Whether to read the entry `index` is background work, which bypasses the page cache and is throttled.
+pub(super) fn is_old(index: u64, limit: u64) -> bool {
+    index + READ_ENTRIES_MAX < limit
+}
+
+impl Wanted {
+    pub(super) fn new(from: u64, through: u64, limit: u64, audience: Audience) -> Self {
+        assert!(from <= through, "an empty read would be wanted for ever");
+        assert!(through <= limit, "the log may hold uncommitted entries beyond the limit");
+        let through = through.min(from + READ_ENTRIES_MAX);
+        Self { from, through, audience, is_old: is_old(from, limit) }
+    }
+
+    /// Wants no more than `entries`, or one if that is zero.
+    #[must_use]
+    pub fn at_most(self, entries: u64) -> Self {
+        Self { through: self.through.min(self.from + entries.saturating_sub(1)), ..self }
+    }
+
+    /// Reads the first of the entries, and perhaps not all the others. If they are old, their size is added to
+    /// `old_bytes` for the caller to throttle.
+    pub fn read(self, log: &Reader, old_bytes: &mut usize) -> Result<Read, Failure> {
+        let log = if self.is_old { &log.bulk() } else { log };
+        let entries = match log.entries(Index(self.from), Index(self.through), READ_BYTES) {
+            Ok(entries) => entries,
+            Err(Error::PrefixTruncated { base, .. }) => {
+                return Ok(Read::Compacted { first: base.index.0 + 1 });
+            }
+            Err(why) => return Err(unreadable(why)),
+        };
+        let payload_bytes: usize = entries.iter().map(|entry| entry.payload.len()).sum();
+        *old_bytes += if self.is_old { payload_bytes } else { 0 };
+        let mut events = Events::with_capacity(payload_bytes + 64 * entries.len());
+        for event in entries.iter().flat_map(|entry| Effects::of(entry).events_and_previous()) {
+            let (event, previous) = event.map_err(unreadable)?;
+            events.encode(&event, previous.as_ref());
+        }
+        let last = self.from + entries.len() as u64 - 1;
+        Ok(Read::Changes(Arc::new(Changes::new(self.from, last, events))))
+    }
+}
 
 /// Clients resume such a watch on another member, from where it had come.
 pub(super) fn unreadable(why: impl std::fmt::Display) -> Failure {

@@ -25,6 +25,16 @@ macro_rules! ledger {
             ReadBelowCompaction,
             /// A watcher that asked for previous rows is sent the events that other watchers get.
             OmitPreviousRow,
+            /// The index of the watchers finds none that watches a range.
+            IndexOnlySingleKeys,
+            /// A watcher that has yet to be sent the events of one read is moved on to those of the next.
+            ForgetOwedEvents,
+            /// A slow watcher goes on after a read that has left the node's memory.
+            SkipForgottenRead,
+            /// A watcher that skips a stretch of the log also skips the next entry.
+            SkipBeyondDigest,
+            /// A stream's progress is reported while one of its watchers is behind.
+            ReportPastLaggard,
         } }
     };
 }

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use prost::Message;
 use tidemark_core::status::MemberStatus;
 use tidemark_core::{Allowance, Answer, Failure, NewCall, Operation, Reply};
+use tidemark_etcd::pb;
 use tidemark_kv::{Command, Request};
 use tidemark_log::Reader;
 use tidemark_replica::{WatchLimit, WatchRefusal};
@@ -58,6 +60,15 @@ impl Backend {
         let operation = Operation::Kv(Arc::new(Request::Command(command)));
         let reply = encoded(self.call_for(connection, operation).await?)?;
         Ok((reply.decode_body().ok_or_else(mismatched_reply)?, reply.revision))
+    }
+
+    /// Returns a revision that covers every write acknowledged so far, by making a linearizable
+    /// read.
+    pub async fn latest_revision(&self) -> Result<u64, Failure> {
+        let key = Bytes::from_static(b"\0");
+        let read = pb::RangeRequest { key, count_only: true, ..Default::default() };
+        let reply = self.call(Operation::Kv(Arc::new(Request::Range(read)))).await?;
+        Ok(encoded(reply)?.revision.cast_unsigned())
     }
 
     async fn call_for(&self, connection: u64, operation: Operation) -> Answer {

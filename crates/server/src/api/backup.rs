@@ -52,7 +52,7 @@ pub(super) async fn start(service: &Arc<Service>, mut call: Call) {
                 // The state is up to a tick old. Without this wait, the backup would lack the last writes.
                 let _ = timeout(CATCH_UP_TIME_MAX, service.backend.status.renewed()).await;
             } else {
-                acknowledged = service.latest_revision().await?;
+                acknowledged = service.backend.latest_revision().await?;
                 *at_least = Index(acknowledged).max(*at_least);
             }
         }

@@ -329,8 +329,13 @@ impl Replies {
 
     /// Queues the reply to one request, if there is memory for it.
     pub(super) fn send(&mut self, reply: &impl Message) -> Result<(), Failure> {
-        let charge = self.account.charge(reply.encoded_len() + SMALL_REPLY_BYTES)?;
-        self.queue(Outgoing { frames: grpc::encode(reply), _charge: charge, _permit: None })
+        self.send_frames(grpc::encode(reply))
+    }
+
+    /// Queues the framed replies to several requests, if there is memory for them.
+    pub(super) fn send_frames(&mut self, frames: Bytes) -> Result<(), Failure> {
+        let charge = self.account.charge(frames.len() + SMALL_REPLY_BYTES)?;
+        self.queue(Outgoing { frames, _charge: charge, _permit: None })
     }
 
     /// Queues framed messages. Ask whether the account [affords](Account::affords) a batch before

@@ -1,14 +1,15 @@
-//! Reads the log for watchers, off the thread that runs their streams.
+//! Reads files for watchers, off the thread that runs their streams.
 //!
 //! One client starts a watch from an old revision just as the disk hangs. If that read held up the
 //! streams' thread, no other watcher could be told to go elsewhere, and all would fall silent.
 
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::time::Duration;
 use std::{io, thread};
 
+use parking_lot::Mutex;
 use tidemark_core::Failure;
-use tokio::sync::{Mutex, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 /// After waiting so long for a read, a stream ends, and its client resumes it on another member.
@@ -19,32 +20,32 @@ type Job = Box<dyn FnOnce() + Send>;
 /// Runs one read at a time, which bounds the disk and the threads that watchers can take. Its thread
 /// starts with the first read. Nobody waits for that thread to end, because it may hang.
 #[derive(Default)]
-pub(super) struct LogReads(Arc<Mutex<Option<mpsc::Sender<Job>>>>);
+pub(super) struct LogReads(Mutex<Option<mpsc::Sender<Job>>>);
 
 impl LogReads {
-    /// Runs `read` on a thread that may block, unless `instead` has an answer when its turn comes.
+    /// Runs `read` on a thread that may block, unless nobody waits for it any more when its turn comes.
     pub async fn run<T: Send + 'static>(
         &self,
-        instead: impl FnOnce() -> Option<T>,
         read: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Failure> {
-        let done = async {
-            let mut turn = Arc::clone(&self.0).lock_owned().await;
-            if let Some(answer) = instead() {
-                return Some(answer);
-            }
-            let jobs = turn.take().map_or_else(start_thread, Ok).ok()?;
-            let ((answer, answered), kept) = (oneshot::channel(), jobs.clone());
-            let job = move || {
+        let (answer, answered) = oneshot::channel();
+        self.send(Box::new(move || {
+            if !answer.is_closed() {
                 drop(answer.send(read()));
-                // If the read panics, the next one starts a new thread.
-                *turn = Some(kept);
-            };
-            jobs.send(Box::new(job)).ok()?;
-            answered.await.ok()
-        };
-        let done = timeout(WAIT_MAX, done).await.ok().flatten();
+            }
+        }));
+        let done = timeout(WAIT_MAX, answered).await.ok().and_then(Result::ok);
         done.ok_or_else(|| Failure::Unavailable("this node cannot read its log now".to_owned()))
+    }
+
+    /// Starts a thread if there is none, or if a read has panicked. If that fails, the job is dropped.
+    fn send(&self, mut job: Job) {
+        let mut jobs = self.0.lock();
+        if let Some(jobs) = &*jobs {
+            let Err(mpsc::SendError(unsent)) = jobs.send(job) else { return };
+            job = unsent;
+        }
+        *jobs = start_thread().ok().filter(|jobs| jobs.send(job).is_ok());
     }
 }
 
@@ -67,15 +68,16 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_read_that_hangs_ends_the_streams_that_wait_for_it_and_takes_only_one_thread() {
         let (reads, (resume, hang)) = (LogReads::default(), std::sync::mpsc::channel::<()>());
-        let hung = reads.run(|| None, move || hang.recv_timeout(4 * WAIT_MAX).is_ok());
-        let behind = reads.run(|| None, || true);
+        let hung = reads.run(move || hang.recv_timeout(4 * WAIT_MAX).is_ok());
+        let behind = reads.run(|| true);
         let mut both = pin!(join(hung, behind));
         assert!(both.as_mut().now_or_never().is_none());
         tokio::time::advance(2 * WAIT_MAX).await;
         assert!(matches!(both.await, (Err(Failure::Unavailable(_)), Err(Failure::Unavailable(_)))));
 
-        resume.send(()).unwrap();
+        // It has not begun if its thread was slow to start, and then never does.
+        _ = resume.send(());
         tokio::time::resume();
-        assert_eq!(reads.run(|| None, || 1).await, Ok(1));
+        assert_eq!(reads.run(|| 1).await, Ok(1));
     }
 }

@@ -29,9 +29,10 @@ mod renewals;
 mod route;
 mod service;
 mod services;
+mod shared_read;
 mod socket;
 pub mod watch;
-mod watch_relay;
+mod watch_hub;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};

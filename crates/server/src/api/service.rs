@@ -3,20 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tidemark_core::status::Status;
-use tidemark_core::watch::Feed;
-use tidemark_core::{Allowance, Failure, NewCall, Operation};
+use tidemark_core::{Allowance, NewCall, Operation};
 use tidemark_etcd::pb;
-use tidemark_kv::{Command, Compacted, GetCompacted, Request};
+use tidemark_kv::Request;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
 use super::call::Call;
-use super::caller::{Caller, encoded, mismatched_reply};
-use super::log_reads::LogReads;
+use super::caller::Caller;
 use super::renewals::Renewals;
-use super::watch_relay::Relay;
+use super::watch_hub::WatchHub;
 use crate::api::backend::Backend;
 use crate::config::Config;
 use crate::observe::metrics::Metrics;
@@ -25,12 +22,7 @@ use crate::observe::metrics::Metrics;
 pub(super) struct Service {
     pub(super) backend: Arc<Backend>,
     pub(super) metrics: Arc<Metrics>,
-    /// The recent changes, decoded once for all watchers.
-    pub(super) feed: Arc<Feed>,
-    /// Watchers that catch up read the log apart from those that follow its end, and cannot hold them up.
-    pub(super) old_reads: LogReads,
-    pub(super) recent_reads: LogReads,
-    pub(super) relay: Relay,
+    pub(super) watches: Arc<WatchHub>,
     pub(super) renewals: Renewals,
     /// The calls of two backups are served at a time. Each reply takes up to about 3 MiB.
     pub(super) backups: Arc<Semaphore>,
@@ -59,12 +51,13 @@ impl Service {
         let scheme = |tls: bool| if tls { "https" } else { "http" };
         Self {
             renewals: Renewals::start(Arc::clone(&backend), &aside),
+            watches: WatchHub::start(
+                Arc::clone(&backend),
+                config.memory_limit_bytes as usize / 64,
+                &readers,
+            ),
             backend,
             metrics,
-            feed: Arc::new(Feed::new(config.memory_limit_bytes as usize / 128)),
-            old_reads: LogReads::default(),
-            recent_reads: LogReads::default(),
-            relay: Relay::default(),
             backups: Arc::new(Semaphore::new(2 * tidemark_store::REQUESTS_MAX)),
             readers,
             stopping: watch::Sender::new(false),
@@ -96,23 +89,6 @@ impl Service {
             allowance: Allowance { costly: false, reply_bytes: self.unreserved_reply_bytes },
             timeout_ticks: timeout_ticks.saturating_add(1),
         });
-    }
-
-    /// Returns a revision that covers every write acknowledged so far, by making a linearizable
-    /// read.
-    pub(super) async fn latest_revision(&self) -> Result<u64, Failure> {
-        let key = Bytes::from_static(b"\0");
-        let read = pb::RangeRequest { key, count_only: true, ..Default::default() };
-        let reply = self.backend.call(Operation::Kv(Arc::new(Request::Range(read)))).await?;
-        Ok(encoded(reply)?.revision.cast_unsigned())
-    }
-
-    /// Returns the revision of the last `Compact`, by making a serializable read. That covers every one
-    /// which this node has applied or acknowledged.
-    pub(super) async fn compacted_revision(&self) -> Result<i64, Failure> {
-        let read = Request::Command(Command::GetCompacted(GetCompacted {}));
-        let reply = encoded(self.backend.call(Operation::Kv(Arc::new(read))).await?)?;
-        Ok(reply.decode_body::<Compacted>().ok_or_else(mismatched_reply)?.revision)
     }
 
     /// Whether requests should be sent to this node, or the reason why not.

@@ -26,7 +26,7 @@ async fn member_list(
     request: pb::MemberListRequest,
 ) -> Result<pb::MemberListResponse, Failure> {
     if request.linearizable || !service.backend.status.has_replayed() {
-        let revision = service.latest_revision().await?;
+        let revision = service.backend.latest_revision().await?;
         // A new disk may take hours to get that far, and stock clients ask another member.
         if service.backend.status.latest().role == Role::Joining {
             return Err(Failure::Unavailable("this node has not caught up yet".to_owned()));

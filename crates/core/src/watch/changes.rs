@@ -1,0 +1,49 @@
+//! One read of the log, in which a watcher finds its own events without looking at the others.
+
+use tidemark_kv::Span;
+
+use super::digest::{Fingerprint, fingerprints_of};
+use super::events::Events;
+
+/// The events of the entries from `first` to `last`.
+pub struct Changes {
+    pub(super) first: u64,
+    pub(super) last: u64,
+    pub(super) events: Events,
+    /// The events' numbers, in the order of their keys.
+    by_key: Vec<u32>,
+    /// Those of all the keys, in order.
+    pub(super) fingerprints: Vec<Fingerprint>,
+}
+
+impl Changes {
+    pub(super) fn new(first: u64, last: u64, mut events: Events) -> Self {
+        events.shrink_to_fit();
+        let mut by_key: Vec<u32> = (0..events.len() as u32).collect();
+        by_key.sort_unstable_by_key(|number| events.get(*number as usize).key);
+        let fingerprints = fingerprints_of((0..events.len()).map(|number| events.get(number).key));
+        Self { first, last, events, by_key, fingerprints }
+    }
+
+    /// The memory that it holds.
+    pub(super) fn bytes(&self) -> usize {
+        const BOOKKEEPING_BYTES: usize = 320;
+        let sorted_bytes = size_of_val(&self.by_key[..]) + size_of_val(&self.fingerprints[..]);
+        BOOKKEEPING_BYTES + self.events.bytes() + sorted_bytes
+    }
+
+    fn key(&self, number: u32) -> &[u8] {
+        self.events.get(number as usize).key
+    }
+
+    /// Each key that has changed, once.
+    pub(super) fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.by_key.chunk_by(|a, b| self.key(*a) == self.key(*b)).map(|same| self.key(same[0]))
+    }
+
+    /// The numbers of the events whose keys are in `span`, in the order of those keys.
+    pub(super) fn within(&self, span: Span<'_>) -> &[u32] {
+        let rest = &self.by_key[self.by_key.partition_point(|it| self.key(*it) < span.start())..];
+        &rest[..rest.partition_point(|it| span.contains(self.key(*it)))]
+    }
+}

@@ -1,0 +1,327 @@
+//! The watchers of one client stream: which of them need a turn, and when their progress may be reported.
+//!
+//! The events of one revision are never split between responses, except as fragments. No header of any response
+//! [runs ahead](not_beyond) of what its watcher has been sent.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::task::Waker;
+
+use tidemark_etcd::pb::ResponseHeader;
+use tidemark_mutant::mutant;
+
+use super::events::{Events, Replaced};
+use super::passes::Passes;
+use super::reading::is_old;
+use super::turn::{BATCH_BYTES, Response, Turn, compacted, response_at};
+use crate::failure::Failure;
+
+/// Stands for no watcher in a refusal, and for all of them in a report of progress.
+pub(super) const NO_ID: i64 = -1;
+/// A turn also ends after it has looked at this many watchers, reads and events, in case it sends almost none.
+const TURN_WORK: usize = 8192;
+/// About the size of a response without its events.
+const HEADER_BYTES: usize = 48;
+
+/// The header for a watcher that has been sent everything up to revision `sent`, and no more.
+///
+/// A client watches from revision 10, and is told `created` at the present revision, 90. Its node stops.
+/// Node's and Java's clients resume after the last header that they saw, and would skip 10 to 90.
+pub(super) fn not_beyond(header: ResponseHeader, sent: u64) -> u64 {
+    header.revision.cast_unsigned().min(sent)
+}
+
+/// What a client has asked for, apart from the keys.
+#[derive(Clone, Copy)]
+#[expect(clippy::struct_excessive_bools, reason = "they are the request's independent options")]
+pub(super) struct Options {
+    pub no_put: bool,
+    pub no_delete: bool,
+    pub prev_kv: bool,
+    pub fragment: bool,
+}
+
+/// The owner of a cursor.
+pub(super) struct Watcher<Charge> {
+    pub stream: usize,
+    pub id: i64,
+    pub options: Options,
+    /// The revision before its first. No report of progress may name a lower one, or a client
+    /// that resumes from the report would get events that it did not ask for.
+    pub floor: u64,
+    pub phase: Phase,
+    pub progress: Progress,
+    pub is_queued: bool,
+    pub _charge: Charge,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Phase {
+    /// It waits to hear whether it starts before the compacted revision, from a read that begins after this many.
+    Held {
+        holding: u64,
+    },
+    Running,
+    /// Its client has yet to be told that nothing before this revision can be watched.
+    Compacted {
+        first: u64,
+    },
+}
+
+/// Where a watcher stands with the periodic reports of progress.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Progress {
+    /// It has not asked for them.
+    Unwanted,
+    /// It has been sent events in this interval.
+    Busy,
+    /// It has been sent nothing in this interval.
+    Quiet,
+    /// It was quiet for a whole interval, and a report is due.
+    Due,
+}
+
+/// One call of `Watch`.
+#[derive(Default)]
+pub(super) struct Stream {
+    /// Each watcher's cursor, by the watcher's id.
+    pub cursors: BTreeMap<i64, usize>,
+    next_id: i64,
+    /// The watchers that need a turn. It may also have some that have been cancelled.
+    ready: VecDeque<i64>,
+    /// Every watcher that is not level is in here or in `ready`.
+    lagging: BTreeSet<i64>,
+    /// Each watcher's floor and id.
+    floors: BTreeSet<(u64, i64)>,
+    /// How many watchers have asked for periodic reports.
+    pub periodic: usize,
+    /// Those whose report is due.
+    due: Vec<i64>,
+    /// Whether the client waits for a report of progress on the whole stream.
+    is_progress_due: bool,
+    /// The latest revision that a majority has confirmed for a report of progress.
+    confirmed: u64,
+    /// The revision at which the hub has been asked to wake it.
+    pub alarm: Option<u64>,
+    pub failure: Option<Failure>,
+    pub waker: Option<Waker>,
+}
+
+impl Stream {
+    pub fn wake(&mut self) {
+        if let Some(waker) = self.waker.take() {
+            waker.wake();
+        }
+    }
+
+    pub fn fail(&mut self, why: &Failure) {
+        self.failure.get_or_insert_with(|| why.clone());
+        self.wake();
+    }
+
+    pub fn unused_id(&mut self) -> i64 {
+        while self.cursors.contains_key(&self.next_id) {
+            self.next_id += 1;
+        }
+        self.next_id += 1;
+        self.next_id - 1
+    }
+
+    pub fn add<Charge>(&mut self, cursor: usize, passes: &Passes<Watcher<Charge>>) {
+        let Watcher { id, floor, progress, .. } = passes.cursors[cursor].owner;
+        self.cursors.insert(id, cursor);
+        self.lagging.extend((!passes.is_level(cursor)).then_some(id));
+        self.floors.insert((floor, id));
+        self.periodic += usize::from(progress != Progress::Unwanted);
+    }
+
+    /// A revision up to which every watcher has been sent all its events.
+    pub fn sent_to_all<Charge>(&self, passes: &Passes<Watcher<Charge>>) -> u64 {
+        let cursors = self.ready.iter().chain(&self.lagging).filter_map(|id| self.cursors.get(id));
+        let level = if self.cursors.is_empty() { u64::MAX } else { passes.reached() };
+        cursors.map(|cursor| passes.given_through(*cursor)).fold(level, u64::min)
+    }
+
+    pub fn enqueue<Charge>(&mut self, watcher: &mut Watcher<Charge>) {
+        if !std::mem::replace(&mut watcher.is_queued, true) {
+            self.ready.push_back(watcher.id);
+        }
+        self.wake();
+    }
+
+    /// Whether every watcher has been sent all its events up to the live pass.
+    fn is_level(&self) -> bool {
+        mutant!(ReportPastLaggard => return self.ready.is_empty());
+        self.ready.is_empty() && self.lagging.is_empty()
+    }
+
+    pub fn remove<Charge>(&mut self, id: i64, passes: &mut Passes<Watcher<Charge>>) {
+        let Some(cursor) = self.cursors.remove(&id) else { return };
+        let watcher = passes.remove(cursor);
+        self.lagging.remove(&id);
+        self.floors.remove(&(watcher.floor, id));
+        self.periodic -= usize::from(watcher.progress != Progress::Unwanted);
+    }
+
+    pub fn schedule_progress(&mut self, confirmed: u64) {
+        self.confirmed = self.confirmed.max(confirmed);
+        self.is_progress_due = true;
+    }
+
+    pub fn schedule_periodic_progress<Charge>(
+        &mut self,
+        confirmed: u64,
+        passes: &mut Passes<Watcher<Charge>>,
+    ) {
+        self.confirmed = self.confirmed.max(confirmed);
+        self.due.clear();
+        for (&id, &cursor) in self.cursors.iter().rev() {
+            let progress = &mut passes.cursors[cursor].owner.progress;
+            *progress = match progress {
+                Progress::Unwanted => Progress::Unwanted,
+                Progress::Busy => Progress::Quiet,
+                Progress::Quiet | Progress::Due => Progress::Due,
+            };
+            self.due.extend((*progress == Progress::Due).then_some(id));
+        }
+    }
+
+    /// The revision that the live pass must reach before the requested report can be sent.
+    ///
+    /// A report of progress tells a client that it is up to date, so it is sent only once the node
+    /// has reached a revision that a majority confirmed after the report fell due.
+    /// Otherwise a node that is cut off would keep telling a client that a slot is still free,
+    /// long after the others have sold it.
+    fn requested_report_from(&self) -> Option<u64> {
+        let floor = self.floors.last().map_or(0, |(floor, _)| *floor);
+        (self.is_progress_due && self.is_level()).then(|| self.confirmed.max(floor))
+    }
+
+    /// The revision that the live pass must reach before a turn has anything to do.
+    pub fn wanted_revision(&self) -> Option<u64> {
+        let ready = (!self.ready.is_empty()).then_some(0);
+        let periodic = (!self.due.is_empty()).then_some(self.confirmed);
+        ready.or(periodic).or_else(|| self.requested_report_from())
+    }
+
+    /// Takes the next responses, within a bound on their size and on the work.
+    pub fn take_turn<Charge>(
+        &mut self,
+        header: ResponseHeader,
+        passes: &mut Passes<Watcher<Charge>>,
+    ) -> Turn {
+        let mut taking = Taking { turn: Turn { header, ..Turn::default() }, work: 0 };
+        while taking.has_room()
+            && let Some(id) = self.ready.pop_front()
+        {
+            taking.work += 1;
+            self.serve(id, passes, &mut taking);
+        }
+        let reached = passes.reached();
+        while reached >= self.confirmed
+            && taking.has_room()
+            && let Some(id) = self.due.pop()
+        {
+            taking.work += 1;
+            let cursor = self.cursors.get(&id).copied().filter(|it| passes.is_level(*it));
+            let Some(watcher) = cursor.map(|it| &mut passes.cursors[it].owner) else { continue };
+            if watcher.progress == Progress::Due && watcher.floor <= reached {
+                watcher.progress = Progress::Quiet;
+                taking.turn.bytes += HEADER_BYTES;
+                taking.turn.reports.push(response_at(header, id, reached));
+            }
+        }
+        if self.requested_report_from().is_some_and(|from| from <= reached) {
+            self.is_progress_due = false;
+            taking.turn.reports.push(response_at(header, NO_ID, reached));
+        }
+        taking.turn
+    }
+
+    fn serve<Charge>(
+        &mut self,
+        id: i64,
+        passes: &mut Passes<Watcher<Charge>>,
+        taking: &mut Taking,
+    ) {
+        let Some(&cursor) = self.cursors.get(&id) else { return };
+        passes.cursors[cursor].owner.is_queued = false;
+        if let Phase::Compacted { first } = passes.cursors[cursor].owner.phase {
+            let sent = response_at(taking.turn.header, id, passes.given_through(cursor));
+            taking.turn.bytes += HEADER_BYTES;
+            taking.turn.reports.push(compacted(sent, first));
+            return self.remove(id, passes);
+        }
+        taking.gather(cursor, passes);
+        if passes.is_owed(cursor) {
+            self.enqueue(&mut passes.cursors[cursor].owner);
+        } else if passes.is_level(cursor) {
+            self.lagging.remove(&id);
+        } else {
+            self.lagging.insert(id);
+        }
+    }
+}
+
+/// A turn that is being put together.
+struct Taking {
+    turn: Turn,
+    work: usize,
+}
+
+impl Taking {
+    fn has_room(&self) -> bool {
+        self.turn.bytes < BATCH_BYTES && self.work < TURN_WORK
+    }
+
+    /// Adds a response with the events that a cursor is owed, or with as many revisions of them as there is room for.
+    fn gather<Charge>(&mut self, cursor: usize, passes: &mut Passes<Watcher<Charge>>) {
+        let Watcher { id, options, .. } = passes.cursors[cursor].owner;
+        let (mut events, mut through) = (Events::default(), 0);
+        while let Some((changes, revisions)) = passes.owed(cursor) {
+            let mut numbers = changes.within(passes.cursors[cursor].scope.span()).to_vec();
+            self.work += 1 + numbers.len();
+            numbers.retain(|it| {
+                let event = changes.events.get(*it as usize);
+                let is_filtered = if event.is_put { options.no_put } else { options.no_delete };
+                !is_filtered && revisions.contains(&event.revision)
+            });
+            numbers.sort_unstable();
+            through = *revisions.end();
+            let mut last_taken = None;
+            for number in numbers.into_iter().map(|it| it as usize) {
+                let event = changes.events.get(number);
+                if self.turn.bytes >= BATCH_BYTES
+                    && last_taken.is_some_and(|it| it < event.revision)
+                {
+                    through = event.revision - 1;
+                    break;
+                }
+                let mut replaced = Replaced::Nothing;
+                if options.prev_kv {
+                    replaced = changes.events.replaced(number);
+                    mutant!(OmitPreviousRow => replaced = Replaced::Nothing);
+                }
+                self.turn.bytes += event.encoded.len() + replaced.value_bytes();
+                if is_old(event.revision, passes.reached()) {
+                    self.turn.old_bytes += replaced.value_bytes();
+                }
+                events.push(event, replaced);
+                last_taken = Some(event.revision);
+            }
+            passes.note_given(cursor, through);
+            if !self.has_room() {
+                break;
+            }
+        }
+        if events.len() == 0 {
+            return;
+        }
+        let progress = &mut passes.cursors[cursor].owner.progress;
+        if *progress != Progress::Unwanted {
+            *progress = Progress::Busy;
+        }
+        self.turn.bytes += HEADER_BYTES;
+        let may_fragment = options.fragment;
+        self.turn.responses.push(Response { watch_id: id, through, events, may_fragment });
+    }
+}

@@ -1,0 +1,89 @@
+//! Takes a stream's requests in order, and as many at once as have arrived, so that they share one read.
+
+use std::future::pending;
+use std::sync::Arc;
+
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use tidemark_core::Failure;
+use tidemark_etcd::pb;
+use tidemark_etcd::pb::watch_request::RequestUnion;
+
+use crate::api::budget::{Account, Charge};
+use crate::api::call::Requests;
+use crate::api::decode;
+use crate::api::watch_hub::WatchHub;
+
+/// The most that are answered before other streams get their turns.
+const AT_ONCE_MAX: usize = 256;
+
+/// Requests that are ready to be answered.
+pub(super) struct Asked {
+    pub requests: Vec<(RequestUnion, Charge)>,
+    /// The present revision, if any of them is for a watcher that starts "now".
+    pub present: Option<u64>,
+}
+
+/// The requests of one stream.
+pub(super) struct Asking<'a> {
+    hub: &'a WatchHub,
+    /// It is `None` once the client has closed its side of the stream, after which it still receives events.
+    requests: Option<Requests>,
+    /// It covers the request that is arriving.
+    arriving: Charge,
+    arrived: Vec<(RequestUnion, Charge)>,
+    /// No further request is taken while those that have arrived wait for this.
+    present: Option<BoxFuture<'a, Result<u64, Failure>>>,
+    /// What was wrong with the request after those, which are answered first.
+    failure: Option<Failure>,
+}
+
+impl<'a> Asking<'a> {
+    pub fn new(requests: Requests, hub: &'a WatchHub, account: &Arc<Account>) -> Self {
+        let (requests, arriving) = (Some(requests), account.overdraw(0));
+        Self { hub, requests, arriving, arrived: Vec::new(), present: None, failure: None }
+    }
+
+    /// Waits for the next requests. Cancelling this loses nothing.
+    ///
+    /// A watch that starts "now" shows no earlier write, so it waits for a majority to say when that is.
+    /// A follower is cut off while a slot is freed and sold again. If a watch began at what that node has
+    /// applied, it would show the slot being freed, as if that had happened after the watch began.
+    pub async fn next(&mut self) -> Result<Asked, Failure> {
+        if self.present.is_none() {
+            self.failure.take().map_or(Ok(()), Err)?;
+            self.receive().await?;
+            for _ in 1..AT_ONCE_MAX {
+                let Some(received) = self.receive().now_or_never() else { break };
+                self.failure = received.err();
+                if self.failure.is_some() {
+                    break;
+                }
+            }
+            let starts_now = |(request, _): &_| matches!(request, RequestUnion::CreateRequest(it) if it.start_revision == 0);
+            if self.arrived.iter().any(starts_now) {
+                self.present = Some(Box::pin(self.hub.present_revision()));
+            }
+        }
+        let present = match &mut self.present {
+            Some(read) => Some(read.await?),
+            None => None,
+        };
+        self.present = None;
+        Ok(Asked { requests: std::mem::take(&mut self.arrived), present })
+    }
+
+    async fn receive(&mut self) -> Result<(), Failure> {
+        let Some(requests) = &mut self.requests else { return pending().await };
+        match requests.next(&mut self.arriving).await? {
+            Some(request) => {
+                let next = self.arriving.another();
+                let charge = std::mem::replace(&mut self.arriving, next);
+                let pb::WatchRequest { request_union } = decode::small(request)?;
+                self.arrived.extend(request_union.map(|request| (request, charge)));
+            }
+            None => self.requests = None,
+        }
+        Ok(())
+    }
+}

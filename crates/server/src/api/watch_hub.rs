@@ -1,0 +1,245 @@
+//! Does for the node's [`Hub`] what that cannot do itself: it waits, reads, and asks the driver.
+//!
+//! Each of the hub's duties is a task of its own, on the thread that runs the streams. So a hung read holds up
+//! only the watchers that need it. The driver wakes one task however many streams there are, and none if there are none.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_core::watch::{Batch, Hub, PreviousValues, StreamId, Turn, Wanted};
+use tidemark_core::{Failure, Operation};
+use tidemark_kv::{Command, Compacted, GetCompacted, Request};
+use tidemark_replica::{WatchLimit, WatchRefusal};
+use tidemark_scheduler::Class;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, watch};
+use tokio::task::yield_now;
+use tokio::time::{sleep, timeout};
+
+use super::backend::Backend;
+use super::budget::Charge;
+use super::call::shutting_down;
+use super::caller::encoded;
+use super::log_reads::LogReads;
+use super::shared_read::SharedRead;
+
+/// Under load, watchers get what came in this long in one response.
+const PAUSE: Duration = Duration::from_millis(1);
+/// How long new watchers wait to learn the compacted revision.
+const COMPACTED_WAIT_MAX: Duration = Duration::from_secs(1);
+
+/// A task that works for the hub.
+#[derive(Clone, Copy)]
+enum Duty {
+    RelayLimit,
+    ReadLive,
+    ReadOld,
+    Step,
+    Release,
+}
+
+impl Duty {
+    const ALL: [Self; 5] =
+        [Self::RelayLimit, Self::ReadLive, Self::ReadOld, Self::Step, Self::Release];
+
+    fn is_due(self, hub: &Hub<Charge>) -> bool {
+        match self {
+            Self::RelayLimit => hub.has_streams(),
+            Self::ReadLive => hub.wanted_live().is_some(),
+            Self::ReadOld => hub.wants_old_read(),
+            Self::Step => hub.can_step(),
+            Self::Release => hub.has_held(),
+        }
+    }
+}
+
+/// What all watch streams of a node share.
+pub(super) struct WatchHub {
+    backend: Arc<Backend>,
+    hub: Mutex<Hub<Charge>>,
+    /// One for each [`Duty`].
+    bells: [Notify; Duty::ALL.len()],
+    /// Whether the node has a leader. It is kept up to date only while a stream is open.
+    pub has_leader: watch::Sender<bool>,
+    present: SharedRead,
+    previous_reads: LogReads,
+}
+
+impl WatchHub {
+    /// Starts the tasks on `streams`, the thread that is to run the streams.
+    pub fn start(backend: Arc<Backend>, memory_bytes_max: usize, streams: &Handle) -> Arc<Self> {
+        let asked = Arc::clone(&backend);
+        let (present, reading) = SharedRead::new(move || {
+            let backend = Arc::clone(&asked);
+            async move { backend.latest_revision().await }
+        });
+        streams.spawn(reading);
+        let shared = Arc::new(Self {
+            backend,
+            hub: Mutex::new(Hub::new(memory_bytes_max)),
+            bells: Default::default(),
+            has_leader: watch::Sender::new(false),
+            present,
+            previous_reads: LogReads::default(),
+        });
+        for duty in Duty::ALL {
+            streams.spawn(Arc::clone(&shared).perform(duty));
+        }
+        shared
+    }
+
+    /// Lets `change` use the hub, and wakes the tasks for which that leaves work.
+    pub fn with<T>(&self, change: impl FnOnce(&mut Hub<Charge>) -> T) -> T {
+        let mut hub = self.hub.lock();
+        let outcome = change(&mut hub);
+        for duty in Duty::ALL.into_iter().filter(|duty| duty.is_due(&hub)) {
+            self.bells[duty as usize].notify_one();
+        }
+        outcome
+    }
+
+    /// Opens a stream, which has already failed if this node serves no watchers.
+    pub fn open(&self) -> StreamId {
+        let stream = self.with(Hub::open);
+        self.publish(access(&self.backend));
+        stream
+    }
+
+    /// Removes a stream and its watchers, a few at a time.
+    pub async fn close(&self, stream: StreamId) {
+        while !self.with(|hub| hub.close(stream)) {
+            yield_now().await;
+        }
+    }
+
+    /// Waits until a turn of the stream would have something to do.
+    pub async fn turn_due(&self, stream: StreamId) {
+        poll_fn(|cx| self.hub.lock().poll_turn(stream, cx)).await;
+    }
+
+    /// Waits until the stream must end, and returns why.
+    pub async fn failure(&self, stream: StreamId) -> Failure {
+        poll_fn(|cx| self.hub.lock().poll_failure(stream, cx)).await
+    }
+
+    /// Encodes a turn that needs previous values from the disk. `charge` stands for its memory meanwhile.
+    pub async fn read_and_encode(&self, turn: Turn, charge: Charge) -> Result<Batch, Failure> {
+        self.throttle(turn.old_bytes()).await;
+        let (log, store) = (self.backend.log.clone(), Arc::clone(&self.backend.store));
+        let read = move || {
+            (turn.read_and_encode(&PreviousValues { log: &log, state: &store.view() }), charge)
+        };
+        self.previous_reads.run(read).await?.0
+    }
+
+    /// Returns a revision that covers every write acknowledged so far, by a linearizable read.
+    pub async fn present_revision(&self) -> Result<u64, Failure> {
+        // Whatever the reason, the client should try again, and stock clients do on `UNAVAILABLE`.
+        self.present.get().await.map_err(|why| match why {
+            Failure::Unavailable(_) => why,
+            _ => Failure::Unavailable("this node cannot find the present revision".to_owned()),
+        })
+    }
+
+    async fn perform(self: Arc<Self>, duty: Duty) {
+        let reads = LogReads::default();
+        loop {
+            self.bells[duty as usize].notified().await;
+            match duty {
+                Duty::RelayLimit => self.relay_limit().await,
+                Duty::ReadLive => self.read(|hub| hub.wanted_live(), &reads).await,
+                Duty::ReadOld => self.read(Hub::choose_old_read, &reads).await,
+                Duty::Step => self.with(Hub::step),
+                Duty::Release => self.release().await,
+            }
+            yield_now().await;
+        }
+    }
+
+    async fn relay_limit(&self) {
+        let mut limit = self.backend.watch_limit.clone();
+        while self.hub.lock().has_streams() {
+            limit.mark_unchanged();
+            self.publish(access(&self.backend));
+            sleep(PAUSE).await;
+            if limit.changed().await.is_err() {
+                // The driver has ended, so no limit will ever follow.
+                return self.hub.lock().refuse(&shutting_down());
+            }
+        }
+    }
+
+    fn publish(&self, access: Result<WatchLimit, Failure>) {
+        let has_leader = access.as_ref().is_ok_and(|limit| limit.has_leader());
+        self.has_leader.send_if_modified(|it| std::mem::replace(it, has_leader) != has_leader);
+        self.with(|hub| match access {
+            Ok(limit) => hub.set_limit(limit),
+            Err(why) => hub.refuse(&why),
+        });
+    }
+
+    async fn read(
+        &self,
+        choose: impl FnOnce(&mut Hub<Charge>) -> Option<Wanted>,
+        reads: &LogReads,
+    ) {
+        let Some(wanted) = choose(&mut self.hub.lock()) else { return };
+        let log = self.backend.log.clone();
+        let read = reads.run(move || {
+            let mut old_bytes = 0;
+            (wanted.read(&log, &mut old_bytes), old_bytes)
+        });
+        let (read, old_bytes) = read.await.unwrap_or_else(|why| (Err(why), 0));
+        self.with(|hub| hub.handle_read(wanted, read));
+        self.throttle(old_bytes).await;
+    }
+
+    async fn throttle(&self, old_bytes: usize) {
+        if old_bytes > 0 {
+            self.backend.scheduler.take_async(Class::Watch, old_bytes, sleep).await;
+        }
+    }
+
+    async fn release(&self) {
+        let Some(held) = self.hub.lock().held() else { return };
+        let read = timeout(COMPACTED_WAIT_MAX, self.compacted_revision()).await.ok().flatten();
+        let compacted = read.unwrap_or_else(|| self.backend.store.compacted().0);
+        while !self.with(|hub| hub.release(held, compacted)) {
+            yield_now().await;
+        }
+    }
+
+    /// Returns the revision of the last `Compact`, by a serializable read. That covers every one which this node has
+    /// applied or acknowledged.
+    ///
+    /// A node that cannot tell goes by what its store has applied. The log's events are right either way. So watches
+    /// resume during an overload or an election, and on a node that has restarted and has no leader yet.
+    async fn compacted_revision(&self) -> Option<u64> {
+        let status = &self.backend.status;
+        if !status.has_replayed() && !status.has_leader() {
+            return None;
+        }
+        let read = Request::Command(Command::GetCompacted(GetCompacted {}));
+        let reply = encoded(self.backend.call(Operation::Kv(Arc::new(read))).await.ok()?).ok()?;
+        Some(reply.decode_body::<Compacted>()?.revision.cast_unsigned())
+    }
+}
+
+/// How far streams may read the log now, or the error with which they must end.
+///
+/// Stock clients take `UNAVAILABLE` as a cue to resume the watch, silently and for ever. That is
+/// right for a node that will be back, and would hide the error of one that will not.
+pub(super) fn access(backend: &Backend) -> Result<WatchLimit, Failure> {
+    backend.watch_limit.borrow().map_err(|refusal| match refusal {
+        WatchRefusal::NotAMember => Failure::Rejected(
+            "this node is not a member of the cluster, so it has no events: watch a member".into(),
+        ),
+        WatchRefusal::Joining => Failure::Unavailable("this node has not caught up yet".into()),
+        WatchRefusal::CatchingUp => {
+            Failure::Unavailable("this node is fetching the state from another member".into())
+        }
+        WatchRefusal::Stalled => Failure::Unavailable("this node's disk is hung or full".into()),
+    })
+}
