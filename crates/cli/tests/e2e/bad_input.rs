@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use etcd_client::{GetOptions, Txn, TxnOp};
+use etcd_client::{GetOptions, SortOrder, SortTarget, Txn, TxnOp};
 use fastrand::Rng;
 use prost::Message;
 use tidemark_cluster::NodeSpec;
@@ -68,11 +68,11 @@ async fn a_request_may_have_one_and_a_half_mebibytes_and_no_more() {
 }
 
 #[tokio::test]
-async fn a_range_too_large_to_return_says_to_set_a_limit() {
+async fn a_range_too_large_to_sort_says_to_set_a_limit() {
     let mut cluster = Cluster::start(1, "").await;
     cluster.write(tidemark_kv::RESPONSE_BYTES_MAX / (1 << 20) + 1, 1 << 20).await;
     let mut client = cluster.nodes[0].connect().await;
-    let all = GetOptions::new().with_prefix();
+    let all = GetOptions::new().with_prefix().with_sort(SortTarget::Mod, SortOrder::Descend);
     let error = client.get("key/", Some(all.clone())).await.unwrap_err();
     assert_says(&error.to_string(), "Set a limit");
     assert!(client.get("key/", Some(all.with_limit(2))).await.unwrap().more());

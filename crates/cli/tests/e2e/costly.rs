@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use etcd_client::KeyValue;
 use futures_util::future::join_all;
 use rustix::process::Signal;
 use tidemark_bench::attack::{self, LARGE_VALUE_BYTES, LARGE_VALUES};
@@ -197,4 +198,49 @@ fn raw_call(
     let (response, mut body) = streams.send_request(head.body(()).unwrap(), false).unwrap();
     body.send_data(grpc::encode(request), true).unwrap();
     response
+}
+
+#[tokio::test]
+async fn a_range_larger_than_the_memory_limit_is_sent_whole_at_one_revision_beside_writes() {
+    const KEYS: usize = 300;
+    let mut cluster = Cluster::start(1, "--durability relaxed --memory-limit 256MiB").await;
+    let client = connect(&cluster.nodes[0]);
+    // The small values make the node expect too little of the next piece.
+    cluster.write(100, 10).await;
+    cluster.write(KEYS - 100, 1400 << 10).await;
+    let node = &cluster.nodes[0];
+    let mut reader = node.connect().await.kv_client().max_decoding_message_size(usize::MAX);
+    let newest = cluster.acknowledged.values().last().unwrap().0;
+    let add_keys = async {
+        for number in 0.. {
+            let key = format!("key/new/{number}").into();
+            client.put(&pb::PutRequest { key, ..Default::default() }).await.unwrap();
+        }
+    };
+    let read = async {
+        for (limit, revision) in [(0, 0), (150, 0), (1000, newest - 1)] {
+            let options = etcd_client::GetOptions::new()
+                .with_prefix()
+                .with_limit(limit)
+                .with_revision(revision);
+            let whole = reader.get("key/", Some(options.clone())).await.unwrap();
+            let shown = if revision > 0 { revision } else { whole.header().unwrap().revision() };
+            let keys = reader
+                .get("key/", Some(options.with_revision(shown).with_keys_only()))
+                .await
+                .unwrap();
+            assert_eq!((whole.count(), whole.more()), (keys.count(), keys.more()));
+            assert!(whole.kvs().iter().map(KeyValue::key).eq(keys.kvs().iter().map(KeyValue::key)));
+            let values = cluster.acknowledged.values().map(|(_, value)| value);
+            assert!(
+                whole.kvs().len() >= 150
+                    && whole.kvs().iter().zip(values).all(|(kv, value)| kv.value() == value)
+            );
+        }
+    };
+    tokio::select! {
+        () = add_keys => {}
+        () = read => {}
+    }
+    assert!(peak_bytes(node) < 256 << 20, "{} bytes", peak_bytes(node));
 }

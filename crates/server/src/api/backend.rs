@@ -71,7 +71,8 @@ impl Backend {
         Ok(encoded(reply)?.revision.cast_unsigned())
     }
 
-    async fn call_for(&self, connection: u64, operation: Operation) -> Answer {
+    /// Makes a call within the share of `connection`.
+    pub async fn call_for(&self, connection: u64, operation: Operation) -> Answer {
         // A write that the driver has received may commit even though it is never answered.
         let failure =
             if operation.is_read() { Failure::Unavailable } else { Failure::OutcomeUnknown };

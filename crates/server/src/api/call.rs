@@ -210,19 +210,23 @@ impl Call {
 
     /// Begins an answer of many messages.
     pub(super) fn into_stream(self) -> Option<(Requests, Replies)> {
-        let Responder { mut respond, charge } = self.responder;
-        let replies = Replies {
-            stream: respond.begin_answer()?,
-            batch_permits: Arc::new(Semaphore::new(BATCHES_UNSENT_MAX)),
-            account: Arc::clone(charge.account()),
-            _call: charge,
-        };
+        let replies = self.responder.into_replies()?;
         let deframer = Deframer::new(super::decode::SMALL_BYTES_MAX);
         Some((Requests { deframer, ..self.requests }, replies))
     }
 }
 
 impl Responder {
+    /// Begins an answer that is sent in pieces.
+    pub(super) fn into_replies(mut self) -> Option<Replies> {
+        Some(Replies {
+            stream: self.respond.begin_answer()?,
+            batch_permits: Arc::new(Semaphore::new(BATCHES_UNSENT_MAX)),
+            account: Arc::clone(self.charge.account()),
+            _call: self.charge,
+        })
+    }
+
     /// Whether the client has cancelled the call, or closed its connection. If not, either wakes `waker`.
     pub(super) fn is_abandoned(&mut self, waker: &Waker) -> bool {
         self.respond.stream.poll_reset(&mut Context::from_waker(waker)).is_ready()

@@ -4,7 +4,7 @@ use std::task::{Context, Waker};
 use std::time::Instant;
 
 use tidemark_core::{Answer, Client, Failure, Reply};
-use tidemark_kv::EncodedResponse;
+use tidemark_kv::{EncodedResponse, Refusal};
 use tokio::sync::oneshot;
 
 use super::budget::Charge;
@@ -19,6 +19,9 @@ pub(crate) enum Caller {
     Task(oneshot::Sender<Answer>),
 }
 
+/// Takes over a call whose range has turned out to be too large for an ordinary reply.
+pub(super) type Fallback = Box<dyn FnOnce(Responder) + Send>;
+
 pub(crate) struct Stream {
     responder: Responder,
     connection: u64,
@@ -26,10 +29,16 @@ pub(crate) struct Stream {
     began: Instant,
     /// The memory that is set aside for a large reply.
     reserved: Option<Charge>,
+    fallback: Option<Fallback>,
 }
 
 impl Caller {
-    pub(super) fn of(mut call: Call, connection: u64, is_write: bool) -> Self {
+    pub(super) fn of(
+        mut call: Call,
+        connection: u64,
+        is_write: bool,
+        fallback: Option<Fallback>,
+    ) -> Self {
         if is_write {
             call.note_may_take_effect();
         }
@@ -40,6 +49,7 @@ impl Caller {
             is_write,
             began: Instant::now(),
             reserved: None,
+            fallback,
         })
     }
 
@@ -55,7 +65,7 @@ impl Caller {
     }
 
     pub fn answer(self, answer: Answer, status: &SharedStatus, metrics: &Metrics, now: Instant) {
-        let Stream { responder, is_write, began, reserved, .. } = match self {
+        let Stream { responder, is_write, began, reserved, fallback, .. } = match self {
             Self::Stream(stream) => stream,
             Self::Task(sender) => return drop(sender.send(answer)),
         };
@@ -66,7 +76,10 @@ impl Caller {
                 metrics.stage(stage, now.saturating_duration_since(began));
                 responder.answer_kv(&status.header(reply.revision), reply, is_write, metrics);
             }
-            Err(why) => responder.fail(&why, metrics),
+            Err(why) => match fallback.filter(|_| why == Refusal::RangeTooLarge.into()) {
+                Some(fallback) => fallback(responder),
+                None => responder.fail(&why, metrics),
+            },
         }
     }
 }

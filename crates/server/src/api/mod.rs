@@ -22,6 +22,7 @@ mod doorway;
 mod handler;
 mod inbox;
 mod log_reads;
+mod long_range;
 pub mod own;
 pub(crate) mod placement;
 pub(crate) mod probes;

@@ -12,6 +12,7 @@ use tokio::sync::{Semaphore, watch};
 
 use super::call::Call;
 use super::caller::Caller;
+use super::long_range::LongRanges;
 use super::renewals::Renewals;
 use super::watch_hub::WatchHub;
 use crate::api::backend::Backend;
@@ -23,6 +24,7 @@ pub(super) struct Service {
     pub(super) backend: Arc<Backend>,
     pub(super) metrics: Arc<Metrics>,
     pub(super) watches: Arc<WatchHub>,
+    long_ranges: Arc<LongRanges>,
     pub(super) renewals: Renewals,
     /// The calls of two backups are served at a time. Each reply takes up to about 3 MiB.
     pub(super) backups: Arc<Semaphore>,
@@ -56,6 +58,7 @@ impl Service {
                 config.memory_limit_bytes as usize / 64,
                 &readers,
             ),
+            long_ranges: LongRanges::new(Arc::clone(&backend), readers.clone()),
             backend,
             metrics,
             backups: Arc::new(Semaphore::new(2 * tidemark_store::REQUESTS_MAX)),
@@ -82,8 +85,9 @@ impl Service {
             return call.fail(&why.into(), &self.metrics);
         }
         let timeout_ticks = timeout.unwrap_or(self.call_timeout).div_duration_f64(self.tick) as u64;
+        let fallback = self.long_ranges.fallback(&request, connection);
         self.backend.calls.post(NewCall {
-            client: Caller::of(call, connection, !request.is_read_only()),
+            client: Caller::of(call, connection, !request.is_read_only(), fallback),
             connection,
             operation: Operation::of(request),
             allowance: Allowance { costly: false, reply_bytes: self.unreserved_reply_bytes },
