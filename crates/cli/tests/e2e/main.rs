@@ -35,6 +35,7 @@ mod locks;
 mod many_files;
 mod members;
 mod observability;
+mod programs;
 mod recover;
 mod repair;
 mod rollback;
