@@ -24,7 +24,10 @@ impl Chunks {
             return own.freeze();
         }
         if self.rest.capacity() < len {
+            // One pass brings all of it into the cache. Otherwise each entry would wait for its own lines.
             self.rest = BytesMut::with_capacity(CHUNK_BYTES);
+            self.rest.resize(CHUNK_BYTES, u8::MAX);
+            self.rest.clear();
         }
         fill(&mut self.rest);
         self.rest.split().freeze()

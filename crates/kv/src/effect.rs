@@ -8,17 +8,17 @@ use tidemark_log::Index;
 use crate::keys::{Meta, Row, ValueId, is_long};
 use crate::table::{Table, attachment_key};
 
-/// The change to one row.
+/// The change to one row. `B` is how it holds bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Effect {
+pub struct Effect<B = Bytes> {
     /// The row's table.
     pub table: Table,
     /// Its key.
-    pub key: Bytes,
+    pub key: B,
     /// What it holds from now on, or `None` if it is deleted.
-    pub content: Option<(Meta, Bytes)>,
+    pub content: Option<(Meta, B)>,
     /// What it held before, if it is in [`Table::Keys`] and existed.
-    pub previous: Option<Previous>,
+    pub previous: Option<Previous<B>>,
 }
 
 impl Effect {
@@ -52,13 +52,13 @@ pub(crate) fn detach(key: &[u8], Meta { lease, .. }: Meta) -> Option<Effect> {
 
 /// What an effect says about the row that it replaces, so that nobody has to read that row.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Previous {
+pub enum Previous<B = Bytes> {
     /// All of the row.
     Whole {
         /// Its numbers, as clients saw them.
         meta: Meta,
         /// Its value. This is empty if the value is [long](is_long), and so is found by its id.
-        short_value: Bytes,
+        short_value: B,
         /// The entry of the large delete that had hidden it already, if one had.
         hidden_at: Option<Index>,
     },

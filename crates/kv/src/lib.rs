@@ -22,6 +22,7 @@
 
 mod attachments;
 mod budget;
+mod changed_rows;
 mod chunks;
 mod commands;
 mod compare;

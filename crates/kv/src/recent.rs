@@ -6,50 +6,37 @@
 //!
 //! > the store has applied every entry before the first recent one.
 //!
-//! A few single keys are looked up in hash maps. A wide request gets an [ordered index](Unstored).
+//! A few single keys are looked up in a [hash table](ChangedRows). A wide request gets an [ordered index](Unstored).
 
 use bytes::Bytes;
 use tidemark_log::{Entry, Index, Position};
 use tidemark_mutant::mutant;
 
+use crate::changed_rows::{Change, ChangedRows, bytes_for, try_changes_in};
 use crate::layer::{Changes, Latest, Layer, Layered};
 use crate::prefetch::Needs;
 use crate::unstored::{Runs, Unstored};
-use crate::{
-    Cost, Effect, Effects, History, Keys, Meta, Meter, Refusal, Request, Span, Table, View, Visitor,
-};
+use crate::{Cost, History, Keys, Meta, Meter, Refusal, Request, Span, Table, View, Visitor, kind};
 
 /// An entry that changes more keys than this is left to the store: there is no time for it here.
 const ENTRY_KEYS_MAX: usize = 512;
-/// What a row takes besides the bytes of its entry.
-const ROW_BYTES: usize = 2 * size_of::<(Bytes, Latest)>();
-/// A generation ends once it has this share of the memory.
-const GENERATION_SHARE: usize = 8;
-
-/// The rows that some consecutive entries have changed. They are dropped together, which costs
-/// less than finding each again.
-#[derive(Debug, Default)]
-struct Generation {
-    rows: Layer,
-    bytes: usize,
-}
+/// Entries that the store has applied stay while all take less than this share of the memory, because
+/// a read that finds its keys here needs no other thread.
+const KEPT_SHARE: usize = 6;
 
 /// The latest change to each key, for the entries after `floor` and up to `through`.
 #[derive(Debug)]
 pub struct RecentRows {
     floor: Index,
     through: Position,
-    /// The last entry of the older generation.
-    older_through: Index,
-    older: Generation,
-    newer: Generation,
+    rows: ChangedRows,
     /// Those of the same entries that the store lacks.
     unstored: Unstored,
     /// The last entry that the store has applied.
     stored: Index,
     bytes_max: usize,
-    /// Empty between calls, and kept for its memory.
-    effects: Vec<Effect>,
+    /// Those of the last entry. It is kept for its memory.
+    changes: Vec<Change>,
 }
 
 impl RecentRows {
@@ -58,13 +45,11 @@ impl RecentRows {
         Self {
             floor: stored,
             through: Position { index: stored, ..Position::default() },
-            older_through: stored,
-            older: Generation::default(),
-            newer: Generation::default(),
+            rows: ChangedRows::new(),
             unstored: Unstored::default(),
             stored,
             bytes_max,
-            effects: Vec::new(),
+            changes: Vec::new(),
         }
     }
 
@@ -86,13 +71,8 @@ impl RecentRows {
     pub fn note_stored(&mut self, index: Index) {
         self.stored = self.stored.max(index);
         self.unstored.note_stored(self.stored);
-        if self.newer.bytes >= self.bytes_max / GENERATION_SHARE
-            && self.older_through <= self.stored
-        {
-            self.floor = self.older_through;
-            self.older_through = self.through.index;
-            std::mem::swap(&mut self.older, &mut self.newer);
-            self.newer.clear();
+        if let Some(pruned) = self.rows.prune(self.stored, self.bytes_max / KEPT_SHARE) {
+            self.floor = pruned;
         }
     }
 
@@ -111,31 +91,27 @@ impl RecentRows {
     }
 
     fn restart_before(&mut self, entry: &Entry) {
-        self.older.clear();
-        self.newer.clear();
+        self.rows.prune(self.through.index, 0);
         self.floor = entry.index - 1;
-        self.older_through = self.floor;
         self.through.index = self.floor;
     }
 
-    /// Adds all of an entry's effects, or none.
+    /// Adds all of an entry's effects, or none. An entry of an old version is left to the store.
     fn add(&mut self, entry: &Entry) {
-        let is_whole = Effects::of(entry).all(|effect| {
-            effect.is_ok_and(|effect| {
-                self.effects.push(effect);
-                self.effects.len() <= ENTRY_KEYS_MAX
-            })
-        });
-        let bytes = entry.payload.len() + self.effects.len() * ROW_BYTES;
-        if is_whole && self.older.bytes + self.newer.bytes + bytes <= self.bytes_max {
-            for effect in self.effects.drain(..) {
-                self.newer.rows.add(entry.index, effect);
+        let effects = if entry.kind == kind::EFFECTS { &entry.payload[..] } else { &[] };
+        self.changes.clear();
+        let is_whole = kind::is_known(entry.kind)
+            && try_changes_in(effects).all(|change| {
+                self.changes.extend(change);
+                change.is_some() && self.changes.len() <= ENTRY_KEYS_MAX
+            });
+        let bytes = self.rows.bytes() + bytes_for(effects.len(), self.changes.len());
+        if is_whole && bytes <= self.bytes_max {
+            if !self.changes.is_empty() {
+                self.rows.push(entry.index, entry.payload.clone(), &self.changes);
             }
-            self.newer.bytes += bytes;
-            self.unstored.push(entry);
             self.through = entry.position();
         }
-        self.effects.clear();
     }
 
     /// What the store may lack of the keys that a request names. A [wide](Request::is_wide) request
@@ -147,25 +123,17 @@ impl RecentRows {
         }
         patch.through = self.through;
         if request.is_wide() {
-            patch.runs = self.unstored.share();
+            patch.runs = self.unstored.share(&self.rows);
             return patch;
         }
         patch.is_complete = true;
         for (table, span) in Needs::of(request).spans() {
-            let generations = [&self.newer, &self.older];
-            match generations.iter().find_map(|it| it.rows.get(table, span.start())) {
-                Some((key, latest)) => patch.rows.insert(table, key.clone(), latest.clone()),
+            match self.rows.latest(table, span.start()).map(|found| found.shared()) {
+                Some((key, latest)) => patch.rows.insert(table, key, latest),
                 None => patch.is_complete = false,
             }
         }
         patch
-    }
-}
-
-impl Generation {
-    fn clear(&mut self) {
-        self.rows.clear();
-        self.bytes = 0;
     }
 }
 

@@ -31,6 +31,7 @@ use bytes::Bytes;
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
+use crate::changed_rows::{Change, changes_in};
 use crate::chunks::Chunks;
 use crate::conflicts::Conflicts;
 use crate::context::Context;
@@ -38,7 +39,7 @@ use crate::entry::Encoder;
 use crate::evaluate::evaluate;
 use crate::key_set::SortedKeys;
 use crate::layer::Layered;
-use crate::overlay::{Change, Overlay, changes_in};
+use crate::overlay::Overlay;
 use crate::prefetch::{Lists, Needs, Prepared, Rows, have_one_length};
 use crate::{
     Cost, Draft, DraftReply, Effect, Effects, Heading, Keys, Meter, Prefetched, Refusal, Request,
@@ -229,6 +230,9 @@ impl Sequencer {
         if !self.issued(ticket) || !is_view_usable || meets_bulk_entry {
             return Outcome::Refused { refusal: Refusal::Stale, saw };
         }
+        if number == 0 {
+            batch.lists.warm(&batch.prepared, self.overlay.rows());
+        }
         let outcome = match &mut batch.prepared[number] {
             Some(write) if self.may_take_as_it_is(&batch.lists, write, at, turn.index) => {
                 self.take_prepared(&batch.lists, write, at, turn)
@@ -239,7 +243,6 @@ impl Sequencer {
                 outcome.unwrap_or_else(|refusal| Outcome::Refused { refusal, saw })
             }
         };
-        batch.prepared[number] = None;
         outcome.map(|(revision, body_len)| ResponseRef {
             revision,
             body: &self.response[self.response.len() - body_len..],
@@ -253,7 +256,7 @@ impl Sequencer {
     fn may_take_as_it_is(&self, lists: &Lists, write: &Prepared, at: Index, index: Index) -> bool {
         let fits = write.effects_len <= self.entry_bytes_max && have_one_length(at, index);
         mutant!(IgnoreOverlay => return fits);
-        fits && !lists.names(write).iter().any(|&row| self.overlay.may_change_after(row, at))
+        fits && !lists.names(write).iter().any(|&row| self.overlay.rows().may_change_after(row, at))
     }
 
     /// The outcome has the response's revision and the length of its body.
@@ -275,7 +278,7 @@ impl Sequencer {
         let Some(effects) = lists.take_payload(write, heading, encoded, &mut self.chunks) else {
             return Outcome::Read { response, saw };
         };
-        self.lay_over(index, &effects, lists.changes(write).iter().copied());
+        self.lay_over(index, &effects, lists.changes(write));
         Outcome::Write { effects, response }
     }
 
@@ -404,7 +407,11 @@ impl Sequencer {
         match effects.keys.len() {
             0 => return Ok(Outcome::Read { response, saw }),
             1..=OVERLAID_KEYS_MAX => {
-                self.lay_over(index, &effects.payload, changes_in(&effects.payload));
+                self.lay_over(
+                    index,
+                    &effects.payload,
+                    &changes_in(&effects.payload).collect::<Vec<_>>(),
+                );
             }
             _ => {
                 for (_, conflicts) in &mut self.drafts {
@@ -458,7 +465,7 @@ impl Sequencer {
     /// Makes `payload`, if there is one, the entry at `index`.
     fn conclude<R>(&mut self, response: R, payload: Option<Bytes>, index: Index) -> Outcome<R> {
         let Some(effects) = payload else { return Outcome::Read { response, saw: index - 1 } };
-        self.lay_over(index, &effects, changes_in(&effects));
+        self.lay_over(index, &effects, &changes_in(&effects).collect::<Vec<_>>());
         Outcome::Write { effects, response }
     }
 
@@ -485,7 +492,7 @@ impl Sequencer {
         self.overlay.bytes()
     }
 
-    fn lay_over(&mut self, index: Index, payload: &Bytes, changes: impl Iterator<Item = Change>) {
+    fn lay_over(&mut self, index: Index, payload: &Bytes, changes: &[Change]) {
         if !self.drafts.is_empty() {
             for effect in Effects::new(index, payload.clone()) {
                 let effect = effect.expect("the sequencer encoded these");

@@ -1,6 +1,6 @@
 //! An ordered index of the committed entries that the store has yet to apply, for reads of ranges.
 //!
-//! The thread that commits entries only lists them. When a read needs them, the list is cut into
+//! The thread that commits entries only keeps them among the recent rows. When a read needs them, they are cut into
 //! *runs* of consecutive entries. A run never changes, so reads share it, and the first one to look
 //! into it sorts its rows, on that read's own thread. While nobody reads a range, nothing is sorted.
 
@@ -8,9 +8,10 @@ use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use tidemark_log::{Entry, Index};
+use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
+use crate::changed_rows::{ChangedRows, Held};
 use crate::layer::Latest;
 use crate::{Effect, Effects, Span, Table};
 
@@ -18,37 +19,28 @@ use crate::{Effect, Effects, Span, Table};
 /// a row is sorted only a few times.
 const RUNS_PER_LEVEL: usize = 8;
 
-/// Consecutive entries: those of `runs`, and then `newest`.
+/// The entries that reads have needed so far.
 #[derive(Debug, Default)]
 pub(crate) struct Unstored {
     /// The first may begin with entries that the store has.
     runs: VecDeque<Arc<Run>>,
-    newest: VecDeque<Entry>,
     stored: Index,
 }
 
 impl Unstored {
-    /// Adds the next entry, all of whose effects can be decoded.
-    pub fn push(&mut self, entry: &Entry) {
-        if entry.index > self.stored {
-            self.newest.push_back(entry.clone());
-        }
-    }
-
     pub fn note_stored(&mut self, stored: Index) {
         self.stored = stored;
-        let is_stored = |entry: &Entry| entry.index <= stored;
-        while self.runs.pop_front_if(|run| run.entries.last().is_none_or(is_stored)).is_some() {}
-        while self.newest.pop_front_if(|entry| is_stored(entry)).is_some() {}
+        while self.runs.pop_front_if(|run| run.last() <= stored).is_some() {}
     }
 
-    /// All the entries so far, in a form that can go to another thread.
+    /// All the entries of `rows` that the store lacks, in a form that can go to another thread.
     ///
     /// Entry 10 sells a slot. A range at revision 10 that got only the runs of earlier reads would
     /// show the slot as free.
-    pub fn share(&mut self) -> Runs {
+    pub fn share(&mut self, rows: &ChangedRows) -> Runs {
         mutant!(RangeMissesNewestRows => return Runs(self.runs.iter().rev().cloned().collect()));
-        let (mut entries, mut level): (Vec<_>, _) = (self.newest.drain(..).collect(), 0);
+        let newest = rows.entries_after(self.runs.back().map_or(self.stored, |run| run.last()));
+        let (mut entries, mut level): (Vec<_>, _) = (newest.cloned().collect(), 0);
         if !entries.is_empty() {
             while let Some(first) = self.runs.len().checked_sub(RUNS_PER_LEVEL - 1)
                 && self.runs[first].level == level
@@ -67,7 +59,7 @@ impl Unstored {
 
 #[derive(Debug)]
 struct Run {
-    entries: Vec<Entry>,
+    entries: Vec<Held>,
     /// How often its oldest entries have been joined with others. No later run has a higher level.
     level: u8,
     rows: OnceLock<Vec<Change>>,
@@ -87,6 +79,10 @@ impl Change {
 }
 
 impl Run {
+    fn last(&self) -> Index {
+        self.entries.last().expect("a run is never empty").index
+    }
+
     /// The latest change to each row within `span`, in the order of their keys.
     fn within(&self, table: Table, span: Span<'_>) -> &[Change] {
         let rows = self.rows.get_or_init(|| self.sorted_rows());
@@ -103,7 +99,7 @@ impl Run {
     fn sorted_rows(&self) -> Vec<Change> {
         let mut rows = Vec::with_capacity(self.entries.len());
         for entry in &self.entries {
-            for effect in Effects::of(entry) {
+            for effect in Effects::new(entry.index, entry.payload.clone()) {
                 let Effect { table, key, content, .. } = effect.expect("it was decoded before");
                 rows.push(Change { table, key, latest: Latest { index: entry.index, content } });
             }
@@ -146,19 +142,26 @@ impl Runs {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::changed_rows::changes_in;
     use crate::testing::{Serial, put};
 
     #[test]
     fn runs_stay_few_are_sorted_only_by_reads_and_go_once_they_are_stored() {
         let (mut serial, mut unstored) = (Serial::default(), Unstored::default());
+        let mut rows = ChangedRows::new();
         for _ in 0..1000 {
             serial.run(&put("key", "value")).unwrap();
-            unstored.push(serial.log.last().unwrap());
-            assert!(unstored.share().0.len() < 3 * RUNS_PER_LEVEL);
+            let entry = serial.log.last().unwrap();
+            rows.push(
+                entry.index,
+                entry.payload.clone(),
+                &changes_in(&entry.payload).collect::<Vec<_>>(),
+            );
+            assert!(unstored.share(&rows).0.len() < 3 * RUNS_PER_LEVEL);
         }
         assert!(unstored.runs.iter().all(|run| run.rows.get().is_none()));
-        assert_eq!(unstored.share().latest(Table::Keys, b"key").unwrap().index, Index(1000));
+        assert_eq!(unstored.share(&rows).latest(Table::Keys, b"key").unwrap().index, Index(1000));
         unstored.note_stored(Index(1000));
-        assert!(unstored.share().0.is_empty());
+        assert!(unstored.share(&rows).0.is_empty());
     }
 }

@@ -67,7 +67,8 @@ impl RequestIds {
 
 /// On a follower: the forwarded calls that have not been answered, by id.
 pub(crate) struct Forwards {
-    sent: BTreeMap<u64, Sent>,
+    /// They are boxed, because the map moves its neighbours whenever one comes or goes.
+    sent: BTreeMap<u64, Box<Sent>>,
     /// The tick of the last message from each node that calls have been forwarded to.
     heard_at: BTreeMap<Name, u64>,
     /// The last committed index that has been searched for receipts, or skipped.
@@ -134,7 +135,7 @@ impl Forwards {
         self.heard_at.entry(to.clone()).or_insert(now);
         self.sent.insert(
             id,
-            Sent { to, led_at: now, call, parts: Vec::new(), trace, may_be_lost: false },
+            Box::new(Sent { to, led_at: now, call, parts: Vec::new(), trace, may_be_lost: false }),
         );
     }
 
@@ -143,7 +144,7 @@ impl Forwards {
         let patience_ticks =
             if call.allowance.costly { CALL_TICKS_MAX / 2 } else { ELECTION_TICKS };
         let (led_at, parts, trace) = (now + patience_ticks, Vec::new(), Trace::Untraceable);
-        self.sent.insert(id, Sent { to, led_at, call, parts, trace, may_be_lost: false });
+        self.sent.insert(id, Box::new(Sent { to, led_at, call, parts, trace, may_be_lost: false }));
     }
 
     pub fn note_heard_from(&mut self, from: &Name, now: u64) {
@@ -178,7 +179,7 @@ impl Forwards {
         mut answer: Answer,
     ) -> Option<(Origin, Answer, Option<Position>)> {
         self.answerable_by(from, id)?;
-        let Sent { call, mut parts, trace, .. } = self.sent.remove(&id)?;
+        let Sent { call, mut parts, trace, .. } = *self.sent.remove(&id)?;
         if let Ok(Reply::Encoded(reply, _)) = &mut answer
             && !parts.is_empty()
         {
@@ -208,7 +209,7 @@ impl Forwards {
     /// Otherwise another node could acknowledge a write that never happened. The node need not
     /// still be a member, because a leader that removes itself has to report its success.
     fn answerable_by(&mut self, from: &Name, id: u64) -> Option<&mut Sent> {
-        self.sent.get_mut(&id).filter(|sent| sent.to == *from)
+        self.sent.get_mut(&id).map(Box::as_mut).filter(|sent| sent.to == *from)
     }
 
     /// Notes that the answers from this node may have been lost. Begins an inquiry into the writes
@@ -329,7 +330,7 @@ impl Forwards {
     /// Removes the writes that have no receipt up to their cutoff. They may be routed again.
     pub fn take_unwritten(&mut self) -> Vec<LostForward> {
         let Some(cutoff) = self.inquiry.take_reached(self.searched) else { return Vec::new() };
-        let is_covered = |_: &u64, sent: &mut Sent| matches!(sent.trace, Trace::Traceable { term, .. } if term <= cutoff.position.term);
+        let is_covered = |_: &u64, sent: &mut Box<Sent>| matches!(sent.trace, Trace::Traceable { term, .. } if term <= cutoff.position.term);
         self.sent.extract_if(..=cutoff.through, is_covered).map(LostForward::new).collect()
     }
 
@@ -373,7 +374,8 @@ pub(crate) struct LostForward {
 }
 
 impl LostForward {
-    fn new((id, Sent { to, call, trace, .. }): (u64, Sent)) -> Self {
+    fn new((id, sent): (u64, Box<Sent>)) -> Self {
+        let Sent { to, call, trace, .. } = *sent;
         Self { id, to, call, trace }
     }
 

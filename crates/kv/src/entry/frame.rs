@@ -75,7 +75,13 @@ pub(crate) fn without_link_and_receipt(payload: &[u8]) -> &[u8] {
 }
 
 /// Takes a LEB128 number from the front of `bytes`.
+#[inline]
 pub(super) fn take_number<T: TryFrom<u64>>(bytes: &mut &[u8]) -> Option<T> {
+    // Every node decodes every entry three times, and most numbers in it are small.
+    if let [small @ ..0x80, rest @ ..] = *bytes {
+        *bytes = rest;
+        return u64::from(*small).try_into().ok();
+    }
     decode_varint(bytes).ok()?.try_into().ok()
 }
 

@@ -255,24 +255,17 @@ impl<S: Sink> Writer<'_, S> {
 
 /// Takes the effect `id` from the front of `rest`. Each key and value passes through `share`, with its
 /// hash if it lies in `body`.
-pub(super) fn take_effect<'a>(
+#[inline]
+pub(super) fn take_effect<'a, B>(
     rest: &mut &'a [u8],
     body: &'a [u8],
     id: ValueId,
-    share: impl FnMut(&[u8], Option<u64>) -> Bytes,
-) -> Option<Effect> {
+    share: impl FnMut(&'a [u8], Option<u64>) -> B,
+) -> Option<Effect<B>> {
     let mut reader = Reader { rest, body, id, share };
     let effect = reader.effect();
     *rest = reader.rest;
     effect
-}
-
-/// The table and the key of the effect at the front of `rest`.
-pub(super) fn row_of<'a>(rest: &'a [u8], body: &'a [u8]) -> Option<(Table, &'a [u8])> {
-    let id = ValueId { index: Index(0), ordinal: 0 };
-    let mut reader = Reader { rest, body, id, share: |_: &[u8], _| Bytes::new() };
-    let mut flags = Flags(reader.byte()?);
-    Some((reader.table(&mut flags)?, reader.slice(flags.take(KEY_IN_BODY))?.0))
 }
 
 /// Flags that have yet to be acted on. One that is left over is from a later version.
@@ -297,28 +290,31 @@ struct Reader<'a, F> {
     share: F,
 }
 
-impl<'a, F: FnMut(&[u8], Option<u64>) -> Bytes> Reader<'a, F> {
-    fn effect(&mut self) -> Option<Effect> {
+impl<'a, B, F: FnMut(&'a [u8], Option<u64>) -> B> Reader<'a, F> {
+    #[inline]
+    fn effect(&mut self) -> Option<Effect<B>> {
         let mut flags = Flags(self.byte()?);
-        let table = self.table(&mut flags)?;
-        let key = self.key_or_value(flags.take(KEY_IN_BODY))?;
+        let table =
+            if flags.take(HAS_TABLE) { Table::from_byte(self.byte()?)? } else { Table::Keys };
+        let (key, hash) = self.slice(flags.take(KEY_IN_BODY))?;
+        let key = (self.share)(key, hash);
         let (mut previous, mut content) = (None, None);
         if table == Table::Keys && flags.take(HAS_PREVIOUS) {
             previous = Some(self.previous(flags.take(HAS_PREVIOUS_ROW))?);
         }
         if flags.take(HAS_VALUE) {
-            let value = self.key_or_value(flags.take(VALUE_IN_BODY))?;
+            let (value, hash) = self.slice(flags.take(VALUE_IN_BODY))?;
             let mut meta = Meta::of_value(self.id, value.len());
             if table == Table::Keys {
                 self.numbers_of_key(&mut meta, flags.take(HAS_LEASE))?;
             }
-            content = Some((meta, value));
+            content = Some((meta, (self.share)(value, hash)));
         }
         flags.finish()?;
         Some(Effect { table, key, content, previous })
     }
 
-    fn previous(&mut self, has_row: bool) -> Option<Previous> {
+    fn previous(&mut self, has_row: bool) -> Option<Previous<B>> {
         let id = ValueId { index: self.index()?, ordinal: take_number(&mut self.rest)? };
         let len = take_number(&mut self.rest)?;
         if !has_row {
@@ -349,16 +345,8 @@ impl<'a, F: FnMut(&[u8], Option<u64>) -> Bytes> Reader<'a, F> {
         take_number(&mut self.rest).map(|it| if it == 0 { self.id.index } else { Index(it) })
     }
 
-    fn table(&mut self, flags: &mut Flags) -> Option<Table> {
-        if flags.take(HAS_TABLE) { Table::from_byte(self.byte()?) } else { Some(Table::Keys) }
-    }
-
-    fn key_or_value(&mut self, is_in_body: bool) -> Option<Bytes> {
-        let (bytes, hash) = self.slice(is_in_body)?;
-        Some((self.share)(bytes, hash))
-    }
-
     /// A key or a value, with its hash if it lies in the body.
+    #[inline]
     fn slice(&mut self, is_in_body: bool) -> Option<(&'a [u8], Option<u64>)> {
         let len: usize = take_number(&mut self.rest)?;
         if !is_in_body {

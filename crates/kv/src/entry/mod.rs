@@ -70,13 +70,6 @@ impl Effects {
         Self { next, payload, rest, version, is_unknown: false }
     }
 
-    /// The one effect at `place`, in a payload that this node has encoded.
-    pub(crate) fn at(index: Index, payload: &Bytes, place: Place) -> Effect {
-        let ((mut rest, body), id) =
-            (place.split(payload), ValueId { index, ordinal: place.ordinal });
-        list::take_effect(&mut rest, body, id, |it, _| payload.slice_ref(it)).expect(ENCODED_HERE)
-    }
-
     /// Those that change the clients' keys, and any error.
     pub fn on_keys(self) -> impl Iterator<Item = Result<Effect, UnreadableEffects>> {
         self.filter(|effect| !effect.as_ref().is_ok_and(|it| it.table != Table::Keys))
@@ -130,8 +123,6 @@ impl Iterator for Effects {
     }
 }
 
-const ENCODED_HERE: &str = "this node has encoded the payload";
-
 /// Where one effect lies in its list. That does not depend on the link or the receipt before the list.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Place {
@@ -140,27 +131,32 @@ pub(crate) struct Place {
 }
 
 impl Place {
-    /// The table and the key of the effect.
-    pub fn row_in(self, payload: &[u8]) -> (Table, &[u8]) {
-        let (rest, body) = self.split(payload);
-        list::row_of(rest, body).expect(ENCODED_HERE)
-    }
-
-    /// The list from this effect on, and the body.
-    fn split(self, payload: &[u8]) -> (&[u8], &[u8]) {
-        let list = Frame::of(payload).list;
-        (&payload[list.start + self.offset as usize..list.end], &payload[list.end..])
+    /// The effect that [`placed_effects`] has found here, in the entry at `index`.
+    pub fn effect_in(self, index: Index, payload: &[u8]) -> Effect<&[u8]> {
+        let (list, id) = (Frame::of(payload).list, ValueId { index, ordinal: self.ordinal });
+        let mut rest = &payload[list.start + self.offset as usize..list.end];
+        list::take_effect(&mut rest, &payload[list.end..], id, |it, _| it)
+            .expect("it was read before")
     }
 }
 
-/// The place of each effect in a payload that this node has encoded.
-pub(crate) fn places(payload: &[u8]) -> impl Iterator<Item = Place> {
-    let (list, body) = Place { offset: 0, ordinal: 0 }.split(payload);
-    let mut rest = list;
+/// Each effect in a payload, with its place, as if its entry had the index 0. They end with `None` if one
+/// is unreadable, or of an old version.
+pub(crate) fn placed_effects(
+    payload: &[u8],
+) -> impl Iterator<Item = Option<(Place, Effect<&[u8]>)>> {
+    let Frame { version, list } = Frame::of(payload);
+    let (body, len, mut rest) = (&payload[list.end..], list.len(), &payload[list]);
     (0..).map_while(move |ordinal| {
-        let place = Place { offset: (list.len() - rest.len()) as u32, ordinal };
+        rest.first()?;
+        let place = Place { offset: (len - rest.len()) as u32, ordinal };
         let id = ValueId { index: Index(0), ordinal };
-        list::take_effect(&mut rest, body, id, |_, _| Bytes::new()).map(|_| place)
+        let effect = list::take_effect(&mut rest, body, id, |it, _| it);
+        let effect = effect.filter(|_| version == Version::Five);
+        if effect.is_none() {
+            rest = &[];
+        }
+        Some(effect.map(|effect| (place, effect)))
     })
 }
 
@@ -176,7 +172,6 @@ pub fn has_corrupt_body(kind: u8, payload: &[u8]) -> bool {
     let (body, mut rest, mut is_corrupt) = (&payload[list.end..], &payload[list], false);
     let mut check = |bytes: &[u8], hash: Option<u64>| {
         is_corrupt |= hash.is_some_and(|hash| hash != list::hash_of(bytes));
-        Bytes::new()
     };
     let id = ValueId { index: Index(0), ordinal: 0 };
     while !rest.is_empty() {

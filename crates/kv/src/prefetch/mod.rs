@@ -62,8 +62,9 @@ impl Prefetched {
     /// If a read fails, the batch records that, and the sequencer refuses the write.
     pub fn add(&mut self, view: &impl View, request: &Request, meter: &Meter<'_>) {
         assert_eq!(view.applied().index, self.at, "the writes of a batch share one view");
-        let rows = fetch_rows(view, request, meter);
-        let prepare = |rows| self.lists.prepare(rows, self.at, request);
+        let needs = Needs::of(request);
+        let rows = fetch_needed(view, request, &needs, meter);
+        let prepare = |rows| self.lists.prepare(rows, self.at, request, &needs);
         self.prepared.push(rows.as_ref().ok().and_then(prepare));
         self.rows.push(rows);
     }
@@ -105,7 +106,16 @@ pub(crate) fn fetch_rows(
     request: &Request,
     meter: &Meter<'_>,
 ) -> Result<Rows, Refusal> {
-    let (rows, values) = Needs::of(request).fetch(&Metered { keys: view, meter })?;
+    fetch_needed(view, request, &Needs::of(request), meter)
+}
+
+fn fetch_needed(
+    view: &impl View,
+    request: &Request,
+    needs: &Needs<'_>,
+    meter: &Meter<'_>,
+) -> Result<Rows, Refusal> {
+    let (rows, values) = needs.fetch(&Metered { keys: view, meter })?;
     let rows = match values {
         Values::All if request.follows_attachments() => {
             with_attached_keys(rows, &Metered { keys: view, meter })?

@@ -5,23 +5,25 @@
 //! only looks up the keys' hashes in its overlay, and fills in what depends on the index. If it finds any
 //! of them, it ignores what was prepared and evaluates the request itself.
 
-use std::ops::Range;
+use std::hint::black_box;
+use std::ops::{BitXor, Range};
 
 use bytes::{Buf, Bytes};
 use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
 use tidemark_log::Index;
 
 use super::{Needs, Rows};
+use crate::changed_rows::{Change, ChangedRows, RowHash, changes_in};
 use crate::chunks::{Chunks, SHARED_BYTES_MAX};
 use crate::draft_reply::shift;
 use crate::entry::Encoder;
 use crate::evaluate::evaluate;
-use crate::overlay::{Change, RowHash, changes_in};
 use crate::txn::lowest_named_revision;
 use crate::{Context, Cost, Heading, Meter, Request, Response, ResponseRef, revision};
 
 /// A longer response is left to the sequencer, which knows whether there is room for it.
 const BODY_BYTES_MAX: usize = 16 << 10;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// What has been prepared for all the writes of a batch. The sequencer reads each list once, in order.
 #[derive(Debug, Default)]
@@ -61,7 +63,13 @@ impl Lists {
 
     /// Evaluates `request` against `rows`, the state at `at`. Returns `None` if it is not plain, is refused,
     /// has a large reply, or could have another outcome at another index.
-    pub fn prepare(&mut self, rows: &Rows, at: Index, request: &Request) -> Option<Prepared> {
+    pub fn prepare(
+        &mut self,
+        rows: &Rows,
+        at: Index,
+        request: &Request,
+        needs: &Needs<'_>,
+    ) -> Option<Prepared> {
         let names_later_revision = matches!(request, Request::Txn(txn) if lowest_named_revision(txn, revision(at)).is_some());
         if !request.is_plain_write() || names_later_revision {
             return None;
@@ -74,7 +82,6 @@ impl Lists {
         let body = self.add_body(response, at)?;
 
         let (first_name, first_change) = (self.names.len(), self.changes.len());
-        let needs = Needs::of(request);
         self.names.extend(needs.spans().map(|(table, span)| RowHash::of(table, span.start())));
         let effects_len = if effects.is_empty() { 0 } else { encoder.encoded_len() };
         let mut long_payload = Vec::new();
@@ -123,6 +130,29 @@ impl Lists {
         Some(start..self.bytes.len())
     }
 
+    /// Reads one number from each cache line that ordering these writes will need.
+    ///
+    /// Another core has written them. In this one loop the misses overlap, and otherwise each would be
+    /// waited for in turn.
+    pub fn warm(&self, writes: &[Option<Prepared>], overlay: &ChangedRows) {
+        let writes = writes
+            .iter()
+            .flatten()
+            .map(|it| (it.effects_len ^ it.names.start ^ it.body.end) as u64);
+        let bytes = self.bytes.iter().step_by(CACHE_LINE_BYTES).map(|&byte| byte.into());
+        let changes = self.changes.iter().map(|change| change.table as u64);
+        let revisions = self.revisions.iter().map(|&offset| offset as u64);
+        let names = self.names.iter().map(|&row| overlay.touch(row));
+        black_box(
+            writes
+                .chain(bytes)
+                .chain(changes)
+                .chain(revisions)
+                .chain(names)
+                .fold(0, BitXor::bitxor),
+        );
+    }
+
     pub fn names(&self, write: &Prepared) -> &[RowHash] {
         &self.names[write.names.clone()]
     }
@@ -161,6 +191,7 @@ impl Lists {
             });
         }
         let mut payload = std::mem::take(&mut write.long_payload);
+        assert!(!payload.is_empty(), "a write is ordered once");
         let unused = payload.len() - effects_len - heading_len;
         heading.encode(response, &mut &mut payload[unused..]);
         let mut payload = Bytes::from(payload);
