@@ -5,7 +5,7 @@ use tidemark_etcd::pb::KeyValue;
 use tidemark_log::Index;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Meter, Refusal, Span, Table};
+use crate::{Cost, Meter, Refusal, Span, Table};
 
 /// Whether a key or a value of this length is *long*. This is a part of the stored formats.
 ///
@@ -127,6 +127,16 @@ pub trait Keys {
         self.scan(table, span, visit)
     }
 
+    /// How many rows of [`Table::Keys`] are in `span`, if that can be told without a scan of them all.
+    fn count(&self, span: Span<'_>) -> Result<Option<u64>, Refusal> {
+        self.count_charging(span, &Meter::new(Cost::UNLIMITED))
+    }
+
+    /// Like [`Self::count`], and charges `meter` for the work.
+    fn count_charging(&self, _: Span<'_>, _: &Meter<'_>) -> Result<Option<u64>, Refusal> {
+        Ok(None)
+    }
+
     /// The value of one row, if that exists.
     fn find_value(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Refusal>
     where
@@ -162,6 +172,14 @@ impl<K: Keys> Keys for &K {
         visit: &mut Visitor<'_>,
     ) -> Result<(), Refusal> {
         K::scan_charging_skips(self, table, span, meter, visit)
+    }
+
+    fn count(&self, span: Span<'_>) -> Result<Option<u64>, Refusal> {
+        K::count(self, span)
+    }
+
+    fn count_charging(&self, span: Span<'_>, meter: &Meter<'_>) -> Result<Option<u64>, Refusal> {
+        K::count_charging(self, span, meter)
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {

@@ -188,6 +188,20 @@ impl<K: Keys, C: Changes> Keys for Layered<'_, K, C> {
         above.try_for_each(|(key, latest)| show(table, key, latest, visit))
     }
 
+    /// Each changed key is looked up below, since `below` may have some of the changes already.
+    fn count_charging(&self, span: Span<'_>, meter: &Meter<'_>) -> Result<Option<u64>, Refusal> {
+        let Some(mut count) = self.below.count_charging(span, meter)? else { return Ok(None) };
+        for (key, latest) in self.above.within(Table::Keys, span, meter)? {
+            meter.charge(1, 0)?;
+            count += u64::from(latest.content.is_some());
+            self.below.scan(Table::Keys, Span::Key(key), &mut |_| {
+                count -= 1;
+                Ok(())
+            })?;
+        }
+        Ok(Some(count))
+    }
+
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
         self.changed_value(key).map_or_else(|| self.below.value(key, meta), Ok)
     }

@@ -21,6 +21,10 @@ impl<K: Keys> Keys for Metered<'_, K> {
         })
     }
 
+    fn count(&self, span: Span<'_>) -> Result<Option<u64>, Refusal> {
+        self.keys.count_charging(span, self.meter)
+    }
+
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
         self.meter.charge(0, meta.value_len)?;
         self.keys.value(key, meta)

@@ -158,6 +158,10 @@ impl<V: View> Keys for Past<'_, V> {
         show_undone_before(None, visit)
     }
 
+    fn count_charging(&self, span: Span<'_>, meter: &Meter<'_>) -> Result<Option<u64>, Refusal> {
+        self.history.count_at(span, self.at, meter)
+    }
+
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
         Ok(self.values(&[(key, meta)])?.remove(0))
     }

@@ -13,6 +13,10 @@ use crate::{Keys, Meta, Refusal, Row, Span, Table};
 /// caller cannot take it for one.
 pub const NOT_COUNTED: i64 = -1;
 
+/// A scan counts this many rows beyond its page one by one, and then [asks for the count](Keys::count). That costs
+/// about as much again.
+const ROWS_COUNTED_MAX: usize = 2048;
+
 /// Whether a scan goes on after its page is full, only to count the keys.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Count {
@@ -30,22 +34,23 @@ pub(crate) fn answer(
     budget: &mut ByteBudget,
 ) -> Result<RangeResponse, Refusal> {
     let mut selection = Selection::new(request, budget.remaining());
-    let mut count = 0;
-    let scanned = keys.scan(Table::Keys, Span::new(&request.key, &request.range_end), &mut |row| {
-        count += 1;
+    let span = Span::new(&request.key, &request.range_end);
+    let (mut visited, mut beyond_page, mut count) = (0, 0, None);
+    let scanned = keys.scan(Table::Keys, span, &mut |row| {
+        visited += 1;
         if !request.count_only {
             selection.offer(keys, row)?;
         }
+        beyond_page += usize::from(request.count_only || selection.is_final());
         if wanted == Count::Skip && selection.is_final() {
-            count = NOT_COUNTED;
-            // Only an error ends a scan. This one goes no further.
-            return Err(Refusal::Cancelled);
+            count = Some(NOT_COUNTED);
+        } else if beyond_page == ROWS_COUNTED_MAX {
+            count = keys.count(span)?.map(u64::cast_signed);
         }
-        Ok(())
+        // Only an error ends a scan. This one goes no further.
+        count.map_or(Ok(()), |_| Err(Refusal::Cancelled))
     });
-    if count != NOT_COUNTED {
-        scanned?;
-    }
+    let count = count.map_or_else(|| scanned.map(|()| visited), Ok)?;
     selection.keep_best();
 
     let mut unread = Vec::new();

@@ -220,6 +220,10 @@ impl<K: Keys> Keys for Patched<'_, K> {
         self.keys.scan_charging_skips(table, span, meter, visit)
     }
 
+    fn count_charging(&self, span: Span<'_>, meter: &Meter<'_>) -> Result<Option<u64>, Refusal> {
+        self.keys.count_charging(span, meter)
+    }
+
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
         self.keys.value(key, meta)
     }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidemark_log::{Index, Position};
 
-use crate::{Keys, Meta, Previous, Refusal, Span};
+use crate::{Keys, Meta, Meter, Previous, Refusal, Span};
 
 /// The state as it was when one entry had been applied, and no later one.
 pub trait View: Keys {
@@ -44,6 +44,12 @@ pub trait History {
 
     /// A cursor over the undo records of the keys in `span`.
     fn undo_records(&self, span: Span<'_>) -> Box<dyn UndoCursor + '_>;
+
+    /// How many keys were in `span` at the entry `at`, which is no lower than the floor, if that can be told without
+    /// a scan of them all.
+    fn count_at(&self, _: Span<'_>, _at: Index, _: &Meter<'_>) -> Result<Option<u64>, Refusal> {
+        Ok(None)
+    }
 
     /// The [long](is_long) values of these rows. Each must have been current at the floor or later.
     fn long_values(&self, rows: &[Meta]) -> Result<Vec<Bytes>, Refusal>;

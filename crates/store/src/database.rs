@@ -13,6 +13,7 @@ use tidemark_disk::RealDisk;
 use tidemark_kv::{COMPACTED_KEY, Membership, Progress, Row, Table, ValueId, compacted_in};
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
+use tidemark_scheduler::Class;
 
 use crate::backfill::{self, Backfill};
 use crate::blobs::{
@@ -80,8 +81,9 @@ impl DatabaseFactory {
                 checker.map_or_else(|_| check(), |it| it.join().expect("a check does not panic")),
             )
         });
-        let (rocks, incomplete) = (rocks?, incomplete?);
+        let (mut rocks, incomplete) = (rocks?, incomplete?);
         let applied = rocks.snapshot_progress()?.position.index;
+        rocks.keep_counts(applied, !self.context.config.history.is_zero());
         let list = BlobList::load(disk, path, applied)?;
         settle_pruning(disk, path, || check_rows_have_values(&rocks.db(), &list, path))?;
         let blobs =
@@ -297,6 +299,16 @@ impl Database {
     fn is_sweep_due(&self) -> bool {
         self.blobs.horizon().index().0 >= self.sweep_at.load(Relaxed)
             && self.rocks.undo_bytes() >= SWEPT_BYTES_MIN
+    }
+
+    /// One run of the counter's thread.
+    pub fn split_buckets(&self) {
+        let context = self.blobs.context();
+        while self.rocks.is_split_due() && !self.blobs.is_closed() {
+            // Counts scan meanwhile, so any damage is left to them and to the scrub.
+            let Ok(bytes) = self.rocks.split_buckets() else { break };
+            context.config.scheduler.take(Class::Collection, bytes);
+        }
     }
 
     /// One run of the compactor's thread.

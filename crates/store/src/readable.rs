@@ -242,7 +242,10 @@ impl ReadableState {
     /// The first revision that a cluster which is made from it must report as possibly lost, if that is
     /// among those that it has applied. A row that cannot be read may be of any revision.
     pub fn first_lost(&self) -> Result<Option<Index>, StoreError> {
-        if self.gaps.iter().any(|(_, last)| last.first() > Some(&BLOB_TOMBSTONE)) {
+        let may_hold_rows = |(first, last): &Gap| {
+            last.first() > Some(&BLOB_TOMBSTONE) && first.first() < Some(&layout::LIST)
+        };
+        if self.gaps.iter().any(may_hold_rows) {
             return Ok(Some(Index(1)));
         }
         let bytes = self.records().find(layout::FIRST_LOST_KEY)?;
@@ -322,7 +325,9 @@ impl ReadableState {
         let (records, index) = (self.records(), self.progress.position.index);
         let is_needed = |key: &[u8], bytes: &[u8]| {
             let replaced = layout::decode_blob_tombstone(key, bytes);
+            // The counts may be of rows that are lost.
             !WRITTEN_ANEW.contains(&key)
+                && key.first() < Some(&layout::LIST)
                 && replaced.is_none_or(|(id, _)| !self.blobs.lacking().contains_key(&id))
         };
         let mut batch = Batch::default();

@@ -44,6 +44,7 @@ pub struct Store {
     table_flusher: DatabaseJob,
     collector: DatabaseJob,
     compactor: DatabaseJob,
+    counter: DatabaseJob,
     /// The newest view, which also owns the live database.
     view: RwLock<StoreView>,
     stats: Mutex<StoreStats>,
@@ -110,6 +111,10 @@ impl Store {
             collector: DatabaseJob::start("state-collector", Database::collect_and_backfill)
                 .at(path)?,
             compactor: DatabaseJob::on_demand("state-compactor", Database::compact),
+            counter: DatabaseJob::on_demand("state-counter", |database| {
+                database.split_buckets();
+                Ok(())
+            }),
             stats: Mutex::new(StoreStats { snapshot: view.applied(), ..StoreStats::default() }),
             view: RwLock::new(view),
             writer: Mutex::default(),
@@ -333,6 +338,9 @@ impl Store {
         self.advance_floor(Instant::now());
         if database.rocks.is_flush_due() {
             self.table_flusher.request(&database);
+        }
+        if database.rocks.is_split_due() {
+            self.counter.request(&database);
         }
         if database.wants_sweep.swap(false, std::sync::atomic::Ordering::Relaxed) {
             self.compactor.request(&database);

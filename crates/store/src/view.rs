@@ -16,7 +16,7 @@ use crate::database::Database;
 use crate::renumbering::Renumbering;
 use crate::rocks::layout::{self, row_key, table_end};
 use crate::rocks::undo::Cursor;
-use crate::rocks::{Purpose, Record, RecordView, Step, Value};
+use crate::rocks::{CountedView, Purpose, Record, Step, Value};
 
 /// Stepping over this many deletions and old versions costs about as much as visiting one row.
 const SKIPS_PER_ROW: usize = 4;
@@ -57,7 +57,7 @@ pub struct StoreView(Arc<Inner>);
 
 struct Inner {
     /// This comes first, so that the database is the last to let go of RocksDB.
-    records: RecordView,
+    counted: CountedView,
     database: Arc<Database>,
     progress: Progress,
     /// The oldest revision that it can read.
@@ -88,8 +88,8 @@ impl StoreView {
     ) -> Self {
         let floor = database.retention.lock().floor(progress.position.index);
         database.blobs.horizon().pin(pinned_index(floor, progress));
-        let records = database.rocks.view();
-        Self(Arc::new(Inner { records, database, progress, floor, renumbering }))
+        let counted = database.rocks.counted_view();
+        Self(Arc::new(Inner { counted, database, progress, floor, renumbering }))
     }
 
     /// Takes the first view of a database that has just been opened.
@@ -100,9 +100,9 @@ impl StoreView {
         Ok(Self::new(database, progress, renumbering.ok_or_else(|| view.corrupt_record())?.into()))
     }
 
-    /// Whether a flush has replaced some of its memtables.
+    /// Whether a flush has replaced some of its memtables, or there are better counts.
     pub(crate) fn is_outdated(&self) -> bool {
-        !self.0.records.has_tables_of(&self.database().rocks.view())
+        self.0.counted.differs_in_tables_from(&self.database().rocks.counted_view())
     }
 
     pub(crate) fn renumbering(&self) -> &Arc<Renumbering> {
@@ -127,8 +127,10 @@ impl StoreView {
     }
 
     /// The records from the key `from` on, as far as they can be read. An error fails nothing.
+    ///
+    /// It leaves out the counts, which are of the tables alone.
     pub(crate) fn page(&self, from: &[u8]) -> Page {
-        let mut cursor = self.0.records.cursor(from, &[u8::MAX], Purpose::Background);
+        let mut cursor = self.0.counted.records.cursor(from, &[layout::LIST], Purpose::Background);
         let (mut records, mut bytes) = (Vec::new(), 0);
         let is_last = loop {
             match cursor.next() {
@@ -151,7 +153,7 @@ impl StoreView {
     }
 
     fn get(&self, key: &[u8]) -> Result<Option<Value<'_>>, StoreError> {
-        self.0.records.get(key).map_err(|error| self.database().rocks.fail_read(error))
+        self.0.counted.records.get(key).map_err(|error| self.database().rocks.fail_read(error))
     }
 
     fn row<'a>(&self, record_key: &'a [u8], bytes: &'a [u8]) -> Result<Row<'a>, StoreError> {
@@ -199,7 +201,7 @@ impl Keys for StoreView {
             Span::From(_) => table_end(table),
         };
         let first = row_key(table, span.start());
-        let mut rows = self.0.records.cursor(&first, &end, Purpose::MeteredRequest);
+        let mut rows = self.0.counted.records.cursor(&first, &end, Purpose::MeteredRequest);
         loop {
             match rows.step().map_err(|error| self.database().rocks.fail_read(error))? {
                 Step::Record => {
@@ -210,6 +212,10 @@ impl Keys for StoreView {
                 Step::End => return Ok(()),
             }
         }
+    }
+
+    fn count_charging(&self, span: Span<'_>, meter: &Meter<'_>) -> Result<Option<u64>, Refusal> {
+        self.count_at(span, self.applied().index, meter)
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
@@ -254,7 +260,18 @@ impl History for StoreView {
     }
 
     fn undo_records(&self, span: Span<'_>) -> Box<dyn UndoCursor + '_> {
-        Box::new(Cursor::new(&self.database().rocks, &self.0.records, span))
+        Box::new(Cursor::new(&self.database().rocks, &self.0.counted.records, span))
+    }
+
+    fn count_at(
+        &self,
+        span: Span<'_>,
+        at: Index,
+        meter: &Meter<'_>,
+    ) -> Result<Option<u64>, Refusal> {
+        self.0
+            .counted
+            .count((span, at), meter, &|error| self.database().rocks.fail_read(error).into())
     }
 
     fn long_values(&self, rows: &[Meta]) -> Result<Vec<Bytes>, Refusal> {

@@ -63,6 +63,10 @@ macro_rules! store {
             ScanShowsDeletedRow,
             /// Views lose a flushed memtable, and do not get the table that has replaced it.
             DropMemtableEarly,
+            /// A state takes its counts from a record that was written with other rows.
+            BelieveStaleCounts,
+            /// A past count is added up although some flushes since have left no list.
+            CountWithoutLists,
         } }
     };
 }

@@ -326,6 +326,10 @@ impl BlobStore {
         self.catalog.files().iter().map(|file| file.record().disk_bytes()).sum()
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.catalog.is_closed()
+    }
+
     /// Makes flushing and collection finish soon.
     pub fn close(&self) {
         self.catalog.close();

@@ -24,6 +24,18 @@ impl Arena {
     }
 }
 
+/// Asks the processor to load the bytes from `offset` on into its cache, and does not wait for them.
+pub(super) fn prefetch(bytes: &[u8], offset: usize) {
+    #[cfg(target_arch = "x86_64")]
+    for line in [offset, offset + 48] {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: every such processor has the instruction, and it faults at no address.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(bytes.as_ptr().wrapping_add(line).cast()) };
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = (bytes, offset);
+}
+
 /// The only writer of an arena.
 pub(super) struct Appender(Arc<Arena>);
 

@@ -21,8 +21,11 @@ impl HashIndex {
     /// An index for fewer than `keys_max` keys, in an arena of `arena_bytes`.
     pub fn new(keys_max: usize, arena_bytes: usize) -> Self {
         let offset_mask = (arena_bytes + 1).next_power_of_two() - 1;
+        // The zeroes must really be written. If a fresh page were read first, the write that follows would interrupt
+        // every core that runs one of our threads.
+        let zero = std::hint::black_box(0);
         Self {
-            slots: (0..keys_max.next_power_of_two()).map(|_| AtomicU32::new(0)).collect(),
+            slots: (0..keys_max.next_power_of_two()).map(|_| AtomicU32::new(zero)).collect(),
             offset_mask: offset_mask.try_into().expect("a memtable is smaller than 4 GiB"),
             seed: fastrand::u64(..),
         }

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
+use super::arena::prefetch;
 use super::record::{Offset, Version};
 
 /// The latest version of each key in some runs, in the order of the keys.
@@ -32,6 +33,8 @@ struct Head<'a> {
 impl<'a> Rest<'a> {
     fn head(&self, run: usize) -> Option<Head<'a>> {
         let offset = *self.offsets.first()?;
+        // The versions of a long run lie all over the arena.
+        self.offsets.get(2).inspect(|later| prefetch(self.arena, **later as usize));
         Some(Head {
             key: Version::at(self.arena, offset).key,
             time: (self.generation, offset),

@@ -22,8 +22,8 @@ use tidemark_mutant::mutant;
 use self::arena::{Appender, Arena};
 use self::index::HashIndex;
 pub(crate) use self::merge::Merge;
-pub(crate) use self::record::{Changes, Version};
-use self::record::{NOWHERE, Offset};
+pub(crate) use self::record::{Changes, Presence, Version};
+use self::record::{NOWHERE, Offset, versions_in};
 use self::runs::{Run, Runs};
 
 /// What a version takes in the index and the runs.
@@ -43,7 +43,11 @@ pub(crate) struct Memtable {
 impl Memtable {
     /// An empty memtable of `bytes_max`, or a larger one if its `first` changes need that.
     pub fn with_room_for(first: &Changes, bytes_max: usize) -> Self {
-        let bytes_max = bytes_max.max(bytes_of(first));
+        Self::new(bytes_max.max(bytes_of(first)))
+    }
+
+    /// This takes some milliseconds for a large one.
+    pub fn new(bytes_max: usize) -> Self {
         Self {
             appender: Appender::new(bytes_max),
             index: Arc::new(HashIndex::new(bytes_max / BYTES_PER_SLOT + 1, bytes_max)),
@@ -131,6 +135,21 @@ impl MemtableView {
             offset = version.earlier();
         }
         None
+    }
+
+    /// Every change of presence, with its key, in the order in which they were written.
+    pub fn changes_of_presence(&self) -> impl Iterator<Item = (&[u8], Presence)> {
+        let versions = versions_in(&self.arena.bytes()[..self.end as usize]);
+        versions.filter_map(|version| Some((version.key, version.presence()?)))
+    }
+
+    /// The changes of presence in one of its versions, and in the earlier ones of that key.
+    pub fn changes_up_to<'a>(&'a self, version: Version<'a>) -> impl Iterator<Item = Presence> {
+        let earlier = |version: &Version<'a>| {
+            let offset = Some(version.earlier()).filter(|offset| *offset != NOWHERE)?;
+            Some(Version::at(self.arena.bytes(), offset))
+        };
+        std::iter::successors(Some(version), earlier).filter_map(|version| version.presence())
     }
 
     /// A view passes over the versions that were written after it.

@@ -1,10 +1,13 @@
 //! The bytes of one version of a record in memory. They are never stored. Numbers are little-endian.
 //!
 //! ```text
-//! earlier u32 | key_len u32 | value_len u32 | is_deletion u8 | key | value
+//! earlier u32 | key_len u32 | value_len u32 | flags u8 | key | value | index u64?
 //! ```
 //!
-//! `earlier` is the offset of the key's previous version in the same memtable.
+//! `earlier` is the offset of the key's previous version in the same memtable. A version has the `index` of its
+//! entry if it creates or deletes one of the clients' keys.
+
+use tidemark_log::Index;
 
 /// Where a version is in its memtable.
 pub(super) type Offset = u32;
@@ -12,6 +15,17 @@ pub(super) type Offset = u32;
 /// Stands for the version before a key's first.
 pub(super) const NOWHERE: Offset = Offset::MAX;
 const HEADER_BYTES: usize = 13;
+const IS_DELETION: u8 = 1;
+const HAS_INDEX: u8 = 2;
+
+/// A key has come to exist, or has ceased to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Presence {
+    /// The entry that did it.
+    pub index: Index,
+    /// What it adds to the number of keys: 1 or -1.
+    pub step: i64,
+}
 
 /// One put or deletion.
 #[derive(Clone, Copy)]
@@ -29,7 +43,18 @@ impl<'a> Version<'a> {
 
     /// Its value, or `None` if it is a deletion.
     pub fn value(&self) -> Option<&'a [u8]> {
-        (self.bytes[12] == 0).then(|| &self.bytes[HEADER_BYTES + self.key.len()..self.len()])
+        let value = &self.bytes[HEADER_BYTES + self.key.len()..self.value_end()];
+        (!self.has(IS_DELETION)).then_some(value)
+    }
+
+    pub(super) fn presence(&self) -> Option<Presence> {
+        let index = self.has(HAS_INDEX).then(|| self.bytes[self.value_end()..].first_chunk())??;
+        let step = if self.has(IS_DELETION) { -1 } else { 1 };
+        Some(Presence { index: Index(u64::from_le_bytes(*index)), step })
+    }
+
+    fn has(&self, flag: u8) -> bool {
+        self.bytes[HEADER_BYTES - 1] & flag != 0
     }
 
     pub(super) fn earlier(&self) -> Offset {
@@ -42,6 +67,10 @@ impl<'a> Version<'a> {
     }
 
     fn len(&self) -> usize {
+        self.value_end() + if self.has(HAS_INDEX) { size_of::<Index>() } else { 0 }
+    }
+
+    fn value_end(&self) -> usize {
         HEADER_BYTES + self.key.len() + number_at(self.bytes, 8) as usize
     }
 }
@@ -73,11 +102,11 @@ impl Changes {
     }
 
     pub fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.push(key, Some(value));
+        self.push(key, Some(value), None);
     }
 
     pub fn delete(&mut self, key: &[u8]) {
-        self.push(key, None);
+        self.push(key, None, None);
     }
 
     pub fn versions(&self) -> impl Iterator<Item = Version<'_>> {
@@ -96,14 +125,18 @@ impl Changes {
         self.bytes.len()
     }
 
-    fn push(&mut self, key: &[u8], value: Option<&[u8]>) {
+    /// Adds a put, or without a `value` a deletion. If it changes a key's [`Presence`], `changed_at` is its entry.
+    pub fn push(&mut self, key: &[u8], value: Option<&[u8]>, changed_at: Option<Index>) {
         let bytes = value.unwrap_or_default();
         for number in [NOWHERE, key.len() as u32, bytes.len() as u32] {
             self.bytes.extend(number.to_le_bytes());
         }
-        self.bytes.push(value.is_none().into());
+        self.bytes.push(value.map_or(IS_DELETION, |_| 0) | changed_at.map_or(0, |_| HAS_INDEX));
         self.bytes.extend_from_slice(key);
         self.bytes.extend_from_slice(bytes);
+        if let Some(index) = changed_at {
+            self.bytes.extend(index.0.to_le_bytes());
+        }
         self.count += 1;
     }
 }

@@ -18,7 +18,7 @@ fn assert_shows(memtables: &[MemtableView], model: &Model, first: &[u8]) {
 fn every_view_shows_what_was_written_before_it_and_nothing_later() {
     let mut rng = fastrand::Rng::with_seed(1);
     let (mut model, mut sealed, mut kept) = (Model::new(), Vec::new(), Vec::new());
-    let mut memtable = Memtable::with_room_for(&Changes::default(), 0);
+    let mut memtable = Memtable::new(0);
     for round in 0..2000 {
         let mut changes = Changes::default();
         let count = rng.choice([1, 1, 3, 40, 200]).unwrap();
@@ -50,7 +50,7 @@ fn every_view_shows_what_was_written_before_it_and_nothing_later() {
 #[test]
 fn the_runs_stay_few_whatever_the_sizes_of_the_writes() {
     for sizes in [&[1][..], &[200], &[1, 1, 1, 700], &[5000, 2]] {
-        let mut memtable = Memtable::with_room_for(&Changes::default(), 8 << 20);
+        let mut memtable = Memtable::new(8 << 20);
         for size in sizes.iter().cycle() {
             let mut changes = Changes::default();
             (0..*size).for_each(|_| changes.put(&fastrand::u64(..).to_le_bytes(), b""));
@@ -65,7 +65,7 @@ fn the_runs_stay_few_whatever_the_sizes_of_the_writes() {
 
 #[test]
 fn a_reader_beside_the_writer_sees_each_write_whole() {
-    let mut memtable = Memtable::with_room_for(&Changes::default(), 8 << 20);
+    let mut memtable = Memtable::new(8 << 20);
     let (give, views) = std::sync::mpsc::channel::<MemtableView>();
     std::thread::scope(|scope| {
         scope.spawn(move || {

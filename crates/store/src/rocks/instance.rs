@@ -11,17 +11,19 @@ use tidemark_kv::{Progress, ValueId};
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
+use super::counted::CountedView;
+use super::counts::{Counts, Tally, split_step};
 use super::events::{Listener, Signals};
 use super::files::{check_tables, snapshot_progress};
 use super::handover::Handover;
 use super::label::Label;
 use super::layers::Layers;
-use super::layout::{Batch, blob_tombstone_key, decode_blob_tombstone};
+use super::layout::{Batch, COUNTS_KEY, PROGRESS_KEY, blob_tombstone_key, decode_blob_tombstone};
 use super::repair::ManifestRepair;
 use super::sealed::SealedRecords;
 use super::view::{Purpose, RecordView, Tables};
 use crate::error::{At, StoreError};
-use crate::memtable::Changes;
+use crate::memtable::{Changes, Memtable};
 
 const DELETIONS_PER_WRITE: usize = 1024;
 
@@ -41,6 +43,9 @@ pub(crate) struct Rocks {
     layers: Mutex<Layers>,
     /// Is held by whoever flushes, and is taken before `layers`.
     flushing: Mutex<Handover>,
+    /// Whether flushes write the lists that past counts need.
+    keeps_history: bool,
+    is_split_due: AtomicBool,
     before_flush: BeforeFlush,
     label: Label,
     /// It is set after each flush, and cleared when the new snapshot's position is read.
@@ -73,11 +78,60 @@ impl Rocks {
             are_compactions_paused: false.into(),
             layers: layers.into(),
             flushing: handover.into(),
+            keeps_history: false,
+            is_split_due: false.into(),
             before_flush,
             label,
             has_new_snapshot: false.into(),
             last_flush_time: Mutex::default(),
         })
+    }
+
+    /// Keeps [counts](super::counts) from now on. Call it before any write. The tables have `applied` this entry.
+    pub fn keep_counts(&mut self, applied: Index, keeps_history: bool) {
+        let view = self.view();
+        // If these cannot be read, the keys are counted again. The scrub finds the damage.
+        let [record, progress] = [COUNTS_KEY, PROGRESS_KEY].map(|key| view.get(key).ok().flatten());
+        let counts =
+            Counts::new(record.as_deref(), progress.as_deref().unwrap_or_default(), applied);
+        self.keeps_history = keeps_history;
+        self.layers.get_mut().counts = Some(self.noting_splits(counts));
+    }
+
+    #[cfg(test)]
+    pub fn forget_counts(&self) {
+        let _no_flush = self.flushing.lock();
+        self.layers.lock().counts = None;
+    }
+
+    fn noting_splits(&self, counts: Counts) -> Arc<Counts> {
+        self.is_split_due.store(counts.next_to_split().is_some(), Ordering::Relaxed);
+        Arc::new(counts)
+    }
+
+    /// Whether [`Self::split_buckets`] has work to do.
+    pub fn is_split_due(&self) -> bool {
+        self.is_split_due.load(Ordering::Relaxed)
+    }
+
+    /// Takes one step towards buckets of a known and small size. Returns how many bytes it has read.
+    pub fn split_buckets(&self) -> Result<usize, StoreError> {
+        // The step would be lost if a flush replaced the counts meanwhile.
+        let _no_flush = self.flushing.lock();
+        let CountedView { records, counts } = self.counted_view();
+        // A bucket that cannot be read is tried again only after the next flush.
+        self.is_split_due.store(false, Ordering::Relaxed);
+        let due = counts.and_then(|counts| Some((counts.next_to_split()?, counts)));
+        let Some((place, counts)) = due else { return Ok(0) };
+        let (counts, bytes) = split_step(&records.tables_alone(), &counts, place)?;
+        let counts = self.noting_splits(counts);
+        self.layers.lock().counts = Some(counts);
+        Ok(bytes)
+    }
+
+    pub fn counted_view(&self) -> CountedView {
+        let layers = self.layers.lock();
+        CountedView { records: layers.view(), counts: layers.counts.clone() }
     }
 
     /// The tables, which have the records of the last snapshot and no later ones.
@@ -204,15 +258,31 @@ impl Rocks {
         let began = Instant::now();
         (self.before_flush)(last).map_err(|error| self.fail(error))?;
         self.label.update_from(&self.view());
-        let records = Box::new(SealedRecords::of(memtable));
-        handover.flush(&self.db, records).map_err(|error| self.fail(error))?;
+        let old_counts = self.layers.lock().counts.clone();
+        let tally =
+            old_counts.as_deref().map(|it| Tally::new(it.clone(), last, self.keeps_history));
+        let (records, counts) = SealedRecords::of(memtable, tally);
+        handover.flush(&self.db, Box::new(records)).map_err(|error| self.fail(error))?;
 
-        let tables = Tables::of(&self.db);
-        let replaced = self.layers.lock().note_flushed(tables);
+        let counts = counts.get().map(|counts| self.noting_splits(counts.clone()));
+        let (tables, mut layers) = (Tables::of(&self.db), self.layers.lock());
+        layers.counts = counts;
+        let replaced = layers.note_flushed(tables);
+        drop(layers);
         drop(replaced);
         *self.last_flush_time.lock() = began.elapsed();
         self.has_new_snapshot.store(true, Ordering::Release);
+        self.make_spare_memtable();
         Ok(())
+    }
+
+    fn make_spare_memtable(&self) {
+        let layers = self.layers.lock();
+        let wanted = layers.spare.is_none().then_some(layers.memtable_bytes);
+        drop(layers);
+        if let Some(spare) = wanted.map(Memtable::new) {
+            self.layers.lock().spare = Some(spare);
+        }
     }
 
     /// Makes flushes and compactions end soon, and starts no more. The records stay readable.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
+use super::counts::Counts;
 use super::layout::is_looked_up;
 use super::view::{RecordView, Tables};
 use crate::config::MEMTABLES_MAX;
@@ -15,17 +16,29 @@ use crate::memtable::{Changes, Memtable, MemtableView};
 
 pub(super) struct Layers {
     tables: Arc<Tables>,
+    /// The counts of the keys in those tables, if this database keeps them.
+    pub counts: Option<Arc<Counts>>,
     /// Oldest first. Each comes with an index that none of its entries is later than.
     sealed: VecDeque<(MemtableView, Index)>,
     active: Option<Memtable>,
+    /// An empty memtable that a flush has made, so that a write need not.
+    pub spare: Option<Memtable>,
     written_through: Index,
-    memtable_bytes: usize,
+    pub memtable_bytes: usize,
 }
 
 impl Layers {
     pub fn new(tables: Arc<Tables>, memtable_bytes: usize) -> Self {
         let (sealed, written_through) = (VecDeque::new(), Index(0));
-        Self { tables, sealed, active: None, written_through, memtable_bytes }
+        Self {
+            tables,
+            counts: None,
+            sealed,
+            active: None,
+            spare: None,
+            written_through,
+            memtable_bytes,
+        }
     }
 
     pub fn view(&self) -> RecordView {
@@ -47,7 +60,10 @@ impl Layers {
         if self.active.as_ref().is_some_and(|active| !active.has_room_for(changes)) {
             self.seal();
         }
-        let new = || Memtable::with_room_for(changes, self.memtable_bytes);
+        let new = || {
+            let spare = self.spare.take_if(|spare| spare.has_room_for(changes));
+            spare.unwrap_or_else(|| Memtable::with_room_for(changes, self.memtable_bytes))
+        };
         self.active.get_or_insert_with(new).write(changes, is_looked_up);
         self.written_through = self.written_through.max(last);
     }

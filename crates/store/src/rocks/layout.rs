@@ -14,6 +14,8 @@
 //! 's'                index               in a seed only: the first revision that may be lost
 //! 'u'                (len first len last)*   in a seed only: the keys among which a rescue could not read
 //! 'z'                'k' key | 'l'       where the backfill of hashes goes on, or that it has finished
+//! '{' index ...      creations and deletions     a page of a list that serves [counts](super::counts)
+//! '|'                buckets             the counts of the keys
 //! ```
 //!
 //! What every start writes sorts after the rows. A table that has nothing else then does not span them, and a
@@ -49,6 +51,9 @@ pub(crate) const RENUMBERING_KEY: &[u8] = b"r";
 pub(crate) const FIRST_LOST_KEY: &[u8] = b"s";
 pub(crate) const GAPS_KEY: &[u8] = b"u";
 pub(crate) const BACKFILL_KEY: &[u8] = b"z";
+/// The records from here on serve counts. They follow from the rows, and a state without them loses only speed.
+pub(crate) const LIST: u8 = b'{';
+pub(crate) const COUNTS_KEY: &[u8] = b"|";
 /// A transfer makes these records equal to the donor's. Those below depend on what a node has collected, and
 /// those above are caches.
 pub(crate) const SHARED_KEYS: std::ops::Range<[u8; 1]> =
@@ -207,7 +212,7 @@ impl Batch {
     /// Adds a write of the entry at `index`. It takes the place of any earlier one to the same record.
     pub fn write(&mut self, index: Index, write: &Write) {
         match write {
-            Write::Row(table, key, content) => self.row(*table, key, content.as_ref()),
+            Write::Row(table, key, content) => self.row(index, *table, key, content.as_ref()),
             Write::Undo(record) => {
                 self.key.clear();
                 self.value.clear();
@@ -227,16 +232,18 @@ impl Batch {
         self.changes.put(&blob_tombstone_key(id), &self.value);
     }
 
-    fn row(&mut self, table: Table, key: &[u8], content: Option<&Content>) {
+    fn row(&mut self, index: Index, table: Table, key: &[u8], content: Option<&Content>) {
         self.key.clear();
+        self.value.clear();
         put_row_key(table, key, &mut self.key);
         if let Some(content) = content {
-            self.value.clear();
             encode_row(content, &mut self.value);
-            self.changes.put(&self.key, &self.value);
-        } else {
-            self.changes.delete(&self.key);
         }
+        // An effect deletes only a key that exists, and gives the version 1 only to one that does not.
+        let changes_presence =
+            table == Table::Keys && content.is_none_or(|it| it.meta.version == 1);
+        let value = content.map(|_| &self.value[..]);
+        self.changes.push(&self.key, value, changes_presence.then_some(index));
     }
 
     /// Adds a record of another database as it is.

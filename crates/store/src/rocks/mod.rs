@@ -5,6 +5,8 @@
 //! Each batch includes the position of its last entry, and memtables are flushed in order. Whatever survives a
 //! crash is therefore the state at some index, and says which. We call that a *snapshot*.
 
+mod counted;
+mod counts;
 mod events;
 mod files;
 mod handover;
@@ -27,10 +29,11 @@ pub(crate) mod undo_record;
 mod view;
 mod write_hook;
 
+pub(crate) use self::counted::CountedView;
 pub(crate) use self::files::{TableFiles, check_tables, snapshot_progress, table_checksums};
 pub(crate) use self::instance::Rocks;
 pub(crate) use self::link::link_snapshot;
 pub(crate) use self::records::{Record, Records};
 pub(crate) use self::repair::ManifestRepair;
 pub(crate) use self::salvage::SalvagedRecords;
-pub(crate) use self::view::{Purpose, RecordView, Step, Value};
+pub(crate) use self::view::{Purpose, Step, Value};

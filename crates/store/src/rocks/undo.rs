@@ -1,6 +1,7 @@
 //! Finds and removes [undo records](super::undo_record).
 //!
-//! A record is written once and never deleted: compactions leave it out once it has expired.
+//! A record is written once and never deleted: compactions leave it out once it has expired. The lists
+//! that past [counts](super::counts) need go in the same way.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,7 +11,8 @@ use tidemark_kv::{Refusal, Span, Undo, UndoCursor};
 use tidemark_log::Index;
 
 use super::Rocks;
-use super::layout::{Batch, EXPIRED_KEY, decode_index};
+use super::counts::list_index_of;
+use super::layout::{Batch, EXPIRED_KEY, LIST, decode_index};
 use super::undo_record::{UNDO, decode, record_key};
 use super::view::{self, Purpose, RecordView};
 use crate::error::StoreError;
@@ -53,7 +55,8 @@ impl Expiry {
         let through = expired.clone();
         options.set_compaction_filter("expired-undo-records", move |_, key: &[u8], _: &[u8]| {
             let replaced_at = key.strip_prefix(&[UNDO]).and_then(<[u8]>::last_chunk);
-            match replaced_at.map(|bytes| u64::from_be_bytes(*bytes)) {
+            let replaced_at = replaced_at.map(|bytes| u64::from_be_bytes(*bytes));
+            match replaced_at.or_else(|| Some(list_index_of(key)?.0)) {
                 Some(index) if index <= through.load(Ordering::Acquire) => {
                     CompactionDecision::Remove
                 }
@@ -91,15 +94,18 @@ impl Expiry {
 }
 
 impl Rocks {
-    /// About how much of the tables the undo records take.
+    /// About how much of the tables the undo records and the lists take.
     pub fn undo_bytes(&self) -> u64 {
-        let sizes = self.db().get_approximate_sizes(&[Range::new(&[UNDO], &[UNDO + 1])]);
+        let ranges = [Range::new(&[UNDO], &[UNDO + 1]), Range::new(&[LIST], &[LIST + 1])];
+        let sizes = self.db().get_approximate_sizes(&ranges);
         sizes.into_iter().flatten().sum()
     }
 
     /// Compacts the tables that hold undo records, and returns when that is done or has been cancelled.
     pub fn compact_undo_records(&self) {
-        self.db().compact_range(Some([UNDO]), Some([UNDO + 1]));
+        for prefix in [UNDO, LIST] {
+            self.db().compact_range(Some([prefix]), Some([prefix + 1]));
+        }
         self.note_compacted(0);
     }
 }

@@ -8,7 +8,7 @@ use rust_rocksdb::{DB, DBPinnableSlice, DBRawIterator, ErrorKind, ReadOptions, S
 use tidemark_mutant::mutant;
 
 use crate::error::{At, StoreError};
-use crate::memtable::{MemtableView, Merge, Version, merge_from};
+use crate::memtable::{MemtableView, Merge, Presence, Version, merge_from};
 
 /// A metered cursor steps over this many deletions and old versions between two records without a report.
 const FREE_SKIPS_MAX: usize = 64;
@@ -89,6 +89,20 @@ impl RecordView {
         let Tables { options, pinned } = &*self.tables;
         let found = pinned.borrow_owner().get_pinned_opt(key, options);
         Ok(found.at(self.tables.path())?.map(Value::InTable))
+    }
+
+    /// The records of the last snapshot.
+    pub(super) fn tables_alone(&self) -> Self {
+        Self { tables: self.tables.clone(), memtables: [].into() }
+    }
+
+    /// The changes of presence in the memtables, each with the key of its record.
+    pub(super) fn changes_of_presence(&self) -> impl Iterator<Item = (&[u8], Presence)> {
+        self.memtables.iter().flat_map(MemtableView::changes_of_presence)
+    }
+
+    pub(super) fn path(&self) -> &Path {
+        self.tables.path()
     }
 
     pub fn has_tables_of(&self, other: &Self) -> bool {
@@ -178,15 +192,21 @@ impl Cursor<'_> {
                 break;
             }
             if steps == STEPS_MAX {
-                self.unvisited = key.to_vec();
-                self.table_move = Move::Seek;
-                self.in_memory = merge_from(&self.view.memtables, key);
+                return self.seek(key);
             }
             if self.next()?.is_none() {
                 break;
             }
         }
         Ok(self.record())
+    }
+
+    /// Moves to the first record from `key` on.
+    pub fn seek(&mut self, key: &[u8]) -> Result<Option<KeyAndValue<'_>>, StoreError> {
+        key.clone_into(&mut self.unvisited);
+        self.table_move = Move::Seek;
+        self.in_memory = merge_from(&self.view.memtables, key);
+        self.next()
     }
 
     pub fn step(&mut self) -> Result<Step, StoreError> {

@@ -6,6 +6,7 @@ mod blobs;
 mod checkpoint;
 mod corruption;
 mod costs;
+mod counts;
 mod history;
 mod mend;
 mod readable;

@@ -189,15 +189,20 @@ fn run_seed(seed: u64, history: Duration) {
 
 #[test]
 fn every_state_is_the_model_at_some_index_whatever_happens() {
-    run_seeds(Duration::ZERO);
+    run_seeds(|seed| run_seed(seed, Duration::ZERO));
 }
 
 #[test]
 fn every_state_is_the_model_at_some_index_whatever_happens_and_so_is_its_history() {
-    run_seeds(Duration::from_hours(24));
+    run_seeds(|seed| run_seed(seed, Duration::from_hours(24)));
 }
 
-fn run_seeds(history: Duration) {
+#[test]
+fn every_state_is_the_model_at_some_index_whatever_happens_and_so_are_its_counts() {
+    run_seeds(crate::tests::counts::counts_are_exact_whatever_happens);
+}
+
+fn run_seeds(run: fn(u64)) {
     #[cfg(feature = "mutants")]
     mutants::activate_as_told();
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
@@ -208,7 +213,7 @@ fn run_seeds(history: Duration) {
             for seed in first..end.min(first + SEEDS) {
                 // A panic names its thread.
                 let named = thread::Builder::new().name(format!("seed {seed}"));
-                named.spawn_scoped(scope, move || run_seed(seed, history)).unwrap();
+                named.spawn_scoped(scope, move || run(seed)).unwrap();
             }
         });
     }

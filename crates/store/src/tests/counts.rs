@@ -1,0 +1,151 @@
+//! A count that visits few keys equals one that visits them all.
+
+use fastrand::Rng;
+use tidemark_etcd::pb::{DeleteRangeRequest, RangeRequest};
+use tidemark_kv::testing::{Serial, everything, put};
+use tidemark_kv::{
+    Context, Cost, History as _, Keys, Meter, RecentRows, Request, Response, Span, View, read,
+    read_within, revision,
+};
+use tidemark_log::Index;
+
+use super::history::{open, raise_floor};
+use crate::rocks::layout::LIST;
+use crate::{Store, StoreView};
+
+fn key(rng: &mut Rng) -> String {
+    format!("{}", rng.u32(..4000) >> rng.u32(..3))
+}
+
+fn change_keys(model: &mut Serial, rng: &mut Rng, count: usize) {
+    for _ in 0..count {
+        let key = key(rng);
+        let range_end = if rng.u8(..30) == 0 { format!("{key}5") } else { String::new() };
+        let (start, range_end) = (key.clone().into(), range_end.into());
+        let delete =
+            Request::DeleteRange(DeleteRangeRequest { key: start, range_end, prev_kv: false });
+        model.run(&if rng.u8(..4) == 0 { delete } else { put(key, "") }).unwrap();
+    }
+}
+
+fn catch_up(store: &Store, model: &Serial) {
+    store.apply(&model.log[store.progress().position.index.0 as usize..]).unwrap();
+}
+
+fn split_all_buckets(store: &Store) {
+    store.view().database().split_buckets();
+    store.poll().unwrap();
+}
+
+/// Checks the counts of some spans at `at`. Returns how many of them `view` could tell.
+fn check_counts(model: &Serial, view: &StoreView, at: Index, rng: &mut Rng) -> usize {
+    let request = RangeRequest { revision: revision(at), keys_only: true, ..everything() };
+    let Ok(Response::Range(then)) = read(&model.state, &Request::Range(request)) else { panic!() };
+    let mut told = 0;
+    for _ in 0..6 {
+        let (start, end) = (key(rng), if rng.u8(..4) == 0 { "\0".into() } else { key(rng) });
+        let span = Span::new(start.as_bytes(), end.as_bytes());
+        if let Some(count) = view.count_at(span, at, &Meter::new(Cost::UNLIMITED)).unwrap() {
+            let expected = then.kvs.iter().filter(|kv| span.contains(&kv.key)).count();
+            assert_eq!(count, expected as u64, "{span:?} at {at}");
+            told += 1;
+        }
+    }
+    told
+}
+
+/// Every count that a state gives is exact. One that has always kept counts gives them all.
+pub(super) fn counts_are_exact_whatever_happens(seed: u64) {
+    let (dir, mut rng) = (tempfile::tempdir().unwrap(), Rng::with_seed(seed));
+    let (mut model, mut store) = (Serial::default(), open(dir.path()));
+    for round in 0..24 {
+        let count = rng.usize(1..250);
+        change_keys(&mut model, &mut rng, count);
+        if round == 16 {
+            // An earlier build leaves the record of the counts as it is, and writes no lists.
+            store.view().database().rocks.forget_counts();
+            catch_up(&store, &model);
+            store.snapshot_and_wait().unwrap();
+            drop(store);
+            store = open(dir.path());
+            split_all_buckets(&store);
+        }
+        catch_up(&store, &model);
+        let earlier = store.view();
+        match rng.u8(..8) {
+            0 => {
+                drop((earlier, store));
+                store = open(dir.path());
+                catch_up(&store, &model);
+                continue;
+            }
+            1 => {
+                let floor = rng.u64(
+                    earlier.floor().0..=earlier.applied().index.0 / 2 + earlier.floor().0 / 2 + 1,
+                );
+                raise_floor(&store, Index(floor).min(earlier.applied().index));
+                store.view().database().sweep_undo_records().unwrap();
+            }
+            2 | 3 => split_all_buckets(&store),
+            _ => drop(store.snapshot_and_wait().unwrap()),
+        }
+        for view in [earlier, store.view()] {
+            let (floor, applied) = (view.floor().max(Index(1)), view.applied().index);
+            for at in [applied, Index(rng.u64(floor.0..=applied.0))] {
+                let told = check_counts(&model, &view, at, &mut rng);
+                assert!(told == 6 || round >= 16, "only {told} counts at {at} of {applied}");
+            }
+        }
+    }
+    split_all_buckets(&store);
+    assert_eq!(check_counts(&model, &store.view(), model.state.applied().index, &mut rng), 6);
+}
+
+#[test]
+fn a_page_of_many_keys_is_cheap_now_in_the_past_after_a_start_and_under_recent_rows() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+    let store = open(dir.path());
+    for number in 0..30_000 {
+        model.run(&put(format!("{:05}", number * 7 % 30_000), "")).unwrap();
+        if number % 5000 == 0 {
+            catch_up(&store, &model);
+            store.snapshot_and_wait().unwrap();
+            split_all_buckets(&store);
+        }
+    }
+    catch_up(&store, &model);
+    store.snapshot_and_wait().unwrap();
+    drop(store);
+    let store = open(dir.path());
+    let (view, mut recent) = (store.view(), RecentRows::new(Index(30_000), 1 << 20));
+    change_keys(&mut model, &mut Rng::with_seed(1), 100);
+    recent.extend(&model.log[30_000..]);
+
+    let meter = || Meter::new(Cost { rows: 8192, bytes: 512 << 10 });
+    let page = |revision| Request::Range(RangeRequest { limit: 10, revision, ..everything() });
+    let past = page(29_000);
+    let count_of = |answer| match answer {
+        Ok(Response::Range(range)) => (range.count, range.more, range.kvs),
+        other => panic!("{other:?}"),
+    };
+    let shown = read_within(&view, &past, Context::default(), &meter());
+    assert_eq!(count_of(shown), count_of(read(&model.state, &past)));
+    let patch = recent.patch_for(&page(0));
+    let shown = read_within(&patch.over(&view), &page(0), Context::default(), &meter());
+    assert_eq!(count_of(shown), count_of(read(&model.state, &page(0))));
+    assert_eq!(view.count(Span::From(b"\0")), Ok(Some(30_000)));
+}
+
+#[test]
+fn the_lists_go_once_the_floor_has_passed_them() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+    let store = open(dir.path());
+    change_keys(&mut model, &mut Rng::with_seed(1), 500);
+    catch_up(&store, &model);
+    store.snapshot_and_wait().unwrap();
+    assert!(!super::records_of(&store, LIST).is_empty());
+    raise_floor(&store, model.state.applied().index);
+    let database = store.view().database().clone();
+    database.sweep_undo_records().unwrap();
+    assert!(super::records_of(&store, LIST).is_empty());
+}
