@@ -22,6 +22,7 @@ use super::layout::{Batch, COUNTS_KEY, PROGRESS_KEY, blob_tombstone_key, decode_
 use super::repair::ManifestRepair;
 use super::sealed::SealedRecords;
 use super::view::{Purpose, RecordView, Tables};
+use crate::config::MEMTABLES_MAX;
 use crate::error::{At, StoreError};
 use crate::memtable::{Changes, Memtable};
 
@@ -213,11 +214,11 @@ impl Rocks {
         Ok(())
     }
 
-    /// Has [`Self::flush_due`] flush all that has been written. It waits only if every memtable is in use.
+    /// Has [`Self::flush_due`] flush all that has been written. It waits only if writes have to wait too.
     pub fn start_flush(&self) -> Result<(), StoreError> {
         self.check()?;
         let mut layers = self.layers.lock();
-        if !layers.may_seal() {
+        if layers.sealed().len() >= MEMTABLES_MAX.into() {
             drop(layers);
             return self.flush_and_wait();
         }

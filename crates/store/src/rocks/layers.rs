@@ -49,7 +49,8 @@ impl Layers {
 
     /// Whether `changes` can be written without a flush first.
     pub fn has_room_for(&self, changes: &Changes) -> bool {
-        self.may_seal() || self.active.as_ref().is_none_or(|it| it.has_room_for(changes))
+        self.active.as_ref().is_some_and(|it| it.has_room_for(changes))
+            || self.sealed.len() + usize::from(self.active.is_some()) < MEMTABLES_MAX.into()
     }
 
     /// Writes `changes`, which are of no later entry than `last`.
@@ -71,11 +72,6 @@ impl Layers {
     /// Seals all that has been written.
     pub fn seal(&mut self) {
         self.sealed.extend(self.active.take().map(|active| (active.view(), self.written_through)));
-    }
-
-    /// Whether one more sealed memtable would leave room for the next.
-    pub fn may_seal(&self) -> bool {
-        self.sealed.len() + 1 < MEMTABLES_MAX.into()
     }
 
     pub fn sealed(&self) -> &VecDeque<(MemtableView, Index)> {
