@@ -24,6 +24,8 @@ pub enum Operation {
         /// Its new value.
         value: Bytes,
     },
+    /// Sets several keys to their values at once.
+    PutMany(Vec<(Bytes, Bytes)>),
     /// Reads this key.
     Get(Bytes),
     /// Reads the first keys of a range, in order.

@@ -134,7 +134,8 @@ impl OnlineChecker {
             require(revision > known.revision, WrongAnswer::RevisionWentBack)?;
             let before = self.revisions_given[revision as usize % ROWS].swap(revision, SeqCst);
             require(before != revision, WrongAnswer::RevisionGivenTwice)?;
-            return self.observe(key, revision, write);
+            let mut written = request.written_keys(&self.keys);
+            return written.try_for_each(|key| self.observe(key, revision, write));
         };
 
         let name = self.keys.name(key);

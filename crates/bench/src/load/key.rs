@@ -115,9 +115,15 @@ impl KeySpace {
         Key { class: Class::Slot, number: self.slots_opened.fetch_add(1, SeqCst) }
     }
 
-    pub(super) fn draw_new(&self) -> Key {
-        let number = self.new_keys_drawn.fetch_add(1, SeqCst) % self.class_keys_max;
+    /// Draws so many new keys, and returns the first.
+    pub(super) fn draw_new(&self, count: u8) -> Key {
+        let number = self.new_keys_drawn.fetch_add(count.into(), SeqCst) % self.class_keys_max;
         Key { class: Class::New, number }
+    }
+
+    /// The new key that was drawn after this one.
+    pub(super) fn new_after(&self, key: Key) -> Key {
+        Key { number: (key.number + 1) % self.class_keys_max, ..key }
     }
 
     /// The old slot that a claim of this one deletes, to keep the key set bounded.

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use bytes::Bytes;
+use tidemark_etcd::pb::request_op::Request::{RequestDeleteRange, RequestPut, RequestRange};
 use tidemark_etcd::pb::{self, compare, request_op, response_op};
 use tidemark_etcd::{CallError, grpc, method};
 
@@ -18,6 +19,8 @@ pub(super) enum Request {
     /// Take the slot if it is free, or else learn who holds it.
     Claim(Key, Write),
     Put(Key, Write),
+    /// One transaction that puts so many new keys, from this one on.
+    PutMany(Key, u8, Write),
     Get(Key),
     /// Read a few keys from this one on.
     Scan(Key),
@@ -25,15 +28,25 @@ pub(super) enum Request {
 
 impl Request {
     pub(super) fn key(self) -> Key {
-        let (Self::Claim(key, _) | Self::Put(key, _) | Self::Get(key) | Self::Scan(key)) = self;
+        let (Self::Claim(key, _)
+        | Self::Put(key, _)
+        | Self::PutMany(key, ..)
+        | Self::Get(key)
+        | Self::Scan(key)) = self;
         key
     }
 
     pub(super) fn write(self) -> Option<Write> {
         match self {
-            Self::Claim(_, write) | Self::Put(_, write) => Some(write),
+            Self::Claim(_, write) | Self::Put(_, write) | Self::PutMany(.., write) => Some(write),
             Self::Get(_) | Self::Scan(_) => None,
         }
+    }
+
+    /// The keys that it sets if it writes.
+    pub(super) fn written_keys(self, keys: &KeySpace) -> impl Iterator<Item = Key> {
+        let count = if let Self::PutMany(_, count, _) = self { count.into() } else { 1 };
+        std::iter::successors(Some(self.key()), |key| Some(keys.new_after(*key))).take(count)
     }
 
     pub(super) fn operation(self, keys: &KeySpace) -> Operation {
@@ -44,6 +57,10 @@ impl Request {
                 Operation::Claim { value: write.value(&key), key, released }
             }
             Self::Put(_, write) => Operation::Put { value: write.value(&key), key },
+            Self::PutMany(.., write) => {
+                let names = self.written_keys(keys).map(|key| keys.name(key));
+                Operation::PutMany(names.map(|key| (key.clone(), write.value(&key))).collect())
+            }
             Self::Get(_) => Operation::Get(key),
             Self::Scan(first) => {
                 let end = keys.scan_end(first, SCAN_KEYS as u64);
@@ -58,6 +75,11 @@ impl Request {
                 (method::TXN, grpc::encode(&claim(key, value, released)))
             }
             Operation::Put { key, value } => (method::PUT, grpc::encode(&put(key, value))),
+            Operation::PutMany(pairs) => {
+                let puts = pairs.into_iter().map(|(key, value)| op(RequestPut(put(key, value))));
+                let txn = pb::TxnRequest { success: puts.collect(), ..Default::default() };
+                (method::TXN, grpc::encode(&txn))
+            }
             Operation::Get(key) => (method::RANGE, grpc::encode(&get(key))),
             Operation::Scan { keys, limit } => {
                 let range = pb::RangeRequest { range_end: keys.end, limit, ..get(keys.start) };
@@ -70,7 +92,7 @@ impl Request {
         let (path, request) = self.encode(keys);
         let answer = client.call_framed(path, request).await?;
         let (header, found) = match self {
-            Self::Claim(..) => {
+            Self::Claim(..) | Self::PutMany(..) => {
                 let mut answer: pb::TxnResponse = decode(answer)?;
                 let holder = match answer.responses.pop().and_then(|op| op.response) {
                     Some(response_op::Response::ResponseRange(range)) => range.kvs,
@@ -106,9 +128,11 @@ fn put(key: Bytes, value: Bytes) -> pb::PutRequest {
     pb::PutRequest { key, value, ..Default::default() }
 }
 
+fn op(request: request_op::Request) -> pb::RequestOp {
+    pb::RequestOp { request: Some(request) }
+}
+
 fn claim(slot: Bytes, value: Bytes, released: Option<Bytes>) -> pb::TxnRequest {
-    use request_op::Request::{RequestDeleteRange, RequestPut, RequestRange};
-    let op = |request| pb::RequestOp { request: Some(request) };
     let is_free = pb::Compare {
         target: compare::CompareTarget::Create.into(),
         key: slot.clone(),

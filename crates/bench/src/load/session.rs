@@ -50,6 +50,7 @@ impl Session {
     pub(super) fn new(plan: Plan, threads: usize, backend: Option<Arc<dyn Backend>>) -> Self {
         let keys = Arc::new(KeySpace::new(plan.traffic.keys, plan.traffic.cold_keys));
         let writes = plan.rate.saturating_mul(plan.warm_up + plan.seconds);
+        let writes = writes.saturating_mul(plan.traffic.txn_keys.into());
         let mut checker = OnlineChecker::new(Arc::clone(&keys), writes);
         checker.is_sparse = plan.traffic.sparse;
         Self {

@@ -46,6 +46,11 @@ pub struct Traffic {
     /// The share of writes that are 64 KB, each with small requests behind it on its connection.
     #[arg(long, default_value_t = 0.0, value_name = "SHARE")]
     pub big: f64,
+    // Off by default, because the usual load has none. It gains no speed, but shows what transactions of
+    // several keys cost. Turn it on after a change to evaluation. See journal/decisions/123-untuned-shapes.md.
+    /// Put new keys this many at a time, in a transaction that counts as one write.
+    #[arg(long, default_value_t = 1, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=128))]
+    pub txn_keys: u8,
     // Off by default, so that bursts are measured by themselves. It gains no speed, but shows how
     // queues drain. Turn it on after a change to admission or batching. See
     // journal/decisions/016-bench-sender.md.
@@ -72,9 +77,10 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    /// The mean size of a value, big ones included.
+    /// The mean size of the values of a write, big ones included.
     pub fn mean_value_bytes(&self) -> f64 {
-        self.big * BIG_VALUE_BYTES as f64 + (1.0 - self.big) * self.workload.mean_bytes()
+        let one = self.big * BIG_VALUE_BYTES as f64 + (1.0 - self.big) * self.workload.mean_bytes();
+        one * (1.0 + NEW_KEY_SHARE * f64::from(self.txn_keys - 1))
     }
 
     /// The mean rate with bursts, as a multiple of the rate between them.
@@ -117,8 +123,13 @@ impl Generator {
         match self.rng.f64() * self.traffic.requests_per_write() {
             draw if draw < CLAIM_SHARE => Request::Claim(self.slot(), self.write()),
             draw if draw < CLAIM_SHARE + NEW_KEY_SHARE => {
-                let key = self.cold_key().unwrap_or_else(|| self.keys.draw_new());
-                Request::Put(key, self.write())
+                match (self.cold_key(), self.traffic.txn_keys) {
+                    (Some(key), _) => Request::Put(key, self.write()),
+                    (None, 1) => Request::Put(self.keys.draw_new(1), self.write()),
+                    (None, count) => {
+                        Request::PutMany(self.keys.draw_new(count), count, self.write())
+                    }
+                }
             }
             draw if draw < 1.0 => Request::Put(self.hot_key(), self.write()),
             draw if draw < 1.0 + self.traffic.reads => Request::Get(self.key_to_read()),

@@ -37,8 +37,8 @@ const TRIALS: &[Trial] = &[
     trial("untuned", "untuned", &[], untuned, "the p99 under each of six untuned loads"),
     trial("hostile", "hostile", &[], hostile, "the p99 beside each of eight hostile clients"),
     trial("tls", "tls", &["--rounds", "1"], tls, "harbor under TLS"),
-    trial("overload", "overload", &[], overload, "twice the capacity of the CPU"),
-    trial("overload-links", "overload", &["--link-rate", "500Mbit", "--rate", "6000"], overload, "twice the capacity of links of 500 Mbit/s"),
+    trial("overload", "overload", &[], overload, "three times the capacity of the CPU"),
+    trial("overload-links", "overload", &["--link-rate", "500Mbit", "--rate", "6000"], overload, "three times the capacity of links of 500 Mbit/s"),
 ];
 
 impl clap::ValueEnum for Trial {
@@ -140,14 +140,14 @@ fn tls(run: &mut Reader) {
 }
 
 fn overload(run: &mut Reader) {
-    const TWICE: &str = "twice the capacity";
+    const THRICE: &str = "three times the capacity";
     run.stated("] capacity", "capacity/s", Kind::Rate, None);
     let capacity = run.figures.last().map(|figure| figure.value);
     let most_of_it = Target::times(0.9, capacity);
-    run.measured(TWICE, "/writes/per_second", "served/s at twice", Kind::Rate, most_of_it);
+    run.measured(THRICE, "/writes/per_second", "served/s at three times", Kind::Rate, most_of_it);
     let admitted_p99 = "/writes/answered_latency/p99_ms";
-    run.measured(TWICE, admitted_p99, "admitted p99", Kind::Tail, Target::Limit(25.0));
-    run.measured(TWICE, "/writes/unknown", "unknown", Kind::Count, ZERO);
+    run.measured(THRICE, admitted_p99, "admitted p99", Kind::Tail, Target::Limit(50.0));
+    run.measured(THRICE, "/writes/unknown", "unknown", Kind::Count, ZERO);
 }
 
 /// Collects figures from one `results.json`. A figure that is not there is left out.

@@ -21,11 +21,13 @@ const SEARCH_FACTOR: f64 = 4.0;
 /// Five halvings leave bounds that are 9% apart.
 const SEARCH_STEPS: usize = 5;
 
-const UNTUNED: [(&str, &str); 6] = [
+const UNTUNED: [(&str, &str); 8] = [
     ("bursts", "--burst 3"),
     ("read-heavy", "--reads 3 --scans 0.25"),
     ("contended", "--contention 0.9"),
     ("big ahead of small", "--big 0.01"),
+    ("many big", "--big 0.05"),
+    ("multi-key", "--txn-keys 4"),
     ("4 connections", "--connections 4"),
     ("2000 connections", "--connections 2000"),
 ];
@@ -124,7 +126,7 @@ pub(super) fn untuned(harness: &mut Harness) -> Result<()> {
     Ok(())
 }
 
-/// Finds the capacity, and then offers twice as much. The capacity is the highest throughput while
+/// Finds the capacity, and then offers three times as much. The capacity is the highest throughput while
 /// the rate is raised in steps, until 5% of the offered writes are not served.
 pub(super) fn overload(harness: &mut Harness) -> Result<()> {
     harness.floor()?;
@@ -142,9 +144,9 @@ pub(super) fn overload(harness: &mut Harness) -> Result<()> {
         harness.rate = (harness.rate as f64 * CAPACITY_STEP) as u64;
     }
 
-    harness.rate = 2 * capacity as u64;
+    harness.rate = 3 * capacity as u64;
     let mut nodes = harness.running_cluster(&retention)?;
-    let report = harness.measure_without_faults(&mut nodes, "twice the capacity", &keys)?;
+    let report = harness.measure_without_faults(&mut nodes, "three times the capacity", &keys)?;
     let (writes, results) = (report.writes, &mut harness.results);
     results.note("capacity, writes/s", capacity);
     results.note("p99 of admitted writes, ms", writes.answered_latency.p99_ms);
@@ -155,14 +157,13 @@ pub(super) fn overload(harness: &mut Harness) -> Result<()> {
     // Beyond this, the sender was the bottleneck and the figures above are its own.
     results.at_most("sender's lateness p99, ms", report.lateness.p99_ms, 20.0);
 
-    // A node refuses nothing during the first seconds of a backlog, which the figures above include.
+    // A node refuses nothing for the first 0.2 s of a surge, which the figures above include.
     drop(nodes);
     let mut nodes = harness.running_cluster(&retention)?;
-    let flags = format!("{keys} --warm-up 8");
-    let report = harness.measure_without_faults(&mut nodes, "the same, after 8 s of it", &flags)?;
-    harness
-        .results
-        .note("p99 of admitted writes after 8 s, ms", report.writes.answered_latency.p99_ms);
+    let flags = format!("{keys} --warm-up 1");
+    let report = harness.measure_without_faults(&mut nodes, "the same, after 1 s of it", &flags)?;
+    let admitted_p99 = report.writes.answered_latency.p99_ms;
+    harness.results.at_most("p99 of admitted writes after 1 s, ms", admitted_p99, 50.0);
     Ok(())
 }
 
