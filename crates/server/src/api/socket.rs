@@ -27,8 +27,8 @@ use crate::net::tls::Stream;
 
 /// The most that a corked socket collects. No account is charged for it, so it is small.
 const UNSENT_BYTES_MAX: usize = 16 << 10;
-/// Room for the trailers that usually follow a write, so that they need no second allocation.
-const TRAILERS_BYTES: usize = 32;
+/// Room for a few small replies, which come in three writes each.
+const UNSENT_BYTES_MIN: usize = 1 << 10;
 /// The most that one read takes. h2 parses all of that before the budget is looked at again.
 const READ_BYTES_MAX: usize = 32 << 10;
 
@@ -62,6 +62,8 @@ struct Turn {
     writes: Allowed,
     /// Whether a read or a write has been put off until the next turn.
     has_more: bool,
+    /// Whether a read has found nothing, and has left the task's waker. h2 tries again for each call that it yields.
+    is_drained: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -155,6 +157,7 @@ impl State {
 
     fn uncork(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
         self.is_corked = false;
+        self.turn.is_drained = false;
         if self.owes_flush {
             self.owes_flush = self.write(cx, AsyncWrite::poll_flush)?.is_pending();
         }
@@ -199,13 +202,19 @@ impl AsyncRead for Socket {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let mut state = self.0.lock();
-        if state.is_write_blocked || !state.turn.allows(|turn| &mut turn.reads) {
+        if state.is_write_blocked
+            || state.turn.is_drained
+            || !state.turn.allows(|turn| &mut turn.reads)
+        {
             return Poll::Pending;
         }
         let filled = buffer.filled().len();
         if state.unread.is_empty() {
             let mut stream = (&mut state.stream).take(READ_BYTES_MAX as u64);
-            ready!(Pin::new(&mut stream).poll_read(cx, buffer))?;
+            if Pin::new(&mut stream).poll_read(cx, buffer)?.is_pending() {
+                state.turn.is_drained = state.is_corked;
+                return Poll::Pending;
+            }
         } else {
             let bytes = state.unread.len().min(buffer.remaining());
             buffer.put_slice(&state.unread.split_to(bytes));
@@ -232,7 +241,8 @@ impl AsyncWrite for Socket {
         let mut state = self.0.lock();
         let bytes: usize = slices.iter().map(|slice| slice.len()).sum();
         if state.is_corked && state.unsent.len() + bytes <= UNSENT_BYTES_MAX {
-            state.unsent.reserve(bytes + TRAILERS_BYTES);
+            let room = bytes.max(UNSENT_BYTES_MIN.saturating_sub(state.unsent.len()));
+            state.unsent.reserve(room);
             for slice in slices {
                 state.unsent.extend_from_slice(slice);
             }
