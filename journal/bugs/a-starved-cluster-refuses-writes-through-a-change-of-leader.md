@@ -1,6 +1,6 @@
 # An overloaded, starved cluster refuses writes through a change of leader
 
-**This bug is open.** It loses no data and gives no wrong answer. It breaks the promise that a write through another node succeeds when the leader is lost (D24 of [the list](../../testing/outside/PROMISES.md)).
+**This bug is fixed,** by the last idea below: see [decision 122](../decisions/122-overload-by-backlog.md). It lost no data and gave no wrong answer. It broke the promise that a write through another node succeeds when the leader is lost (D24 of [the list](../../testing/outside/PROMISES.md)).
 
 **Found by** [a run at scale](../runs/starved-leader-loss-and-restart.md#the-loss-of-a-leader).
 
@@ -15,4 +15,4 @@ a cluster stops letting writes time out. They failed at the first attempt. This 
 
 We kept neither rule. A refused write is known not to have been applied, and one that times out is not. We did not try to let writes wait under the lower limit until there is a leader.
 
-**Test.** `an_overloaded_node_refuses_no_write_once_it_has_given_up_a_starved_leader` runs in the simulator, and is expected to fail. All of its 32 writes are refused.
+**Test.** `an_overloaded_node_refuses_no_write_once_it_has_given_up_a_starved_leader` runs in the simulator. All of its 32 writes were refused, and now none is. We did not repeat the run with 15 nodes on one core.

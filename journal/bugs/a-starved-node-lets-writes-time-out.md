@@ -1,6 +1,6 @@
 # A starved node lets writes time out, and does not refuse them
 
-**This bug is open.** It loses no data and gives no wrong answer.
+**This bug is fixed** by [decision 122](../decisions/122-overload-by-backlog.md), whose times go by the clock, and which sheds a surge even just after an election. It lost no data and gave no wrong answer.
 
 **Found by** a developer, who starved a cluster to look into the failures of `leader-loss`.
 
@@ -18,4 +18,4 @@ Our guess is that the leader lacks the CPU even to read and refuse them.
 The writes of the first 3.6 s still wait on purpose, since [a change of leader must refuse none](an-overload-did-not-end.md#the-fault-runner). We did not keep that rule. It is no fix, and a hand-over and a new leader's
 first work still take their time in ticks, so it could make a starved cluster refuse writes during them again. We did not measure that.
 
-**Test.** `a_starved_node_refuses_the_writes_that_it_cannot_serve_in_time` gives one node's admission those ticks and that load on a virtual clock, and is expected to fail. It does not show the later timeouts.
+**Test.** `a_starved_node_refuses_the_writes_that_it_cannot_serve_in_time` gives one node's admission those ticks and that load on a virtual clock. It failed, and now passes. It does not show the later timeouts.

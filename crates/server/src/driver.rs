@@ -196,6 +196,7 @@ impl Driver {
             }
         });
         self.answers.deliver(answers);
+        self.answers.gate().set_room(self.core.write_room(), self.new_calls.len());
         self.reporter.watch_elections(self.core.replica());
         if self.stop.is_due && !self.core.awaits_calls() {
             return Break(Ok(Exit::Stopped));

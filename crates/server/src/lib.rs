@@ -25,6 +25,7 @@ mod event;
 #[cfg(test)]
 mod fixture;
 pub mod formats;
+mod gate;
 mod host;
 mod mailbox;
 pub mod net;

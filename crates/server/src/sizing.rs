@@ -28,7 +28,7 @@ use crate::workers::scrub::ScrubConfig;
 /// member's machine was off and never refused a connection.
 const LISTEN_BEFORE_INIT: Duration = Duration::from_millis(1500);
 const MIB: usize = 1 << 20;
-/// Doubled during a change of leader, this lasts for 600 ms at 10,000 writes/s through one node.
+/// Further writes wait for a place. This is enough for 250,000 writes/s through one node at 12 ms each.
 const OPEN_WRITES_MAX: usize = 3072;
 
 /// A client's connection idles at about 22 KiB. A busy one has grown its buffers to nearly this.
@@ -76,7 +76,7 @@ impl Config {
     }
 
     /// The size of reply that a write may have without a reservation. If every open write had one,
-    /// they would take an eighth of the limit, or a quarter just after a change of leader.
+    /// they would take an eighth of the limit.
     pub(crate) fn unreserved_reply_bytes(&self) -> usize {
         let bytes = self.memory_limit_bytes as usize / 8 / OPEN_WRITES_MAX;
         bytes.clamp(SMALL_REPLY_BYTES_MAX, PART_BYTES_MAX)
@@ -157,8 +157,8 @@ impl Config {
             open_bytes_max: 4 * self.queue_bytes_max(),
             // A follower that sends them all to a new leader does not overflow that connection's queue.
             open_request_bytes_max: 3 * self.queue_bytes_max() / 2,
-            // The writes of five nodes fit, even just after a change of leader.
-            queue_max: 5 * 2 * OPEN_WRITES_MAX,
+            // The writes of ten nodes fit.
+            queue_max: 10 * OPEN_WRITES_MAX,
             queue_bytes_max: 2 * self.queue_bytes_max(),
             window_max: 2048,
             unapplied_max: 8192,

@@ -2,8 +2,8 @@
 //!
 //! A call passes two checks. It first takes some *units* of its connection's *share*, and waits if the
 //! connection has used them all, so that a greedy client slows only itself. It then needs room on the
-//! node, and is refused at once if there is none, so that overload costs the leader nothing. But
-//! through a change of leader a write goes on waiting, for as long as there is memory for it.
+//! node. A write that finds too many others under way waits for its connection's turn, for as long as there
+//! is memory for it. But a node that is [overloaded](overload) refuses it, which costs the leader nothing.
 //!
 //! Every call is first attempted with a small [`Allowance`]. One that turns out to need a long scan or
 //! a large reply comes back unapplied, and is attempted again as a *costly* call. A connection has only
@@ -18,17 +18,17 @@ mod schedule;
 #[cfg(test)]
 mod tests;
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::task::Waker;
 use std::time::Duration;
 
 use slab::Slab;
 use tidemark_kv::{Cancellation, Refusal};
-use tidemark_log::Term;
+use tidemark_log::{Index, Term};
 use tidemark_mutant::mutant;
 
-use self::overload::WriteLimit;
+pub use self::overload::WriteRoom;
+use self::overload::{Start, Success, WriteLimit};
 use self::schedule::Schedule;
 use crate::call::{Allowance, Answer, CALL_TICKS_MAX, CallHandle, Operation};
 use crate::failure::Failure;
@@ -85,6 +85,7 @@ struct Open<C> {
     operation: Operation,
     allowance: Allowance,
     cancellation: Cancellation,
+    arrived_at: Duration,
     deadline: u64,
     request_bytes: usize,
     units: usize,
@@ -98,10 +99,10 @@ struct Open<C> {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
-    /// It waits for this share of its connection, or for room through a change of leader.
+    /// It waits for this share of its connection, or for room among the writes that are under way.
     Waiting(Kind),
-    /// The router has it. It was admitted at this time, beside so many units of other writes.
-    Routed { at: Duration, beside: usize },
+    /// The router has it.
+    Routed(Start),
     /// A thread that hangs on the disk has it, and its client has been answered.
     Hung,
 }
@@ -111,12 +112,6 @@ impl<C> Open<C> {
     /// its scan, and has a share of its own. Nor does a call that is never refused.
     fn is_ordinary_write(&self) -> bool {
         self.kind == Kind::Write && self.attempts == 1 && self.may_be_refused()
-    }
-
-    /// When the router got this call, if it has it now as an ordinary write.
-    fn write_routed_at(&self) -> Option<Duration> {
-        let Stage::Routed { at, .. } = self.stage else { return None };
-        self.is_ordinary_write().then_some(at)
     }
 
     /// The next tick at which time alone changes what [`Admission::tick`] does with this call. It is never
@@ -146,6 +141,8 @@ enum Kind {
 struct Share {
     used: usize,
     waiting: VecDeque<CallHandle>,
+    /// Whether its connection is in [`Admission::line`].
+    is_in_line: bool,
 }
 
 pub(crate) struct Admission<C> {
@@ -155,8 +152,8 @@ pub(crate) struct Admission<C> {
     calls: Slab<Open<C>>,
     /// A call is due in the tick after it enters a stage, at its [`Open::next_look`], and when its client leaves.
     schedule: Schedule,
-    /// The ordinary writes that a tick has found with the router, oldest first. Some have ended since.
-    writes_by_age: BinaryHeap<Reverse<(Duration, CallHandle)>>,
+    /// The connections whose next write waits only for room on the node. They take turns, a write at a time.
+    line: VecDeque<u64>,
     /// Whether the disk held calls up at the last tick.
     was_stalled: bool,
     /// The shares of each connection that has open calls.
@@ -182,7 +179,7 @@ impl<C: Client> Admission<C> {
             clock: Duration::ZERO,
             calls: Slab::new(),
             schedule: Schedule::new(),
-            writes_by_age: BinaryHeap::new(),
+            line: VecDeque::new(),
             was_stalled: false,
             connections: HashMap::default(),
             request_bytes: 0,
@@ -190,7 +187,7 @@ impl<C: Client> Admission<C> {
             routed_writes: 0,
             routed_bytes: 0,
             routed_write_units: 0,
-            write_limit: WriteLimit::new(limits.open_writes_max),
+            write_limit: WriteLimit::new(),
             admitted: VecDeque::new(),
             answered: Vec::new(),
         }
@@ -198,11 +195,18 @@ impl<C: Client> Admission<C> {
 
     pub fn set_clock(&mut self, clock: Duration) {
         self.clock = clock;
+        self.write_limit.set_clock(clock);
     }
 
-    /// Takes the leader's term, if there is a leader, and whether one may be giving way because it is slow.
-    pub fn set_leader(&mut self, leader: Option<Term>, is_giving_way: bool) {
-        self.write_limit.set_leader(leader, is_giving_way);
+    /// Takes the leader's term, if there is a leader, and the commit index.
+    pub fn set_progress(&mut self, leader: Option<Term>, committed: Index) {
+        self.write_limit.set_leader(leader);
+        self.write_limit.set_committed(committed);
+    }
+
+    /// The room for writes, if any more would be refused.
+    pub fn write_room(&self) -> Option<WriteRoom> {
+        self.write_limit.room(self.routed_write_units).filter(|_| self.write_limit.is_shedding())
     }
 
     pub fn receive(&mut self, call: NewCall<C>) {
@@ -217,6 +221,7 @@ impl<C: Client> Admission<C> {
             operation,
             allowance,
             cancellation: Cancellation::default(),
+            arrived_at: self.clock,
             deadline: self.now.saturating_add(timeout_ticks),
             request_bytes,
             units: (1 + wide_units + request_bytes / UNIT_BYTES).min(self.limits.share_units),
@@ -225,6 +230,9 @@ impl<C: Client> Admission<C> {
             stage: Stage::Waiting(kind),
             since: self.now,
         });
+        if kind == Kind::Write && self.calls[handle].may_be_refused() {
+            self.write_limit.note_arrival();
+        }
         self.wait_for(kind, handle);
     }
 
@@ -250,8 +258,8 @@ impl<C: Client> Admission<C> {
         let call = &mut self.calls[handle];
         self.routed -= 1;
         self.routed_bytes -= call.request_bytes;
-        let (at, beside) = match call.stage {
-            Stage::Routed { at, beside } => (at, beside),
+        let start = match call.stage {
+            Stage::Routed(start) => start,
             Stage::Hung => return drop(self.remove(handle)),
             Stage::Waiting(_) => unreachable!("the router answers each attempt once"),
         };
@@ -259,13 +267,11 @@ impl<C: Client> Admission<C> {
         if call.is_ordinary_write() {
             self.routed_write_units -= call.units;
             match &answer {
-                Ok(_) => {
-                    self.write_limit.note_success(
-                        self.clock.saturating_sub(at),
-                        call.units,
-                        beside,
-                    );
-                }
+                Ok(_) => self.write_limit.note_success(Success {
+                    arrived_at: call.arrived_at,
+                    start,
+                    units: call.units,
+                }),
                 Err(Failure::Refused(Refusal::Cancelled)) => {}
                 Err(Failure::Refused(_) | Failure::ReplyTooLarge(_)) => {
                     self.write_limit.note_declined();
@@ -282,22 +288,19 @@ impl<C: Client> Admission<C> {
                 // It may wait long, and must not hold up the connection's cheap calls meanwhile.
                 let shares = self.connections.get_mut(&connection).expect("it has an open call");
                 shares[kind as usize].used -= call.units;
-                return self.wait_for(Kind::Costly, handle);
+                self.wait_for(Kind::Costly, handle);
+                return self.admit_line();
             }
             self.attempt(handle);
         } else {
             self.close(handle, answer);
         }
         self.admit_waiting(connection, kind);
+        self.admit_line();
     }
 
     pub fn drain_answers(&mut self) -> impl Iterator<Item = (C, Answer)> {
         self.answered.drain(..)
-    }
-
-    /// Call it before each tick, with the commit index.
-    pub fn note_committed(&mut self, index: tidemark_log::Index) {
-        self.write_limit.note_committed(index);
     }
 
     /// Ends the calls whose time is up. `stall` says why the node's disk holds calls up, if it does.
@@ -314,12 +317,8 @@ impl<C: Client> Admission<C> {
             let waited = self.now - call.since;
             // The router has answered by now, unless it waits for a thread that hangs on the disk.
             let hung = stall.filter(|_| waited > CALL_TICKS_MAX);
-            match call.stage {
-                Stage::Routed { .. } if hung.is_some() => hung_calls.push(handle),
-                Stage::Routed { at, .. } if waited == 1 && call.is_ordinary_write() => {
-                    self.writes_by_age.push(Reverse((at, handle)));
-                }
-                _ => {}
+            if hung.is_some() && matches!(call.stage, Stage::Routed(_)) {
+                hung_calls.push(handle);
             }
             let Some(client) = &mut call.client else { continue };
             if self.now > call.deadline
@@ -336,7 +335,7 @@ impl<C: Client> Admission<C> {
                 (Stage::Waiting(kind), _) if kind != Kind::Costly && waited > CALL_TICKS_MAX => {
                     given_up.push((handle, Failure::no_room(self.write_limit.has_leader())));
                 }
-                (Stage::Routed { .. }, Some(why)) => {
+                (Stage::Routed(_), Some(why)) => {
                     let is_read = call.kind == Kind::Read;
                     let failure =
                         if is_read { Failure::Unavailable } else { Failure::OutcomeUnknown };
@@ -347,35 +346,37 @@ impl<C: Client> Admission<C> {
                 _ => {}
             }
         }
-        let oldest_write_age = self.oldest_write_age(&hung_calls);
-        self.write_limit.tick(self.clock, oldest_write_age, awaits_leader);
         self.stop_waiting(given_up);
         for handle in hung_calls {
             self.write_off(handle);
         }
-        self.admit_deferred();
+        self.write_limit.tick(self.routed_write_units, awaits_leader);
+        self.admit_line();
     }
 
-    /// How long the router has had its oldest ordinary write, apart from `hung_calls`, which is sorted.
-    fn oldest_write_age(&mut self, hung_calls: &[CallHandle]) -> Duration {
-        while let Some(&Reverse((at, handle))) = self.writes_by_age.peek() {
-            let is_routed = self.calls.get(handle).and_then(Open::write_routed_at) == Some(at);
-            if is_routed && hung_calls.binary_search(&handle).is_err() {
-                return self.clock.saturating_sub(at);
+    /// Gives turns to the connections in line, while their writes can be admitted or must be refused.
+    fn admit_line(&mut self) {
+        while !self.line.is_empty() && (self.has_place(0) || !self.may_writes_wait()) {
+            let connection = self.line.pop_front().expect("it is not empty");
+            let shares = self.connections.get_mut(&connection).expect("it is kept while in line");
+            shares[Kind::Write as usize].is_in_line = false;
+            if let Some(handle) = self.take_turn(connection, Kind::Write, true) {
+                self.attempt(handle);
             }
-            self.writes_by_age.pop();
-        }
-        Duration::ZERO
-    }
-
-    /// Gives a turn to the writes that wait for room, which another connection may have made.
-    fn admit_deferred(&mut self) {
-        let waits = |shares: &[Share; 3]| !shares[Kind::Write as usize].waiting.is_empty();
-        let waiting: Vec<u64> =
-            self.connections.iter().filter(|it| waits(it.1)).map(|it| *it.0).collect();
-        for connection in waiting {
             self.admit_waiting(connection, Kind::Write);
         }
+    }
+
+    /// Whether one more write may be under way, for a connection that has so many units open.
+    fn has_place(&self, own_units: usize) -> bool {
+        self.routed_writes < self.limits.open_writes_max
+            && self.write_limit.room(self.routed_write_units).is_none_or(|it| it.admits(own_units))
+    }
+
+    /// Half of the memory is left for reads, and the host holds more for each call than is counted here.
+    fn may_writes_wait(&self) -> bool {
+        let memory_bytes = self.request_bytes + self.calls.len() * CALL_OVERHEAD_BYTES;
+        memory_bytes <= self.limits.open_bytes_max / 2 && !self.write_limit.is_shedding()
     }
 
     /// Takes back all that a hung call holds, except for its memory.
@@ -433,12 +434,21 @@ impl<C: Client> Admission<C> {
 
     /// Attempts the calls for which a connection's shares have room, and forgets an idle connection.
     fn admit_waiting(&mut self, connection: u64, kind: Kind) {
-        while let Some(handle) = self.take_turn(connection, kind) {
+        while let Some(handle) = self.take_turn(connection, kind, self.line.is_empty()) {
             self.attempt(handle);
         }
     }
 
-    fn take_turn(&mut self, connection: u64, kind: Kind) -> Option<CallHandle> {
+    /// Returns a connection's next call to attempt. A write that must wait for room puts it in line.
+    fn take_turn(
+        &mut self,
+        connection: u64,
+        kind: Kind,
+        is_first_in_line: bool,
+    ) -> Option<CallHandle> {
+        let must_queue = kind == Kind::Write
+            && !(is_first_in_line && self.has_place(0))
+            && self.may_writes_wait();
         let shares = self.connections.get_mut(&connection)?;
         let costly = &mut shares[Kind::Costly as usize];
         if let Some(handle) = costly.waiting.pop_front_if(|_| costly.used < COSTLY_CALLS_MAX) {
@@ -451,19 +461,16 @@ impl<C: Client> Admission<C> {
             mutant!(UnboundedShare => return true);
             share.used + units(handle) <= self.limits.share_units
         };
-        // Half of the memory is left for reads, and the host holds more for each call than is counted here.
-        let memory_bytes = self.request_bytes + self.calls.len() * CALL_OVERHEAD_BYTES;
-        let mut is_deferred = |handle: CallHandle| {
-            kind == Kind::Write
-                && self.calls[handle].may_be_refused()
-                && memory_bytes <= self.limits.open_bytes_max / 2
-                && self.write_limit.defers(self.routed_writes, share.used)
-        };
-        if let Some(handle) = share.waiting.pop_front_if(|it| fits(*it) && !is_deferred(*it)) {
-            share.used += units(handle);
-            return Some(handle);
+        if let Some(&handle) = share.waiting.front().filter(|it| fits(**it)) {
+            if !(must_queue && self.calls[handle].may_be_refused()) {
+                share.used += units(handle);
+                return share.waiting.pop_front();
+            }
+            if !std::mem::replace(&mut share.is_in_line, true) {
+                self.line.push_back(connection);
+            }
         }
-        if shares.iter().all(|share| share.used == 0 && share.waiting.is_empty()) {
+        if shares.iter().all(|it| it.used == 0 && it.waiting.is_empty() && !it.is_in_line) {
             self.connections.remove(&connection);
         }
         None
@@ -477,7 +484,7 @@ impl<C: Client> Admission<C> {
         let has_room = self.has_room_for(handle);
         let call = &mut self.calls[handle];
         call.attempts += 1;
-        call.stage = Stage::Routed { at: self.clock, beside: self.routed_write_units };
+        call.stage = Stage::Routed(self.write_limit.start(self.routed_write_units));
         if call.since != self.now {
             call.since = self.now;
             self.schedule.enter(handle, self.now + 1);
@@ -495,14 +502,14 @@ impl<C: Client> Admission<C> {
         self.admitted.push_back(handle);
     }
 
-    /// The other calls of the same connection are counted twice. A connection with many open calls is
+    /// The memory of the same connection's other calls is counted twice. A connection with many open calls is
     /// therefore refused first, and the last room goes to those with few. Likewise the last eighth of the
     /// room for requests goes to small ones.
     ///
     /// While there is no leader, small serializable reads have a ninth eighth of both. All other calls wait
     /// then, and would leave no room for the only ones that can be answered. With a leader, a flood of such
     /// reads would use that eighth to keep the node over the limit for everybody else.
-    fn has_room_for(&mut self, handle: CallHandle) -> bool {
+    fn has_room_for(&self, handle: CallHandle) -> bool {
         let call = &self.calls[handle];
         let used = self.connections[&call.connection][call.kind as usize].used;
         let others = if call.attempts == 0 { used - call.units } else { used };
@@ -513,16 +520,12 @@ impl<C: Client> Admission<C> {
             _ if is_serializable && !self.write_limit.has_leader() => (9, 9),
             _ => (8, 8),
         };
-        let (writes, units) = (self.routed_writes, self.routed_write_units);
+        let own_units = if self.write_limit.is_shedding() { others } else { 0 };
         !call.may_be_refused()
             || (memory_bytes <= self.limits.open_bytes_max / 8 * memory_eighths
                 && self.routed_bytes + call.request_bytes
                     <= self.limits.open_request_bytes_max / 8 * request_eighths
-                && match (call.kind, call.attempts) {
-                    (Kind::Read, _) => true,
-                    (_, 0) => self.write_limit.admits(writes, units, others),
-                    _ => self.write_limit.has_room(writes, others),
-                })
+                && (call.kind == Kind::Read || call.attempts > 0 || self.has_place(own_units)))
     }
 
     /// Answers a call that the router does not have, and gives back what it held of its shares.
@@ -543,8 +546,8 @@ impl<C: Client> Admission<C> {
         let shares = self.connections.get_mut(&call.connection).expect("it had an open call");
         match (call.stage, call.attempts) {
             (Stage::Waiting(_) | Stage::Hung, _) => {}
-            (Stage::Routed { .. }, 1) => shares[call.kind as usize].used -= call.units,
-            (Stage::Routed { .. }, _) => shares[Kind::Costly as usize].used -= 1,
+            (Stage::Routed(_), 1) => shares[call.kind as usize].used -= call.units,
+            (Stage::Routed(_), _) => shares[Kind::Costly as usize].used -= 1,
         }
     }
 }

@@ -58,13 +58,31 @@ fn a_connection_waits_for_its_own_share_and_holds_up_neither_its_reads_nor_other
 }
 
 #[test]
-fn a_busy_connection_is_refused_before_a_quiet_one_and_reads_still_pass() {
-    let mut admission = Admission::new(Limits { open_writes_max: SHARE, ..LIMITS });
+fn connections_take_turns_at_the_places_for_writes_and_reads_still_pass() {
+    let mut admission = Admission::new(Limits { open_writes_max: 2, ..LIMITS });
     send(&mut admission, 1, &write(0).operation, SHARE);
-    assert_eq!(
-        (attempts(&mut admission).len(), failures(&mut admission).len()),
-        (SHARE / 2, SHARE / 2)
-    );
+    send(&mut admission, 2, &write(0).operation, 1);
+    let mut routed = VecDeque::from(attempts(&mut admission));
+    send(&mut admission, 1, &read(0).operation, 1);
+    assert_eq!((routed.len(), attempts(&mut admission).len()), (2, 1));
+    let mut order = Vec::new();
+    while let Some(attempt) = routed.pop_front() {
+        order.push(admission.calls[attempt.handle].connection);
+        admission.finish(attempt.handle, success());
+        routed.extend(attempts(&mut admission));
+    }
+    assert_eq!((&order[..5], order.len()), (&[1, 1, 1, 2, 1][..], SHARE + 1));
+    assert!(failures(&mut admission).is_empty() && admission.connections.len() == 1);
+}
+
+#[test]
+fn an_overloaded_node_refuses_a_busy_connection_before_a_quiet_one_and_reads_still_pass() {
+    let mut admission = Admission::new(FULL_SIZE);
+    send(&mut admission, 1, &write(0).operation, 1);
+    (0..100).for_each(|_| admission.tick(false, None));
+    send(&mut admission, 1, &write(0).operation, 20);
+    assert_eq!((attempts(&mut admission).len(), failures(&mut admission).len()), (8, 13));
+    assert!(admission.write_room().is_some_and(|room| room.admits(0) && !room.admits(8)));
     send(&mut admission, 2, &write(0).operation, 1);
     send(&mut admission, 1, &read(0).operation, 1);
     assert_eq!(attempts(&mut admission).len(), 2);
@@ -137,7 +155,7 @@ fn a_flood_of_serializable_reads_leaves_room_for_a_quiet_write() {
 #[test]
 fn a_quiet_connection_can_read_while_many_others_wait_for_a_leader() {
     let mut admission = Admission::new(LIMITS);
-    admission.set_leader(None, false);
+    admission.set_progress(None, Index(0));
     for connection in 1..=480 {
         send(&mut admission, connection, &write(0).operation, 1);
         send(&mut admission, connection, &read(0).operation, 1);
@@ -216,27 +234,6 @@ fn an_overdue_call_is_given_up_in_the_tick_in_which_the_disk_is_found_stalled() 
 }
 
 #[test]
-fn the_age_of_the_oldest_write_is_what_a_look_at_every_call_would_find() {
-    let mut admission = Admission::new(FULL_SIZE);
-    let mut routed = Vec::new();
-    for tick in 0..300 {
-        let clock = Duration::from_millis(25 * tick as u64);
-        admission.set_clock(clock);
-        send(&mut admission, 1, &write(0).operation, tick % 5);
-        send(&mut admission, 1, &read(0).operation, 1);
-        routed.extend(attempts(&mut admission));
-        for turn in 0..(tick % 8).min(routed.len()) {
-            let attempt = routed.swap_remove(tick * 31 % routed.len());
-            let answer = if turn == 3 { Err(Refusal::TooCostly.into()) } else { success() };
-            admission.finish(attempt.handle, answer);
-        }
-        admission.tick(false, None);
-        let oldest = admission.calls.iter().filter_map(|(_, it)| it.write_routed_at()).min();
-        assert_eq!(admission.oldest_write_age(&[]), clock.saturating_sub(oldest.unwrap_or(clock)));
-    }
-}
-
-#[test]
 fn a_call_that_hangs_on_the_disk_is_given_up_once() {
     let mut admission = Admission::new(LIMITS);
     send(&mut admission, 1, &write(0).operation, 1);
@@ -279,9 +276,9 @@ fn a_call_is_answered_at_its_deadline_and_keeps_its_room() {
 fn a_node_without_a_leader_that_is_full_sends_its_clients_elsewhere() {
     let open_bytes_max = 41 * CALL_OVERHEAD_BYTES;
     let mut admission = Admission::new(Limits { open_writes_max: 4, open_bytes_max, ..LIMITS });
-    admission.set_leader(None, false);
+    admission.set_progress(None, Index(0));
     (0..21).for_each(|connection| send(&mut admission, connection, &write(0).operation, 1));
-    assert_eq!((attempts(&mut admission).len(), admission.calls.len()), (8, 20));
+    assert_eq!((attempts(&mut admission).len(), admission.calls.len()), (4, 20));
     assert!(matches!(failures(&mut admission)[..], [Failure::Unavailable(_)]));
 }
 
@@ -310,13 +307,13 @@ impl Loaded {
     fn tick(&mut self, leader: Option<Term>, arriving: usize, served: usize) -> Vec<Failure> {
         let Self { admission, routed, arrived } = self;
         admission.set_clock(Duration::from_millis(25 * admission.now));
-        admission.set_leader(leader, false);
+        admission.set_progress(leader, Index(0));
         for _ in 0..arriving {
             *arrived += 1;
             send(admission, *arrived % 100, &write(0).operation, 1);
         }
         routed.extend(attempts(admission));
-        assert!(routed.len() <= 2 * FULL_SIZE.open_writes_max);
+        assert!(routed.len() <= FULL_SIZE.open_writes_max);
         for attempt in routed.drain(..served.min(routed.len())) {
             admission.finish(attempt.handle, success());
         }
@@ -343,7 +340,7 @@ fn a_node_refuses_nothing_however_long_a_change_of_leader_takes() {
 fn percent_timed_out_when_starved(per_second: u64) -> u64 {
     const TICK_MS: u64 = 150;
     let Loaded { mut admission, mut routed, mut arrived } = Loaded::new();
-    admission.set_leader(Some(Term(1)), false);
+    admission.set_progress(Some(Term(1)), Index(0));
     let mut timed_out = 0;
     for tick in 1..=15_000 / TICK_MS {
         admission.set_clock(Duration::from_millis(tick * TICK_MS));
@@ -373,9 +370,7 @@ fn a_starved_node_serves_in_time_what_it_is_able_to() {
     assert_eq!(percent_timed_out_when_starved(900), 0);
 }
 
-/// A known issue: a node refuses nothing for its first 144 ticks with a new leader, which here take 22 s.
 #[test]
-#[should_panic(expected = "of the writes timed out")]
 fn a_starved_node_refuses_the_writes_that_it_cannot_serve_in_time() {
     let percent = percent_timed_out_when_starved(4000);
     assert!(percent <= 10, "{percent}% of the writes timed out");

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidemark_log::Index;
 use tidemark_replica::{Action, Config, Replica, Waiting, WatchLimit, WatchRefusal};
 
-use crate::admission::{Admission, Client};
+use crate::admission::{Admission, Client, WriteRoom};
 use crate::boot::{self, Storage};
 use crate::call::Answer;
 use crate::chores::{Chore, Chores, Moment};
@@ -96,7 +96,6 @@ impl<C: Client> Core<C> {
             }
             Input::Disconnected(peer) => {
                 replica.handle_link_lost(peer);
-                policy.handle_disconnected(peer);
                 router.handle_disconnected(replica, peer);
             }
             Input::Unreachable(peer, cause) => replica.handle_unreachable(peer, cause),
@@ -129,7 +128,6 @@ impl<C: Client> Core<C> {
                 }
                 let stall = replica.stall().map(|stall| Waiting::Stalled(stall).to_string());
                 let awaits_leader = replica.misses_leader() || policy.is_unsettled();
-                admission.note_committed(replica.committed().index);
                 admission.tick(awaits_leader, stall.as_deref());
                 router.tick(replica);
                 if let Some(departure) = &mut self.departure {
@@ -225,6 +223,11 @@ impl<C: Client> Core<C> {
         self.admission.drain_answers()
     }
 
+    /// The room for writes, if the node is overloaded. The host may refuse further ones without decoding them.
+    pub fn write_room(&self) -> Option<WriteRoom> {
+        self.admission.write_room()
+    }
+
     /// The replica, for status reports, for the addresses of peers, and for the simulator's checks.
     pub fn replica(&self) -> &Replica {
         &self.replica
@@ -266,7 +269,7 @@ impl<C: Client> Core<C> {
         }
         self.poll_replica();
         let leader = self.replica.leader().map(|_| self.replica.term());
-        self.admission.set_leader(leader, self.policy.may_be_giving_way());
+        self.admission.set_progress(leader, self.replica.committed().index);
         self.router.poll(&mut self.replica);
         // A sole voter confirms its leadership in the poll that asks, so its reads can go at once.
         self.poll_replica();

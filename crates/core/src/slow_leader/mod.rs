@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use tidemark_log::{Index, Term};
 use tidemark_mutant::mutant;
-use tidemark_replica::{DiskId, ELECTION_TICKS, Member, Name, Replica};
+use tidemark_replica::{DiskId, Member, Name, Replica};
 
 use self::trial::{Peers, Step, Trial};
 use crate::message::PeerMessage;
@@ -32,8 +32,6 @@ const WINS_NEEDED: u32 = 16;
 const URGENT_WINS_NEEDED: u32 = 3;
 /// How often a leader tries to hand over. Each try may hold up writes for an election timeout.
 const HAND_OVERS_MAX: u32 = 4;
-/// For how long after its last challenge a change of leader may be a slow leader's own doing.
-const GIVING_WAY_TICKS: u64 = 2 * HAND_OVERS_MAX as u64 * ELECTION_TICKS;
 /// A change of leader has helped once the new leader has outdone the old one for this long.
 const PROOF_TIME: Duration = Duration::from_secs(3);
 /// How long a leader stays after a change that did not help.
@@ -61,8 +59,6 @@ pub(crate) struct SlowLeaderPolicy {
     contest: Option<Contest>,
     /// When this node last won a trial, or saw a new term.
     unsettled_at: Option<Duration>,
-    /// What is left of [`GIVING_WAY_TICKS`] since the last challenge that this node sent or received.
-    giving_way_ticks: u64,
     back_off: Option<BackOff>,
 }
 
@@ -129,17 +125,6 @@ impl SlowLeaderPolicy {
         self.unsettled_at.is_some_and(|at| self.usage.at <= at + SAMPLE_INTERVAL)
     }
 
-    /// Whether a leader has lately found itself slow, and has not died since as far as this node knows.
-    pub fn may_be_giving_way(&self) -> bool {
-        self.giving_way_ticks > 0
-    }
-
-    pub fn handle_disconnected(&mut self, peer: &Name) {
-        if self.contest.as_ref().is_some_and(|contest| contest.leader == *peer) {
-            self.giving_way_ticks = 0;
-        }
-    }
-
     /// Counts a message towards the rate at which the leader sends.
     pub fn note_sent(&mut self, message: &PeerMessage) {
         if let (_, true) = self.tenure {
@@ -155,7 +140,6 @@ impl SlowLeaderPolicy {
         outbox: &mut Outbox,
     ) -> Option<Advice> {
         let (now, tenure) = (self.usage.at, (replica.term(), replica.is_leader()));
-        self.giving_way_ticks = self.giving_way_ticks.saturating_sub(1);
         if std::mem::replace(&mut self.tenure, tenure) != tenure {
             self.samples = Samples::default();
             self.challenge = None;
@@ -186,7 +170,6 @@ impl SlowLeaderPolicy {
         if pace.is_slow() && !must_stay {
             self.challenge =
                 Some(Challenge { since, committed, pace, offers: Vec::new(), hand_overs: 0 });
-            self.giving_way_ticks = GIVING_WAY_TICKS;
             broadcast(replica, outbox, |_| PingMessage::Challenge { since, pace });
         }
     }
@@ -230,7 +213,6 @@ impl SlowLeaderPolicy {
             PingMessage::Pong { sent } => self.continue_trial(replica, outbox, from, sent),
             PingMessage::Challenge { since, pace } => {
                 if replica.leader().is_some_and(|leader| leader.disk == peer.disk) {
-                    self.giving_way_ticks = GIVING_WAY_TICKS;
                     self.contest.take_if(|it| (&it.leader, it.since) != (from, since));
                     let new =
                         || Contest { leader: from.clone(), since, pace, wins: 0, trial: None };

@@ -47,7 +47,7 @@ const SPENT_MAX: usize = 128;
 pub struct Limits {
     /// The units that one connection has for reads. It has as many again for writes.
     pub share_units: usize,
-    /// The number of its clients' writes that a node has open. It doubles during a change of leader.
+    /// The number of its clients' writes that a node has under way. Further ones wait.
     pub open_writes_max: usize,
     /// The memory that its clients' open calls take.
     pub open_bytes_max: usize,

@@ -5,7 +5,7 @@
 //! A call that is dropped unanswered still gets a status: see [`Unanswered`].
 
 use std::future::poll_fn;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::task::{Context, Waker};
 
 use bytes::{Buf, BufMut, Bytes};
@@ -102,7 +102,11 @@ impl Unanswered {
             // A client of plain HTTP would take 200 for success.
             *response_head.status_mut() = http::StatusCode::UNSUPPORTED_MEDIA_TYPE;
         }
-        write_status(&status(why), response_head.headers_mut());
+        if *why == Failure::Overloaded {
+            response_head.headers_mut().clone_from(&OVERLOADED);
+        } else {
+            write_status(&status(why), response_head.headers_mut());
+        }
         let _ = self.stream.send_response(response_head, true);
     }
 }
@@ -116,6 +120,13 @@ impl Drop for Unanswered {
         }
     }
 }
+
+/// The headers of the one failure that a node may send faster than it sends answers.
+static OVERLOADED: LazyLock<HeaderMap> = LazyLock::new(|| {
+    let mut headers = response_head().into_parts().0.headers;
+    write_status(&status(&Failure::Overloaded), &mut headers);
+    headers
+});
 
 const STOPPING: &str = "this node is shutting down";
 
@@ -170,6 +181,11 @@ impl Call {
 
     pub(super) fn connection(&self) -> u64 {
         self.connection
+    }
+
+    /// Roughly how many other calls its connection has open.
+    pub(super) fn other_calls(&self) -> usize {
+        self.responder.charge.account().calls().saturating_sub(1)
     }
 
     /// Receives the call's only request. No work is done until the client has finished sending it. It
@@ -388,16 +404,21 @@ fn status(failure: &Failure) -> Status {
     Status::new(failure.code(), failure.to_string())
 }
 
+/// A map would otherwise take room for six, which is 624 bytes.
+fn one_header() -> HeaderMap {
+    HeaderMap::with_capacity(1)
+}
+
 fn response_head() -> http::Response<()> {
     let mut response_head = http::Response::new(());
-    response_head
-        .headers_mut()
-        .insert(CONTENT_TYPE, const { HeaderValue::from_static(grpc::CONTENT_TYPE) });
+    let headers = response_head.headers_mut();
+    *headers = one_header();
+    headers.insert(CONTENT_TYPE, const { HeaderValue::from_static(grpc::CONTENT_TYPE) });
     response_head
 }
 
 fn trailers(status: &Status) -> HeaderMap {
-    let mut trailers = HeaderMap::new();
+    let mut trailers = one_header();
     write_status(status, &mut trailers);
     trailers
 }

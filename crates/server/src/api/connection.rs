@@ -226,7 +226,7 @@ impl Turns {
             return Poll::Ready(Ok(()));
         }
         while let Poll::Ready(Some(())) = receiving.poll_next_unpin(cx) {}
-        if !self.tables.grow_to(self.account.charges() + refused) {
+        if !self.tables.grow_to(self.account.calls() + refused) {
             return Poll::Ready(Err(EVICTED));
         }
         if self.has_backlog || socket.has_more() {

@@ -35,6 +35,14 @@ pub(super) fn txn(bytes: Bytes) -> Result<TxnRequest, Failure> {
     flat(bytes)
 }
 
+/// Whether an encoded transaction has a put or a delete outside its nested transactions.
+pub(super) fn txn_writes(txn: &[u8]) -> bool {
+    const BRANCHES: [u32; 2] = [2, 3];
+    const WRITES: [u32; 2] = [2, 3];
+    let ops = messages(txn).filter(|(field, _)| BRANCHES.contains(field));
+    ops.flat_map(|(_, op)| messages(op)).any(|(field, _)| WRITES.contains(&field))
+}
+
 /// Counts the compares and operations of an encoded transaction, at all depths.
 fn parts(txn: &[u8], depth: usize) -> usize {
     const COMPARE: u32 = 1;
@@ -75,6 +83,13 @@ mod tests {
 
     fn of(ops: usize, op: Option<Op>) -> TxnRequest {
         TxnRequest { success: vec![RequestOp { request: op }; ops], ..TxnRequest::default() }
+    }
+
+    #[test]
+    fn a_transaction_that_only_reads_is_told_from_one_that_writes_without_decoding_it() {
+        let writes = |op| txn_writes(&of(2, Some(op)).encode_to_vec());
+        assert!(writes(Op::RequestPut(PutRequest::default())));
+        assert!(!writes(Op::RequestRange(tidemark_etcd::pb::RangeRequest::default())));
     }
 
     #[test]

@@ -23,6 +23,7 @@ use tidemark_core::Answer;
 use tokio::runtime::Handle;
 
 use super::caller::Caller;
+use crate::gate::Gate;
 use crate::observe::metrics::Metrics;
 use crate::observe::shared_status::SharedStatus;
 use crate::runtime_thread::RuntimeThread;
@@ -151,6 +152,10 @@ impl Answers {
             started.push(thread);
         }
         Ok(())
+    }
+
+    pub fn gate(&self) -> &Gate {
+        &self.sink.0.gate
     }
 
     /// Queues the answers of one round on their connections.

@@ -9,9 +9,12 @@ use tidemark_etcd::pb::ResponseHeader;
 use tidemark_replica::{Membership, Replica};
 use tokio::sync::Notify;
 
+use crate::gate::Gate;
+
 /// Holds the latest status. Reading it waits neither for the driver nor for other nodes.
 #[derive(Default)]
 pub(crate) struct SharedStatus {
+    pub gate: Gate,
     status: Mutex<Status>,
     // Every reply carries these three fields of the status, so they can be read without the lock.
     cluster_id: AtomicU64,

@@ -123,10 +123,8 @@ fn starved_leaders_give_way_one_after_another_as_long_as_that_helps() {
     });
 }
 
-/// A known issue: every node is starved, so the leader finds itself slow. A follower takes its loss for
-/// its giving way, and keeps the limit that it had.
+/// Every node is starved, so the leader finds itself slow, and its loss could be its giving way.
 #[test]
-#[should_panic(expected = "were refused after the leader was given up")]
 fn an_overloaded_node_refuses_no_write_once_it_has_given_up_a_starved_leader() {
     heals(&Plan { limits: Plan::limits(1024, 64), ..Plan::plain(Strict, 5) }, |world| {
         let [leader, follower, a, b, c] = world.leader_first();

@@ -31,6 +31,7 @@ type Decode = fn(Bytes) -> Result<Request, Failure>;
 /// A method of the `KV` service.
 pub(in crate::api) struct Kv {
     decode: Decode,
+    writes: fn(&[u8]) -> bool,
     timeout: Option<Duration>,
 }
 
@@ -53,7 +54,16 @@ pub(in crate::api) fn method(head: &Parts) -> Result<Option<Kv>, Failure> {
         }
         _ => return Ok(None),
     };
-    Ok(Some(Kv { decode, timeout: head.headers.get("grpc-timeout").and_then(parse_timeout) }))
+    let writes = match head.uri.path() {
+        method::PUT | method::DELETE_RANGE => |_: &[u8]| true,
+        method::TXN => decode::txn_writes,
+        _ => |_: &[u8]| false,
+    };
+    Ok(Some(Kv {
+        decode,
+        writes,
+        timeout: head.headers.get("grpc-timeout").and_then(parse_timeout),
+    }))
 }
 
 /// Gives a grant that has no id a positive one.
@@ -108,6 +118,13 @@ impl Kv {
         call: Call,
         request: Result<Bytes, Failure>,
     ) {
+        let gate = &service.backend.status.gate;
+        if !gate.is_open()
+            && request.as_deref().is_ok_and(self.writes)
+            && !gate.admits(call.other_calls())
+        {
+            return call.fail(&Failure::Overloaded, &service.metrics);
+        }
         let is_large = request.as_ref().is_ok_and(|bytes| bytes.len() > QUICK_TXN_BYTES_MAX);
         match request.and_then(self.decode) {
             Ok(request @ Request::Txn(_)) if is_large && request.is_wide() => {
