@@ -36,4 +36,5 @@ With 20,000 watches that ask for previous values, at 40,000 writes/s, events too
 ## Wrong guesses
 
 - Streams first shared a linearizable read through an async mutex. A stream that holds it and then waits for a previous value would have held up every other. A task of its own now makes the reads.
-- 100,000 watches could not be created at once. Each unsent `created` was charged 512 bytes, and with the watchers that passed half of the clients' memory. Replies to requests that arrive together are now one piece.
+- 100,000 watches could not be created at once. We blamed the 512 bytes charged for each unsent `created`, and made the replies to requests that arrive together one piece. The cause was that a connection
+  takes each of its charges for a stream, and charges 1.5 KiB for that. A stream's watchers now share its charge.

@@ -13,7 +13,7 @@ use crate::catch_up::{SHORT_LOG, trim_past};
 use crate::cluster::Cluster;
 use crate::node::Node;
 use crate::program::{
-    assert_says, command, etcdctl, etcdctl_command, eventually, run, within_limit,
+    TIME_LIMIT, assert_says, command, etcdctl, etcdctl_command, eventually, run, within_limit,
 };
 
 async fn next(stream: &mut WatchStream) -> WatchResponse {
@@ -101,6 +101,31 @@ async fn a_watcher_that_stops_reading_holds_nothing_up_and_is_told_what_it_misse
     assert_sees(&mut watch(&cluster.nodes[0], "key/", again).await, &cluster, from).await;
     let error = etcdctl(&cluster.endpoints(), "watch key/ --prefix --rev 1").await.unwrap_err();
     assert_says(&error, "required revision has been compacted");
+}
+
+/// Three lots would not fit together, so this also shows that a cancelled watch gives back its memory.
+#[tokio::test]
+async fn one_stream_can_have_a_hundred_thousand_watches_and_replace_them_all() {
+    use tidemark_etcd::pb::watch_request::RequestUnion::{CancelRequest, CreateRequest};
+    use tidemark_etcd::{Client, grpc, method, pb};
+    const WATCHES: i64 = 100_000;
+
+    let (cluster, mut frames) = (Cluster::start(1, "--memory-limit 2GiB").await, Vec::new());
+    for watch_id in 1..=3 * WATCHES {
+        let key = format!("slot/{}", watch_id % WATCHES).into();
+        let create = CreateRequest(pb::WatchCreateRequest { key, watch_id, ..Default::default() });
+        let cancel = CancelRequest(pb::WatchCancelRequest { watch_id: watch_id - WATCHES });
+        for request in [cancel, create] {
+            grpc::encode_into(&mut frames, &pb::WatchRequest { request_union: Some(request) }, &[]);
+        }
+    }
+    let client = Client::new(&cluster.nodes[0].client).with_timeout(TIME_LIMIT);
+    let mut answers = client.stream_framed(method::WATCH, frames.into()).await.unwrap();
+    let mut next = async || answers.next::<pb::WatchResponse>().await.unwrap().unwrap();
+    while next().await.watch_id < 3 * WATCHES {}
+    client.put(&pb::PutRequest { key: "slot/77".into(), ..Default::default() }).await.unwrap();
+    let response = next().await;
+    assert_eq!((response.watch_id, response.events.len()), (2 * WATCHES + 77, 1));
 }
 
 #[tokio::test]

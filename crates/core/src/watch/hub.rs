@@ -37,9 +37,9 @@ pub struct StreamId(usize);
 #[derive(Clone, Copy, Debug)]
 pub struct Held(u64);
 
-/// A node's streams and watchers. Each watcher holds a `Charge` for its memory until it is removed.
-pub struct Hub<Charge> {
-    passes: Passes<Watcher<Charge>>,
+/// A node's streams and watchers.
+pub struct Hub {
+    passes: Passes<Watcher>,
     streams: Slab<Stream>,
     /// The streams that are to be woken when the live pass has reached a revision.
     alarms: BTreeSet<(u64, usize)>,
@@ -48,7 +48,7 @@ pub struct Hub<Charge> {
     holdings: u64,
 }
 
-impl<Charge> Hub<Charge> {
+impl Hub {
     /// A hub that remembers about this many bytes of what it has read.
     pub fn new(memory_bytes_max: usize) -> Self {
         Self {
@@ -193,6 +193,11 @@ impl<Charge> Hub<Charge> {
         StreamId(self.streams.insert(Stream::default()))
     }
 
+    /// The sizes of the stream's present watchers, as they were charged when they were [created](Self::create).
+    pub fn watcher_bytes(&self, stream: StreamId) -> usize {
+        self.streams[stream.0].bytes
+    }
+
     /// Removes some of a stream's watchers. Returns whether none was left, in which case the stream is gone.
     pub fn close(&mut self, stream: StreamId) -> bool {
         for _ in 0..WATCHERS_AT_ONCE {
@@ -218,7 +223,7 @@ impl<Charge> Hub<Charge> {
         stream_id: StreamId,
         request: &WatchCreateRequest,
         header: ResponseHeader,
-        charge: impl FnOnce(usize) -> Result<Charge, Failure>,
+        charge: impl FnOnce(usize) -> Result<(), Failure>,
     ) -> Result<WatchResponse, Failure> {
         if request.start_revision < 0 || request.watch_id < 0 {
             return Err(Failure::Invalid("a watch's revision and id cannot be negative".into()));
@@ -241,6 +246,8 @@ impl<Charge> Hub<Charge> {
             }
             id => id,
         };
+        let bytes = WATCHER_BYTES + key.len() + request.range_end.len();
+        charge(bytes)?;
         let has_filter = |wanted| request.filters().any(|filter| filter == wanted);
         let is_held = request.start_revision != 0;
         let watcher = Watcher {
@@ -256,7 +263,7 @@ impl<Charge> Hub<Charge> {
             phase: if is_held { Phase::Held { holding: self.holdings } } else { Phase::Running },
             progress: if request.progress_notify { Progress::Quiet } else { Progress::Unwanted },
             is_queued: false,
-            _charge: charge(WATCHER_BYTES + key.len() + request.range_end.len())?,
+            bytes,
         };
         // Copied, or each would keep a whole read buffer alive.
         let (key, range_end) =

@@ -41,7 +41,7 @@ pub(super) struct Options {
 }
 
 /// The owner of a cursor.
-pub(super) struct Watcher<Charge> {
+pub(super) struct Watcher {
     pub stream: usize,
     pub id: i64,
     pub options: Options,
@@ -51,7 +51,8 @@ pub(super) struct Watcher<Charge> {
     pub phase: Phase,
     pub progress: Progress,
     pub is_queued: bool,
-    pub _charge: Charge,
+    /// The memory that it takes.
+    pub bytes: usize,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -94,6 +95,8 @@ pub(super) struct Stream {
     floors: BTreeSet<(u64, i64)>,
     /// How many watchers have asked for periodic reports.
     pub periodic: usize,
+    /// The memory that its watchers take.
+    pub bytes: usize,
     /// Those whose report is due.
     due: Vec<i64>,
     /// Whether the client waits for a report of progress on the whole stream.
@@ -126,22 +129,23 @@ impl Stream {
         self.next_id - 1
     }
 
-    pub fn add<Charge>(&mut self, cursor: usize, passes: &Passes<Watcher<Charge>>) {
-        let Watcher { id, floor, progress, .. } = passes.cursors[cursor].owner;
+    pub fn add(&mut self, cursor: usize, passes: &Passes<Watcher>) {
+        let Watcher { id, floor, progress, bytes, .. } = passes.cursors[cursor].owner;
         self.cursors.insert(id, cursor);
+        self.bytes += bytes;
         self.lagging.extend((!passes.is_level(cursor)).then_some(id));
         self.floors.insert((floor, id));
         self.periodic += usize::from(progress != Progress::Unwanted);
     }
 
     /// A revision up to which every watcher has been sent all its events.
-    pub fn sent_to_all<Charge>(&self, passes: &Passes<Watcher<Charge>>) -> u64 {
+    pub fn sent_to_all(&self, passes: &Passes<Watcher>) -> u64 {
         let cursors = self.ready.iter().chain(&self.lagging).filter_map(|id| self.cursors.get(id));
         let level = if self.cursors.is_empty() { u64::MAX } else { passes.reached() };
         cursors.map(|cursor| passes.given_through(*cursor)).fold(level, u64::min)
     }
 
-    pub fn enqueue<Charge>(&mut self, watcher: &mut Watcher<Charge>) {
+    pub fn enqueue(&mut self, watcher: &mut Watcher) {
         if !std::mem::replace(&mut watcher.is_queued, true) {
             self.ready.push_back(watcher.id);
         }
@@ -154,10 +158,11 @@ impl Stream {
         self.ready.is_empty() && self.lagging.is_empty()
     }
 
-    pub fn remove<Charge>(&mut self, id: i64, passes: &mut Passes<Watcher<Charge>>) {
+    pub fn remove(&mut self, id: i64, passes: &mut Passes<Watcher>) {
         let Some(cursor) = self.cursors.remove(&id) else { return };
         let watcher = passes.remove(cursor);
         self.lagging.remove(&id);
+        self.bytes -= watcher.bytes;
         self.floors.remove(&(watcher.floor, id));
         self.periodic -= usize::from(watcher.progress != Progress::Unwanted);
     }
@@ -167,11 +172,7 @@ impl Stream {
         self.is_progress_due = true;
     }
 
-    pub fn schedule_periodic_progress<Charge>(
-        &mut self,
-        confirmed: u64,
-        passes: &mut Passes<Watcher<Charge>>,
-    ) {
+    pub fn schedule_periodic_progress(&mut self, confirmed: u64, passes: &mut Passes<Watcher>) {
         self.confirmed = self.confirmed.max(confirmed);
         self.due.clear();
         for (&id, &cursor) in self.cursors.iter().rev() {
@@ -204,11 +205,7 @@ impl Stream {
     }
 
     /// Takes the next responses, within a bound on their size and on the work.
-    pub fn take_turn<Charge>(
-        &mut self,
-        header: ResponseHeader,
-        passes: &mut Passes<Watcher<Charge>>,
-    ) -> Turn {
+    pub fn take_turn(&mut self, header: ResponseHeader, passes: &mut Passes<Watcher>) -> Turn {
         let mut taking = Taking { turn: Turn { header, ..Turn::default() }, work: 0 };
         while taking.has_room()
             && let Some(id) = self.ready.pop_front()
@@ -237,12 +234,7 @@ impl Stream {
         taking.turn
     }
 
-    fn serve<Charge>(
-        &mut self,
-        id: i64,
-        passes: &mut Passes<Watcher<Charge>>,
-        taking: &mut Taking,
-    ) {
+    fn serve(&mut self, id: i64, passes: &mut Passes<Watcher>, taking: &mut Taking) {
         let Some(&cursor) = self.cursors.get(&id) else { return };
         passes.cursors[cursor].owner.is_queued = false;
         if let Phase::Compacted { first } = passes.cursors[cursor].owner.phase {
@@ -274,7 +266,7 @@ impl Taking {
     }
 
     /// Adds a response with the events that a cursor is owed, or with as many revisions of them as there is room for.
-    fn gather<Charge>(&mut self, cursor: usize, passes: &mut Passes<Watcher<Charge>>) {
+    fn gather(&mut self, cursor: usize, passes: &mut Passes<Watcher>) {
         let Watcher { id, options, .. } = passes.cursors[cursor].owner;
         let (mut events, mut through) = (Events::default(), 0);
         while let Some((changes, revisions)) = passes.owed(cursor) {

@@ -16,7 +16,7 @@ use crate::Failure;
 
 /// A hub beside a log whose entries are given by a function.
 struct Node {
-    hub: Hub<()>,
+    hub: Hub,
     entry: fn(u64) -> Vec<(pb::Event, Option<Previous>)>,
     first: u64,
     limit: u64,
@@ -241,7 +241,10 @@ fn no_event_is_skipped_or_repeated_and_no_report_of_progress_lies() {
                 seen.values().all(|it| it.through == node.limit),
                 "seed {seed} left one behind"
             );
-            assert!(node.hub.close(*stream));
+            for id in seen.keys() {
+                node.hub.cancel(*stream, *id, at(0)).unwrap();
+            }
+            assert!(node.hub.watcher_bytes(*stream) == 0 && node.hub.close(*stream));
         }
         node.commit(node.limit + 1);
         assert!(node.hub.wanted_live().is_none(), "the log is read for nobody");

@@ -159,14 +159,20 @@ impl Charge {
         self.account.held_bytes.fetch_add(bytes, Relaxed);
         self.account.budget.held_bytes.fetch_add(bytes, Relaxed);
     }
+
+    /// Gives back some of this charge.
+    pub(super) fn release(&mut self, bytes: usize) {
+        let Account { budget, held_bytes, unreleased_bytes } = &*self.account;
+        self.bytes -= bytes;
+        held_bytes.fetch_sub(bytes, Relaxed);
+        budget.held_bytes.fetch_sub(bytes, Relaxed);
+        unreleased_bytes.update(Relaxed, Relaxed, |overdue| overdue.saturating_sub(bytes));
+    }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        let Account { budget, held_bytes, unreleased_bytes } = &*self.account;
-        held_bytes.fetch_sub(self.bytes, Relaxed);
-        budget.held_bytes.fetch_sub(self.bytes, Relaxed);
-        unreleased_bytes.update(Relaxed, Relaxed, |overdue| overdue.saturating_sub(self.bytes));
+        self.release(self.bytes);
     }
 }
 

@@ -239,7 +239,7 @@ impl Responder {
             stream: self.respond.begin_answer()?,
             batch_permits: Arc::new(Semaphore::new(BATCHES_UNSENT_MAX)),
             account: Arc::clone(self.charge.account()),
-            _call: self.charge,
+            charge: self.charge,
         })
     }
 
@@ -332,7 +332,8 @@ pub(super) struct Replies {
     stream: SendStream<Outgoing>,
     batch_permits: Arc<Semaphore>,
     pub(super) account: Arc<Account>,
-    _call: Charge,
+    /// It covers the call itself, and whatever else lasts as long.
+    pub(super) charge: Charge,
 }
 
 impl Replies {

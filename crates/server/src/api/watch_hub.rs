@@ -44,7 +44,7 @@ impl Duty {
     const ALL: [Self; 5] =
         [Self::RelayLimit, Self::ReadLive, Self::ReadOld, Self::Step, Self::Release];
 
-    fn is_due(self, hub: &Hub<Charge>) -> bool {
+    fn is_due(self, hub: &Hub) -> bool {
         match self {
             Self::RelayLimit => hub.has_streams(),
             Self::ReadLive => hub.wanted_live().is_some(),
@@ -58,7 +58,7 @@ impl Duty {
 /// What all watch streams of a node share.
 pub(super) struct WatchHub {
     backend: Arc<Backend>,
-    hub: Mutex<Hub<Charge>>,
+    hub: Mutex<Hub>,
     /// One for each [`Duty`].
     bells: [Notify; Duty::ALL.len()],
     /// Whether the node has a leader. It is kept up to date only while a stream is open.
@@ -91,7 +91,7 @@ impl WatchHub {
     }
 
     /// Lets `change` use the hub, and wakes the tasks for which that leaves work.
-    pub fn with<T>(&self, change: impl FnOnce(&mut Hub<Charge>) -> T) -> T {
+    pub fn with<T>(&self, change: impl FnOnce(&mut Hub) -> T) -> T {
         let mut hub = self.hub.lock();
         let outcome = change(&mut hub);
         for duty in Duty::ALL.into_iter().filter(|duty| duty.is_due(&hub)) {
@@ -180,11 +180,7 @@ impl WatchHub {
         });
     }
 
-    async fn read(
-        &self,
-        choose: impl FnOnce(&mut Hub<Charge>) -> Option<Wanted>,
-        reads: &LogReads,
-    ) {
+    async fn read(&self, choose: impl FnOnce(&mut Hub) -> Option<Wanted>, reads: &LogReads) {
         let Some(wanted) = choose(&mut self.hub.lock()) else { return };
         let log = self.backend.log.clone();
         let read = reads.run(move || {

@@ -28,7 +28,7 @@ const SCOPES: [(&str, &str); 4] = [("\0", "\0"), ("a", ""), ("b", "d"), ("d", ""
 
 /// One client's watch on one process. Like a stock client, it resumes at once after an error.
 pub struct Watcher {
-    hub: Hub<()>,
+    hub: Hub,
     /// The limit that the driver published last.
     limit: Result<WatchLimit, WatchRefusal>,
     stream: Option<StreamId>,

@@ -47,7 +47,7 @@ pub(super) fn start(service: &Arc<Service>, call: Call, needs_leader: bool) {
     let shared = Arc::clone(service);
     service.readers.spawn(async move {
         let (hub, id) = (&shared.watches, shared.watches.open());
-        let mut stream = Stream { service: &shared, id, replies };
+        let mut stream = Stream { service: &shared, id, replies, watcher_bytes: 0 };
         let outcome = tokio::select! {
             biased;
             why = hub.failure(id) => Err(why),
@@ -76,6 +76,8 @@ struct Stream<'a> {
     service: &'a Service,
     id: StreamId,
     replies: Replies,
+    /// How much of the call's charge is for its watchers. Charges of their own would each be taken for a stream.
+    watcher_bytes: usize,
 }
 
 impl Stream<'_> {
@@ -88,6 +90,11 @@ impl Stream<'_> {
         let mut asking = Asking::new(requests, hub, &self.replies.account);
         let mut confirmations = Confirmations::new(hub);
         loop {
+            let removed_bytes = self.watcher_bytes - hub.with(|hub| hub.watcher_bytes(id));
+            if removed_bytes > 0 {
+                self.replies.charge.release(removed_bytes);
+                self.watcher_bytes -= removed_bytes;
+            }
             let batch_permit = self.replies.batch_permit();
             let turn = async {
                 hub.turn_due(id).await;
@@ -120,12 +127,13 @@ impl Stream<'_> {
     ) -> Result<(), Failure> {
         let (hub, id, shown) = (&self.service.watches, self.id, self.shown_revision());
         let mut frames = Vec::new();
-        let mut answer_one = |hub: &mut Hub<_>, request| match request {
+        let mut answer_one = |hub: &mut Hub, request| match request {
             RequestUnion::CreateRequest(create) => {
                 let present = asked.present.filter(|_| create.start_revision == 0);
                 let header = self.header_at(present.unwrap_or(shown));
-                hub.create(id, &create, header, |bytes| self.replies.account.charge(bytes))
-                    .map(Some)
+                let charge =
+                    |bytes| self.replies.charge.grow(bytes).map(|()| self.watcher_bytes += bytes);
+                hub.create(id, &create, header, charge).map(Some)
             }
             RequestUnion::CancelRequest(cancel) => {
                 Ok(hub.cancel(id, cancel.watch_id, self.header_at(shown)))
