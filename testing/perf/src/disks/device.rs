@@ -36,6 +36,9 @@ pub struct Args {
     file: PathBuf,
     delay_microseconds: u64,
     bytes_per_second: NonZeroU64,
+    /// Reads and writes share the bandwidth.
+    #[arg(long)]
+    half_duplex: bool,
 }
 
 /// Serves the disk until the process is killed.
@@ -49,7 +52,12 @@ pub fn run(args: &Args) -> Result<()> {
 
     let delay = Duration::from_micros(args.delay_microseconds);
     let line = || DelayLine::start(delay, args.bytes_per_second);
-    let device = Device { image: Image::new(DISK_BYTES).into(), reads: line(), writes: line() };
+    let image = Image::new(DISK_BYTES).into();
+    // A real disk does not wait for a core. The threads that start from here on inherit this.
+    tidemark_task::prefer_short_time_slices();
+    let writes = line();
+    let reads = if args.half_duplex { writes.clone() } else { line() };
+    let device = Device { image, reads, writes };
     let session = Session::from_fd(device, fuse.into(), SessionACL::All, Config::default())?;
     println!("{READY}");
     Ok(session.run()?)
@@ -57,6 +65,7 @@ pub fn run(args: &Args) -> Result<()> {
 
 /// One direction of the way to a disk. Requests take turns at its bandwidth, and then all wait out
 /// the delay side by side.
+#[derive(Clone)]
 struct DelayLine(Sender<Pending>);
 
 struct Pending {

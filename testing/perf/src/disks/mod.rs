@@ -41,6 +41,9 @@ pub struct DiskSettings {
     /// The bytes a second that a `fast` or `network` disk writes, and reads [default: 2GB].
     #[arg(long = "disk-bandwidth", value_name = "SIZE")]
     pub bandwidth: Option<ByteSize>,
+    /// Reads and writes share that bandwidth, as they do on a cloud's volumes.
+    #[arg(long = "disk-half-duplex", requires = "bandwidth")]
+    pub is_half_duplex: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize)]
@@ -90,7 +93,7 @@ impl DiskSettings {
         if let Some(delay) = self.kind.delay() {
             // All devices start before any ext4 is mounted, so that none holds a copy of one.
             for dir in dirs {
-                disks.start_device(dir, delay, self.bandwidth.unwrap_or(DEFAULT_BANDWIDTH))?;
+                disks.start_device(dir, delay, self)?;
             }
             dirs.iter().try_for_each(|dir| disks.mount_ext4(dir))?;
             disks.direct_write = Some(time_direct_write(&dirs[0])?);
@@ -114,12 +117,14 @@ pub struct Disks {
 }
 
 impl Disks {
-    fn start_device(&mut self, dir: &Path, delay: Duration, bandwidth: ByteSize) -> Result<()> {
+    fn start_device(&mut self, dir: &Path, delay: Duration, settings: DiskSettings) -> Result<()> {
+        let bandwidth = settings.bandwidth.unwrap_or(DEFAULT_BANDWIDTH);
         let file = device_file(dir);
         File::create(&file)?;
         let mut command = command_that_dies_with_parent(std::env::current_exe()?);
         command.arg("device").arg(&file);
         command.args([delay.as_micros().to_string(), bandwidth.as_u64().to_string()]);
+        command.args(settings.is_half_duplex.then_some("--half-duplex"));
         let (process, output) = Process::spawn_piped(command)?;
         self.devices.push(process);
         self.mounts.push(file);

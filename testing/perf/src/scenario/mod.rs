@@ -6,6 +6,7 @@
 //! - In [`hostile`], one client sends expensive requests.
 //! - In [`loss`], nodes fail and return.
 //! - In [`upkeep`], nodes are restarted or replaced, and clients should not notice.
+//! - In [`background`], the disks have heavy work beside the log.
 //! - In [`slow`], one node becomes slow without failing.
 //! - In [`scale`], the log or the state is large.
 //! - In [`sparse`], the state is larger than the disk.
@@ -14,6 +15,7 @@
 //! directory of its own under `--out`.
 
 mod applying;
+mod background;
 mod generator;
 mod harness;
 mod hostile;
@@ -48,6 +50,9 @@ pub struct Scenario(&'static str, fn(&mut Harness) -> Result<()>, &'static str);
 #[rustfmt::skip]
 const SCENARIOS: &[Scenario] = &[
     Scenario("main", loss::main_job, "harbor with constant trimming and a follower's catch-up"),
+    Scenario("whole-job", background::whole_job, "harbor with trimming, while one follower catches up and another is rebuilt"),
+    Scenario("backup", background::backup, "harbor during a full backup, after --seconds of load"),
+    Scenario("overwrites", background::overwrites, "harbor on few keys, with a short history, while garbage is collected"),
     Scenario("harbor", steady::harbor, "harbor with constant trimming and no fault"),
     Scenario("small", steady::small, "small at 150,000 writes/s"),
     Scenario("small-rate", steady::small_rate, "finds the highest rate of small that keeps the budget"),
