@@ -185,7 +185,13 @@ impl Config {
     }
 
     pub(crate) fn for_scrub(&self) -> Option<ScrubConfig> {
-        let bytes_per_sec = self.scrub_bytes_per_second;
-        (bytes_per_sec > 0).then(|| ScrubConfig { bytes_per_sec, ..ScrubConfig::default() })
+        let default = ScrubConfig::default();
+        match self.scrub_bytes_per_second {
+            None => Some(default),
+            Some(0) => None,
+            Some(bytes_per_sec) => {
+                Some(ScrubConfig { bytes_per_sec, pass_time_max: Duration::MAX, ..default })
+            }
+        }
     }
 }

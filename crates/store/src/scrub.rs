@@ -1,7 +1,11 @@
 //! Reads all of the state's files, a piece at a time, to find corruption before a client's read does.
 
+use std::cmp::Reverse;
+use std::fs;
 use std::path::Path;
 use std::sync::{Arc, Weak};
+
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::blobs::{DamageReport, SlotChecker, recorded_damage};
 use crate::checksum::{CheckedFile, FileInfo};
@@ -10,13 +14,22 @@ use crate::directory::StateDirectory;
 use crate::error::StoreError;
 use crate::rocks::table_checksums;
 
+/// The file in a database's directory that says where the next pass begins. It is only advice, so it
+/// is never synced, and any eight bytes are valid.
+const PLACE: &str = "SCRUB";
+
 /// A pass over the files that were live when it began. It keeps no file from being deleted, so it
-/// may take days.
+/// may take hours.
+///
+/// The files lie on a circle, each at the hash of its name. A pass goes once around it, and begins where
+/// the last one had come to. So every file has its turn, however often the node restarts.
 pub struct Scrub {
     database: Weak<Database>,
     files: Vec<FileInfo>,
     /// A file's CRC misses a misdirected write of values that end with their own, so each is checked too.
     current: Option<(CheckedFile, SlotChecker)>,
+    /// The size of the files that it has begun since it saved its place.
+    unsaved_bytes: u64,
 }
 
 impl Scrub {
@@ -25,13 +38,14 @@ impl Scrub {
         let tables = table_checksums(database.rocks.db(), database.path());
         let mut files = tables.map_err(|error| database.fail_if_damage(error))?;
         database.blobs.with_list(|list| files.extend(list.files()));
-        // A restart begins a new pass. In a fixed order, the last files might never have their turn.
-        fastrand::shuffle(&mut files);
+        let saved = fs::read(database.path().join(PLACE)).ok().and_then(|it| it.try_into().ok());
+        let start = saved.map_or_else(|| fastrand::u64(..), u64::from_le_bytes);
+        files.sort_by_cached_key(|file| Reverse(place_of(file).wrapping_sub(start)));
         Ok(Self::of_files(database, files))
     }
 
     pub(crate) fn of_files(database: &Arc<Database>, files: Vec<FileInfo>) -> Self {
-        Self { database: Arc::downgrade(database), files, current: None }
+        Self { database: Arc::downgrade(database), files, current: None, unsaved_bytes: 0 }
     }
 
     /// Reads one piece and returns its length, or `None` at the end of the pass. A bad blob file
@@ -52,12 +66,21 @@ impl Scrub {
             self.current = None;
         }
         let Some(file) = self.files.pop() else { return Ok(None) };
+        if self.unsaved_bytes >= database.blobs.context().config.blob_file_bytes_max() {
+            self.unsaved_bytes = 0;
+            let _ = fs::write(database.path().join(PLACE), place_of(&file).to_le_bytes());
+        }
+        self.unsaved_bytes += file.size;
         match CheckedFile::open(database.blobs.context().disk().clone(), database.path(), &file) {
             Ok(opened) => self.current = Some((opened, database.blobs.slot_checker(&file.name))),
             Err(error) => report_if_live(&database, &file, error)?,
         }
         Ok(Some(0))
     }
+}
+
+fn place_of(file: &FileInfo) -> u64 {
+    xxh3_64(file.name.as_bytes())
 }
 
 /// A read error counts only if the file is still part of the state. Compaction may have replaced it

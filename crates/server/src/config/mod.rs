@@ -82,10 +82,10 @@ pub struct Config {
     pub memory_warning: Option<String>,
     /// How long a leader may be silent.
     pub election_timeout: Duration,
-    /// The rate to which background I/O is throttled. With 0 it is not throttled.
+    /// The cap on the rate of catch-up, transfers, backups, watchers and the scrub. With 0 there is none.
     pub background_bytes_per_second: u64,
-    /// The rate at which the scrubber reads. With 0 it does not run.
-    pub scrub_bytes_per_second: u64,
+    /// The rate at which the scrubber reads. With 0 it does not run, and with `None` it follows the state's size.
+    pub scrub_bytes_per_second: Option<u64>,
     /// TLS towards clients.
     pub client_tls: Option<TlsFiles>,
     /// Mutual TLS between members. Its `ca` is always given.
@@ -231,8 +231,8 @@ impl Config {
             cache_limit_bytes,
             memory_warning,
             election_timeout: given.election_timeout.map_or(Duration::from_millis(300), Into::into),
-            background_bytes_per_second: bytes(given.background_rate, 512 * MIB),
-            scrub_bytes_per_second: bytes(given.scrub_rate, 8 * MIB),
+            background_bytes_per_second: bytes(given.background_rate, 768 * MIB),
+            scrub_bytes_per_second: given.scrub_rate.map(|rate| rate.as_u64()),
             client_tls: tls_files("", given.cert_file, given.key_file, given.client_ca_file)?,
             peer_tls: tls_files(
                 "peer-",

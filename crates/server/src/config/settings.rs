@@ -94,10 +94,11 @@ pub struct Settings {
     /// How long a leader may be silent before it is replaced [default: 300ms]
     #[arg(long, env = "TIDEMARK_ELECTION_TIMEOUT", value_name = "TIME")]
     pub election_timeout: Option<humantime::Duration>,
-    /// Bytes a second for catch-up, transfers and backups; 0 is no limit [default: 512MiB]
+    /// The most bytes a second for catch-up, transfers and backups; 0 is no cap [default: 768MiB]
     #[arg(long, env = "TIDEMARK_BACKGROUND_RATE", value_name = "SIZE", value_parser = rate)]
     pub background_rate: Option<ByteSize>,
-    /// Bytes a second that are reread to find corruption; 0 turns that off [default: 8MiB]
+    /// Bytes a second that are reread to find corruption; 0 turns that off [default: 8MiB, or enough
+    /// to read the state in 12 hours]
     #[arg(long, env = "TIDEMARK_SCRUB_RATE", value_name = "SIZE", value_parser = rate)]
     pub scrub_rate: Option<ByteSize>,
     /// No longer a setting. It is read only so that it can be refused with a reason

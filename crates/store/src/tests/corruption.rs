@@ -365,6 +365,30 @@ fn passes_that_are_always_cut_short_still_come_to_every_file() {
 }
 
 #[test]
+fn a_pass_goes_on_where_it_was_before_a_restart_and_still_reads_every_file() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+    let store = open(dir.path());
+    for key in 0..12 {
+        let value = vec![1; (1 << 20) + key * 100];
+        model.run(&put(format!("key{key}"), value)).unwrap();
+        store.apply(&model.log[key..]).unwrap();
+    }
+    store.snapshot_and_wait().unwrap();
+    // The last piece of each large file has a size of its own, which shows the order of the files.
+    let order = |store: &Store, count| -> Vec<_> {
+        let mut pass = store.scrub().unwrap();
+        let pieces = std::iter::from_fn(|| pass.step().unwrap());
+        let ends = pieces.filter(|bytes| (100..=1100).contains(bytes) && bytes % 100 == 0);
+        ends.take(count).collect()
+    };
+    let before = order(&store, 6);
+    drop(store);
+    let after = order(&open(dir.path()), usize::MAX);
+    assert_eq!(after.len(), 11);
+    assert!(after[..7].iter().all(|file| !before[..4].contains(file)), "{before:?} {after:?}");
+}
+
+#[test]
 fn a_directory_deleted_under_a_running_state_is_rebuilt_either_way() {
     let (model, donor) = stopped_state();
     let donor = open(donor.path());

@@ -19,8 +19,8 @@ use tidemark_task::{BackgroundTask, TaskQueue};
 
 /// Every step counts as at least this many bytes, which covers the cost of opening a file.
 const STEP_BYTES_MIN: usize = 4 << 10;
-/// If a step ran late, the following steps may make up for this much of the delay.
-const CREDIT_MAX: Duration = Duration::from_millis(100);
+/// The steps may make up for this much of a delay, such as the wait for this member's turn.
+const CREDIT_MAX: Duration = Duration::from_secs(3);
 
 /// How hard the scrub works.
 #[derive(Clone, Copy, Debug)]
@@ -28,13 +28,19 @@ pub struct ScrubConfig {
     /// The rate at which the state is read, if the scheduler allows it. This is `--scrub-rate`. The
     /// log, which is small and soon truncated, is read at half of that rate.
     pub bytes_per_sec: u64,
+    /// A state that would take longer than this at that rate is read faster.
+    pub pass_time_max: Duration,
     /// The pause before the first pass, and after each.
     pub rest: Duration,
 }
 
 impl Default for ScrubConfig {
     fn default() -> Self {
-        Self { bytes_per_sec: 16 << 20, rest: Duration::from_secs(30) }
+        Self {
+            bytes_per_sec: 8 << 20,
+            pass_time_max: Duration::from_hours(12),
+            rest: Duration::from_secs(30),
+        }
     }
 }
 
@@ -48,11 +54,12 @@ enum Part {
 struct Schedule {
     config: ScrubConfig,
     due: [Instant; 2],
+    state_bytes: u64,
 }
 
 impl Schedule {
     fn new(config: ScrubConfig, now: Instant) -> Self {
-        Self { config, due: [now + config.rest; 2] }
+        Self { config, due: [now + config.rest; 2], state_bytes: 0 }
     }
 
     fn next(&self) -> (Part, Instant) {
@@ -63,7 +70,12 @@ impl Schedule {
     /// Schedules a part's next step, after one that has `read` so many bytes or has ended its pass.
     fn advance(&mut self, part: Part, read: Option<usize>, now: Instant) {
         let rate = self.config.bytes_per_sec.max(1) as f64;
-        let rate = if part == Part::Log { rate / 2.0 } else { rate };
+        let rate = match part {
+            Part::Log => rate / 2.0,
+            Part::State => {
+                rate.max(self.state_bytes as f64 / self.config.pass_time_max.as_secs_f64())
+            }
+        };
         let due = &mut self.due[part as usize];
         *due = read.map_or(now + self.config.rest, |bytes| {
             let start = now.checked_sub(CREDIT_MAX).unwrap_or(now).max(*due);
@@ -110,6 +122,7 @@ impl<F: FnMut(Index)> Passes<F> {
             let (part, _) = schedule.next();
             let read = if part == Part::Log { self.log_step() } else { self.state_step() };
             let (read, now) = (read.map(|bytes| bytes.max(STEP_BYTES_MIN)), Instant::now());
+            schedule.state_bytes = self.store.stats().disk_bytes;
             schedule.advance(part, read, now);
             let mut turn = scheduler.turn(Class::Scrub, read.unwrap_or(0));
             if turn.any(|nap| queue.recv_timeout(nap).is_err()) {

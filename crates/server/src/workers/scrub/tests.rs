@@ -14,7 +14,11 @@ fn corruption_that_no_read_would_touch_is_found_in_the_log_and_the_state() {
     append(&log, &entries);
     store.apply(&entries).unwrap();
     store.snapshot_and_wait().unwrap();
-    let config = ScrubConfig { bytes_per_sec: 1 << 30, rest: Duration::from_millis(1) };
+    let config = ScrubConfig {
+        bytes_per_sec: 1 << 30,
+        rest: Duration::from_millis(1),
+        ..Default::default()
+    };
     let found = move |through| _ = found.send(through);
     let _scrubber =
         Scrubber::start(store.clone(), log.reader(), Scheduler::default(), config, found).unwrap();
@@ -58,7 +62,7 @@ fn a_pass_over_the_state_counts_the_bytes_that_it_reads() {
 #[test]
 fn the_state_gets_its_whole_rate_beside_an_endless_log_on_a_slow_disk() {
     const PIECE: usize = 256 << 10;
-    let config = ScrubConfig { bytes_per_sec: 8 << 20, rest: Duration::from_secs(30) };
+    let config = ScrubConfig::default();
     let mut now = Instant::now();
     let (mut schedule, end) = (Schedule::new(config, now), now + Duration::from_secs(130));
     let mut read = [0; 2];
@@ -70,4 +74,20 @@ fn the_state_gets_its_whole_rate_beside_an_endless_log_on_a_slow_disk() {
     }
     let mib = [Part::Log, Part::State].map(|part| read[part as usize] >> 20);
     assert!(mib[0].abs_diff(400) <= 1 && mib[1].abs_diff(800) <= 1, "{mib:?}");
+}
+
+#[test]
+fn two_terabytes_are_read_in_twelve_hours_in_one_turn_of_five() {
+    const PIECE: usize = 1 << 20;
+    let (config, began) = (ScrubConfig::default(), Instant::now());
+    let mut schedule = Schedule { state_bytes: 2 << 40, ..Schedule::new(config, began) };
+    let mut now = began;
+    for _ in 0..(2 << 40) / PIECE {
+        now = now.max(schedule.due[Part::State as usize]) + Duration::from_millis(2);
+        if (now - began).as_millis() % 2000 >= 400 {
+            now = began + Duration::from_secs((now - began).as_secs() / 2 * 2 + 2);
+        }
+        schedule.advance(Part::State, Some(PIECE), now);
+    }
+    assert_eq!((now - began).as_secs() / 60, 12 * 60);
 }
