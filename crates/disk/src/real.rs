@@ -173,6 +173,10 @@ impl File for RealFile {
         self.file.metadata().map(|metadata| stat(&metadata))
     }
 
+    fn start_writeback(&self, offset: u64) {
+        platform::start_writeback(&self.file, offset);
+    }
+
     fn evict(&self) -> io::Result<()> {
         self.evict_from(0)
     }

@@ -80,6 +80,9 @@ pub trait File: Debug + Send + Sync {
     }
     /// Describes the file, even if it has no name any more.
     fn stat(&self) -> io::Result<Stat>;
+    /// Starts to write the bytes from `offset` on to the disk, and does not wait for that. It makes
+    /// nothing durable. It is only advice, and does nothing unless it is overridden.
+    fn start_writeback(&self, _offset: u64) {}
     /// Drops the file's clean pages from the page cache.
     fn evict(&self) -> io::Result<()>;
     /// Drops those from `offset` on. It is only advice, and does nothing unless it is overridden.

@@ -1,11 +1,14 @@
 //! The methods of a running log, which any thread may call.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use crate::progress::Stage;
 use crate::wait::Goal;
 use crate::workers::Shared;
-use crate::{Config, Entry, Index, Meta, Op, Position, Reader, Result, Stats, Ticket, Wait};
+use crate::{
+    Config, Entry, Index, Meta, Op, Position, Reader, Result, Stats, SyncTotals, Ticket, Wait,
+};
 
 /// Submits to a running [`Log`](crate::Log), and waits for it. Clones are cheap.
 ///
@@ -78,6 +81,11 @@ impl Handle {
     /// Figures for metrics.
     pub fn stats(&self) -> Stats {
         self.shared.engine.stats()
+    }
+
+    /// The syncs so far. It is cheap enough for a host that paces its other I/O by their latency.
+    pub fn sync_totals(&self) -> SyncTotals {
+        self.shared.sync_clock.lock().totals(Instant::now())
     }
 
     /// Waits until this operation and all before it survive a power loss.

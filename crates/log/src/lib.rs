@@ -59,6 +59,7 @@ mod stall;
 mod stats;
 #[cfg(feature = "test-util")]
 mod stepped;
+mod sync_clock;
 mod terms;
 mod wait;
 mod workers;
@@ -81,6 +82,7 @@ pub use shared_segment::{SealedSegment, SegmentPart};
 pub use stats::{Histogram, Stats};
 #[cfg(feature = "test-util")]
 pub use stepped::{Step, SteppedLog};
+pub use sync_clock::SyncTotals;
 pub use terms::Terms;
 /// All that is needed to implement [`Disk`].
 pub use tidemark_disk as disk;

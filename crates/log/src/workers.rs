@@ -17,6 +17,7 @@ use crate::mutex::Mutex;
 use crate::notify::Notify;
 use crate::progress::{Progress, Stage};
 use crate::stall::StallDetector;
+use crate::sync_clock::SyncClock;
 use crate::{Config, Error, Mode, Notice, Op, Result, Ticket};
 
 /// How long the ack mark waits to share the next fsync of entries, when no notice depends on it.
@@ -39,6 +40,7 @@ thread_local! {
 pub(crate) struct Shared {
     pub engine: Engine,
     pub progress: Arc<Progress>,
+    pub sync_clock: Mutex<SyncClock>,
     closing: AtomicBool,
     /// The highest ticket that has been given out.
     submitted: AtomicU64,
@@ -65,6 +67,7 @@ impl Shared {
         Self {
             engine,
             progress,
+            sync_clock: Mutex::default(),
             closing: AtomicBool::new(false),
             submitted: AtomicU64::new(0),
             watchdog_is_idle: AtomicBool::new(false),
@@ -244,10 +247,14 @@ impl Shared {
         let Some(batch) = syncer.take(&self.engine) else { return Ok(()) };
         self.writer_wakeup.notify();
         let Config { mode, mark_delay, .. } = &self.engine.config;
-        let started = Instant::now();
-        if syncer.sync_batch(&self.engine, &batch)? {
+        if batch.entries > 0 {
+            self.sync_clock.lock().begin(Instant::now());
+        }
+        syncer.sync_batch(&self.engine, &batch)?;
+        if batch.entries > 0 {
             let now = Instant::now();
-            self.engine.stats.lock().sync_micros.record((now - started).as_micros() as u64);
+            let time = self.sync_clock.lock().end(batch.bytes, now);
+            self.engine.stats.lock().sync_micros.record(time.as_micros() as u64);
             // If a notice waits for the ack mark and no delay is set, it is synced below instead.
             self.plan_mark(now + if mark_delay.is_zero() { MARK_DELAY } else { *mark_delay });
         }

@@ -1,5 +1,6 @@
 //! The classes of background work, and what each is entitled to.
 
+pub(crate) const CLASSES: usize = Class::ALL.len();
 const MIB: f64 = (1 << 20) as f64;
 
 /// What a piece of I/O is for. The log's appends have no class, because they never wait.
@@ -7,7 +8,9 @@ const MIB: f64 = (1 << 20) as f64;
 pub enum Class {
     /// Bringing a member up to date: old log, the state, and replaying the log.
     Member,
-    /// Writing the state's tables and blob files, and compacting the tables.
+    /// Moving values from memory to blob files.
+    Blobs,
+    /// Writing the state's tables, and compacting them.
     State,
     /// Collecting the garbage in blob files.
     Collection,
@@ -19,32 +22,56 @@ pub enum Class {
     Scrub,
 }
 
+/// What a class is entitled to while the log is busy. Rates are in bytes a second.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Terms {
+    /// The rate that it gets however slow the log is, and when it is not this member's turn.
+    pub floor: f64,
+    /// The rate at which it begins.
+    pub resting: f64,
+    /// Its rate is multiplied by this after a period in which it used that rate, and the log was quick.
+    pub growth: f64,
+    /// The same after a period in which the log was slow. A class that falls faster and rises more
+    /// slowly than another ends at its floor while both want more than the disk has.
+    pub cut: f64,
+    /// Its share of the operator's cap. With `None` the cap does not apply, since writes would stop
+    /// if it held back the upkeep of the state.
+    pub weight: Option<f64>,
+}
+
 impl Class {
     /// Every class, in the order of their numbers.
-    pub const ALL: [Self; 6] =
-        [Self::Member, Self::State, Self::Collection, Self::Backup, Self::Watch, Self::Scrub];
+    pub const ALL: [Self; 7] = [
+        Self::Member,
+        Self::Blobs,
+        Self::State,
+        Self::Collection,
+        Self::Backup,
+        Self::Watch,
+        Self::Scrub,
+    ];
 
-    /// The classes that have work share the budget in these proportions.
-    pub(crate) fn weight(self) -> f64 {
-        match self {
-            Self::Member => 32.0,
-            Self::State => 8.0,
-            Self::Collection | Self::Backup | Self::Watch => 4.0,
-            Self::Scrub => 1.0,
-        }
+    pub(crate) fn terms(self) -> Terms {
+        #[rustfmt::skip]
+        let (floor, resting, growth, cut, weight) = match self {
+            Self::Member =>     (32.0, 512.0, 1.25, 0.8, Some(32.0)),
+            Self::Blobs =>      (32.0, 128.0, 1.15, 0.7, None),
+            Self::State =>      ( 8.0,  32.0, 1.05, 0.7, None),
+            Self::Collection => ( 4.0, 256.0, 1.15, 0.7, None),
+            Self::Backup =>     (16.0, 256.0, 1.2,  0.7, Some(4.0)),
+            Self::Watch =>      ( 8.0, 128.0, 1.2,  0.7, Some(4.0)),
+            Self::Scrub =>      ( 2.0,  64.0, 1.15, 0.5, Some(1.0)),
+        };
+        Terms { floor: floor * MIB, resting: resting * MIB, growth, cut, weight }
     }
 
-    /// The bytes a second that it gets however small the budget is.
-    pub(crate) fn floor(self) -> f64 {
-        match self {
-            Self::Member => 32.0 * MIB,
-            Self::State | Self::Collection | Self::Backup | Self::Watch => 8.0 * MIB,
-            Self::Scrub => 2.0 * MIB,
-        }
+    /// Whether every member has this work at about the same time, so that they should take turns.
+    pub(crate) fn takes_turns(self) -> bool {
+        matches!(self, Self::State | Self::Collection | Self::Scrub)
     }
 
-    /// Whether the operator's cap applies. Writes would stop if it held back the state's own upkeep.
-    pub(crate) fn is_capped(self) -> bool {
-        !matches!(self, Self::State | Self::Collection)
+    /// Whether a member that is behind needs this work in order to catch up.
+    pub(crate) fn serves_catching_up(self) -> bool {
+        matches!(self, Self::Member | Self::Blobs | Self::State)
     }
 }

@@ -11,10 +11,15 @@
 //! scheduler.take(Class::Backup, 1 << 20); // Now read the megabyte.
 //! ```
 //!
+//! While the log is busy, each class has a rate that follows the log's latency (`paces`), and the members
+//! take turns at the work that all of them have (`turns`). While it is quiet, only the operator's cap applies (`shares`).
+//!
 //! The scheduler only advises. If it is wrong, something is slower, and nothing is unsafe.
 
 mod class;
+mod paces;
 mod shares;
+mod turns;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -22,14 +27,15 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 
 pub use self::class::Class;
+pub use self::paces::Observation;
 use self::shares::Shares;
+pub use self::turns::has_turn;
 
-/// The most bytes a second for all background work together.
-const BUDGET_MAX: f64 = (2_u64 << 30) as f64;
 /// How soon whoever is waiting notices that the rates have changed.
 const NAP_MAX: Duration = Duration::from_millis(20);
 
-/// One node's scheduler. Clones share it. The default one has no cap.
+/// One node's scheduler. Clones share it. The default one has no cap, and limits nothing until it
+/// [observes](Self::observe) a busy log.
 #[derive(Clone, Debug)]
 pub struct Scheduler(Arc<Mutex<Shares>>);
 
@@ -44,7 +50,7 @@ impl Scheduler {
     /// means no limit. It is `--background-rate`.
     pub fn new(cap: u64) -> Self {
         let cap = if cap == 0 { f64::INFINITY } else { cap as f64 };
-        Self(Arc::new(Shares::new(BUDGET_MAX, cap, Instant::now()).into()))
+        Self(Arc::new(Shares::new(cap, Instant::now()).into()))
     }
 
     /// Blocks until a piece of `bytes` may be read or written.
@@ -74,10 +80,15 @@ impl Scheduler {
         Turn { place: self.shares().add(class, bytes), class, scheduler: self.clone() }
     }
 
-    /// Says whether commits wait for a member to catch up. While they do, [`Class::Member`] has no
-    /// limit, because every wait would lengthen the outage.
-    pub fn set_member_awaited(&self, is_awaited: bool) {
-        self.shares().is_member_awaited = is_awaited;
+    /// Says how soon writes will have to wait for this class's work, from 0 to 1. Urgency raises its
+    /// floor. At 1 writes are waiting, so it has no limit at all, and the cap does not apply.
+    pub fn set_urgency(&self, class: Class, urgency: f32) {
+        self.shares().paces.set_urgency(class, urgency);
+    }
+
+    /// Tells the scheduler how the log is doing. Call it several times in each 100 ms.
+    pub fn observe(&self, log: Observation) {
+        self.shares().observe(log);
     }
 
     fn shares(&self) -> MutexGuard<'_, Shares> {

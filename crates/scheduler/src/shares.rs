@@ -1,4 +1,4 @@
-//! Divides a budget of bytes a second among the classes that have work. It reads no clock.
+//! Serves each class at its rate, and divides the operator's cap among them. It reads no clock.
 //!
 //! Each class has a queue of bytes, which drains at that class's rate. A piece may begin once the
 //! bytes before it have drained. So a piece waits for its own class alone, however many pieces the
@@ -6,9 +6,9 @@
 
 use std::time::{Duration, Instant};
 
-use crate::class::Class;
+use crate::class::{CLASSES, Class};
+use crate::paces::{Observation, Paces};
 
-const CLASSES: usize = Class::ALL.len();
 /// A queue goes on draining for this long after it is empty. Timers fire late, which must not cost rate.
 const CREDIT_SECONDS: f64 = 0.002;
 
@@ -23,19 +23,21 @@ struct Queue {
 
 #[derive(Debug)]
 pub(crate) struct Shares {
-    /// The bytes a second for all classes together.
-    pub budget: f64,
-    /// The bytes a second for the [capped](Class::is_capped) classes together.
+    pub paces: Paces,
+    /// The bytes a second for the classes that have a weight, together.
     cap: f64,
-    /// Whether commits wait for a member, whose class then has no limit.
-    pub is_member_awaited: bool,
     queues: [Queue; CLASSES],
     drained_at: Instant,
 }
 
 impl Shares {
-    pub fn new(budget: f64, cap: f64, now: Instant) -> Self {
-        Self { budget, cap, is_member_awaited: false, queues: Default::default(), drained_at: now }
+    pub fn new(cap: f64, now: Instant) -> Self {
+        Self { paces: Paces::new(now), cap, queues: Default::default(), drained_at: now }
+    }
+
+    pub fn observe(&mut self, log: Observation) {
+        let served = self.queues.map(|queue| queue.drained.min(queue.added));
+        self.paces.observe(log, served, self.drained_at);
     }
 
     /// Queues a piece, and returns its place.
@@ -53,18 +55,18 @@ impl Shares {
     /// How long the piece at `place` has to wait, if the rates stay as they are.
     pub fn wait(&self, class: Class, place: f64) -> Duration {
         let ahead = place - self.queues[class as usize].drained;
-        if ahead < 1.0 || self.is_exempt(class) {
+        if ahead < 1.0 || self.paces.is_exempt(class) {
             return Duration::ZERO;
         }
         Duration::try_from_secs_f64(ahead / self.rates()[class as usize]).unwrap_or(Duration::MAX)
     }
 
-    /// Drains the queues up to `now`. Whenever one runs out of work, the others take its share.
+    /// Drains the queues up to `now`. Whenever one runs out of work, the others take its share of the cap.
     pub fn drain(&mut self, now: Instant) {
         let mut seconds = now.saturating_duration_since(self.drained_at).as_secs_f64();
         self.drained_at = self.drained_at.max(now);
-        if self.is_member_awaited {
-            let queue = &mut self.queues[Class::Member as usize];
+        for class in Class::ALL.into_iter().filter(|class| self.paces.is_exempt(*class)) {
+            let queue = &mut self.queues[class as usize];
             queue.drained = queue.added;
             queue.busy_until = queue.added;
         }
@@ -85,24 +87,23 @@ impl Shares {
         }
     }
 
-    fn is_exempt(&self, class: Class) -> bool {
-        class == Class::Member && self.is_member_awaited
-    }
-
     /// The bytes a second at which each queue drains now.
     fn rates(&self) -> [f64; CLASSES] {
-        let has_work = |class: Class| {
+        let limit = |class: Class| {
             let queue = &self.queues[class as usize];
-            queue.drained < queue.busy_until
+            let has_work = queue.drained < queue.busy_until;
+            if has_work { self.paces.limit(class, self.drained_at) } else { 0.0 }
         };
-        let weights: f64 =
-            Class::ALL.into_iter().filter(|it| has_work(*it)).map(Class::weight).sum();
-        let share = |class: Class| (self.budget * class.weight() / weights).max(class.floor());
-        let mut rates = Class::ALL.map(|class| if has_work(class) { share(class) } else { 0.0 });
-        let capped = || Class::ALL.into_iter().filter(|class| class.is_capped());
-        let wanted: f64 = capped().map(|class| rates[class as usize]).sum();
-        if wanted > self.cap {
-            capped().for_each(|class| rates[class as usize] *= self.cap / wanted);
+        let mut rates = Class::ALL.map(limit);
+        let weights = Class::ALL.map(|class| class.terms().weight.unwrap_or(0.0));
+        // The most modest class goes first, so that the others get what it leaves of its share.
+        let mut order: [usize; CLASSES] = std::array::from_fn(|at| at);
+        order.sort_by(|a, b| (rates[*a] / weights[*a]).total_cmp(&(rates[*b] / weights[*b])));
+        let (mut left, mut weights_left) = (self.cap, weights.iter().sum::<f64>());
+        for at in order.into_iter().filter(|at| weights[*at] > 0.0) {
+            rates[at] = rates[at].min(left * weights[at] / weights_left);
+            left -= rates[at];
+            weights_left -= weights[at];
         }
         rates
     }
@@ -113,10 +114,9 @@ mod tests {
     use super::*;
 
     const MIB: usize = 1 << 20;
-    const NO_CAP: f64 = f64::INFINITY;
 
-    fn shares(budget_mib: f64, cap_mib: f64) -> Shares {
-        Shares::new(budget_mib * MIB as f64, cap_mib * MIB as f64, Instant::now())
+    fn shares(cap_mib: f64) -> Shares {
+        Shares::new(cap_mib * MIB as f64, Instant::now())
     }
 
     /// Runs one greedy worker for each of `classes` for ten seconds, with timers that are up to 1 ms
@@ -137,8 +137,8 @@ mod tests {
     }
 
     #[test]
-    fn a_class_that_is_alone_gets_the_whole_budget_however_long_it_was_idle() {
-        let mut shares = shares(600.0, NO_CAP);
+    fn a_class_that_is_alone_gets_the_whole_cap_however_long_it_was_idle() {
+        let mut shares = shares(600.0);
         run(&mut shares, &[Class::Backup, Class::Member]);
         shares.drain(shares.drained_at + Duration::from_mins(1));
         assert_eq!(run(&mut shares, &[Class::Backup])[Class::Backup as usize], 600);
@@ -149,35 +149,43 @@ mod tests {
         for watchers in [1, 200] {
             let mut classes = vec![Class::Watch; watchers];
             classes.push(Class::Member);
-            let got = run(&mut shares(360.0, NO_CAP), &classes);
+            let got = run(&mut shares(360.0), &classes);
             assert_eq!([got[Class::Member as usize], got[Class::Watch as usize]], [320, 40]);
         }
     }
 
     #[test]
-    fn without_any_budget_each_class_gets_its_floor() {
-        let floors = Class::ALL.map(|class| class.floor() as u64 >> 20);
-        assert_eq!(run(&mut shares(0.0, NO_CAP), &Class::ALL), floors);
+    fn the_cap_goes_before_the_floors_and_spares_the_upkeep_of_the_state() {
+        let got = run(&mut shares(9.0), &[Class::Member, Class::Backup, Class::State]);
+        assert_eq!([got[Class::Member as usize], got[Class::Backup as usize]], [8, 1]);
+        assert!(got[Class::State as usize] > 1000);
     }
 
     #[test]
-    fn the_cap_goes_before_the_floors_and_spares_the_upkeep_of_the_state() {
-        let got = run(&mut shares(440.0, 9.0), &[Class::Member, Class::Backup, Class::State]);
-        assert_eq!(got, [8, 80, 0, 1, 0, 0]);
+    fn a_class_keeps_to_its_pace_and_leaves_the_rest_of_the_cap_to_the_others() {
+        let mut shares = shares(100.0);
+        let [member, scrub] = [Class::Member, Class::Scrub].map(|class| {
+            shares.add(class, 98 * MIB);
+            shares.add(class, 0)
+        });
+        let sync_time = Duration::from_millis(1);
+        shares.observe(Observation { sync_time, ..Observation::default() });
+        assert_eq!(shares.wait(Class::Member, member), Duration::from_secs(1));
+        assert_eq!(shares.wait(Class::Scrub, scrub), Duration::from_secs(49));
     }
 
     #[test]
     fn a_member_that_commits_wait_for_neither_waits_nor_pays_later_and_the_others_still_wait() {
-        let mut shares = shares(100.0, 0.001);
+        let mut shares = shares(0.001);
         let [member, backup] = [Class::Member, Class::Backup].map(|class| {
             shares.add(class, MIB);
             shares.add(class, MIB)
         });
         assert!(shares.wait(Class::Member, member) > Duration::from_mins(1));
-        shares.is_member_awaited = true;
+        shares.paces.set_urgency(Class::Member, 1.0);
         assert_eq!(shares.wait(Class::Member, member), Duration::ZERO);
         shares.drain(shares.drained_at);
-        shares.is_member_awaited = false;
+        shares.paces.set_urgency(Class::Member, 0.0);
         let member = shares.add(Class::Member, MIB);
         assert_eq!(shares.wait(Class::Member, member), Duration::ZERO);
         assert!(shares.wait(Class::Backup, backup) > Duration::from_mins(1));

@@ -31,6 +31,7 @@ use crate::peer::{Links, PeerEvent, RosterPublisher};
 use crate::polling::Polling;
 use crate::workers::apply::{Applier, Report};
 use crate::workers::readers::{ReaderEvent, Readers};
+use crate::workers::scheduling;
 use crate::workers::snapshot_barrier::SnapshotBarrier;
 use crate::workers::space::{SpaceEvent, SpaceMonitor};
 
@@ -250,7 +251,7 @@ impl Driver {
         self.answers.tick(self.core.replica().is_leader(), now);
         self.polling.tick(now);
         self.reporter.tick(self.core.replica());
-        self.catch_up.scheduler.set_member_awaited(self.core.replica().do_writes_await_catch_up());
+        scheduling::inform(&self.catch_up.scheduler, &self.log, self.core.replica());
     }
 
     fn handle(&mut self, event: Event, now: Instant) -> Flow {

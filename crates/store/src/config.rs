@@ -38,9 +38,6 @@ pub struct StoreConfig {
     pub open_files_max: usize,
     /// How many threads compact, at low priority. One more flushes the memtables, at normal priority.
     pub compaction_threads: usize,
-    /// The rate at which RocksDB writes while it keeps up. As long as RocksDB uses all of it, the rate
-    /// rises by 5% every 100 ms. So it smooths bursts without capping the throughput.
-    pub write_bytes_per_sec: u64,
     /// Garbage in blob files may take this much disk space, plus a share that grows with the state.
     pub garbage_bytes_min: u64,
     /// That share is as large as the live blobs, up to this size. Beyond it, it is a third of them.
@@ -79,7 +76,6 @@ impl StoreConfig {
             // An open table holds some tens of KB that the cache does not account for.
             open_files_max: (memory_bytes / (256 * KIB)).min(files_allowed / 4).max(32),
             compaction_threads: (memory_bytes / (256 * MIB)).clamp(1, 4),
-            write_bytes_per_sec: 32 * MIB as u64,
             garbage_bytes_min: memory_bytes as u64 / 4,
             lenient_garbage_bytes: 16 * GIB,
             collection_debt_bytes_max: (2 * memory_bytes as u64).min(2 * GIB),
@@ -118,6 +114,14 @@ impl StoreConfig {
     /// The most that one compaction of tables of this size writes. RocksDB takes up to 25 files.
     pub(crate) fn compaction_space_bytes(&self, table_bytes: u64) -> u64 {
         table_bytes.min(25 * self.table_file_bytes())
+    }
+
+    /// How soon flushes and compaction will slow the clients, from 0 to 1. It is 1 once they do.
+    pub(crate) fn urgency(&self, backlog: Backlog) -> f32 {
+        let memtable = self.memtable_bytes() as u64;
+        ramp(backlog.memtable_bytes, (memtable, memtable * 5 / 2))
+            .max(ramp(backlog.level_0_files, (LEVEL_0_FILES.0 / 2, LEVEL_0_FILES.0)))
+            .max(ramp(backlog.debt_bytes, (0, COMPACTION_DEBT_BYTES.0)))
     }
 
     /// How far flushes and compaction have fallen behind, from 0 to 1.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidemark_log::{Index, Position};
+use tidemark_scheduler::Class;
 
 use crate::config::Backlog;
 use crate::database::Database;
@@ -62,6 +63,7 @@ impl StoreStats {
             level_0_files: rocks.property("rocksdb.num-files-at-level0"),
             debt_bytes: rocks.property("rocksdb.estimate-pending-compaction-bytes"),
         };
+        config.scheduler.set_urgency(Class::State, config.urgency(backlog));
         let mut stats = Self {
             snapshot,
             snapshot_time: rocks.last_flush_time(),

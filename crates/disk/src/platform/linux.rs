@@ -1,5 +1,6 @@
 //! The calls that only Linux has.
 
+use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::{fs, io};
 
@@ -17,6 +18,14 @@ pub(crate) fn disable_read_ahead(file: &fs::File) {
 
 pub(crate) fn evict_from(file: &fs::File, offset: u64) -> io::Result<()> {
     Ok(rustix::fs::fadvise(file, offset, None, Advice::DontNeed)?)
+}
+
+/// An error in writing the bytes is kept for the next sync, since this does not wait for them.
+pub(crate) fn start_writeback(file: &fs::File, offset: u64) {
+    let (fd, offset) = (file.as_raw_fd(), offset.cast_signed());
+    #[expect(unsafe_code, reason = "rustix does not wrap this system call")]
+    // SAFETY: The call takes no pointer, and `file` keeps the descriptor open.
+    let _refusal = unsafe { libc::sync_file_range(fd, offset, 0, libc::SYNC_FILE_RANGE_WRITE) };
 }
 
 pub(crate) fn allocate(file: &fs::File, len: u64) -> io::Result<()> {

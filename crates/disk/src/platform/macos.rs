@@ -22,6 +22,8 @@ pub(crate) fn evict_from(_file: &fs::File, _offset: u64) -> io::Result<()> {
     Ok(())
 }
 
+pub(crate) fn start_writeback(_file: &fs::File, _offset: u64) {}
+
 pub(crate) fn allocate(_file: &fs::File, _len: u64) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }

@@ -2,16 +2,16 @@
 //!
 //! No row is read or changed. Each effect that replaces a blob has written a tombstone for it, and
 //! the tombstones of one blob file are read with one scan. The [`Policy`] chooses the files, and
-//! the [debt](super::debt) sets the pace. A damaged file is rewritten whatever its garbage, with the
+//! the [debt](super::debt) sets their urgency. A damaged file is rewritten whatever its garbage, with the
 //! values that [`Repair`] supplies.
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
+use tidemark_scheduler::Class;
 
 use super::catalog::BlobCatalog;
 use super::file::BlobFile;
@@ -29,7 +29,8 @@ use crate::slot::{GAP_BYTES_MAX, Slot, runs};
 const REWRITES_PER_SAVE_MAX: u64 = 8;
 /// Tombstones are deleted in small batches, because applying has to wait for each batch.
 const DELETIONS_PER_WRITE: usize = 128;
-const DELETION_PAUSE: Duration = Duration::from_micros(200);
+/// A batch counts as this much I/O, which leaves a pause for applying between two of them.
+const DELETIONS_COST_BYTES: usize = 64 << 10;
 
 /// What the tombstones say about one blob file.
 struct Liveness {
@@ -222,10 +223,13 @@ impl<T: BlobTombstones> Collector<'_, T> {
         Ok(true)
     }
 
-    /// The share of its full pauses that the collector takes now.
-    fn pause_share(&self) -> f32 {
-        let is_urgent = self.catalog.is_closed() || self.catalog.context().free_space.is_short();
-        if is_urgent { 0.0 } else { self.catalog.debt().pause_share() }
+    /// Waits for the turn of a piece of work.
+    fn pace(&self, bytes: usize) {
+        let context = self.catalog.context();
+        let is_urgent = self.catalog.is_closed() || context.free_space.is_short();
+        let urgency = if is_urgent { 1.0 } else { self.catalog.debt().urgency() };
+        context.config.scheduler.set_urgency(Class::Collection, urgency);
+        context.config.scheduler.take(Class::Collection, bytes);
     }
 
     /// A blob file is deleted only once the list on disk no longer names it.
@@ -321,9 +325,9 @@ impl<T: BlobTombstones> Collector<'_, T> {
         liveness: &[Liveness],
     ) -> Result<BlobRecord, StoreError> {
         let catalog = self.catalog;
-        let pause_share = || self.pause_share();
+        let pace = |bytes| self.pace(bytes);
         let disk = &**catalog.context().disk();
-        let mut writer = BlobWriter::create(disk, catalog.path(), number, &pause_share)?;
+        let mut writer = BlobWriter::create(disk, catalog.path(), number, &pace)?;
         for (input, Liveness { kept, .. }) in inputs.iter().zip(liveness) {
             let values = input.open_values();
             for near in runs(kept) {
@@ -356,7 +360,7 @@ impl<T: BlobTombstones> Collector<'_, T> {
                 break;
             }
             self.tombstones.delete(batch)?;
-            std::thread::sleep(DELETION_PAUSE.mul_f32(self.pause_share()));
+            self.pace(DELETIONS_COST_BYTES);
         }
         Ok(())
     }

@@ -74,7 +74,7 @@ fn write(
     durable::link_or_copy(disk, file.values_path(), &path)?;
     disk.open(&path, OpenMode::Read).and_then(|link| link.sync_all()).at(&path)?;
 
-    let mut writer = BlobWriter::create(disk, catalog.path(), number, &|| 0.0)?;
+    let mut writer = BlobWriter::create(disk, catalog.path(), number, &drop)?;
     let mut is_damaged = catalog.damage().is_damaged(old.number);
     for slot in slots {
         is_damaged |= !slot.has_check() && catalog.damage().fate(slot.id) != Some(Fate::Lost);

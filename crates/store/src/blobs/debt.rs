@@ -2,13 +2,14 @@
 //!
 //! While the collector works off a [backlog](super::policy::Policy::backlog_bytes), each byte that
 //! is flushed to a blob file adds one and a half to its *debt*, and each byte of backlog that it
-//! clears pays one. The debt sets the collector's pace, and beyond that slows the clients.
+//! clears pays one. The debt sets the collector's urgency, and beyond that slows the clients.
 //!
 //! | Debt, as a share of [`StoreConfig::collection_debt_bytes_max`] | The collector | The clients |
 //! |---|---|---|
-//! | From 0 to 1/4 | Its pauses shrink evenly to nothing. | They are not slowed. |
-//! | From 1/4 to 1/2 | It does not pause. | They are not slowed, so a short stall costs them nothing. |
-//! | From 1/2 to 1 | It does not pause. | The pressure rises evenly to 1. |
+//! | Up to 1/8 | It works in its turns, and yields to the log. | They are not slowed. |
+//! | From 1/8 to 3/8 | Its floor rises, also out of turn. | They are not slowed. |
+//! | From 3/8 to 1/2 | It has no limit. | They are not slowed, so a short stall costs them nothing. |
+//! | From 1/2 to 1 | It has no limit. | The pressure rises evenly to 1. |
 //!
 //! The backlog itself would not do for this. One range delete can turn a terabyte into garbage, and
 //! the clients would then be stopped for hours, although slowing them frees none of it. The debt
@@ -54,9 +55,9 @@ impl CollectionDebt {
         self.bytes.lock().unwrap_or(0)
     }
 
-    /// The share of its full pauses that the collector takes, from 1 to 0.
-    pub fn pause_share(&self) -> f32 {
-        1.0 - ramp(self.bytes(), (0, self.bytes_max / 4))
+    /// How soon the clients will be slowed, from 0 to 1.
+    pub fn urgency(&self) -> f32 {
+        ramp(self.bytes(), (self.bytes_max / 8, self.bytes_max * 3 / 8))
     }
 
     /// How much to slow the clients, from 0 to 1.
@@ -79,10 +80,10 @@ mod tests {
     #[test]
     fn the_collector_stops_pausing_before_the_clients_are_slowed() {
         let debt = debt_with_backlog(10_000);
-        let pause_shares = [1.0, 0.5, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0];
+        let urgencies = [0.0, 0.0, 0.5, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0];
         let pressures = [0.0, 0.0, 0.0, 0.0, 0.0, 0.25, 0.5, 0.75, 1.0, 1.0];
-        for expected in pause_shares.into_iter().zip(pressures) {
-            assert_eq!((debt.pause_share(), debt.pressure()), expected);
+        for expected in urgencies.into_iter().zip(pressures) {
+            assert_eq!((debt.urgency(), debt.pressure()), expected);
             debt.charge(100);
         }
     }

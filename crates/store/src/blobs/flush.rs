@@ -6,12 +6,14 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_log::{Index, SealedSegment};
+use tidemark_scheduler::Class;
 
 use super::buffer::Blob;
 use super::catalog::BlobCatalog;
 use super::list::{BlobRecord, VALUES, file_name};
 use super::segment;
 use super::writer::BlobWriter;
+use crate::config::ramp;
 use crate::error::StoreError;
 
 /// A segment is shared only if blobs make up this much of it. A quiet log is mostly padding.
@@ -67,8 +69,14 @@ impl BlobFlusher {
         self.catalog.buffered_bytes() >= self.catalog.context().config.blob_buffer_bytes_max()
     }
 
-    fn pause_share(&self) -> f32 {
-        if self.are_buffers_full() || self.catalog.is_closed() { 0.0 } else { 1.0 }
+    /// The buffers must not fill up, or the next segment would be copied too, and not shared.
+    fn pace(&self, bytes: usize) {
+        let config = &self.catalog.context().config;
+        let (buffered, full) = (self.catalog.buffered_bytes(), config.blob_buffer_bytes_max());
+        let urgency = ramp(buffered as u64, (full as u64 / 2, full as u64));
+        let urgency = if self.catalog.is_closed() { 1.0 } else { urgency };
+        config.scheduler.set_urgency(Class::Blobs, urgency);
+        config.scheduler.take(Class::Blobs, bytes);
     }
 
     fn flush_while(&self, next: impl Fn(Index) -> Option<Flush>) -> Result<(), StoreError> {
@@ -120,8 +128,8 @@ impl BlobFlusher {
             return Ok(None);
         };
 
-        let pause_share = || self.pause_share();
-        let mut writer = BlobWriter::create(disk, self.catalog.path(), number, &pause_share)?;
+        let pace = |bytes| self.pace(bytes);
+        let mut writer = BlobWriter::create(disk, self.catalog.path(), number, &pace)?;
         shared.slots.into_iter().try_for_each(|slot| writer.add_slot(slot))?;
         writer.finish(entries, Some(shared.sum)).map(Some)
     }
@@ -130,13 +138,13 @@ impl BlobFlusher {
     /// node that is interrupted has to send its current file again.
     fn copy_blobs(&self, blobs: &[&Blob]) -> Result<Vec<BlobRecord>, StoreError> {
         let context = self.catalog.context();
-        let pause_share = || self.pause_share();
+        let pace = |bytes| self.pace(bytes);
         let mut records = Vec::new();
         let mut entries = blobs.chunk_by(|one, next| one.id.index == next.id.index).peekable();
         while let Some(first) = entries.peek().map(|entry| entry[0].id.index) {
             let number = self.catalog.take_number();
             let mut writer =
-                BlobWriter::create(&**context.disk(), self.catalog.path(), number, &pause_share)?;
+                BlobWriter::create(&**context.disk(), self.catalog.path(), number, &pace)?;
             let mut last = first;
             while writer.value_bytes() < context.config.blob_file_bytes_max()
                 && let Some(entry) = entries.next()

@@ -360,7 +360,7 @@ fn write_file(
     let (disk, number) = (&**catalog.context().disk(), catalog.take_number());
     let path = |extension| catalog.path().join(file_name(number, extension));
     // A transfer is paced by the node's budget for background I/O.
-    let mut writer = BlobWriter::create(disk, catalog.path(), number, &|| 0.0)?;
+    let mut writer = BlobWriter::create(disk, catalog.path(), number, &drop)?;
     let written = fill(&mut writer).and_then(|()| {
         (writer.value_bytes() > 0).then(|| writer.finish(entries, None)).transpose()
     });

@@ -311,7 +311,7 @@ impl Output<'_> {
         let (context, mut values) = (self.context, values.into_iter().peekable());
         while let Some(first) = values.peek().map(|(id, _)| id.index) {
             let number = self.take_number();
-            let mut writer = BlobWriter::create(&**context.disk(), self.path, number, &|| 0.0)?;
+            let mut writer = BlobWriter::create(&**context.disk(), self.path, number, &drop)?;
             let mut last = first;
             while let Some((id, value)) = values.next_if(|(id, _)| {
                 id.index == last || writer.value_bytes() < context.config.blob_file_bytes_max()

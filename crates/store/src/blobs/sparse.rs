@@ -38,7 +38,7 @@ pub(crate) fn write_file(
 
     let value_bytes: u64 = blobs.iter().map(|blob| blob.len as u64).sum();
     assert!(value_bytes <= size, "the blobs fit into their file");
-    let mut writer = BlobWriter::create(&RealDisk, directory, number, &|| 0.0)?;
+    let mut writer = BlobWriter::create(&RealDisk, directory, number, &drop)?;
     for blob in blobs {
         let offset = writer.value_bytes() * size / value_bytes;
         writer.add_slot(Slot::new(blob.id, offset as u32, &zeroes[..blob.len]))?;

@@ -3,7 +3,6 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use crc_fast::Digest;
 use tidemark_disk::{Disk, File, OpenMode};
@@ -17,11 +16,9 @@ use crate::error::{At, StoreError};
 use crate::slot::{SLOT_BYTES, Slot};
 
 const PIECE_BYTES: usize = 128 << 10;
-/// The full pause after each piece, which limits the rate to about 100 MB/s.
-const PIECE_PAUSE: Duration = Duration::from_millis(1);
 
-/// Gives the share of its full pauses that the work may take now, from 1 to 0.
-pub(super) type PauseShare<'a> = &'a dyn Fn() -> f32;
+/// Is told the size of each piece that has been read or written, and waits for the next one's turn.
+pub(super) type Pace<'a> = &'a dyn Fn(usize);
 
 /// A blob file that is being written. Blobs must be added in the order of their ids.
 pub(super) struct BlobWriter<'a> {
@@ -40,9 +37,9 @@ impl<'a> BlobWriter<'a> {
         disk: &'a dyn Disk,
         directory: &Path,
         number: u64,
-        pause_share: PauseShare<'a>,
+        pace: Pace<'a>,
     ) -> Result<Self, StoreError> {
-        let slots = Output::create(disk, directory.join(file_name(number, SLOTS)), pause_share)?;
+        let slots = Output::create(disk, directory.join(file_name(number, SLOTS)), pace)?;
         Ok(Self { disk, number, values: None, slots, value_bytes: 0, read_bytes: 0 })
     }
 
@@ -54,8 +51,7 @@ impl<'a> BlobWriter<'a> {
     pub fn note_read(&mut self, bytes: usize) {
         self.read_bytes += bytes;
         if self.read_bytes >= PIECE_BYTES {
-            self.read_bytes = 0;
-            pause(self.slots.pause_share);
+            (self.slots.pace)(std::mem::take(&mut self.read_bytes));
         }
     }
 
@@ -82,7 +78,7 @@ impl<'a> BlobWriter<'a> {
             values
         } else {
             let path = self.slots.path.with_extension(VALUES);
-            self.values.insert(Output::create(self.disk, path, self.slots.pause_share)?)
+            self.values.insert(Output::create(self.disk, path, self.slots.pace)?)
         };
         let offset = values.written + values.buffer.len() as u64;
         slot.offset = offset.try_into().expect("a blob file is far below 4 GiB");
@@ -113,10 +109,6 @@ impl<'a> BlobWriter<'a> {
     }
 }
 
-fn pause(pause_share: PauseShare<'_>) {
-    std::thread::sleep(PIECE_PAUSE.mul_f32(pause_share()));
-}
-
 /// One file that is being written.
 struct Output<'a> {
     path: PathBuf,
@@ -124,15 +116,11 @@ struct Output<'a> {
     buffer: Vec<u8>,
     written: u64,
     digest: Digest,
-    pause_share: PauseShare<'a>,
+    pace: Pace<'a>,
 }
 
 impl<'a> Output<'a> {
-    fn create(
-        disk: &dyn Disk,
-        path: PathBuf,
-        pause_share: PauseShare<'a>,
-    ) -> Result<Self, StoreError> {
+    fn create(disk: &dyn Disk, path: PathBuf, pace: Pace<'a>) -> Result<Self, StoreError> {
         // A file that is there already could be a link to a segment of the log, which must not change.
         // The database's lock keeps other processes from creating one after this check.
         match disk.stat(&path) {
@@ -141,16 +129,15 @@ impl<'a> Output<'a> {
             Ok(_) => return Err(StoreError::io(&path, &io::ErrorKind::AlreadyExists.into())),
         }
         let file = disk.open(&path, OpenMode::Create).at(&path)?;
-        Ok(Self { path, file, buffer: Vec::new(), written: 0, digest: digest(), pause_share })
+        Ok(Self { path, file, buffer: Vec::new(), written: 0, digest: digest(), pace })
     }
 
     fn write_pieces(&mut self) -> Result<(), StoreError> {
         while self.buffer.len() >= PIECE_BYTES {
             let offset = self.written;
             self.write(PIECE_BYTES)?;
-            // These pages are dirty, so this only starts their writeback. They stay in the cache.
-            let _ = self.file.evict_from(offset);
-            pause(self.pause_share);
+            self.file.start_writeback(offset);
+            (self.pace)(PIECE_BYTES);
         }
         Ok(())
     }

@@ -17,7 +17,6 @@ pub(crate) mod layout;
 mod link;
 mod manifest;
 pub(crate) mod options;
-mod pace;
 mod records;
 mod repair;
 mod salvage;

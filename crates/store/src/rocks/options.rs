@@ -2,15 +2,13 @@
 
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Instant;
 
-use parking_lot::Mutex;
 use rust_rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, ChecksumType, DB, DBCompressionType, Env,
     FileChecksumGenFactory, LogLevel, Options,
 };
+use tidemark_scheduler::Class;
 
-use super::pace::{self, Pace};
 use super::write_hook;
 use crate::config::{COMPACTION_DEBT_BYTES, KIB, LEVEL_0_FILES, MEMTABLES_MAX, MIB, StoreConfig};
 use crate::error::{At, StoreError};
@@ -138,13 +136,12 @@ fn set_background_work(
     // blob files. It still looks when it opens, and after a flush or a compaction has failed.
     options.set_delete_obsolete_files_period_micros(u64::MAX / 2);
 
-    let pace = Mutex::new(Pace::new(config.write_bytes_per_sec, Instant::now()));
+    let scheduler = config.scheduler.clone();
     write_hook::set(options, WRITE_PIECE_BYTES, move |bytes| {
-        let wait = pace.lock().reserve(bytes, Instant::now());
-        std::thread::sleep(wait);
+        scheduler.take(Class::State, bytes as usize);
     });
     // Writes are slowed to this rate at first, once compaction is too far behind.
-    options.set_delayed_write_rate(pace::CEILING / 2 * config.write_bytes_per_sec);
+    options.set_delayed_write_rate(320 * MIB as u64);
     options.set_bytes_per_sync(WRITE_PIECE_BYTES);
     options.set_strict_bytes_per_sync(true);
     // RocksDB syncs no finer than it writes, and writes 1 MiB at a time unless told otherwise.
