@@ -43,6 +43,8 @@ pub struct Stats {
     pub sync_bytes: Histogram,
     /// Syncs for the ack mark alone, which follow the last entries before a pause.
     pub mark_syncs: u64,
+    /// Pieces that were sent to the disk during a sync, because its bandwidth is short.
+    pub writes_ahead: u64,
     /// Segments that were taken into use before they had been written to their full length.
     pub unprepared_segments: u64,
     /// Times that an append had to wait until a segment was listed.

@@ -1,6 +1,14 @@
-//! Times the syncs of entries, for a host that shares the disk with the log.
+//! Times the syncs of entries, for a host that shares the disk with the log, and to notice when the
+//! disk's bandwidth is what makes them slow.
 
 use std::time::{Duration, Instant};
+
+/// The disk counts as narrow once the mean sync has both the first seconds and the first bytes, and
+/// until it lacks one of the second. Writing ahead shortens the syncs, which must not end it.
+const NARROW_FROM: (f64, f64) = (4e-3, 256e3);
+const NARROW_UNTIL: (f64, f64) = (1.5e-3, 96e3);
+/// The weight of one sync in those means.
+const WEIGHT: f64 = 1.0 / 16.0;
 
 /// A log's syncs of entries since it was opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -18,6 +26,9 @@ pub struct SyncTotals {
 pub(crate) struct SyncClock {
     ended: SyncTotals,
     began: Option<Instant>,
+    mean_seconds: f64,
+    mean_bytes: f64,
+    is_narrow: bool,
 }
 
 impl SyncClock {
@@ -31,7 +42,18 @@ impl SyncClock {
         self.ended.syncs += 1;
         self.ended.time += time;
         self.ended.bytes += bytes;
+        // One stall, and the batch that piled up behind it, say nothing of the bandwidth.
+        let seconds = time.as_secs_f64().min(2.0 * NARROW_FROM.0);
+        self.mean_seconds += (seconds - self.mean_seconds) * WEIGHT;
+        self.mean_bytes += ((bytes as f64).min(2.0 * NARROW_FROM.1) - self.mean_bytes) * WEIGHT;
+        let (seconds, bytes) = if self.is_narrow { NARROW_UNTIL } else { NARROW_FROM };
+        self.is_narrow = self.mean_seconds >= seconds && self.mean_bytes >= bytes;
         time
+    }
+
+    /// Whether the recent syncs were both slow and large.
+    pub fn is_disk_narrow(&self) -> bool {
+        self.is_narrow
     }
 
     pub fn totals(&self, now: Instant) -> SyncTotals {
@@ -50,4 +72,26 @@ fn a_sync_that_hangs_shows_in_the_totals_before_it_ends() {
         clock.totals(now + 9 * second),
         SyncTotals { syncs: 1, time: 2 * second, bytes: 10 }
     );
+}
+
+#[test]
+fn a_disk_is_narrow_only_while_syncs_are_both_slow_and_large() {
+    let (mut clock, now) = (SyncClock::default(), Instant::now());
+    // So many syncs, of these microseconds and kilobytes, and whether the disk then is narrow.
+    let steps = [
+        (100, 300, 40, false),
+        (2, 500_000, 4000, false),
+        (100, 20_000, 10, false),
+        (100, 2200, 160, false),
+        (20, 7000, 500, true),
+        (100, 2200, 160, true),
+        (100, 1000, 160, false),
+    ];
+    for (syncs, micros, kilobytes, is_narrow) in steps {
+        for _ in 0..syncs {
+            clock.begin(now);
+            clock.end(kilobytes * 1000, now + Duration::from_micros(micros));
+        }
+        assert_eq!(clock.is_disk_narrow(), is_narrow, "{micros} us for {kilobytes} kB");
+    }
 }

@@ -2,9 +2,14 @@
 //!
 //! In strict mode the writer's thread also calls fsync, which saves a hand-off for every batch:
 //! whatever arrives during one fsync forms the next batch. The syncer's thread sleeps, unless
-//! writing must continue during an fsync, which is in relaxed mode and under a backlog. It also
-//! records every second that the process is running. The allocator's thread manages segment files,
-//! and the watchdog's thread reports stalls.
+//! writing must continue during an fsync, which is in relaxed mode, under a backlog and on a narrow
+//! disk. It also records every second that the process is running. The allocator's thread manages
+//! segment files, and the watchdog's thread reports stalls.
+//!
+//! A disk is *narrow* if the entries need much of its bandwidth. Each fsync then leaves it idle for
+//! several round trips, which makes the next batch larger and slower. So the writer *writes ahead*: it
+//! sends the next batch to the disk during the fsync. That makes nothing durable, and the kernel
+//! could do it by itself at any time. See journal/decisions/126-what-a-disk-adds.md.
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -24,6 +29,8 @@ use crate::{Config, Error, Mode, Notice, Op, Result, Ticket};
 const MARK_DELAY: Duration = Duration::from_millis(5);
 /// With this much queued, writing it beside the sync saves more than the hand-off costs.
 const BACKLOG_BYTES: u64 = 256 << 10;
+/// The writer writes ahead in pieces of this size. Each costs a request and half a block of padding.
+const WRITE_AHEAD_BYTES: u64 = 48 << 10;
 
 /// How soon background work is tried again after a shortage of space or file descriptors.
 const POSTPONED_WORK_PAUSE: Duration = Duration::from_millis(100);
@@ -46,6 +53,8 @@ pub(crate) struct Shared {
     submitted: AtomicU64,
     watchdog_is_idle: AtomicBool,
     syncer_has_work: AtomicBool,
+    /// Whether the syncer's thread has been asked for a sync that it has not finished.
+    syncer_is_busy: AtomicBool,
     /// When the ack mark gets an fsync of its own. This changes only under the syncer's lock.
     mark_at: Mutex<Option<Instant>>,
     writer_wakeup: Notify,
@@ -72,6 +81,7 @@ impl Shared {
             submitted: AtomicU64::new(0),
             watchdog_is_idle: AtomicBool::new(false),
             syncer_has_work: AtomicBool::new(false),
+            syncer_is_busy: AtomicBool::new(false),
             mark_at: Mutex::new(None),
             writer_wakeup: Notify::default(),
             syncer_wakeup: Notify::default(),
@@ -171,11 +181,18 @@ impl Shared {
         let mut sync_at = None;
         loop {
             let closing = self.is_closing()?;
+            let writes_ahead = !closing && self.writes_ahead();
+            let syncer_is_busy = self.syncer_is_busy.load(Ordering::SeqCst);
+            if writes_ahead && syncer_is_busy {
+                self.write_ahead(writer)?;
+                continue;
+            }
+            let has_written_ahead = strict && !syncer_is_busy && engine.has_handed_over();
             if engine.has_queued() {
                 writer.step(engine)?;
             } else if closing {
                 return writer.close(engine);
-            } else {
+            } else if !has_written_ahead {
                 let mark_at = self.mark_at.lock().filter(|_| self.writer_marks());
                 if mark_at.is_some_and(|at| at <= Instant::now()) {
                     self.sync_mark(mark_at)?;
@@ -191,9 +208,10 @@ impl Shared {
             sync_at = writer.has_unsynced().then(due);
 
             if engine.has_handed_over() {
-                if closing || (strict && engine.queued_bytes() < BACKLOG_BYTES) {
+                if closing || (strict && !writes_ahead && engine.queued_bytes() < BACKLOG_BYTES) {
                     self.sync()?;
                 } else {
+                    self.syncer_is_busy.store(true, Ordering::SeqCst);
                     self.syncer_has_work.store(true, Ordering::SeqCst);
                     self.syncer_wakeup.notify();
                 }
@@ -210,6 +228,26 @@ impl Shared {
         }
     }
 
+    fn writes_ahead(&self) -> bool {
+        self.engine.config.mode == Mode::Strict && self.sync_clock.lock().is_disk_narrow()
+    }
+
+    /// Sends one piece to the disk, or waits for more entries or for the end of the sync.
+    fn write_ahead(&self, writer: &mut Writer) -> Result<()> {
+        let engine = &self.engine;
+        if engine.queued_bytes() < WRITE_AHEAD_BYTES
+            || engine.handed_over_bytes() >= engine.config.batch_bytes_max
+        {
+            self.writer_wakeup.wait(None);
+            return Ok(());
+        }
+        writer.step(engine)?;
+        writer.start_writeback();
+        engine.stats.lock().writes_ahead += 1;
+        self.wake_allocator();
+        Ok(())
+    }
+
     pub fn run_syncer(&self) -> Result<()> {
         let mut heartbeat_at = Instant::now() + HEARTBEAT_INTERVAL;
         while !self.is_closing()? {
@@ -220,6 +258,8 @@ impl Shared {
             let mark_at = self.mark_at.lock().filter(|_| !self.writer_marks());
             if self.syncer_has_work.swap(false, Ordering::SeqCst) {
                 self.sync()?;
+                self.syncer_is_busy.store(false, Ordering::SeqCst);
+                self.writer_wakeup.notify();
                 self.wake_allocator();
             } else if mark_at.is_some_and(|at| at <= Instant::now()) {
                 self.sync_mark(mark_at)?;
@@ -259,10 +299,12 @@ impl Shared {
             self.plan_mark(now + if mark_delay.is_zero() { MARK_DELAY } else { *mark_delay });
         }
         // If another batch is about to be synced, its fsync writes the ack mark at no extra cost.
-        // In new blocks that fsync takes several trips to the disk, and the ack mark's own takes one.
+        // In new blocks that fsync takes several trips to the disk, and the ack mark's own takes one,
+        // unless entries have been written ahead.
         let sync_follows =
             self.engine.has_handed_over() || (*mode == Mode::Strict && self.engine.has_queued());
-        if syncer.mark_is_urgent() && (!sync_follows || batch.is_in_new_blocks) {
+        let is_mark_cheaper_alone = batch.is_in_new_blocks && !self.writes_ahead();
+        if syncer.mark_is_urgent() && (!sync_follows || is_mark_cheaper_alone) {
             syncer.sync_mark(&self.engine)?;
         }
         Ok(())

@@ -74,7 +74,9 @@ impl FillPolicy {
             self.lap_start = None;
             self.lost_laps = 0;
             self.rest = (self.rest * 4).clamp(REST_MIN, REST_MAX);
-            self.resting_until = now + self.rest;
+            // The members of a cluster lose together. If they tried again together, no majority would be quick.
+            let random_share = f64::from(race.spare.salt.0 as u8) / 512.0;
+            self.resting_until = now + self.rest.mul_f64(1.0 - random_share);
             return None;
         }
         self.pause = pause_min;

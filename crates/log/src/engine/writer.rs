@@ -10,7 +10,7 @@ use super::shortage::QueuedPrefixTruncations;
 use super::syncer::Batch;
 use super::tail::Tail;
 use crate::format::meta::MetaRecord;
-use crate::format::record;
+use crate::format::{head, record};
 use crate::mirrored::MirroredFile;
 use crate::{Entry, Index, Meta, Mode, Notice, Op, Position, Result, Terms, Ticket};
 
@@ -64,6 +64,13 @@ impl Writer {
     /// Frees the payloads of the last batch. It can wait until their sync is done.
     pub fn release(&mut self) {
         self.taken.clear();
+    }
+
+    /// Starts to send what is written to the disk. That makes nothing durable.
+    pub fn start_writeback(&self) {
+        if let Some(tail) = &self.tail {
+            tail.open.file.handle.start_writeback(head::LEN);
+        }
     }
 
     /// Gives the syncer all that is written.

@@ -138,6 +138,53 @@ fn what_threads_acknowledged_survives_a_fault_at_any_moment() {
 }
 
 #[test]
+fn a_log_that_writes_ahead_on_a_narrow_disk_goes_on_to_the_end_and_keeps_what_it_acknowledged() {
+    for seed in 0..8 {
+        let mut rig = Rig::new();
+        rig.disk = tidemark_log::FaultDisk::new(seed);
+        rig.disk.mount_volatile(Path::new("/run")).unwrap();
+        rig.config.segment_size = 2 << 20;
+        rig.config.batch_bytes_max = if seed % 2 == 0 { 300_000 } else { 4 << 20 };
+        let (log, notices) = open(rig.seam(), &rig.config);
+        rig.disk.filter_syncs(|_, _| {
+            std::thread::sleep(Duration::from_millis(6));
+            true
+        });
+        let (mut ends, mut last) = (vec![0], 0);
+        let mut append = |count| {
+            let ticket = log.append(entries(last + 1..=last + count))?;
+            last += count;
+            ends.resize(ticket.0 as usize, last - count);
+            ends.push(last);
+            std::thread::sleep(Duration::from_micros(500));
+            Ok::<_, Error>(ticket)
+        };
+        // Whatever is queued or written ahead when the appends pause must still become durable.
+        for pause in 1..=3 {
+            let before = log.stats().writes_ahead;
+            let has_written_ahead =
+                |_| append(250).is_ok() && log.stats().writes_ahead > before + 5;
+            assert!((0..2000).any(has_written_ahead), "seed {seed}");
+            let ticket = if pause == 2 { log.save(vote(1)) } else { append(1) };
+            wait_until_durable(&notices, ticket.unwrap());
+        }
+        rig.disk.halt_after(5 + 7 * seed);
+        while append(250).is_ok() {}
+        drop(log);
+        let durable = notices.into_iter().filter_map(|notice| match notice {
+            Notice::Durable { ticket } => Some(ends[ticket.0 as usize]),
+            _ => None,
+        });
+        let durable = durable.last().unwrap_or(0);
+        rig.disk.power_loss();
+        let found = rig.inspect();
+        let last = found.terms.last().index.0;
+        assert!(last >= durable && !matches!(found.verdict, Verdict::PossiblyLost { .. }));
+        assert_holds(&found.reader, 1..=last);
+    }
+}
+
+#[test]
 fn the_timers_sync_entries_and_then_the_mark_and_then_the_log_is_still() {
     for mode in [Mode::Strict, Mode::Relaxed] {
         let mut rig = Rig::new();
