@@ -2,9 +2,11 @@
 
 use std::cmp::Reverse;
 use std::fs;
+use std::io;
 use std::path::Path;
 use std::sync::{Arc, Weak};
 
+use tidemark_disk::{Disk, OpenMode, RealDisk};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::blobs::{DamageReport, SlotChecker, recorded_damage};
@@ -28,8 +30,8 @@ pub struct Scrub {
     files: Vec<FileInfo>,
     /// A file's CRC misses a misdirected write of values that end with their own, so each is checked too.
     current: Option<(CheckedFile, SlotChecker)>,
-    /// The size of the files that it has begun since it saved its place.
-    unsaved_bytes: u64,
+    /// Whether it is a pass over all files, which the next one continues.
+    saves_place: bool,
 }
 
 impl Scrub {
@@ -41,11 +43,11 @@ impl Scrub {
         let saved = fs::read(database.path().join(PLACE)).ok().and_then(|it| it.try_into().ok());
         let start = saved.map_or_else(|| fastrand::u64(..), u64::from_le_bytes);
         files.sort_by_cached_key(|file| Reverse(place_of(file).wrapping_sub(start)));
-        Ok(Self::of_files(database, files))
+        Ok(Self { saves_place: true, ..Self::of_files(database, files) })
     }
 
     pub(crate) fn of_files(database: &Arc<Database>, files: Vec<FileInfo>) -> Self {
-        Self { database: Arc::downgrade(database), files, current: None, unsaved_bytes: 0 }
+        Self { database: Arc::downgrade(database), files, current: None, saves_place: false }
     }
 
     /// Reads one piece and returns its length, or `None` at the end of the pass. A bad blob file
@@ -63,14 +65,12 @@ impl Scrub {
                 Ok(None) => {}
                 Err(error) => report_if_live(&database, file.info(), error)?,
             }
+            if self.saves_place {
+                let _ = save_place(database.path(), place_of(file.info()).wrapping_add(1));
+            }
             self.current = None;
         }
         let Some(file) = self.files.pop() else { return Ok(None) };
-        if self.unsaved_bytes >= database.blobs.context().config.blob_file_bytes_max() {
-            self.unsaved_bytes = 0;
-            let _ = fs::write(database.path().join(PLACE), place_of(&file).to_le_bytes());
-        }
-        self.unsaved_bytes += file.size;
         match CheckedFile::open(database.blobs.context().disk().clone(), database.path(), &file) {
             Ok(opened) => self.current = Some((opened, database.blobs.slot_checker(&file.name))),
             Err(error) => report_if_live(&database, &file, error)?,
@@ -81,6 +81,11 @@ impl Scrub {
 
 fn place_of(file: &FileInfo) -> u64 {
     xxh3_64(file.name.as_bytes())
+}
+
+/// It overwrites the file, because ext4 would write one that had been truncated to the disk at once.
+fn save_place(database: &Path, place: u64) -> io::Result<()> {
+    RealDisk.open(&database.join(PLACE), OpenMode::Create)?.write_at(0, &place.to_le_bytes())
 }
 
 /// A read error counts only if the file is still part of the state. Compaction may have replaced it

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidemark_disk::Fault;
 use tidemark_log::{
@@ -156,15 +156,17 @@ fn a_log_that_writes_ahead_on_a_narrow_disk_goes_on_to_the_end_and_keeps_what_it
             last += count;
             ends.resize(ticket.0 as usize, last - count);
             ends.push(last);
-            std::thread::sleep(Duration::from_micros(500));
+            // The disk is slower than these appends, which must not pile up without a limit.
+            std::thread::sleep(Duration::from_micros(500 + log.queued_bytes() / 1000));
             Ok::<_, Error>(ticket)
         };
         // Whatever is queued or written ahead when the appends pause must still become durable.
         for pause in 1..=3 {
-            let before = log.stats().writes_ahead;
-            let has_written_ahead =
-                |_| append(250).is_ok() && log.stats().writes_ahead > before + 5;
-            assert!((0..2000).any(has_written_ahead), "seed {seed}");
+            let (before, began) = (log.stats().writes_ahead, Instant::now());
+            while log.stats().writes_ahead <= before + 5 {
+                assert!(began.elapsed() < HANG, "seed {seed} does not write ahead");
+                append(250).unwrap();
+            }
             let ticket = if pause == 2 { log.save(vote(1)) } else { append(1) };
             wait_until_durable(&notices, ticket.unwrap());
         }

@@ -385,7 +385,8 @@ fn a_pass_goes_on_where_it_was_before_a_restart_and_still_reads_every_file() {
     drop(store);
     let after = order(&open(dir.path()), usize::MAX);
     assert_eq!(after.len(), 11);
-    assert!(after[..7].iter().all(|file| !before[..4].contains(file)), "{before:?} {after:?}");
+    // The sixth file was not finished.
+    assert_eq!((after[0], &after[6..]), (before[5], &before[..5]));
 }
 
 #[test]

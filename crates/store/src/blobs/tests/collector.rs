@@ -5,6 +5,8 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
@@ -12,6 +14,7 @@ use tidemark_disk::{Disk, FaultDisk};
 use tidemark_kv::testing::{Serial, put};
 use tidemark_kv::{MemoryState, ValueId, View};
 use tidemark_log::{Entry, Index};
+use tidemark_scheduler::Observation;
 
 use super::{
     DATABASE, MemoryTombstones, apply, crash_at_every_step, create_database, open_blobs_in,
@@ -407,12 +410,15 @@ fn a_collector_in_debt_does_not_pause() {
         count.unwrap().trim().parse().unwrap()
     };
     let sleeps_in_first_rewrite = |written_blobs: usize| {
-        let node = half_empty(StoreConfig { collection_debt_bytes_max: 1 << 20, ..config() });
+        let config = StoreConfig { collection_debt_bytes_max: 1 << 20, ..config() };
+        let (scheduler, node) = (config.scheduler.clone(), half_empty(config));
         let (mut before, mut during) = (0, None);
         node.collect(|step| match step {
             Step::Scanned if during.is_none() => {
                 node.put(2000..2000 + written_blobs, 8192);
                 node.blobs.prepare_snapshot().unwrap();
+                let sync_time = Duration::from_millis(1);
+                scheduler.observe(Observation { sync_time, ..Observation::default() });
                 before = sleeps();
             }
             _ => drop(during.get_or_insert(sleeps() - before)),
