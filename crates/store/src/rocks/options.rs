@@ -140,8 +140,6 @@ fn set_background_work(
     write_hook::set(options, WRITE_PIECE_BYTES, move |bytes| {
         scheduler.take(Class::State, bytes as usize);
     });
-    // Writes are slowed to this rate at first, once compaction is too far behind.
-    options.set_delayed_write_rate(320 * MIB as u64);
     options.set_bytes_per_sync(WRITE_PIECE_BYTES);
     options.set_strict_bytes_per_sync(true);
     // RocksDB syncs no finer than it writes, and writes 1 MiB at a time unless told otherwise.

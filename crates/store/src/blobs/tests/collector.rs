@@ -6,7 +6,6 @@ use std::ops::Range;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
