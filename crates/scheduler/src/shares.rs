@@ -48,6 +48,8 @@ impl Shares {
         queue.busy_until = f64::INFINITY;
         let rate = self.rates()[class as usize];
         let queue = &mut self.queues[class as usize];
+        // Credit that was earned at a higher rate would let a whole flush pass at once.
+        queue.drained = queue.drained.min(place + rate * CREDIT_SECONDS);
         queue.busy_until = queue.added + rate * CREDIT_SECONDS;
         place
     }
@@ -172,6 +174,18 @@ mod tests {
         shares.observe(Observation { sync_time, ..Observation::default() });
         assert_eq!(shares.wait(Class::Member, member), Duration::from_secs(1));
         assert_eq!(shares.wait(Class::Scrub, scrub), Duration::from_secs(49));
+    }
+
+    #[test]
+    fn what_a_class_left_unused_while_the_log_was_quiet_is_gone_once_it_is_busy() {
+        let mut shares = shares(100.0);
+        shares.add(Class::State, 1);
+        shares.drain(shares.drained_at + Duration::from_secs(1));
+        let sync_time = Duration::from_millis(1);
+        shares.observe(Observation { sync_time, ..Observation::default() });
+        shares.add(Class::State, MIB);
+        let second = shares.add(Class::State, MIB);
+        assert!(shares.wait(Class::State, second) > Duration::from_millis(100));
     }
 
     #[test]
