@@ -16,7 +16,7 @@ use std::time::Duration;
 use tidemark_disk::{AlignedBuf, Disk, OpenMode};
 
 use super::Engine;
-use super::filling::{FillPolicy, PIECE_BYTES, Race};
+use super::filling::{FillPolicy, PIECE_BYTES_MAX, Race};
 use crate::cuts::Cuts;
 use crate::error::{Context, unless_shortage};
 use crate::format::list::{List, Segment, SegmentId};
@@ -96,7 +96,7 @@ impl SegmentAllocator {
         next_number: u64,
     ) -> Self {
         free.sort_unstable();
-        let zeroes = AlignedBuf::zeroed(PIECE_BYTES as usize);
+        let zeroes = AlignedBuf::zeroed(PIECE_BYTES_MAX as usize);
         Self {
             list_files,
             cuts,
@@ -447,10 +447,12 @@ impl SegmentAllocator {
             self.filling_is_postponed = true;
             return Ok(None);
         };
-        if unless_shortage(spare.prepare(&self.zeroes, file_len))?.is_none() {
+        let zeroes = &self.zeroes[..self.fill_policy.piece_bytes() as usize];
+        if unless_shortage(spare.prepare(zeroes, file_len))?.is_none() {
             self.give_up_zeroes(engine)?;
             return Ok(None);
         }
+        self.fill_policy.note_piece(engine.disk.uptime().saturating_sub(now));
         if spare.prepared() == file_len {
             self.fill_policy.note_filled();
         }

@@ -10,8 +10,14 @@ use std::time::Duration;
 
 use crate::format::list::SegmentId;
 
-/// Zeroes are written in pieces of this size, one at a time, which delay a concurrent fsync very little.
-pub(super) const PIECE_BYTES: u64 = 128 << 10;
+/// Zeroes are written in pieces of at least this size, one at a time, which delay a concurrent fsync very little.
+const PIECE_BYTES: u64 = 128 << 10;
+/// Each piece wakes several threads, so a disk that is quick gets fewer and larger ones.
+pub(super) const PIECE_BYTES_MAX: u64 = 512 << 10;
+/// The size is doubled if the quickest of so many pieces took less than the first time, and halved if
+/// it took more than the second.
+const PIECES_COMPARED: u32 = 16;
+const PIECE_TIMES: (Duration, Duration) = (Duration::from_micros(300), Duration::from_micros(750));
 /// The zeroes and the entries are compared over this many bytes of zeroes.
 const LAP_BYTES: u64 = 2 << 20;
 /// One stall of the disk can lose two laps, because the entries that waited are then written at once.
@@ -48,6 +54,9 @@ pub(super) struct FillPolicy {
     lost_laps: u32,
     rest: Duration,
     resting_until: Duration,
+    doublings: u32,
+    /// How many pieces of the present size have been timed, and the time of the quickest.
+    timed: Option<(u32, Duration)>,
 }
 
 impl FillPolicy {
@@ -61,12 +70,13 @@ impl FillPolicy {
         if now < self.resting_until {
             return None;
         }
-        let pause_min = Duration::from_secs_f64(PIECE_BYTES as f64 / bytes_per_second_max as f64);
+        let pause_min =
+            Duration::from_secs_f64(self.piece_bytes() as f64 / bytes_per_second_max as f64);
         if race.zeroes_are_ahead() {
             self.lap_start = None;
             self.lost_laps = 0;
             let pause_max = if race.is_awaited { PAUSE_MAX_AWAITED } else { PAUSE_MAX };
-            self.pause = (self.pause * 2).min(pause_max).max(pause_min);
+            self.pause = (self.pause * 2).min(pause_max * (1 << self.doublings)).max(pause_min);
             return Some(self.pause);
         }
         self.count_lap(race);
@@ -81,6 +91,23 @@ impl FillPolicy {
         }
         self.pause = pause_min;
         Some(self.pause)
+    }
+
+    pub fn piece_bytes(&self) -> u64 {
+        PIECE_BYTES << self.doublings
+    }
+
+    /// Notes how long the disk took for a piece.
+    pub fn note_piece(&mut self, time: Duration) {
+        let (count, quickest) = self.timed.take().unwrap_or((0, time));
+        let (count, quickest) = (count + 1, quickest.min(time));
+        if count < PIECES_COMPARED {
+            self.timed = Some((count, quickest));
+        } else if quickest < PIECE_TIMES.0 && self.piece_bytes() < PIECE_BYTES_MAX {
+            self.doublings += 1;
+        } else if quickest > PIECE_TIMES.1 {
+            self.doublings = self.doublings.saturating_sub(1);
+        }
     }
 
     /// A whole segment was filled in time, so the disk has bandwidth to spare again.
@@ -181,6 +208,20 @@ mod tests {
         run.load(REST_MAX.as_secs_f64() + 5.0, 20.0, 125.0);
         let totals = run.load(60.0, 20.0, 125.0);
         assert!(totals.filled_segments > 15 && totals.unfilled_segments == 0, "{totals:?}");
+    }
+
+    #[test]
+    fn a_piece_is_as_large_as_the_disk_takes_in_about_half_a_millisecond() {
+        let mut policy = FillPolicy::default();
+        // The disk's delay in microseconds, its MB/s, and the KiB of a piece.
+        for (delay, mb_per_s, kib) in
+            [(80, 2000, 512), (80, 500, 256), (80, 125, 128), (600, 2000, 128)]
+        {
+            for _ in 0..100 {
+                policy.note_piece(Duration::from_micros(delay + policy.piece_bytes() / mb_per_s));
+            }
+            assert_eq!(policy.piece_bytes(), kib << 10, "{delay} us, {mb_per_s} MB/s");
+        }
     }
 
     #[test]
