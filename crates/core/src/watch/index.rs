@@ -1,11 +1,10 @@
 //! Finds the cursors whose keys a read of the log has changed, without looking at the others.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use interavl::IntervalTree;
+use rb_interval_map::{Interval, IntervalMap};
 use slab::Slab;
 use tidemark_kv::Span;
 use tidemark_mutant::mutant;
@@ -26,13 +25,13 @@ impl Scope {
     }
 
     /// It is `None` for a single key.
-    fn range(&self) -> Option<Range<Point>> {
+    fn range(&self) -> Option<Interval<Point>> {
         let end = match self.span() {
             Span::Key(_) => return None,
             Span::Between(..) => Point::before(self.range_end.clone()),
             Span::From(_) => Point { is_after_all: true, ..Point::before(Bytes::new()) },
         };
-        Some(Point::before(self.key.clone())..end)
+        Some(Interval::new(Point::before(self.key.clone()), end))
     }
 }
 
@@ -49,9 +48,9 @@ impl Point {
         Self { is_after_all: false, key, is_after_key: false }
     }
 
-    fn around(key: &[u8]) -> Range<Self> {
+    fn around(key: &[u8]) -> Interval<Self> {
         let before = Self::before(Bytes::copy_from_slice(key));
-        before.clone()..Self { is_after_key: true, ..before }
+        Interval::new(before.clone(), Self { is_after_key: true, ..before })
     }
 }
 
@@ -66,7 +65,7 @@ struct Group {
 pub(super) struct ScopeIndex {
     groups: Slab<Group>,
     by_key: HashMap<Bytes, usize>,
-    by_range: IntervalTree<Point, usize>,
+    by_range: IntervalMap<Point, usize>,
     /// How many groups have each fingerprint.
     fingerprints: HashMap<Fingerprint, u32>,
     len: usize,
@@ -156,7 +155,8 @@ impl ScopeIndex {
             groups.extend(self.by_key.get(key));
             if self.groups.len() > self.by_key.len() {
                 mutant!(IndexOnlySingleKeys => continue);
-                groups.extend(self.by_range.iter_overlaps(&Point::around(key)).map(|(_, id)| *id));
+                let ranges = self.by_range.find_all_overlap(&Point::around(key));
+                groups.extend(ranges.into_iter().map(|(_, group)| *group));
             }
             if groups.len() > self.groups.len() {
                 return None;
@@ -173,6 +173,41 @@ impl ScopeIndex {
             self.fingerprints.keys().any(|it| fingerprints.binary_search(it).is_ok())
         } else {
             fingerprints.iter().any(|it| self.fingerprints.contains_key(it))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_etcd::pb;
+
+    use super::*;
+    use crate::watch::events::Events;
+
+    #[test]
+    fn it_finds_what_a_look_at_every_cursor_finds_as_cursors_come_and_go() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let (mut index, mut scopes) = (ScopeIndex::default(), Slab::<Scope>::new());
+        let key = |number: u16| Bytes::copy_from_slice(&number.to_be_bytes());
+        for step in 0..40_000 {
+            let (start, cursor) = (rng.u16(..2000), rng.usize(..=step % 1500));
+            if let Some(scope) = scopes.try_remove(cursor) {
+                index.remove(&scope, cursor);
+            } else {
+                let ends =
+                    [Bytes::new(), key(start + 1), key(start + rng.u16(1..300)), "\0".into()];
+                let scope = Scope { key: key(start), range_end: rng.choice(ends).unwrap() };
+                index.insert(&scope, scopes.insert(scope.clone()));
+            }
+            let kv = Some(pb::KeyValue { key: key(rng.u16(..2300)), ..Default::default() });
+            let mut events = Events::default();
+            events.encode(&pb::Event { kv, ..Default::default() }, None);
+            let changes = Changes::new(1, 1, events);
+            let mut found = index.matching(&changes);
+            found.sort_unstable();
+            let all =
+                scopes.iter().filter(|(_, scope)| scope.span().contains(changes.events.get(0).key));
+            assert!(all.map(|(cursor, _)| cursor).eq(found), "at step {step}");
         }
     }
 }
