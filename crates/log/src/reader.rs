@@ -86,6 +86,11 @@ impl Reader {
         self.caching(self.source.cached_segments_max)
     }
 
+    /// Whether a [bulk](Self::bulk) reader would read this entry from the disk, and not from the page cache.
+    pub fn is_old(&self, index: Index) -> bool {
+        is_before_newest(&self.source.catalog.lock(), self.source.cached_segments_max, index)
+    }
+
     fn caching(&self, cached_segments: usize) -> Self {
         Self { source: self.source.clone(), cached_segments }
     }
@@ -119,8 +124,7 @@ impl Reader {
         while !request.is_done() {
             let catalog = self.source.catalog.lock();
             let (epoch, located) = (catalog.epoch, catalog.locate(request.next, through));
-            let old = catalog.sealed.iter().nth_back(self.cached_segments);
-            let is_old = old.is_some_and(|newest_old| request.next <= newest_old.last);
+            let is_old = is_before_newest(&catalog, self.cached_segments, request.next);
             drop(catalog);
             let started = !request.entries.is_empty();
             // Never join entries from before a suffix truncation to entries from after it.
@@ -239,6 +243,11 @@ impl Reader {
         indexes.push_back((segment.id, points.clone()));
         Ok(points)
     }
+}
+
+/// Whether `index` comes before the open segment and so many sealed ones.
+fn is_before_newest(catalog: &Catalog, segments: usize, index: Index) -> bool {
+    catalog.sealed.iter().nth_back(segments).is_some_and(|newest_old| index <= newest_old.last)
 }
 
 fn rebuild_index(segment: Segment, file: Arc<dyn File>) -> io::Result<Points> {

@@ -18,6 +18,7 @@ use tidemark_kv::Span;
 use tidemark_replica::WatchLimit;
 
 use super::index::Scope;
+use super::memory::Audience;
 use super::passes::{Notice, Passes};
 use super::reading::{Read, Wanted};
 use super::stream::{NO_ID, Options, Phase, Progress, Stream, Watcher, not_beyond};
@@ -110,6 +111,15 @@ impl Hub {
             Err(why) => self.stop(self.passes.waiting_for(wanted), &why),
         }
         self.tell_streams();
+    }
+
+    /// A read has not returned in time. The reads that wait behind it would each take as long to fail, so their
+    /// streams fail with its own.
+    pub fn handle_hung_read(&mut self, wanted: Wanted, why: Failure) {
+        if wanted.audience == Audience::Behind {
+            self.stop(self.passes.waiting_for_old_reads(), &why);
+        }
+        self.handle_read(wanted, Err(why));
     }
 
     /// Whether a [step](Self::step) has anything to do.

@@ -339,6 +339,11 @@ impl<Owner> Passes<Owner> {
         self.cursors_of(&self.passes_within(from..=wanted.from))
     }
 
+    /// The cursors of all passes that are behind, and wait for a read.
+    pub fn waiting_for_old_reads(&self) -> Vec<usize> {
+        self.cursors_of(&self.unread.iter().map(|place| self.behind[place]).collect::<Vec<_>>())
+    }
+
     /// Moves a pass to the end of a read that includes its place. Returns the work that this took.
     fn cross(&mut self, pass_id: usize, changes: &Changes) -> usize {
         let through = changes.last.min(if pass_id == LIVE { self.limit } else { self.reached() });

@@ -20,7 +20,6 @@ pub struct Wanted {
     pub(super) from: u64,
     pub(super) through: u64,
     pub(super) audience: Audience,
-    is_old: bool,
 }
 
 /// What a read of the log found.
@@ -34,17 +33,12 @@ pub enum Read {
     },
 }
 
-/// Whether to read the entry `index` is background work, which bypasses the page cache and is throttled.
-pub(super) fn is_old(index: u64, limit: u64) -> bool {
-    index + READ_ENTRIES_MAX < limit
-}
-
 impl Wanted {
     pub(super) fn new(from: u64, through: u64, limit: u64, audience: Audience) -> Self {
         assert!(from <= through, "an empty read would be wanted for ever");
         assert!(through <= limit, "the log may hold uncommitted entries beyond the limit");
         let through = through.min(from + READ_ENTRIES_MAX);
-        Self { from, through, audience, is_old: is_old(from, limit) }
+        Self { from, through, audience }
     }
 
     /// Wants no more than `entries`, or one if that is zero.
@@ -55,9 +49,11 @@ impl Wanted {
 
     /// Reads the first of the entries, and perhaps not all the others. If they are old, their size is added to
     /// `old_bytes` for the caller to throttle.
+    ///
+    /// Recent entries cost the disk nothing. If they were throttled, a watcher that is a moment late could be
+    /// given less than the log grows by, and would never catch up.
     pub fn read(self, log: &Reader, old_bytes: &mut usize) -> Result<Read, Failure> {
-        let log = if self.is_old { &log.bulk() } else { log };
-        let entries = match log.entries(Index(self.from), Index(self.through), READ_BYTES) {
+        let entries = match log.bulk().entries(Index(self.from), Index(self.through), READ_BYTES) {
             Ok(entries) => entries,
             Err(Error::PrefixTruncated { base, .. }) => {
                 return Ok(Read::Compacted { first: base.index.0 + 1 });
@@ -65,7 +61,7 @@ impl Wanted {
             Err(why) => return Err(unreadable(why)),
         };
         let payload_bytes: usize = entries.iter().map(|entry| entry.payload.len()).sum();
-        *old_bytes += if self.is_old { payload_bytes } else { 0 };
+        *old_bytes += if log.is_old(Index(self.from)) { payload_bytes } else { 0 };
         let mut events = Events::with_capacity(payload_bytes + 64 * entries.len());
         for event in entries.iter().flat_map(|entry| Effects::of(entry).events_and_previous()) {
             let (event, previous) = event.map_err(unreadable)?;

@@ -11,7 +11,6 @@ use tidemark_mutant::mutant;
 
 use super::events::{Events, Replaced};
 use super::passes::Passes;
-use super::reading::is_old;
 use super::turn::{BATCH_BYTES, Response, Turn, compacted, response_at};
 use crate::failure::Failure;
 
@@ -294,9 +293,6 @@ impl Taking {
                     mutant!(OmitPreviousRow => replaced = Replaced::Nothing);
                 }
                 self.turn.bytes += event.encoded.len() + replaced.value_bytes();
-                if is_old(event.revision, passes.reached()) {
-                    self.turn.old_bytes += replaced.value_bytes();
-                }
                 events.push(event, replaced);
                 last_taken = Some(event.revision);
             }

@@ -355,6 +355,21 @@ fn a_read_that_fails_ends_only_the_streams_that_need_it() {
 }
 
 #[test]
+fn an_old_read_that_hangs_ends_every_stream_that_waits_for_one_and_no_other() {
+    let mut node = Node::new(one_slot_each, 100, 1 << 20);
+    let streams = [1, 50, 0].map(|start| {
+        let stream = node.hub.open();
+        node.create(stream, &watch("slot/101", start));
+        stream
+    });
+    node.release(0);
+    node.hub.step();
+    let wanted = node.hub.choose_old_read().unwrap();
+    node.hub.handle_hung_read(wanted, Failure::Overloaded);
+    assert_eq!(streams.map(|it| node.hub.take_turn(it, at(0)).is_err()), [true, true, false]);
+}
+
+#[test]
 fn a_compaction_ends_only_the_watchers_that_were_created_before_it_was_read_and_start_before_it() {
     let mut node = Node::new(one_slot_each, 100, 1 << 20);
     let stream = node.hub.open();

@@ -9,7 +9,7 @@ use prost::encoding::{WireType, encode_key, encode_varint, message};
 use tidemark_etcd::grpc;
 use tidemark_etcd::pb::{ResponseHeader, WatchResponse};
 use tidemark_kv::{Meta, RESPONSE_BYTES_MAX, View, is_long};
-use tidemark_log::Index;
+use tidemark_log::{Index, Reader};
 
 use super::events::{Events, Replaced};
 use super::previous::{PreviousValues, Unserved};
@@ -34,7 +34,7 @@ pub(super) fn compacted(sent: WatchResponse, first: u64) -> WatchResponse {
     WatchResponse { canceled: true, compact_revision: first.cast_signed(), ..sent }
 }
 
-/// One watcher's events up to a revision. They have replaced rows only if it wants those.
+/// One watcher's events up to a revision, of which there is at least one. They have replaced rows only if it wants those.
 pub(super) struct Response {
     pub watch_id: i64,
     pub through: u64,
@@ -50,7 +50,6 @@ pub struct Turn {
     /// They follow the responses, and have no events.
     pub(super) reports: Vec<WatchResponse>,
     pub(super) bytes: usize,
-    pub(super) old_bytes: usize,
 }
 
 /// An encoded turn.
@@ -68,8 +67,11 @@ impl Turn {
     }
 
     /// How many bytes of previous values it reads for old events, which the caller should throttle.
-    pub fn old_bytes(&self) -> usize {
-        self.old_bytes
+    pub fn old_bytes(&self, log: &Reader) -> usize {
+        let all = self.responses.iter().map(|response| &response.events);
+        let old = all.filter(|events| log.is_old(Index(events.get(0).revision)));
+        old.flat_map(|events| (0..events.len()).map(|number| events.replaced(number).value_bytes()))
+            .sum()
     }
 
     /// Encodes it, or gives it back if that takes a read of the disk.

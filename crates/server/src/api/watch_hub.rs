@@ -126,7 +126,7 @@ impl WatchHub {
 
     /// Encodes a turn that needs previous values from the disk. `charge` stands for its memory meanwhile.
     pub async fn read_and_encode(&self, turn: Turn, charge: Charge) -> Result<Batch, Failure> {
-        self.throttle(turn.old_bytes()).await;
+        self.throttle(turn.old_bytes(&self.backend.log)).await;
         let (log, store) = (self.backend.log.clone(), Arc::clone(&self.backend.store));
         let read = move || {
             (turn.read_and_encode(&PreviousValues { log: &log, state: &store.view() }), charge)
@@ -187,9 +187,13 @@ impl WatchHub {
             let mut old_bytes = 0;
             (wanted.read(&log, &mut old_bytes), old_bytes)
         });
-        let (read, old_bytes) = read.await.unwrap_or_else(|why| (Err(why), 0));
-        self.with(|hub| hub.handle_read(wanted, read));
-        self.throttle(old_bytes).await;
+        match read.await {
+            Ok((read, old_bytes)) => {
+                self.with(|hub| hub.handle_read(wanted, read));
+                self.throttle(old_bytes).await;
+            }
+            Err(why) => self.with(|hub| hub.handle_hung_read(wanted, why)),
+        }
     }
 
     async fn throttle(&self, old_bytes: usize) {
