@@ -42,6 +42,7 @@ The parts of this change were not timed apart. The earlier build also lacks othe
 | 100,000 keys in 100 streams | 2.8 / 5.3 | 1.0 / 2.4 | 0.42 | 260 |
 | 100,000 keys in 8,000 streams on 2,000 connections | 3.2 / 5.6 | 1.0 / 2.4 | 0.54 | 350 |
 | 100,000 keys in as many streams, with `--memory-limit 8GiB` | 3.0 / 5.8 | 1.0 / 2.6 | 0.50 | 680 |
+| 100,000 prefixes in one stream, beside ten feeds that never read | 4.1 / 16.4 | 1.0 / 2.7 | 0.68 | 290 |
 | 20,000 keys with `prev_kv` | 3.7 / 6.4 | 1.5 / 2.8 | 0.74 | 210 |
 
 | Watches that resume together | They had all missed events after | Writes |
@@ -49,8 +50,12 @@ The parts of this change were not timed apart. The earlier build also lacks othe
 | Before: 200, from the last 2 s | Never: 18 of 138 events came in 6 s | 1.5 / 4.0 |
 | 200, from the last 2 s | 0.35 s | 1.1 / 2.5 |
 | 100,000, from the last second | 0.72 s | 1.1 / 3.5 |
+| 200 again, once recent reads were no longer throttled | 0.32 s | 1.1 / **6.0** |
+| 100,000 prefixes from the last second, likewise | 1.44 s | 1.2 / **10.4** |
 
-A stream with one watch at a named revision opens in about 100 µs (one run of 15 gave 592), against 208 and 484 before. 100,000 watches in 100 streams are created in 0.2 s. A long way back on a real disk has not been timed.
+The writes of the last two runs miss their budget. One run of each cannot tell whether the unthrottled reads or the busy machine caused that.
+
+A stream with one watch at a named revision opens in about 100 µs (one run of about 20 gave 592), against 208 and 484 before. 100,000 watches in 100 streams are created in 0.2 s. A long way back on a real disk has not been timed.
 
 ## Wrong guesses
 

@@ -16,8 +16,8 @@ requests every 100 ms. We take that for the cause, and did not compare with an e
 
 | On an overloaded machine | Tidemark | etcd |
 |---|---|---|
-| The slowest create through three killed leaders, in s | 0.36 | 7.4 |
-| Caches that were loaded again meanwhile, with a compaction every 5 s | 0 | 25 |
-| From a restart of everything with 64 objects of 1 MB to the first list, in s | 4.2 | 3.0 |
+| The slowest create through three killed leaders, in s | 0.36, 0.39 | 7.4 |
+| Caches that were loaded again meanwhile, with a compaction every 5 s | 0, 0 | 25 |
+| From a restart of everything with 64 objects of 1 MB to the first list, in s | 4.2, 12.4 | 3.0 |
 
 More data than etcd's 8 GB was not tried.
