@@ -22,7 +22,7 @@ use tidemark_task::{BackgroundTask, messages};
 pub(super) const SLOW: Duration = Duration::from_micros(100);
 /// A thread ends after it has had no job for this long.
 const IDLE_MAX: Duration = Duration::from_secs(5);
-/// The most results that a thread collects before it delivers them.
+/// More waiting jobs than this are a backlog, for which a second thread is woken.
 const BATCH_MAX: usize = 32;
 /// The most jobs that the [`Standby`] does between two steps of a long one.
 const PASSING_MAX: usize = 8;
@@ -31,6 +31,8 @@ const PASSING_MAX: usize = 8;
 pub(crate) trait Work: Send + Sync + 'static {
     type Job: Send;
     type Output;
+    /// The most results that a thread collects before it delivers them.
+    const OUTPUTS_MAX: usize = BATCH_MAX;
 
     /// Does one job, and returns its result unless it has delivered that itself. A long job reports
     /// its `progress`, with the rows of its next step.
@@ -294,7 +296,7 @@ impl<W: Work> Shared<W> {
                     self.wake_one();
                     self.wake_one();
                 }
-                slow || outputs.len() >= BATCH_MAX
+                slow || outputs.len() >= W::OUTPUTS_MAX
             });
             if let Some(since) = oldest.take_if(|_| is_batch_due) {
                 self.work.deliver(since, std::mem::take(&mut outputs));
