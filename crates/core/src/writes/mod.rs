@@ -281,7 +281,7 @@ impl Writes {
         Some(Evaluation { batch, ticket: sequencer.begin(), spent: self.spent.pop().map(Box::new) })
     }
 
-    /// Frees what is kept for the next batches, which may have large values.
+    /// Frees what is kept for the next batches.
     pub fn drop_spent(&mut self) {
         self.spent.clear();
     }
@@ -321,7 +321,7 @@ impl Writes {
 
     pub fn end_ordering(&mut self, Ordering { ticket, rows }: Ordering) {
         self.return_ticket(ticket);
-        if self.spent.len() < SPENT_MAX {
+        if self.spent.len() < SPENT_MAX && rows.is_worth_reusing() {
             self.spent.push(rows);
         }
     }

@@ -42,6 +42,19 @@ struct Run {
     deadline: u64,
 }
 
+impl Run {
+    /// A run is answered only once its last entry has committed.
+    ///
+    /// Two sales are proposed together, and travel in different appends. The first commits, and the leader
+    /// is lost with the second. If both had been answered, one client would hold a slot that is free.
+    fn has_committed(&self, status_of: impl Fn(Position) -> Option<CommitStatus>) -> bool {
+        let is_committed =
+            |index| status_of(Position { term: self.term, index }) == Some(CommitStatus::Committed);
+        mutant!(AnswerRunEarly => return is_committed(self.replies.first()));
+        is_committed(self.replies.last())
+    }
+}
+
 impl Waiting {
     /// The position of its first entry.
     fn position(&self) -> Position {
@@ -138,10 +151,8 @@ impl Proposals {
     ) -> Option<Decided> {
         let status_of = |it: Position| final_status(status_of(it), it.index <= committed);
         let status = status_of(self.waiting.front()?.position())?;
-        let is_committed = |it: &mut Waiting| {
-            let last = |run: &Run| Position { term: run.term, index: run.replies.last() };
-            matches!(it, Waiting::Run(run) if status_of(last(run)) == Some(CommitStatus::Committed))
-        };
+        let is_committed =
+            |it: &mut Waiting| matches!(it, Waiting::Run(run) if run.has_committed(status_of));
         if let Some(Waiting::Run(run)) = self.waiting.pop_front_if(is_committed) {
             self.entries -= run.replies.count();
             return Some(Decided::Written(run.sender, run.replies));

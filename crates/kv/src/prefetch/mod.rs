@@ -35,6 +35,9 @@ const VALUE_BYTES_MAX: usize = RESPONSE_BYTES_MAX / 2;
 /// has room for more.
 const PREVIOUS_BYTES_MAX: usize = 2 << 20;
 
+/// What a batch may hold for each of its writes while it waits to be reused.
+const REUSED_BYTES_PER_WRITE: usize = 8 << 10;
+
 /// A batch of writes, each with the part of one view that it can touch.
 #[derive(Debug, Default)]
 pub struct Prefetched {
@@ -43,6 +46,8 @@ pub struct Prefetched {
     pub(crate) rows: Vec<Result<Rows, Refusal>>,
     pub(crate) prepared: Vec<Option<Prepared>>,
     pub(crate) lists: Lists,
+    /// The size of all that has been read for it.
+    read_bytes: usize,
 }
 
 impl Prefetched {
@@ -50,6 +55,7 @@ impl Prefetched {
     #[must_use]
     pub fn reused_for(mut self, view: &impl View) -> Self {
         self.at = view.applied().index;
+        self.read_bytes = 0;
         self.rows.clear();
         self.prepared.clear();
         self.lists.clear();
@@ -67,6 +73,7 @@ impl Prefetched {
         let prepare = |rows| self.lists.prepare(rows, self.at, request, &needs);
         self.prepared.push(rows.as_ref().ok().and_then(prepare));
         self.rows.push(rows);
+        self.read_bytes += meter.used().bytes;
     }
 
     /// Adds a write that the sequencer is to refuse, whatever the view shows.
@@ -78,6 +85,13 @@ impl Prefetched {
     /// The number of its writes.
     pub fn count(&self) -> usize {
         self.prepared.len()
+    }
+
+    /// Whether it now holds so little that it may be kept for [`Self::reused_for`]. No bound counts it there.
+    pub fn is_worth_reusing(&self) -> bool {
+        let payloads: usize = self.prepared.iter().flatten().map(Prepared::own_bytes).sum();
+        self.read_bytes + self.lists.bytes() + payloads
+            <= REUSED_BYTES_PER_WRITE * (self.count() + 3)
     }
 
     /// Why the rows of some write could not be read, if they could not.
@@ -97,7 +111,7 @@ pub fn prefetch(view: &impl View, request: &Request) -> Prefetched {
 #[cfg(any(test, feature = "test-util"))]
 pub(crate) fn prefetch_unprepared(view: &impl View, request: &Request) -> Prefetched {
     let rows = vec![fetch_rows(view, request, &Meter::new(Cost::UNLIMITED))];
-    Prefetched { at: view.applied().index, rows, prepared: vec![None], lists: Lists::default() }
+    Prefetched { at: view.applied().index, rows, prepared: vec![None], ..Prefetched::default() }
 }
 
 /// Reads what `request` could need, and ends as soon as `meter` refuses.

@@ -53,7 +53,19 @@ pub(crate) struct Prepared {
     long_payload: Vec<u8>,
 }
 
+impl Prepared {
+    /// The memory that it holds outside the [`Lists`].
+    pub fn own_bytes(&self) -> usize {
+        self.long_payload.capacity()
+    }
+}
+
 impl Lists {
+    /// About the memory that they hold.
+    pub fn bytes(&self) -> usize {
+        self.bytes.capacity() + self.buffers.iter().map(Vec::capacity).sum::<usize>()
+    }
+
     pub fn clear(&mut self) {
         self.names.clear();
         self.changes.clear();

@@ -2,11 +2,15 @@
 
 use std::borrow::Cow;
 
+use tidemark_etcd::pb::PutRequest;
 use tidemark_log::Index;
 
 use crate::prefetch::prefetch_unprepared;
-use crate::testing::{ENTRY_BYTES_MAX, Requests, Serial};
-use crate::{Heading, Sequencer, Turn, View, prefetch, revision};
+use crate::testing::{ENTRY_BYTES_MAX, Requests, Serial, put};
+use crate::{
+    Cost, Heading, MemoryState, Meter, Outcome, Prefetched, Request, Sequencer, Turn, View,
+    prefetch, revision,
+};
 
 #[test]
 fn preparing_a_write_changes_no_byte_of_its_entry_or_its_answer() {
@@ -44,4 +48,97 @@ fn preparing_a_write_changes_no_byte_of_its_entry_or_its_answer() {
         }
     }
     assert!(prepared > 5000, "only {prepared} writes were prepared");
+}
+
+/// The view lags, the batch's memory is reused, and the revisions cross from one byte to two.
+#[test]
+fn the_writes_of_a_batch_have_the_outcomes_that_they_would_have_one_by_one() {
+    let mut prepared = 0;
+    for seed in 0..100 {
+        let (mut requests, mut model) = (Requests::new(seed), Serial::default());
+        let (mut state, mut batch) = (MemoryState::default(), Prefetched::default());
+        let mut sequencer = Sequencer::new(Index(0), ENTRY_BYTES_MAX);
+        while model.log.len() < 200 {
+            let lag = requests.rng.usize(..4);
+            let unapplied = &model.log[state.applied().index.0 as usize..];
+            state.apply(&unapplied[..unapplied.len().saturating_sub(lag)]).unwrap();
+            sequencer.applied(state.applied().index);
+            let (ticket, count) = (sequencer.begin(), requests.rng.usize(1..8));
+            let drawn = std::iter::repeat_with(|| requests.next(revision(state.applied().index)));
+            // The sequencer may refuse a range of a past revision as contended.
+            let is_wanted = |it: &Request| it.validate().is_ok() && it.highest_revision() == 0;
+            let writes: Vec<_> = drawn.filter(is_wanted).take(count).collect();
+            batch = batch.reused_for(&state);
+            for write in &writes {
+                batch.add(&state, write, &Meter::new(Cost::UNLIMITED));
+            }
+            prepared += batch.prepared.iter().flatten().count();
+            for (number, write) in writes.iter().enumerate() {
+                let (index, heading) = (model.next_index(), Heading::default());
+                let turn = Turn { index, heading, reply_bytes_max: usize::MAX };
+                let outcome =
+                    sequencer.order(&ticket, &mut batch, number, || Ok(Cow::Borrowed(write)), turn);
+                let (answer, payload) = match outcome {
+                    Outcome::Write { effects, response } => (Ok(response), Some(effects)),
+                    Outcome::Read { response, .. } => (Ok(response), None),
+                    Outcome::Refused { refusal, .. } => (Err(refusal), None),
+                    Outcome::ReplyTooLarge { .. } => unreachable!("no limit was set"),
+                };
+                let answer = answer.map(|it| it.to_encoded().decode(write).unwrap());
+                assert_eq!(answer, model.run(write), "seed {seed}: {write:?}");
+                assert_eq!(
+                    payload.as_ref(),
+                    model.log.get(index.0 as usize - 1).map(|it| &it.payload)
+                );
+            }
+            sequencer.abandon(ticket);
+        }
+    }
+    assert!(prepared > 5000, "only {prepared} writes were prepared");
+}
+
+/// The random requests have short values, and no entry of theirs has an allocation of its own.
+#[test]
+fn an_entry_of_any_length_is_the_same_with_every_heading_whether_or_not_it_is_prepared() {
+    let mut model = Serial::default();
+    model.run(&put("slot", vec![1; 300])).unwrap();
+    for bytes in (1990..2060).chain([70_000]) {
+        let request = Request::Put(PutRequest {
+            key: "slot".into(),
+            value: vec![2; bytes].into(),
+            prev_kv: true,
+            ..PutRequest::default()
+        });
+        for (link, forwarded_as) in
+            [(None, None), (Some(5), None), (None, Some(6)), (Some(5), Some(6))]
+        {
+            let turn = Turn {
+                index: Index(9),
+                heading: Heading { link, forwarded_as },
+                reply_bytes_max: usize::MAX,
+            };
+            let batches =
+                [prefetch(&model.state, &request), prefetch_unprepared(&model.state, &request)];
+            assert!(batches[0].prepared[0].is_some());
+            let [with, without] = batches.map(|mut batch| {
+                let mut sequencer = Sequencer::new(Index(1), usize::MAX);
+                let (ticket, request) = (sequencer.begin(), || Ok(Cow::Borrowed(&request)));
+                format!("{:?}", sequencer.order(&ticket, &mut batch, 0, request, turn))
+            });
+            assert!(with == without && with.starts_with("Write"), "{bytes} bytes");
+        }
+    }
+}
+
+#[test]
+fn a_batch_that_holds_a_large_value_is_not_kept_for_reuse() {
+    let mut model = Serial::default();
+    model.run(&put("slot", vec![1; 100_000])).unwrap();
+    let swap =
+        Request::Put(PutRequest { key: "slot".into(), prev_kv: true, ..PutRequest::default() });
+    let is_kept = |request: &Request| prefetch(&model.state, request).is_worth_reusing();
+    assert_eq!(
+        [put("slot", "a"), put("slot", vec![2; 100_000]), swap].each_ref().map(is_kept),
+        [true, false, false]
+    );
 }

@@ -35,6 +35,8 @@ macro_rules! calls {
             KeepOverlayAcrossTerms,
             /// A write is answered when its index commits, whatever the term of the entry there.
             IgnoreEntryTerm,
+            /// A batch of forwarded writes is answered once its first entry has committed.
+            AnswerRunEarly,
             /// A leader proposes a write that was forwarded to it in an earlier term.
             ProposeInAnyTerm,
             /// A leader proposes a forwarded write that its sender has fenced.

@@ -2,10 +2,13 @@
 
 use tidemark_mutant::Mutant;
 
-use crate::tests::{new_disks, outcomes, overload, senders, slow_leader};
+use crate::tests::{batches, new_disks, outcomes, overload, senders, slow_leader};
 
 pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
     Some(match mutant {
+        Mutant::AnswerRunEarly => {
+            batches::a_batch_is_answered_only_once_its_last_entry_has_committed
+        }
         Mutant::IgnoreFence => {
             outcomes::a_write_that_was_delayed_on_a_broken_connection_is_not_proposed
         }

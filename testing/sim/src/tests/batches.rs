@@ -1,0 +1,118 @@
+//! Writes that are forwarded, ordered and answered together each still have their own outcome.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tidemark_core::{Limits, Operation, PeerMessage};
+use tidemark_log::Mode::Strict;
+use tidemark_mutant::Mutant;
+
+use super::scenario::{A_WHILE, Scenario, breaks, heals};
+use crate::agenda::TICK;
+use crate::clients::{CallId, RequestKind};
+use crate::faults::{Fault, Stop};
+use crate::plan::Plan;
+use crate::violation::{Checked, Promise, require};
+use crate::world::World;
+
+fn roomy(value_bytes_max: usize) -> Plan {
+    let plan = Plan::plain(Strict, 3);
+    let (queue_bytes_max, overlay_bytes_max) = (8 << 20, 8 << 20);
+    let limits = Limits {
+        queue_max: 4096,
+        window_max: 256,
+        unapplied_max: 1024,
+        queue_bytes_max,
+        overlay_bytes_max,
+        ..plan.limits
+    };
+    Plan { limits, segment_size: 1 << 20, value_bytes_max, keys: 64, ..plan }
+}
+
+/// Makes calls at a paused node, which finds them all when it wakes.
+fn burst(
+    world: &mut World,
+    machine: usize,
+    kinds: &[RequestKind],
+    count: usize,
+) -> Checked<Vec<CallId>> {
+    world.inject(Fault::Pause { machine, lasts: TICK / 2 })?;
+    Ok(kinds.iter().cycle().take(count).map(|kind| world.request(machine, *kind)).collect())
+}
+
+fn all_succeed(world: &mut World, calls: Vec<CallId>) -> Checked {
+    for call in calls {
+        let answer = world.answer_to(call)?;
+        require!(answer.is_ok(), Liveness, "call {call} failed: {answer:?}");
+    }
+    Ok(())
+}
+
+/// Loses the leader, or only its connection, at a random moment after a batch has been sent.
+fn interrupt_a_batch(
+    world: &mut World,
+    interrupt: fn(&mut World, usize, usize) -> Checked,
+) -> Checked {
+    let [leader, follower, _] = world.leader_first();
+    let has_batch = Rc::new(Cell::new(false));
+    let seen = Rc::clone(&has_batch);
+    world.network.drop_if(move |_, _, message| {
+        if let PeerMessage::Forward { operation: Operation::Records(records), .. } = message {
+            seen.set(seen.get() || records.count() > 2);
+        }
+        false
+    });
+    let kinds = [RequestKind::Put, RequestKind::Claim, RequestKind::Release];
+    let calls = burst(world, follower, &kinds, 60)?;
+    world.until("a batch is forwarded", |_| has_batch.get())?;
+    for _ in 0..world.rng.usize(..300) {
+        world.step()?;
+    }
+    interrupt(world, leader, follower)?;
+    all_succeed(world, calls)
+}
+
+#[test]
+fn each_write_of_an_interrupted_batch_takes_effect_once() {
+    let scenarios: [Scenario; 4] = [
+        |it| {
+            interrupt_a_batch(it, |it, machine, _| {
+                it.inject(Fault::Stop { machine, how: Stop::Kill, down: A_WHILE })
+            })
+        },
+        |it| {
+            interrupt_a_batch(it, |it, machine, _| {
+                it.inject(Fault::Pause { machine, lasts: A_WHILE })
+            })
+        },
+        |it| interrupt_a_batch(it, |it, _, machine| it.inject(Fault::MoveLeader { machine })),
+        |it| {
+            interrupt_a_batch(it, |it, leader, follower| {
+                it.break_connection(follower, leader);
+                Ok(())
+            })
+        },
+    ];
+    for scenario in scenarios {
+        heals(&roomy(32), scenario);
+    }
+}
+
+/// The entries are too many for one append, so some batch's are acknowledged in two parts.
+#[test]
+pub fn a_batch_is_answered_only_once_its_last_entry_has_committed() {
+    let scenario: Scenario = |world| {
+        let [leader, one, other] = world.leader_first();
+        world.isolate(&[other]);
+        world
+            .network
+            .drop_if(move |from, _, message| from == leader && super::scenario::is_append(message));
+        let before = world.last(leader).index;
+        let calls = burst(world, one, &[RequestKind::Put], 200)?;
+        world.until("they are proposed", |it| it.last(leader).index >= before + 200)?;
+        world.network.remove_filter();
+        all_succeed(world, calls)
+    };
+    heals(&roomy(3500), scenario);
+    breaks(Promise::Linearizability, Mutant::AnswerRunEarly, &roomy(3500), scenario);
+}
