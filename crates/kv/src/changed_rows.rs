@@ -138,18 +138,9 @@ impl ChangedRows {
         self.links.len()
     }
 
-    /// Adds a later entry than any that is here, with its [changes](changes_in).
-    pub fn push(&mut self, index: Index, payload: Bytes, changes: &[Change]) {
-        let entry = self.first_entry + self.entries.len();
-        self.bytes += bytes_for(payload.len(), changes.len());
-        self.entries.push_back(Held { index, payload, rows: changes.len() });
-        for &Change { hash, place, .. } in changes {
-            if 2 * self.links.len() >= self.buckets.len() {
-                self.add_buckets();
-            }
-            self.links.push_back(Link { hash, index, entry, place, older: NONE });
-            self.chain_link(self.links.len() - 1);
-        }
+    /// Begins to add entries. They can be looked up once the result has been dropped.
+    pub fn add(&mut self) -> Adding<'_> {
+        Adding { chained: self.links.len(), table: self }
     }
 
     /// Forgets the oldest entries up to `through`, while it holds more than `kept_bytes`. Returns the
@@ -229,17 +220,51 @@ impl ChangedRows {
         std::iter::successors(link(self.buckets[self.bucket_of(hash)]), move |it| link(it.older))
     }
 
-    fn chain_link(&mut self, at: usize) {
-        let bucket = self.bucket_of(self.links[at].hash);
-        let number = self.first_link + at as u64;
-        self.links[at].older = std::mem::replace(&mut self.buckets[bucket], number);
+    /// Puts the links from `first` on into their buckets' chains.
+    fn chain_from(&mut self, mut first: usize) {
+        if 2 * self.links.len() > self.buckets.len() {
+            self.buckets = vec![NONE; (2 * self.links.len()).next_power_of_two()];
+            first = 0;
+        }
+        for at in first..self.links.len() {
+            let bucket = self.bucket_of(self.links[at].hash);
+            let number = self.first_link + at as u64;
+            self.links[at].older = std::mem::replace(&mut self.buckets[bucket], number);
+        }
+    }
+}
+
+/// Adds entries to a table. It visits their buckets last, in one loop, so that those cache misses overlap.
+pub(crate) struct Adding<'a> {
+    table: &'a mut ChangedRows,
+    chained: usize,
+}
+
+impl Adding<'_> {
+    /// The memory that the table holds.
+    pub fn bytes(&self) -> usize {
+        self.table.bytes
     }
 
-    fn add_buckets(&mut self) {
-        self.buckets = vec![NONE; 2 * self.buckets.len()];
-        for at in 0..self.links.len() {
-            self.chain_link(at);
-        }
+    /// Adds a later entry than any that is here, with its [changes](changes_in).
+    pub fn push(&mut self, index: Index, payload: Bytes, changes: &[Change]) {
+        let ChangedRows { entries, first_entry, links, bytes, .. } = self.table;
+        let entry = *first_entry + entries.len();
+        *bytes += bytes_for(payload.len(), changes.len());
+        entries.push_back(Held { index, payload, rows: changes.len() });
+        links.extend(changes.iter().map(|&Change { hash, place, .. }| Link {
+            hash,
+            index,
+            entry,
+            place,
+            older: NONE,
+        }));
+    }
+}
+
+impl Drop for Adding<'_> {
+    fn drop(&mut self) {
+        self.table.chain_from(self.chained);
     }
 }
 
@@ -257,7 +282,7 @@ mod tests {
             let entry = model.log.last().unwrap();
             let changes: Vec<_> =
                 changes_in(&entry.payload).map(|it| Change { hash, ..it }).collect();
-            rows.push(entry.index, entry.payload.clone(), &changes);
+            rows.add().push(entry.index, entry.payload.clone(), &changes);
         }
         let latest = |it: &ChangedRows| it.latest(Table::Keys, b"a").map(|it| it.entry.index);
         assert_eq!(latest(&rows), Some(Index(2)));

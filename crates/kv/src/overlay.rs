@@ -38,7 +38,7 @@ impl Overlay {
 
     /// Adds the next entry, with its changes.
     pub fn push(&mut self, index: Index, payload: Bytes, changes: &[Change]) {
-        self.rows.push(index, payload, changes);
+        self.rows.add().push(index, payload, changes);
         for change in changes.iter().filter(|change| change.table != Table::Keys) {
             let entry = self.rows.newest().expect("it was just added");
             let (key, latest) = entry.found_at(change.place).shared();

@@ -79,15 +79,19 @@ impl RecentRows {
     /// Takes consecutive committed entries. Those that do not fit are left out, and so are all later
     /// ones until the store has caught up with the rows that are here.
     pub fn extend(&mut self, entries: &[Entry]) {
-        for entry in entries {
-            if entry.index != self.through.index + 1 {
-                if self.stored < self.through.index || entry.index <= self.stored {
-                    continue;
-                }
-                self.restart_before(entry);
+        let mut rest = entries;
+        while let Some(first) = rest.iter().position(|entry| self.may_start_with(entry)) {
+            if rest[first].index != self.through.index + 1 {
+                self.restart_before(&rest[first]);
             }
-            self.add(entry);
+            let added = self.add_while_they_fit(&rest[first..]);
+            rest = rest.get(first + added + 1..).unwrap_or_default();
         }
+    }
+
+    fn may_start_with(&self, entry: &Entry) -> bool {
+        entry.index == self.through.index + 1
+            || (self.stored >= self.through.index && entry.index > self.stored)
     }
 
     fn restart_before(&mut self, entry: &Entry) {
@@ -96,22 +100,29 @@ impl RecentRows {
         self.through.index = self.floor;
     }
 
-    /// Adds all of an entry's effects, or none. An entry of an old version is left to the store.
-    fn add(&mut self, entry: &Entry) {
-        let effects = if entry.kind == kind::EFFECTS { &entry.payload[..] } else { &[] };
-        self.changes.clear();
-        let is_whole = kind::is_known(entry.kind)
-            && try_changes_in(effects).all(|change| {
-                self.changes.extend(change);
-                change.is_some() && self.changes.len() <= ENTRY_KEYS_MAX
-            });
-        let bytes = self.rows.bytes() + bytes_for(effects.len(), self.changes.len());
-        if is_whole && bytes <= self.bytes_max {
-            if !self.changes.is_empty() {
-                self.rows.push(entry.index, entry.payload.clone(), &self.changes);
+    /// Adds all of each entry's effects, or none, and returns how many entries it has added. An entry of
+    /// an old version is left to the store.
+    fn add_while_they_fit(&mut self, entries: &[Entry]) -> usize {
+        let Self { changes, through, bytes_max, .. } = self;
+        let mut rows = self.rows.add();
+        for (added, entry) in entries.iter().enumerate() {
+            assert_eq!(entry.index, through.index + 1, "committed entries are consecutive");
+            let effects = if entry.kind == kind::EFFECTS { &entry.payload[..] } else { &[] };
+            changes.clear();
+            let is_whole = kind::is_known(entry.kind)
+                && try_changes_in(effects).all(|change| {
+                    changes.extend(change);
+                    change.is_some() && changes.len() <= ENTRY_KEYS_MAX
+                });
+            if !is_whole || rows.bytes() + bytes_for(effects.len(), changes.len()) > *bytes_max {
+                return added;
             }
-            self.through = entry.position();
+            if !changes.is_empty() {
+                rows.push(entry.index, entry.payload.clone(), changes);
+            }
+            *through = entry.position();
         }
+        entries.len()
     }
 
     /// What the store may lack of the keys that a request names. A [wide](Request::is_wide) request

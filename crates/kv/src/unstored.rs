@@ -152,7 +152,7 @@ mod tests {
         for _ in 0..1000 {
             serial.run(&put("key", "value")).unwrap();
             let entry = serial.log.last().unwrap();
-            rows.push(
+            rows.add().push(
                 entry.index,
                 entry.payload.clone(),
                 &changes_in(&entry.payload).collect::<Vec<_>>(),

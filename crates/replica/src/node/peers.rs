@@ -163,6 +163,11 @@ impl Peers {
         (status.stamp.disk == member.disk && !status.has_halted).then_some(status)
     }
 
+    /// The last status from each name, whoever sent it.
+    pub fn last_statuses(&self) -> impl Iterator<Item = &PeerStatus> {
+        self.by_name.values().filter_map(|peer| peer.answer.as_ref()).map(|(_, status)| &**status)
+    }
+
     /// A member's disk is *gone* if its address answers with another disk's id.
     pub fn is_gone(&self, member: &Member, now: u64) -> bool {
         self.occupant(&member.name, now).is_some_and(|status| status.stamp.disk != member.disk)

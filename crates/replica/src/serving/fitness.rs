@@ -97,7 +97,10 @@ impl Fitness {
     /// make room could commit. Voters that are merely silent do not set this off.
     pub fn refuses_puts(&self, cx: &Context) -> bool {
         let is_low = |voter: &Member| self.space_of(cx, voter).is_some_and(|it| it >= Space::Low);
-        cx.membership().voters().any(is_low) && !self.majority_has_room(cx)
+        // This is asked for each put, and looking up each voter by its name would take longer.
+        let may_be_low = self.space >= Space::Low
+            || cx.peers.last_statuses().any(|status| status.health.space >= Space::Low);
+        may_be_low && cx.membership().voters().any(is_low) && !self.majority_has_room(cx)
     }
 
     /// A node takes no new entries while its disk is nearly full and the others do not need it.
