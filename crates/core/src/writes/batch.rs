@@ -14,7 +14,7 @@ use tidemark_replica::Name;
 use crate::call::{Allowance, Call, Operation, Origin};
 
 /// One thread prefetches the writes of a batch in turn, and takes about 100 µs for this many.
-const WRITES_MAX: usize = 32;
+pub(super) const WRITES_MAX: usize = 32;
 /// A write that would take a batch beyond this size begins the next.
 const BYTES_MAX: usize = 64 << 10;
 

@@ -17,23 +17,24 @@ pub struct Evaluation {
     pub(super) ticket: ReadTicket,
     /// The result of an earlier prefetch. The thread that fills its memory again also frees its rows.
     pub(super) spent: Option<Box<Prefetched>>,
+    pub(super) has_met_slow_read: bool,
 }
 
 impl Evaluation {
     /// Reads what each write could need, unless that costs too much or its call is cancelled.
     ///
-    /// After each write but the last, it stops if `was_slow`: the reads are going to the disk, and should
+    /// After each write it stops if `was_slow`: the reads are going to the disk, and should
     /// not wait for each other. The core then hands out the remaining writes one by one.
     pub fn prefetch(&mut self, view: &impl View, mut was_slow: impl FnMut() -> bool) -> Prefetched {
         let mut rows =
             self.spent.take().map_or_else(Prefetched::default, |it| *it).reused_for(view);
-        let count = self.batch.count();
         let mut add = |request: Result<Cow<'_, Request>, Refusal>, cancellation: &Cancellation| {
             match request {
                 Ok(it) => rows.add(view, &it, &Meter::new(PREFETCH_COST_MAX).until(cancellation)),
                 Err(refusal) => rows.add_refused(refusal),
             }
-            rows.count() < count && !was_slow()
+            self.has_met_slow_read = was_slow();
+            !self.has_met_slow_read
         };
         match &self.batch {
             Batch::Calls(calls, _) => {
@@ -45,6 +46,11 @@ impl Evaluation {
                 .all(|it| add(it.decode().map(Cow::Owned), &Cancellation::NEVER)),
         };
         rows
+    }
+
+    /// The number of its writes.
+    pub fn count(&self) -> usize {
+        self.batch.count()
     }
 
     /// Whether it is one [wide](Request::is_wide) write.

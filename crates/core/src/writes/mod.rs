@@ -42,6 +42,14 @@ use crate::reply_memory::{PART_BYTES_MAX, ReplyMemory, SMALL_REPLY_BYTES_MAX};
 /// The memory of this many prefetched batches is kept for the next ones.
 const SPENT_MAX: usize = 128;
 
+/// Each slow read halves the length of the batches, and so many quick writes add one to it.
+///
+/// The writes behind a slow read wait for it before they begin their own. With a state that is far larger
+/// than the cache, most writes would otherwise wait for the disk twice. A thread that is only preempted
+/// now and then leaves the batches long.
+const QUICK_WRITES_PER_STEP: usize = 8;
+const QUICK_WRITES_MAX: usize = QUICK_WRITES_PER_STEP * batch::WRITES_MAX;
+
 /// The bounds on the work that a node has in hand.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -150,6 +158,8 @@ pub(crate) struct Writes {
     window: usize,
     prefetching: usize,
     prefetching_bytes: usize,
+    /// The writes that have been prefetched without a slow read, halved at each that was slow.
+    quick_prefetches: usize,
     /// The results of earlier prefetches, which are kept for their memory.
     spent: Vec<Prefetched>,
     drafts: Drafts,
@@ -168,6 +178,7 @@ impl Writes {
             window: limits.window_max,
             prefetching: 0,
             prefetching_bytes: 0,
+            quick_prefetches: QUICK_WRITES_MAX,
             spent: Vec::new(),
             drafts: Drafts::new(limits),
             reply_memory: ReplyMemory::new(limits.reply_bytes_max),
@@ -275,10 +286,12 @@ impl Writes {
             return None;
         }
         let room = self.window.saturating_sub(self.prefetching + proposed);
-        let batch = self.urgent.pop(usize::MAX).or_else(|| self.queue.pop(room))?;
+        let writes_max = 1 + self.quick_prefetches / QUICK_WRITES_PER_STEP;
+        let batch = self.urgent.pop(writes_max).or_else(|| self.queue.pop(room.min(writes_max)))?;
         self.prefetching += batch.count();
         self.prefetching_bytes += batch.bytes();
-        Some(Evaluation { batch, ticket: sequencer.begin(), spent: self.spent.pop().map(Box::new) })
+        let (ticket, spent) = (sequencer.begin(), self.spent.pop().map(Box::new));
+        Some(Evaluation { batch, ticket, spent, has_met_slow_read: false })
     }
 
     /// Frees what is kept for the next batches.
@@ -298,6 +311,12 @@ impl Writes {
     /// Takes a batch out of the window. Returns it, and what [`Self::order`] needs for its writes.
     pub fn begin_ordering(&mut self, writes: Evaluation, rows: Prefetched) -> (Batch, Ordering) {
         self.end_prefetch(&writes.batch);
+        // A wide write is slow without the disk, and is alone anyway.
+        self.quick_prefetches = if writes.has_met_slow_read && !writes.is_wide() {
+            self.quick_prefetches / 2
+        } else {
+            QUICK_WRITES_MAX.min(self.quick_prefetches + rows.count())
+        };
         (writes.batch, Ordering { ticket: writes.ticket, rows })
     }
 

@@ -73,6 +73,24 @@ fn the_writes_behind_a_slow_read_are_prefetched_one_by_one() {
 }
 
 #[test]
+fn batches_shrink_while_reads_are_slow_and_grow_again_once_they_are_quick() {
+    let (mut writes, mut sizes) = (leading(0), Vec::new());
+    for is_slow in [true; 9].into_iter().chain([false; QUICK_WRITES_PER_STEP + 1]) {
+        writes.take_queued();
+        writes.admit_all(forwarded_puts(10, 4));
+        let mut started = writes.next_to_prefetch(0).unwrap();
+        sizes.push(started.count());
+        let rows = started.prefetch(&MemoryState::default(), || is_slow);
+        let (_, ordering) = writes.begin_ordering(started, rows);
+        writes.end_ordering(ordering);
+    }
+    assert_eq!(
+        sizes,
+        [&[4, 4, 4, 4, 3, 2, 1, 1, 1][..], &[1; QUICK_WRITES_PER_STEP], &[2]].concat()
+    );
+}
+
+#[test]
 fn a_full_queue_does_not_keep_costly_writes_out() {
     let writes = leading(LIMITS.queue_max);
     assert!(!writes.has_room_for(&write(9)));

@@ -275,7 +275,10 @@ impl World {
                 }
             }
             Work::Prefetch(mut evaluation) => {
-                let prefetched = evaluation.prefetch(&process.applier, || self.rng.u8(..8) == 0);
+                // A slow read is of interest only if other writes wait behind it.
+                let mut behind = (0..evaluation.count()).rev();
+                let was_slow = || behind.next() > Some(0) && self.rng.u8(..32) == 0;
+                let prefetched = evaluation.prefetch(&process.applier, was_slow);
                 let work = Work::Input(Input::Prefetched(evaluation, prefetched));
                 self.schedule_with(machine, self.latency.read, work);
                 return Ok(());
