@@ -31,7 +31,7 @@ An effect writes 0 for its own entry's index. A draft is therefore encoded whole
 
 ## How batches will use it
 
-None of this is built yet. A forwarded call is still protobuf, and the leader hashes its values.
+This was the plan. [Decision 109](109-a-batch-is-the-unit.md) says which parts were built: a forwarded call is still protobuf, and the leader hashes its values.
 
 1. The node that receives a call validates it, and lays out one record. That has a *plan*, with the compares and both branches' operations, and then the long keys and values.
    The plan names each of those by length, offset and XXH3, just as an effect does. A general transaction has a longer plan.

@@ -61,6 +61,8 @@ claims cost more CPU in all. The leader's own clients pay one more allocation fo
 
 ## What remains, largest first
 
+[Decision 109](109-a-batch-is-the-unit.md) has since dealt with items 2 to 4.
+
 1. Once calls wait for more than a tick, `Admission::tick` asks `h2` about every one of them in every tick (`Client::has_left`). That is
    28% of an overloaded leader's driver, and grows as it falls behind. The connection should report a reset instead.
 2. `memmove`, which the profile did not trace to its callers. An `Output` holds a `Read` of 192 bytes, a prefetched write takes about
