@@ -14,8 +14,8 @@ use crate::format::list::SegmentId;
 const PIECE_BYTES: u64 = 128 << 10;
 /// Each piece wakes several threads, so a disk that is quick gets fewer and larger ones.
 pub(super) const PIECE_BYTES_MAX: u64 = 512 << 10;
-/// The size is doubled if the quickest of so many pieces took less than the first time, and halved if
-/// it took more than the second.
+/// The size is doubled if so many pieces took less than the first time on average, and halved if
+/// they took more than the second. So a disk that is quick but busy keeps to small ones.
 const PIECES_COMPARED: u32 = 16;
 const PIECE_TIMES: (Duration, Duration) = (Duration::from_micros(300), Duration::from_micros(750));
 /// The zeroes and the entries are compared over this many bytes of zeroes.
@@ -55,8 +55,8 @@ pub(super) struct FillPolicy {
     rest: Duration,
     resting_until: Duration,
     doublings: u32,
-    /// How many pieces of the present size have been timed, and the time of the quickest.
-    timed: Option<(u32, Duration)>,
+    /// How many pieces of the present size have been timed, and how long they took together.
+    timed: (u32, Duration),
 }
 
 impl FillPolicy {
@@ -99,13 +99,14 @@ impl FillPolicy {
 
     /// Notes how long the disk took for a piece.
     pub fn note_piece(&mut self, time: Duration) {
-        let (count, quickest) = self.timed.take().unwrap_or((0, time));
-        let (count, quickest) = (count + 1, quickest.min(time));
-        if count < PIECES_COMPARED {
-            self.timed = Some((count, quickest));
-        } else if quickest < PIECE_TIMES.0 && self.piece_bytes() < PIECE_BYTES_MAX {
+        self.timed = (self.timed.0 + 1, self.timed.1 + time);
+        if self.timed.0 < PIECES_COMPARED {
+            return;
+        }
+        let mean = std::mem::take(&mut self.timed).1 / PIECES_COMPARED;
+        if mean < PIECE_TIMES.0 && self.piece_bytes() < PIECE_BYTES_MAX {
             self.doublings += 1;
-        } else if quickest > PIECE_TIMES.1 {
+        } else if mean > PIECE_TIMES.1 {
             self.doublings = self.doublings.saturating_sub(1);
         }
     }
