@@ -13,8 +13,8 @@ use super::nodes::{LONG_WAIT, NODES, Nodes};
 use super::usage::each_file;
 use crate::command::output_of;
 
-/// How much log is retained, beyond what a scenario needs.
-const RETAINED: Duration = Duration::from_secs(3);
+/// How much log is retained, beyond what a scenario needs. With less, the peak would get small segments.
+const RETAINED: Duration = Duration::from_secs(5);
 /// The end of a follower's absence, which warms up the load that measures its return.
 const LAST_SECOND: Duration = Duration::from_secs(1);
 /// In `overwrites`, there are as many keys as writes in this many seconds.
