@@ -12,3 +12,6 @@ a batch was allowed 0.9 s. We inferred this from the statuses, and did not trace
 **What we tried.** We gave such a batch as long as a snapshot, which is 9.6 s. A tester of that fix found it worse than the bug: a node with a slow disk then looked well, won elections, and stopped the cluster for 9.6 s each time. So we undid it.
 
 **Test.** `a_backlog_that_has_outrun_the_flushes_may_wait_for_one_without_a_stall` is expected to fail.
+
+**Since then.** Those flushes were paced, from 32 MiB/s on. [The scheduler](../decisions/125-one-scheduler-for-the-disk.md) no longer paces the flushes of a node that is behind, or whose memtables are filling up.
+That should shorten the wait, but the run has not been repeated, and one flush can still take over 0.9 s on a slow disk.

@@ -1,5 +1,7 @@
 # 67. Background I/O has a fixed rate
 
+**Superseded by [decision 125](125-one-scheduler-for-the-disk.md).**
+
 ## The problem
 
 The throttle for catch-up, transfers, backups and the scrub had a feedback loop. It timed every append and commit on the driver's
