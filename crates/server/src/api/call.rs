@@ -29,6 +29,8 @@ use crate::observe::metrics::{Cause, Metrics};
 const CALL_BYTES: usize = 3 << 10;
 /// A reply up to this size is covered by [`CALL_BYTES`].
 const SMALL_REPLY_BYTES: usize = 512;
+/// The largest frame that a client may send, which is HTTP/2's default.
+pub(super) const FRAME_BYTES_MAX: usize = 16 << 10;
 /// A stream has one batch being sent and one waiting, and makes no more until the client reads.
 pub(super) const BATCHES_UNSENT_MAX: usize = 2;
 
@@ -97,16 +99,13 @@ impl Unanswered {
     /// Sends a status with no headers before it, the only form that gRPC's retry policies act on.
     fn fail(&mut self, why: &Failure) {
         self.if_dropped = IfDropped::Nothing;
-        let mut response_head = response_head();
+        let mut response_head = http::Response::new(());
         if *why == Failure::NotGrpc {
             // A client of plain HTTP would take 200 for success.
             *response_head.status_mut() = http::StatusCode::UNSUPPORTED_MEDIA_TYPE;
         }
-        if *why == Failure::Overloaded {
-            response_head.headers_mut().clone_from(&OVERLOADED);
-        } else {
-            write_status(&status(why), response_head.headers_mut());
-        }
+        *response_head.headers_mut() =
+            if *why == Failure::Overloaded { OVERLOADED.clone() } else { failure_headers(why) };
         let _ = self.stream.send_response(response_head, true);
     }
 }
@@ -121,12 +120,22 @@ impl Drop for Unanswered {
     }
 }
 
-/// The headers of the one failure that a node may send faster than it sends answers.
+/// The headers of the one failure that a node may send faster than it sends answers. Their values are static,
+/// or the threads would contend for their counts of references.
 static OVERLOADED: LazyLock<HeaderMap> = LazyLock::new(|| {
-    let mut headers = response_head().into_parts().0.headers;
-    write_status(&status(&Failure::Overloaded), &mut headers);
+    let mut headers = failure_headers(&Failure::Overloaded);
+    for value in headers.values_mut() {
+        let text = value.to_str().expect("a status is visible ASCII").to_owned();
+        *value = HeaderValue::from_static(text.leak());
+    }
     headers
 });
+
+fn failure_headers(why: &Failure) -> HeaderMap {
+    let mut headers = response_head().into_parts().0.headers;
+    write_status(&status(why), &mut headers);
+    headers
+}
 
 const STOPPING: &str = "this node is shutting down";
 
@@ -190,6 +199,8 @@ impl Call {
 
     /// Receives the call's only request. No work is done until the client has finished sending it. It
     /// is safe to cancel this and call it again.
+    ///
+    /// Unless the call is detached, a request of up to [`FRAME_BYTES_MAX`] may be a part of h2's read buffer.
     pub(super) async fn request(&mut self) -> Result<Bytes, Failure> {
         let charge = &mut self.responder.charge;
         if self.first.is_none() {
@@ -318,8 +329,9 @@ impl Requests {
             };
             charge.grow(chunk.len())?;
             // The deframer keeps a first chunk as it is, which would keep a whole read buffer alive.
-            let is_first = self.deframer.is_empty();
-            self.deframer.push(if is_first { Bytes::copy_from_slice(&chunk) } else { chunk });
+            let is_last = matches!(&self.body, Body::Direct(body) if body.is_end_stream());
+            let must_copy = self.deframer.is_empty() && !is_last;
+            self.deframer.push(if must_copy { Bytes::copy_from_slice(&chunk) } else { chunk });
         }
     }
 }
@@ -385,10 +397,13 @@ impl Replies {
 /// is copied.
 fn frame(header: &ResponseHeader, mut reply: EncodedResponse) -> (Bytes, Vec<Bytes>) {
     const PREFIX_BYTES: usize = 5;
-    const HEADER_BYTES_MAX: usize = 46;
+    /// The header's key and length.
+    const HEADER_PREFIX_BYTES: usize = 2;
     let body_len = reply.body_len();
     let copied = if body_len <= PART_BYTES_MAX { body_len } else { 0 };
-    let mut first = Vec::with_capacity(PREFIX_BYTES + HEADER_BYTES_MAX + copied);
+    // With room to spare, it would take another allocation to become `Bytes`.
+    let mut first =
+        Vec::with_capacity(PREFIX_BYTES + HEADER_PREFIX_BYTES + header.encoded_len() + copied);
     first.put_bytes(0, PREFIX_BYTES);
     EncodedResponse::encode_header(header, &mut first);
     let message_len = (first.len() - PREFIX_BYTES + body_len) as u32;

@@ -13,7 +13,7 @@ use tidemark_etcd::method;
 use tidemark_etcd::pb::LeaseGrantRequest;
 use tidemark_kv::{Command, Request};
 
-use crate::api::call::Call;
+use crate::api::call::{Call, FRAME_BYTES_MAX};
 use crate::api::decode;
 use crate::api::service::Service;
 
@@ -110,6 +110,21 @@ fn parse_timeout(header: &HeaderValue) -> Option<Duration> {
 }
 
 impl Kv {
+    /// Decodes a request so that it will not keep h2's read buffer alive, for which nothing is charged. A plain
+    /// write needs no copy for that, since it is about to be laid out as a record.
+    fn decode_to_keep(&self, bytes: Bytes) -> Result<Request, Failure> {
+        if bytes.len() > FRAME_BYTES_MAX {
+            return (self.decode)(bytes);
+        }
+        if (self.writes)(&bytes) {
+            let request = (self.decode)(bytes.clone())?;
+            if request.is_plain_write() {
+                return Ok(request);
+            }
+        }
+        (self.decode)(Bytes::copy_from_slice(&bytes))
+    }
+
     /// Takes a call whose request has arrived, or has failed to.
     pub(in crate::api) fn serve(
         self,
@@ -126,7 +141,7 @@ impl Kv {
             return call.fail(&Failure::Overloaded, &service.metrics);
         }
         let is_large = request.as_ref().is_ok_and(|bytes| bytes.len() > QUICK_TXN_BYTES_MAX);
-        match request.and_then(self.decode) {
+        match request.and_then(|bytes| self.decode_to_keep(bytes)) {
             Ok(request @ Request::Txn(_)) if is_large && request.is_wide() => {
                 let moved = Arc::clone(service);
                 service
@@ -144,7 +159,21 @@ impl Kv {
 
 #[cfg(test)]
 mod tests {
+    use prost::Message;
+    use tidemark_etcd::pb::DeleteRangeRequest;
+
     use super::*;
+
+    #[test]
+    fn a_request_that_the_core_keeps_as_it_is_holds_no_part_of_the_read_buffer() {
+        let delete = DeleteRangeRequest { key: "a".into(), range_end: "b".into(), prev_kv: false };
+        for path in [method::DELETE_RANGE, method::RANGE] {
+            let head = http::Request::post(path).body(()).unwrap().into_parts().0;
+            let buffer = Bytes::from(delete.encode_to_vec());
+            let request = method(&head).unwrap().unwrap().decode_to_keep(buffer.clone()).unwrap();
+            assert!(buffer.is_unique(), "{request:?}");
+        }
+    }
 
     #[test]
     fn a_timeout_is_read_as_grpc_defines_it() {
