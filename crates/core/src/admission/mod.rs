@@ -484,6 +484,9 @@ impl<C: Client> Admission<C> {
         let has_room = self.has_room_for(handle);
         let call = &mut self.calls[handle];
         call.attempts += 1;
+        if !has_room && call.is_ordinary_write() && !self.write_limit.is_shedding() {
+            self.write_limit.note_full();
+        }
         call.stage = Stage::Routed(self.write_limit.start(self.routed_write_units));
         if call.since != self.now {
             call.since = self.now;

@@ -385,6 +385,16 @@ fn writes_stop_waiting_for_room_if_the_new_leader_is_overloaded_too() {
     assert_eq!(node.admission.calls.len(), node.admission.routed);
 }
 
+/// It has served this load before, and its memory is full before its writes have waited for half a second.
+#[test]
+fn a_node_that_has_become_too_slow_sheds_once_no_more_writes_can_wait() {
+    let mut node = Loaded::new();
+    (0..100).for_each(|_| assert_eq!(node.tick(Some(Term(0)), 2500, 2500), []));
+    (0..100).for_each(|_| drop(node.tick(Some(Term(0)), 2500, 2000)));
+    assert!(node.admission.write_room().is_some());
+    assert_eq!(node.admission.calls.len(), node.admission.routed);
+}
+
 #[test]
 fn a_costly_write_takes_none_of_the_room_that_an_overloaded_node_has_for_others() {
     let mut admission = Admission::new(LIMITS);

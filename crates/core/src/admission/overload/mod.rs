@@ -63,6 +63,8 @@ const USUAL_LIFE: Duration = Duration::from_secs(20);
 /// Probes are at least this far apart, and so many round trips. A limit that is not reached for as long is lifted.
 const INTERVAL: Duration = Duration::from_secs(1);
 const INTERVAL_ROUND_TRIPS: u32 = 8;
+/// A probe is given up after this, so that one slow write cannot keep out all others.
+const PROBE_ROUND_TRIPS_MAX: u32 = 6;
 
 /// How many more units of writes a node that sheds would admit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -124,6 +126,8 @@ struct Period {
     /// The entries that the whole cluster has committed.
     entries: u64,
     open_units_max: usize,
+    /// Whether a write was refused because no more could wait.
+    was_full: bool,
     /// The time from a write's arrival to its success. The next two begin when it is routed.
     latency: Mean,
     fastest: Option<Duration>,
@@ -207,6 +211,7 @@ struct Limit {
     /// A probe begins whenever the commit index passes a multiple of this power of two.
     probe_stride: u64,
     is_probing: bool,
+    /// When a probe last began or ended.
     probed_at: Duration,
 }
 
@@ -274,8 +279,11 @@ impl WriteLimit {
     pub fn set_committed(&mut self, index: Index) {
         let before = std::mem::replace(&mut self.committed, index);
         self.period.entries += index.0.saturating_sub(before.0);
-        if let Some(limit) = &mut self.limit {
-            limit.is_probing |= limit.refuses && before.0 ^ index.0 >= limit.probe_stride;
+        if let Some(limit) = self.limit.as_mut().filter(|it| it.refuses && !it.is_probing)
+            && before.0 ^ index.0 >= limit.probe_stride
+        {
+            limit.is_probing = true;
+            limit.probed_at = self.clock;
         }
     }
 
@@ -305,6 +313,11 @@ impl WriteLimit {
     /// A write has arrived, whether or not it will be admitted.
     pub fn note_arrival(&mut self) {
         self.period.arrived += 1;
+    }
+
+    /// A write has been refused because no more can wait. The queue then stops growing, but not for the better.
+    pub fn note_full(&mut self) {
+        self.period.was_full = true;
     }
 
     /// A write is given to the router, beside so many units of others.
@@ -362,6 +375,10 @@ impl WriteLimit {
         }
         let is_waiting = open_units > 0 && !awaits_leader;
         self.stalled_ticks = if is_waiting { self.stalled_ticks + 1 } else { 0 };
+        let patience = PROBE_ROUND_TRIPS_MAX * self.round_trip();
+        if let Some(limit) = self.limit.as_mut().filter(|it| self.clock > it.probed_at + patience) {
+            limit.is_probing = false;
+        }
         self.period.open_units_max = self.period.open_units_max.max(open_units);
         let length = self.clock.saturating_sub(self.period.began);
         if length < PERIOD || (self.period.served == 0 && open_units > 0) {
@@ -401,8 +418,12 @@ impl WriteLimit {
         self.usual.get() + self.allowance()
     }
 
+    fn round_trip(&self) -> Duration {
+        self.target().max(self.recent.round_trip)
+    }
+
     fn interval(&self) -> Duration {
-        INTERVAL.max(INTERVAL_ROUND_TRIPS * self.target().max(self.recent.round_trip))
+        INTERVAL.max(INTERVAL_ROUND_TRIPS * self.round_trip())
     }
 
     /// The units that are open if writes are served at the recent rate, and each takes as long as the target.
@@ -422,11 +443,11 @@ impl WriteLimit {
             Wait::Long(first) => Wait::Lasting(first.max(latency)),
             Wait::Lasting(least) => Wait::Lasting(least.min((3 * least + latency) / 4)),
         };
-        let has_grown =
-            matches!(self.wait, Wait::Lasting(it) if latency > it.mul_f64(GROWTH_FACTOR));
+        let has_grown = period.was_full
+            || matches!(self.wait, Wait::Lasting(it) if latency > it.mul_f64(GROWTH_FACTOR));
         // A period may have only a write or two, so chance gets one.
         let enough = match period.arrived as f64 {
-            arrived @ 1.0.. if is_long => CATCHING_UP_SHARE * arrived + 1.0,
+            arrived @ 1.0.. if is_long || period.was_full => CATCHING_UP_SHARE * arrived + 1.0,
             arrived => KEEPING_UP_SHARE * arrived,
         };
         if period.served as f64 >= enough {

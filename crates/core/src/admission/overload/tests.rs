@@ -421,6 +421,16 @@ fn a_slight_overload_is_shed_before_writes_take_a_second() {
 }
 
 #[test]
+fn a_write_that_does_not_end_holds_up_a_probe_only_briefly() {
+    let mut node = Node::new(16.0, 2.0);
+    node.offer(48, 2000);
+    node.limit.set_committed(node.limit.committed + (1 << 20));
+    assert!(!admits(&mut node.limit, node.now, 1, 0));
+    tick(&mut node.limit, node.now + 200, 1);
+    assert!(admits(&mut node.limit, node.now + 200, 1, 0));
+}
+
+#[test]
 fn a_limit_does_not_outlast_its_load() {
     let mut node = Node::new(16.0, 2.0);
     assert!(node.offer(48, 2000).refused > 0);
