@@ -12,7 +12,7 @@ of 256 bytes or more, even if several wait on one connection ([16](016-bench-sen
 
 - `bench/src/lean` is an HTTP/2 client for unary calls only. A call is a place in a queue, a connection has one timer, and all that it has to send goes in one write.
   `loona-hpack` decodes the headers. Request headers go by their index, as those of gRPC's Go client do, where `h2` spelled the path out each time.
-- A thread with more than 20,000 requests/s sends those of about 50 µs together, on one connection. This spares the nodes system calls too, as a late sender always did.
+- Above 20,000 requests/s on a thread, or 100,000 in all, a few in a row go together on one connection. This spares the nodes system calls too, as a late sender always did.
   At the main job's rate each request still has a write of its own.
 - `tidemark-perf` uses the allocator of `tidemark`, and the sending threads ask for short time slices as the nodes' threads do.
 
@@ -29,6 +29,7 @@ One run each of 3 s, on 20 cores, against the same build of the nodes. The three
 | `small`, 750,000 writes/s | Not tried | 3.3, 76 / 549 |
 
 The nodes were overloaded in the last two rows, and the runs after lacked the short time slices.
+On a full machine a thread saturates at about 140,000 requests/s, so the generator now starts one for each 70,000, on up to half of the cores. These runs had a quarter.
 
 ## Not built
 

@@ -19,8 +19,12 @@ use crate::lean::Client;
 const REDIAL_PERIOD: Duration = Duration::from_millis(100);
 /// A thread can send several times as many, but its own queue would then show in the tail.
 const REQUESTS_PER_THREAD: f64 = 10_000.0;
-/// A write to a socket costs a thread several times what a request does, so it makes no more than this many a second.
+/// At twice this a thread is saturated, and falls behind for good.
+const REQUESTS_PER_THREAD_MAX: f64 = 70_000.0;
+/// A write to a socket costs several times what a request does, so a thread makes no more than this many a
+/// second, and all of them together no more than the next.
 const WRITES_PER_THREAD_MAX: f64 = 20_000.0;
+const WRITES_MAX: f64 = 100_000.0;
 
 pub(crate) struct SenderPool {
     threads: Vec<Thread>,
@@ -42,16 +46,18 @@ pub(crate) struct Balancer {
 }
 
 impl SenderPool {
-    /// Returns enough threads for this many requests a second, but no more than a quarter of the
-    /// cores.
+    /// Returns enough threads for this many requests a second. They take no more than a quarter of the
+    /// cores, or half if they could not keep up otherwise.
     pub(crate) fn threads_for(request_rate: f64) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        ((request_rate / REQUESTS_PER_THREAD).ceil() as usize).min(cores / 4).max(1)
+        let threads = |per_thread: f64| (request_rate / per_thread).ceil() as usize;
+        let needed = threads(REQUESTS_PER_THREAD_MAX).min(cores / 2);
+        threads(REQUESTS_PER_THREAD).min(cores / 4).max(needed).max(1)
     }
 
-    /// How many requests in a row share a connection and a write, on a thread that sends so many a second.
-    pub(crate) fn group_size(request_rate: f64) -> usize {
-        (request_rate / WRITES_PER_THREAD_MAX).ceil() as usize
+    /// How many requests in a row share a connection and a write, if each thread sends so many a second.
+    pub(crate) fn group_size(request_rate: f64, threads: usize) -> usize {
+        (request_rate / WRITES_PER_THREAD_MAX.min(WRITES_MAX / threads as f64)).ceil() as usize
     }
 
     /// Connects the clients, and keeps reconnecting them. Fails only if no endpoint answers.

@@ -37,7 +37,7 @@ pub(super) fn measure(peers: &[String], rate: u64, length: Duration) -> Result<P
             ControlFlow::Continue(())
         };
         let rate = rate as f64 / pool.len() as f64;
-        pace(start, schedule(rate, 1.0, length), SenderPool::group_size(rate), fire)
+        pace(start, schedule(rate, 1.0, length), SenderPool::group_size(rate, pool.len()), fire)
     });
     drop(outcomes);
 

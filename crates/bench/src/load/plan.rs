@@ -40,7 +40,7 @@ pub struct Plan {
     /// Use a new connection only once it has served a read, as a balancer with health checks would.
     #[arg(long)]
     pub health_check: bool,
-    /// Sending threads [default: by the rate, up to a quarter of the cores].
+    /// Sending threads [default: by the rate, up to half of the cores].
     #[arg(long, value_name = "N")]
     pub threads: Option<usize>,
     /// Give a request up after this long. Any request that fails is counted as this slow.

@@ -113,7 +113,7 @@ impl Session {
             }
             ControlFlow::Continue(())
         };
-        pace(start, schedule, SenderPool::group_size(rate), fire).await?;
+        pace(start, schedule, SenderPool::group_size(rate, threads), fire).await?;
         drop(in_flight.acquire_many(places).await?);
         Ok(())
     }
