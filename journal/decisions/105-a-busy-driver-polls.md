@@ -86,3 +86,17 @@ The threshold of 40% lies between those two cases, and was not timed itself.
 - **That fewer messages would help.** A cycle grows to fill the time, and pacing adds as much as it saves.
 - **That page faults were a steady cost.** The drivers took 37,000 a second at first, and 850 once their caches had filled, ten seconds later. Runs of a few seconds overstate them.
 - **That an append should be encoded once.** At 100,000 writes/s the sender is 33% busy. Copying is 19% of that, and checksums 3%. The rest is mostly the kernel, so we did not build it.
+
+## Where that leaves the main job
+
+These are whole runs of 4 s on tmpfs, in turn, on a quiet host. The newer build also has flat batches, memtables of our own and [decision 106](106-the-leaders-hand-offs.md), and still takes four hops.
+
+| p50 / p99, ms | First pair | Second pair |
+|---|---|---|
+| `5f80f5fb` | 0.88 / 2.37 | 0.86 / 2.50 |
+| `7906840c` | 0.76 / 1.39 | 0.73 / 1.34 |
+| The floor, in those four runs | 0.15 / 0.37 and 0.67 | 0.15 / 0.36 and 0.79 |
+
+**Twice the floor is missed.** The median is five times the floor's on this machine, where a wake-up is cheap. What remains is seven passes through a driver, of about 0.1 ms each.
+In single runs, the newer build had 1.92 / 6.30 at 80,000 writes/s, and 1.66 / 7.17 on fast disks while the host stole 7.5 s.
+With polling at 15,000 writes/s, a slow leader was still replaced in all four cases of `slow-leader`, within 0.9 to 2.3 s.
