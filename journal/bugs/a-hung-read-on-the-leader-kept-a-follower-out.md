@@ -21,8 +21,11 @@ whenever it hands over for this reason, so that reads which are merely slow on e
 A tester of the fixes found this (`throttled-catch-up`). With `--background-rate 1MiB`, two backups and two lagging followers, a leader with a sound disk handed over. The wait for the throttle counted as
 part of the read. The server now says when the disk has answered, and only the time until then counts. `a_read_that_only_waits_for_the_throttle_does_not_hang` tests the rule, and only the case covers the server's part.
 
+## A sole voter
+
+A sole voter has nobody to hand over to, so its learner used to wait for as long as the read hung. After the same 16 election timeouts, the voter now treats those entries as trimmed, and the learner
+fetches its state. The entries count again as soon as the read ends. `a_learner_catches_up_although_the_reads_of_the_only_voter_hang` tests that.
+
 ## What is still open
 
-A sole voter has nobody to hand over to, so its learner waits for as long as the read hangs. The voter could send its state in place of the entries, which was not tried: the leader would have to treat a slow read as damage, and the
-state shares its values with the log's segments, so the transfer could hang on the same file.
-`a_learner_catches_up_although_the_reads_of_the_only_voter_hang` is expected to fail.
+The state shares its values with the log's segments, so that transfer can hang on the same sector. No other copy exists then.

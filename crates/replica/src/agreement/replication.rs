@@ -367,6 +367,12 @@ impl Leadership {
         reads.map(|began| cx.now - began).max().unwrap_or(0)
     }
 
+    /// The last entry of the reads that have lasted `ticks`, if this node is the only voter.
+    pub fn hung_through(&self, cx: &Context, ticks: u64) -> Option<Index> {
+        let since = cx.now.checked_sub(ticks).filter(|_| cx.membership().voters().count() == 1)?;
+        self.followers.values().filter_map(|it| it.stream.hung_through(since)).max()
+    }
+
     /// Hands over if a read for a follower has lasted `ticks_max`, and returns whether it did.
     ///
     /// C needs old entries, and A's read of them hangs. A and B go on committing, so nothing else

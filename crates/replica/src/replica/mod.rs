@@ -289,6 +289,8 @@ impl Replica {
         if self.cx.raft.is_transferring_leadership() {
             return;
         }
+        let hung_through = leadership.hung_through(&self.cx, self.read_ticks_max);
+        self.state.set_hung_through(hung_through.unwrap_or_default());
         if leadership.give_way_if_read_hangs(&mut self.cx, &self.fitness, self.read_ticks_max) {
             self.read_ticks_max *= 2;
             return tracing::warn!("giving way: a read of this node's log hangs");

@@ -40,6 +40,8 @@ pub(crate) struct StateTracker {
     extra_log_bytes: u64,
     /// Whether the whole log would cost far more to send than the state.
     log_outweighs_state: bool,
+    /// The last entry of the reads that hang, while this node is the only voter.
+    hung_through: Index,
 }
 
 impl StateTracker {
@@ -56,6 +58,7 @@ impl StateTracker {
             behind: None,
             extra_log_bytes: 0,
             log_outweighs_state: false,
+            hung_through: Index(0),
         }
     }
 
@@ -99,7 +102,8 @@ impl StateTracker {
     /// The position after which this node sends its log to that member.
     ///
     /// If a checkpoint is far cheaper, a member with an empty log is treated as if the log had been trimmed
-    /// to the snapshot. Any other is sent what it missed, so that it keeps a complete state meanwhile.
+    /// to the snapshot. Any other is sent what it missed, so that it keeps a complete state meanwhile. Entries
+    /// whose read [hangs](Self::set_hung_through) count as trimmed too.
     pub fn floor_for(&self, cx: &Context, disk: DiskId) -> Position {
         let status = || cx.peers.latest(cx.membership().member(disk)?);
         let prefers_checkpoint = self.log_outweighs_state
@@ -107,7 +111,10 @@ impl StateTracker {
             && cx.raft.matched(disk) == Some(Index(0))
             && status().is_some_and(|it| it.last.index == Index(0));
         let skipped = || cx.log().position(safe_to_skip(cx, self)?.index.min(self.snapshot));
-        self.readable_floor(cx).max(prefers_checkpoint.then(skipped).flatten().unwrap_or_default())
+        let hung = cx.log().position(self.hung_through.min(cx.raft.commit_index()));
+        let hung = hung.filter(|_| cx.raft.role() == RaftRole::Leader);
+        let unsent = prefers_checkpoint.then(skipped).flatten().max(hung);
+        self.readable_floor(cx).max(unsent.unwrap_or_default())
     }
 
     /// The index that the state must have reached for the log to take it further.
@@ -198,6 +205,11 @@ impl StateTracker {
 
     pub fn set_log_outweighs_state(&mut self, outweighs: bool) {
         self.log_outweighs_state = outweighs;
+    }
+
+    /// A sole voter has nobody to hand over to, so it has its learners fetch its state in place of those entries.
+    pub fn set_hung_through(&mut self, index: Index) {
+        self.hung_through = index;
     }
 
     /// Tells the host to apply whatever has been committed.

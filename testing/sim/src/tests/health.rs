@@ -232,6 +232,21 @@ fn a_follower_catches_up_although_the_leaders_reads_hang_while_the_others_commit
     }
 }
 
+/// The voter has nobody to hand over to, so it sends its state in place of the entries.
+#[test]
+fn a_learner_catches_up_although_the_reads_of_the_only_voter_hang() {
+    heals(&Plan { recent_bytes_max: 2 << 10, ..Plan::plain(Strict, 1) }, |world| {
+        let [voter] = world.come_to_rest()?;
+        let learner = world.add_learner()?;
+        world.isolate(&[learner]);
+        world.write(voter, 30)?;
+        world.run_for(A_WHILE)?;
+        world.machines[voter].io.hang(Io::LogRead, LONG);
+        world.network.end_partitions();
+        world.catch_up()
+    });
+}
+
 #[test]
 pub fn a_leader_whose_disk_hangs_gives_way_while_a_follower_needs_old_entries() {
     const DISK: &[Io] = &[Io::Log, Io::LogRead];

@@ -5,12 +5,11 @@
 use tidemark_log::Mode::Strict;
 
 use super::recovery::repeat_until_voters;
-use super::scenario::{A_WHILE, LONG, heals, is_append};
+use super::scenario::{A_WHILE, heals, is_append};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
 use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
-use crate::machine::Io;
 use crate::plan::Plan;
 use crate::world::World;
 
@@ -46,22 +45,6 @@ fn two_voters_elect_a_leader_although_their_third_holds_more() {
         world.restart(&[leader], Stop::PowerLoss, &[])?;
         world.network.remove_filter();
         world.until("the three elect a leader", |it| it.leader().is_some())
-    });
-}
-
-/// The voter has nobody to hand over to, and does not send its state in place of the entries.
-#[test]
-#[should_panic(expected = "it never happens that everyone catches up")]
-fn a_learner_catches_up_although_the_reads_of_the_only_voter_hang() {
-    heals(&Plan { recent_bytes_max: 2 << 10, ..Plan::plain(Strict, 1) }, |world| {
-        let [voter] = world.come_to_rest()?;
-        let learner = world.add_learner()?;
-        world.isolate(&[learner]);
-        world.write(voter, 30)?;
-        world.run_for(A_WHILE)?;
-        world.machines[voter].io.hang(Io::LogRead, LONG);
-        world.network.end_partitions();
-        world.catch_up()
     });
 }
 

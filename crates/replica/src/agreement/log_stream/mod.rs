@@ -186,6 +186,12 @@ impl LogStream {
         self.reads.values().filter_map(|read| read.awaits_disk_since).min()
     }
 
+    /// The last entry of the reads that have awaited the disk since that tick or longer.
+    pub fn hung_through(&self, since: u64) -> Option<Index> {
+        let is_hung = |read: &&Read| read.awaits_disk_since.is_some_and(|began| began <= since);
+        self.reads.values().filter(is_hung).map(|read| read.through).max()
+    }
+
     /// The disk has answered that read, so however long the host holds it back, it does not hang.
     pub fn handle_read_throttled(&mut self, from: Index) {
         self.reads.entry(from).and_modify(|read| read.awaits_disk_since = None);
