@@ -1,7 +1,8 @@
 //! Shares a list of jobs among a few threads.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
+
+use parking_lot::Mutex;
 
 use crate::error::StoreError;
 
@@ -9,25 +10,36 @@ use crate::error::StoreError;
 const THREADS_MAX: usize = 6;
 
 /// Runs `work` on each job, with a `start` value for each thread, and returns those values.
-///
-/// No job begins after one has failed. If the system refuses threads, the caller's own does all jobs.
 pub(crate) fn fold_in_parallel<J: Sync, T: Send>(
     jobs: &[J],
     start: impl Fn() -> T + Sync,
     work: impl Fn(&mut T, &J) -> Result<(), StoreError> + Sync,
 ) -> Result<Vec<T>, StoreError> {
-    let next = AtomicUsize::new(0);
+    fold_on_threads(THREADS_MAX.min(jobs.len()), jobs.iter(), start, work)
+}
+
+/// The same on this many threads, for jobs that one thread at a time may take long to produce.
+///
+/// No job begins after one has failed. If the system refuses threads, the caller's own does all jobs.
+pub(crate) fn fold_on_threads<J, T: Send>(
+    count: usize,
+    jobs: impl Iterator<Item = J> + Send,
+    start: impl Fn() -> T + Sync,
+    work: impl Fn(&mut T, J) -> Result<(), StoreError> + Sync,
+) -> Result<Vec<T>, StoreError> {
+    let jobs = Mutex::new(Some(jobs.fuse()));
+    let next_job = || jobs.lock().as_mut()?.next();
     let take_jobs = || {
         let mut own = start();
-        while let Some(job) = jobs.get(next.fetch_add(1, Relaxed)) {
-            work(&mut own, job).inspect_err(|_| next.store(jobs.len(), Relaxed))?;
+        while let Some(job) = next_job() {
+            work(&mut own, job).inspect_err(|_| *jobs.lock() = None)?;
         }
         Ok(own)
     };
     thread::scope(|scope| {
         let spawn =
             |_| thread::Builder::new().name("transfer".into()).spawn_scoped(scope, take_jobs);
-        let others: Vec<_> = (1..THREADS_MAX.min(jobs.len())).flat_map(spawn).collect();
+        let others: Vec<_> = (1..count).flat_map(spawn).collect();
         let own = take_jobs();
         let others = others.into_iter().map(|it| it.join().expect("a job does not panic"));
         others.chain([own]).collect()

@@ -85,12 +85,17 @@ impl Slot {
 }
 
 /// Splits `slots` into runs whose blobs follow each other closely enough to be read together.
-pub(crate) fn runs(mut slots: &[Slot]) -> impl Iterator<Item = &[Slot]> {
+pub(crate) fn runs(slots: &[Slot]) -> impl Iterator<Item = &[Slot]> {
+    runs_within(slots, RUN_BYTES_MAX)
+}
+
+/// The same, for reads that may span `bytes_max`.
+pub(crate) fn runs_within(mut slots: &[Slot], bytes_max: u64) -> impl Iterator<Item = &[Slot]> {
     std::iter::from_fn(move || {
         let start = u64::from(slots.first()?.offset);
         let is_near = |[one, next]: &&[Slot; 2]| {
             (one.end()..=one.end() + GAP_BYTES_MAX).contains(&next.offset.into())
-                && next.end() <= start + RUN_BYTES_MAX
+                && next.end() <= start + bytes_max
         };
         slots.split_off(..=slots.array_windows().take_while(is_near).count())
     })

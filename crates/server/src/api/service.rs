@@ -26,7 +26,7 @@ pub(super) struct Service {
     pub(super) watches: Arc<WatchHub>,
     long_ranges: Arc<LongRanges>,
     pub(super) renewals: Renewals,
-    /// The calls of two backups are served at a time. Each reply takes up to about 3 MiB.
+    /// The calls of two slow backups are served at a time. Each reply takes up to about 3 MiB.
     pub(super) backups: Arc<Semaphore>,
     /// The thread for watches and backups. They read files on threads that it starts for that.
     pub(super) readers: Handle,

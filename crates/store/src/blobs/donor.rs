@@ -19,9 +19,8 @@ use super::tombstones::BlobTombstones;
 use crate::error::StoreError;
 use crate::slot::Slot;
 
-/// After a request for this many bytes of one file, that file is dropped from the page cache. A
-/// transfer would otherwise push out the rows, which every write reads.
-const EVICTED_BYTES_MIN: usize = 64 << 10;
+/// A request for this many bytes of one file is a transfer's, which must not fill the page cache.
+const UNCACHED_BYTES_MIN: usize = 64 << 10;
 /// One list covers at most this many files.
 const LISTED_FILES_MAX: usize = 256;
 
@@ -89,10 +88,8 @@ impl<T: BlobTombstones> Donor<'_, T> {
         for (&(id, len), value) in wanted.iter().zip(&mut values) {
             reads.push(BlobRead { id, len: len as usize, value });
         }
-        if file.read(&mut reads).is_ok() {
-            if values.iter().map(Bytes::len).sum::<usize>() >= EVICTED_BYTES_MIN {
-                let _ = file.open_values().map(|values| values.evict());
-            }
+        let is_large = reads.iter().map(|read| read.len).sum::<usize>() >= UNCACHED_BYTES_MIN;
+        if (is_large && file.read_uncached(&mut reads).is_ok()) || file.read(&mut reads).is_ok() {
             return Ok(values.into_iter().map(Holding::Intact).collect());
         }
 

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_disk::{Disk, File, OpenMode};
+use tidemark_disk::{AlignedBuf, BLOCK, Disk, File, OpenMode};
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
@@ -19,13 +19,14 @@ use crate::checksum::crc32c;
 use crate::durable::read_exact;
 use crate::error::{At, StoreError};
 use crate::migration::translate_slots;
-use crate::slot::{Slot, runs};
+use crate::slot::{Slot, runs, runs_within};
 
 /// How many slots a search reads at a time: about a page.
 const WINDOW_SLOTS: u64 = 140;
 /// Entries are spread evenly enough that the first or second guess usually finds a slot. After this
 /// many guesses, the search halves its range instead.
 const GUESSES_MAX: usize = 3;
+const UNCACHED_RUN_BYTES_MAX: u64 = 1 << 20;
 
 /// A blob to read, and where to put it.
 pub(crate) struct BlobRead<'a> {
@@ -142,16 +143,8 @@ impl BlobFile {
 
     /// Reads the `wanted` blobs, which are sorted by id. Neighbours share one read.
     pub fn read(&self, wanted: &mut [BlobRead<'_>]) -> Result<(), StoreError> {
-        let (files, mut window) = (self.files()?, Vec::new());
-        let find = |&BlobRead { id, len, .. }: &BlobRead<'_>| {
-            let slot = self.find(&*files.slots, id, &mut window)?;
-            let missing =
-                || StoreError::damaged(&self.slots_path, format!("{id:?} has no sound slot"));
-            let mut found = [slot.filter(|slot| slot.len as usize == len).ok_or_else(missing)?];
-            translate_slots(&mut found, self.disk(), &self.values_path).at(&self.values_path)?;
-            Ok(found[0])
-        };
-        let slots: Vec<_> = wanted.iter().map(find).collect::<Result<_, StoreError>>()?;
+        let files = self.files()?;
+        let slots = self.find_all(&*files.slots, wanted)?;
         let mut wanted = wanted.iter_mut();
         for near in runs(&slots) {
             for (value, wanted) in self.read_run(&*files.values, near)?.zip(&mut wanted) {
@@ -162,18 +155,68 @@ impl BlobFile {
         Ok(())
     }
 
+    /// Like [`Self::read`], with few large reads that bypass the page cache. A transfer would otherwise push out
+    /// the rows, which every write reads. It fails where the file system has no direct reads.
+    pub fn read_uncached(&self, wanted: &mut [BlobRead<'_>]) -> Result<(), StoreError> {
+        let slots = self.find_all(&*self.files()?.slots, wanted)?;
+        let path = &self.values_path;
+        let file = self.disk.open(path, OpenMode::ReadDirect).at(path)?;
+        let read = |start: u64, len: usize| {
+            let skipped = start as usize % BLOCK;
+            let mut buffer = AlignedBuf::zeroed((skipped + len).next_multiple_of(BLOCK));
+            if file.read_at(start - skipped as u64, &mut buffer)? < skipped + len {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            Ok(Bytes::from_owner(buffer).slice(skipped..skipped + len))
+        };
+        let mut wanted = wanted.iter_mut();
+        for near in runs_within(&slots, UNCACHED_RUN_BYTES_MAX) {
+            let bytes: u64 = near.iter().map(|slot| u64::from(slot.len)).sum();
+            let is_dense = 2 * bytes >= near[near.len() - 1].end() - u64::from(near[0].offset);
+            for (value, wanted) in self.read_run_with(read, near)?.zip(&mut wanted) {
+                *wanted.value = if is_dense { value } else { Bytes::copy_from_slice(&value) };
+            }
+        }
+        Ok(())
+    }
+
+    fn find_all(&self, slots: &dyn File, wanted: &[BlobRead<'_>]) -> Result<Vec<Slot>, StoreError> {
+        let mut window = Vec::new();
+        let find = |&BlobRead { id, len, .. }: &BlobRead<'_>| {
+            let slot = self.find(slots, id, &mut window)?;
+            let missing =
+                || StoreError::damaged(&self.slots_path, format!("{id:?} has no sound slot"));
+            let mut found = [slot.filter(|slot| slot.len as usize == len).ok_or_else(missing)?];
+            translate_slots(&mut found, self.disk(), &self.values_path).at(&self.values_path)?;
+            Ok(found[0])
+        };
+        wanted.iter().map(find).collect()
+    }
+
     /// Reads the blobs of one of the [`runs`] from `file` in one call, and verifies each.
     pub fn read_run(
         &self,
         file: &dyn File,
         near: &[Slot],
     ) -> Result<impl Iterator<Item = Bytes>, StoreError> {
+        let read = |start, len| {
+            let mut piece = vec![0; len];
+            read_exact(file, start, &mut piece).map(|()| piece.into())
+        };
+        self.read_run_with(read, near)
+    }
+
+    fn read_run_with(
+        &self,
+        read: impl FnOnce(u64, usize) -> io::Result<Bytes>,
+        near: &[Slot],
+    ) -> Result<impl Iterator<Item = Bytes>, StoreError> {
         if !self.reaches(&near[near.len() - 1]) {
             return Err(StoreError::damaged(&self.slots_path, "a slot lies beyond the values"));
         }
         let start = u64::from(near[0].offset);
-        let mut piece = vec![0; (near[near.len() - 1].end() - start) as usize];
-        read_exact(file, start, &mut piece).at(&self.values_path)?;
+        let piece =
+            read(start, (near[near.len() - 1].end() - start) as usize).at(&self.values_path)?;
         let place = move |slot: &Slot| {
             (u64::from(slot.offset) - start) as usize..(slot.end() - start) as usize
         };
@@ -185,7 +228,6 @@ impl BlobFile {
             let detail = format!("the value at {} fails its checksum", slot.offset);
             return Err(StoreError::damaged(&self.values_path, detail));
         }
-        let piece = Bytes::from(piece);
         Ok(near.iter().map(move |slot| piece.slice(place(slot))))
     }
 

@@ -15,7 +15,7 @@ use crate::slot::{Slot, id_after, id_before};
 pub(crate) type TakeValue<'a> = &'a mut dyn FnMut(Slot, Holding<Bytes>) -> Result<(), StoreError>;
 
 /// Where values come from.
-pub(crate) trait ValueSource {
+pub(crate) trait ValueSource: Sync {
     /// Lists the first values among `ids` that are live.
     fn list(&self, ids: &RangeInclusive<ValueId>) -> Result<SlotList, StoreError>;
 

@@ -21,9 +21,9 @@
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tidemark_disk::Disk;
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
@@ -43,6 +43,7 @@ use super::survey::{KnownRows, Survey};
 use super::writer::BlobWriter;
 use crate::durable;
 use crate::error::{At, StoreError};
+use crate::parallel::fold_on_threads;
 use crate::slot::{SLOT_BYTES, Slot};
 
 const REPLACED: &str = "replaced";
@@ -51,13 +52,13 @@ const REPLACED: &str = "replaced";
 const FILES_PER_UNLISTED: usize = 64;
 
 /// Is called before each file is fetched, with its first entry and its size.
-pub(crate) type BeforeFile<'a> = &'a mut dyn FnMut(Index, u64) -> Result<(), StoreError>;
+pub(crate) type BeforeFile<'a> = &'a mut (dyn FnMut(Index, u64) -> Result<(), StoreError> + Send);
 
 /// The values that have been fetched so far.
 pub(crate) struct Mirror {
     blobs: BlobStore,
-    /// How many of its files the list on disk lacks.
-    unlisted_files: AtomicUsize,
+    /// How many of its files the list on disk lacks. Whoever adds a file holds this lock.
+    unlisted_files: Mutex<usize>,
 }
 
 impl Mirror {
@@ -93,21 +94,27 @@ impl Mirror {
     }
 
     /// Fetches the values of these entries, which must lie beyond [`Self::last`]. Returns their size.
+    ///
+    /// It works on `files_at_once`, so that the donors are not idle while one is listed or synced. A failure may
+    /// then leave gaps, which [`Self::complete`] fills.
     pub fn extend(
         &self,
         source: &impl ValueSource,
-        entries: RangeInclusive<Index>,
+        (entries, files_at_once): (RangeInclusive<Index>, usize),
         before_file: BeforeFile<'_>,
     ) -> Result<u64, StoreError> {
         let mut lister = Lister::new(source, &entries);
-        let mut bytes = 0;
+        let next_file = || {
+            let slots = lister.take_file(*entries.end(), self.file_bytes_max()).transpose()?;
+            Some(slots.and_then(|it| before_file(it[0].id.index, bytes_of(&it)).map(|()| it)))
+        };
         // One that has been collected since it was listed is garbage in every later checkpoint.
-        while let Some(slots) = lister.take_file(*entries.end(), self.file_bytes_max())? {
-            before_file(slots[0].id.index, bytes_of(&slots))?;
-            self.fetch_file(source, &slots, None)?;
-            bytes += bytes_of(&slots);
-        }
-        Ok(bytes)
+        let fetch = |bytes: &mut u64, slots: Result<Vec<Slot>, _>| {
+            let slots = slots?;
+            *bytes += bytes_of(&slots);
+            self.fetch_file(source, &slots, None).map(drop)
+        };
+        Ok(fold_on_threads(files_at_once, std::iter::from_fn(next_file), || 0, fetch)?.iter().sum())
     }
 
     /// Looks for the files, here and in `held`, that may serve for the rows at `index`.
@@ -254,6 +261,7 @@ impl Mirror {
             copy_up_to(writer, slots[slots.len() - 1].id)
         })?;
         let Some(record) = record else { return Ok(None) };
+        let mut unlisted_files = self.unlisted_files.lock();
         // An earlier try may have found these missing.
         for id in arrived {
             catalog.damage().forget_value(id);
@@ -261,17 +269,20 @@ impl Mirror {
         catalog.save_damage()?;
         let at = catalog.files().partition_point(|file| file.last() < record.first);
         catalog.replace_files(at..at, Index(0), || Some(record));
-        if self.unlisted_files.fetch_add(1, Relaxed) >= catalog.files().len() / FILES_PER_UNLISTED {
-            self.save_list()?;
+        *unlisted_files += 1;
+        if *unlisted_files > catalog.files().len() / FILES_PER_UNLISTED {
+            catalog.save_list()?;
+            *unlisted_files = 0;
         }
         Ok(Some(catalog.files()[at].clone()))
     }
 
     /// Makes every file so far outlast a crash.
     fn save_list(&self) -> Result<(), StoreError> {
-        if self.unlisted_files.load(Relaxed) > 0 {
+        let mut unlisted_files = self.unlisted_files.lock();
+        if *unlisted_files > 0 {
             self.catalog().save_list()?;
-            self.unlisted_files.store(0, Relaxed);
+            *unlisted_files = 0;
         }
         Ok(())
     }

@@ -25,7 +25,11 @@ use crate::checksum::{CheckedFile, crc32c};
 use crate::durable;
 use crate::error::{StoreError, twice, unless_bad};
 use crate::migration::guess_slot_bytes;
+use crate::parallel::fold_in_parallel;
 use crate::slot::Slot;
+
+/// One thread would wait for each of its reads in turn.
+const FILES_READ_AT_ONCE: usize = 6;
 
 /// What the blob files of a database have for its rows.
 pub(crate) struct ReadableBlobs {
@@ -58,9 +62,22 @@ impl ReadableBlobs {
         let ends: Vec<_> = list.records.iter().map(|record| record.last).collect();
         let catalog = BlobCatalog::new(path, list, KnownDamage::default(), context);
         let (files, mut unsound) = (catalog.files(), BTreeSet::new());
+        let (mut ahead, mut read_through) = (BTreeMap::new(), 0);
         let mut held = |place: usize| {
+            if !ahead.contains_key(&place) {
+                // A later pass comes back only to a few files.
+                let count = if place < read_through { 1 } else { FILES_READ_AT_ONCE };
+                let places: Vec<_> = (place..files.len()).take(count).collect();
+                read_through = read_through.max(place + count);
+                let read = |results: &mut Vec<_>, place: &usize| {
+                    results.push((*place, read_whole(&catalog, &files[*place])));
+                    Ok(())
+                };
+                ahead.extend(fold_in_parallel(&places, Vec::new, read)?.into_iter().flatten());
+            }
             let file = &*files[place];
-            let slots = read_whole(&catalog, file, on_bytes).or_else(|error| {
+            on_bytes(file.record().disk_bytes() as usize);
+            let slots = ahead.remove(&place).expect("it has been read").or_else(|error| {
                 let fault = error.into_fault()?;
                 faults.extend(unsound.insert(file.record().number).then_some(fault));
                 Salvage::open(&catalog, file)?.intact_slots()
@@ -195,19 +212,13 @@ fn changed(file: &BlobFile) -> StoreError {
 }
 
 /// Reads a file once, against its checksum, and returns the slots whose values match.
-fn read_whole(
-    catalog: &BlobCatalog,
-    file: &BlobFile,
-    on_bytes: &mut dyn FnMut(usize),
-) -> Result<Vec<Slot>, StoreError> {
-    let [values, slots] = file.record().files();
+fn read_whole(catalog: &BlobCatalog, file: &BlobFile) -> Result<Vec<Slot>, StoreError> {
+    let [values, _] = file.record().files();
     let mut values = CheckedFile::open(catalog.context().disk().clone(), catalog.path(), &values)?;
     let mut unchecked = file.slots()?.into_iter().peekable();
-    on_bytes(slots.size as usize);
     // `window` has the bytes from `start` on, which are those of the slots that are still unchecked.
     let (mut start, mut window, mut intact) = (0, Vec::new(), Vec::new());
     while let Some(piece) = values.next_piece()? {
-        on_bytes(piece.len());
         window.extend_from_slice(piece);
         let end = start + window.len();
         while let Some(slot) = unchecked.next_if(|slot| slot.end() as usize <= end) {

@@ -15,13 +15,14 @@ use tidemark_mutant::mutant;
 use super::call::{StateReply, StateRequest, Summary};
 use super::changes::{RowReply, RowRequest};
 use super::listing::Listing;
+use super::window::Window;
 use crate::blobs::{
     Holding, Slot, SlotList, TakeValue, ValueReply, ValueRequest, ValueSource, fitting,
 };
 use crate::checksum::{FileInfo, PIECE_BYTES, digest};
 use crate::error::StoreError;
 
-/// How many requests of one transfer are under way at a time.
+/// How many requests for one file are under way at a time.
 pub const REQUESTS_MAX: usize = 6;
 /// A donor repairs a value that it finds damaged. It is asked again this often, with this pause.
 const REPAIR_TRIES: usize = 50;
@@ -68,6 +69,7 @@ pub(super) struct Session<'a> {
     failures: Mutex<Vec<Option<(Instant, String)>>>,
     /// Counts the requests for values, which go to each donor in turn.
     turns: AtomicUsize,
+    window: Window,
     /// See [`FetchPlan::takes_what_there_is`](super::FetchPlan::takes_what_there_is).
     takes_what_there_is: bool,
 }
@@ -85,6 +87,7 @@ impl<'a> Session<'a> {
             checkpoint: fastrand::u64(1..),
             failures,
             turns: 0.into(),
+            window: Window::new(REQUESTS_MAX),
             takes_what_there_is,
         }
     }
@@ -330,7 +333,7 @@ impl ValueSource for LiveValues<'_> {
         };
         in_order(
             &std::iter::from_fn(batch).collect::<Vec<_>>(),
-            |batch| self.session.fetch_batch(batch),
+            |batch| self.session.window.run(|| self.session.fetch_batch(batch)),
             |batch, values| batch.iter().zip(values).try_for_each(|(slot, it)| take(*slot, it)),
         )
     }

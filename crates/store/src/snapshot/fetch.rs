@@ -23,7 +23,7 @@ use tidemark_mutant::mutant;
 
 use super::backup::Backup;
 use super::call::Summary;
-use super::donors::{Donors, LiveValues, Session};
+use super::donors::{Donors, LiveValues, REQUESTS_MAX, Session};
 use super::incoming::{Incoming, StagedCheckpoint, StateReceiver};
 use super::listing::{Listing, is_of_blobs, is_table};
 use super::update::Update;
@@ -36,6 +36,8 @@ use crate::rocks::{Rocks, link_snapshot, options};
 
 /// Step 1 ends after a round that copies no more than this many full blob files.
 const LAST_ROUND_FILES_MAX: u64 = 8;
+/// Step 1 works on up to this many blob files at a time, if there is room and memory for that.
+const FILES_AT_ONCE_MAX: u64 = 6;
 /// Old rows are updated, however few they are, if the donor's take no more than this many full tables.
 const UPDATED_TABLES_MAX: u64 = 16;
 
@@ -159,19 +161,33 @@ impl Fetch<'_> {
         let mut pace = Pace { stretch_bytes, ..Pace::default() };
         let mut through =
             self.held.values.map_or(Index(0), BlobStore::flushed_through).max(self.mirror.last());
+        // A reply has about 1 MiB, and those that are under way may take an eighth of the memory.
+        let reply_bytes = config.blob_file_bytes_max().min((REQUESTS_MAX as u64) << 20);
+        let files_at_once_max =
+            (config.memory_bytes as u64 / 8 / reply_bytes).clamp(1, FILES_AT_ONCE_MAX);
         let mut bytes_before = u64::MAX;
         loop {
             let summary = self.session.summary(through, Some(self.plan.at_least))?;
-            self.begin_values(summary)?;
+            self.begin_values(summary, 0)?;
+            // A file that has been begun takes room that no later summary counts.
+            let begun_bytes = (files_at_once_max - 1) * config.blob_file_bytes_max();
+            let (files_at_once, begun_bytes) =
+                match self.require_room(self.left_bytes(summary).saturating_add(2 * begun_bytes)) {
+                    Ok(()) => (files_at_once_max as usize, begun_bytes),
+                    Err(_) => (1, 0),
+                };
             let mut before_file = |first: Index, file_bytes: u64| {
                 let summary = self.session.summary(first - 1, None)?;
                 if let Some(is_gaining) = pace.note_file(file_bytes, summary.later_bytes) {
                     self.session.donors.note_gaining(is_gaining);
                 }
-                self.begin_values(summary)
+                self.begin_values(summary, begun_bytes)
             };
-            let bytes =
-                self.mirror.extend(&source, through + 1..=summary.snapshot, &mut before_file)?;
+            let bytes = self.mirror.extend(
+                &source,
+                (through + 1..=summary.snapshot, files_at_once),
+                &mut before_file,
+            )?;
             through = through.max(summary.snapshot);
             if bytes <= few_bytes || bytes > bytes_before / 4 * 3 {
                 return Ok(summary);
@@ -302,16 +318,20 @@ impl Fetch<'_> {
         garbage.write_tombstones(self.factory, index, target)
     }
 
-    /// Reports how much is still to come, by the donor's `summary`, and requires room for all of it.
-    fn begin_values(&self, summary: Summary) -> Result<(), StoreError> {
+    /// Reports how much is still to come, by the donor's `summary`. Requires room for that, and for `begun_bytes`.
+    fn begin_values(&self, summary: Summary, begun_bytes: u64) -> Result<(), StoreError> {
+        let left_bytes = self.left_bytes(summary);
+        self.session.donors.note_progress(summary.snapshot, left_bytes);
+        self.require_room(left_bytes.saturating_add(begun_bytes))
+    }
+
+    fn left_bytes(&self, summary: Summary) -> u64 {
         let table_bytes = match self.base_for(summary) {
             // This is a guess: a row seldom takes half as much as its blob.
             Some(_) => summary.table_bytes.min(summary.later_bytes / 2),
             None => summary.table_bytes.saturating_sub(self.kept_bytes),
         };
-        let left_bytes = summary.later_bytes.saturating_add(table_bytes);
-        self.session.donors.note_progress(summary.snapshot, left_bytes);
-        self.require_room(left_bytes)
+        summary.later_bytes.saturating_add(table_bytes)
     }
 
     fn require_room(&self, bytes: u64) -> Result<(), StoreError> {

@@ -9,7 +9,7 @@
 //! | Module | Its job |
 //! |---|---|
 //! | `fetch` | The steps of a transfer, and its need for room |
-//! | `donors`, `call` | The receiver's requests, and their encoding |
+//! | `donors`, `window`, `call` | The receiver's requests, how many are under way, and their encoding |
 //! | `update`, `changes`, `sketch` | Fetching only the rows that have changed, instead of the tables |
 //! | `incoming` | The receiver's directory, and what a later try keeps of it |
 //! | `checkpoint` | What a donor keeps for a receiver |
@@ -29,6 +29,7 @@ mod mend;
 mod raw;
 mod sketch;
 mod update;
+mod window;
 
 pub use self::backup::Backup;
 pub use self::call::{StateReply, StateRequest, Summary};
