@@ -50,7 +50,16 @@ The mirror's list is saved once it lacks a 64th of the files, which is about 450
 
 ## Measurements
 
-RESULTS
+One run of `scenario sparse-state --sizes 50GB --cases return --rate 20000`, on a shared disk that other work used too. The state had 29.5 million rows and 1.9 GB of tables and slots.
+
+| The node had missed | It fetched | From the first request to the installation | Level after | Writes, away and returning (p50 / p99 in ms) |
+|---|---|---|---|---|
+| 311,000 entries, or about 580 MB of log | 406 MB | 11.2 s, at a cap of 512 MiB/s | 14.0 s | 1.3 / 3.0 and 3.0 / 6.6, with a worst 100 ms of 62 |
+
+The same run of the earlier build did not end in the time that we had. Scaled to 1.2 billion rows, the reading would take about six minutes at that cap. That was not run.
+
+The store's tests hold seven patterns of puts and deletes, with short and long values, to twice the size of the missed entries. Its random histories catch the mutants
+`UpdateKeepsDeletedRows`, `UpdateTrustsBase` and `VouchWithoutChecks`.
 
 ## What is left
 

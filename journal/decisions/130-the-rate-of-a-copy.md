@@ -9,7 +9,7 @@ a file's list, its first values, its last values, its fsync and the saving of `V
 
 ## Options
 
-Each figure is one run of `tidemark-perf scenario copy --disks fast`, with no load. All but the first have `--background-rate 0`. A rebuild is timed from its first byte to its installation,
+Each figure is one run of `tidemark-perf scenario copy --disks fast`, with no load. All but the first and the last have `--background-rate 0`. A rebuild is timed from its first byte to its installation,
 so its tables, its check and about half a second of fixed steps count too.
 
 | Option | Copied, GB | Rebuild, MB/s | Backup and verification, MB/s |
@@ -20,6 +20,7 @@ so its tables, its check and about half a second of fixed steps count too.
 | Also three files fetched at once | 0.8 | 464 | 357 |
 | The same | 1.5 | 516 | 402 |
 | **Six files at once** | 1.5 | 642 | 436 |
+| The same with default settings and the disk's scheduler, while the host stole 3 s | 1.25 | 504 | 323 |
 
 The direct reads gained no rate by themselves. They stay because they replace the eviction of a whole file from the page cache after each request, which also dropped values that clients read.
 
@@ -27,4 +28,4 @@ Six files have up to 36 requests under way. A donor that is held to 1 MiB/s woul
 
 ## What is left
 
-A backup misses the target if its verification counts, which reads all of it once more after the copy. It also has one donor, which serves twelve requests at a time.
+A rebuild has met the target in one short run without a cap, and missed it in one with the defaults. A backup misses the target if its verification counts, which reads all of it once more after the copy. It also has one donor, which serves twelve requests at a time.

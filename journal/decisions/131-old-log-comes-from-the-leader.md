@@ -13,7 +13,10 @@ A returning follower is sent 350 MB/s of old log by the leader, whose disk, link
 | 2 ms | 0.1 | 0.24 | 6.3 / 10.1 | 7.7 / 13.1 |
 | Not at all | 24 | 0.57 | 2.5 / 7.0 | 6.0 / 12.7 |
 | Not at all, with batched writes | 5 | 0.66 | 1.5 / 3.7 | 2.4 / 6.6 |
-AWAY
+| Not at all, with the disk's scheduler and our own memtables too | 1 | 0.27 | 1.1 / 2.2 | 1.7 / 4.3 |
+
+The whole of the last run kept the budget, with a p99 of 4.9 ms. It missed the 0.25 s.
+
 In the first second of the third return, the leader's readers took 0.24 of a core and its sender 0.38. The returning node's driver took 0.94, some of it polling, and its applier 0.71.
 So the receiver is nearer to its limit than the leader is, and a second source would not shorten the catch-up.
 

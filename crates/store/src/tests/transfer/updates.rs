@@ -2,12 +2,13 @@
 
 use std::sync::atomic::AtomicUsize;
 
+use rust_rocksdb::DB;
 use tidemark_kv::Table;
 use tidemark_kv::testing::Requests;
 
 use super::*;
 use crate::RowReply;
-use crate::rocks::layout::{Batch, SHARED_KEYS};
+use crate::rocks::layout::{BACKFILL_KEY, Batch, SHARED_KEYS};
 use crate::rocks::{Record, Records};
 
 const KEYS: usize = 20_000;
@@ -39,12 +40,15 @@ fn missed_bytes(cluster: &Cluster) -> u64 {
     cluster.ledger.lock().log[applied..].iter().map(|entry| entry.payload.len() as u64).sum()
 }
 
+/// The backfill's place is left out, since each node goes on with that by itself.
+fn shared_records_in(db: &DB) -> Vec<Record> {
+    let records = db.with_prefixes(SHARED_KEYS.start[0]..SHARED_KEYS.end[0]).map(Result::unwrap);
+    records.filter(|(key, _)| **key != *BACKFILL_KEY).collect()
+}
+
 fn shared_records(node: &Node) -> Vec<Record> {
     node.store().snapshot_and_wait().unwrap();
-    let view = node.store().view();
-    let records =
-        view.database().rocks.db().with_prefixes(SHARED_KEYS.start[0]..SHARED_KEYS.end[0]);
-    records.map(Result::unwrap).collect()
+    shared_records_in(node.store().view().database().rocks.db())
 }
 
 /// Brings node 0 level with node 1, record for record, and without a table.
@@ -216,8 +220,7 @@ fn no_flipped_bit_in_the_changes_or_a_sketch_gets_a_wrong_state_installed() {
             let config = config();
             let cache = crate::rocks::options::block_cache(&config);
             let db = crate::database::open_rows(&staged.files, &config, &cache).unwrap();
-            let records = db.with_prefixes(SHARED_KEYS.start[0]..SHARED_KEYS.end[0]);
-            assert!(records.map(Result::unwrap).eq(shared_records(&cluster.nodes[1])), "bit {bit}");
+            assert!(shared_records_in(&db) == shared_records(&cluster.nodes[1]), "bit {bit}");
         }
     }
     assert!(sketches.into_inner() > 0);
