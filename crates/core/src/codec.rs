@@ -21,7 +21,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_kv::{EncodedResponse, Records, Refusal, Request};
 use tidemark_log::Term;
 use tidemark_replica::wire::{
-    Carries, Change, Electorate, Membership, MessageHeader, Sample, WireEntry, WireError,
+    Carries, Change, Electorate, Membership, MessageHeader, ReadBounds, Sample, WireEntry,
+    WireError,
 };
 use tidemark_replica::{DiskId, Message};
 
@@ -47,7 +48,7 @@ enum Header {
     Failed { id: u64, failure: WireFailure },
     NotLeader { id: u64 },
     ReadIndexRequest { id: u64, to: DiskId, electorate: Electorate },
-    ReadIndexResponse { id: u64, read_index: Option<Sample> },
+    ReadIndexResponse { id: u64, read_index: Option<ReadBounds> },
     Cancel { id: u64 },
     Part { id: u64 },
     NextPart { id: u64 },
@@ -56,6 +57,7 @@ enum Header {
     Ping(PingMessage),
     Records { id: u64, to: DiskId, term: Term, reply_bytes: usize },
     Written { hash: Option<u64> },
+    EarlyAnswer { id: u64, revision: i64, once: Sample },
 }
 
 /// The failures that a leader can give. As in [`Header`], new variants go last.
@@ -89,7 +91,8 @@ impl PeerMessage {
             Self::Answer { answer: Ok(Reply::Kv(response)), .. } => {
                 out.extend_from_slice(&EncodedResponse::new(response).body[0]);
             }
-            Self::Answer { answer: Ok(Reply::Encoded(reply, _)), .. } => {
+            Self::Answer { answer: Ok(Reply::Encoded(reply, _)), .. }
+            | Self::EarlyAnswer { reply, .. } => {
                 reply.body.iter().for_each(|piece| out.extend_from_slice(piece));
             }
             Self::Ping(message) => out.put_bytes(0, message.padding()),
@@ -145,6 +148,9 @@ impl PeerMessage {
             Self::Fence { to, first, through } => Header::Fence { to, first, through },
             Self::Fenced { through, cutoff } => {
                 Header::Fenced { through, cutoff: Sample::pack(&cutoff) }
+            }
+            Self::EarlyAnswer { id, ref reply, once } => {
+                Header::EarlyAnswer { id, revision: reply.revision, once: Sample::pack(&once) }
             }
             Self::NotLeader { id } => Header::NotLeader { id },
             Self::ReadIndexRequest { id, to, electorate } => {
@@ -251,6 +257,10 @@ impl PeerMessage {
             }
             Header::Fence { to, first, through } => Self::Fence { to, first, through },
             Header::Fenced { through, cutoff } => Self::Fenced { through, cutoff: cutoff.unpack() },
+            Header::EarlyAnswer { id, revision, once } => {
+                let reply = EncodedResponse { revision, body: vec![bytes] };
+                Self::EarlyAnswer { id, reply, once: once.unpack() }
+            }
             Header::NotLeader { id } => Self::NotLeader { id },
             Header::ReadIndexRequest { id, to, electorate } => {
                 Self::ReadIndexRequest { id, to, electorate: electorate.unpack() }
@@ -328,7 +338,8 @@ mod tests {
         let (id, to, allowance) = (5, DiskId(6), Allowance::default());
         let operation = Operation::MoveLeader(DiskId(7));
         let electorate = tidemark_replica::Electorate::default();
-        let read_index = Some(tidemark_replica::Sample { position: at(2, 3), hash: Some(4) });
+        let committed = tidemark_replica::Sample { position: at(2, 3), hash: Some(4) };
+        let read_index = Some(tidemark_replica::ReadBounds { committed, last: at(2, 7).index });
         for (message, bytes) in [
             (
                 PeerMessage::Forward { id, to, term: Term(1), operation, allowance },
@@ -337,7 +348,7 @@ mod tests {
             (PeerMessage::Answer { id, answer: Err(Failure::Overloaded), hash: None }, &[6, 5, 1]),
             (PeerMessage::NotLeader { id }, &[7, 5]),
             (PeerMessage::ReadIndexRequest { id, to, electorate }, &[8, 5, 6, 0, 0, 0]),
-            (PeerMessage::ReadIndexResponse { id, read_index }, &[9, 5, 1, 2, 3, 1, 4]),
+            (PeerMessage::ReadIndexResponse { id, read_index }, &[9, 5, 1, 2, 3, 1, 4, 7]),
             (PeerMessage::Cancel { id }, &[10, 5]),
             (PeerMessage::Part { id, bytes: "ab".into() }, &[11, 5, b'a', b'b']),
             (PeerMessage::NextPart { id }, &[12, 5]),

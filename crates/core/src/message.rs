@@ -1,8 +1,9 @@
 //! What nodes send each other. The `codec` module defines its bytes.
 
 use bytes::Bytes;
+use tidemark_kv::EncodedResponse;
 use tidemark_log::Term;
-use tidemark_replica::{DiskId, Electorate, Message, Sample};
+use tidemark_replica::{DiskId, Electorate, Message, ReadBounds, Sample};
 
 use crate::call::{Allowance, Answer, Operation, Reply};
 use crate::ping_message::PingMessage;
@@ -36,6 +37,8 @@ pub enum PeerMessage {
     Answer { id: u64, answer: Answer, hash: Option<u64> },
     /// The leader answers writes of one batch, whose entries have committed. `hash` is that of the last.
     Written { replies: Replies, hash: Option<u64> },
+    /// The leader answers a write that changed nothing. That is true only once this entry has committed.
+    EarlyAnswer { id: u64, reply: EncodedResponse, once: Sample },
     /// The call certainly has not been written, and the follower may route it again.
     NotLeader { id: u64 },
     /// A follower asks the leader not to propose its writes with the ids `first..=through`.
@@ -45,8 +48,8 @@ pub enum PeerMessage {
     /// A follower asks what its linearizable reads must see. It asks the voters of `electorate` at
     /// the same time whether the leader still leads.
     ReadIndexRequest { id: u64, to: DiskId, electorate: Electorate },
-    /// The leader's commit index, or `None` if the sender does not lead that electorate.
-    ReadIndexResponse { id: u64, read_index: Option<Sample> },
+    /// What those reads must see, or `None` if the sender does not lead that electorate.
+    ReadIndexResponse { id: u64, read_index: Option<ReadBounds> },
 }
 
 impl PeerMessage {
@@ -56,14 +59,14 @@ impl PeerMessage {
         match self {
             Self::Replica(message) => message.is_bulk(),
             Self::Ping(message) => message.is_bulk(),
-            Self::Forward { .. } | Self::Cancel { .. } => true,
+            Self::Forward { .. } | Self::Cancel { .. } | Self::EarlyAnswer { .. } => true,
             _ => false,
         }
     }
 
     /// Whether it gives the outcome of any forwarded call.
     pub fn is_answer(&self) -> bool {
-        matches!(self, Self::Answer { .. } | Self::Written { .. })
+        matches!(self, Self::Answer { .. } | Self::Written { .. } | Self::EarlyAnswer { .. })
     }
 
     /// About how much memory it holds.
@@ -74,7 +77,8 @@ impl PeerMessage {
                 Self::Ping(message) => message.padding(),
                 Self::Forward { operation, .. } => operation.request_bytes(),
                 Self::Answer { answer: Ok(Reply::Kv(response)), .. } => response.encoded_len(),
-                Self::Answer { answer: Ok(Reply::Encoded(reply, _)), .. } => reply.body_len(),
+                Self::Answer { answer: Ok(Reply::Encoded(reply, _)), .. }
+                | Self::EarlyAnswer { reply, .. } => reply.body_len(),
                 Self::Written { replies, .. } => replies.as_bytes().len(),
                 Self::Part { bytes, .. } => bytes.len(),
                 _ => 0,

@@ -49,6 +49,7 @@ mod testing;
 pub mod wire;
 
 pub use address::is_same_address;
+pub use agreement::read_index::ReadBounds;
 pub use agreement::term_check::{Electorate, Round, TermCheck, TermCheckStatus, is_worth_a_round};
 pub use boot::{AdoptError, Boot, BootError, ResumeError, Start, StateFound, adopt, boot, resume};
 pub use cluster::bootstrap::InitError;

@@ -90,6 +90,22 @@ fn relaxed_mode_loses_only_what_it_may() {
 }
 
 #[test]
+fn a_follower_that_counts_commits_loses_nothing_and_no_read_misses_them() {
+    assert_safe(Scenario::COUNTS, "a follower commits before its leader");
+    for (scenario, mutant) in [
+        (Scenario::COUNTS, Mutant::ReadAtLeadersCommit),
+        (Scenario::COUNTS, Mutant::ForgetShares),
+        (Scenario::COUNTS, Mutant::TrustSharesInDoubt),
+        (Scenario::COUNTS_WHILE_MEMBERS_CHANGE, Mutant::CountPastMembership),
+    ] {
+        let found = search(scenario, Some(mutant)).violation;
+        assert_eq!(found.map(|it| it.0), Some(Violation::StaleRead), "{mutant:?}");
+    }
+    let found = search(Scenario::COUNTS_AND_UNSEEN_COPY, Some(Mutant::CountLeadersCopy));
+    assert_eq!(found.violation.map(|it| it.0), Some(Violation::LostWrite));
+}
+
+#[test]
 fn the_old_bootstrap_creates_a_second_cluster_on_a_replaced_disk() {
     let steps = assert_caught(Scenario::GROWTH, Mutant::BootstrapWithoutInit, Violation::LostWrite);
     assert_eq!(steps.iter().filter(|step| **step == Step::Bootstrap).count(), 2);

@@ -36,10 +36,10 @@ impl Connection {
     /// Some small messages take the bulk connection by chance, although the server's never do. No rule
     /// may depend on their order among the others.
     fn draw(message: &PeerMessage, rng: &mut Rng) -> Self {
-        use tidemark_replica::MessageKind::{AppendResponse, Confirm, Confirmed};
+        use tidemark_replica::MessageKind::{AppendResponse, Confirm, Confirmed, Shared};
         let may_stray = match message {
             PeerMessage::Replica(it) => {
-                matches!(it.kind(), AppendResponse | Confirm | Confirmed)
+                matches!(it.kind(), AppendResponse | Confirm | Confirmed | Shared)
             }
             PeerMessage::Answer { .. }
             | PeerMessage::Written { .. }

@@ -53,12 +53,12 @@ variants! {
     Change { Add, Promote, Remove }
     PeerMessage {
         Replica, Ping, Forward, Unreadable, Cancel, Part, NextPart, Answer, Written, NotLeader,
-        Fence, Fenced, ReadIndexRequest, ReadIndexResponse,
+        EarlyAnswer, Fence, Fenced, ReadIndexRequest, ReadIndexResponse,
     }
     PingMessage { Ping, Pong, Challenge, Offer }
     MessageKind {
         Status, Append, AppendResponse, Heartbeat, HeartbeatResponse, PreVote, PreVoteResponse,
-        Vote, VoteResponse, TimeoutNow, Confirm, Confirmed, Recount, Recounted,
+        Vote, VoteResponse, TimeoutNow, Confirm, Confirmed, Recount, Recounted, Shared,
     }
 }
 

@@ -1,19 +1,21 @@
 //! On a follower: reads that wait for the leader's commit index, and for a majority to confirm that
 //! the leader still leads. Both are asked for at once, so that they take one round trip together.
+//! If the voters' answers show that some follower may have committed more, the reads wait for that too.
 //!
 //! One request serves a batch of reads. A read never joins a request that has already been sent,
 //! because the response could be older than the read.
 
 use std::collections::BTreeMap;
 
+use tidemark_log::Index;
 use tidemark_replica::{
-    ELECTION_TICKS, Name, Sample, TermCheck, TermCheckStatus, is_worth_a_round,
+    ELECTION_TICKS, Name, ReadBounds, Sample, TermCheck, TermCheckStatus, is_worth_a_round,
 };
 
 use crate::call::Call;
 
-/// How much longer than the leader the other voters may take to answer. Every voter is asked again
-/// at the first of these ticks.
+/// How much longer than the leader the other voters may take to answer, and the read index to commit. Every
+/// voter is asked again at the first of these ticks.
 const VOTERS_TICKS_MAX: u64 = 3;
 const REQUEST_TICKS_MAX: u64 = 8 * ELECTION_TICKS;
 
@@ -22,8 +24,8 @@ pub(crate) struct ReadIndexRequests {
     unsent: Vec<Call>,
     /// The requests that are not resolved yet, by id.
     sent: BTreeMap<u64, Request>,
-    /// The highest read index that has arrived before its entry did. It is known to be committed,
-    /// so the entry can be applied on arrival, without waiting for the next heartbeat.
+    /// The highest commit that has been told of before its entry arrived. So
+    /// the entry can be applied on arrival, without waiting for the next heartbeat.
     pending_commit: Option<Sample>,
 }
 
@@ -31,13 +33,15 @@ struct Request {
     to: Name,
     sent_at: u64,
     check: TermCheck,
+    /// Once the check is confirmed: the most that a follower can have counted before it began.
+    counted: Option<Index>,
     response: Option<Response>,
     reads: Vec<Call>,
 }
 
 #[derive(Clone, Copy)]
 struct Response {
-    read_index: Option<Sample>,
+    read_index: Option<ReadBounds>,
     received_at: u64,
 }
 
@@ -45,23 +49,35 @@ struct Response {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Resolution {
     /// Its reads may be served from a state that has applied this committed entry.
-    ReadIndex(Sample),
+    ReadIndex(Index),
     /// This node could not get a confirmed read index, so the leader should serve the reads.
     Failed,
 }
 
 impl Request {
     fn resolution(
-        &self,
+        &mut self,
         now: u64,
+        committed: Index,
         status_of: impl Fn(TermCheck) -> TermCheckStatus,
     ) -> Option<Resolution> {
-        let Response { read_index, received_at } = self.response?;
-        match (read_index, status_of(self.check)) {
-            (Some(committed), TermCheckStatus::Confirmed) => Some(Resolution::ReadIndex(committed)),
-            (Some(_), TermCheckStatus::Pending) if now < received_at + VOTERS_TICKS_MAX => None,
-            _ => Some(Resolution::Failed),
+        match status_of(self.check) {
+            // The answers to later checks serve this one too, but show more.
+            TermCheckStatus::Confirmed(counted) => {
+                self.counted = Some(self.counted.map_or(counted, |it| it.min(counted)));
+            }
+            TermCheckStatus::Obsolete => return self.response.map(|_| Resolution::Failed),
+            TermCheckStatus::Pending => {}
         }
+        let Response { read_index, received_at } = self.response?;
+        let Some(ReadBounds { committed: leaders, last }) = read_index else {
+            return Some(Resolution::Failed);
+        };
+        // An entry that has not committed may be overwritten, and its index may then never be reached.
+        let index = self.counted.map(|it| it.min(last).max(leaders.position.index));
+        let index = index.filter(|index| *index <= committed.max(leaders.position.index));
+        let is_late = now >= received_at + VOTERS_TICKS_MAX;
+        index.map(Resolution::ReadIndex).or(is_late.then_some(Resolution::Failed))
     }
 }
 
@@ -89,24 +105,33 @@ impl ReadIndexRequests {
     /// request yet.
     pub fn mark_sent(&mut self, id: u64, to: Name, check: TermCheck, now: u64) {
         let reads = self.take_unsent();
-        self.sent.insert(id, Request { to, sent_at: now, check, response: None, reads });
+        self.sent
+            .insert(id, Request { to, sent_at: now, check, counted: None, response: None, reads });
     }
 
     /// Only the node that was asked can respond. Otherwise any other could release a stale read.
-    pub fn note_response(&mut self, from: &Name, id: u64, read_index: Option<Sample>, now: u64) {
-        if let Some(request) = self.sent.get_mut(&id).filter(|request| request.to == *from) {
-            request.response = Some(Response { read_index, received_at: now });
-        }
+    /// Returns whether the response was awaited.
+    pub fn note_response(
+        &mut self,
+        from: &Name,
+        id: u64,
+        read_index: Option<ReadBounds>,
+        now: u64,
+    ) -> bool {
+        let request = self.sent.get_mut(&id).filter(|request| request.to == *from);
+        request.map(|it| it.response = Some(Response { read_index, received_at: now })).is_some()
     }
 
     /// Removes a request that has ended, and returns its reads.
     pub fn pop_resolved(
         &mut self,
         now: u64,
+        committed: Index,
         status_of: impl Fn(TermCheck) -> TermCheckStatus,
     ) -> Option<(Resolution, Vec<Call>)> {
-        let (id, resolution) = (self.sent.iter())
-            .find_map(|(id, request)| Some((*id, request.resolution(now, &status_of)?)))?;
+        let (id, resolution) = (self.sent.iter_mut()).find_map(|(id, request)| {
+            Some((*id, request.resolution(now, committed, &status_of)?))
+        })?;
         self.sent.remove(&id).map(|request| (resolution, request.reads))
     }
 
@@ -139,8 +164,11 @@ mod tests {
     use super::*;
     use crate::testing::{at, clients, read};
 
-    fn entry(term: u64, index: u64) -> Sample {
-        Sample { position: at(term, index), hash: None }
+    fn entry(term: u64, index: u64) -> ReadBounds {
+        ReadBounds {
+            committed: Sample { position: at(term, index), hash: None },
+            last: Index(index),
+        }
     }
 
     /// Request 7 was sent to `n1` at tick 0, for the reads of clients 1 and 2.
@@ -157,10 +185,11 @@ mod tests {
         let mut requests = with_one_request();
         requests.push(read(3));
         requests.note_response(&"n2".into(), 7, Some(entry(1, 5)), 0);
-        assert!(requests.pop_resolved(0, |_| Confirmed).is_none());
+        assert!(requests.pop_resolved(0, Index(0), |_| Confirmed(Index(0))).is_none());
         requests.note_response(&"n1".into(), 7, Some(entry(1, 5)), 0);
-        let (resolution, reads) = requests.pop_resolved(0, |_| Confirmed).unwrap();
-        assert_eq!(resolution, Resolution::ReadIndex(entry(1, 5)));
+        let (resolution, reads) =
+            requests.pop_resolved(0, Index(0), |_| Confirmed(Index(0))).unwrap();
+        assert_eq!(resolution, Resolution::ReadIndex(Index(5)));
         assert_eq!((clients(reads), clients(requests.take_unsent())), (vec![1, 2], vec![3]));
     }
 
@@ -173,7 +202,25 @@ mod tests {
         ] {
             let mut requests = with_one_request();
             requests.note_response(&"n1".into(), 7, Some(entry(1, 5)), 0);
-            assert_eq!(requests.pop_resolved(now, |_| status).map(|it| it.0), expected);
+            assert_eq!(requests.pop_resolved(now, Index(0), |_| status).map(|it| it.0), expected);
+        }
+    }
+
+    #[test]
+    fn what_a_follower_may_have_counted_must_commit_here_first() {
+        let served = |index| Some(Resolution::ReadIndex(Index(index)));
+        for (now, committed, counted, expected) in [
+            (0, 7, 8, None),
+            (0, 8, 8, served(8)),
+            (0, 9, u64::MAX, served(9)),
+            (VOTERS_TICKS_MAX, 7, 8, Some(Resolution::Failed)),
+        ] {
+            let mut requests = with_one_request();
+            let bounds = ReadBounds { last: Index(9), ..entry(1, 5) };
+            requests.note_response(&"n1".into(), 7, Some(bounds), 0);
+            let resolved =
+                requests.pop_resolved(now, Index(committed), |_| Confirmed(Index(counted)));
+            assert_eq!(resolved.map(|it| it.0), expected);
         }
     }
 
@@ -184,7 +231,7 @@ mod tests {
         assert!(requests.is_overdue(REQUEST_TICKS_MAX));
         assert_eq!(clients(requests.take_sent()), [1, 2]);
         requests.note_response(&"n1".into(), 7, Some(entry(1, 5)), 0);
-        assert!(requests.pop_resolved(0, |_| Confirmed).is_none());
+        assert!(requests.pop_resolved(0, Index(0), |_| Confirmed(Index(0))).is_none());
     }
 
     #[test]

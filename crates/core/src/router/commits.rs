@@ -1,9 +1,12 @@
 //! Learns which entries are committed, and passes them on to the store.
 
 use tidemark_log::{Entry, Index};
-use tidemark_replica::{Replica, Sample};
+use tidemark_replica::{ELECTION_TICKS, Replica, Sample};
 
 use super::Router;
+
+/// For about so long after the last forwarded call, the followers go on counting commits.
+const COUNTING_TICKS: u64 = 8 * ELECTION_TICKS;
 
 impl Router {
     /// Takes the entries that are newly committed up to `through`, as far as they are in memory.
@@ -35,6 +38,11 @@ impl Router {
             self.outbox.push(apply);
         }
         replica.handle_shown(self.applying.shown());
+    }
+
+    /// Whether followers should count commits themselves. That gains nothing unless they have clients.
+    pub(super) fn should_followers_count(&self) -> bool {
+        self.expects_forwards_until > 0 && self.now < self.expects_forwards_until + COUNTING_TICKS
     }
 
     /// Takes an entry that the leader has committed, perhaps before it has arrived.

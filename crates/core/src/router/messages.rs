@@ -69,6 +69,9 @@ impl Router {
                     }
                 }
             }
+            PeerMessage::EarlyAnswer { id, reply, once } => {
+                self.hold_early_answer(from, id, reply, once);
+            }
             PeerMessage::NotLeader { id } => match self.forwards.take_back(from, id) {
                 Some(call) if replica.leader().is_some_and(|leader| leader.name != *from) => {
                     self.route(replica, call);
@@ -99,13 +102,17 @@ impl Router {
                 self.outbox.send(from.clone(), PeerMessage::ReadIndexResponse { id, read_index });
             }
             PeerMessage::ReadIndexResponse { id, read_index } => {
-                self.read_index_requests.note_response(from, id, read_index, self.now);
+                if self.read_index_requests.note_response(from, id, read_index, self.now)
+                    && let Some(bounds) = read_index
+                {
+                    self.learn_commit(replica, bounds.committed);
+                }
             }
         }
     }
 
     /// Passes on the answer to a forwarded call. Returns the committed position that it shows, if any.
-    fn take_answer(&mut self, from: &Name, id: u64, answer: Answer) -> Option<Position> {
+    pub(super) fn take_answer(&mut self, from: &Name, id: u64, answer: Answer) -> Option<Position> {
         let (origin, answer, committed) = self.forwards.finish(from, id, answer)?;
         let revision = answer.as_ref().ok().and_then(Reply::revision);
         self.shown_by_leader = self.shown_by_leader.max(revision.unwrap_or_default());

@@ -7,6 +7,7 @@
 //! [`Router::route`] then decides afresh where it goes.
 
 mod commits;
+mod early_answers;
 mod forwards;
 mod messages;
 mod reads;
@@ -20,6 +21,7 @@ use tidemark_log::Index;
 use tidemark_mutant::mutant;
 use tidemark_replica::{DiskId, Name, Replica, Waiting};
 
+use self::early_answers::EarlyAnswers;
 use crate::admin::{self, ChangeOutcome, LeaderTransfers};
 use crate::admission::Attempt;
 use crate::applying::Applying;
@@ -55,6 +57,7 @@ pub(crate) struct Router {
     fences: Fences,
     proposals: Proposals,
     confirmations: Confirmations,
+    early_answers: EarlyAnswers,
     read_index_requests: ReadIndexRequests,
     applying: Applying,
     /// Most reads wait for the recent rows, and see them. A few wait for the store, and see only that.
@@ -87,6 +90,7 @@ impl Router {
             fences: Fences::default(),
             proposals: Proposals::new(),
             confirmations: Confirmations::new(),
+            early_answers: EarlyAnswers::default(),
             read_index_requests: ReadIndexRequests::new(),
             applying: Applying::new(stored, limits),
             recent_reads: ApplyWaits::new(),

@@ -21,6 +21,9 @@ impl Router {
     }
 
     pub fn poll_reads(&mut self, replica: &mut Replica) {
+        replica.let_followers_count(self.should_followers_count());
+        self.read_index_requests.offer_commit(|entry| replica.handle_commit(entry));
+        self.poll_early_answers(replica);
         let (confirmed, committed) = (replica.confirmed(), replica.committed().index);
         while let Some(waiter) = self.confirmations.pop_ready(confirmed, committed) {
             match waiter {
@@ -29,11 +32,11 @@ impl Router {
             }
         }
         while let Some((resolution, calls)) =
-            self.read_index_requests.pop_resolved(self.now, |it| replica.term_check_status(it))
+            self.read_index_requests
+                .pop_resolved(self.now, committed, |it| replica.term_check_status(it))
         {
             self.handle_read_index(replica, resolution, calls);
         }
-        self.read_index_requests.offer_commit(|entry| replica.handle_commit(entry));
         while let Some(call) = self.recent_reads.pop_applied(self.applying.shown()) {
             let patch = self.applying.patch_for(call.request());
             self.serve(replica, call, patch);
@@ -98,7 +101,7 @@ impl Router {
         self.shown_by_leader.max(replica.committed().index)
     }
 
-    /// Asks the leader for its commit index, and the other voters whether it still leads.
+    /// Asks the leader for a read index, and the other voters whether it still leads.
     pub(super) fn request_read_index(&mut self, replica: &mut Replica) {
         if !self.read_index_requests.is_request_due(self.now) {
             return;
@@ -116,23 +119,16 @@ impl Router {
         }
     }
 
-    fn handle_read_index(
-        &mut self,
-        replica: &mut Replica,
-        resolution: Resolution,
-        calls: Vec<Call>,
-    ) {
-        let committed = match resolution {
-            Resolution::ReadIndex(committed)
-                if reads::is_worth_waiting_for(committed.position.index, self.applying.shown()) =>
+    fn handle_read_index(&mut self, replica: &Replica, resolution: Resolution, calls: Vec<Call>) {
+        match resolution {
+            Resolution::ReadIndex(index)
+                if reads::is_worth_waiting_for(index, self.applying.shown()) =>
             {
-                committed
+                for call in calls {
+                    self.await_state(index, call);
+                }
             }
-            _ => return calls.into_iter().for_each(|call| self.forward(replica, call)),
-        };
-        self.learn_commit(replica, committed);
-        for call in calls {
-            self.await_state(committed.position.index, call);
+            _ => calls.into_iter().for_each(|call| self.forward(replica, call)),
         }
     }
 
@@ -149,6 +145,7 @@ impl Router {
     }
 
     pub(super) fn tick_reads(&mut self, replica: &mut Replica) {
+        self.early_answers.drop_old(self.now);
         while let Some(waiter) = self.confirmations.pop_expired(self.now) {
             self.abandon_confirmation(replica, waiter);
         }

@@ -193,6 +193,7 @@ impl Router {
     fn confirm_no_op(&mut self, replica: &mut Replica, call: Call, saw: Index, answer: Answer) {
         match replica.round_for_no_op() {
             Some(round) => {
+                self.answer_early(replica, &call, &answer);
                 self.confirmations
                     .push(round, Waiter::NoOpWrite { call, saw, answer: Box::new(answer) });
             }

@@ -67,6 +67,20 @@ macro_rules! agreement {
             ConfirmWithOldMembership,
             /// A follower numbers its rounds of confirmation from the same start in every process.
             ReuseRoundsAfterRestart,
+            /// A read goes by the leader's commit index, although followers count commits too.
+            ReadAtLeadersCommit,
+            /// A voter tells a reader only of what its present process has shared.
+            ForgetSharesAtRestart,
+            /// A voter that has lost entries tells a reader that it has shared none.
+            ForgetSharesInDoubt,
+            /// A follower counts entries that follow a change of membership with the voters from before it.
+            CountPastMembership,
+            /// A follower counts old acknowledgements with the voters of a later term.
+            CountWithLaterVoters,
+            /// A follower counts its leader's copy of an entry.
+            CountLeadersCopy,
+            /// A follower passes an early answer on before the entry that follows it has committed.
+            ReleaseEarlyAnswer,
         } }
     };
 }

@@ -4,14 +4,15 @@
 //! - An acknowledgement also waits for its entries. No other message waits with it, so that a slow
 //!   disk does not look like a dead node.
 
-use tidemark_log::{Index, Term};
+use tidemark_log::{Index, Position, Term};
 use tidemark_mutant::mutant;
 
 use crate::ids::DiskId;
 use crate::node::consensus::Outgoing;
 use crate::node::context::Context;
-use crate::protocol::message::Content;
+use crate::protocol::message::{Content, position};
 use crate::protocol::shared_entries::SharedEntries;
+use crate::saved::doubt::Doubt;
 
 /// Raft resends what matters, so a hung disk need not make messages pile up.
 const HELD_MAX: usize = 1024;
@@ -24,7 +25,12 @@ pub(crate) struct Outbox {
     ack_to: Option<(DiskId, Term)>,
     /// Indexes to acknowledge once the log has got that far.
     pending_acks: Vec<Index>,
+    /// The last acknowledgement among `held`.
+    held_ack: Option<Ack>,
 }
+
+/// An entry that this node has acknowledged in that entry's term, and its doubt at that moment.
+pub(crate) type Ack = (Position, Doubt);
 
 impl Outbox {
     /// Acknowledges `index` to the leader of `term`, as soon as the log allows.
@@ -38,8 +44,9 @@ impl Outbox {
         }
     }
 
-    /// Takes what raft-rs wants to send, and sends all that may go now.
-    pub fn poll(&mut self, cx: &mut Context) {
+    /// Takes what raft-rs wants to send, and sends all that may go now. Returns the last
+    /// acknowledgement among that.
+    pub fn poll(&mut self, cx: &mut Context) -> Option<Ack> {
         let (term, doubt) = (cx.raft.term(), cx.identity.doubt);
         cx.raft.drain_messages(|outgoing| match outgoing {
             Outgoing::AckDue { leader, index } => self.queue_ack(leader, term, index),
@@ -54,11 +61,13 @@ impl Outbox {
             }
             _ => self.pending_acks.clear(),
         }
-        if may_send(cx) {
-            for (to, content, shared) in self.held.drain(..) {
-                cx.send_with(to, content, shared);
-            }
+        if !may_send(cx) {
+            return None;
         }
+        for (to, content, shared) in self.held.drain(..) {
+            cx.send_with(to, content, shared);
+        }
+        self.held_ack.take()
     }
 
     /// Acknowledges as much as the log allows, with one message.
@@ -67,6 +76,8 @@ impl Outbox {
         let highest = self.pending_acks.extract_if(.., |index| *index <= limit.index()).max();
         let held = highest.and_then(|index| limit.narrow_to(index));
         if let Some(message) = held.and_then(|held| cx.raft.acknowledgement(leader, held)) {
+            let entry = position(message.log_term, message.index);
+            self.held_ack = (entry.term == cx.raft.term()).then_some((entry, cx.identity.doubt));
             self.hold(leader, Content::Raft(message, cx.identity.doubt), SharedEntries::default());
         }
     }

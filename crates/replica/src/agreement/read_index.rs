@@ -4,17 +4,18 @@
 //! can confirm only the round that it was given for. No clock is involved.
 //!
 //! There are two ways to confirm a round. For a read, the leader [asks the voters](crate::agreement::term_check)
-//! at once, which takes one round trip. A write that changed nothing has to wait for the commit of
+//! at once, which takes one round trip, and then waits until it has committed what a follower may have. A write that changed nothing has to wait for the commit of
 //! the entries before it anyway, so it uses a way that costs no message: an entry that is first sent
 //! after the round began can commit only if a majority was still in this term afterwards.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidemark_log::Index;
 
 use crate::agreement::term_check::{Answer, Recipients, Round, Survey, is_worth_a_round};
 use crate::ids::DiskId;
 use crate::node::context::Context;
+use crate::saved::hashes::Sample;
 
 /// The rounds of one leader's term.
 #[derive(Default)]
@@ -24,8 +25,8 @@ pub(crate) struct ReadIndex {
     /// The last round that has begun. A new call cannot use it, since it began before that call.
     begun: Round,
     confirmed: Round,
-    /// Rounds that the commit of an index will confirm. A later round has a higher index.
-    awaiting_commit: VecDeque<(Index, Round)>,
+    /// Rounds that the commit of an index will confirm.
+    awaiting_commit: BTreeMap<Index, Round>,
     survey: Survey,
     /// Whether a question has been asked or answered since the answers were last counted.
     has_news: bool,
@@ -33,6 +34,17 @@ pub(crate) struct ReadIndex {
     unasked_reads: usize,
     /// The unconfirmed rounds that the voters were asked about, and how many reads each is for.
     in_flight: VecDeque<(Round, usize)>,
+    /// The members whose reads may wait for an entry that was not committed when they asked.
+    awaiting_notice: BTreeSet<DiskId>,
+}
+
+/// What a leader tells a follower for its reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReadBounds {
+    /// The leader's last commit, which they must see.
+    pub committed: Sample,
+    /// The end of its log, beyond which no follower can have counted.
+    pub last: Index,
 }
 
 impl ReadIndex {
@@ -58,9 +70,34 @@ impl ReadIndex {
         self.has_news = true;
     }
 
+    /// Hurries the reads of a follower that has just been given the commit index for them.
+    ///
+    /// It is sent any committed entries that were being saved up for a larger batch, which would
+    /// otherwise wait for its fsync.
+    pub fn hurry(&mut self, cx: &mut Context, name: &str) {
+        let (own, committed, last) = (cx.disk(), cx.raft.commit_index(), cx.last().index);
+        let members = cx.identity.membership.members.iter();
+        for member in members.filter(|it| *it.name == *name && it.disk != own) {
+            if cx.raft.progress(member.disk).is_some_and(|it| it.next <= committed) {
+                cx.raft.send_append(member.disk);
+            }
+            if committed < last {
+                self.awaiting_notice.insert(member.disk);
+            }
+        }
+    }
+
     /// `has_new_entries` says that the end of the log is about to be sent for the first time.
     pub fn poll(&mut self, cx: &mut Context, has_new_entries: bool) {
         let (committed, last) = (cx.raft.commit_index(), cx.last().index);
+        // While writes flow, a commit travels with the next entries.
+        while committed == last
+            && let Some(member) = self.awaiting_notice.pop_first()
+        {
+            if cx.raft.progress(member).is_some() {
+                cx.raft.send_append(member);
+            }
+        }
         self.count_answers(cx);
         assert!(self.confirmed <= self.begun, "a round is confirmed before it has begun");
         while self.in_flight.pop_front_if(|(round, _)| *round <= self.confirmed).is_some() {}
@@ -71,7 +108,7 @@ impl ReadIndex {
         let has_unbegun_round = self.begun < self.wanted;
         if has_unbegun_round && has_new_entries {
             self.begun = self.wanted;
-            self.awaiting_commit.push_back((last, self.begun));
+            self.await_commit(last, self.begun);
         }
         let reads_in_flight = self.in_flight.iter().map(|(_, reads)| reads).sum();
         let is_idle = committed == last && self.in_flight.is_empty();
@@ -99,12 +136,20 @@ impl ReadIndex {
 
     fn count_answers(&mut self, cx: &Context) {
         if std::mem::take(&mut self.has_news) {
-            self.confirmed = self.confirmed.max(self.survey.confirmed(cx, cx.disk()));
+            let round = self.survey.confirmed(cx, cx.disk());
+            if round > self.confirmed {
+                let counted = self.survey.most_counted(cx, cx.disk(), round, Index(0));
+                self.await_commit(counted.min(cx.last().index), round);
+            }
         }
-        let committed = cx.raft.commit_index();
-        while let Some((_, round)) = self.awaiting_commit.pop_front_if(|it| it.0 <= committed) {
+        for (_, round) in self.awaiting_commit.extract_if(..=cx.raft.commit_index(), |_, _| true) {
             self.confirmed = self.confirmed.max(round);
         }
+    }
+
+    fn await_commit(&mut self, index: Index, round: Round) {
+        let awaiting = self.awaiting_commit.entry(index).or_default();
+        *awaiting = round.max(*awaiting);
     }
 }
 
@@ -116,7 +161,7 @@ mod tests {
     use crate::testing::{at, context, disk};
 
     fn answer(rounds: &mut ReadIndex, cx: &mut Context, node: u64, round: Round) {
-        rounds.handle_answer(disk(node), Answer { round, is_confirmed: true });
+        rounds.handle_answer(disk(node), Answer { round, is_confirmed: true, shared: Index(0) });
         rounds.poll(cx, false);
     }
 

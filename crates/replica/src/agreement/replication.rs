@@ -18,7 +18,7 @@ use crate::node::context::Context;
 use crate::protocol::status::LeaderDirective;
 use crate::safety::quorum::{self, Voice};
 use crate::saved::history::History;
-use crate::saved::membership::{Member, Membership};
+use crate::saved::membership::Member;
 use crate::serving::catch_up::{StateTracker, safe_to_skip};
 use crate::serving::fitness::Fitness;
 use crate::serving::headway::STUCK_TICKS;
@@ -176,9 +176,6 @@ impl Leadership {
     }
 
     /// Commits what a [quorum](crate::safety::quorum) has acknowledged.
-    ///
-    /// A leads B, and both are cut off while C, D and E elect D. C then boots on a snapshot from A's
-    /// term. If its acknowledgement completed a majority, A would overwrite what D has committed.
     pub fn commit(&self, cx: &mut Context) {
         if cx.raft.role() != RaftRole::Leader || cx.raft.term() != self.term {
             return;
@@ -189,10 +186,7 @@ impl Leadership {
             disk == cx.disk() || self.followers.get(&disk).is_some_and(|it| it.is_confirmed)
         };
         let acknowledged = |it: &Member| Some((cx.raft.matched(it.disk)?, is_confirmed(it.disk)));
-        let Some(mut index) = quorum::reached(cx.membership(), acknowledged) else { return };
-        if let Some(next) = cx.pending_joint() {
-            index = index.min(limit_under(next, acknowledged));
-        }
+        let index = quorum::committable(cx, acknowledged);
         cx.raft.commit_acknowledged(index);
     }
 
@@ -448,23 +442,6 @@ impl Leadership {
     }
 }
 
-/// A change between two voters and three, and whatever follows it, commit only on a quorum of the new
-/// voters as well.
-///
-/// A and B commit entry 10, and then B's removal. A boots on a snapshot from before both. A and C are
-/// now all the voters, and neither has entry 10.
-///
-/// Or A leads B, and has yet to learn that C's promotion has committed. C elects B, and they commit
-/// entry 10. B boots on a snapshot. As all the voters that they know, A and B commit another.
-fn limit_under(
-    next: &Membership,
-    acknowledged: impl FnMut(&Member) -> Option<(Index, bool)>,
-) -> Index {
-    mutant!(CommitWithOldVotersAlone => if next.voters().count() == 2 { return Index(u64::MAX) });
-    mutant!(CommitWithoutThird => if next.voters().count() == 3 { return Index(u64::MAX) });
-    quorum::reached(next, acknowledged).unwrap_or_default().max(next.position.index - 1)
-}
-
 /// Asks the fit successor with the longest log to campaign, without waiting for it to catch up.
 pub(crate) fn abdicate(cx: &mut Context, fitness: &Fitness, successors: &[DiskId]) {
     let rank = |voter: &Member| {
@@ -487,20 +464,6 @@ fn send_new_entries(cx: &mut Context) {
     for (disk, progress) in followers {
         if is_append_due(progress, last) {
             cx.raft.send_all_that_fits(disk);
-        }
-    }
-}
-
-/// Hurries the reads of a follower that has just been given the commit index for them.
-///
-/// It is sent any committed entries that were being saved up for a larger batch, which would
-/// otherwise wait for its fsync.
-pub(crate) fn hurry_reads(cx: &mut Context, name: &str) {
-    let (own, committed) = (cx.disk(), cx.raft.commit_index());
-    let members = cx.identity.membership.members.iter();
-    for member in members.filter(|it| *it.name == *name && it.disk != own) {
-        if cx.raft.progress(member.disk).is_some_and(|it| it.next <= committed) {
-            cx.raft.send_append(member.disk);
         }
     }
 }

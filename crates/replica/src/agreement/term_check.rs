@@ -3,7 +3,8 @@
 //!
 //! If a [quorum](crate::safety::quorum) has seen no term after `T` at some moment after a read arrived, then no later
 //! leader had been elected when the read arrived. Every write that was acknowledged by then is
-//! therefore committed on the leader of `T`. It does not matter who asks the voters. So a follower asks them
+//! therefore committed on the leader of `T`, or was [counted](crate::agreement::counting) by one of its followers.
+//! The answers show how far that can have gone. It does not matter who asks the voters. So a follower asks them
 //! itself, while it asks the leader for its commit index, and a read takes one round trip there too.
 //!
 //! A voter answers from memory, so no fsync is involved, and no clock either. That is safe because
@@ -12,9 +13,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use tidemark_log::{Position, Term};
+use tidemark_log::{Index, Position, Term};
 use tidemark_mutant::mutant;
 
+use crate::agreement::counting::ANYTHING;
 use crate::ids::DiskId;
 use crate::node::context::Context;
 use crate::protocol::message::Content;
@@ -60,6 +62,8 @@ pub(crate) struct Answer {
     pub round: Round,
     /// Whether the voter was [confirmed](crate::safety::quorum) when it answered.
     pub is_confirmed: bool,
+    /// How far it may have shared its acknowledgements by then.
+    pub shared: Index,
 }
 
 impl Answer {
@@ -132,6 +136,22 @@ impl Survey {
         });
         quorum::reached(cx.membership(), |voter| answer(voter.disk)).unwrap_or_default()
     }
+
+    /// A read waits for the most that a follower can have counted when `round` began. This node had then
+    /// shared up to `own`, and a voter that has not answered may have shared anything.
+    ///
+    /// B counts a sale and tells its client, while the acknowledgements are on their way to the leader.
+    /// A read that went by the leader's commit index would find the slot free.
+    pub fn most_counted(&self, cx: &Context, leader: DiskId, round: Round, own: Index) -> Index {
+        mutant!(ReadAtLeadersCommit => return Index(0));
+        let shared = |disk| match self.answered.get(&disk) {
+            _ if disk == leader => None,
+            _ if disk == cx.disk() => Some(own),
+            Some(answer) if answer.round >= round => Some(answer.shared),
+            _ => Some(ANYTHING),
+        };
+        cx.membership().majority_reached(|voter| shared(voter.disk)).unwrap_or_default()
+    }
 }
 
 /// The term that a follower asks about, and the membership whose majority it counts.
@@ -161,6 +181,8 @@ impl Electorate {
 pub struct TermCheck {
     electorate: Electorate,
     round: Round,
+    /// How far this node had shared its acknowledgements when it began.
+    shared: Index,
 }
 
 impl TermCheck {
@@ -174,8 +196,9 @@ impl TermCheck {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TermCheckStatus {
     /// The voters that have answered are a majority, together with the leader. The check stands once
-    /// the leader has answered a request that was sent no sooner than the check began.
-    Confirmed,
+    /// the leader has answered a request that was sent no sooner than the check began. No follower had
+    /// then counted beyond this index.
+    Confirmed(Index),
     /// Too few voters have answered so far.
     Pending,
     /// The term or the membership has changed, so it will never be confirmed.
@@ -204,7 +227,7 @@ impl FollowerChecks {
     }
 
     /// Begins a round, unless no leader is known or too few voters are in reach.
-    pub fn begin(&mut self, cx: &mut Context) -> Option<TermCheck> {
+    pub fn begin(&mut self, cx: &mut Context, shared: Index) -> Option<TermCheck> {
         let leader = cx.leader()?.disk;
         let in_reach = cx.membership().voters().filter(|it| it.disk == leader || cx.is_up(it));
         if in_reach.count() < cx.membership().majority() {
@@ -220,7 +243,7 @@ impl FollowerChecks {
             survey: Survey::default(),
         });
         series.survey.ask(cx, leader, round, Recipients::Enough);
-        Some(TermCheck { electorate, round })
+        Some(TermCheck { electorate, round, shared })
     }
 
     pub fn handle_answer(&mut self, from: DiskId, term: Term, answer: Answer) {
@@ -248,13 +271,18 @@ impl FollowerChecks {
     /// A and B are cut off from C, D and E, which elect C. A still believes that it leads, and its
     /// commit index lacks every sale that C has made.
     pub fn status(&self, cx: &Context, check: TermCheck) -> TermCheckStatus {
-        mutant!(TrustLeaderAlone => return TermCheckStatus::Confirmed);
+        mutant!(TrustLeaderAlone => return TermCheckStatus::Confirmed(Index(0)));
         let is_current =
             |it: &&Series| it.electorate == check.electorate && it.electorate == Electorate::of(cx);
         match self.current.as_ref().filter(is_current) {
             None => TermCheckStatus::Obsolete,
-            Some(series) if series.survey.confirmed(cx, series.leader) >= check.round => {
-                TermCheckStatus::Confirmed
+            Some(Series { survey, leader, .. }) if survey.confirmed(cx, *leader) >= check.round => {
+                TermCheckStatus::Confirmed(survey.most_counted(
+                    cx,
+                    *leader,
+                    check.round,
+                    check.shared,
+                ))
             }
             Some(_) => TermCheckStatus::Pending,
         }
@@ -280,6 +308,8 @@ mod tests {
     use crate::testing::{at, context, disk, hear, message_from, name};
     use crate::{Action, Name};
 
+    const CONFIRMED: TermCheckStatus = Confirmed(Index(0));
+
     /// A follower of `n1`, which hears every voter.
     fn follower(voters: u64) -> (Context, FollowerChecks) {
         let mut cx = context(Mode::Strict, voters);
@@ -289,7 +319,7 @@ mod tests {
     }
 
     fn answer(round: Round) -> Answer {
-        Answer { round, is_confirmed: true }
+        Answer { round, is_confirmed: true, shared: Index(0) }
     }
 
     fn asked(cx: &mut Context) -> Vec<Name> {
@@ -300,50 +330,63 @@ mod tests {
     #[test]
     fn of_three_voters_the_leader_and_the_follower_are_enough() {
         let (mut cx, mut checks) = follower(3);
-        let check = checks.begin(&mut cx).unwrap();
-        assert_eq!((checks.status(&cx, check), asked(&mut cx)), (Confirmed, vec![]));
+        let check = checks.begin(&mut cx, Index(0)).unwrap();
+        assert_eq!((checks.status(&cx, check), asked(&mut cx)), (CONFIRMED, vec![]));
     }
 
     #[test]
     fn of_five_voters_one_more_must_answer_this_very_round_or_a_later_one() {
         let (mut cx, mut checks) = follower(5);
-        let [first, second, third] = [(); 3].map(|()| checks.begin(&mut cx).unwrap());
+        let [first, second, third] = [(); 3].map(|()| checks.begin(&mut cx, Index(0)).unwrap());
         checks.handle_answer(disk(2), Term(1), answer(Round(third.round.0 + 1)));
         checks.handle_answer(disk(2), Term(2), answer(third.round));
         assert_eq!(checks.status(&cx, first), Pending);
         checks.handle_answer(disk(2), Term(1), answer(second.round));
         let statuses = [first, second, third].map(|check| checks.status(&cx, check));
-        assert_eq!(statuses, [Confirmed, Confirmed, Pending]);
+        assert_eq!(statuses, [CONFIRMED, CONFIRMED, Pending]);
     }
 
     #[test]
     fn the_answer_of_an_unconfirmed_voter_needs_another() {
         let (mut cx, mut checks) = follower(5);
-        let check = checks.begin(&mut cx).unwrap();
+        let check = checks.begin(&mut cx, Index(0)).unwrap();
         let statuses = [2, 3].map(|node| {
-            let answer = Answer { round: check.round, is_confirmed: false };
+            let answer = Answer { round: check.round, is_confirmed: false, shared: Index(0) };
             checks.handle_answer(disk(node), Term(1), answer);
             checks.status(&cx, check)
         });
-        assert_eq!(statuses, [Pending, Confirmed]);
+        assert_eq!(statuses, [Pending, CONFIRMED]);
+    }
+
+    #[test]
+    fn each_further_answer_may_lower_what_can_have_been_counted() {
+        let (mut cx, mut checks) = follower(5);
+        let [early, check] = [(); 2].map(|()| checks.begin(&mut cx, Index(7)).unwrap());
+        checks.handle_answer(disk(4), Term(1), answer(early.round));
+        let statuses = [(2, 9), (3, 5), (4, 3)].map(|(node, shared)| {
+            let answer = Answer { shared: Index(shared), ..answer(check.round) };
+            checks.handle_answer(disk(node), Term(1), answer);
+            checks.status(&cx, check)
+        });
+        assert_eq!(statuses, [9, 7, 5].map(|it| Confirmed(Index(it))));
     }
 
     #[test]
     fn voters_that_do_not_answer_are_replaced_after_a_tick() {
         let (mut cx, mut checks) = follower(5);
-        let check = checks.begin(&mut cx).unwrap();
+        let check = checks.begin(&mut cx, Index(0)).unwrap();
         assert_eq!(asked(&mut cx), [name(2), name(3)]);
         checks.tick(&mut cx);
         assert_eq!(asked(&mut cx), [name(2), name(3), name(4)]);
         checks.handle_answer(disk(4), Term(1), answer(check.round));
-        checks.begin(&mut cx);
+        checks.begin(&mut cx, Index(0));
         assert_eq!(asked(&mut cx), [name(4), name(2)]);
     }
 
     #[test]
     fn a_change_of_membership_ends_a_check() {
         let (mut cx, mut checks) = follower(3);
-        let check = checks.begin(&mut cx).unwrap();
+        let check = checks.begin(&mut cx, Index(0)).unwrap();
         cx.identity.membership.position = at(1, 9);
         assert_eq!(checks.status(&cx, check), Obsolete);
         assert!(!check.electorate().is_current(&cx));
@@ -353,7 +396,7 @@ mod tests {
     fn a_follower_that_hears_only_the_leader_begins_no_round() {
         let mut cx = context(Mode::Strict, 5);
         cx.raft.step(message_from(1, MessageType::MsgHeartbeat, 1));
-        assert!(FollowerChecks::new(0).begin(&mut cx).is_none());
+        assert!(FollowerChecks::new(0).begin(&mut cx, Index(0)).is_none());
     }
 
     #[test]

@@ -217,9 +217,12 @@ impl Context {
         Some(Sample { position, hash: hash.ok()? })
     }
 
-    /// The sample that goes with a message. An append names the entry that it follows, and any other
-    /// message the end of the log.
+    /// The sample that goes with a message. An append names the entry that it follows, and a shared
+    /// acknowledgement its own entry. Any other message names the end of the log.
     fn sample_in(&mut self, content: &Content) -> Option<Sample> {
+        if let Content::Shared { entry, .. } = *content {
+            return self.log().holds(entry).then(|| self.sample(entry))?;
+        }
         let Some(append) = content.as_append() else { return self.sample(self.last()) };
         let position = position(append.log_term, append.index);
         match append.entries.first() {

@@ -50,12 +50,14 @@ pub(crate) enum Content {
     Raft(RaftMessage, Doubt),
     /// The leader, or one of its followers, asks whether it still leads.
     Confirm { term: Term, round: u64 },
-    /// A voter answers that it has seen no later term.
-    Confirmed { term: Term, round: u64, doubt: Doubt },
+    /// A voter answers that it has seen no later term, and how far it may have shared acknowledgements.
+    Confirmed { term: Term, round: u64, doubt: Doubt, shared: Index },
     /// A candidate that has enough votes asks whether one of them still stands.
     Recount { term: Term, round: usize },
     /// The voter answers that it does.
     Recounted { term: Term, round: usize },
+    /// A follower tells another that it has acknowledged this entry, in that entry's term.
+    Shared { entry: Position, doubt: Doubt },
 }
 
 impl Content {
@@ -109,6 +111,7 @@ pub enum MessageKind {
     Confirmed,
     Recount,
     Recounted,
+    Shared,
 }
 
 impl Message {
@@ -147,6 +150,7 @@ impl Message {
             Content::Confirmed { .. } => MessageKind::Confirmed,
             Content::Recount { .. } => MessageKind::Recount,
             Content::Recounted { .. } => MessageKind::Recounted,
+            Content::Shared { .. } => MessageKind::Shared,
         }
     }
 
@@ -160,6 +164,7 @@ impl Message {
             }
             Content::Recount { term, .. } => return Pledge::Vote(*term, *from),
             Content::Recounted { term, .. } => return Pledge::Vote(*term, *to),
+            Content::Shared { entry, .. } => return Pledge::Entries(entry.term, *entry),
         };
         let term = Term(raft.term);
         match raft.msg_type {

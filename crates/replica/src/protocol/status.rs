@@ -121,6 +121,8 @@ pub(crate) struct PeerStatus {
     pub samples: Vec<Sample>,
     /// Where each of the latest terms in its log ends.
     pub term_ends: Vec<Position>,
+    /// Whether its followers should [share](crate::agreement::counting) their acknowledgements, if it leads.
+    pub asks_for_shares: bool,
 }
 
 impl PeerStatus {
@@ -181,6 +183,7 @@ impl PeerStatus {
             record: RecordNews::default(),
             samples: Vec::new(),
             term_ends: Vec::new(),
+            asks_for_shares: false,
         }
     }
 }

@@ -166,11 +166,13 @@ impl Replica {
         match content {
             Content::Raft(message, doubt) => self.handle_raft(message, doubt, sample),
             Content::Confirm { term, round } if may_confirm(&self.cx, term) => {
-                let doubt = self.cx.identity.doubt;
-                self.cx.send(from, Content::Confirmed { term, round, doubt });
+                let (doubt, shared) =
+                    (self.cx.identity.doubt, self.count.most_shared(&self.cx, term));
+                self.cx.send(from, Content::Confirmed { term, round, doubt, shared });
             }
-            Content::Confirmed { term, round, doubt } if term == self.term() => {
-                let answer = Answer { round: Round(round), is_confirmed: doubt.is_confirmed() };
+            Content::Confirmed { term, round, doubt, shared } if term == self.term() => {
+                let answer =
+                    Answer { round: Round(round), is_confirmed: doubt.is_confirmed(), shared };
                 if let Some(leadership) = &mut self.leadership {
                     leadership.read_index_mut().handle_answer(from, answer);
                 } else {
@@ -182,6 +184,9 @@ impl Replica {
             }
             Content::Recounted { term, round } => {
                 self.election.handle_recounted(&mut self.cx, from, term, round);
+            }
+            Content::Shared { doubt, .. } => {
+                self.count.handle_shared(&self.cx, from, sample, doubt);
             }
             Content::Confirm { .. } | Content::Confirmed { .. } => {}
         }
@@ -367,6 +372,7 @@ impl Replica {
             record: history_exchange::news_for(cx, to),
             samples,
             term_ends: fork::term_ends(cx),
+            asks_for_shares: self.asks_for_shares,
         };
         cx.actions.push(Action::Send(to.clone(), Message::new(Body::Status(status.into()))));
     }

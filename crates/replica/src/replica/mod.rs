@@ -17,6 +17,7 @@ use tidemark_kv::kind::Kind;
 use tidemark_log::{Index, Mode, Position, Term, Terms};
 use tidemark_mutant::mutant;
 
+use crate::agreement::counting::Count;
 use crate::agreement::election::{Election, Forecast};
 use crate::agreement::log_writer::{LogWriter, NewEntries};
 use crate::agreement::outbox::Outbox;
@@ -44,8 +45,8 @@ use crate::serving::headway::{Headway, STUCK_TICKS};
 use crate::serving::lag::{Holdup, Lag};
 use crate::{
     Action, Change, ChangeError, CommitStatus, Config, DiskId, Halt, Identity, Member, Membership,
-    Name, Progress, Rejoin, Role, Round, Space, Stall, Start, Waiting, WatchLimit, WatchRefusal,
-    diagnosis,
+    Name, Progress, ReadBounds, Rejoin, Role, Round, Space, Stall, Start, Waiting, WatchLimit,
+    WatchRefusal, diagnosis,
 };
 
 /// One member of a cluster. See the crate's documentation for what its host must do.
@@ -55,6 +56,9 @@ pub struct Replica {
     log_writer: LogWriter,
     outbox: Outbox,
     election: Election,
+    count: Count,
+    /// Whether the host wants the followers to count commits themselves, while this node leads.
+    asks_for_shares: bool,
     /// Present while this node leads.
     leadership: Option<Leadership>,
     /// The last term that this process has led.
@@ -104,6 +108,8 @@ impl Replica {
             log_writer: LogWriter::new(&cx),
             outbox: Outbox::default(),
             election,
+            count: Count::new(&cx),
+            asks_for_shares: false,
             leadership: None,
             led_term: None,
             read_ticks_max: STUCK_TICKS,
@@ -221,7 +227,12 @@ impl Replica {
         if let Some(leadership) = &mut self.leadership {
             leadership.poll(&mut self.cx, &self.state);
         }
-        self.outbox.poll(&mut self.cx);
+        if let Some((entry, doubt)) = self.outbox.poll(&mut self.cx) {
+            self.count.share(&mut self.cx, entry, doubt);
+        }
+        if !self.cx.has_withdrawn() {
+            self.count.poll(&mut self.cx);
+        }
         self.state.poll(&mut self.cx, self.target);
         self.assert_invariants();
         actions.append(&mut self.cx.actions);
@@ -419,6 +430,14 @@ impl Replica {
         adoption::is_adopted_by_majority(&self.cx, position)
     }
 
+    /// Says whether followers should count commits themselves while this node leads. Their clients then
+    /// wait for one hop less, which costs messages. Either way is safe at any time.
+    pub fn let_followers_count(&mut self, should_count: bool) {
+        if std::mem::replace(&mut self.asks_for_shares, should_count) != should_count {
+            self.exchange.request_broadcast();
+        }
+    }
+
     /// The round that a read must wait for. It must then see the commit index of that moment. `None`
     /// unless this node leads and has committed in its term.
     pub fn round_for_read(&mut self) -> Option<Round> {
@@ -432,12 +451,17 @@ impl Replica {
         Some(self.leadership.as_mut()?.read_index_mut().request_with_next_commit())
     }
 
-    /// The index that a follower's reads must see, once its [`TermCheck`] is confirmed.
-    pub fn read_index_for(&mut self, follower: &Name, electorate: Electorate) -> Option<Sample> {
+    /// What a follower's reads must see, once its [`TermCheck`] is confirmed.
+    pub fn read_index_for(
+        &mut self,
+        follower: &Name,
+        electorate: Electorate,
+    ) -> Option<ReadBounds> {
         self.reconcile();
-        let committed = self.latest_commit().filter(|_| electorate.is_current(&self.cx))?;
-        replication::hurry_reads(&mut self.cx, follower);
-        Some(Sample { position: committed, hash: self.hash_at(committed.index) })
+        let position = self.latest_commit().filter(|_| electorate.is_current(&self.cx))?;
+        self.leadership.as_mut()?.read_index_mut().hurry(&mut self.cx, follower);
+        let committed = Sample { position, hash: self.hash_at(position.index) };
+        Some(ReadBounds { committed, last: self.cx.last().index })
     }
 
     /// The commit index, if this node leads and has committed in its term. Until then it may not
@@ -452,7 +476,8 @@ impl Replica {
     /// part yet, or too few voters are in its reach.
     pub fn begin_term_check(&mut self) -> Option<TermCheck> {
         let is_follower = self.takes_part() && !self.is_leader();
-        is_follower.then(|| self.term_checks.begin(&mut self.cx))?
+        let shared = self.count.most_shared(&self.cx, self.term());
+        is_follower.then(|| self.term_checks.begin(&mut self.cx, shared))?
     }
 
     /// What has become of a check.
@@ -608,6 +633,11 @@ impl Replica {
     pub fn hash_at(&self, index: Index) -> Option<u64> {
         self.cx.log().position(index)?;
         self.cx.log().hash(index).ok()?
+    }
+
+    /// Whether this node knows that very entry to be committed, and still has its hash in memory.
+    pub fn has_committed(&self, entry: Sample) -> bool {
+        entry.position.index <= self.cx.raft.commit_index() && fork::is_same(&self.cx, entry)
     }
 
     /// The highest index that is committed and durable here. A snapshot may include it.

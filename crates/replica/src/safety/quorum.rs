@@ -10,6 +10,7 @@
 //! of three may share only the disk that forgot. So while the log changes two voters into three, or
 //! three into two, whatever needs a quorum needs one of the old voters and one of the new.
 
+use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
 use crate::node::context::Context;
@@ -63,6 +64,36 @@ pub(crate) fn reached<T: Copy + Ord>(
         is_quorum(enough.map(|it| it.map_or(Voice::Absent, |(_, confirmed)| Voice::of(confirmed))))
     };
     values.iter().flatten().map(|(value, _)| *value).filter(has_quorum).max()
+}
+
+/// The highest index that a quorum has acknowledged. `acknowledged` gives a voter's index, and whether
+/// that voter is confirmed. The leader and its followers both count with this.
+///
+/// A leads B, and both are cut off while C, D and E elect D. C then boots on a snapshot from A's
+/// term. If its acknowledgement completed a majority, A would overwrite what D has committed.
+pub(crate) fn committable(
+    cx: &Context,
+    acknowledged: impl Fn(&Member) -> Option<(Index, bool)>,
+) -> Index {
+    let index = reached(cx.membership(), &acknowledged).unwrap_or_default();
+    cx.pending_joint().map_or(index, |next| index.min(limit_under(next, acknowledged)))
+}
+
+/// A change between two voters and three, and whatever follows it, commit only on a quorum of the new
+/// voters as well.
+///
+/// A and B commit entry 10, and then B's removal. A boots on a snapshot from before both. A and C are
+/// now all the voters, and neither has entry 10.
+///
+/// Or A leads B, and has yet to learn that C's promotion has committed. C elects B, and they commit
+/// entry 10. B boots on a snapshot. As all the voters that they know, A and B commit another.
+fn limit_under(
+    next: &Membership,
+    acknowledged: impl FnMut(&Member) -> Option<(Index, bool)>,
+) -> Index {
+    mutant!(CommitWithOldVotersAlone => if next.voters().count() == 2 { return Index(u64::MAX) });
+    mutant!(CommitWithoutThird => if next.voters().count() == 3 { return Index(u64::MAX) });
+    reached(next, acknowledged).unwrap_or_default().max(next.position.index - 1)
 }
 
 /// To catch up with a leader confirms a voter only if a quorum has said, since that voter started,

@@ -65,9 +65,10 @@ enum Header {
 enum ContentHeader {
     Raft(RaftHeader),
     Confirm { term: Term, round: u64 },
-    Confirmed { term: Term, round: u64, doubt: Doubt },
+    Confirmed { term: Term, round: u64, doubt: Doubt, shared: Index },
     Recount { term: Term, round: usize },
     Recounted { term: Term, round: usize },
+    Shared { entry: Position, doubt: Doubt },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,6 +87,11 @@ struct RaftHeader {
 wire_struct! {
     /// An [electorate](crate::Electorate) on the wire.
     pub Electorate carries crate::Electorate { term: Term, membership: Position }
+}
+
+wire_struct! {
+    /// The [bounds of a read](crate::ReadBounds) on the wire.
+    pub ReadBounds carries crate::ReadBounds { committed: Sample, last: Index }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -126,11 +132,14 @@ impl Message {
                 ContentHeader::Raft(RaftHeader::of(raft, Doubt::pack(&doubt)))
             }
             Content::Confirm { term, round } => ContentHeader::Confirm { term, round },
-            Content::Confirmed { term, round, doubt } => {
-                ContentHeader::Confirmed { term, round, doubt: Doubt::pack(&doubt) }
+            Content::Confirmed { term, round, doubt, shared } => {
+                ContentHeader::Confirmed { term, round, doubt: Doubt::pack(&doubt), shared }
             }
             Content::Recount { term, round } => ContentHeader::Recount { term, round },
             Content::Recounted { term, round } => ContentHeader::Recounted { term, round },
+            Content::Shared { entry, doubt } => {
+                ContentHeader::Shared { entry, doubt: Doubt::pack(&doubt) }
+            }
         };
         MessageHeader(Header::Addressed { cluster_id, from, opens, to, content, clock, sample })
     }
@@ -163,11 +172,14 @@ impl Message {
                 Content::Raft(header.message(from, to, entries)?, header.doubt.unpack())
             }
             ContentHeader::Confirm { term, round } => Content::Confirm { term, round },
-            ContentHeader::Confirmed { term, round, doubt } => {
-                Content::Confirmed { term, round, doubt: doubt.unpack() }
+            ContentHeader::Confirmed { term, round, doubt, shared } => {
+                Content::Confirmed { term, round, doubt: doubt.unpack(), shared }
             }
             ContentHeader::Recount { term, round } => Content::Recount { term, round },
             ContentHeader::Recounted { term, round } => Content::Recounted { term, round },
+            ContentHeader::Shared { entry, doubt } => {
+                Content::Shared { entry, doubt: doubt.unpack() }
+            }
         };
         Ok(Self::new(Body::Addressed { cluster_id, from, opens, to, content, clock, sample }))
     }

@@ -23,5 +23,5 @@ mod tests;
 
 pub use carry::{Carries, WireError};
 pub use membership::{Change, Membership};
-pub use message::{Electorate, MessageHeader, WireEntry};
+pub use message::{Electorate, MessageHeader, ReadBounds, WireEntry};
 pub use status::Sample;

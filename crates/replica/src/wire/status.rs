@@ -49,6 +49,7 @@ wire_struct!(pub(super) PeerStatus carries status::PeerStatus {
     newest_version: ClusterVersion,
     samples: Vec<Sample>,
     term_ends: Vec<Position>,
+    asks_for_shares: bool,
 });
 
 wire_struct!(Stamp carries status::Stamp { disk: DiskId, process: u64, tick: u64 });

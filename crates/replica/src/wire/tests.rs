@@ -56,8 +56,13 @@ fn the_rounds_of_reads_and_elections_keep_their_bytes() {
     assert_content_sent_as(r#"{"Confirm": {"term": 1, "round": 2}}"#, "01 0102");
     assert_content_sent_as(
         r#"{"Confirmed": {"term": 1, "round": 2,
-            "doubt": {"ack_mark": {"term": 3, "index": 4}, "is_unconfirmed": true}}}"#,
-        "02 0102 010304 01",
+            "doubt": {"ack_mark": {"term": 3, "index": 4}, "is_unconfirmed": true}, "shared": 5}}"#,
+        "02 0102 010304 01 05",
+    );
+    assert_content_sent_as(
+        r#"{"Shared": {"entry": {"term": 1, "index": 2},
+            "doubt": {"ack_mark": null, "is_unconfirmed": true}}}"#,
+        "05 0102 00 01",
     );
     assert_content_sent_as(r#"{"Recount": {"term": 1, "round": 2}}"#, "03 0102");
     assert_content_sent_as(r#"{"Recounted": {"term": 1, "round": 2}}"#, "04 0102");

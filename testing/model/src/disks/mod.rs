@@ -4,10 +4,12 @@
 //! |---|---|
 //! | `rules` | The rules under test, and their mutants |
 //! | `steps` | Raft, the faults and the operator |
+//! | `counts` | Followers that count commits themselves |
 //! | `promises` | What clients have been told |
 //! | `scenario` | The bounds of each search |
 //! | `state` | The nodes, and the symmetry between them |
 
+mod counts;
 mod promises;
 mod rules;
 mod scenario;
@@ -61,8 +63,11 @@ struct Cluster {
 
 impl Cluster {
     fn new(scenario: Scenario, mutant: Option<Mutant>) -> Self {
-        let Scenario { mode, hides_rollbacks, .. } = scenario;
-        Self { scenario, rules: Rules { mode, hides_rollbacks, mutant } }
+        let Scenario { mode, hides_rollbacks, budget, .. } = scenario;
+        Self {
+            scenario,
+            rules: Rules { mode, hides_rollbacks, has_counters: budget.counters > 0, mutant },
+        }
     }
 
     /// The latest membership of each history that some node belongs to.
@@ -83,7 +88,8 @@ impl Cluster {
     fn has_stale_read(&self, state: &State) -> bool {
         let is_stale = |leader: &Node| {
             let Some(leadership) = leader.leadership else { return false };
-            usize::from(leadership.committed) < state.promises.acknowledged().len()
+            counts::read_index(self.rules, state, leader).map_or(0, usize::from)
+                < state.promises.acknowledged().len()
                 && leader.position(leadership.committed).term == leader.term
                 && self.rules.is_current(state, leader, Mutant::CountUnconfirmedAnswer)
         };
@@ -171,6 +177,13 @@ impl Model for Cluster {
                         && leaders.any(|it| it.is_unconfirmed)
                 },
             ),
+            Property::sometimes("a follower commits before its leader", |_, state: &State| {
+                let acknowledged = state.promises.acknowledged().len();
+                let latest = state.nodes.iter().map(|it| it.term).max();
+                let in_latest = state.nodes.iter().filter(|it| Some(it.term) == latest);
+                let mut leaderships = in_latest.filter_map(|it| it.leadership);
+                leaderships.any(|it| it.committed > 0 && usize::from(it.committed) < acknowledged)
+            }),
             Property::sometimes("a replaced disk votes", |_, state: &State| {
                 Self::memberships(state).any(|it| it.voters.contains(&Some(1)))
             }),

@@ -53,6 +53,16 @@ pub enum Mutant {
     ExcuseDoubt,
     /// A node takes a membership on the word of one outsider.
     BelieveOneOutsider,
+    /// A read goes by the leader's commit index, although followers count commits too.
+    ReadAtLeadersCommit,
+    /// A voter tells a reader only of what its present process has shared.
+    ForgetShares,
+    /// A voter that may have lost entries tells a reader that it has shared no more than it holds.
+    TrustSharesInDoubt,
+    /// A follower counts entries that follow a change of membership with the voters from before it.
+    CountPastMembership,
+    /// A follower counts its leader's copy of an entry.
+    CountLeadersCopy,
     /// In relaxed mode, a majority of votes in doubt is enough.
     RelaxedMajorityInDoubt,
     /// In relaxed mode, a candidate wins although a majority may have synced more than it has.
@@ -77,6 +87,7 @@ pub(super) enum Outcome {
 pub(super) struct Rules {
     pub mode: Mode,
     pub hides_rollbacks: bool,
+    pub has_counters: bool,
     pub mutant: Option<Mutant>,
 }
 

@@ -21,6 +21,10 @@ pub struct Budget {
     pub old_copies: u8,
     /// Removed members that make up a membership.
     pub lies: u8,
+    /// Followers that count commits themselves, each for one term.
+    pub counters: u8,
+    /// Leaders whose machines are suspended.
+    pub lost_times: u8,
 }
 
 const NOTHING: Budget = Budget {
@@ -32,7 +36,11 @@ const NOTHING: Budget = Budget {
     empty_disks: 0,
     old_copies: 0,
     lies: 0,
+    counters: 0,
+    lost_times: 0,
 };
+
+const ONE_COUNT: Budget = Budget { elections: 2, writes: 1, counters: 1, ..NOTHING };
 
 /// A cluster, and what may happen to it. Every order of those events is checked.
 #[derive(Clone, Copy, Debug)]
@@ -160,8 +168,30 @@ impl Scenario {
     pub const LIAR: Self =
         Self::strict("liar", 4, Budget { elections: 2, changes: 1, lies: 1, ..NOTHING });
 
+    /// A follower counts commits in one term, while the power fails and a tail is damaged.
+    pub const COUNTS: Self = Self::strict(
+        "counts",
+        3,
+        Budget { elections: 1, damaged_tails: 1, power_cuts: 1, ..ONE_COUNT },
+    );
+
+    /// A follower counts commits, a leader is suspended, and a disk is rolled back unnoticed.
+    pub const COUNTS_AND_UNSEEN_COPY: Self = Self {
+        name: "counts and an unseen copy",
+        budget: Budget { old_copies: 1, lost_times: 1, ..ONE_COUNT },
+        ..Self::UNSEEN_COPY
+    };
+
+    /// A follower counts commits while one of five voters is removed.
+    pub const COUNTS_WHILE_MEMBERS_CHANGE: Self = Self::strict(
+        "counts while members change",
+        5,
+        Budget { elections: 1, changes: 1, ..ONE_COUNT },
+    );
+
     /// The searches that take seconds, and run with the tests.
-    pub const QUICK: [Self; 11] = [
+    pub const QUICK: [Self; 12] = [
+        Self::COUNTS,
         Self::LIAR,
         Self::GROWTH,
         Self::TAILS,
@@ -176,7 +206,16 @@ impl Scenario {
     ];
 
     /// The searches that take minutes.
-    pub const LONG: [Self; 9] = [
+    pub const LONG: [Self; 14] = [
+        Self::COUNTS_AND_UNSEEN_COPY,
+        Self::strict(
+            "counts and tails",
+            3,
+            Budget { damaged_tails: 1, power_cuts: 1, ..ONE_COUNT },
+        ),
+        Self::relaxed("relaxed counts", 3, Budget { power_cuts: 2, ..ONE_COUNT }),
+        Self::strict("counts of five", 5, Budget { writes: 0, ..ONE_COUNT }),
+        Self::COUNTS_WHILE_MEMBERS_CHANGE,
         Self::UNSEEN_COPY_WHILE_THREE_SHRINK,
         Self {
             name: "unseen copy while four shrink",

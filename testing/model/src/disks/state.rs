@@ -89,6 +89,13 @@ pub(super) struct Leadership {
     pub committed: u8,
 }
 
+/// What a follower has been told, so that it can count commits. It is lost in a crash.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Count {
+    pub leader: Seat,
+    pub tally: Leadership,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Node {
     /// Whether the node is named in the `--initial-cluster` that the cluster was created with.
@@ -111,6 +118,9 @@ pub(super) struct Node {
     /// How much of the current leader's log the node must hold to be sure of itself again.
     pub target: Option<u8>,
     pub leadership: Option<Leadership>,
+    pub count: Option<Count>,
+    /// How far it may have shared its acknowledgements with other followers in this term.
+    pub shared: u8,
 }
 
 impl Node {
@@ -151,6 +161,8 @@ impl Node {
 
     pub fn forget_memory(&mut self) {
         self.leadership = None;
+        self.count = None;
+        self.shared = 0;
         self.target = None;
     }
 
@@ -199,7 +211,15 @@ impl Representative for State {
             let acked: u8 = acks.sum();
             let who = (node.is_founder, node.disk, node.history(), node.leadership.is_some());
             let log = (node.term, node.last(), node.durable, node.marked, acked);
-            (who, log, node.doubt, node.is_unconfirmed, node.target)
+            (
+                who,
+                log,
+                node.doubt,
+                node.is_unconfirmed,
+                node.target,
+                node.count.is_some(),
+                node.shared,
+            )
         });
         let new_seat = |old: Seat| order.iter().position(|it| *it == old).expect("a permutation");
 
@@ -215,9 +235,13 @@ fn renumbered(mut node: Node, order: &[Seat]) -> Node {
     for membership in node.membership.iter_mut().chain(&mut node.lie) {
         reorder(&mut membership.voters, order);
     }
-    if let Some(leadership) = &mut node.leadership {
+    for leadership in node.leadership.iter_mut().chain(node.count.as_mut().map(|it| &mut it.tally))
+    {
         reorder(&mut leadership.acks, order);
         reorder(&mut leadership.unconfirmed, order);
+    }
+    if let Some(count) = &mut node.count {
+        count.leader = order.iter().position(|it| *it == count.leader).expect("a permutation");
     }
     renumber_log(&mut node.log, order);
     node

@@ -3,6 +3,7 @@
 //! There are no messages in flight. A step is one exchange between the nodes that it names, and any
 //! step may be put off for ever, which stands for pauses, partitions and lost messages.
 
+use super::counts;
 use super::promises::Violation;
 use super::rules::{Mode, Mutant, Outcome, Rules, WINDOW};
 use super::state::{
@@ -45,6 +46,14 @@ pub enum Step {
     ChangeMembership { leader: Seat, seat: Seat },
     /// A node, which may be the leader itself, takes the leader's log up to the index `through`.
     Replicate { leader: Seat, to: Seat, through: u8, reach: Reach },
+    /// The same, but the leader does not get the acknowledgement.
+    ReplicateUnheard { leader: Seat, to: Seat, through: u8, reach: Reach },
+    /// A follower of that leader begins to count commits itself.
+    BeginCount { leader: Seat, follower: Seat },
+    /// A follower that counts is given a voter's acknowledgement, which may be its own.
+    Share { from: Seat, to: Seat },
+    /// A leader finds that its machine was suspended, and starts again.
+    LoseTime { leader: Seat },
     /// A node loses what it has not synced.
     PowerCut { seat: Seat },
     /// A stopped node loses all but `kept` entries of its log.
@@ -71,6 +80,7 @@ pub(super) fn possible(rules: Rules, state: &State, steps: &mut Vec<Step>) {
     if state.copy.is_some() {
         steps.push(Step::RestoreCopy);
     }
+    counts::possible(state, steps);
     for (seat, node) in state.nodes.iter().enumerate() {
         let Some(membership) = &node.membership else { continue };
         if node.leadership.is_some() {
@@ -124,19 +134,24 @@ fn possible_for_leader(rules: Rules, state: &State, leader: Seat, steps: &mut Ve
         let knows_more = it.membership.filter(|theirs| theirs.index > membership.index);
         it.term <= node.term && knows_more.is_none_or(|theirs| state.is_present(&theirs, leader))
     };
+    let is_counted = state.nodes.iter().any(|it| it.count.is_some() && it.term == node.term);
     for to in state.present_voters(membership).filter(|it| listens(&state.nodes[*it])) {
         let matching = common_prefix(&node.log, &state.nodes[to].log);
         for through in matching.max(1)..=node.len() {
             let replicate = |&reach| Step::Replicate { leader, to, through, reach };
             steps.extend(reaches.iter().map(replicate));
+            let unheard = |&reach| Step::ReplicateUnheard { leader, to, through, reach };
+            steps.extend(reaches.iter().filter(|_| is_counted).map(unheard));
         }
     }
 }
 
 fn possible_faults(rules: Rules, state: &State, seat: Seat, steps: &mut Vec<Step>) {
     let (node, budget) = (&state.nodes[seat], &state.budget);
-    let has_effect =
-        rules.mode == Mode::Relaxed || rules.hides_rollbacks || node.leadership.is_some();
+    let has_effect = rules.mode == Mode::Relaxed
+        || rules.hides_rollbacks
+        || node.leadership.is_some()
+        || node.shared > 0;
     if budget.power_cuts > 0 && has_effect {
         steps.push(Step::PowerCut { seat });
     }
@@ -168,8 +183,15 @@ pub(super) fn take(rules: Rules, before: &State, step: Step) -> Option<State> {
         }
         Step::ChangeMembership { leader, seat } => change_membership(&mut state, leader, seat),
         Step::Replicate { leader, to, through, reach } => {
+            let ack = replicate(rules, &mut state, (leader, to), through, reach);
+            acknowledge(rules, &mut state, leader, to, ack);
+        }
+        Step::ReplicateUnheard { leader, to, through, reach } => {
             replicate(rules, &mut state, (leader, to), through, reach);
         }
+        Step::BeginCount { leader, follower } => counts::begin(&mut state, leader, follower),
+        Step::Share { from, to } => counts::share(rules, &mut state, from, to)?,
+        Step::LoseTime { leader } => counts::lose_time(&mut state, leader)?,
         Step::PowerCut { seat } => {
             state.budget.power_cuts -= 1;
             cut_power(rules, &mut state.nodes[seat]);
@@ -274,13 +296,14 @@ fn change_membership(state: &mut State, leader: Seat, seat: Seat) {
     append(&mut state.nodes[leader], Kind::Membership(voters));
 }
 
+/// Returns what `to` then acknowledges.
 fn replicate(
     rules: Rules,
     state: &mut State,
     (leader, to): (Seat, Seat),
     through: u8,
     reach: Reach,
-) {
+) -> u8 {
     let source = state.nodes[leader];
     let is_current = rules.confirms(state, &source);
     let node = &mut state.nodes[to];
@@ -311,13 +334,15 @@ fn replicate(
         }
         Reach::Marked => (node.marked, node.durable) = (node.len(), node.len()),
     }
+    if node.doubt.is_some() || node.is_unconfirmed {
+        counts::recall_shares(rules, node);
+    }
     if rules.has_caught_up(node, through) {
         node.doubt = None;
         node.is_unconfirmed &= !is_current;
         node.target.take_if(|_| !node.is_unconfirmed);
     }
-    let ack = rules.ack(node, through);
-    acknowledge(rules, state, leader, to, ack);
+    rules.ack(node, through)
 }
 
 /// An acknowledgement stays with the leader even if its sender then forgets the entries.
@@ -351,6 +376,7 @@ fn cut_power(rules: Rules, node: &mut Node) {
     node.forget_memory();
     node.is_unconfirmed = rules.hides_rollbacks;
     node.truncate(node.durable);
+    counts::recall_shares(rules, node);
     if rules.mode == Mode::Relaxed {
         node.doubt = node.doubt.max(Some(node.last()));
     }
@@ -367,6 +393,7 @@ fn damage_tail(rules: Rules, node: &mut Node, kept: u8, evidence: Evidence) {
     node.doubt = node.doubt.max(mark);
     node.forget_memory();
     node.truncate(kept);
+    counts::recall_shares(rules, node);
 }
 
 fn empty_disk(rules: Rules, state: &mut State, seat: Seat) {

@@ -33,6 +33,7 @@ mod seeds;
 mod senders;
 mod slow_leader;
 mod staging;
+mod three_hops;
 mod undetectable;
 mod watchers;
 mod witnesses;

@@ -7,7 +7,7 @@ use tidemark_core::{Failure, Input, Operation, PeerMessage};
 use tidemark_log::Mode::Strict;
 use tidemark_log::Position;
 use tidemark_mutant::Mutant;
-use tidemark_replica::{Change, Replica, Sample};
+use tidemark_replica::{Change, ReadBounds, Replica, Sample};
 
 use super::scenario::{A_WHILE, LONG, Scenario, breaks, heals};
 use crate::agenda::TICK;
@@ -95,7 +95,10 @@ fn only_the_node_that_was_asked_can_answer_a_write_or_release_a_read() {
                 }
                 Some(PeerMessage::ReadIndexRequest { id, .. }) => PeerMessage::ReadIndexResponse {
                     id,
-                    read_index: Some(Sample { position: Position::default(), hash: None }),
+                    read_index: Some(ReadBounds {
+                        committed: Sample { position: Position::default(), hash: None },
+                        last: Position::default().index,
+                    }),
                 },
                 _ => unreachable!("nothing else is intercepted"),
             };

@@ -2,7 +2,7 @@
 
 use tidemark_mutant::Mutant;
 
-use crate::tests::{doubt, health, old_disks, reads, reboots, regressions, witnesses};
+use crate::tests::{doubt, health, old_disks, reads, reboots, regressions, three_hops, witnesses};
 
 pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
     Some(match mutant {
@@ -32,6 +32,11 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::NoRecount => old_disks::a_vote_does_not_outlive_the_rollback_of_its_disk,
         Mutant::IgnoreLongerVoter => old_disks::two_rolled_back_disks_lose_no_write_while_its_third_holder_is_up,
         Mutant::RecordOnlyIfBehind => witnesses::a_witness_that_is_not_behind_halts_by_the_record_of_terms_alone,
+        Mutant::ReadAtLeadersCommit => three_hops::a_read_shows_a_write_that_only_a_follower_knows_to_be_committed,
+        Mutant::ForgetSharesAtRestart | Mutant::ForgetSharesInDoubt => three_hops::a_voter_still_answers_for_what_it_shared_before_a_restart,
+        Mutant::CountPastMembership => three_hops::a_follower_counts_nothing_past_a_change_of_membership,
+        Mutant::CountWithLaterVoters => three_hops::old_acknowledgements_are_not_counted_with_the_voters_of_a_later_term,
+        Mutant::CountLeadersCopy => three_hops::a_follower_does_not_count_what_a_suspended_leader_gives_up,
         _ => return None,
     })
 }
