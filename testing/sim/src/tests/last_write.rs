@@ -176,8 +176,20 @@ fn three_torn_writes_do_not_hold_up_four_nodes() {
 fn a_write_that_was_torn_on_every_node_needs_no_operator() {
     heals(&five(), |world| {
         let all = world.come_to_rest::<5>()?;
+        let acknowledged = world.last(all[0]);
         begin_a_write(world, all[0], &all)?;
-        world.damage_last_writes(&all)?;
+        for machine in all {
+            world.inject(Fault::Stop { machine, how: Stop::PowerLoss, down: 1 })?;
+        }
+        // Where the power cut has taken the whole write, the flip hits the acknowledged entry before it.
+        // If that is so on every disk, one is spared: to lose every copy of that entry needs an operator.
+        let has_write = |machine: &usize| {
+            world.disks[*machine].inspect_log().is_some_and(|it| it.terms.last() > acknowledged)
+        };
+        let spared = usize::from(!all.iter().any(has_write));
+        for &machine in &all[spared..] {
+            world.inject(Fault::Disk { machine, fault: DiskFault::Tail(Damage::Flipped, 1) })?;
+        }
         world.until("they elect a leader", |it| it.leader().is_some())
     });
 }
