@@ -1,6 +1,9 @@
 //! The smallest possible host: a cluster of one node, in memory, on one thread.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tidemark_etcd::pb::RangeRequest;
 use tidemark_kv::{Cost, Request, Response};
@@ -25,22 +28,29 @@ struct Host {
 
 impl Host {
     fn leader() -> Self {
+        let mut host = Self::without_cluster();
+        host.create_cluster();
+        host
+    }
+
+    fn without_cluster() -> Self {
         let mut storage = MemoryStorage::new();
         let (core, log) = Core::boot(&mut storage, replica_config(1), LIMITS).unwrap();
         let answers = Vec::new();
-        let mut host =
-            Self { core, log, storage, is_disk_hung: false, answers, has_stepped_down: false };
+        Self { core, log, storage, is_disk_hung: false, answers, has_stepped_down: false }
+    }
+
+    fn create_cluster(&mut self) {
         for _ in 0..100 {
-            host.call(Operation::Init(tidemark_replica::InitRequest {
+            self.call(Operation::Init(tidemark_replica::InitRequest {
                 from_seed: false,
                 token: tidemark_replica::InitToken(7),
                 unused_index: Index(0),
             }));
-            host.run(Input::Tick);
+            self.run(Input::Tick);
         }
-        assert!(host.core.replica().is_leader());
-        host.answers.clear();
-        host
+        assert!(self.core.replica().is_leader());
+        self.answers.clear();
     }
 
     fn call(&mut self, operation: Operation) {
@@ -166,4 +176,36 @@ fn a_node_that_is_told_to_stop_saves_all_that_it_knows_to_be_committed() {
     host.run(Input::StepDown);
     let replica = host.core.replica();
     assert_eq!(replica.identity().committed, replica.committed());
+}
+
+/// Counts how often it has been shown a tick, and how often it has been polled.
+struct CountingChore(Arc<[AtomicU64; 2]>);
+
+impl Chore for CountingChore {
+    fn observe(&mut self, _: Moment) {
+        self.0[0].fetch_add(1, Relaxed);
+    }
+
+    fn poll(&mut self) -> Option<Request> {
+        self.0[1].fetch_add(1, Relaxed);
+        None
+    }
+
+    fn handle_answer(&mut self, _: &Request, _: Answer) {
+        unreachable!("it makes no request");
+    }
+}
+
+#[test]
+fn every_node_shows_its_chores_each_tick_and_only_a_leader_polls_them() {
+    let (mut host, counts) = (Host::without_cluster(), Arc::<[AtomicU64; 2]>::default());
+    host.core.add_chore(CountingChore(counts.clone()));
+    let three_ticks = |host: &mut Host| {
+        counts.iter().for_each(|count| count.store(0, Relaxed));
+        (0..3).for_each(|_| host.run(Input::Tick));
+        counts.each_ref().map(|count| count.load(Relaxed))
+    };
+    assert_eq!(three_ticks(&mut host), [3, 0]);
+    host.create_cluster();
+    assert_eq!(three_ticks(&mut host), [3, 3]);
 }
