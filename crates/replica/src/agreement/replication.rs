@@ -10,6 +10,7 @@ use tidemark_log::{Entry, Index, Mode, Position, Term};
 use tidemark_mutant::mutant;
 
 use crate::agreement::log_stream::LogStream;
+use crate::agreement::pulse::Pulse;
 use crate::agreement::read_index::ReadIndex;
 use crate::config::ELECTION_TICKS;
 use crate::ids::DiskId;
@@ -53,6 +54,7 @@ pub(crate) struct Leadership {
     /// The end of the log at the last poll. No message has carried anything later.
     announced: Index,
     read_index: ReadIndex,
+    pulse: Pulse,
     followers: BTreeMap<DiskId, Follower>,
     /// The sizes of the proposals that are not yet committed.
     uncommitted: VecDeque<(Index, usize)>,
@@ -76,6 +78,7 @@ impl Leadership {
             opening: first,
             announced: first,
             read_index: ReadIndex::default(),
+            pulse: Pulse::default(),
             followers: BTreeMap::new(),
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
@@ -111,6 +114,10 @@ impl Leadership {
     /// The last of the entries that open the term: its first entry, and any void entries.
     pub fn opening(&self) -> Index {
         self.opening
+    }
+
+    pub fn pulse(&self) -> &Pulse {
+        &self.pulse
     }
 
     pub fn read_index(&self) -> &ReadIndex {
@@ -152,6 +159,7 @@ impl Leadership {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
+        self.pulse.tick(cx);
         self.read_index.tick(cx);
         if cx.now.is_multiple_of(ELECTION_TICKS) {
             for (disk, progress) in cx.raft.followers() {

@@ -133,8 +133,10 @@ impl Replica {
     }
 
     fn campaign_if_leader_is_dead(&mut self) {
-        if self.leader().is_some_and(|leader| self.links.is_dead(&leader.name)) {
-            self.election.handle_leader_lost(&mut self.cx, &mut self.rng);
+        if let Some(name) = self.leader().map(|it| &it.name).filter(|it| self.links.is_dead(it)) {
+            let failure = &self.links.failures()[name];
+            let cause = format!("the leader {name} has hung up, and cannot be dialled: {failure}");
+            self.election.handle_leader_lost(&mut self.cx, &mut self.rng, cause);
             if self.takes_part() {
                 self.campaign_if_due();
                 self.reconcile();
@@ -689,7 +691,8 @@ impl Replica {
         adoption::adopt(&mut self.cx, membership);
         self.commit_as_leader();
         if had_leader && self.leader().is_none() {
-            self.election.handle_leader_lost(&mut self.cx, &mut self.rng);
+            let cause = "the leader has been removed".to_owned();
+            self.election.handle_leader_lost(&mut self.cx, &mut self.rng, cause);
         }
         self.rejoin_if_unseated();
         self.halt_if_replaced();

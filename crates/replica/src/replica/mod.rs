@@ -253,7 +253,14 @@ impl Replica {
     /// Takes up or lays down the leader's duties, if raft-rs has changed roles.
     fn follow_role(&mut self) {
         let (leads, term) = (self.cx.raft.role() == RaftRole::Leader, self.term());
-        self.leadership.take_if(|leadership| !leads || leadership.term() != term);
+        let ended = self.leadership.take_if(|leadership| !leads || leadership.term() != term);
+        if let Some(ended) = ended.filter(|it| it.term() < term) {
+            let gap = ended.pulse().longest_gap(&self.cx);
+            tracing::info!(
+                "no longer leading: term {term} has begun. This node's ticks were lately up to {gap} ms apart"
+            );
+        }
+        self.election.explain_candidacy(&self.cx);
         if leads && self.leadership.is_none() {
             let leadership = Leadership::begin(&mut self.cx, self.election.won_in_doubt());
             let opening = Position { term, index: leadership.opening() };

@@ -244,3 +244,30 @@ fn a_read_whose_request_was_lost_without_a_reset_is_asked_for_again() -> Checked
     assert!(world.answer_to(call)?.is_ok());
     Ok(())
 }
+
+/// What the nodes log while `fault` befalls their leader, and until that follows another.
+fn logs_of_an_election(fault: fn(usize) -> Fault) -> String {
+    let (outcome, lines) = crate::trace::record(|| {
+        let mut world = idle_cluster(3, 0)?;
+        let old = world.leader().expect("it has been created");
+        world.inject(fault(old))?;
+        world.run_for(50 * TICK)
+    });
+    outcome.unwrap();
+    lines.into_iter().map(|line| line.text + "\n").collect()
+}
+
+#[test]
+fn every_election_says_why_it_began() {
+    let logs = logs_of_an_election(|machine| Fault::Pause { machine, lasts: 19 * TICK });
+    assert!(logs.contains("standing for election: this node knows of no leader"), "{logs}");
+    assert!(logs.contains("was silent for an election timeout"), "{logs}");
+    assert!(logs.contains("term 2 has begun. This node's ticks were lately up to 4"), "{logs}");
+
+    let kill = |machine| Fault::Stop { machine, how: Stop::Kill, down: 30 * TICK };
+    let logs = logs_of_an_election(kill);
+    assert!(logs.contains("has hung up, and cannot be dialled"), "{logs}");
+
+    let logs = logs_of_an_election(|machine| Fault::MoveLeader { machine: (machine + 1) % 3 });
+    assert!(logs.contains("is handing over"), "{logs}");
+}

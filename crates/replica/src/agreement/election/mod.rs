@@ -83,6 +83,10 @@ pub(crate) struct Election {
     has_abdicated: bool,
     /// For how long since the last leader it has heard of a longer log, and of enough voters to elect that.
     outranked_ticks: u64,
+    /// What has become of the last leader, for the log.
+    cause: Option<String>,
+    /// The last term in which this node has said why it stands.
+    explained: Term,
 }
 
 impl Election {
@@ -104,12 +108,25 @@ impl Election {
             won_in_doubt: false,
             has_abdicated: false,
             outranked_ticks: 0,
+            cause: None,
+            explained: Term(0),
         }
     }
 
     /// Whether the last election that this node won needed votes in doubt.
     pub fn won_in_doubt(&self) -> bool {
         self.won_in_doubt
+    }
+
+    /// Logs why this node stands for election, once in each term. A pre-vote changes nothing, and may be
+    /// repeated for as long as the node is cut off, so it is not logged.
+    pub fn explain_candidacy(&mut self, cx: &Context) {
+        let (term, role) = (cx.raft.term(), cx.raft.role());
+        if matches!(role, RaftRole::Candidate | RaftRole::Leader) && self.explained < term {
+            self.explained = term;
+            let cause = self.cause.as_deref().unwrap_or("this node knows of no leader");
+            tracing::info!(term = term.0, "standing for election: {cause}");
+        }
     }
 
     /// A node that has abdicated lets the others campaign first. Its log is the longest, so it would
@@ -167,6 +184,10 @@ impl Election {
         if silence < timeout || cx.durability.is_saving() {
             return;
         }
+        if let Some(leader) = cx.leader() {
+            let name = &leader.name;
+            self.cause = Some(format!("the leader {name} was silent for an election timeout"));
+        }
         cx.raft.forget_leader();
         let defers = self.has_abdicated
             || cx.membership().voters().any(|voter| would_lead_better(cx, voter));
@@ -185,8 +206,9 @@ impl Election {
     }
 
     /// The leader is known to be gone, so a campaign is due without any further silence.
-    pub fn handle_leader_lost(&mut self, cx: &mut Context, rng: &mut Rng) {
+    pub fn handle_leader_lost(&mut self, cx: &mut Context, rng: &mut Rng, cause: String) {
         self.note_leader(rng);
+        self.cause = Some(cause);
         cx.raft.forget_leader();
         cx.raft.set_silent_ticks(FIRST_TIMEOUT_TICKS);
     }
@@ -233,6 +255,8 @@ impl Election {
     /// Takes the leader's request that this node succeed it at once.
     pub fn handle_transfer(&mut self, cx: &mut Context, request: RaftMessage) {
         if self.may_campaign(cx) {
+            let leader = cx.membership().member(DiskId(request.from));
+            self.cause = leader.map(|it| format!("the leader {} is handing over", it.name));
             cx.raft.step(request);
         }
     }
@@ -328,6 +352,7 @@ impl Election {
         self.first_round.note_leader();
         self.has_abdicated = false;
         self.outranked_ticks = 0;
+        self.cause = None;
         // Otherwise this leader's death would look like the split vote that came before it.
         self.rival = None;
         if self.failures > 0 || self.timeout < ELECTION_TICKS {
@@ -552,7 +577,7 @@ mod tests {
         assert!(election.is_best_of_split_vote(&cx));
 
         cx.raft.step(message_from(2, MessageType::MsgHeartbeat, 2));
-        election.handle_leader_lost(&mut cx, &mut Rng::with_seed(1));
+        election.handle_leader_lost(&mut cx, &mut Rng::with_seed(1), String::new());
         assert!(!election.is_best_of_split_vote(&cx));
     }
 
