@@ -1,6 +1,6 @@
 # 60. A write takes three hops
 
-[Decision 68](068-one-way-to-commit.md) has undone this.
+[Decision 68](068-one-way-to-commit.md) has undone this, and [decision 117](117-followers-count-commits.md) has built it again without early commits.
 
 ## The problem
 
