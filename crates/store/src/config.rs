@@ -19,6 +19,9 @@ const MEMTABLE_BYTES_MAX: usize = 64 * MIB;
 pub(crate) const LEVEL_0_FILES: (u64, u64) = (24, 56);
 pub(crate) const COMPACTION_DEBT_BYTES: (u64, u64) = (32 * GIB, 128 * GIB);
 
+/// RocksDB compacts at most about this many tables at once.
+pub(crate) const COMPACTION_FILES_MAX: u64 = 25;
+
 /// The work that memtable flushes, blob flushes and compaction have yet to do.
 #[derive(Clone, Copy)]
 pub(crate) struct Backlog {
@@ -111,9 +114,27 @@ impl StoreConfig {
         self.memtable_bytes().max(8 * MIB) as u64
     }
 
-    /// The most that one compaction of tables of this size writes. RocksDB takes up to 25 files.
+    /// The size of new tables, once all of them take `table_bytes`. It doubles up to three times, so that they can all
+    /// stay open. Opening one costs a lookup three reads, and may evict the next one that is needed.
+    pub(crate) fn grown_table_file_bytes(&self, table_bytes: u64) -> u64 {
+        // Many tables are smaller than their target.
+        let all_open_bytes = self.table_file_bytes() * self.open_tables_max() as u64 / 2;
+        self.table_file_bytes() * table_bytes.div_ceil(all_open_bytes).next_power_of_two().min(8)
+    }
+
+    pub(crate) fn open_tables_max(&self) -> usize {
+        self.open_files_max / 2
+    }
+
+    /// How much of the tables' filters and indexes is [kept in the page cache](crate::warming). By default that is all
+    /// of them for a billion keys.
+    pub(crate) fn warm_bytes_max(&self) -> u64 {
+        2 * self.memory_bytes as u64
+    }
+
+    /// The most that one compaction of tables of this size writes.
     pub(crate) fn compaction_space_bytes(&self, table_bytes: u64) -> u64 {
-        table_bytes.min(25 * self.table_file_bytes())
+        table_bytes.min(COMPACTION_FILES_MAX * self.grown_table_file_bytes(table_bytes))
     }
 
     /// How soon flushes and compaction will slow the clients, from 0 to 1. It is 1 once they do.

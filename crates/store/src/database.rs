@@ -29,6 +29,7 @@ use crate::migration::settle_pruning;
 use crate::rocks::layout::{self, Batch};
 use crate::rocks::undo::Expiry;
 use crate::rocks::{Purpose, Rocks, TableFiles, check_tables, options, scan, snapshot_progress};
+use crate::warming;
 
 /// All tables are compacted once this share of their rows are RocksDB's tombstones.
 const TOMBSTONE_SHARE_MIN: f64 = 0.02;
@@ -108,6 +109,7 @@ impl DatabaseFactory {
             wants_sweep: false.into(),
             sweep_at: applied.0.into(),
             backfill_at,
+            warmed_at: Mutex::default(),
             compacted_through: 0.into(),
             _lock: lock,
         })
@@ -221,6 +223,8 @@ pub(crate) struct Database {
     compacted_through: AtomicU64,
     /// When the [backfill] may take its next step, unless it has finished.
     backfill_at: Mutex<Option<Instant>>,
+    /// When the filters and indexes were last [read](warming).
+    warmed_at: Mutex<Option<Instant>>,
     /// This comes last, so that it is released after RocksDB has closed.
     _lock: Lock,
 }
@@ -299,6 +303,26 @@ impl Database {
     fn is_sweep_due(&self) -> bool {
         self.blobs.horizon().index().0 >= self.sweep_at.load(Relaxed)
             && self.rocks.undo_bytes() >= SWEPT_BYTES_MIN
+    }
+
+    /// Whether the tables should be [warmed](warming) now. It says so once for each time. A tool has no use for that,
+    /// and nor has a state whose tables are small.
+    pub fn take_warming_turn(&self, table_bytes: u64) -> bool {
+        let mut at = self.warmed_at.lock();
+        let is_due = at.is_none_or(|at| at.elapsed() >= warming::INTERVAL)
+            && !self.blobs.context().is_of_backup()
+            && table_bytes > self.blobs.context().config.table_file_bytes();
+        if is_due {
+            *at = Some(Instant::now());
+        }
+        is_due
+    }
+
+    /// One run of the warmer's thread.
+    pub fn warm(&self) {
+        let bytes =
+            warming::warm(&self.rocks, &self.blobs.context().config, &|| !self.blobs.is_closed());
+        tracing::debug!(bytes, "read the tables' filters and indexes");
     }
 
     /// One run of the counter's thread.

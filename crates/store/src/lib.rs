@@ -25,6 +25,7 @@
 //! | `database` | One RocksDB together with its blobs |
 //! | `history` | How far back past revisions can be read |
 //! | `backfill` | Adding hashes to the rows that have none |
+//! | `warming` | Keeping the tables' filters and indexes cached |
 //! | `rocks` | The rows: their encoding, RocksDB's options and the repair of its MANIFEST |
 //! | `memtable` | The records that have changed since the last snapshot |
 //! | `blobs` | Blob buffers, blob files, their garbage collection and their repair |
@@ -63,6 +64,7 @@ mod store;
 mod tests;
 mod varint;
 mod view;
+mod warming;
 
 pub use blobs::{
     Answered, DamageReport, Holding, Peers, SlotList, ValueReply, ValueRequest, Waiter,

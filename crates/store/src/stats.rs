@@ -40,6 +40,8 @@ pub struct StoreStats {
     pub snapshot_space_bytes: u64,
     /// The free space that the largest compaction would need.
     pub compaction_space_bytes: u64,
+    /// The size of all tables.
+    pub table_bytes: u64,
     /// Whether a full memtable will soon cause a snapshot, at a moment when that may cost more.
     pub memtable_filling: bool,
     /// The blobs of the entries up to this index are in files.
@@ -87,6 +89,7 @@ impl StoreStats {
             let table_bytes = rocks.property("rocksdb.live-sst-files-size");
             stats.disk_bytes = table_bytes + blobs.disk_bytes();
             stats.copy_bytes = table_bytes + blobs.live_bytes_after(Index(0));
+            stats.table_bytes = table_bytes;
             stats.compaction_space_bytes = config.compaction_space_bytes(table_bytes);
         }
         stats

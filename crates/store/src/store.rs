@@ -45,6 +45,7 @@ pub struct Store {
     collector: DatabaseJob,
     compactor: DatabaseJob,
     counter: DatabaseJob,
+    warmer: DatabaseJob,
     /// The newest view, which also owns the live database.
     view: RwLock<StoreView>,
     stats: Mutex<StoreStats>,
@@ -113,6 +114,10 @@ impl Store {
             compactor: DatabaseJob::on_demand("state-compactor", Database::compact),
             counter: DatabaseJob::on_demand("state-counter", |database| {
                 database.split_buckets();
+                Ok(())
+            }),
+            warmer: DatabaseJob::on_demand("state-warmer", |database| {
+                database.warm();
                 Ok(())
             }),
             stats: Mutex::new(StoreStats { snapshot: view.applied(), ..StoreStats::default() }),
@@ -352,6 +357,9 @@ impl Store {
             self.collector.request(&database);
         }
         let stats = before.refreshed(&database, snapshot, self.factory.cache.get_usage() as u64);
+        if database.take_warming_turn(stats.table_bytes) {
+            self.warmer.request(&database);
+        }
         if stats.have_files_changed_since(&before) {
             self.deleter.link_tables(database.path(), database.table_names()?);
         }
@@ -825,6 +833,10 @@ impl Store {
     /// is short, also starts to free the space of deleted keys. Call it about once a second.
     pub fn manage_space(&self) -> Result<(), StoreError> {
         let database = self.database();
+        let config = &self.factory.context.config;
+        database
+            .rocks
+            .set_table_file_bytes(config.grown_table_file_bytes(self.stats().table_bytes));
         database.rocks.pause_compactions(!self.has_space_for(self.stats().compaction_space_bytes));
         self.checkpoints.expire(Instant::now(), self.factory.context.free_space.room_bytes())?;
         if !self.is_short_of_space() {

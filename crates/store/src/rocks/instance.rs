@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -22,7 +22,7 @@ use super::layout::{Batch, COUNTS_KEY, PROGRESS_KEY, blob_tombstone_key, decode_
 use super::repair::ManifestRepair;
 use super::sealed::SealedRecords;
 use super::view::{Purpose, RecordView, Tables};
-use crate::config::MEMTABLES_MAX;
+use crate::config::{COMPACTION_FILES_MAX, MEMTABLES_MAX};
 use crate::error::{At, StoreError};
 use crate::memtable::{Changes, Memtable};
 
@@ -40,6 +40,7 @@ pub(crate) struct Rocks {
     path: PathBuf,
     signals: Arc<Signals>,
     are_compactions_paused: AtomicBool,
+    table_file_bytes: AtomicU64,
     /// Is held by whoever writes rows, and never across a call to RocksDB that takes RocksDB's mutex.
     layers: Mutex<Layers>,
     /// Is held by whoever flushes, and is taken before `layers`.
@@ -77,6 +78,7 @@ impl Rocks {
             path: path.to_owned(),
             signals,
             are_compactions_paused: false.into(),
+            table_file_bytes: options.get_target_file_size_base().into(),
             layers: layers.into(),
             flushing: handover.into(),
             keeps_history: false,
@@ -353,6 +355,16 @@ impl Rocks {
         if self.are_compactions_paused.swap(paused, Ordering::Relaxed) != paused {
             // The option takes effect even if there is no space for the file that records it.
             let _ = self.db.set_options(&[("disable_auto_compactions", &paused.to_string())]);
+        }
+    }
+
+    /// Sets the size of the tables that compactions write from now on.
+    pub fn set_table_file_bytes(&self, bytes: u64) {
+        if self.table_file_bytes.swap(bytes, Ordering::Relaxed) != bytes {
+            let [one, all] = [bytes, COMPACTION_FILES_MAX * bytes].map(|it| it.to_string());
+            let _ = self
+                .db
+                .set_options(&[("target_file_size_base", &one), ("max_compaction_bytes", &all)]);
         }
     }
 

@@ -35,4 +35,5 @@ pub(crate) use self::link::link_snapshot;
 pub(crate) use self::records::{Record, Records};
 pub(crate) use self::repair::ManifestRepair;
 pub(crate) use self::salvage::SalvagedRecords;
+pub(crate) use self::table::records_bytes_of;
 pub(crate) use self::view::{Purpose, Step, Value};

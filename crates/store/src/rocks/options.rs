@@ -63,7 +63,7 @@ pub(crate) fn read_options(config: &StoreConfig, cache: &Cache) -> Options {
     let mut options = Options::default();
     options.set_block_based_table_factory(&table);
     options.set_paranoid_checks(true);
-    options.set_max_open_files(int(config.open_files_max / 2));
+    options.set_max_open_files(int(config.open_tables_max()));
     options.set_table_cache_num_shard_bits(if config.open_files_max < 1024 { 0 } else { 4 });
     // More would be started at each open, and RocksDB aborts the process if it is refused one.
     options.set_max_file_opening_threads(1);

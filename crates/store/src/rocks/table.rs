@@ -67,8 +67,7 @@ pub(super) struct Table {
 impl Table {
     /// Opens the table in `path`. One that is missing has a single piece, which is unreadable.
     pub fn open(path: &Path, size: u64) -> Result<Self, StoreError> {
-        let file = unless_bad(twice(|| RealDisk.open(path, OpenMode::Read)), path)?;
-        let mut table = Self { path: path.to_owned(), file, size, context: 0, blocks: Vec::new() };
+        let mut table = Self::without_index(path, size)?;
         let Some(partitions) = table.partitions()? else {
             return Ok(Self { blocks: vec![None], ..table });
         };
@@ -81,6 +80,11 @@ impl Table {
         Ok(table)
     }
 
+    fn without_index(path: &Path, size: u64) -> Result<Self, StoreError> {
+        let file = unless_bad(twice(|| RealDisk.open(path, OpenMode::Read)), path)?;
+        Ok(Self { path: path.to_owned(), file, size, context: 0, blocks: Vec::new() })
+    }
+
     pub fn next_piece(&mut self) -> Result<Option<Piece>, StoreError> {
         let Some(handle) = self.blocks.pop() else { return Ok(None) };
         let block = handle.map(|handle| self.block(handle)).transpose()?.flatten();
@@ -89,8 +93,12 @@ impl Table {
 
     /// Its [label](super::label), if it has one that can be read.
     pub fn label(&mut self) -> Result<Option<Vec<u8>>, StoreError> {
+        self.property(LABEL_NAME)
+    }
+
+    fn property(&mut self, name: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
         let properties = self.meta_block(PROPERTIES_NAME)?;
-        Ok(properties.and_then(|block| value_in(&block, LABEL_NAME).map(Vec::from)))
+        Ok(properties.and_then(|block| value_in(&block, name).map(Vec::from)))
     }
 
     fn partitions(&mut self) -> Result<Option<Vec<Handle>>, StoreError> {
@@ -136,6 +144,12 @@ impl Table {
         let read = twice(|| read_exact(&**file, offset, &mut bytes));
         Ok(unless_bad(read, &self.path)?.map(|()| bytes))
     }
+}
+
+/// How many bytes the blocks of records take in the table in `path`, if it says so. Its filters and indexes follow them.
+pub(crate) fn records_bytes_of(path: &Path, size: u64) -> Result<Option<u64>, StoreError> {
+    let property = Table::without_index(path, size)?.property(b"rocksdb.data.size")?;
+    Ok(property.and_then(|bytes| numbers(&mut &bytes[..])).map(|[bytes]| bytes))
 }
 
 /// A block ends with the offsets of some of its entries, and their count.

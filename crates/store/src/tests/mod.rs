@@ -7,6 +7,7 @@ mod checkpoint;
 mod corruption;
 mod costs;
 mod counts;
+mod growth;
 mod history;
 mod mend;
 mod readable;

@@ -16,6 +16,7 @@
 
 mod applying;
 mod background;
+mod counting;
 mod generator;
 mod harness;
 mod hostile;

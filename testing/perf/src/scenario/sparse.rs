@@ -19,6 +19,7 @@ use tidemark_log::{Position, Term};
 use tidemark_store::{Store, StoreConfig};
 
 use super::applying::{HoldUps, median};
+use super::counting::Pager;
 use super::generator::{Shape, link_state};
 use super::harness::Harness;
 use super::loss::{avoiding, await_catch_up, kill, start};
@@ -29,6 +30,7 @@ use super::usage::Totals;
 const VOTE_S: f64 = 1.0;
 const SERVE_S: f64 = 5.0;
 const STALL_MS: f64 = 10.0;
+const PAGE_MS: f64 = 10.0;
 const BUDGET_P99_MS: f64 = 5.0;
 const MEMORY_LIMIT_MIB: f64 = 2048.0;
 /// The memory of the lone node, unless `--memory` is given. Half of it is left for the page cache.
@@ -134,6 +136,9 @@ fn measure_size(harness: &mut Harness, caches: &Caches, size: ByteSize) -> Resul
     if run.harness.selects("return") {
         run.comeback()?;
     }
+    if run.harness.selects("count") {
+        run.counts()?;
+    }
     let costs = Costs { gigabytes: shape.bytes as f64 / 1e9, ..run.costs };
     harness.clear()?;
     if harness.args.states.is_none() {
@@ -207,6 +212,46 @@ impl Run<'_> {
         let fetched_bytes = nodes.status(away).context("the follower is silent")?.fetched_bytes;
         self.harness.results.note("caught up after, s", took_s);
         self.harness.results.note("fetched, MB", fetched_bytes as f64 / 1e6);
+        Ok(())
+    }
+
+    /// The generated state has no counts, like one of an earlier release. So its first page scans, while they are made.
+    fn counts(&mut self) -> Result<()> {
+        let mut nodes = self.stopped_cluster(1)?;
+        nodes.cluster.start(0)?;
+        nodes.wait_serving(0)?;
+        let (pager, began) = (Pager::of(&nodes, 0)?, Instant::now());
+        let scanned = pager.page(0)?;
+        let mut counted = scanned;
+        while counted.ms > 10.0 * PAGE_MS {
+            counted = pager.page(0)?;
+        }
+        anyhow::ensure!(counted.count == scanned.count, "a scan gives another count");
+        let counted_s = began.elapsed().as_secs_f64();
+
+        let (length, mut times) = (self.harness.length(), [Vec::new(), Vec::new()]);
+        self.measure(&mut nodes, "beside pages", "", |_, _| {
+            times = pager.present_and_past(length)?;
+            Ok(())
+        })?;
+        nodes.cluster.terminate(0, SHORT_WAIT);
+        nodes.cluster.start(0)?;
+        nodes.wait_serving(0)?;
+        let first = Pager::of(&nodes, 0)?.page(0)?;
+
+        let results = &mut self.harness.results;
+        results.note("a page that scans, ms", scanned.ms);
+        results.note("all keys were counted after, s", counted_s);
+        for (when, times) in ["present", "past"].into_iter().zip(times) {
+            let slowest = times.iter().copied().fold(0.0, f64::max);
+            results.note(&format!("slowest page at a {when} revision, ms"), slowest);
+            results.at_most(
+                &format!("median page at a {when} revision, ms"),
+                median(times),
+                PAGE_MS,
+            );
+        }
+        results.at_most("first page after a start, ms", first.ms, PAGE_MS);
         Ok(())
     }
 
