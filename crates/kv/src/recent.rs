@@ -167,6 +167,7 @@ impl Patch {
         (self.is_complete && is_small).then_some(Patched {
             keys: Layered { above: self, below: &NoKeys },
             applied: self.through,
+            has_lost_runs: false,
         })
     }
 
@@ -182,10 +183,12 @@ impl Patch {
             mutant!(PatchOverLaterView => return Patched {
                 keys: Layered { above: self, below: view },
                 applied: view.applied(),
+                has_lost_runs: !self.runs.hold_above(Index(0)),
             });
             (&*NO_ROWS, view.applied())
         };
-        Patched { keys: Layered { above, below: view }, applied }
+        let has_lost_runs = !above.runs.hold_above(view.applied().index);
+        Patched { keys: Layered { above, below: view }, applied, has_lost_runs }
     }
 }
 
@@ -214,6 +217,8 @@ impl Changes for Patch {
 struct Patched<'a, K> {
     keys: Layered<'a, K, Patch>,
     applied: Position,
+    /// Whether the store has overtaken the view just now, so that some entries are in neither.
+    has_lost_runs: bool,
 }
 
 impl<K: Keys> Keys for Patched<'_, K> {
@@ -228,6 +233,10 @@ impl<K: Keys> Keys for Patched<'_, K> {
         meter: &Meter<'_>,
         visit: &mut Visitor<'_>,
     ) -> Result<(), Refusal> {
+        if self.has_lost_runs {
+            // The next attempt waits for the store, and needs no recent rows.
+            return Err(Refusal::TooCostly);
+        }
         self.keys.scan_charging_skips(table, span, meter, visit)
     }
 

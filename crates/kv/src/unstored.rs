@@ -3,9 +3,11 @@
 //! The thread that commits entries only keeps them among the recent rows. When a read needs them, they are cut into
 //! *runs* of consecutive entries. A run never changes, so reads share it, and the first one to look
 //! into it sorts its rows, on that read's own thread. While nobody reads a range, nothing is sorted.
+//!
+//! A read holds its runs only while it runs. So reads that wait for a thread keep no entry in memory that the store has.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use tidemark_log::Index;
@@ -24,6 +26,8 @@ const RUNS_PER_LEVEL: usize = 8;
 pub(crate) struct Unstored {
     /// The first may begin with entries that the store has.
     runs: VecDeque<Arc<Run>>,
+    /// Those that have been joined into longer ones. A read that is waiting may still need them.
+    joined: Vec<Arc<Run>>,
     stored: Index,
 }
 
@@ -31,6 +35,7 @@ impl Unstored {
     pub fn note_stored(&mut self, stored: Index) {
         self.stored = stored;
         while self.runs.pop_front_if(|run| run.last() <= stored).is_some() {}
+        self.joined.retain(|run| run.last() > stored);
     }
 
     /// All the entries of `rows` that the store lacks, in a form that can go to another thread.
@@ -38,7 +43,7 @@ impl Unstored {
     /// Entry 10 sells a slot. A range at revision 10 that got only the runs of earlier reads would
     /// show the slot as free.
     pub fn share(&mut self, rows: &ChangedRows) -> Runs {
-        mutant!(RangeMissesNewestRows => return Runs(self.runs.iter().rev().cloned().collect()));
+        mutant!(RangeMissesNewestRows => return self.lend());
         let newest = rows.entries_after(self.runs.back().map_or(self.stored, |run| run.last()));
         let (mut entries, mut level): (Vec<_>, _) = (newest.cloned().collect(), 0);
         if !entries.is_empty() {
@@ -48,12 +53,17 @@ impl Unstored {
                 let earlier = self.runs.range(first..).flat_map(|run| &run.entries);
                 let earlier = earlier.filter(|entry| entry.index > self.stored);
                 entries = earlier.cloned().chain(entries).collect();
-                self.runs.truncate(first);
+                self.joined.extend(self.runs.drain(first..));
                 level += 1;
             }
             self.runs.push_back(Arc::new(Run { entries, level, rows: OnceLock::new() }));
         }
-        Runs(self.runs.iter().rev().cloned().collect())
+        self.lend()
+    }
+
+    fn lend(&self) -> Runs {
+        let lent = self.runs.iter().rev().map(|run| (Arc::downgrade(run), run.last())).collect();
+        Runs { lent, held: OnceLock::new() }
     }
 }
 
@@ -114,17 +124,35 @@ impl Run {
 
 /// The runs that one read sees, with the newest first.
 #[derive(Debug, Default)]
-pub(crate) struct Runs(Vec<Arc<Run>>);
+pub(crate) struct Runs {
+    /// Each comes with its last entry.
+    lent: Vec<(Weak<Run>, Index)>,
+    /// It is `None` if one of them was needed and is gone.
+    held: OnceLock<Option<Vec<Arc<Run>>>>,
+}
 
 impl Runs {
+    /// Takes hold of the runs that a view of the store at `applied` lacks. Returns whether they are all still there.
+    ///
+    /// A read takes a view at 9. The store then applies entry 10, which sells a slot, and that run is dropped. If the
+    /// read went on with the later runs, it would show the slot as free.
+    pub fn hold_above(&self, applied: Index) -> bool {
+        let needed = self.lent.iter().filter(|(_, last)| *last > applied);
+        self.held.get_or_init(|| needed.map(|(run, _)| run.upgrade()).collect()).is_some()
+    }
+
+    fn held(&self) -> impl Iterator<Item = &Arc<Run>> {
+        self.held.get().into_iter().flatten().flatten()
+    }
+
     pub fn latest(&self, table: Table, key: &[u8]) -> Option<&Latest> {
-        self.0.iter().find_map(|run| run.within(table, Span::Key(key)).first()).map(|it| &it.latest)
+        self.held().find_map(|run| run.within(table, Span::Key(key)).first()).map(|it| &it.latest)
     }
 
     /// The latest change to each row within `span`, in the order of their keys. They are merged one
     /// at a time, so a page pays only for those that it reaches.
     pub fn within(&self, table: Table, span: Span<'_>) -> impl Iterator<Item = (&Bytes, &Latest)> {
-        let rests = self.0.iter().map(|run| run.within(table, span));
+        let rests = self.held().map(|run| run.within(table, span));
         let mut rests: Vec<_> = rests.filter(|rest| !rest.is_empty()).collect();
         std::iter::from_fn(move || {
             // Of equal keys this takes the first, which is the newest.
@@ -157,11 +185,16 @@ mod tests {
                 entry.payload.clone(),
                 &changes_in(&entry.payload).collect::<Vec<_>>(),
             );
-            assert!(unstored.share(&rows).0.len() < 3 * RUNS_PER_LEVEL);
+            assert!(unstored.share(&rows).lent.len() < 3 * RUNS_PER_LEVEL);
         }
         assert!(unstored.runs.iter().all(|run| run.rows.get().is_none()));
-        assert_eq!(unstored.share(&rows).latest(Table::Keys, b"key").unwrap().index, Index(1000));
+        let [running, late, waiting] = [(); 3].map(|()| unstored.share(&rows));
+        assert!(running.hold_above(Index(0)));
         unstored.note_stored(Index(1000));
-        assert!(unstored.share(&rows).0.is_empty());
+        assert_eq!(running.latest(Table::Keys, b"key").unwrap().index, Index(1000));
+        drop(running);
+        assert!(waiting.lent.iter().all(|(run, _)| run.strong_count() == 0));
+        assert!(!late.hold_above(Index(999)) && waiting.hold_above(Index(1000)));
+        assert!(unstored.share(&rows).lent.is_empty());
     }
 }
