@@ -105,10 +105,7 @@ impl Store {
         Ok(Self {
             blob_flusher: DatabaseJob::start("state-blobs", |database| database.blobs.flush_due())
                 .at(path)?,
-            table_flusher: DatabaseJob::start("state-tables", |database| {
-                database.rocks.flush_due()
-            })
-            .at(path)?,
+            table_flusher: DatabaseJob::on_demand("state-tables", |it| it.rocks.flush_due()),
             collector: DatabaseJob::start("state-collector", Database::collect_and_backfill)
                 .at(path)?,
             compactor: DatabaseJob::on_demand("state-compactor", Database::compact),
@@ -318,8 +315,11 @@ impl Store {
     pub fn start_snapshot(&self) -> Result<(), StoreError> {
         let database = self.database();
         database.rocks.start_flush()?;
-        self.table_flusher.request(&database);
-        Ok(())
+        if self.table_flusher.request(&database) {
+            return Ok(());
+        }
+        // The system refuses a thread. Applying had better wait than the log grow without end.
+        database.rocks.flush_due()
     }
 
     /// Takes a snapshot of everything applied, and returns its position once it is durable.
