@@ -14,6 +14,7 @@ mod readable;
 mod store;
 mod tables;
 mod transfer;
+mod views;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

@@ -202,6 +202,11 @@ fn every_state_is_the_model_at_some_index_whatever_happens_and_so_are_its_counts
     run_seeds(crate::tests::counts::counts_are_exact_whatever_happens);
 }
 
+#[test]
+fn every_state_is_the_model_at_some_index_whatever_happens_and_so_are_its_old_views() {
+    run_seeds(crate::tests::views::views_stay_exact);
+}
+
 fn run_seeds(run: fn(u64)) {
     #[cfg(feature = "mutants")]
     mutants::activate_as_told();
