@@ -24,7 +24,17 @@ The ends of a span are found by counting both sides of a bucket at once. Ascendi
 
 ## The figures
 
-Not measured yet.
+One run of `tidemark-perf scenario sparse-state --sizes 17GB --cases count`: one node with ten million keys, asked through gRPC. The machine's load was about 100 on 32 cores, and the load's sender was late,
+so these show only the order of magnitude.
+
+| A page of ten keys out of all | ms |
+|---|---|
+| By a scan, while the keys were first being counted. That had finished by the time it returned | 6,139 |
+| At the present revision, beside 20,000 writes/s of `harbor`: the median, and the slowest | 9.5, 35 |
+| At a revision of the last 8 s, likewise | 10.7, 46 |
+| The first after a start | 3.2 |
+
+A plain read's p99 was 12.5 ms in that run. So the target is met after a start, and has yet to be shown under load. Splitting buckets takes about 0.8 µs a write of `harbor` on five nodes.
 
 ## What is left
 

@@ -24,4 +24,7 @@ If the page cache has no room for them, that reads up to 2 GiB in vain every fiv
 
 ## The figures
 
-Not measured yet.
+**Neither gain has been measured.** Tests show only that the ends of the tables are read, and that the tables grow. The case `latency` of `sparse-state` would show the former, and should decide whether it stays.
+
+With ten million keys, on a busy machine, applying waited at most 1.7 ms for a snapshot and 0.9 ms for a checkpoint. It no longer [takes RocksDB's mutex for each batch](113-memtables-of-our-own.md), and a checkpoint
+[no longer stops deletions](129-a-return-fetches-changed-rows.md). The 43 ms that it waited at 2 TB have not been measured again.
