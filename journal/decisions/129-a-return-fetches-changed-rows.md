@@ -58,6 +58,9 @@ One run of `scenario sparse-state --sizes 50GB --cases return --rate 20000`, on 
 
 The same run of the earlier build did not end in the time that we had. Scaled to 1.2 billion rows, the reading would take about six minutes at that cap. That was not run.
 
+`scenario return --size 600MB --seconds 5` fetched 266 MB for 258 MB of missed live values, and was level after 1.8 s. In `scenario transfer --size 1GB --rate 20000`, whose receiver crashes and whose
+first donor dies, the receiver fetched 0.97 times the size of its state. No answer was wrong in either.
+
 The store's tests hold seven patterns of puts and deletes, with short and long values, to twice the size of the missed entries. Its random histories catch the mutants
 `UpdateKeepsDeletedRows`, `UpdateTrustsBase` and `VouchWithoutChecks`.
 
