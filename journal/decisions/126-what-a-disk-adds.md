@@ -61,8 +61,9 @@ A C program wrote 70 MB/s to one such disk in each way. A cell is p50 / p99 in m
 
 We chose pieces of 48 KiB, which should stay under the 3,000 requests a second of a small cloud volume. In the cluster, the median fell from 13.8 ms to 8.8 and 9.0.
 The p99 went from 28.7 to 22.5 and 42. The trace of the last run found [a bug in the scheduler](125-one-scheduler-for-the-disk.md#what-went-wrong).
-With that fixed, one run with 4 s of stolen time took 9.5 / 37, so **the p99 is not shown to have fallen.** Two suspects remain: each node writes 1 MB of slots at once when it
-shares a segment, and each try at filling saturates the disk for about 0.3 s.
+With that fixed, one run with 4 s of stolen time took 9.5 / 37, so **the p99 is not shown to have fallen.** A second trace showed why. Just after a roll, which all five make together, each writes 1 MB of slots,
+and those that take a snapshot also copy 4 MB of values from the new segment. Both are in the class `Blobs`, which takes no turns and begins at 128 MiB/s, and the burst ends before the feedback acts.
+Each try at filling also saturates a disk for 0.3 s. Flushes and compactions did keep to their turns. The next step is to make the snapshot's copy take turns, or to cut snapshots at a segment's end.
 
 **The budget is out of reach on such a volume** while the state grows: 2.5 fsyncs of three trips are 6.8 ms. It takes twice the log's bandwidth, or files that can be reused.
 

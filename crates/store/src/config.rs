@@ -22,6 +22,9 @@ pub(crate) const COMPACTION_DEBT_BYTES: (u64, u64) = (32 * GIB, 128 * GIB);
 /// RocksDB compacts at most about this many tables at once.
 pub(crate) const COMPACTION_FILES_MAX: u64 = 25;
 
+/// A flush begins to be urgent after the first of these times, and has no limit after the second.
+const SLOW_FLUSH_MILLIS: (u64, u64) = (1500, 3000);
+
 /// The work that memtable flushes, blob flushes and compaction have yet to do.
 #[derive(Clone, Copy)]
 pub(crate) struct Backlog {
@@ -138,11 +141,15 @@ impl StoreConfig {
     }
 
     /// How soon flushes and compaction will slow the clients, from 0 to 1. It is 1 once they do.
-    pub(crate) fn urgency(&self, backlog: Backlog) -> f32 {
+    ///
+    /// A flush that has lasted for `flush_time` becomes urgent too. Beside four compactions and out of
+    /// turn, it could otherwise take so long that the node would blame its disk.
+    pub(crate) fn urgency(&self, backlog: Backlog, flush_time: Duration) -> f32 {
         let memtable = self.memtable_bytes() as u64;
         ramp(backlog.memtable_bytes, (memtable, memtable * 5 / 2))
             .max(ramp(backlog.level_0_files, (LEVEL_0_FILES.0 / 2, LEVEL_0_FILES.0)))
             .max(ramp(backlog.debt_bytes, (0, COMPACTION_DEBT_BYTES.0)))
+            .max(ramp(flush_time.as_millis() as u64, SLOW_FLUSH_MILLIS))
     }
 
     /// How far flushes and compaction have fallen behind, from 0 to 1.
@@ -160,4 +167,11 @@ impl StoreConfig {
 /// Rises evenly from 0, where `value` is `start`, to 1, where it is `full`.
 pub(crate) fn ramp(value: u64, (start, full): (u64, u64)) -> f32 {
     (value.saturating_sub(start) as f32 / (full - start) as f32).min(1.0)
+}
+
+#[test]
+fn a_flush_that_lasts_becomes_urgent_although_nothing_piles_up() {
+    let backlog = Backlog { memtable_bytes: 1, buffered_bytes: 0, level_0_files: 0, debt_bytes: 0 };
+    let urgency = |seconds| StoreConfig::default().urgency(backlog, Duration::from_secs(seconds));
+    assert!(urgency(1) == 0.0 && urgency(2) > 0.0 && urgency(3) >= 1.0);
 }

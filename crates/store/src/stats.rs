@@ -1,6 +1,6 @@
 //! Measurements of the state, for metrics and for the server's decisions.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidemark_log::{Index, Position};
 use tidemark_scheduler::Class;
@@ -46,6 +46,8 @@ pub struct StoreStats {
     pub memtable_filling: bool,
     /// The blobs of the entries up to this index are in files.
     pub flushed_blobs: Index,
+    /// When the oldest memtable that waits for its flush was first seen to.
+    pub flush_began: Option<Instant>,
 }
 
 impl StoreStats {
@@ -65,7 +67,11 @@ impl StoreStats {
             level_0_files: rocks.property("rocksdb.num-files-at-level0"),
             debt_bytes: rocks.property("rocksdb.estimate-pending-compaction-bytes"),
         };
-        config.scheduler.set_urgency(Class::State, config.urgency(backlog));
+        let same_flush = self.flush_began.filter(|_| snapshot == self.snapshot);
+        let flush_began =
+            (memtable_bytes > active_bytes).then(|| same_flush.unwrap_or_else(Instant::now));
+        let flush_time = flush_began.map_or(Duration::ZERO, |began| began.elapsed());
+        config.scheduler.set_urgency(Class::State, config.urgency(backlog, flush_time));
         let mut stats = Self {
             snapshot,
             snapshot_time: rocks.last_flush_time(),
@@ -79,6 +85,7 @@ impl StoreStats {
             snapshot_space_bytes: backlog.buffered_bytes + backlog.memtable_bytes,
             memtable_filling: active_bytes > config.memtable_bytes() as u64 / 2,
             flushed_blobs: blobs.flushed_through(),
+            flush_began,
             ..self
         };
         // Adding up the files takes time in proportion to the state, so it is not done every time.
