@@ -16,6 +16,7 @@ use crate::agreement::term_check::{Answer, Recipients, Round, Survey, is_worth_a
 use crate::ids::DiskId;
 use crate::node::context::Context;
 use crate::saved::hashes::Sample;
+use crate::saved::membership::Role;
 
 /// The rounds of one leader's term.
 #[derive(Default)]
@@ -34,7 +35,8 @@ pub(crate) struct ReadIndex {
     unasked_reads: usize,
     /// The unconfirmed rounds that the voters were asked about, and how many reads each is for.
     in_flight: VecDeque<(Round, usize)>,
-    /// The members whose reads may wait for an entry that was not committed when they asked.
+    /// The learners whose reads may wait for an entry that was not committed when they asked. A voter
+    /// counts that commit for itself, or else hears of it with the next append or heartbeat.
     awaiting_notice: BTreeSet<DiskId>,
 }
 
@@ -81,7 +83,7 @@ impl ReadIndex {
             if cx.raft.progress(member.disk).is_some_and(|it| it.next <= committed) {
                 cx.raft.send_append(member.disk);
             }
-            if committed < last {
+            if committed < last && member.role == Role::Learner {
                 self.awaiting_notice.insert(member.disk);
             }
         }
