@@ -737,3 +737,10 @@ Five expected failures were fixed without a change to what they require: `a_node
 - **By running:** both cases passed at their first set-up, once armed and once disarmed. With kills 200 ms late, both missed the premise four times and ended in `ERROR`. Without the premise, four of five then waited, even if only one kill was late, as [`voice_of`](../../docs/doubt.md#11-no-quorum-rests-on-one-rebooted-disk) requires.
 - **By reading:** the premise counts blocks and does not read them, so a first block that claims too much still meets the old requirements. An acknowledged claim ends the case before the premise. A syncer that always wrote both blocks before the fsync would end in `ERROR`.
 - **Milder in one thing:** a syncer that did so only at times would look like a late kill, and the case would be set up again. `sync_entries` has no such path.
+
+## Two premises of the outside check, at `62d89a7b`
+
+| What was wrong | What replaced it |
+|---|---|
+| `has_trimmed`, on which most cases' set-ups wait, took a watch of unused keys that ended as "compacted" for proof of a trim. Since [decision 133](../decisions/133-passes-and-an-index-of-the-watchers.md), a node may serve that watch exactly. Five of the first 21 cases ended in `ERROR`, and the run was stopped | It asks `/status` for `first_index`, and still takes 0.3 s to say no. No case's limits, workload or requirement changed. That a watch behind the log is compacted, which the probe showed in passing, is now required by `watch-behind-the-log` |
+| `upgrade-with-rotten-values` waited for the end of the backfill of hashes. The rows of 6aff338 have theirs, and a pass that takes under 100 ms logs nothing | It waits only if the old state's `FORMAT` names a version before 4, as e089171's does. With that build it is unchanged. The seats and `verify` are required with either |

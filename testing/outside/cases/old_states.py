@@ -22,11 +22,22 @@ def sell_seats(node, group, buyer):
     insist(node.etcd.call, "KV/Txn", txn(*puts))
 
 
+def has_rows_without_hashes(node):
+    """The file begins like `tidemark state 3`, and rows have had their hashes since version 4."""
+    return int((node.dir / "state" / "FORMAT").read_text().split()[2]) < 4
+
+
+def require_backfill(node):
+    has_finished = until(lambda: "old rows has finished" in node.log.read_text(), 120)
+    require(has_finished, f"{node} has not finished its backfill")
+
+
 @case("upgrade-with-rotten-values")
 def upgrade_with_rotten_values(rig):
     """Under OLD_BINARY, Alice buys 80,000 seats. Another value rots on each member, and all are
-    upgraded. While the old rows get their hashes, Bob buys half of the seats and a member is
-    killed. Every member must then show every seat, and pass `verify`. Disarmed, nothing rots."""
+    upgraded. While the old rows get any hashes that they lack, Bob buys half of the seats and a
+    member is killed. Every member must then show every seat, and pass `verify`. Disarmed, nothing
+    rots."""
     new, rig.binary = rig.binary, control(os.environ.get("OLD_BINARY"), "no OLD_BINARY")
     nodes = rig.cluster(3)
     each(lambda group: sell_seats(nodes[0], group, "alice"), range(GROUPS))
@@ -34,6 +45,7 @@ def upgrade_with_rotten_values(rig):
     stop(nodes, signal.SIGTERM)
     for number, node in enumerate(nodes * rig.armed):
         flip_value(node, min(seats(200 * number, "alice").values()))
+    needs_backfill = any(map(has_rows_without_hashes, nodes))
     rig.binary = new
     serving(vouch_for(rig, start(nodes)), check=require)
     for group in range(1, GROUPS, 2):
@@ -42,8 +54,8 @@ def upgrade_with_rotten_values(rig):
             nodes[2].stop()
             nodes[2].start()
     for node in serving(nodes, check=require):
-        has_finished = until(lambda node=node: "old rows has finished" in node.log.read_text(), 120)
-        require(has_finished, f"{node} has not finished its backfill")
+        if needs_backfill:
+            require_backfill(node)
         for group in range(GROUPS):
             shown = insist(node.etcd.get, f"seat/{group:03}/").rows()
             buyer = ["alice", "bob"][group % 2]
