@@ -26,12 +26,16 @@ pub(crate) struct Lag {
     /// The index at which the present lap ends, and the tick at which it began.
     lap: Option<(Index, u64)>,
     is_level: bool,
+    /// Whether the state was far behind at the last tick.
+    has_lagged: bool,
 }
 
 impl Lag {
     pub fn tick(&mut self, cx: &Context, state: &StateTracker) {
         self.lap = self.lap.or_else(|| Some((leaders_commit(cx)?, cx.now)));
-        self.is_level &= !state.lags(cx);
+        // After a stall, the whole backlog commits at once. A tick may come before that has been applied.
+        let has_lagged = std::mem::replace(&mut self.has_lagged, state.lags(cx));
+        self.is_level &= !(has_lagged && self.has_lagged);
         let Some((goal, began)) = self.lap else { return };
         let (has_ended, ticks) = (state.applied() >= goal, cx.now - began);
         if has_ended {
@@ -40,7 +44,7 @@ impl Lag {
         if ticks >= STUCK_TICKS {
             self.is_level = false;
         } else if has_ended && ticks <= LEVEL_LAP_TICKS_MAX {
-            self.is_level = !state.lags(cx);
+            self.is_level |= !self.has_lagged;
         }
     }
 
