@@ -182,7 +182,7 @@ impl Scenario {
         ..Self::UNSEEN_COPY
     };
 
-    /// A follower counts commits while one of five voters is removed.
+    /// A follower counts commits while one of five voters is removed. It is too large to search to the end.
     pub const COUNTS_WHILE_MEMBERS_CHANGE: Self = Self::strict(
         "counts while members change",
         5,
@@ -206,7 +206,7 @@ impl Scenario {
     ];
 
     /// The searches that take minutes.
-    pub const LONG: [Self; 14] = [
+    pub const LONG: [Self; 13] = [
         Self::COUNTS_AND_UNSEEN_COPY,
         Self::strict(
             "counts and tails",
@@ -215,7 +215,6 @@ impl Scenario {
         ),
         Self::relaxed("relaxed counts", 3, Budget { power_cuts: 2, ..ONE_COUNT }),
         Self::strict("counts of five", 5, Budget { writes: 0, ..ONE_COUNT }),
-        Self::COUNTS_WHILE_MEMBERS_CHANGE,
         Self::UNSEEN_COPY_WHILE_THREE_SHRINK,
         Self {
             name: "unseen copy while four shrink",
