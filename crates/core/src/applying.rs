@@ -12,8 +12,8 @@ use crate::writes::Limits;
 
 /// A batch is due once it is this share of what a leader may have proposed and not yet applied.
 const BATCH_SHARE: usize = 8;
-/// It is also due at this length. The store takes about a millisecond for that many entries, and any
-/// thread that the kernel has queued on the same core waits as long.
+/// It is also due at this length. Any thread that the kernel has queued on the applier's core waits
+/// for the whole batch.
 const BATCH_ENTRIES_MAX: usize = 200;
 
 pub(crate) struct Applying {

@@ -31,8 +31,8 @@
 //! | `boot` | Takes a disk in any condition to a running replica |
 //! | `node` | Defines [`Core`], which gives each input to the replica or to the router |
 //! | `admission` | Lets a call in, makes it wait, refuses it, or tries it again |
-//! | `router` | Moves each call between the components below |
-//! | `writes` | On the leader: queues writes, evaluates them, and waits for their commit |
+//! | `router` | Moves each call between the components below, and holds early answers |
+//! | `writes` | On the leader: queues writes in batches, evaluates them, and waits for their commit |
 //! | `reads` | Makes reads linearizable with ReadIndex, on the leader and on a follower |
 //! | `applying` | Shows committed entries to reads at once, and passes them to the store in batches |
 //! | `forwarding` | Tracks the calls that a follower has passed to the leader, and finds out what became of them |
@@ -41,7 +41,7 @@
 //! | `admin` | Creates the cluster, and changes its members and its leader |
 //! | `pace`, `slow_leader` | Measure how well a node keeps up, and advise a slow leader to give way |
 //! | `outbox`, `reply_memory` | Send answers, and keep large ones from filling a link or the memory |
-//! | `message`, `ping_message`, `codec` | Define what nodes send each other, and its bytes |
+//! | `message`, `ping_message`, `replies`, `codec` | Define what nodes send each other, and its bytes |
 //! | [`status`], [`watch`], [`watchdog`] | Pure logic that the host runs beside the core |
 
 mod admin;

@@ -1,5 +1,5 @@
 //! Routes client calls. A follower forwards writes to the leader, which proposes them to Raft. A
-//! write is answered once its entry commits, and a linearizable read once a majority has confirmed
+//! write is answered once its node knows that its entry has committed, and a linearizable read once a majority has confirmed
 //! the leader.
 //!
 //! Each stage at which a call can wait is a component with its own state and rules. The router only

@@ -7,8 +7,8 @@
 //! A request passes through these modules in order: `doorway`, `socket`, `connection`, `call`, `route`, `decode`
 //! and `services`. Its answer comes back through `caller`, and its memory is counted in `budget`. A call
 //! that is served on another thread reads its bytes from an `inbox`. The
-//! change feed is served by `watch`, backups by `backup`, and the HTTP port by `probes`. [`own`]
-//! defines the methods that etcd does not have.
+//! change feed is served by `watch` and `watch_hub`, a range of over 32 MiB by `long_range`, backups by `backup`,
+//! and the HTTP port by `probes`. [`own`] defines the methods that etcd does not have.
 
 mod authority;
 pub(crate) mod backend;

@@ -1,5 +1,5 @@
 //! The slow work of bringing a member up to date: reading old entries for a follower, and sending
-//! or fetching the state. It runs on the background runtime under the I/O throttle, and never on
+//! or fetching the state. It runs on the background runtime at the disk scheduler's pace, and never on
 //! the driver's thread.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -28,7 +28,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) enum CatchUpEvent {
     /// Old entries for a follower, starting at this index. There are none if the read failed.
     LogRead(Index, Vec<Entry>),
-    /// The entries from this index on have been read, and wait for the throttle.
+    /// The entries from this index on have been read, and wait for the scheduler.
     LogReadThrottled(Index),
     /// The log is unreadable up to this index.
     LogCorrupted(Index),

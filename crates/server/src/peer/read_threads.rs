@@ -1,6 +1,6 @@
 //! The threads that read old entries.
 //!
-//! No read waits for another, since that one may hang on the disk or sleep in the throttle. The core
+//! No read waits for another, since that one may hang on the disk or wait for the scheduler. The core
 //! bounds their number. A thread stays for a while after its read, so that the driver need not start
 //! one for each piece of a stream.
 
