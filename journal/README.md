@@ -73,14 +73,14 @@ the next number.
 | 57 | [Recent rows stay in memory](decisions/057-recent-rows.md) | Reads of single keys see a commit at once, and RocksDB gets sorted batches later. |
 | 58 | [One loop, except on a leader or a busy node](decisions/058-one-loop.md) | A follower's driver serves its clients. Connections still move, and the aim for CPU is missed. |
 | 59 | [One point of admission](decisions/059-one-point-of-admission.md) | Shares, retries and deadlines are in the core, and lasting overload is shed. |
-| 60 | [A write takes three hops](decisions/060-three-hops.md) | Followers count early commits themselves, and a read waits for the most that any can have counted. |
+| 60 | [A write takes three hops](decisions/060-three-hops.md) | Followers count early commits themselves, and a read waits for the most that any can have counted. Undone by 68, and built again in 117. |
 | 61 | [Smaller changes to the hot path](decisions/061-smaller-changes-to-the-hot-path.md) | Small messages share a write, batches have about 200 entries, and the write path has short time slices. |
 | 62 | [The collector is paced by its debt](decisions/062-collection-debt.md) | It keeps up with 40,000 overwrites/s, and slows the clients only if they outrun it. |
 | 63 | [Small blob files are merged as garbage is collected](decisions/063-merging-blob-files.md) | A state has at most one blob file for each 16 MiB, and padding counts as garbage. |
 | 64 | [A bad value is fetched from a peer](decisions/064-repair-by-value.md) | The store repairs single values by id, and a key without a good copy fails alone. |
 | 65 | [A state is transferred by value](decisions/065-catch-up-by-value.md) | A node fetches only the values that it lacks, from several donors, and takes the tables last. Backups do the same. |
 | 66 | [2 TB is tested on real rows over sparse values](decisions/066-testing-two-terabytes.md) | A generator builds such a state in 18 GB. It found a slow start and three kinds of stall. |
-| 67 | [Background I/O has a fixed rate](decisions/067-a-fixed-background-rate.md) | No run showed a gain from the throttle's feedback loop, so it was removed. |
+| 67 | [Background I/O has a fixed rate](decisions/067-a-fixed-background-rate.md) | No run showed a gain from the throttle's feedback loop, so it was removed. Superseded by 125. |
 | 68 | [One way to commit](decisions/068-one-way-to-commit.md) | Early commits are removed. A strict write commits only on a majority of ack marks. |
 | 69 | [Rescue what can be read](decisions/069-rescue-what-can-be-read.md) | `recover` reads damaged tables itself, keeps every readable row, and names the spans of keys that may be wrong. |
 | 70 | [No quorum rests on one rebooted disk](decisions/070-unconfirmed-voters.md) | A majority that needs a voter which has rebooted needs one voter more. |
@@ -113,6 +113,24 @@ the next number.
 | 101 | [Log or transfer, for an empty disk](decisions/101-log-or-transfer.md) | The cheaper one is chosen. |
 | 103 | [History from undo records, above a floor of each node's own](decisions/103-history-from-undo-records.md) | Past reads undo the present state. |
 | 104 | [Previous values are read for the watcher that wants them](decisions/104-previous-values-in-watches.md) | `prev_kv` is read from history. |
+| 105 | [A busy driver polls](decisions/105-a-busy-driver-polls.md) | Of about 25 variants, polling for 300 µs gained most. |
+| 106 | [The leader's hand-offs](decisions/106-the-leaders-hand-offs.md) | Prefetched batches are delivered at once. A receiver thread lost at p99. |
+| 109 | [A batch is the unit](decisions/109-a-batch-is-the-unit.md) | Writes move between nodes and threads as batches of flat records. The evaluator still decodes them. |
+| 113 | [Memtables of our own](decisions/113-memtables-of-our-own.md) | They are flushed. Ingestion lost, because RocksDB appends it to the live MANIFEST. |
+| 114 | [Counts are kept with the tables](decisions/114-counts-with-the-tables.md) | Buckets, and a list of creations and deletions for each flush. |
+| 115 | [Warm filters and larger tables](decisions/115-warm-filters-and-larger-tables.md) | Every node keeps its filters cached, and tables grow with the state. |
+| 117 | [Followers count commits again](decisions/117-followers-count-commits.md) | Three hops, without early commits. The leader's copy must not count. |
+| 118 | [An election says why it began](decisions/118-why-an-election-began.md) | The cause of one election without a fault is inferred, and not reproduced. |
+| 121 | [The load has a client of its own](decisions/121-a-lean-load.md) | The generator was the limit above 130,000 writes/s. |
+| 122 | [A node sheds when it goes on falling behind](decisions/122-overload-by-backlog.md) | Growth decides, and not latency. The target is missed where the cores are the limit. |
+| 123 | [The front of a node under untuned loads](decisions/123-untuned-shapes.md) | Clients stay on a follower's driver, and `h2` stays. |
+| 125 | [One scheduler for the disk](decisions/125-one-scheduler-for-the-disk.md) | Classes with floors, rates that follow the log's latency, and turns. Supersedes 67. |
+| 126 | [What a disk adds to a write](decisions/126-what-a-disk-adds.md) | Fast disks add 2.5 fsyncs, and the rest is waiting for cores. A narrow disk is written ahead of the fsync. |
+| 129 | [A return fetches the rows that changed](decisions/129-a-return-fetches-changed-rows.md) | Rows by revision, hashes of ranges and sketches won against a journal of keys. |
+| 130 | [The rate of a rebuild and of a backup](decisions/130-the-rate-of-a-copy.md) | Six files are copied at once. |
+| 131 | [Old log still comes from the leader alone](decisions/131-old-log-comes-from-the-leader.md) | The receiver is the limit, so streaming from followers was not built. |
+| 133 | [Passes over the log, each with an index of its watchers](decisions/133-passes-and-an-index-of-the-watchers.md) | Live and late watchers have one mechanism, and nothing queues. |
+| 134 | [A range of over 32 MiB is read twice, in pieces](decisions/134-long-ranges-in-pieces.md) | Kubernetes can fill its caches with large objects. |
 
 ## Run logs
 
@@ -162,3 +180,6 @@ These record measurements and test runs in the order in which they were made, th
 | [Changed tests for leases, history and entry version 5](runs/changed-tests-for-leases-and-history.md) | Whether each changed test is as strict as before. |
 | [The main job at `03aa6f9`, against `6aff338` and PostgreSQL](runs/main-job-against-6aff338.md) | Each kind of disk, beside PostgreSQL and the floor. |
 | [The outside check at `03aa6f9`](runs/outside-check-03aa6f9.md) | No random run broke a promise. Two cases failed, probably both through their set-ups, and one unit test has become weaker. |
+| [What the builds with one fsync missed](runs/misses-with-one-fsync.md) | Failover, bursts, hostile clients, overload and five VMs, before decision 68. |
+| [Kubernetes on five nodes](runs/kubernetes.md) | A real control plane through faults, beside etcd. |
+| [Changed tests for three hops, batches and memtables](runs/changed-tests-for-three-hops.md) | One timing had been relaxed to get a pass, and is restored. One test of overload is milder by design. |
