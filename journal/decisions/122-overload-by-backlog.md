@@ -23,14 +23,14 @@ Two known issues came from counting its times in ticks, and from keeping its ref
 ## What it gained
 
 Five nodes on tmpfs and the load generator shared 20 cores. Each row is one run of 2 to 4 s, after 1 or 2 s of the same load. No run had an unknown outcome, a wrong answer or an election.
-The new builds also had the batches and the memtables of this round, so **the controller's gain by itself is not measured.** A latency includes the generator's lateness.
+The new builds also had [batches](109-a-batch-is-the-unit.md) and [our own memtables](113-memtables-of-our-own.md), so **the controller's gain by itself is not measured.** A latency includes the generator's lateness.
 
 | Load, and its capacity | Offered, writes/s | Served | Admitted p50 / p99, ms | Generator: threads, lateness p99 in ms |
 |---|---|---|---|---|
 | `harbor` on links of 500 Mbit/s, which carry about 9,300/s by arithmetic | 27,000 | 8,631 | 34 / 51 | The default, 0.07 |
 | `harbor`, of which 110,000/s are all served | 330,000 | 119,600 | 144 / 309 | A quarter of the cores, 274 |
 | The same | 330,000 | 83,700 | 78 / 174 | 10, 63 |
-| The same, at the start of the round | 330,000 | 47,700 | 639 / 979 | A quarter, 315 |
+| The same, at `5f80f5fb` | 330,000 | 47,700 | 639 / 979 | A quarter, 315 |
 | `small`, of which 177,000/s are served when 180,000 are offered | 400,000 | 177,600 | 61 / 249 | A quarter, 221 |
 | The same | 400,000 | 169,300 | 26 / 72 | 10, 17 |
 | The same | 540,000 | 149,300 | 391 / 1,073 | A quarter, 1,020 |

@@ -14,7 +14,7 @@ cheap, so a client thread on each follower was tried again. These are alternatin
 
 The latency follows the stolen time and not the variant, and the thread costs a fifth more CPU. So nothing was changed.
 
-With three reads and a quarter of a scan for each write, a node gets 34,000 calls a second, and today's rule gives it three client threads. One cannot keep up. Two are no worse than three
+With three reads and a quarter of a scan for each write, a node gets 34,000 calls a second, and the present rule gives it three client threads. One cannot keep up. Two are no worse than three
 and take 5% less CPU, which is too little to change the rule for.
 
 | Client threads on each node | Writes p50 / p99 in ms, two runs | CPU for a write, µs |
@@ -51,7 +51,7 @@ whose headers never change, as those of our own generator.
 
 ## The shapes
 
-`harbor` at 40,000 writes/s on tmpfs, in one run of 2 or 3 s each, with under 100 ms stolen unless a row says otherwise. The builds had this round's batches and memtables, but for the 2,000 connections.
+`harbor` at 40,000 writes/s on tmpfs, in one run of 2 or 3 s each, with under 100 ms stolen unless a row says otherwise. The builds had batches and our own memtables, but for the 2,000 connections.
 
 | Shape | Writes p50 / p99, ms | Reads | Within 5 ms |
 |---|---|---|---|
@@ -60,7 +60,7 @@ whose headers never change, as those of our own generator.
 | 90% of claims contended | 0.80 / 1.6 | 0.42 / 0.9 | Yes |
 | Transactions of four keys | 1.14 / 3.1 | 0.53 / 2.2 | Yes |
 | 5% of values at 64 KB | 1.08 / 3.6 | 0.56 / 2.5 | Yes |
-| Bursts of three times the rate | 0.83 / 8.8, from 0.99 / 15.0 at the start of the round | 0.47 / 6.2 | **No** |
+| Bursts of three times the rate | 0.83 / 8.8, from 0.99 / 15.0 at `5f80f5fb` | 0.47 / 6.2 | **No** |
 | Three reads and a quarter of a scan for each write | 1.9 / 9.3 | 1.3 / 6.1 | **No** |
 
 A burst is 120,000 writes/s, which is about this machine's capacity for `harbor`. Under heavy reads the nodes and the generator take 17 of the 20 cores. In both the generator was itself 2 ms late at its p99.

@@ -744,3 +744,6 @@ Five expected failures were fixed without a change to what they require: `a_node
 |---|---|
 | `has_trimmed`, on which most cases' set-ups wait, took a watch of unused keys that ended as "compacted" for proof of a trim. Since [decision 133](../decisions/133-passes-and-an-index-of-the-watchers.md), a node may serve that watch exactly. Five of the first 21 cases ended in `ERROR`, and the run was stopped | It asks `/status` for `first_index`, and still takes 0.3 s to say no. No case's limits, workload or requirement changed. That a watch behind the log is compacted, which the probe showed in passing, is now required by `watch-behind-the-log` |
 | `upgrade-with-rotten-values` waited for the end of the backfill of hashes. The rows of 6aff338 have theirs, and a pass that takes under 100 ms logs nothing | It waits only if the old state's `FORMAT` names a version before 4, as e089171's does. With that build it is unchanged. The seats and `verify` are required with either |
+
+A model that wrote neither change read both, and ran neither. **Both are as strict.** `first_index` is the entry after the last that has been removed from the log, so the new probe says yes only for a
+revision that is gone. All three callers use it for a premise. The upgrade case drops no requirement with the build that `make outside` gives it.
