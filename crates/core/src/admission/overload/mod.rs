@@ -60,9 +60,11 @@ const UNDISTURBED_UNITS: usize = 10;
 const QUIET_UNITS: usize = 6 * UNDISTURBED_UNITS;
 /// For how long the usual latency stands without a quiet moment.
 const USUAL_LIFE: Duration = Duration::from_secs(20);
-/// Probes are at least this far apart, and so many round trips. A limit that is not reached for as long is lifted.
+/// Probes are at least this far apart, and so many round trips.
 const INTERVAL: Duration = Duration::from_secs(1);
 const INTERVAL_ROUND_TRIPS: u32 = 8;
+/// A limit is lifted once it has not been reached for this share of that interval.
+const UNREACHED_SHARE: f64 = 0.75;
 /// A probe is given up after this, so that one slow write cannot keep out all others.
 const PROBE_ROUND_TRIPS_MAX: u32 = 6;
 
@@ -397,8 +399,8 @@ impl WriteLimit {
             self.streak = Streak::default();
             self.queued_since = None;
         }
-        let interval = self.interval();
-        self.limit.take_if(|limit| self.clock > limit.reached_at + interval);
+        let unreached_max = self.interval().mul_f64(UNREACHED_SHARE);
+        self.limit.take_if(|limit| self.clock > limit.reached_at + unreached_max);
     }
 
     /// For how long a write may queue while the node sheds.

@@ -91,7 +91,7 @@ fn at_twice_the_capacity_writes_stay_quick_and_the_throughput_holds() {
         node.offer(2 * capacity, 3000);
         let outcome = node.offer(2 * capacity, 10_000);
         assert!(outcome.slowest < 25 && outcome.served > capacity * 9500, "{outcome:?}");
-        node.offer(capacity / 2, 1200);
+        node.offer(capacity / 2, 1000);
         assert_eq!(node.limit.room(0), None);
     }
 }
@@ -389,7 +389,8 @@ fn the_limit_outlasts_a_change_of_leader_and_a_successor_that_is_no_better_is_sh
     node.limit.set_leader(None);
     node.limit.set_leader(Some(Term(1)));
     assert!(!node.limit.is_shedding() && node.limit.room(0).is_some_and(|it| it.units < 25));
-    node.offer(2, 5000);
+    // The successor may be better, so the writes queue until they have shown that it is not.
+    assert!(node.offer(2, 1500).slowest < 600);
     assert!(node.offer(2, 4000).slowest < 25);
 }
 
@@ -434,6 +435,6 @@ fn a_write_that_does_not_end_holds_up_a_probe_only_briefly() {
 fn a_limit_does_not_outlast_its_load() {
     let mut node = Node::new(16.0, 2.0);
     assert!(node.offer(48, 2000).refused > 0);
-    node.offer(0, 1200);
+    node.offer(0, 1000);
     assert_eq!(node.offer(48, 100).refused, 0);
 }
