@@ -150,7 +150,7 @@ fn a_log_that_writes_ahead_on_a_narrow_disk_goes_on_to_the_end_and_keeps_what_it
             std::thread::sleep(Duration::from_millis(6));
             true
         });
-        let (mut ends, mut last) = (vec![0], 0);
+        let (mut ends, mut last, mut awaited) = (vec![0], 0, Ticket(0));
         let mut append = |count| {
             let ticket = log.append(entries(last + 1..=last + count))?;
             last += count;
@@ -167,17 +167,17 @@ fn a_log_that_writes_ahead_on_a_narrow_disk_goes_on_to_the_end_and_keeps_what_it
                 assert!(began.elapsed() < HANG, "seed {seed} does not write ahead");
                 append(250).unwrap();
             }
-            let ticket = if pause == 2 { log.save(vote(1)) } else { append(1) };
-            wait_until_durable(&notices, ticket.unwrap());
+            awaited = if pause == 2 { log.save(vote(1)) } else { append(1) }.unwrap();
+            wait_until_durable(&notices, awaited);
         }
         rig.disk.halt_after(5 + 7 * seed);
         while append(250).is_ok() {}
         drop(log);
         let durable = notices.into_iter().filter_map(|notice| match notice {
-            Notice::Durable { ticket } => Some(ends[ticket.0 as usize]),
+            Notice::Durable { ticket } => Some(ticket),
             _ => None,
         });
-        let durable = durable.last().unwrap_or(0);
+        let durable = ends[durable.last().unwrap_or(awaited).0 as usize];
         rig.disk.power_loss();
         let found = rig.inspect();
         let last = found.terms.last().index.0;

@@ -68,15 +68,16 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_read_that_hangs_ends_the_streams_that_wait_for_it_and_takes_only_one_thread() {
         let (reads, (resume, hang)) = (LogReads::default(), std::sync::mpsc::channel::<()>());
-        let hung = reads.run(move || hang.recv_timeout(4 * WAIT_MAX).is_ok());
+        let (begin, begun) = std::sync::mpsc::channel();
+        let hung = reads.run(move || begin.send(()).is_ok() && hang.recv().is_ok());
         let behind = reads.run(|| true);
         let mut both = pin!(join(hung, behind));
         assert!(both.as_mut().now_or_never().is_none());
+        begun.recv().unwrap();
         tokio::time::advance(2 * WAIT_MAX).await;
         assert!(matches!(both.await, (Err(Failure::Unavailable(_)), Err(Failure::Unavailable(_)))));
 
-        // It has not begun if its thread was slow to start, and then never does.
-        _ = resume.send(());
+        resume.send(()).unwrap();
         tokio::time::resume();
         assert_eq!(reads.run(|| 1).await, Ok(1));
     }

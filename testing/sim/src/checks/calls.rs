@@ -38,8 +38,8 @@ pub struct Call {
     pub cancellation: Rc<Cancellation>,
     /// Whether it has reached a leader in a form that the leader could not decode.
     was_unreadable: bool,
-    /// The ids under which its node has forwarded it, or an equal write.
-    forwarded_as: Vec<u64>,
+    /// The id under which its node last forwarded it.
+    forwarded_as: Option<u64>,
     /// The latest write that any answer had shown when the call began.
     floor: Index,
     /// The machine that was called, and the highest revision in its answers when the call began.
@@ -127,7 +127,7 @@ impl CallChecker {
             began: now,
             cancellation: Rc::default(),
             was_unreadable: false,
-            forwarded_as: Vec::new(),
+            forwarded_as: None,
             floor,
             machine,
             local_floor,
@@ -157,7 +157,7 @@ impl CallChecker {
 
     /// The first call that `operation` forwards may be refused as malformed.
     pub fn note_unreadable(&mut self, machine: usize, operation: &Operation) {
-        for call in self.calls_in(machine, operation, 0) {
+        if let Some(call) = self.call_in(machine, operation, 0) {
             call.was_unreadable = true;
         }
     }
@@ -168,8 +168,8 @@ impl CallChecker {
             PeerMessage::Forward { id, operation, .. } => {
                 let count = if let Operation::Records(it) = operation { it.count() } else { 1 };
                 for number in 0..count {
-                    for call in self.calls_in(machine, operation, number) {
-                        call.forwarded_as.push(id + number as u64);
+                    if let Some(call) = self.call_in(machine, operation, number) {
+                        call.forwarded_as = Some(id + number as u64);
                     }
                 }
             }
@@ -185,13 +185,13 @@ impl CallChecker {
     }
 
     /// The open call at that machine whose request is at `number` in a forwarded `operation`. A write is
-    /// forwarded as a copy, so any open call with an equal request may be the one.
-    fn calls_in(
+    /// forwarded as a copy, but its value names its call, so no other is equal to it.
+    fn call_in(
         &mut self,
         machine: usize,
         operation: &Operation,
         number: usize,
-    ) -> impl Iterator<Item = &mut Call> + use<'_> {
+    ) -> Option<&mut Call> {
         let sent = match operation {
             Operation::Kv(request) => Some(request.clone()),
             Operation::Records(all) => {
@@ -199,7 +199,7 @@ impl CallChecker {
             }
             _ => None,
         };
-        self.all.iter_mut().filter(move |call| {
+        self.all.iter_mut().rfind(|call| {
             let (Operation::Kv(made), Some(sent)) = (&call.operation, &sent) else { return false };
             let may_be_copy = call.machine == machine && call.answer.is_none();
             Arc::ptr_eq(made, sent) || (may_be_copy && made.is_plain_write() && made == sent)
@@ -227,10 +227,8 @@ impl CallChecker {
             let is_initial_member = membership.position.index.0 == 0 && membership.is_voter(*disk);
             let has_seat = is_initial_member
                 || history.ever_had(*disk, |it| it.role == Role::Voter || !it.promote);
-            let mut served =
-                call.forwarded_as.iter().filter_map(|id| self.served_by_leader.get(id));
-            let passes_on =
-                served.any(|it| *it == reply.revision()) && history.ever_had(*disk, |_| true);
+            let served = call.forwarded_as.and_then(|id| self.served_by_leader.get(&id));
+            let passes_on = served == Some(&reply.revision()) && history.ever_had(*disk, |_| true);
             require!(
                 has_seat || passes_on,
                 OldDisk,

@@ -34,7 +34,7 @@ pub struct Watcher {
     stream: Option<StreamId>,
     /// For each watcher, the first revision that the client has not had yet.
     next: [Index; SCOPES.len()],
-    /// The log's first entry, at each time that a read was before it.
+    /// The log's first entry, at each time that a read for this stream was before it.
     trimmed_to: Vec<Index>,
     pub prev_kv: bool,
     rng: Rng,
@@ -83,9 +83,10 @@ impl Watcher {
         self.hub.set_limit(limit);
         let (log, stream) = (log.reader(), self.stream.unwrap_or_else(|| self.open()));
         self.move_passes(&log);
+        let mut has_ended = [false; SCOPES.len()];
         for response in self.take_turn(stream, &log, state)? {
             let Some(number) = usize::try_from(response.watch_id - 1).ok() else {
-                for number in 0..SCOPES.len() {
+                for number in (0..SCOPES.len()).filter(|number| !has_ended[*number]) {
                     self.receive(machine, number, &response, history)?;
                 }
                 continue;
@@ -97,14 +98,16 @@ impl Watcher {
                     self.next[number] < first && (is_at_floor || self.trimmed_to.contains(&first));
                 require!(is_trimmed, Watch, "n{machine}'s watcher was wrongly sent on to {first}");
                 self.next[number] = first;
-                // A report in this turn may be about the other watchers alone.
-                self.close();
+                has_ended[number] = true;
                 coverage.add(CoverageMark::WatchCompacted);
-                return Ok(());
+                continue;
             }
             self.receive(machine, number, &response, history)?;
             detail!("has shown watcher {number} everything before {}", self.next[number]);
             coverage.add(CoverageMark::WatchAnswered);
+        }
+        if has_ended.contains(&true) {
+            self.close();
         }
         self.make_requests(limit.position().index);
         Ok(())
@@ -117,6 +120,7 @@ impl Watcher {
     }
 
     fn close(&mut self) {
+        self.trimmed_to.clear();
         if let Some(stream) = self.stream.take() {
             assert!(self.hub.close(stream), "it has few watchers");
         }

@@ -190,6 +190,7 @@ fn a_write_that_was_torn_on_every_node_needs_no_operator() {
         for &machine in &all[spared..] {
             world.inject(Fault::Disk { machine, fault: DiskFault::Tail(Damage::Flipped, 1) })?;
         }
+        world.until("they start", |it| all.iter().all(|at| it.replica(*at).is_some()))?;
         world.until("they elect a leader", |it| it.leader().is_some())
     });
 }

@@ -92,10 +92,6 @@ fn a_deposed_leader_sends_its_own_clients_overwritten_writes_to_its_successor() 
     });
 }
 
-fn is_answer(message: &PeerMessage) -> bool {
-    message.is_answer()
-}
-
 /// Makes a put through `follower`, and holds back the message that forwards it.
 fn delayed_put(world: &mut World, follower: usize) -> Checked<(CallId, Packet)> {
     let held = Rc::new(RefCell::new(None));
@@ -158,7 +154,7 @@ pub fn a_fence_is_answered_only_after_the_writes_before_it_have_committed() {
 
 /// Commits a put through `follower`, which receives neither the answer nor any entry.
 fn commit_unseen(world: &mut World, follower: usize) -> Checked<CallId> {
-    world.network.drop_if(move |_, to, it| to == follower && (is_append(it) || is_answer(it)));
+    world.network.drop_if(move |_, to, it| to == follower && (is_append(it) || it.is_answer()));
     let call = world.request(follower, RequestKind::Put);
     world.run_for(2 * TICK)?;
     Ok(call)
@@ -220,7 +216,7 @@ pub fn a_write_whose_reply_is_too_large_for_its_receipt_is_not_sent_again() {
         };
         let first = swap(world);
         all_succeed(world, [first])?;
-        world.network.drop_if(|_, _, message| is_answer(message));
+        world.network.drop_if(|_, _, message| message.is_answer());
         let second = swap(world);
         world.run_for(5 * TICK)?;
         world.network.remove_filter();

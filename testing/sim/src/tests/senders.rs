@@ -42,13 +42,12 @@ fn expect_refusal(world: &mut World, from: usize, message: PeerMessage) -> Check
     let leader = world.leader().expect("the scenario has a leader here");
     let end = world.last(leader);
     let served = intercept(world, |_, message| {
-        matches!(
-            message,
-            PeerMessage::Answer { .. }
-                | PeerMessage::Written { .. }
-                | PeerMessage::Fenced { .. }
-                | PeerMessage::ReadIndexResponse { read_index: Some(_), .. }
-        )
+        message.is_answer()
+            || matches!(
+                message,
+                PeerMessage::Fenced { .. }
+                    | PeerMessage::ReadIndexResponse { read_index: Some(_), .. }
+            )
     });
     let packet = Packet { from, to: leader, sent_at: world.now(), message };
     world.agenda.after(0, Event::Packet(packet));
