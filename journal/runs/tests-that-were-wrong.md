@@ -747,3 +747,17 @@ Five expected failures were fixed without a change to what they require: `a_node
 
 A model that wrote neither change read both, and ran neither. **Both are as strict.** `first_index` is the entry after the last that has been removed from the log, so the new probe says yes only for a
 revision that is gone. All three callers use it for a premise. The upgrade case drops no requirement with the build that `make outside` gives it.
+
+## A fetch that no longer copied tables
+
+Since `c3e601bb`, a store with sound rows updates them and copies no table. The lifecycle in `testing/faults/tests/state.rs` has such rows, so it stopped reaching the copy.
+`the_power_cuts_would_notice_a_disk_that_does_not_sync` showed that: it ignored the fsyncs of a file named `part`, which was no longer written, and no power cut did any harm.
+
+**The test's premise was gone, and two tests that passed had silently lost the same path.** All three now run both ways, with the same entries, seeds and limits.
+
+| Way | The old state | The fsyncs of fetched rows whose absence must be noticed |
+|---|---|---|
+| Rows are updated | As before | Those of the tables under `incoming` |
+| Tables are copied | One value that the peer has not replaced is a byte longer. The others are still reused | Those of `part`, as before. That shows that the copy is reached |
+
+The other four filters apply to both ways. The two other tests are the power cut at every file operation, and the failing or full disk.
