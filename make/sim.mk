@@ -5,7 +5,7 @@ SIM_SEEDS ?= 100000
 
 .PHONY: sim-soak sim-mutants
 
-# About half an hour of one core.
+# About half an hour of one core. After a change to commits or reads, also run it with SIM_SEED=1000000.
 sim-soak: build
 	target/release/tidemark-sim --seed $(SIM_SEED) --seeds $(SIM_SEEDS)
 

@@ -29,6 +29,8 @@ pub struct LatencyProfile {
     pub network: Latency,
     pub lost_per_mille: u32,
     pub repeated_per_mille: u32,
+    /// How much longer than other messages an acknowledgement may take to the leader.
+    pub late_ack_max: Option<Time>,
     /// One write or fsync of the log.
     pub disk: Latency,
     /// In relaxed mode, how long written entries wait for the periodic fsync.
@@ -47,6 +49,7 @@ impl LatencyProfile {
         network: Latency::QUICK,
         lost_per_mille: 0,
         repeated_per_mille: 0,
+        late_ack_max: None,
         disk: Latency::QUICK,
         unsynced_max: 2 * TICK,
         apply: Latency::QUICK,
@@ -69,6 +72,7 @@ impl LatencyProfile {
             lost_per_mille: pick(rng, [0, 0, 0, 10, 80]),
             repeated_per_mille: pick(rng, [0, 10, 100]),
             unsynced_max: pick(rng, [2, 8, 40]) * TICK,
+            late_ack_max: None,
         }
     }
 }

@@ -7,6 +7,7 @@ use bytes::BytesMut;
 use fastrand::Rng;
 use tidemark_core::{Operation, PeerMessage};
 use tidemark_kv::{Record, Records};
+use tidemark_replica::MessageKind::{AppendResponse, Confirm, Confirmed, Shared};
 
 use crate::agenda::{TICK, Time};
 use crate::latency::LatencyProfile;
@@ -36,7 +37,6 @@ impl Connection {
     /// Some small messages take the bulk connection by chance, although the server's never do. No rule
     /// may depend on their order among the others.
     fn draw(message: &PeerMessage, rng: &mut Rng) -> Self {
-        use tidemark_replica::MessageKind::{AppendResponse, Confirm, Confirmed, Shared};
         let may_stray = match message {
             PeerMessage::Replica(it) => {
                 matches!(it.kind(), AppendResponse | Confirm | Confirmed | Shared)
@@ -190,7 +190,10 @@ impl Network {
         if may_repeat && rng.u32(..1000) < profile.repeated_per_mille {
             deliver(rng.u64(..=profile.network.stall_max), packet.clone());
         }
-        deliver(self.pass_uplink(&packet, connection) + profile.network.draw(rng), packet);
+        let is_ack =
+            matches!(&packet.message, PeerMessage::Replica(it) if it.kind() == AppendResponse);
+        let late = profile.late_ack_max.filter(|_| is_ack).map_or(0, |max| rng.u64(max / 2..=max));
+        deliver(self.pass_uplink(&packet, connection) + profile.network.draw(rng) + late, packet);
         Ok(())
     }
 

@@ -32,6 +32,9 @@ pub const FIRST_HEAVY_LOG_SEED: u64 = 110_000;
 /// Every other ten thousand seeds from this one on also read past revisions, and raise floors at random.
 pub const FIRST_PAST_READING_SEED: u64 = 60_000;
 
+/// In the seeds from this one on, the followers hear of each other's acknowledgements long before the leader.
+pub const FIRST_LATE_ACK_SEED: u64 = 1_000_000;
+
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub seed: u64,
@@ -115,7 +118,7 @@ impl Plan {
     /// The plan of a random run.
     pub fn draw(seed: u64, mutant: Option<Mutant>) -> Self {
         let rng = &mut Rng::with_seed(seed);
-        Self {
+        let plan = Self {
             seed,
             mutant,
             compactor: [Compactor::Clients, Compactor::Chore]
@@ -151,6 +154,19 @@ impl Plan {
             power_losses_tried: pick(rng, [1, 4]),
             extra_log_bytes: pick(rng, [0, 0, 0, 16 << 10]),
             unreadable_per_mille: pick(rng, [0, 0, 0, 50]),
+        };
+        if seed >= FIRST_LATE_ACK_SEED { plan.with_late_acks(rng) } else { plan }
+    }
+
+    /// Many calls then begin after a follower has answered a write, and before the leader has committed it.
+    fn with_late_acks(self, rng: &mut Rng) -> Self {
+        let late_ack_max = Some(pick(rng, [1, 3, 6]) * TICK);
+        Self {
+            initial_members: pick(rng, [3, 5]),
+            spares: pick(rng, [0, 1, 2]),
+            call_gap_max: pick(rng, [TICK / 2, TICK, 2 * TICK]),
+            latency: LatencyProfile { late_ack_max, ..self.latency },
+            ..self
         }
     }
 

@@ -13,12 +13,14 @@ use tidemark_replica::MessageKind::{
 
 use super::doubt::catches;
 use super::scenario::{A_WHILE, Scenario, heals, is_append};
+use super::seeds::threads;
 use crate::agenda::TICK;
 use crate::clients::{CallId, RequestKind};
 use crate::disks::{Damage, DiskFault};
 use crate::faults::{Fault, STANDSTILL, Stop};
 use crate::network::Packet;
-use crate::plan::Plan;
+use crate::plan::{FIRST_LATE_ACK_SEED, Plan};
+use crate::soak::Soak;
 use crate::violation::{Checked, Promise, require};
 use crate::world::{Event, World};
 
@@ -331,4 +333,18 @@ fn writes_at_the_leader_are_not_shared() {
         world.network.remove_filter();
         Ok(())
     });
+}
+
+#[test]
+fn random_runs_with_late_acknowledgements_keep_every_promise() {
+    let run = |mutant| {
+        Soak::run(FIRST_LATE_ACK_SEED..FIRST_LATE_ACK_SEED + 500, mutant, threads(), 1, |_| {})
+    };
+    let failures = run(None).failures;
+    assert!(failures.is_empty(), "replay with `tidemark-sim --seed`: {failures:#?}");
+    for mutant in [Mutant::ReadAtLeadersCommit, Mutant::CountLeadersCopy] {
+        if tidemark_mutant::ENABLED {
+            assert!(!run(Some(mutant)).failures.is_empty(), "no seed catches {mutant:?}");
+        }
+    }
 }
