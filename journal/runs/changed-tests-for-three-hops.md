@@ -62,3 +62,12 @@ No seed was changed.
 ## Deleted with what they tested
 
 The six tests of the throttle and the one of RocksDB's pace, for which `crates/scheduler` has its own; the doubled limit around elections; the age of the oldest write; and the shared wait of watches at their creation.
+
+## Later changes
+
+These were read, and not run again.
+
+| Test | Verdict |
+|---|---|
+| `has_trimmed` and `upgrade-with-rotten-values`, in the outside check | [As strict](tests-that-were-wrong.md#two-premises-of-the-outside-check-at-62d89a7b) |
+| Three tests in `testing/faults/tests/state.rs`, which had stopped reaching the copy of tables | Stricter. Each runs both ways, with the same entries, seeds, steps and limits. The old filter of `part` is caught again, which shows that the copy is reached |
