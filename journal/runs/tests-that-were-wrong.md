@@ -761,3 +761,10 @@ Since `c3e601bb`, a store with sound rows updates them and copies no table. The 
 | Tables are copied | One value that the peer has not replaced is a byte longer. The others are still reused | Those of `part`, as before. That shows that the copy is reached |
 
 The other four filters apply to both ways. The two other tests are the power cut at every file operation, and the failing or full disk.
+
+## A node that started before the killed restore had ended
+
+`an_interrupted_restore_serves_nothing_and_carries_on_when_it_is_run_again` sent SIGKILL to a restore and started the node without waiting for the restore's end.
+At a load average of 350, the restore still held the directory's lock. The node refused to start with "is in use by another process", which was true, and not with the advice that the test requires.
+
+The test now waits for the process, as a shell or a service manager does. The moment of the kill, the limits and every assertion are the same. No other end-to-end test starts anything in the directory of a program that it has only dropped.

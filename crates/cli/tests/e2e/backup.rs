@@ -10,7 +10,7 @@ use crate::cluster::Cluster;
 use crate::formats::write_log;
 use crate::last_copy::files_with;
 use crate::node::Node;
-use crate::program::{assert_says, command, eventually, init, run, tidemark};
+use crate::program::{TIDEMARK, assert_says, command, eventually, init, run, tidemark};
 use crate::tools::{contents, flip_a_bit};
 
 pub async fn back_up(cluster: &Cluster, to: &Path) -> Result<String, String> {
@@ -350,10 +350,13 @@ async fn an_interrupted_restore_serves_nothing_and_carries_on_when_it_is_run_aga
 
     let mut new = Cluster::plan(3, "127.0.0.1", "");
     let incoming = new.nodes[0].data_dir.join("state/incoming/LISTING");
+    let mut restore = command(TIDEMARK, &new.nodes[0].restore_arguments(&backup)).spawn().unwrap();
     tokio::select! {
-        ended = new.nodes[0].restore(&backup) => panic!("the restore did not hang: {ended:?}"),
+        ended = restore.wait() => panic!("the restore did not hang: {ended:?}"),
         () = eventually("a start", async || incoming.exists().then_some(()).ok_or(())) => {}
     }
+    // This waits for its end. Until then it holds the directory's lock, and a node would say that instead.
+    restore.kill().await.unwrap();
     new.nodes.iter_mut().for_each(Node::start);
     tokio::time::sleep(std::time::Duration::from_secs(3)).await;
     for node in &new.nodes[1..] {

@@ -176,8 +176,12 @@ impl Node {
 
     /// Runs `tidemark restore` with its settings.
     pub async fn restore(&self, backup: &Path) -> Result<String, String> {
+        tidemark(&self.restore_arguments(backup)).await
+    }
+
+    pub fn restore_arguments(&self, backup: &Path) -> String {
         let flags = self.arguments().replace("serve --die-with-parent", "");
-        tidemark(&format!("restore {} {flags}", backup.display())).await
+        format!("restore {} {flags}", backup.display())
     }
 
     /// Gives each of two stopped nodes the other's directories.
