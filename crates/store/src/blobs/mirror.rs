@@ -16,7 +16,7 @@
 //!
 //! A second one protects last copies: *no value that is here intact is replaced by a hole.* A file that does
 //! not serve is written again, and each value that it still has is taken from it. A file of the mirror waits
-//! in `replaced/` meanwhile, so that a crash loses none of them.
+//! in `replaced/` meanwhile, so that a crash loses none of them. So do those that an interrupted backup had not listed.
 
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -68,7 +68,14 @@ impl Mirror {
         disk.create_dir_all(path).at(path)?;
         let list = match BlobList::read(disk, path) {
             Err(_) if durable::exists(disk, &path.join(LIST_FILE))? => relist(path, context)?,
-            list => list.unwrap_or_default(),
+            list => {
+                let list = list.unwrap_or_default();
+                // A node's transfer gives those files up, since each crash would cost it more room.
+                if context.is_of_backup() {
+                    keep_unlisted(disk, path, &list)?;
+                }
+                list
+            }
         };
         let blobs = BlobStore::open_listed(path, list, context.clone())?;
         Ok(Self { blobs, unlisted_files: 0.into() })
@@ -331,7 +338,13 @@ fn relist(path: &Path, context: &Arc<BlobContext>) -> Result<BlobList, StoreErro
     for file in list.files().map(|file| path.join(file.name)) {
         disk.open(&file, tidemark_disk::OpenMode::Read).and_then(|it| it.sync_all()).at(&file)?;
     }
-    // These may only have been unreadable, and the open deletes what is not listed.
+    // These may only have been unreadable.
+    keep_unlisted(disk, path, &list)?;
+    list.save(disk, path).map(|()| list)
+}
+
+/// Saves the files that `list` lacks from the open, which deletes them. Their intact values are still used.
+fn keep_unlisted(disk: &dyn Disk, path: &Path, list: &BlobList) -> Result<(), StoreError> {
     let is_listed = |number| list.records.iter().any(|it| it.number == number);
     for part in durable::list(disk, path)? {
         let is_values = part.extension().is_some_and(|it| it == VALUES);
@@ -339,7 +352,7 @@ fn relist(path: &Path, context: &Arc<BlobContext>) -> Result<BlobList, StoreErro
             link_as_replaced(disk, &part)?;
         }
     }
-    list.save(disk, path).map(|()| list)
+    Ok(())
 }
 
 /// Adds an intact value. It gets its hash if the donor has none.
@@ -372,6 +385,9 @@ fn write_file(
     let path = |extension| catalog.path().join(file_name(number, extension));
     // A transfer is paced by the node's budget for background I/O.
     let mut writer = BlobWriter::create(disk, catalog.path(), number, &drop)?;
+    if catalog.context().is_of_backup() {
+        writer.write_slots_early();
+    }
     let written = fill(&mut writer).and_then(|()| {
         (writer.value_bytes() > 0).then(|| writer.finish(entries, None)).transpose()
     });

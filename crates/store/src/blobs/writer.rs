@@ -30,6 +30,7 @@ pub(super) struct BlobWriter<'a> {
     value_bytes: u64,
     /// How much the caller has read since it last paused.
     read_bytes: usize,
+    writes_slots_early: bool,
 }
 
 impl<'a> BlobWriter<'a> {
@@ -40,7 +41,20 @@ impl<'a> BlobWriter<'a> {
         pace: Pace<'a>,
     ) -> Result<Self, StoreError> {
         let slots = Output::create(disk, directory.join(file_name(number, SLOTS)), pace)?;
-        Ok(Self { disk, number, values: None, slots, value_bytes: 0, read_bytes: 0 })
+        Ok(Self {
+            disk,
+            number,
+            values: None,
+            slots,
+            value_bytes: 0,
+            read_bytes: 0,
+            writes_slots_early: false,
+        })
+    }
+
+    /// Has each piece of values followed by its slots, so that a file that is never finished can be searched.
+    pub fn write_slots_early(&mut self) {
+        self.writes_slots_early = true;
     }
 
     pub fn value_bytes(&self) -> u64 {
@@ -84,6 +98,10 @@ impl<'a> BlobWriter<'a> {
         slot.offset = offset.try_into().expect("a blob file is far below 4 GiB");
         values.buffer.extend_from_slice(value);
         values.write_pieces()?;
+        let are_earlier_values_written = values.written >= offset;
+        if self.writes_slots_early && are_earlier_values_written && !self.slots.buffer.is_empty() {
+            self.slots.write(self.slots.buffer.len())?;
+        }
         self.add_slot(slot)
     }
 
@@ -154,5 +172,31 @@ impl<'a> Output<'a> {
         self.write(self.buffer.len())?;
         self.file.sync_all().at(&self.path)?;
         Ok(FileSum { size: self.written, crc: self.digest.finalize() as u32 })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_disk::RealDisk;
+
+    use super::*;
+    use crate::blobs::search::Copies;
+
+    #[test]
+    fn the_written_values_of_an_unfinished_file_are_found_if_its_slots_are_written_early() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut writer = BlobWriter::create(&RealDisk, directory.path(), 0, &drop).unwrap();
+        writer.write_slots_early();
+        let id = |number: u8| ValueId { index: Index(number.into()), ordinal: 0 };
+        let value = |number: u8| vec![number; PIECE_BYTES / 10];
+        for number in 1..=25 {
+            writer.copy(id(number), &value(number)).unwrap();
+        }
+        drop(writer);
+
+        let disk: Arc<dyn Disk> = Arc::new(RealDisk);
+        let copies = Copies::in_directories(&disk, &[directory.path().into()]);
+        let is_found = |n: &u8| copies.matching(Slot::new(id(*n), 0, &value(*n))).is_some();
+        assert!((1..=25).filter(is_found).eq(1..=20), "two pieces have been written");
     }
 }

@@ -126,6 +126,21 @@ fn a_value_that_a_base_or_an_earlier_try_has_is_kept_although_the_node_has_lost_
     }
 }
 
+/// The first try is killed before it has saved its list.
+#[test]
+fn a_value_in_a_file_that_an_earlier_try_never_listed_is_kept_although_the_node_has_lost_it() {
+    let (model, store, dir) = filled();
+    let plan = FetchPlan { takes_what_there_is: true, ..FetchPlan::default() };
+    let work = tempfile::tempdir().unwrap();
+    Store::back_up(&store, plan, None, work.path()).unwrap();
+    fs::remove_file(Backup::values_under(work.path())[0].join("VALUES")).unwrap();
+
+    flip(&files_named(dir.path(), ".values")[0], 7500);
+    let backup = Store::back_up(&store, plan, None, work.path()).unwrap();
+    assert_eq!(backup.damage().revisions, []);
+    assert_restores(&backup, &model);
+}
+
 #[test]
 fn a_damaged_value_is_taken_by_its_hash_from_a_base_of_either_version() {
     for is_base_old in [false, true] {
