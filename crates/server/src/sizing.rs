@@ -2,7 +2,7 @@
 //!
 //! The memory limit is shared as follows. Several of the queues hold the same bytes.
 //!
-//! - The state's caches and memtables get 1/2. Below 512 MiB they get less, down to 1/4 at 256 MiB,
+//! - The state's caches and memtables get 1/2. Below 512 MiB they get less, down to 1/8 at 256 MiB,
 //!   because the largest calls do not shrink with the limit.
 //! - The requests and replies in the API server get 1/8.
 //! - The buffers of the clients' connections get 1/8.

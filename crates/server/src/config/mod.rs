@@ -31,7 +31,7 @@ pub use url::Url;
 /// The largest request must fit in one segment, with its framing.
 const SEGMENT_BYTES_MIN: u64 = 2 * MIB;
 const SEGMENT_BYTES_MAX: u64 = GIB;
-/// One large delete and one long range take about 130 MiB together, whatever the limit. From this limit
+/// One large delete and one long range take about 150 MiB together, whatever the limit. From this limit
 /// on, that fits beside full caches.
 const ROOMY_LIMIT_BYTES: u64 = 512 * MIB;
 const BUFFER_BYTES_MIN: u64 = 16 * MIB;
@@ -203,7 +203,7 @@ impl Config {
             given.memory_limit.is_none() || memory_limit_bytes <= limit_bytes,
             "--buffer-memory is larger than --memory-limit: give only one of them"
         );
-        let room_bytes = ROOMY_LIMIT_BYTES.saturating_sub(limit_bytes) / 2;
+        let room_bytes = ROOMY_LIMIT_BYTES.saturating_sub(limit_bytes) * 3 / 4;
         let cache_limit_bytes = memory_limit_bytes.min(limit_bytes - room_bytes);
         // The state holds a segment's values until it is sealed, or else writes them a second time.
         let segment_bytes = (cache_limit_bytes / 32 / MIB * MIB).clamp(SEGMENT_BYTES_MIN, 64 * MIB);

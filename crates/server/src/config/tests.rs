@@ -43,7 +43,7 @@ fn a_default_segment_fits_twice_in_what_the_state_can_hold() {
     let segment = |more| config(more).unwrap().segment_bytes / MIB;
     assert_eq!(segment("--memory-limit 64GiB"), 64);
     assert_eq!(segment("--memory-limit 500MB"), 14);
-    assert_eq!(segment("--buffer-memory 64MiB --memory-limit 256MiB"), 4);
+    assert_eq!(segment("--buffer-memory 64MiB --memory-limit 256MiB"), 2);
     assert_eq!(segment("--buffer-memory 64MiB"), 2);
     assert_eq!(segment("--buffer-memory 64MiB --segment-size 8MiB"), 8);
 }
@@ -51,7 +51,7 @@ fn a_default_segment_fits_twice_in_what_the_state_can_hold() {
 #[test]
 fn a_small_memory_limit_takes_the_room_for_the_largest_calls_from_the_state() {
     let state_mib = |more| config(more).unwrap().for_store().memory_bytes >> 20;
-    assert_eq!(state_mib("--memory-limit 256MiB"), 64);
+    assert_eq!(state_mib("--memory-limit 256MiB"), 32);
     assert_eq!(state_mib("--memory-limit 512MiB"), 256);
     assert_eq!(state_mib("--buffer-memory 256MiB"), 128);
 }
