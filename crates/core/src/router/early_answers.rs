@@ -14,7 +14,7 @@ use tidemark_replica::{Name, Replica, Sample};
 use super::Router;
 use crate::call::{Answer, Call, Origin, Reply};
 use crate::message::PeerMessage;
-use crate::reply_memory::{PART_BYTES_MAX, Reservation};
+use crate::reply_memory::{Reservation, SMALL_REPLY_BYTES_MAX};
 
 #[derive(Default)]
 pub(super) struct EarlyAnswers {
@@ -43,13 +43,17 @@ impl EarlyAnswers {
 
 impl Router {
     /// Takes the answer to a write that has just been evaluated, and has changed nothing.
+    ///
+    /// A large one is not sent early. Its second copy would wait among the appends, where no reservation counts it.
     pub(super) fn answer_early(&mut self, replica: &Replica, call: &Call, answer: &Answer) {
         let (Origin::Peer(peer, id), true) = (&call.origin, self.should_followers_count()) else {
             return;
         };
         let reply = match answer {
-            Ok(Reply::Encoded(it, _)) if it.body_len() <= PART_BYTES_MAX => it.clone(),
-            Ok(Reply::Kv(it)) if it.encoded_len() <= PART_BYTES_MAX => EncodedResponse::new(it),
+            Ok(Reply::Encoded(it, _)) if it.body_len() <= SMALL_REPLY_BYTES_MAX => it.clone(),
+            Ok(Reply::Kv(it)) if it.encoded_len() <= SMALL_REPLY_BYTES_MAX => {
+                EncodedResponse::new(it)
+            }
             _ => return,
         };
         let next = Position { term: replica.term(), index: replica.next_index() };

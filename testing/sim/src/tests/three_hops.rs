@@ -2,8 +2,10 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
 
-use tidemark_core::{Operation, PeerMessage};
+use tidemark_core::{Operation, PeerMessage, SMALL_REPLY_BYTES_MAX};
+use tidemark_kv::Request;
 use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_mutant::Mutant;
 use tidemark_replica::Change;
@@ -293,6 +295,38 @@ fn a_lost_claim_takes_three_hops_too() {
             world.run_for(4 * TICK)?;
             lost += usize::from(world.last(leader).index == before + 1);
         }
+        Ok(())
+    });
+}
+
+/// Claims the only slot, which is taken, and reads it so often. Returns the size of each answer that is sent.
+fn answers_to_lost_claim(world: &mut World, reads: usize) -> Checked<Vec<usize>> {
+    let [leader, follower, ..] = world.come_to_rest::<5>()?;
+    begin_counting(world, follower)?;
+    let id = world.calls.next_id();
+    let claim = world.clients.draw_request(RequestKind::Claim, id, &mut world.rng);
+    let Request::Txn(mut claim) = claim else { unreachable!("a claim is a transaction") };
+    claim.failure = vec![claim.failure[0].clone(); reads];
+    let sizes = Rc::new(RefCell::new(Vec::new()));
+    let noted = Rc::clone(&sizes);
+    world.network.drop_if(move |_, _, message| {
+        noted.borrow_mut().extend(message.is_answer().then(|| message.weight()));
+        false
+    });
+    let claim = world.call(follower, Operation::Kv(Arc::new(Request::Txn(claim))));
+    world.run_for(TICK / 2)?;
+    world.request(leader, RequestKind::Put);
+    require_answer(world, claim, 10)?;
+    world.run_for(4 * TICK)?;
+    Ok(sizes.take())
+}
+
+#[test]
+fn only_an_answer_that_needs_no_reserved_memory_is_sent_twice() {
+    heals(&Plan { keys: 1, ..plan(5) }, |world| {
+        assert_eq!(answers_to_lost_claim(world, 1)?.len(), 2);
+        let sizes = answers_to_lost_claim(world, 128)?;
+        assert!(matches!(sizes[..], [size] if size > SMALL_REPLY_BYTES_MAX), "{sizes:?}");
         Ok(())
     });
 }
