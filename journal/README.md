@@ -176,6 +176,7 @@ These record measurements and test runs in the order in which they were made, th
 | [The store's first mutants](runs/store-mutants.md) | What the seeded test of the store catches. |
 | [Changed tests for addresses and readiness](runs/changed-tests-for-addresses-and-readiness.md) | Whether each changed test is as strict as before. |
 | [Each step on the write path, alone](runs/each-step-alone.md) | Undecoded forwards gain most. Larger batches lost. |
+| [Batches, memtables, three hops and the scheduler, each alone](runs/batches-hops-and-the-scheduler-alone.md) | Capacity nearly doubles, the p99 hardly moves, and the scheduler gains on separate disks. |
 | [Two failures after a large merge, and whether either was a regression](runs/two-failures-after-the-merge.md) | Neither was a regression. |
 | [Changed tests for leases, history and entry version 5](runs/changed-tests-for-leases-and-history.md) | Whether each changed test is as strict as before. |
 | [The main job at `03aa6f9`, against `6aff338` and PostgreSQL](runs/main-job-against-6aff338.md) | Each kind of disk, beside PostgreSQL and the floor. |

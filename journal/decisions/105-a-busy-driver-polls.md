@@ -100,3 +100,7 @@ These are whole runs of 4 s on tmpfs, in turn, on a quiet host. The newer build 
 **Twice the floor is missed.** The median is five times the floor's on this machine, where a wake-up is cheap. What remains is seven passes through a driver, of about 0.1 ms each.
 In single runs, the newer build had 1.92 / 6.30 at 80,000 writes/s, and 1.66 / 7.17 on fast disks while the host stole 7.5 s.
 With polling at 15,000 writes/s, a slow leader was still replaced in all four cases of `slow-leader`, within 0.9 to 2.3 s.
+
+## On a quiet machine
+
+[Later runs](../runs/batches-hops-and-the-scheduler-alone.md) time this change alone, in three alternating rounds.

@@ -31,3 +31,7 @@ Each batch is delivered at once. It gained 10 to 25% in three comparisons of fou
 The receiver is a real trade-off, and stays out. It takes a fifth off the median where cores are idle and wake quickly. But the budget is a p99, which it did not improve there, and
 which was worse on a busy host and on a full machine. It is one more thread for which every write can wait. [Its code](106-receiver-thread.patch), with tests, applies to `c43bc813`.
 It deserves another trial with a machine for each node.
+
+## On a quiet machine
+
+[Later runs](../runs/batches-hops-and-the-scheduler-alone.md) time this change alone, in three alternating rounds.

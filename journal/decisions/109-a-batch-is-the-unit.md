@@ -70,3 +70,7 @@ Samples with call stacks show step 2 more clearly. These are for 1.5 s at 170,00
 
 - **That eight spent batches would be enough to reuse.** Under load the rest were freed on the driver, which took 3% of it, and their lists grew afresh on the other thread. Up to 128 are now kept, if they hold little.
 - **That counting references was dear in itself.** The samples on those instructions were mostly waits for earlier stores that had missed the cache. They moved when the stores did.
+
+## On a quiet machine
+
+[Later runs](../runs/batches-hops-and-the-scheduler-alone.md) time this change alone, in three alternating rounds.

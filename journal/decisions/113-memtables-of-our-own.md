@@ -64,3 +64,7 @@ A third of what is left in `apply` was the merging of runs, before it prefetched
 - The hash index was allocated as zeroes. Each page was then read before it was written, and the kernel interrupted every core to replace its shared page of zeroes. That was 6% of the applier,
   and some of the drivers. A flush now prepares the next memtable.
 - A request for a snapshot at first never waited. A child process of one test then applied all of its entries before any snapshot was durable. It waits again once five memtables are sealed.
+
+## On a quiet machine
+
+[Later runs](../runs/batches-hops-and-the-scheduler-alone.md) time this change alone, in three alternating rounds.

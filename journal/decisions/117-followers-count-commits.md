@@ -73,3 +73,7 @@ That a follower compares hashes, and needs one voter more beside an unconfirmed 
 - The first scenario for lost claims passed without any early answer, because an idle leader confirms the usual one in a round trip. Only the soak's list of variants that were never exercised
   showed that a merge had switched them off. The scenario now drops the usual answer.
 - A shared acknowledgement can overtake its entry, mostly in relaxed mode. The first draft dropped it then. It is now kept until the entry arrives.
+
+## On a quiet machine
+
+[Later runs](../runs/batches-hops-and-the-scheduler-alone.md) time this change alone, in three alternating rounds.

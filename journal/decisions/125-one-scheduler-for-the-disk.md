@@ -59,3 +59,7 @@ Later runs compare the same "before" with `df393b0e`, which has other changes to
 | `harbor` | Shared, beside other work | 5.7 / 15.0, 1.6 s; 7.5 / 20.2, 6 s | 3.5 / 18.4, 1 s; 7.2 / 22.3, 6 s |
 
 `away`, `main` and `replaced-disk` were not run.
+
+## On a quiet machine
+
+[Later runs](../runs/batches-hops-and-the-scheduler-alone.md) time this change alone, in three alternating rounds.
