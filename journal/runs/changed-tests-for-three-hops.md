@@ -71,3 +71,5 @@ These were read, and not run again.
 |---|---|
 | `has_trimmed` and `upgrade-with-rotten-values`, in the outside check | [As strict](tests-that-were-wrong.md#two-premises-of-the-outside-check-at-62d89a7b) |
 | Three tests in `testing/faults/tests/state.rs`, which had stopped reaching the copy of tables | Stricter. Each runs both ways, with the same entries, seeds, steps and limits. The old filter of `part` is caught again, which shows that the copy is reached |
+| `an_interrupted_restore_serves_nothing_...` | As strict. It sends the same SIGKILL at the same moment, and now waits for the process to end. Its assertions are the same |
+| The simulator's late acknowledgements | Only seeds from 1,000,000 on have them. Earlier seeds draw no further random number |
