@@ -73,3 +73,4 @@ These were read, and not run again.
 | Three tests in `testing/faults/tests/state.rs`, which had stopped reaching the copy of tables | Stricter. Each runs both ways, with the same entries, seeds, steps and limits. The old filter of `part` is caught again, which shows that the copy is reached |
 | `an_interrupted_restore_serves_nothing_...` | As strict. It sends the same SIGKILL at the same moment, and now waits for the process to end. Its assertions are the same |
 | The simulator's late acknowledgements | Only seeds from 1,000,000 on have them. Earlier seeds draw no further random number |
+| Two tests in `config/tests.rs` | They hold the new sizes at 256 MiB. The system was changed there, and the case that had failed was not |
