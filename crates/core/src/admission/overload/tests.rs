@@ -108,6 +108,19 @@ fn bursts_stalls_and_a_slower_disk_refuse_nothing() {
     assert_eq!(node.offer(8, 5000).refused, 0);
 }
 
+/// See journal/bugs/a-pause-of-every-node-passes-for-a-surge.md.
+#[test]
+#[should_panic(expected = "writes were refused")]
+fn the_writes_that_waited_in_the_sockets_during_a_pause_are_no_surge() {
+    let mut node = Node::new(16.0, 2.0);
+    assert_eq!(node.offer(8, 3020).refused, 0);
+    // The overdue tick comes before the first write has been read from a socket.
+    node.now += 1000;
+    tick(&mut node.limit, node.now, node.open.len());
+    let refused = node.offer(8 + 20, 400).refused + node.offer(8, 2000).refused;
+    assert!(refused == 0, "{refused} writes were refused");
+}
+
 #[test]
 fn an_overload_ends_although_the_disk_stalls_for_a_moment_now_and_then() {
     let mut node = Node::new(16.0, 2.0);
