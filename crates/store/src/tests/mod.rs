@@ -10,6 +10,7 @@ mod counts;
 mod growth;
 mod history;
 mod mend;
+mod races;
 mod readable;
 mod store;
 mod tables;
