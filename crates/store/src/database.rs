@@ -84,7 +84,9 @@ impl DatabaseFactory {
         });
         let (mut rocks, incomplete) = (rocks?, incomplete?);
         let applied = rocks.snapshot_progress()?.position.index;
-        rocks.keep_counts(applied, !self.context.config.history.is_zero());
+        // A disk that is short of space gives up its history, and a list can be larger than its memtable.
+        let (history, space) = (self.context.config.history, self.context.free_space.clone());
+        rocks.keep_counts(applied, move || !history.is_zero() && !space.is_short());
         let list = BlobList::load(disk, path, applied)?;
         settle_pruning(disk, path, || check_rows_have_values(&rocks.db(), &list, path))?;
         let blobs =

@@ -35,6 +35,8 @@ pub(crate) struct Retention {
     source: u64,
     window: Duration,
     floor: Index,
+    /// The last entry whose undo records were [left out](Self::note_undo_left_out). It may be above the floor.
+    pub undo_lacks_through: Index,
     /// The applied index at the end of each recent interval, oldest first.
     marks: VecDeque<Index>,
     marked_at: Instant,
@@ -86,6 +88,7 @@ impl Retention {
             source: found.source,
             window,
             floor: found.floor_above_collected(recorded),
+            undo_lacks_through: Index(0),
             marks,
             marked_at: now,
             compacted: Index(0),
@@ -107,6 +110,16 @@ impl Retention {
     pub fn raise_floor(&mut self, index: Index) {
         self.has_changed |= index > self.floor && self.keeps_history();
         self.floor = self.floor.max(index);
+    }
+
+    /// Notes that entries up to `index` are applied without their undo records. The floor follows after its grace,
+    /// since watchers need only the old values. But the record that goes with those entries has the higher one.
+    ///
+    /// Entry 10 frees a slot on a full disk, and the node restarts with room. If its floor were still 5, a read at
+    /// revision 9 would show the slot as free.
+    pub fn note_undo_left_out(&mut self, index: Index) {
+        self.undo_lacks_through = index;
+        self.has_changed = true;
     }
 
     /// Lets time pass, and raises the floor as far as is due.
@@ -135,7 +148,7 @@ impl Retention {
         std::mem::take(&mut self.has_changed).then(|| {
             let mut record = Vec::new();
             if self.keeps_history() {
-                varint::put(&mut record, &[self.source, self.floor.0]);
+                varint::put(&mut record, &[self.source, self.floor.max(self.undo_lacks_through).0]);
                 self.marks.iter().for_each(|mark| varint::put(&mut record, &[mark.0]));
             }
             record

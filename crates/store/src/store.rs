@@ -398,15 +398,17 @@ impl Store {
         database.rocks.check()?;
         let mut blobs = BlobBuffer::default();
         let mut milestones = Vec::new();
-        let (keeps_history, mut compacted) = (database.retention.lock().keeps_history(), None);
+        let keeps_undo = database.retention.lock().keeps_history() && self.has_space_for_undo();
+        let (mut compacted, mut undo_left_out) = (None, None);
         for entry in entries {
             let mut writes = writes_of(entry);
             for write in &mut writes {
                 let write = write?;
                 blobs.add_write(entry, &write);
                 compacted = write.compaction().or(compacted);
-                if keeps_history || !matches!(write, Write::Undo(_)) {
-                    batch.write(entry.index, &write);
+                match write {
+                    Write::Undo(_) if !keeps_undo => undo_left_out = Some(entry.index),
+                    _ => batch.write(entry.index, &write),
                 }
             }
             blobs.add_entry(entry);
@@ -417,6 +419,9 @@ impl Store {
         }
         let mut retention = database.retention.lock();
         retention.compacted = compacted.unwrap_or(retention.compacted);
+        if let Some(index) = undo_left_out.filter(|_| retention.keeps_history()) {
+            retention.note_undo_left_out(index);
+        }
         if let Some(record) = retention.take_record() {
             batch.record(FLOOR_KEY, &record);
         }
@@ -440,6 +445,15 @@ impl Store {
         }
         self.publish(StoreView::new(database, progress, renumbering));
         Ok(milestones)
+    }
+
+    /// An undo record is a second copy of its row. If those of many deletes filled the disk, there would be no room for
+    /// the snapshot and the compaction that free both copies. Where most of the state is in blobs, deletes free more than that.
+    fn has_space_for_undo(&self) -> bool {
+        let StoreStats { table_bytes, disk_bytes, .. } = self.stats();
+        !self.is_short_of_space()
+            || 4 * table_bytes <= disk_bytes
+            || self.has_space_for(3 * table_bytes)
     }
 
     fn publish(&self, view: StoreView) {

@@ -62,6 +62,8 @@ struct Inner {
     progress: Progress,
     /// The oldest revision that it can read.
     floor: Index,
+    /// It cannot read the revisions before this one either, although it has their values.
+    undo_lacks_through: Index,
     renumbering: Arc<Renumbering>,
 }
 
@@ -86,10 +88,20 @@ impl StoreView {
         progress: Progress,
         renumbering: Arc<Renumbering>,
     ) -> Self {
-        let floor = database.retention.lock().floor(progress.position.index);
+        let retention = database.retention.lock();
+        let (floor, undo_lacks_through) =
+            (retention.floor(progress.position.index), retention.undo_lacks_through);
+        drop(retention);
         database.blobs.horizon().pin(pinned_index(floor, progress));
         let counted = database.rocks.counted_view();
-        Self(Arc::new(Inner { counted, database, progress, floor, renumbering }))
+        Self(Arc::new(Inner {
+            counted,
+            database,
+            progress,
+            floor,
+            undo_lacks_through,
+            renumbering,
+        }))
     }
 
     /// Takes the first view of a database that has just been opened.
@@ -260,7 +272,8 @@ impl History for StoreView {
     }
 
     fn undo_records(&self, span: Span<'_>) -> Box<dyn UndoCursor + '_> {
-        Box::new(Cursor::new(&self.database().rocks, &self.0.counted.records, span))
+        let Inner { database, counted, undo_lacks_through, .. } = &*self.0;
+        Box::new(Cursor::new(&database.rocks, &counted.records, span, *undo_lacks_through))
     }
 
     fn count_at(

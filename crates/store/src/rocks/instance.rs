@@ -45,8 +45,8 @@ pub(crate) struct Rocks {
     layers: Mutex<Layers>,
     /// Is held by whoever flushes, and is taken before `layers`.
     flushing: Mutex<Handover>,
-    /// Whether flushes write the lists that past counts need.
-    keeps_history: bool,
+    /// Says whether a flush is to write the list that past counts need.
+    is_list_wanted: Box<dyn Fn() -> bool + Send + Sync>,
     is_split_due: AtomicBool,
     before_flush: BeforeFlush,
     label: Label,
@@ -81,7 +81,7 @@ impl Rocks {
             table_file_bytes: options.get_target_file_size_base().into(),
             layers: layers.into(),
             flushing: handover.into(),
-            keeps_history: false,
+            is_list_wanted: Box::new(|| false),
             is_split_due: false.into(),
             before_flush,
             label,
@@ -91,13 +91,17 @@ impl Rocks {
     }
 
     /// Keeps [counts](super::counts) from now on. Call it before any write. The tables have `applied` this entry.
-    pub fn keep_counts(&mut self, applied: Index, keeps_history: bool) {
+    pub fn keep_counts(
+        &mut self,
+        applied: Index,
+        is_list_wanted: impl Fn() -> bool + Send + Sync + 'static,
+    ) {
         let view = self.view();
         // If these cannot be read, the keys are counted again. The scrub finds the damage.
         let [record, progress] = [COUNTS_KEY, PROGRESS_KEY].map(|key| view.get(key).ok().flatten());
         let counts =
             Counts::new(record.as_deref(), progress.as_deref().unwrap_or_default(), applied);
-        self.keeps_history = keeps_history;
+        self.is_list_wanted = Box::new(is_list_wanted);
         self.layers.get_mut().counts = Some(self.noting_splits(counts));
     }
 
@@ -262,8 +266,9 @@ impl Rocks {
         (self.before_flush)(last).map_err(|error| self.fail(error))?;
         self.label.update_from(&self.view());
         let old_counts = self.layers.lock().counts.clone();
-        let tally =
-            old_counts.as_deref().map(|it| Tally::new(it.clone(), last, self.keeps_history));
+        let tally = old_counts
+            .as_deref()
+            .map(|it| Tally::new(it.clone(), (last, memtable.bytes()), (self.is_list_wanted)()));
         let (records, counts) = SealedRecords::of(memtable, tally);
         handover.flush(&self.db, Box::new(records)).map_err(|error| self.fail(error))?;
 

@@ -22,23 +22,33 @@ use crate::varint;
 pub(crate) struct Cursor<'a> {
     rocks: &'a Rocks,
     records: view::Cursor<'a>,
+    /// Entries up to this one may have been applied without their records.
+    lacks_through: Index,
 }
 
 impl<'a> Cursor<'a> {
-    pub fn new(rocks: &'a Rocks, view: &'a RecordView, span: Span<'_>) -> Self {
+    pub fn new(
+        rocks: &'a Rocks,
+        view: &'a RecordView,
+        span: Span<'_>,
+        lacks_through: Index,
+    ) -> Self {
         let end = match span {
             Span::Key(key) => record_key(key, Index(u64::MAX)),
             Span::Between(_, end) => record_key(end, Index(0)),
             Span::From(_) => vec![UNDO + 1],
         };
         let first = record_key(span.start(), Index(0));
-        Self { rocks, records: view.cursor(&first, &end, Purpose::Request) }
+        Self { rocks, records: view.cursor(&first, &end, Purpose::Request), lacks_through }
     }
 }
 
 impl UndoCursor for Cursor<'_> {
     fn seek(&mut self, key: &[u8], index: Index) -> Result<Option<Undo>, Refusal> {
-        let Self { rocks, records } = self;
+        let Self { rocks, records, lacks_through } = self;
+        if index < *lacks_through {
+            return Err(Refusal::BelowFloor);
+        }
         let found = records.skip_to(&record_key(key, index + 1));
         let found = found.map_err(|error| rocks.fail_read(error))?;
         let corrupt = || rocks.fail(StoreError::damaged(rocks.path(), "an undo record is corrupt"));

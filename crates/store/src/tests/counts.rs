@@ -137,6 +137,22 @@ fn a_page_of_many_keys_is_cheap_now_in_the_past_after_a_start_and_under_recent_r
 }
 
 #[test]
+fn long_random_keys_get_no_list_and_their_past_is_not_counted_without_one() {
+    let (dir, mut rng) = (tempfile::tempdir().unwrap(), Rng::with_seed(1));
+    let (mut model, store) = (Serial::default(), open(dir.path()));
+    for _ in 0..900 {
+        let key: String = std::iter::repeat_with(|| rng.alphanumeric()).take(1000).collect();
+        model.run(&put(key, "")).unwrap();
+    }
+    catch_up(&store, &model);
+    let table_bytes = store.snapshot_and_wait().map(|_| store.stats().table_bytes).unwrap();
+    assert!(table_bytes < 1_200_000, "900 KB of keys take {table_bytes} bytes");
+    let count_at =
+        |at| store.view().count_at(Span::From(b""), Index(at), &Meter::new(Cost::UNLIMITED));
+    assert_eq!([count_at(899), count_at(900)], [Ok(None), Ok(Some(900))]);
+}
+
+#[test]
 fn the_lists_go_once_the_floor_has_passed_them() {
     let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
     let store = open(dir.path());

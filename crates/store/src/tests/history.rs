@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
-use tidemark_etcd::pb::RangeRequest;
+use tidemark_etcd::pb::{DeleteRangeRequest, RangeRequest};
 use tidemark_kv::testing::{Serial, compact, everything, put};
 use tidemark_kv::{History as _, MemoryState, Refusal, Request, Response, View, read, revision};
 use tidemark_log::{Index, Position, Term};
 
 use super::History;
+use crate::rocks::layout::LIST;
 use crate::rocks::undo_record::UNDO;
 use crate::{FetchPlan, Store, StoreConfig, StoreView};
 
@@ -125,6 +126,38 @@ fn time_a_compaction_or_a_full_disk_gives_back_all_the_space_of_history() {
         let bytes = store.poll().unwrap().disk_bytes;
         assert!(bytes < 200_000, "{bytes} bytes are left after {cause}");
     }
+}
+
+#[test]
+fn deletes_on_a_nearly_full_disk_write_no_history_and_no_read_misses_it() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+    let store = open(dir.path());
+    store.apply(&model.fill_below(128, &mut Rng::with_seed(0), 3000)).unwrap();
+    store.snapshot_and_wait().unwrap();
+    let history = |store: &Store| [UNDO, LIST].map(|prefix| super::records_of(store, prefix));
+    let (before, earlier) = (history(&store), store.view());
+
+    store.set_free_space(store.stats().table_bytes, true);
+    let (key, range_end) = ("key1".into(), "key5".into());
+    model
+        .run(&Request::DeleteRange(DeleteRangeRequest { key, range_end, prev_kv: false }))
+        .unwrap();
+    store.apply(&model.log[3000..]).unwrap();
+    store.view().database().rocks.flush_and_wait().unwrap();
+    assert!(history(&store) == before, "the deletes have taken room for their history");
+    assert_exact(&model, &earlier, Index(2000));
+    drop(earlier);
+
+    store.set_free_space(u64::MAX, false);
+    store.apply(&model.fill_below(128, &mut Rng::with_seed(1), 100)).unwrap();
+    store.snapshot_and_wait().unwrap();
+    let check = |view: StoreView| {
+        assert_eq!(list_at(&view, Index(3000)), Err(Refusal::BelowFloor));
+        assert_exact(&model, &view, Index(3001));
+    };
+    check(store.view());
+    drop(store);
+    check(open(dir.path()).view());
 }
 
 #[test]

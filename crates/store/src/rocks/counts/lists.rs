@@ -50,6 +50,8 @@ pub(super) fn read_page(
 pub(super) struct ListWriter {
     last: Index,
     records: Vec<Record>,
+    /// The size of those records.
+    bytes: usize,
     page: Vec<u8>,
     /// The key of the last change.
     key: Vec<u8>,
@@ -58,7 +60,7 @@ pub(super) struct ListWriter {
 
 impl ListWriter {
     pub fn new(last: Index) -> Self {
-        Self { last, records: Vec::new(), page: Vec::new(), key: Vec::new(), sum: 0 }
+        Self { last, records: Vec::new(), bytes: 0, page: Vec::new(), key: Vec::new(), sum: 0 }
     }
 
     /// Adds a change, whose key is no lower than the last.
@@ -73,6 +75,10 @@ impl ListWriter {
         varint::put(&mut self.page, &[2 * (self.last.0 - index.0) + u64::from(step < 0)]);
         key.clone_into(&mut self.key);
         self.sum += step;
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     /// The keys and values of the records, in order. A list without changes has none.
@@ -92,6 +98,7 @@ impl ListWriter {
 
     fn end_page(&mut self) {
         self.records.push((page_key(self.last, Some(&self.key)).into(), self.page[..].into()));
+        self.bytes += self.key.len() + self.page.len();
         self.page.clear();
     }
 }

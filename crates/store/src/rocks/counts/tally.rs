@@ -8,20 +8,26 @@ use crate::memtable::Presence;
 use crate::rocks::layout::COUNTS_KEY;
 use crate::rocks::records::Record;
 
+/// A list may take this much, and half as much as its memtable.
+///
+/// Long keys that share no prefix make a list over twice as large as their rows. It would take the room that a small disk
+/// keeps for the snapshot, and then that for the compaction which drops it.
+const LIST_BYTES_MIN: usize = 256 << 10;
+
 pub(crate) struct Tally {
     counts: Counts,
+    last: Index,
     /// The bucket of the last change.
     place: usize,
     list: Option<ListWriter>,
+    list_bytes_max: usize,
 }
 
 impl Tally {
-    /// Begins the flush of a memtable whose last entry is `last`. It writes a list only if it `keeps_history`.
-    pub fn new(mut counts: Counts, last: Index, keeps_history: bool) -> Self {
-        if !keeps_history {
-            counts.listed_after = counts.listed_after.max(last);
-        }
-        Self { counts, place: 0, list: keeps_history.then(|| ListWriter::new(last)) }
+    /// Begins the flush of a memtable of `bytes`, whose last entry is `last`.
+    pub fn new(counts: Counts, (last, bytes): (Index, usize), is_list_wanted: bool) -> Self {
+        let list = is_list_wanted.then(|| ListWriter::new(last));
+        Self { counts, last, place: 0, list, list_bytes_max: LIST_BYTES_MIN + bytes / 2 }
     }
 
     /// Takes the changes to one key, which is higher than the last.
@@ -31,6 +37,7 @@ impl Tally {
             sum += change.step;
             self.list.iter_mut().for_each(|list| list.add(key, change));
         }
+        self.list.take_if(|list| list.bytes() > self.list_bytes_max);
         if sum != 0 {
             let buckets = &mut self.counts.buckets;
             while buckets.get(self.place + 1).is_some_and(|next| *next.first <= *key) {
@@ -49,6 +56,9 @@ impl Tally {
     /// Returns the new counts, and the records that hold them, in the order of their keys.
     pub fn finish(mut self) -> (Counts, Vec<Record>) {
         self.counts.join_small_buckets();
+        if self.list.is_none() {
+            self.counts.listed_after = self.counts.listed_after.max(self.last);
+        }
         let mut records = self.list.map(ListWriter::finish).unwrap_or_default();
         records.push((COUNTS_KEY.into(), self.counts.encode().into()));
         (self.counts, records)
