@@ -28,3 +28,9 @@ A snapshot writes no list while the disk is short of space, nor one that is over
 
 **Cost** On such a disk a past revision cannot be read at all once a key has been replaced or deleted, where it could for a second or two. That includes the pieces of a very long range.
 A past count scans if the keys are long and share no prefix.
+
+## What is still open
+
+If rows are nearly all key, their deletions take as much room as they do, in the log and then in the tables. Nothing holds deletes back until a compaction has caught up.
+So deleting 170 MB of such keys in three seconds can still fill a disk of 400 MiB for good, and the operator has to make room. In three further runs of each, with about
+165,000 keys, that happened twice to 6aff338 and never with the fix. The case is `deleting-huge-keys-frees-a-full-disk`, which may pass by luck.

@@ -1,5 +1,5 @@
 """Each node's rows, counts and past revisions against a model, while its state is flushed, replaced, mended and copied."""
-import bisect, collections, functools, os, random, signal, time
+import bisect, collections, functools, os, random, shutil, signal, time
 from collections.abc import Callable
 
 from cases import case
@@ -203,7 +203,7 @@ def faults_of(rig: Rig, ledger: Ledger, draw: random.Random) -> Faults:
         backups.append(rig.root / f"backup{len(backups)}")
         each(one, [backups[-1], f"{backups[-1]}-b"])
         for old in (base, f"{backups[-1]}-b"):
-            os.system(f"rm -rf {old}")
+            shutil.rmtree(old, ignore_errors=True)
 
     def compact(n: Node) -> None:
         n.etcd.call("KV/Compact", encode((1, draw.choice(ledger.revisions[-500:]))))
@@ -217,17 +217,18 @@ ALL = f"{RETURNS} kill_all fill_disk rebuild damage_table back_up compact"
 
 
 @case("rows-through-crashes", faults="kill kill_all fill_disk compact back_up")
+@case("rows-in-large-memtables", faults="kill come_back compact back_up", buffer_memory="2GiB", segment_size="16MiB")
 @case("rows-through-returns", faults=RETURNS)
 @case("rows-through-mends", faults="damage_table rebuild kill", scrub_rate="64MiB")
 @case("rows-with-a-short-history", faults=ALL, history_retention="4s", scrub_rate="64MiB")
 @case("rows-through-an-upgrade", faults=ALL, is_upgraded=True, scrub_rate="64MiB")
 def rows_through(rig: Rig, faults: str, is_upgraded: bool = False, **flags: str) -> str:
-    """One client puts, deletes and leases among 60,000 keys on nodes with tiny memtables, which fail in turn. Every listing and count, at any
+    """One client puts, deletes and leases among 60,000 keys on nodes that fail in turn, most with tiny memtables. Every listing and count, at any
     revision, must be the model's. So must those of a restored backup and of a recovered disk. ROWS_SEED repeats a seed, and ROWS_SECONDS makes a soak."""
     seed, new = os.environ.get("ROWS_SEED") or str(random.randrange(1 << 30)), rig.binary
     print("seed", seed)
     rig.binary = control(os.environ.get("OLD_BINARY"), "no OLD_BINARY") if is_upgraded else new
-    nodes = rig.cluster(3, buffer_memory="32MiB", segment_size="2MiB", log_retain="4MiB", **flags)
+    nodes = rig.cluster(3, **{"buffer_memory": "32MiB", "segment_size": "2MiB", "log_retain": "4MiB"} | flags)
     draw, ledger = random.Random(f"{seed}/faults"), Ledger(nodes, seed)
     auditor, failures = Auditor(ledger, f"{seed}/reads"), list[Exception]()
     for _ in range(600):
@@ -271,6 +272,7 @@ def rows_through(rig: Rig, faults: str, is_upgraded: bool = False, **flags: str)
 
 
 @case("deleting-short-values-frees-a-full-disk", megabytes=150, key_bytes=24)
+@case("deleting-huge-keys-frees-a-full-disk", megabytes=400, key_bytes=1000)
 @case("deleting-long-keys-frees-a-full-disk", megabytes=300, key_bytes=200)
 def deletes_free_rows(rig: Rig, megabytes: int, key_bytes: int) -> str:
     """Random keys with values of 40 bytes fill the disk of a node with the default memory. All are then deleted, a hundredth at a time,
