@@ -184,3 +184,4 @@ These record measurements and test runs in the order in which they were made, th
 | [What the builds with one fsync missed](runs/misses-with-one-fsync.md) | Failover, bursts, hostile clients, overload and five VMs, before decision 68. |
 | [Kubernetes on five nodes](runs/kubernetes.md) | A real control plane through faults, beside etcd. |
 | [Changed tests for three hops, batches and memtables](runs/changed-tests-for-three-hops.md) | One timing had been relaxed to get a pass, and is restored. One test of overload is milder by design. |
+| [An attempt to break the store at `62d89a7`](runs/check-of-the-store-at-62d89a7b.md) | No wrong row, count or past read. Deletes filled a nearly full disk with their history. |
