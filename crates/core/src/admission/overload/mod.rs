@@ -184,7 +184,7 @@ impl Usual {
     }
 }
 
-/// The latest periods, in each of which the node was behind.
+/// The latest periods, in each of which the node was behind. The sums also cover the period before those.
 #[derive(Default)]
 struct Streak {
     periods: u32,
@@ -452,13 +452,16 @@ impl WriteLimit {
             arrived @ 1.0.. if is_long || period.was_full => CATCHING_UP_SHARE * arrived + 1.0,
             arrived => KEEPING_UP_SHARE * arrived,
         };
+        let length = self.clock.saturating_sub(period.began);
         if period.served as f64 >= enough {
-            self.streak = Streak::default();
+            // If the process stood still in this period, its writes are still in the sockets.
+            let arrived = period.arrived;
+            self.streak = Streak { periods: 0, length, arrived, served: arrived };
             return;
         }
         let streak = &mut self.streak;
         streak.periods += 1;
-        streak.length += self.clock.saturating_sub(period.began);
+        streak.length += length;
         streak.arrived += period.arrived;
         streak.served += period.served;
 

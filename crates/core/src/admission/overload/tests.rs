@@ -108,9 +108,7 @@ fn bursts_stalls_and_a_slower_disk_refuse_nothing() {
     assert_eq!(node.offer(8, 5000).refused, 0);
 }
 
-/// See journal/bugs/a-pause-of-every-node-passes-for-a-surge.md.
 #[test]
-#[should_panic(expected = "writes were refused")]
 fn the_writes_that_waited_in_the_sockets_during_a_pause_are_no_surge() {
     let mut node = Node::new(16.0, 2.0);
     assert_eq!(node.offer(8, 3020).refused, 0);
