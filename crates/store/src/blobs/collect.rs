@@ -266,7 +266,8 @@ impl<T: BlobTombstones> Collector<'_, T> {
         if kept_bytes > rewrite.kept_bytes_max {
             for (input, found) in inputs.iter().zip(&liveness) {
                 let dropped_bytes = input.record().value_bytes.saturating_sub(found.kept_bytes());
-                input.set_dead_bytes(dropped_bytes + found.kept_dead_bytes());
+                let dead_bytes = dropped_bytes + found.kept_dead_bytes();
+                input.correct_dead_bytes(found.estimated_dead_bytes, dead_bytes);
             }
             let seen = (horizon, self.catalog.buffered_through());
             let retained = |file: Liveness| Retained::new(seen, file.kept_bytes(), file.kept_dead);

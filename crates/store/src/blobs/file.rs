@@ -109,8 +109,9 @@ impl BlobFile {
         self.dead_bytes.fetch_add(bytes, Relaxed);
     }
 
-    pub fn set_dead_bytes(&self, bytes: u64) {
-        self.dead_bytes.store(bytes, Relaxed);
+    /// Replaces an earlier `estimate` by what was `found`, and keeps what flushes have added since.
+    pub fn correct_dead_bytes(&self, estimate: u64, found: u64) {
+        self.dead_bytes.fetch_add(found.wrapping_sub(estimate), Relaxed);
     }
 
     /// Opens the `.values` file for a caller that reads much of it once.

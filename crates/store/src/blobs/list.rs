@@ -50,7 +50,8 @@ pub(super) struct BlobRecord {
     pub last: Index,
     /// The total size of its blobs.
     pub value_bytes: u64,
-    /// How much of that has been replaced. It is an estimate, because a replay counts some blobs twice.
+    /// How much of that has been replaced. It is an estimate, because a replay counts some blobs twice. The collector
+    /// corrects one that is too high, but may never look at a file whose estimate is too low.
     pub dead_bytes: u64,
     pub values: FileSum,
     pub slots: FileSum,
@@ -125,9 +126,8 @@ impl BlobList {
         self.through = snapshot;
         self.records.retain(|record| record.first <= snapshot);
         if let Some(record) = self.records.last_mut().filter(|record| record.last > snapshot) {
-            let entries = |from: Index| (record.last.0 - from.0) as f64;
-            let share = entries(snapshot) / entries(record.first);
-            record.dead_bytes += (record.value_bytes as f64 * share) as u64;
+            // Only its slots say how much is cut off. The collector reads them, since the file now seems empty.
+            record.dead_bytes = record.value_bytes;
             record.last = snapshot;
         }
         self

@@ -428,3 +428,40 @@ fn a_collector_in_debt_does_not_pause() {
     // A page fault may have to wait too, so one of a few tries has to be clean.
     assert!((0..10).any(|_| sleeps_in_first_rewrite(128) < 8));
 }
+
+#[test]
+fn a_file_that_a_crash_has_cut_back_goes_once_its_blobs_are_replaced() {
+    let node = Node::new(1, config());
+    node.put(0..20, 1000);
+    let rows = node.rows();
+    // This is one entry in 21, but nearly all of the file.
+    node.put([20], 800_000);
+    node.snapshot_at(rows);
+    let node = node.restart();
+    node.put(0..=20, 0);
+    node.snapshot();
+    node.collect(|_| {});
+    assert_eq!(node.sizes(), []);
+}
+
+#[test]
+fn correcting_an_estimate_forgets_no_blob_that_is_replaced_meanwhile() {
+    let node = Node::new(1, config());
+    node.put(0..100, 1000);
+    node.snapshot();
+    // The replay counts these a second time, so the file seems worth a rewrite.
+    node.put(0..20, 0);
+    node.blobs.prepare_snapshot().unwrap();
+    let node = node.restart();
+    node.snapshot();
+    let mut rest = Some(20..100);
+    node.collect(|_| {
+        if let Some(keys) = rest.take() {
+            node.put(keys, 0);
+            node.snapshot();
+        }
+    });
+    assert_eq!(rest, None);
+    node.collect(|_| {});
+    assert_eq!(node.sizes(), []);
+}

@@ -357,7 +357,17 @@ impl Cluster {
                 node.store().collect_garbage_now().unwrap();
                 node.store().damage().damaged_files == 0
             });
-            assert_eq!(node.store().view().database().blobs.disk_bytes(), 0, "garbage has leaked");
+            let database = node.store().view().database().clone();
+            let (blobs, rows) = (&database.blobs, &database.rocks);
+            assert_eq!(
+                blobs.disk_bytes(),
+                0,
+                "garbage has leaked: {} has the tombstones {:?} at {}",
+                blobs.with_list(|list| format!("{list:?}")),
+                rows.blob_tombstones(Index(0), Index(self.last() as u64)),
+                self.last(),
+            );
+            drop(database);
             eventually("its files go", || {
                 node.store().poll().unwrap();
                 node.files("", ".values").is_empty()
