@@ -32,7 +32,7 @@ pub const FIRST_HEAVY_LOG_SEED: u64 = 110_000;
 /// Every other ten thousand seeds from this one on also read past revisions, and raise floors at random.
 pub const FIRST_PAST_READING_SEED: u64 = 60_000;
 
-/// In the seeds from this one on, the followers hear of each other's acknowledgements long before the leader.
+/// In as many seeds from this one on, the followers hear of each other's acknowledgements long before the leader.
 pub const FIRST_LATE_ACK_SEED: u64 = 1_000_000;
 
 #[derive(Clone, Debug)]
@@ -155,7 +155,7 @@ impl Plan {
             extra_log_bytes: pick(rng, [0, 0, 0, 16 << 10]),
             unreadable_per_mille: pick(rng, [0, 0, 0, 50]),
         };
-        if seed >= FIRST_LATE_ACK_SEED { plan.with_late_acks(rng) } else { plan }
+        if seed / FIRST_LATE_ACK_SEED == 1 { plan.with_late_acks(rng) } else { plan }
     }
 
     /// Many calls then begin after a follower has answered a write, and before the leader has committed it.
