@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use crc_fast::{CrcAlgorithm, Digest};
-use tidemark_disk::{AlignedBuf, Disk, File, OpenMode};
+use tidemark_disk::{AlignedBuf, Disk, File, OpenMode, RealDisk};
 
 use crate::durable::read_exact;
 use crate::error::{At, StoreError};
@@ -34,6 +34,13 @@ pub struct FileInfo {
 }
 
 impl FileInfo {
+    /// Reads all of it in `directory`, and fails unless it matches its checksum.
+    pub(crate) fn read_through(&self, directory: &Path) -> Result<(), StoreError> {
+        let mut file = CheckedFile::open(Arc::new(RealDisk), directory, self)?;
+        while file.next_piece()?.is_some() {}
+        Ok(())
+    }
+
     /// Compares what was read or received with what this file should be.
     pub(crate) fn verify(&self, path: &Path, size: u64, digest: &Digest) -> Result<(), StoreError> {
         let (crc, expected) = (digest.finalize() as u32, self.crc);

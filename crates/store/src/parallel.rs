@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use crate::error::StoreError;
 
 /// Each thread reads the disk about half of the time, so these keep two or three cores busy.
-const THREADS_MAX: usize = 6;
+pub(crate) const THREADS_MAX: usize = 6;
 
 /// Runs `work` on each job, with a `start` value for each thread, and returns those values.
 pub(crate) fn fold_in_parallel<J: Sync, T: Send>(

@@ -24,13 +24,13 @@ use tidemark_kv::{Membership, Progress, ValueId, Write, writes_of};
 use tidemark_log::{Index, Position, Reader};
 
 use crate::blobs::{BlobContext, BlobList, Copies, ReadableBlobs, Slot};
-use crate::checksum::CheckedFile;
 use crate::config::StoreConfig;
 use crate::database::{ReadOnlyDatabase, create_empty, create_rows, open_rows};
 use crate::directory::StateDirectory;
 use crate::durable;
 use crate::error::{At, StoreError, twice};
 use crate::format::write_format_file;
+use crate::parallel::{THREADS_MAX, fold_in_parallel};
 use crate::renumbering::Renumbering;
 use crate::rocks::layout::{self, BLOB_TOMBSTONE, Batch, Gap, OTHER_ROW, ROW};
 use crate::rocks::{
@@ -441,11 +441,9 @@ fn read_sound_rows(
     let repaired = ManifestRepair::needed(path)?.map(|repair| repair.preview(path)).transpose()?;
     let (opened, config) = (repaired.as_ref().map_or(path, TempDir::path), StoreConfig::small());
     let db = open_rows(opened, &config, &options::block_cache(&config))?;
-    for table in TableFiles::read(&db, opened)?.tables {
-        let mut file = CheckedFile::open(Arc::new(RealDisk), path, &table)?;
-        while let Some(piece) = file.next_piece()? {
-            on_bytes(piece.len());
-        }
+    for tables in TableFiles::read(&db, opened)?.tables.chunks(THREADS_MAX) {
+        fold_in_parallel(tables, || (), |(), table| table.read_through(path))?;
+        on_bytes(tables.iter().map(|table| table.size as usize).sum());
     }
     let progress = snapshot_progress(&db, path)?;
     Ok((Source::Sound(db, repaired), progress))

@@ -37,6 +37,27 @@ pub(crate) trait Rows {
 
     /// The blobs that have tombstones, in order.
     fn replaced(&self) -> Stream<'_, ValueId>;
+
+    /// Adds the blobs of all rows to an `empty` tally. It also runs `meanwhile`, unless it fails first.
+    fn tally(&self, empty: &Tally, meanwhile: &mut dyn FnMut()) -> Result<Tally, StoreError> {
+        tally_in_turn(self.references(), empty).inspect(|_| meanwhile())
+    }
+}
+
+/// Adds `references` to an `empty` tally, on this thread.
+pub(crate) fn tally_in_turn(
+    references: Stream<'_, Reference>,
+    empty: &Tally,
+) -> Result<Tally, StoreError> {
+    let mut tally = empty.clone();
+    for reference in references {
+        tally.extend([unchecked(reference?)]);
+    }
+    Ok(tally)
+}
+
+fn unchecked((id, len): Reference) -> Slot {
+    Slot::with_check(id, 0, len, NO_CHECK)
 }
 
 /// A blob on which the rows and the blob files disagree.
@@ -130,21 +151,18 @@ pub(super) fn compare(
 ) -> Result<(), StoreError> {
     // The place after the last file stands for the entries beyond it, and holds nothing.
     let mut held = |place| if place < ends.len() { held(place) } else { Ok(Vec::new()) };
-    let unchecked = |(id, len): Reference| Slot::with_check(id, 0, len, NO_CHECK);
-    let mut tally = Tally::new(ends.iter().copied());
-    for reference in rows.references() {
-        tally.extend([unchecked(reference?)]);
-    }
+    let (mut tombstones, mut live_sums) = (Tombstones::of(rows)?, Ok(Vec::new()));
+    let tally = rows.tally(&Tally::new(ends.iter().copied()), &mut || {
+        let sum = |place| {
+            let live = tombstones.without_replaced(held(place)?)?;
+            Ok(Sum::of(live.into_iter().map(unchecked)))
+        };
+        live_sums = (0..=ends.len()).map(sum).collect::<Result<_, StoreError>>();
+    })?;
     let (sums, place_of) = (tally.sums(), |(id, _): Reference| tally.place_of(id.index));
-
-    let mut tombstones = Tombstones::of(rows)?;
-    let mut differing = Vec::new();
-    for (place, referenced) in sums.iter().enumerate() {
-        let live = tombstones.without_replaced(held(place)?)?;
-        if !Sum::of(live.into_iter().map(unchecked)).has_ids_of(*referenced) {
-            differing.push(place);
-        }
-    }
+    let live_sums = live_sums?;
+    let differing: Vec<_> =
+        (0..sums.len()).filter(|place| !live_sums[*place].has_ids_of(sums[*place])).collect();
 
     let (mut tombstones, mut differing) = (Tombstones::of(rows)?, &differing[..]);
     while !differing.is_empty() {

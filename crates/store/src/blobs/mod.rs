@@ -66,7 +66,7 @@ mod writer;
 
 pub(crate) use self::buffer::{BlobBuffer, is_blob};
 pub(crate) use self::census::{
-    Reference, Rows, Stream, check_rows_have_values, files_add_up_to, find_orphans,
+    Reference, Rows, Stream, check_rows_have_values, files_add_up_to, find_orphans, tally_in_turn,
 };
 pub(crate) use self::context::BlobContext;
 pub(crate) use self::damage::DAMAGE_FILE;

@@ -2,12 +2,14 @@
 
 use std::ops::Range;
 use std::path::Path;
+use std::thread;
 
 use rust_rocksdb::{DB, IteratorMode, ReadOptions};
 use tidemark_kv::{Row, ValueId};
 
 use super::layout::{BLOB_TOMBSTONE, ROW, decode_blob_tombstone, decode_row_and_check};
-use crate::blobs::{Reference, Rows, Stream};
+use super::scan::tally_rows;
+use crate::blobs::{Reference, Rows, Stream, Tally, tally_in_turn};
 use crate::error::{At, StoreError};
 
 /// A key and its value, as [`layout`](super::layout) defines them.
@@ -30,6 +32,11 @@ pub(crate) trait Records {
 
     /// The database's directory.
     fn path(&self) -> &Path;
+
+    /// RocksDB, if that reads them. Several threads may then read at once.
+    fn as_db(&self) -> Option<&DB> {
+        None
+    }
 
     /// The value of one of the keys that are a single byte.
     fn find(&self, key: &[u8]) -> Result<Option<Box<[u8]>>, StoreError> {
@@ -63,6 +70,18 @@ impl<T: Records + ?Sized> Rows for &T {
             Ok(decode_blob_tombstone(&key, &bytes).ok_or_else(|| corrupt(self.path()))?.0)
         }))
     }
+
+    fn tally(&self, empty: &Tally, meanwhile: &mut dyn FnMut()) -> Result<Tally, StoreError> {
+        thread::scope(|scope| {
+            let builder = thread::Builder::new().name("transfer".into());
+            let spawn = |db| builder.spawn_scoped(scope, move || tally_rows(db, empty)).ok();
+            let Some(other) = self.as_db().and_then(spawn) else {
+                return tally_in_turn(self.references(), empty).inspect(|_| meanwhile());
+            };
+            meanwhile();
+            other.join().expect("a tally does not panic")
+        })
+    }
 }
 
 impl Records for DB {
@@ -76,6 +95,10 @@ impl Records for DB {
 
     fn path(&self) -> &Path {
         DB::path(self)
+    }
+
+    fn as_db(&self) -> Option<&DB> {
+        Some(self)
     }
 }
 

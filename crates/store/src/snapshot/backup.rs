@@ -1,5 +1,6 @@
 //! A backup: a directory with the files of a database, and their [`Listing`].
 
+use std::collections::HashSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -9,7 +10,7 @@ use tidemark_disk::RealDisk;
 use tidemark_kv::Membership;
 
 use super::incoming::{files_in, mirrors_in};
-use super::listing::{LISTING, Listing, is_blob_file};
+use super::listing::{LISTING, Listing, is_blob_file, is_table};
 use crate::blobs::{DamageReport, Mirror, recorded_damage};
 use crate::checksum::{CheckedFile, FileInfo};
 use crate::config::StoreConfig;
@@ -40,8 +41,7 @@ impl Backup {
 
     /// Makes a backup of the database in `path`, by writing its listing. Other files there are removed.
     pub(crate) fn of_database(path: &Path, listing: Listing) -> Result<Self, StoreError> {
-        let listed: std::collections::HashSet<_> =
-            listing.files.iter().map(|file| path.join(&file.name)).collect();
+        let listed: HashSet<_> = listing.files.iter().map(|file| path.join(&file.name)).collect();
         for unlisted in durable::list(&RealDisk, path)?.iter().filter(|it| !listed.contains(*it)) {
             fs::remove_file(unlisted).at(unlisted)?;
         }
@@ -90,15 +90,28 @@ impl Backup {
     /// Reads every byte, checks that its files are the database that it lists, and that each row has its
     /// value. Returns the values that it records as missing. It changes nothing.
     pub fn verify(&self, on_bytes: &mut dyn FnMut(usize)) -> Result<Vec<LostValue>, StoreError> {
-        for info in self.listing.files.iter().filter(|info| !is_blob_file(&info.name)) {
-            let mut file = self.open(info)?;
-            while file.next_piece()?.is_some() {}
-        }
+        let (tables, others): (Vec<_>, Vec<_>) = (self.listing.files.iter())
+            .filter(|info| !is_blob_file(&info.name))
+            .partition(|info| is_table(&info.name));
+        others.iter().try_for_each(|info| info.read_through(&self.path))?;
+        let read = self.read_database(on_bytes);
+        // The listing may have a table that the database lacks. After a failure, a bad table is the cause to name.
+        let is_read = |table| read.as_ref().is_ok_and(|(_, files)| files.contains(table));
+        let mut unread = tables.into_iter().filter(|table| !is_read(*table));
+        unread.try_for_each(|table| table.read_through(&self.path))?;
+        read.map(|(lost_values, _)| lost_values)
+    }
+
+    /// Returns the values that are recorded as missing, and the files that it has read.
+    fn read_database(
+        &self,
+        on_bytes: &mut dyn FnMut(usize),
+    ) -> Result<(Vec<LostValue>, HashSet<FileInfo>), StoreError> {
         let state = ReadableState::read(&self.path, &[], on_bytes)?;
         state.faults().first().cloned().map_or(Ok(()), Err)?;
         let config = StoreConfig::small();
-        self.listing.open_database(&self.path, &config, &block_cache(&config))?;
-        Ok(state.lost_values().to_vec())
+        let database = self.listing.open_database(&self.path, &config, &block_cache(&config))?;
+        Ok((state.lost_values().to_vec(), database.data_files()?.into_iter().collect()))
     }
 
     /// The latest membership entry that it has applied.

@@ -322,3 +322,27 @@ fn a_backup_uses_its_checkpoint_while_one_step_is_held_up() {
     Store::back_up(&donor, FetchPlan::default(), Some(&base), work.path()).unwrap();
     assert!(was_used.into_inner());
 }
+
+#[test]
+fn verifying_names_a_bad_table_even_one_that_only_the_listing_has() {
+    let (_, store, _dir) = filled();
+    let (backup, _work) = back_up(&store);
+    let (table, extra) = (&files_named(backup.path(), ".sst")[0], backup.path().join("999999.sst"));
+    let bytes = fs::read(table).unwrap();
+    fs::write(&extra, &bytes).unwrap();
+    let mut listing = backup.listing().clone();
+    let (size, crc) = (bytes.len() as u64, crc32c(&bytes));
+    listing.files.push(FileInfo { name: "999999.sst".into(), size, crc });
+    fs::write(backup.path().join(Backup::LISTING), listing.encode()).unwrap();
+    let backup = Backup::load(backup.path()).unwrap();
+    assert_eq!(backup.verify(&mut |_| {}), Ok(Vec::new()));
+
+    for bad in [table, &extra] {
+        for offset in [3, size - 3] {
+            flip(bad, offset as _);
+            let error = backup.verify(&mut |_| {}).unwrap_err();
+            assert!(matches!(&error, StoreError::Damaged { path, .. } if path == bad), "{error}");
+            fs::write(bad, &bytes).unwrap();
+        }
+    }
+}
