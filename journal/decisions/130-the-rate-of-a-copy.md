@@ -29,3 +29,4 @@ Six files have up to 36 requests under way. A donor that is held to 1 MiB/s woul
 ## What is left
 
 A rebuild has met the target in one short run without a cap, and missed it in one with the defaults. A backup misses the target if its verification counts, which reads all of it once more after the copy. It also has one donor, which serves twelve requests at a time.
+[Decision 128](128-verifying-a-backup.md) has later figures.
