@@ -126,6 +126,8 @@ the next number.
 | 123 | [The front of a node under untuned loads](decisions/123-untuned-shapes.md) | Clients stay on a follower's driver, and `h2` stays. |
 | 125 | [One scheduler for the disk](decisions/125-one-scheduler-for-the-disk.md) | Classes with floors, rates that follow the log's latency, and turns. Supersedes 67. |
 | 126 | [What a disk adds to a write](decisions/126-what-a-disk-adds.md) | Fast disks add 2.5 fsyncs, and the rest is waiting for cores. A narrow disk is written ahead of the fsync. |
+| 127 | [The bursts after a roll](decisions/127-bursts-after-a-roll.md) | Staggered rolls, a copy in turns and a deleter in turns were built, not shown to gain, and kept as patches. |
+| 128 | [Verifying a backup](decisions/128-verifying-a-backup.md) | Tables are read once, and rows beside values. 415 MB/s still misses 560. |
 | 129 | [A return fetches the rows that changed](decisions/129-a-return-fetches-changed-rows.md) | Rows by revision, hashes of ranges and sketches won against a journal of keys. |
 | 130 | [The rate of a rebuild and of a backup](decisions/130-the-rate-of-a-copy.md) | Six files are copied at once. |
 | 131 | [Old log still comes from the leader alone](decisions/131-old-log-comes-from-the-leader.md) | The receiver is the limit, so streaming from followers was not built. |
@@ -185,3 +187,5 @@ These record measurements and test runs in the order in which they were made, th
 | [Kubernetes on five nodes](runs/kubernetes.md) | A real control plane through faults, beside etcd. |
 | [Changed tests for three hops, batches and memtables](runs/changed-tests-for-three-hops.md) | One timing had been relaxed to get a pass, and is restored. One test of overload is milder by design. |
 | [An attempt to break the store at `62d89a7`](runs/check-of-the-store-at-62d89a7b.md) | No wrong row, count or past read. Deletes filled a nearly full disk with their history. |
+| [An attempt to break three hops, batches, overload and watches](runs/attack-on-three-hops-and-batches.md) | No lost write or wrong answer. Two lesser bugs are fixed. Two fault runs on a starved machine refused writes. |
+| [The outside check at `62d89a7`](runs/outside-check-62d89a7.md) | No random run lost a write or gave a wrong answer. A resumed backup dropped a last copy, and a node passed a small memory limit. Both are fixed. |
