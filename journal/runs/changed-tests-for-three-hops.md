@@ -72,7 +72,7 @@ These were read, and not run again.
 | `has_trimmed` and `upgrade-with-rotten-values`, in the outside check | [As strict](tests-that-were-wrong.md#two-premises-of-the-outside-check-at-62d89a7b) |
 | Three tests in `testing/faults/tests/state.rs`, which had stopped reaching the copy of tables | Stricter. Each runs both ways, with the same entries, seeds, steps and limits. The old filter of `part` is caught again, which shows that the copy is reached |
 | `an_interrupted_restore_serves_nothing_...` | As strict. It sends the same SIGKILL at the same moment, and now waits for the process to end. Its assertions are the same |
-| The simulator's late acknowledgements | Only seeds from 1,000,000 to 1,999,999 have them. The others draw no further random number |
+| The simulator's late acknowledgements | Only seeds from 1,000,000 to 1,999,999 have them. The others draw no further random number. [One old record](../bugs/serializable-reads-went-back.md) names 50 seeds in that range, which are other runs now. No test did |
 | Two tests in `config/tests.rs` | They hold the new sizes at 256 MiB. The system was changed there, and the case that had failed was not |
 | The store's check for leaked garbage | The same assertion, with a longer message. Its failure was fixed in the collector |
 | `the_writes_that_waited_in_the_sockets_during_a_pause_are_no_surge` | Stricter: it is no longer expected to fail, and its body is the same |
