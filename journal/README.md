@@ -189,3 +189,4 @@ These record measurements and test runs in the order in which they were made, th
 | [An attempt to break the store at `62d89a7`](runs/check-of-the-store-at-62d89a7b.md) | No wrong row, count or past read. Deletes filled a nearly full disk with their history. |
 | [An attempt to break three hops, batches, overload and watches](runs/attack-on-three-hops-and-batches.md) | No lost write or wrong answer. Two lesser bugs are fixed. Two fault runs on a starved machine refused writes. |
 | [The outside check at `62d89a7`](runs/outside-check-62d89a7.md) | No random run lost a write or gave a wrong answer. A resumed backup dropped a last copy, and a node passed a small memory limit. Both are fixed. |
+| [The outside check at `d6a16e4`](runs/outside-check-d6a16e4.md) | No random run lost a write or gave a wrong answer. One case failed, because its own clients read too slowly. Two fault runs that had failed on a starved machine passed on a quieter one. |
