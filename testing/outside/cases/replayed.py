@@ -156,6 +156,7 @@ def replayed(rig, writes, value_bytes):
     for _ in range(60):
         last = insist(nodes[0].etcd.put, "0", "x").revision()
     for stream in streams:
+        stream.may_stall = False  # The limit below is on the nodes, and not on their clients.
         stream.requests.put(encode((3, b"")))
     require(until(lambda: all(it.reported >= last for it in streams), 90), lambda: f"no report of progress: {[(it.reported, it.ended) for it in streams]}")
     events = replay(answered)
