@@ -1,7 +1,7 @@
 # The outside check at `d6a16e46`
 
 This repeats [the check at `62d89a7b`](outside-check-62d89a7.md) after the last fixes. Somebody who wrote none of the code ran every case once, with new seeds.
-No recorded run lost an acknowledged write beyond a relaxed cluster's `possible_loss`, or gave a wrong answer. **One case failed, through a fault of the case that is still there.** The verdicts on causes are model-labelled.
+No recorded run lost an acknowledged write beyond a relaxed cluster's `possible_loss`, or gave a wrong answer. **One case failed, through a fault of the case that has since been mended.** The verdicts on causes are model-labelled.
 
     OLD_BINARY=build-of-e089171 testing/outside/run --binary build --known-issues --jobs 12
 
@@ -33,7 +33,17 @@ As a diagnosis, a copy of the case played the same seed three times. It printed 
 | The comparison with the replay | All 29,862 replies and about 150,000 events agreed |
 
 So the nodes were not what the streams waited for. These runs are no pass of the case, and the failed run ended before its own comparison with the replay.
-**The case was not changed, and fails again whenever a slow stream has much over 9,000 replies left at the end.** The mend would be to stop the sleeping after the last write, and keep the 90 s. Someone other than its author has to check that.
+
+`851e25a3` stops the sleeping after the last write, and keeps the 90 s. Somebody who did not write it checked it. **The case was wrong, and the new one is as strict about every reply, event and report.** It is [milder in two small things](tests-that-were-wrong.md#slow-clients-that-used-up-the-nodes-time).
+Each of these ran once, at load averages of about 20 to 60. The third had its seed set, and its counts printed, by an edit that was not committed.
+
+| Case | Seed | Result | Replies | Events |
+|---|---:|---|---:|---:|
+| `replayed-small` | 731141663 | Passed | 30,029 | 90,894 |
+| `replayed-large` | 2115778425 | Passed | 5,970 | 19,265 |
+| `replayed-small` | 578279216, which had failed | Passed | 29,862 | 150,561 |
+
+In the third, the slow streams had 11,150 and 10,802 replies left after the last write. The old case would have slept through about 110 s on each. All six streams had their last report after 2.3 s.
 
 ## Seeds 81001 and 81003 of the fault runner
 

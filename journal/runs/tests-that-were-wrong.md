@@ -768,3 +768,13 @@ The other four filters apply to both ways. The two other tests are the power cut
 At a load average of 350, the restore still held the directory's lock. The node refused to start with "is in use by another process", which was true, and not with the advice that the test requires.
 
 The test now waits for the process, as a shell or a service manager does. The moment of the kill, the limits and every assertion are the same. No other end-to-end test starts anything in the directory of a program that it has only dropped.
+
+## Slow clients that used up the nodes' time
+
+`replayed-small` [failed with seed 578279216](outside-check-d6a16e4.md#replayed-small-outruns-its-own-clients). Its slow streams read about 100 replies a second, had about 11,000 left, and were allowed 90 s for the last report of progress.
+`851e25a3` has them stop sleeping after the last write. Somebody who did not write it checked it. The verdict is model-labelled.
+
+**The case was wrong, and the new one is as strict about every reply, event and report.** A node that sent everything at once would have failed too. The limit, the writes, the stalls during them and the comparison with the replay are unchanged, and the last report must still follow the whole backlog.
+
+- **By running:** both `replayed` cases passed once with new seeds, and `replayed-small` once with that seed. Its backlog was read in 2.3 s.
+- **Milder in two things:** the nodes now have all of the 90 s, of which the sleeping took a chance share. And no stream stalls after the writes, so a fault that needs a further minute of slow reading would not show. The old case met that only with some seeds.
