@@ -63,7 +63,7 @@ The load average was 18 to 74, against about 150 then. That fits the view that t
 
 ## Not checked
 
-The upgrade from `6aff338` was not run again: `OLD_BINARY` was e089171. [What no case judges](outside-check-62d89a7.md#not-checked) is as before.
+The upgrade from `6aff338` was not part of this run: `OLD_BINARY` was e089171. [What no case judges](outside-check-62d89a7.md#not-checked) is as before.
 
 ## The upgrade from `6aff338`
 
