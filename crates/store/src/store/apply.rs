@@ -1,0 +1,218 @@
+//! Applies entries, takes snapshots, and starts the background work that is due.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use tidemark_kv::{History, Progress, View, Write, kind, writes_of};
+use tidemark_log::{Entry, Index, Position};
+
+use super::Store;
+use crate::blobs::BlobBuffer;
+use crate::error::StoreError;
+use crate::renumbering::Renumbering;
+use crate::rocks::layout::{Batch, FLOOR_KEY, RENUMBERING_KEY};
+use crate::stats::StoreStats;
+use crate::view::StoreView;
+
+impl Store {
+    /// Applies the entries that follow the last one applied, all or none. It reads nothing.
+    /// Returns the progress at each [milestone](Progress::is_milestone) among them.
+    pub fn apply(&self, entries: &[Entry]) -> Result<Vec<Progress>, StoreError> {
+        let mut batch = self.writer.lock();
+        batch.clear();
+        self.write(&mut batch, self.progress(), entries, None)
+    }
+
+    /// Records that this is a seed's state, of which the revisions from `index` on may never have committed.
+    /// The record is durable no later than any entry that is applied after it.
+    ///
+    /// Otherwise a seed that loses its log, and is recovered again, would take all of them for committed.
+    ///
+    /// From `contested` on, another leader may have given the same revisions to other writes. So
+    /// [`Self::skip_to`] will give new revisions to ours.
+    pub fn note_first_lost(&self, index: Index, contested: Index) -> Result<(), StoreError> {
+        let mut batch = self.writer.lock();
+        batch.clear();
+        batch.first_lost(index);
+        let mut renumbering = Renumbering::clone(self.view().renumbering());
+        renumbering.plan(contested);
+        self.write(&mut batch, self.progress(), &[], Some(renumbering)).map(drop)
+    }
+
+    /// What [`Self::note_first_lost`] has recorded, until [`Self::skip_to`] begins a new cluster.
+    pub fn first_lost(&self) -> Result<Option<Index>, StoreError> {
+        self.view().first_lost()
+    }
+
+    /// Jumps ahead to a membership entry at `position`, as if no entries lay between, and takes a
+    /// snapshot. A cluster that is made from a seed starts so, and never reuses a revision.
+    pub fn skip_to(&self, position: Position, membership: Bytes) -> Result<(), StoreError> {
+        let Position { term, index } = position;
+        let mut before = self.progress();
+        assert!(index > before.position.index, "the state never goes backwards");
+        let mut renumbering = Renumbering::clone(self.view().renumbering());
+        renumbering.begin_cluster(before.position.index, index);
+        before.position.index = index - 1;
+        let entry = Entry { index, term, kind: kind::MEMBERSHIP, payload: membership };
+        let mut batch = self.writer.lock();
+        batch.clear();
+        batch.end_seed();
+        // The revisions before the new cluster's first may have been renumbered, or lost.
+        self.database().retention.lock().raise_floor(index);
+        self.write(&mut batch, before, &[entry], Some(renumbering))?;
+        drop(batch);
+        self.snapshot_and_wait().map(drop)
+    }
+
+    /// Starts a snapshot of everything applied. [`Self::poll`] shows when it is durable.
+    pub fn start_snapshot(&self) -> Result<(), StoreError> {
+        let database = self.database();
+        database.rocks.start_flush()?;
+        if self.table_flusher.request(&database) {
+            return Ok(());
+        }
+        // The system refuses a thread. Applying had better wait than the log grow without end.
+        database.rocks.flush_due()
+    }
+
+    /// Takes a snapshot of everything applied, and returns its position once it is durable.
+    pub fn snapshot_and_wait(&self) -> Result<Position, StoreError> {
+        self.database().rocks.flush_and_wait()?;
+        Ok(self.poll()?.snapshot)
+    }
+
+    /// Refreshes the measurements and starts any collection or repair that is due. If any thread has
+    /// met a failure, returns the first one instead.
+    pub fn poll(&self) -> Result<StoreStats, StoreError> {
+        let _not_replaced_meanwhile = self.writer.lock();
+        let database = self.database();
+        database.rocks.check()?;
+        let before = self.stats();
+        let mut snapshot = before.snapshot;
+        if let Some(progress) = database.rocks.take_new_snapshot()? {
+            snapshot = progress.position;
+            database.blobs.horizon().note_snapshot(snapshot.index);
+        }
+        self.advance_floor(Instant::now());
+        if database.rocks.is_flush_due() {
+            self.table_flusher.request(&database);
+        }
+        if database.rocks.is_split_due() {
+            self.counter.request(&database);
+        }
+        if database.wants_sweep.swap(false, std::sync::atomic::Ordering::Relaxed) {
+            self.compactor.request(&database);
+        }
+        if database.blobs.horizon().has_moved()
+            || database.blobs.is_repair_due()
+            || database.is_backfill_due()
+        {
+            self.collector.request(&database);
+        }
+        let stats = before.refreshed(&database, snapshot, self.factory.cache.get_usage() as u64);
+        if database.take_warming_turn(stats.table_bytes) {
+            self.warmer.request(&database);
+        }
+        if stats.have_files_changed_since(&before) {
+            self.deleter.link_tables(database.path(), database.table_names()?);
+        }
+        *self.stats.lock() = stats;
+        Ok(stats)
+    }
+
+    /// Raises the floor as far as is due. The caller holds the writer's lock.
+    pub(crate) fn advance_floor(&self, now: Instant) {
+        let view = self.view();
+        let (database, applied) = (view.database(), view.applied().index);
+        let mut retention = database.retention.lock();
+        retention.advance(applied, self.is_short_of_space(), now);
+        retention.raise_floor(database.blobs.awaited_horizon().min(applied));
+        let has_risen = retention.floor(applied) > view.floor();
+        drop(retention);
+        // On an idle node, nothing else would let go of the memtables that have been flushed.
+        if has_risen || view.is_outdated() {
+            self.publish(StoreView::new(
+                database.clone(),
+                view.progress(),
+                view.renumbering().clone(),
+            ));
+        }
+    }
+
+    /// Writes `entries` together with what is in `batch` already, and with a changed `renumbering`.
+    fn write(
+        &self,
+        batch: &mut Batch,
+        mut progress: Progress,
+        entries: &[Entry],
+        renumbering: Option<Renumbering>,
+    ) -> Result<Vec<Progress>, StoreError> {
+        let database = self.database();
+        database.rocks.check()?;
+        let mut blobs = BlobBuffer::default();
+        let mut milestones = Vec::new();
+        let keeps_undo = database.retention.lock().keeps_history() && self.has_space_for_undo();
+        let (mut compacted, mut undo_left_out) = (None, None);
+        for entry in entries {
+            let mut writes = writes_of(entry);
+            for write in &mut writes {
+                let write = write?;
+                blobs.add_write(entry, &write);
+                compacted = write.compaction().or(compacted);
+                match write {
+                    Write::Undo(_) if !keeps_undo => undo_left_out = Some(entry.index),
+                    _ => batch.write(entry.index, &write),
+                }
+            }
+            blobs.add_entry(entry);
+            progress.advance(writes);
+            if progress.is_milestone() {
+                milestones.push(progress);
+            }
+        }
+        let mut retention = database.retention.lock();
+        retention.compacted = compacted.unwrap_or(retention.compacted);
+        if let Some(index) = undo_left_out.filter(|_| retention.keeps_history()) {
+            retention.note_undo_left_out(index);
+        }
+        if let Some(record) = retention.take_record() {
+            batch.record(FLOOR_KEY, &record);
+        }
+        drop(retention);
+        batch.progress(progress);
+        let renumbering =
+            renumbering.map_or_else(|| self.view.read().renumbering().clone(), Arc::new);
+        // Every table gets a copy, so that one bad block seldom loses it.
+        if !renumbering.is_empty() || !self.view.read().renumbering().is_empty() {
+            batch.record(RENUMBERING_KEY, &renumbering.encode());
+        }
+
+        // The blobs go first, because a snapshot may start as soon as the rows are written.
+        let is_flush_due = database.blobs.add(blobs).map_err(|error| database.rocks.fail(error))?;
+        if is_flush_due {
+            self.blob_flusher.request(&database);
+        }
+        database.rocks.write(batch, progress.position.index)?;
+        if database.rocks.is_flush_due() {
+            self.table_flusher.request(&database);
+        }
+        self.publish(StoreView::new(database, progress, renumbering));
+        Ok(milestones)
+    }
+
+    /// An undo record is a second copy of its row. If those of many deletes filled the disk, there would be no room for
+    /// the snapshot and the compaction that free both copies. Where most of the state is in blobs, deletes free more than that.
+    fn has_space_for_undo(&self) -> bool {
+        let StoreStats { table_bytes, disk_bytes, .. } = self.stats();
+        !self.is_short_of_space()
+            || 4 * table_bytes <= disk_bytes
+            || self.has_space_for(3 * table_bytes)
+    }
+
+    pub(super) fn publish(&self, view: StoreView) {
+        // Dropping a view may take RocksDB's mutex. That must happen outside the lock that readers need.
+        let previous = std::mem::replace(&mut *self.view.write(), view);
+        drop(previous);
+    }
+}

@@ -1,0 +1,220 @@
+//! Fetches, mends or copies in another state, and puts it in the place of this one.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use tidemark_kv::View;
+use tidemark_mutant::mutant;
+
+use super::Store;
+use super::open::open_view;
+use crate::blobs::{BlobList, BlobStore};
+use crate::config::StoreConfig;
+use crate::database::{ReadOnlyDatabase, create_empty};
+use crate::directory::Generation;
+use crate::error::StoreError;
+use crate::format::write_format_file;
+use crate::rocks::options::block_cache;
+use crate::snapshot::{
+    self, Backup, Donors, FetchPlan, Held, Incoming, Listing, Mending, StagedCheckpoint,
+};
+use crate::stats::StoreStats;
+
+impl Store {
+    /// Fetches a state from `donors`, for [`Self::install`]. This blocks, for hours if need be.
+    ///
+    /// It fetches no row and no value that this state has. Its values serve even if its rows are corrupt.
+    /// After an error or a crash,
+    /// the next call keeps what has arrived, from whichever donors.
+    pub fn fetch(
+        &self,
+        donors: &dyn Donors,
+        plan: FetchPlan,
+    ) -> Result<StagedCheckpoint, StoreError> {
+        let (database, path) = (self.database(), self.directory.damaged());
+        let live = &*database.blobs;
+        let list = BlobList::read(&**self.directory.disk(), &path);
+        let damaged =
+            list.and_then(|list| BlobStore::open_listed(&path, list, self.factory.context.clone()));
+        let damaged = damaged.ok().filter(|it| it.flushed_through() > live.flushed_through());
+        let rows = Some(&database.rocks).filter(|it| damaged.is_none() && it.check().is_ok());
+        let held = Held { values: Some(damaged.as_ref().unwrap_or(live)), rows, backup: None };
+        snapshot::fetch(&self.receiver, (donors, Some(self)), plan, held, &self.factory)
+    }
+
+    /// Whether the live database has failed because its files are damaged.
+    pub fn is_damaged(&self) -> bool {
+        self.database().rocks.check().is_err_and(|error| error.is_damage())
+    }
+
+    /// Replaces a damaged state by a sound one at the same index, with the rows that it cannot read from
+    /// `members`. This blocks for as long as it takes to copy the tables, unless `is_wanted` says no.
+    pub fn mend(
+        &self,
+        members: &dyn Donors,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Result<(), StoreError> {
+        let (view, target) = (self.view(), self.directory.new_database());
+        // Only a failed state stands still, and a fetch may replace that at any moment.
+        let is_current = || {
+            self.is_damaged()
+                && Arc::ptr_eq(view.database(), &self.database())
+                && view.progress() == self.progress()
+        };
+        let is_wanted = &|| is_wanted() && is_current();
+        self.directory.throw_away(&target)?;
+        let mending = Mending {
+            view: &view,
+            members,
+            factory: &self.factory,
+            is_wanted,
+            last_giver: 0.into(),
+        };
+        let mended = mending.write(&target).and_then(|()| {
+            let _writer = self.writer.lock();
+            if !is_current() {
+                return Err(StoreError::donor("the state has changed meanwhile"));
+            }
+            self.replace(self.directory.commit(&target))
+        });
+        self.deleter.delete(&target)?;
+        mended
+    }
+
+    /// Makes a backup of the state of `donors` somewhere under `work`, from where the caller moves it.
+    ///
+    /// It fetches no value that `base` has, which must be of the same cluster. After an error or a
+    /// crash, a call with the same `work` keeps what has arrived.
+    pub fn back_up(
+        donors: &dyn Donors,
+        plan: FetchPlan,
+        base: Option<&Backup>,
+        work: &Path,
+    ) -> Result<Backup, StoreError> {
+        // This state is empty, and only receives. A try that was killed may have removed half of it.
+        let (store, _) = Self::open_or_discard(work, StoreConfig::default(), Arc::new(|_| true))?;
+        let open = |base: &Backup| BlobStore::of_backup(base.path(), store.factory.context.clone());
+        let held = base.map(open).transpose()?;
+        let staged = snapshot::fetch(
+            &store.receiver,
+            (donors, None),
+            plan,
+            Held { values: held.as_ref(), rows: None, backup: base },
+            &store.factory,
+        )?;
+        Backup::of_database(&staged.files, staged.listing)
+    }
+
+    /// Takes a snapshot, closes the state, and turns its database into a backup, from where the caller moves it.
+    pub fn into_backup(self) -> Result<Backup, StoreError> {
+        self.snapshot_and_wait()?;
+        let (path, source) = (self.database().path().to_owned(), self.source());
+        drop(self);
+        let config = StoreConfig::small();
+        let database = ReadOnlyDatabase::open(&path, &config, &block_cache(&config))?;
+        let (id, progress, files) = (fastrand::u64(1..), database.progress, database.all_files()?);
+        drop(database);
+        Backup::of_database(&path, Listing { id, source, progress, files })
+    }
+
+    /// Deletes what an unfinished transfer has left. It fails if a transfer is running.
+    pub fn abandon_transfer(&self) -> Result<(), StoreError> {
+        self.receiver.abandon_transfer()
+    }
+
+    /// Deletes `damaged/` unless it may hold something that the state lacks. Returns whether it is gone.
+    fn delete_damaged_if_replaced(&self) -> Result<bool, StoreError> {
+        let damaged = self.directory.damaged();
+        let is_replaced = match BlobList::read(&**self.directory.disk(), &damaged) {
+            Ok(list) => list.through() <= self.progress().position.index,
+            // Without their list, its values have been neither used nor offered to the peers.
+            Err(StoreError::Damaged { .. }) => self.damage().missing_values == 0,
+            Err(_) => false,
+        };
+        if is_replaced {
+            self.deleter.delete(&damaged)?;
+        }
+        Ok(!damaged.exists())
+    }
+
+    /// Deletes what was kept for a rebuild. Call it only once the state has caught up with a leader.
+    pub fn delete_leftovers(&self) -> Result<(), StoreError> {
+        if !self.delete_damaged_if_replaced()? {
+            let aside = self.directory.move_aside(&self.directory.damaged(), write_format_file)?;
+            tracing::warn!("the damaged state may hold more, and is kept in {}", aside.display());
+        }
+        self.delete_emptied_logs();
+        self.abandon_transfer()
+    }
+
+    /// Deletes the emptied logs that the last snapshot covers. If that fails, a later call tries again.
+    fn delete_emptied_logs(&self) {
+        let Some(log) = self.factory.context.log.get() else { return };
+        if let Err(error) = log.delete_emptied(self.snapshot_position().index) {
+            tracing::warn!("{error}");
+        }
+    }
+
+    /// Starts to copy in the backup of `listing`, keeping those of its files that are here already.
+    pub fn receive(&self, listing: Listing) -> Result<Incoming, StoreError> {
+        self.receiver.receive(listing)
+    }
+
+    /// Checks that the received files are a database, and the one that was announced. If they are
+    /// not, they are deleted, so that the next transfer starts afresh.
+    pub fn stage(&self, incoming: Incoming) -> Result<StagedCheckpoint, StoreError> {
+        self.receiver.stage(incoming, &self.factory)
+    }
+
+    /// Makes `staged` the state, unless that would go backwards. Returns whether it did.
+    pub fn install(&self, staged: StagedCheckpoint) -> Result<bool, StoreError> {
+        let _writer = self.writer.lock();
+        let is_accepted = self.may_be_replaced_by(&staged);
+        if is_accepted {
+            self.replace(self.directory.commit(&staged.files))?;
+            self.delete_damaged_if_replaced()?;
+            self.delete_emptied_logs();
+        }
+        self.deleter.delete(&self.directory.incoming())?;
+        drop(staged);
+        Ok(is_accepted)
+    }
+
+    /// Replaces the state by an empty one at index 0. A crash leaves the old state or the empty one.
+    pub fn discard(&self) -> Result<(), StoreError> {
+        let _writer = self.writer.lock();
+        self.replace(create_empty(
+            &self.directory,
+            &self.factory.context.config,
+            &self.factory.cache,
+        ))
+    }
+
+    /// A checkpoint never takes the state backwards. One at the same index replaces only a database
+    /// that has failed.
+    ///
+    /// The log may have overtaken a slow transfer. Installing its checkpoint would then undo writes
+    /// that this node has already shown to clients.
+    fn may_be_replaced_by(&self, staged: &StagedCheckpoint) -> bool {
+        mutant!(InstallOlderState => return true);
+        let offered = staged.progress().position.index;
+        let applied = self.progress().position.index;
+        offered > applied || (offered == applied && self.database().rocks.check().is_err())
+    }
+
+    /// Switches to a newly committed generation. If this fails, a restart may find either database,
+    /// so the old one is marked as failed and is not written again.
+    fn replace(&self, committed: Result<Generation, StoreError>) -> Result<(), StoreError> {
+        let old = self.database();
+        let opened = committed.and_then(|live| open_view(&self.factory, &live));
+        let view = opened.inspect_err(|error| drop(old.rocks.fail(error.clone())))?;
+        let cache_bytes = self.factory.cache.get_usage() as u64;
+        let stats = StoreStats::default().refreshed(view.database(), view.applied(), cache_bytes);
+        *self.stats.lock() = stats;
+        self.deleter.link_tables(view.database().path(), view.database().table_names()?);
+        self.publish(view);
+        old.close();
+        self.deleter.retire(old.path().to_owned(), old);
+        Ok(())
+    }
+}
