@@ -31,6 +31,9 @@ pub use status::{Code, NOT_APPLIED, OUTCOME_UNKNOWN, Status};
 #[cfg(feature = "client")]
 pub use tls::{Tls, TlsError};
 
+/// The services and their messages, as an encoded `FileDescriptorSet`.
+pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors"));
+
 /// The messages, under etcd's names. Every `bytes` field is a [`bytes::Bytes`], so decoding from
 /// a `Bytes` copies no key or value.
 #[allow(missing_docs, clippy::pedantic, clippy::large_enum_variant)]

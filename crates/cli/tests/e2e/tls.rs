@@ -54,7 +54,7 @@ impl Certificates {
         format!(" --{ca} {dir}/ca.pem --{cert} {dir}/{name}.pem --{key} {dir}/{name}.key ")
     }
 
-    fn for_clients(&self) -> String {
+    pub fn for_clients(&self) -> String {
         self.flags(["client-ca-file", "cert-file", "key-file"], "member")
     }
 
@@ -62,11 +62,11 @@ impl Certificates {
         self.flags(["peer-ca-file", "peer-cert-file", "peer-key-file"], name)
     }
 
-    fn as_client(&self, name: &str) -> String {
+    pub fn as_client(&self, name: &str) -> String {
         self.flags(["cacert", "cert", "key"], name)
     }
 
-    fn as_anybody(&self) -> String {
+    pub fn as_anybody(&self) -> String {
         format!(" --cacert {}/ca.pem ", self.0.path().display())
     }
 }

@@ -81,9 +81,9 @@ impl Account {
         (self.budget.limit_bytes >> 14).min(1 << 14)
     }
 
-    /// Returns roughly how many calls are open. Each has a charge, and the connection has three handles.
+    /// Returns roughly how many calls are open. Each has a charge, and the connection has two handles.
     pub(super) fn calls(self: &Arc<Self>) -> usize {
-        Arc::strong_count(self).saturating_sub(3)
+        Arc::strong_count(self).saturating_sub(2)
     }
 
     /// Whether the connection should be closed, because memory is short and it has held on to some

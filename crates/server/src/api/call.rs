@@ -41,6 +41,12 @@ pub(super) struct Outgoing {
     _permit: Option<BatchPermit>,
 }
 
+impl Outgoing {
+    pub(super) fn new(frames: Bytes, charge: Charge, permit: Option<BatchPermit>) -> Self {
+        Self { frames, _charge: charge, _permit: permit }
+    }
+}
+
 impl Buf for Outgoing {
     fn remaining(&self) -> usize {
         self.frames.len()
@@ -416,7 +422,7 @@ fn frame(header: &ResponseHeader, mut reply: EncodedResponse) -> (Bytes, Vec<Byt
     (first.into(), reply.body)
 }
 
-fn status(failure: &Failure) -> Status {
+pub(super) fn status(failure: &Failure) -> Status {
     Status::new(failure.code(), failure.to_string())
 }
 

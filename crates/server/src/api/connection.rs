@@ -7,39 +7,26 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use futures_util::future::BoxFuture;
-use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
-use http::request::Parts;
-use tidemark_core::Failure;
+use futures_util::StreamExt;
 use tokio::runtime::Handle;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::watch;
 use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
 
-use super::budget::{Account, Charge};
-use super::call::{Call, Outgoing};
-use super::route::Method;
-use super::service::Service;
+use super::budget::Charge;
+use super::call::Outgoing;
+use super::dispatch::{self, Dispatcher, Receiving};
+use super::gateway::{self, Gateway, Http2Requests};
+use super::interruptions::{EVICTED, Interruptions, sleep};
 use super::socket::Socket;
-use crate::net::tls::{OPERATOR, Stream};
+use crate::net::tls::Stream;
 
 /// What a stream takes in h2's tables.
 const STREAM_BYTES: usize = 1536;
-/// The HTTP/2 flow-control window. It is wide enough that a large request never waits for credit,
-/// nor a small one behind it. It does not bound memory: calls are charged for their bytes as those
-/// arrive.
-const WINDOW_BYTES: u32 = 4 << 20;
-const HEADER_BYTES_MAX: u32 = 16 << 10;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// This is longer than any call takes at the default election timeout.
-const HOARDING_CHECK_INTERVAL: Duration = Duration::from_secs(10);
-/// Time for a client that is alive to finish its calls and move to a new connection.
-const EVICTION_NOTICE: Duration = Duration::from_secs(2);
-const EVICTED: &str = "memory is short, and it holds some that it does not use";
 /// How long one connection may keep the driver's thread at a time.
 const TURN: Duration = Duration::from_micros(100);
 
@@ -47,10 +34,8 @@ type Http2 = h2::server::Connection<Socket, Outgoing>;
 
 /// A connection that has passed any TLS handshake.
 pub(super) struct Connection {
-    /// No other connection of this process has the same.
-    pub number: u64,
-    pub service: Arc<Service>,
-    pub account: Arc<Account>,
+    pub dispatcher: Arc<Dispatcher>,
+    pub gateway: Gateway,
     pub stopping: watch::Receiver<bool>,
 }
 
@@ -60,57 +45,31 @@ impl Connection {
     pub async fn serve(
         self,
         (stream, unread): (Stream, Vec<u8>),
-        is_operator: bool,
         on_first_call: impl FnOnce(),
     ) -> Result<(), &'static str> {
-        let Self { number, service, account, mut stopping } = self;
-        let (socket, timers) = (Socket::new(stream), service.aside.clone());
+        let Self { dispatcher, gateway, mut stopping } = self;
+        let (socket, Dispatcher { account, service, .. }) = (Socket::new(stream), &*dispatcher);
         socket.put_back(unread);
-        let Some(http2) = handshake(socket.clone(), account.streams_max(), &timers).await? else {
+        let Some(http2) = handshake(socket.clone(), account.streams_max(), &service.aside).await?
+        else {
             return Ok(());
         };
         let tables = StreamTables { charge: account.overdraw(0), streams: 0 };
         let mut turns = Turns {
-            number,
-            is_operator,
-            service,
-            account: Arc::clone(&account),
+            dispatcher: Arc::clone(&dispatcher),
+            json: Http2Requests::new(gateway, Arc::clone(&dispatcher)),
             socket,
             http2,
             tables,
             has_calls: false,
             has_backlog: false,
         };
-        let mut receiving = FuturesUnordered::new();
+        let mut receiving = Receiving::new();
         let mut on_first_call = Some(on_first_call);
 
-        // These seldom happen, so they are polled only when they have woken the task.
-        let mut interruptions = FuturesUnordered::new();
-        interruptions.push(
-            async {
-                drop(stopping.wait_for(|stopping| *stopping).await);
-                Interruption::Stopping
-            }
-            .boxed(),
-        );
-        interruptions.push(
-            async {
-                until_hoarding(&account, &timers).await;
-                Interruption::Hoarding
-            }
-            .boxed(),
-        );
+        let mut interruptions = Interruptions::new(&dispatcher, &mut stopping);
         poll_fn(|cx| {
-            while let Poll::Ready(Some(interruption)) = interruptions.poll_next_unpin(cx) {
-                match interruption {
-                    Interruption::Stopping => {}
-                    Interruption::Hoarding => interruptions.push(
-                        sleep(&timers, EVICTION_NOTICE).map(|()| Interruption::Evicted).boxed(),
-                    ),
-                    Interruption::Evicted => return Poll::Ready(Err(EVICTED)),
-                }
-                turns.http2.graceful_shutdown();
-            }
+            interruptions.poll(cx, || turns.http2.graceful_shutdown())?;
             let turn = poll_fn(|cx| turns.take(cx, &mut receiving));
             // The turn has a budget of its own. Tokio's would end it before it had written.
             let polled = pin!(unconstrained(turn)).poll(cx);
@@ -123,30 +82,12 @@ impl Connection {
     }
 }
 
-enum Interruption {
-    Stopping,
-    Hoarding,
-    Evicted,
-}
-
 async fn handshake(
     socket: Socket,
     streams_max: usize,
     timers: &Handle,
 ) -> Result<Option<Http2>, &'static str> {
-    let handshake = h2::server::Builder::new()
-        .max_concurrent_streams(streams_max as u32)
-        // After a pause we find many calls that timed out. That is no attack.
-        .max_pending_accept_reset_streams(streams_max)
-        // The message of a refused call may still be on its way. h2 counts each such message against one
-        // of these limits, for the connection's whole life. We need neither: each turn takes all frames
-        // out of h2, and a call is charged to its account until its work ends, even if it was reset.
-        .data_frame_budget(usize::MAX)
-        .max_local_error_reset_streams(None)
-        .initial_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(WINDOW_BYTES)
-        .max_header_list_size(HEADER_BYTES_MAX)
-        .handshake(socket);
+    let handshake = dispatch::http2_settings(streams_max).handshake(socket);
     tokio::select! {
         ended = handshake => match ended {
             Err(why) if !why.is_io() => Err("it does not speak gRPC, or expects TLS"),
@@ -156,34 +97,10 @@ async fn handshake(
     }
 }
 
-async fn until_hoarding(account: &Account, timers: &Handle) {
-    while !account.is_hoarding() {
-        sleep(timers, HOARDING_CHECK_INTERVAL).await;
-    }
-}
-
-/// Sleeps on a timer of another task, and for ever if that task's runtime ends.
-///
-/// A connection moves between runtimes, so a timer of its own could outlive the runtime that made it.
-/// Tokio panics when such a timer is polled.
-async fn sleep(timers: &Handle, duration: Duration) {
-    let (mut ring, rung) = oneshot::channel();
-    timers.spawn(async move {
-        if tokio::time::timeout(duration, ring.closed()).await.is_err() {
-            let _ = ring.send(());
-        }
-    });
-    if rung.await.is_err() {
-        std::future::pending::<()>().await;
-    }
-}
-
 /// What a connection needs in each of its turns.
 struct Turns {
-    number: u64,
-    is_operator: bool,
-    service: Arc<Service>,
-    account: Arc<Account>,
+    dispatcher: Arc<Dispatcher>,
+    json: Http2Requests,
     socket: Socket,
     http2: Http2,
     tables: StreamTables,
@@ -191,9 +108,6 @@ struct Turns {
     /// Whether the last turn left calls that h2 has read.
     has_backlog: bool,
 }
-
-/// The calls whose requests have yet to arrive in full.
-type Receiving = FuturesUnordered<BoxFuture<'static, ()>>;
 
 impl Turns {
     /// Takes one turn, and is ready if the connection has ended.
@@ -209,12 +123,13 @@ impl Turns {
             self.has_backlog = false;
             while let Poll::Ready(next) = self.http2.poll_accept(cx) {
                 let Some(Ok((request, respond))) = next else { return false };
-                let (head, body) = request.into_parts();
-                let has_leader = self.service.backend.status.has_leader();
-                match Call::admit(body, respond, &self.account, has_leader, &self.service.metrics) {
-                    Some(call) => self.begin(call, &head, receiving),
-                    None => refused += 1,
-                }
+                let is_admitted = if gateway::is_for_gateway(&request) {
+                    self.json.admit(request, respond, receiving)
+                } else {
+                    self.dispatcher.admit(request, respond, receiving)
+                };
+                self.has_calls |= is_admitted;
+                refused += usize::from(!is_admitted);
                 if ends <= Instant::now() {
                     self.has_backlog = true;
                     break;
@@ -226,7 +141,7 @@ impl Turns {
             return Poll::Ready(Ok(()));
         }
         while let Poll::Ready(Some(())) = receiving.poll_next_unpin(cx) {}
-        if !self.tables.grow_to(self.account.calls() + refused) {
+        if !self.tables.grow_to(self.dispatcher.account.calls() + refused) {
             return Poll::Ready(Err(EVICTED));
         }
         if self.has_backlog || socket.has_more() {
@@ -234,30 +149,6 @@ impl Turns {
             let _ = pin!(yield_now()).poll(cx);
         }
         Poll::Pending
-    }
-
-    fn begin(&mut self, mut call: Call, head: &Parts, receiving: &mut Receiving) {
-        self.has_calls = true;
-        let method = match Method::of(head, &self.service) {
-            Method::Kv(method) => method,
-            Method::Other(method) if method.is_for_operators() && !self.is_operator => {
-                return call.fail(&Failure::NotAnOperator(OPERATOR), &self.service.metrics);
-            }
-            Method::Other(method) => {
-                let (call, fill_inbox) = call.detach(self.number, method.is_urgent());
-                receiving.push(Box::pin(fill_inbox));
-                return method.serve(&self.service, call);
-            }
-        };
-        let polled = pin!(call.request()).poll(&mut Context::from_waker(Waker::noop()));
-        if let Poll::Ready(request) = polled {
-            return method.serve(&self.service, self.number, call, request);
-        }
-        let (service, number) = (Arc::clone(&self.service), self.number);
-        receiving.push(Box::pin(async move {
-            let request = call.request().await;
-            method.serve(&service, number, call, request);
-        }));
     }
 }
 

@@ -1,4 +1,4 @@
-//! Keeps load balancers away from a node that can do nothing for their calls.
+//! Finds out which version of HTTP a client speaks, and keeps load balancers away from a node that can do nothing for their calls.
 //!
 //! etcd's Go client takes turns among all the nodes that complete HTTP/2's handshake, and never resends a
 //! refused write. So a node on a new disk does not complete it until it can pass calls to the leader.
@@ -19,14 +19,28 @@ const WAIT_MAX: Duration = Duration::from_secs(1);
 const HANDSHAKE_BYTES_MAX: usize = 1024;
 const FRAME_HEADER_BYTES: usize = 9;
 const PING: u8 = 6;
+/// A client that sends nothing for this long is disconnected.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy)]
+pub(super) enum Protocol {
+    Http1,
+    /// This includes whatever is no HTTP at all, which h2 then refuses.
+    Http2,
+}
 
 /// Waits until the client may be served, and returns what has been read from it meanwhile. Returns `None`
 /// if its connection should be closed.
 pub(super) async fn admit(
     stream: &mut (impl AsyncRead + Unpin),
     status: &SharedStatus,
-) -> Option<Vec<u8>> {
-    let mut received = Vec::new();
+) -> Option<(Protocol, Vec<u8>)> {
+    // HTTP/1 begins with a verb, and HTTP/2 with `PRI`.
+    let mut received = vec![0; 3];
+    tokio::time::timeout(SILENCE_MAX, stream.read_exact(&mut received)).await.ok()?.ok()?;
+    if received.iter().all(u8::is_ascii_uppercase) && !PREFACE.starts_with(&received) {
+        return Some((Protocol::Http1, received));
+    }
     let wait = async {
         while status.deters_clients() && !is_insistent(&received) {
             tokio::select! {
@@ -39,7 +53,7 @@ pub(super) async fn admit(
         Some(())
     };
     tokio::time::timeout(WAIT_MAX, wait).await.ok()??;
-    Some(received)
+    Some((Protocol::Http2, received))
 }
 
 /// Whether a client that has sent this goes on without waiting for the server.

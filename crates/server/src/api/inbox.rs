@@ -60,9 +60,14 @@ impl Inbox {
 
     /// The next bytes, or `None` after the last. It is safe to cancel this and call it again.
     pub async fn next_chunk(&mut self) -> Result<Option<Bytes>, Failure> {
+        self.next_up_to(CHUNK_BYTES_MAX).await
+    }
+
+    /// The same with another limit.
+    pub async fn next_up_to(&mut self, bytes_max: usize) -> Result<Option<Bytes>, Failure> {
         let mut is_filling = true;
         loop {
-            if let Some(next) = self.unread.lock().take() {
+            if let Some(next) = self.unread.lock().take(bytes_max) {
                 return next;
             }
             if !is_filling {
@@ -75,11 +80,11 @@ impl Inbox {
 
 impl Unread {
     /// Returns `None` if the reader has to wait. A failure comes before any bytes that are left.
-    fn take(&mut self) -> Option<Result<Option<Bytes>, Failure>> {
+    fn take(&mut self, bytes_max: usize) -> Option<Result<Option<Bytes>, Failure>> {
         if self.bytes.is_empty() || matches!(self.end, Some(Err(_))) {
             return Some(self.end.clone()?.map(|()| None));
         }
-        let chunk: Vec<u8> = self.bytes.drain(..self.bytes.len().min(CHUNK_BYTES_MAX)).collect();
+        let chunk: Vec<u8> = self.bytes.drain(..self.bytes.len().min(bytes_max)).collect();
         if self.bytes.is_empty() {
             self.bytes = VecDeque::new();
             self.charge = self.charge.another();

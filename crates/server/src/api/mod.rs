@@ -4,11 +4,11 @@
 //! `placement`. Each connection has a budget of time for each turn. Whatever may take longer runs
 //! elsewhere: handshakes, watches, backups, probes and the rarer methods.
 //!
-//! A request passes through these modules in order: `doorway`, `socket`, `connection`, `call`, `route`, `decode`
+//! A request passes through these modules in order: `doorway`, `socket`, `connection`, `dispatch`, `call`, `route`, `decode`
 //! and `services`. Its answer comes back through `caller`, and its memory is counted in `budget`. A call
 //! that is served on another thread reads its bytes from an `inbox`. The
 //! change feed is served by `watch` and `watch_hub`, a range of over 32 MiB by `long_range`, backups by `backup`,
-//! and the HTTP port by `probes`. [`own`] defines the methods that etcd does not have.
+//! JSON by `gateway`, and the HTTP port by `probes`. [`own`] defines the methods that etcd does not have.
 
 mod authority;
 pub(crate) mod backend;
@@ -18,9 +18,12 @@ mod call;
 pub(crate) mod caller;
 mod connection;
 mod decode;
+mod dispatch;
 mod doorway;
+mod gateway;
 mod handler;
 mod inbox;
+mod interruptions;
 mod log_reads;
 mod long_range;
 pub mod own;
@@ -42,6 +45,10 @@ use std::time::{Duration, Instant};
 
 use budget::Budget;
 use connection::Connection;
+use dispatch::Dispatcher;
+use doorway::Protocol;
+use futures_util::future::BoxFuture;
+use gateway::{Gateway, GatewayThread};
 use placement::Placement;
 use probes::Probes;
 use rustix::net::sockopt;
@@ -53,7 +60,7 @@ use crate::api::backend::Backend;
 use crate::config::{Config, Port};
 use crate::net::connection_pool::{ConnectionPool, Slot};
 use crate::net::listen::{ListenError, accept, listen_on};
-use crate::net::tls::{ClientTls, Stream};
+use crate::net::tls::ClientTls;
 use crate::observe::metrics::Metrics;
 use crate::runtime_thread::RuntimeThread;
 
@@ -91,7 +98,7 @@ pub(crate) struct ApiServer {
     /// Tells connections and streams to end. Each holds a receiver until it has ended.
     stopping: tokio::sync::watch::Sender<bool>,
     readers: RuntimeThread,
-    _other_threads: (RuntimeThread, Arc<Probes>),
+    _other_threads: (GatewayThread, RuntimeThread, Arc<Probes>),
 }
 
 impl ApiServer {
@@ -109,7 +116,9 @@ impl ApiServer {
         let handles = (readers.handle().clone(), aside.handle().clone());
         let service = Arc::new(Service::new(config, backend, metrics, handles.0, handles.1));
         let stopping = service.stopping.clone();
+        let (gateway, gateway_thread) = Gateway::new(aside.handle().clone());
         let acceptor = Acceptor {
+            gateway,
             service: Arc::clone(&service),
             tls: listener.tls,
             placement,
@@ -117,8 +126,8 @@ impl ApiServer {
             budget: Budget::new(config.memory_limit_bytes as usize / 8),
         };
         probes.report_on(service);
-        aside.serve(listener.client, |listener| acceptor.run(listener))?;
-        Ok(Self { stopping, readers, _other_threads: (aside, probes) })
+        aside.serve(listener.client, |listener| Arc::new(acceptor).run(listener))?;
+        Ok(Self { stopping, readers, _other_threads: (gateway_thread, aside, probes) })
     }
 
     /// Tells clients to go elsewhere, and blocks until they all have their answers and have left, or for
@@ -148,12 +157,13 @@ struct Acceptor {
     service: Arc<Service>,
     tls: ClientTls,
     placement: Placement,
+    gateway: Gateway,
     connections_max: usize,
     budget: Arc<Budget>,
 }
 
 impl Acceptor {
-    async fn run(self, listener: TcpListener) {
+    async fn run(self: Arc<Self>, listener: TcpListener) {
         let mut stopping = self.service.stopping.subscribe();
         // A connection can be displaced by a newer one until it makes its first call.
         let pool = ConnectionPool::new(self.connections_max);
@@ -172,50 +182,54 @@ impl Acceptor {
             if configure_socket(&socket).is_err() {
                 continue;
             }
-            let connection = Connection {
-                number,
-                service: Arc::clone(&self.service),
-                account: self.budget.open_account(),
-                stopping: self.service.stopping.subscribe(),
-            };
-            let client = AcceptedClient { from, slot, connection };
-            tokio::spawn(client.hand_over(socket, self.tls.clone(), self.placement.clone()));
+            tokio::spawn(Arc::clone(&self).hand_over(number, (socket, from), slot));
         }
     }
-}
 
-/// A client's connection on its way to the thread that will serve it.
-struct AcceptedClient {
-    from: SocketAddr,
-    slot: Slot<IpAddr>,
-    connection: Connection,
-}
-
-impl AcceptedClient {
-    async fn hand_over(self, socket: TcpStream, tls: ClientTls, placement: Placement) {
-        match self.slot.hold(Box::pin(tls.accept(socket))).await {
-            Some(Ok(mut stream)) => {
-                let admit = doorway::admit(&mut stream, &self.connection.service.backend.status);
-                let Some(Some(unread)) = self.slot.hold(Box::pin(admit)).await else { return };
-                let is_operator = tls.is_operator(&stream);
-                placement.spawn(
-                    self.connection.number,
-                    Box::pin(self.serve((stream, unread), is_operator)),
-                );
-            }
+    async fn hand_over(
+        self: Arc<Self>,
+        number: u64,
+        (socket, from): (TcpStream, SocketAddr),
+        slot: Slot<IpAddr>,
+    ) {
+        let stopping = self.service.stopping.subscribe();
+        let mut stream = match slot.hold(Box::pin(self.tls.accept(socket))).await {
+            Some(Ok(stream)) => stream,
             // Load balancers connect and hang up all day.
-            Some(Err(why)) if why.kind() == io::ErrorKind::UnexpectedEof => {}
-            Some(Err(why)) => log_refusal(self.from, why),
-            None => log_refusal(self.from, DISPLACED),
+            Some(Err(why)) if why.kind() == io::ErrorKind::UnexpectedEof => return,
+            Some(Err(why)) => return log_refusal(from, why),
+            None => return log_refusal(from, DISPLACED),
+        };
+        let admit = doorway::admit(&mut stream, &self.service.backend.status);
+        let Some(admitted) = slot.hold(Box::pin(admit)).await else {
+            return log_refusal(from, DISPLACED);
+        };
+        let Some((protocol, unread)) = admitted else { return };
+        let dispatcher = Arc::new(Dispatcher {
+            number,
+            is_operator: self.tls.is_operator(&stream),
+            service: Arc::clone(&self.service),
+            account: self.budget.open_account(),
+        });
+        let (gateway, stream) = (self.gateway.clone(), (stream, unread));
+        // A connection is served until it ends, or is displaced before its first call.
+        let serve = async move {
+            let pin = || slot.pin();
+            let serve: BoxFuture<'_, _> = match protocol {
+                Protocol::Http1 => {
+                    Box::pin(gateway::serve_http1(dispatcher, stopping, stream, pin))
+                }
+                Protocol::Http2 => {
+                    Box::pin(Connection { dispatcher, gateway, stopping }.serve(stream, pin))
+                }
+            };
+            let served = slot.hold(serve).await;
+            served.unwrap_or(Err(DISPLACED)).unwrap_or_else(|why| log_refusal(from, why));
+        };
+        match protocol {
+            Protocol::Http1 => self.gateway.spawn(serve),
+            Protocol::Http2 => self.placement.clone().spawn(number, Box::pin(serve)),
         }
-    }
-
-    /// Serves the connection until it ends, or is displaced before its first call.
-    async fn serve(self, stream: (Stream, Vec<u8>), is_operator: bool) {
-        let Self { from, slot, connection } = self;
-        let served =
-            slot.hold(Box::pin(connection.serve(stream, is_operator, || slot.pin()))).await;
-        served.unwrap_or(Err(DISPLACED)).unwrap_or_else(|why| log_refusal(from, why));
     }
 }
 

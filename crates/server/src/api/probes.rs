@@ -77,7 +77,7 @@ async fn serve(listener: TcpListener, mut service: watch::Receiver<Option<Arc<Se
     }
 }
 
-fn answer(service: Option<&Service>, uri: &Uri) -> Response<String> {
+pub(super) fn answer(service: Option<&Service>, uri: &Uri) -> Response<String> {
     const JSON: &str = "application/json";
     const TEXT: &str = "text/plain; charset=utf-8";
     let (code, content_type, body) = match (uri.path(), service) {

@@ -66,7 +66,7 @@ fn other(path: &str, needs_leader: bool) -> Handler {
 }
 
 /// The error for a method that Tidemark does not have, with what to use instead.
-fn not_served(path: &str) -> Failure {
+pub(super) fn not_served(path: &str) -> Failure {
     let (service, method) = path.rsplit_once('/').unwrap_or_default();
     let why = match (service.trim_start_matches("/etcdserverpb."), method) {
         ("Auth", _) => "users and roles are not served: use client certificates",

@@ -138,21 +138,11 @@ impl State {
         let current = thread::current().id();
         if self.thread.replace(current) != Some(current) {
             // If this fails, the other thread goes on waking the task, which is only slower.
-            drop(self.register_with_current_runtime());
+            drop(register_with_current_runtime(&mut self.stream));
         }
         self.is_corked = true;
         let reads = if may_read { Allowed::Once } else { Allowed::Never };
         self.turn = Turn { ends: Some(turn_ends), reads, ..Turn::default() };
-    }
-
-    /// Tokio cannot move a socket from under TLS, so the socket is replaced by a duplicate.
-    fn register_with_current_runtime(&mut self) -> io::Result<()> {
-        let socket = match &mut self.stream {
-            Either::Left(socket) => socket,
-            Either::Right(tls) => tls.get_mut().0,
-        };
-        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-        Ok(())
     }
 
     fn uncork(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
@@ -193,6 +183,16 @@ impl State {
         }
         Poll::Ready(Ok(()))
     }
+}
+
+/// Tokio cannot move a socket from under TLS, so the socket is replaced by a duplicate.
+pub(super) fn register_with_current_runtime(stream: &mut Stream) -> io::Result<()> {
+    let socket = match stream {
+        Either::Left(socket) => socket,
+        Either::Right(tls) => tls.get_mut().0,
+    };
+    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    Ok(())
 }
 
 impl AsyncRead for Socket {

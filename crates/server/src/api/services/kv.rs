@@ -95,7 +95,7 @@ fn range_count(head: &Parts) -> Result<RangeCount, Failure> {
 }
 
 /// Reads a `grpc-timeout` header: up to eight digits and a unit.
-fn parse_timeout(header: &HeaderValue) -> Option<Duration> {
+pub(in crate::api) fn parse_timeout(header: &HeaderValue) -> Option<Duration> {
     let (unit, digits) = header.as_bytes().split_last().filter(|(_, digits)| digits.len() <= 8)?;
     let count: u64 = std::str::from_utf8(digits).ok()?.parse().ok()?;
     Some(match unit {

@@ -92,7 +92,7 @@ impl Credentials {
         let authorities = files.ca.as_deref().map(certificates).transpose()?.unwrap_or_default();
         let mut server = server_config(files, chain.clone())?;
         if own_host.is_none() {
-            server.alpn_protocols = vec![b"h2".to_vec()];
+            server.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         }
         Ok(Self {
             files: files.clone(),

@@ -1,0 +1,92 @@
+//! Passes each gRPC call of one client to its method. Calls that came as JSON enter here too.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use h2::RecvStream;
+use h2::server::{Builder, SendResponse};
+use http::request::Parts;
+use tidemark_core::Failure;
+
+use super::budget::Account;
+use super::call::{Call, Outgoing};
+use super::route::Method;
+use super::service::Service;
+use crate::net::tls::OPERATOR;
+
+/// The HTTP/2 flow-control window. It is wide enough that a large request never waits for credit,
+/// nor a small one behind it. It does not bound memory: calls are charged for their bytes as those
+/// arrive.
+const WINDOW_BYTES: u32 = 4 << 20;
+pub(super) const HEADER_BYTES_MAX: u32 = 16 << 10;
+
+/// The calls whose requests have yet to arrive in full. Poll them each time that h2 has been polled.
+pub(super) type Receiving = FuturesUnordered<BoxFuture<'static, ()>>;
+
+/// All that the methods know about one client's connection.
+pub(super) struct Dispatcher {
+    /// No other connection of this process has the same.
+    pub number: u64,
+    pub is_operator: bool,
+    pub service: Arc<Service>,
+    pub account: Arc<Account>,
+}
+
+impl Dispatcher {
+    /// Begins a call, unless there is no memory for one. Returns whether it did.
+    pub fn admit(
+        &self,
+        request: http::Request<RecvStream>,
+        respond: SendResponse<Outgoing>,
+        receiving: &mut Receiving,
+    ) -> bool {
+        let (head, body) = request.into_parts();
+        let has_leader = self.service.backend.status.has_leader();
+        let call = Call::admit(body, respond, &self.account, has_leader, &self.service.metrics);
+        call.map(|call| self.begin(call, &head, receiving)).is_some()
+    }
+
+    fn begin(&self, mut call: Call, head: &Parts, receiving: &mut Receiving) {
+        let method = match Method::of(head, &self.service) {
+            Method::Kv(method) => method,
+            Method::Other(method) if method.is_for_operators() && !self.is_operator => {
+                return call.fail(&Failure::NotAnOperator(OPERATOR), &self.service.metrics);
+            }
+            Method::Other(method) => {
+                let (call, fill_inbox) = call.detach(self.number, method.is_urgent());
+                receiving.push(Box::pin(fill_inbox));
+                return method.serve(&self.service, call);
+            }
+        };
+        let polled = pin!(call.request()).poll(&mut Context::from_waker(Waker::noop()));
+        if let Poll::Ready(request) = polled {
+            return method.serve(&self.service, self.number, call, request);
+        }
+        let (service, number) = (Arc::clone(&self.service), self.number);
+        receiving.push(Box::pin(async move {
+            let request = call.request().await;
+            method.serve(&service, number, call, request);
+        }));
+    }
+}
+
+/// The server's settings for a connection that carries gRPC calls.
+pub(super) fn http2_settings(streams_max: usize) -> Builder {
+    let mut settings = Builder::new();
+    settings
+        .max_concurrent_streams(streams_max as u32)
+        // After a pause we find many calls that timed out. That is no attack.
+        .max_pending_accept_reset_streams(streams_max)
+        // The message of a refused call may still be on its way. h2 counts each such message against one
+        // of these limits, for the connection's whole life. We need neither: each turn takes all frames
+        // out of h2, and a call is charged to its account until its work ends, even if it was reset.
+        .data_frame_budget(usize::MAX)
+        .max_local_error_reset_streams(None)
+        .initial_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(WINDOW_BYTES)
+        .max_header_list_size(HEADER_BYTES_MAX);
+    settings
+}

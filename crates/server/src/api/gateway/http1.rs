@@ -1,0 +1,95 @@
+//! Serves a connection that speaks HTTP/1.1.
+
+use std::future::poll_fn;
+use std::io::{self, Cursor};
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryStreamExt};
+use http::{Request, Response};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::{Frame, Incoming};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use tidemark_core::Failure;
+use tokio::io::AsyncReadExt;
+use tokio::sync::watch;
+
+use super::bridge::Bridge;
+use super::exchange::Exchange;
+use super::response::{Part, Parts, json_head};
+use crate::api::call::Outgoing;
+use crate::api::dispatch::{Dispatcher, HEADER_BYTES_MAX};
+use crate::api::interruptions::Interruptions;
+use crate::api::socket::register_with_current_runtime;
+use crate::net::tls::Stream;
+
+type Frames = BoxStream<'static, io::Result<Frame<Outgoing>>>;
+
+/// Serves it until the client leaves. An error is a reason for closing it that an operator may want to see.
+/// `on_request` runs whenever a request has arrived.
+pub(in crate::api) async fn serve_http1(
+    dispatcher: Arc<Dispatcher>,
+    mut stopping: watch::Receiver<bool>,
+    (mut stream, unread): (Stream, Vec<u8>),
+    on_request: impl Fn(),
+) -> Result<(), &'static str> {
+    // If this fails, the thread that accepted the client goes on waking this task, which is only slower.
+    drop(register_with_current_runtime(&mut stream));
+    let (reader, writer) = tokio::io::split(stream);
+    let socket = TokioIo::new(tokio::io::join(Cursor::new(unread).chain(reader), writer));
+    let bridge = Bridge::new(Arc::clone(&dispatcher));
+    let answer = service_fn(move |request| {
+        on_request();
+        answer(Arc::clone(&bridge), request)
+    });
+    let mut settings = http1::Builder::new();
+    // With `writev`, hyper keeps each part and its charge until that is sent, and makes no copy.
+    settings.header_read_timeout(None).max_buf_size(HEADER_BYTES_MAX as usize).writev(true);
+    let mut connection = pin!(settings.serve_connection(socket, answer));
+    let mut interruptions = Interruptions::new(&dispatcher, &mut stopping);
+    let serve = poll_fn(|cx| {
+        interruptions.poll(cx, || connection.as_mut().graceful_shutdown())?;
+        // Whatever goes wrong here is the other side's loss alone.
+        connection.as_mut().poll(cx).map(|_| Ok(()))
+    });
+    serve.await
+}
+
+async fn answer(
+    bridge: Arc<Bridge>,
+    request: Request<Incoming>,
+) -> io::Result<Response<StreamBody<Frames>>> {
+    let (head, body) = request.into_parts();
+    let (head, frames) = match Exchange::admit(&bridge, head) {
+        Ok(exchange) => {
+            let body = body.into_data_stream().map_err(|_| Failure::Abandoned);
+            let mut parts = exchange.start(body.boxed());
+            let mut first = parts.recv().await.ok_or(io::ErrorKind::UnexpectedEof)?;
+            (first.head.take().expect("the first part has it"), frames(*first, parts))
+        }
+        Err(error) => {
+            let text =
+                Outgoing::new(error.to_json().into(), bridge.dispatcher.account.overdraw(0), None);
+            (json_head(error.http), stream::iter([Ok(Frame::data(text))]).boxed())
+        }
+    };
+    Ok(head.map(|()| StreamBody::new(frames)))
+}
+
+/// An error among these makes hyper close the connection without the last chunk.
+fn frames(first: Part, parts: Parts) -> Frames {
+    let rest = stream::try_unfold(
+        (parts, first.is_last),
+        async |(mut parts, has_ended): (Parts, bool)| {
+            if has_ended {
+                return io::Result::Ok(None);
+            }
+            let part = parts.recv().await.ok_or(io::ErrorKind::UnexpectedEof)?;
+            Ok(Some((part.text, (parts, part.is_last))))
+        },
+    );
+    stream::iter([Ok(first.text)]).chain(rest).map_ok(Frame::data).boxed()
+}

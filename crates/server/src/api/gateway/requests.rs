@@ -1,0 +1,199 @@
+//! Translates the JSON in a request's body to gRPC messages.
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::BoxStream;
+use http::HeaderMap;
+use http::header::CONTENT_LENGTH;
+use prost_reflect::{DynamicMessage, FieldDescriptor, Kind, MessageDescriptor};
+use serde_json::Value;
+use tidemark_core::Failure;
+use tidemark_etcd::grpc;
+use tidemark_kv::Refusal;
+
+use crate::api::REQUEST_BYTES_MAX;
+use crate::api::budget::Charge;
+use crate::api::call::Outgoing;
+
+/// Base64 adds a third to the largest request, and the names of its fields add the rest.
+const TEXT_BYTES_MAX: usize = 2 * REQUEST_BYTES_MAX;
+/// A few bytes of JSON can take hundreds in memory. No transaction that is served has as many values.
+const VALUES_MAX: usize = 1 << 16;
+/// What a message takes in h2 beside its bytes, until it has crossed the bridge.
+const FRAME_BYTES: usize = 256;
+
+/// The bytes of a request's body.
+pub(super) type Body = BoxStream<'static, Result<Bytes, Failure>>;
+
+/// The messages in one body.
+pub(super) struct Requests {
+    body: Body,
+    kind: MessageDescriptor,
+    /// What has arrived beyond the message that is being read.
+    rest: Bytes,
+    /// It is empty. Each message gets another of its kind.
+    charge: Charge,
+}
+
+impl Requests {
+    pub fn new(body: Body, kind: MessageDescriptor, charge: Charge) -> Self {
+        Self { body: body.fuse().boxed(), kind, rest: Bytes::new(), charge }
+    }
+
+    /// The whole body as one message. An empty body is an empty message.
+    pub async fn only(&mut self, headers: &HeaderMap) -> Result<Outgoing, Failure> {
+        let announced = headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
+        if announced > Some(TEXT_BYTES_MAX) {
+            return Err(Failure::TooLarge);
+        }
+        let (text, charge) = self.read_until(|_| None).await?;
+        self.translate(if text.trim_ascii().is_empty() { b"{}" } else { &text }, charge)
+    }
+
+    /// The next of many messages, as soon as it has arrived, or `None` after the last.
+    pub async fn next(&mut self) -> Result<Option<Outgoing>, Failure> {
+        let mut object = ObjectEnd::default();
+        let (text, charge) = self.read_until(|chunk| object.find(chunk)).await?;
+        if text.trim_ascii().is_empty() {
+            Ok(None)
+        } else {
+            self.translate(&text, charge).map(Some)
+        }
+    }
+
+    /// Reads as far as the end that `find_end` sees in a chunk, or else to the end of the body.
+    async fn read_until(
+        &mut self,
+        mut find_end: impl FnMut(&[u8]) -> Option<usize>,
+    ) -> Result<(Vec<u8>, Charge), Failure> {
+        let (mut text, mut charge) = (Vec::new(), self.charge.another());
+        loop {
+            let end = find_end(&self.rest);
+            let chunk = self.rest.split_to(end.unwrap_or(self.rest.len()));
+            if text.len() + chunk.len() > TEXT_BYTES_MAX {
+                return Err(Failure::TooLarge);
+            }
+            charge.grow(chunk.len())?;
+            text.extend_from_slice(&chunk);
+            if end.is_some() {
+                return Ok((text, charge));
+            }
+            let Some(next) = self.body.next().await else { return Ok((text, charge)) };
+            self.rest = next?;
+        }
+    }
+
+    /// Reads and drops what is left of a refused request. Most clients read no answer until they have sent it all,
+    /// and would otherwise see only a broken connection.
+    pub async fn discard(mut self) {
+        const BYTES_MAX: usize = 8 * TEXT_BYTES_MAX;
+        let mut bytes = 0;
+        while bytes < BYTES_MAX
+            && let Some(Ok(chunk)) = self.body.next().await
+        {
+            bytes += chunk.len();
+        }
+    }
+
+    fn translate(&self, text: &[u8], mut charge: Charge) -> Result<Outgoing, Failure> {
+        if text.split(|byte| b",{[".contains(byte)).nth(VALUES_MAX).is_some() {
+            return Err(Refusal::TooManyOps.into());
+        }
+        let message = parse(&self.kind, text).map_err(|why| {
+            Failure::Invalid(format!("this is not the JSON of a {}: {why}", self.kind.name()))
+        })?;
+        let frame = grpc::encode(&message);
+        charge.release(text.len().saturating_sub(frame.len()));
+        charge.grow(FRAME_BYTES)?;
+        Ok(Outgoing::new(frame, charge, None))
+    }
+}
+
+/// As in etcd, an unknown field is ignored, and an unknown value of an enum is refused.
+///
+/// The library's lenient mode ignores both. It would take a compare with the result "GRATER" for "EQUAL".
+fn parse(kind: &MessageDescriptor, text: &[u8]) -> serde_json::Result<DynamicMessage> {
+    let mut json = serde_json::from_slice(text)?;
+    drop_unknown_fields(kind, &mut json);
+    DynamicMessage::deserialize(kind.clone(), json)
+}
+
+fn drop_unknown_fields(kind: &MessageDescriptor, json: &mut Value) {
+    match json {
+        Value::Array(items) => items.iter_mut().for_each(|item| drop_unknown_fields(kind, item)),
+        Value::Object(fields) => fields.retain(|name, value| {
+            let field = kind.get_field_by_name(name).or_else(|| kind.get_field_by_json_name(name));
+            if let Some(Kind::Message(inner)) = field.as_ref().map(FieldDescriptor::kind) {
+                drop_unknown_fields(&inner, value);
+            }
+            field.is_some()
+        }),
+        _ => {}
+    }
+}
+
+/// Finds the brace that closes a JSON object. A parser would have to begin again after each chunk.
+#[derive(Default)]
+struct ObjectEnd {
+    depth: usize,
+    is_in_string: bool,
+    is_escaped: bool,
+}
+
+impl ObjectEnd {
+    /// Takes the next chunk. If the object ends in it, returns how much of it belongs to the object.
+    fn find(&mut self, chunk: &[u8]) -> Option<usize> {
+        for (at, byte) in chunk.iter().enumerate() {
+            match byte {
+                _ if self.is_escaped => self.is_escaped = false,
+                b'\\' => self.is_escaped = true,
+                b'"' => self.is_in_string = !self.is_in_string,
+                _ if self.is_in_string => {}
+                b'{' => self.depth += 1,
+                b'}' if self.depth > 1 => self.depth -= 1,
+                b'}' => return Some(at + 1),
+                _ => {}
+            }
+        }
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Buf;
+    use futures_util::stream;
+    use tidemark_etcd::{method, pb};
+
+    use super::super::routes::describe;
+    use super::*;
+    use crate::api::budget::Budget;
+
+    fn requests(path: &str, text: &str, chunk_bytes: usize) -> Requests {
+        let chunks: Vec<_> =
+            text.as_bytes().chunks(chunk_bytes).map(Bytes::copy_from_slice).collect();
+        let charge = Budget::new(64 << 20).open_account().overdraw(0);
+        Requests::new(stream::iter(chunks).map(Ok).boxed(), describe(path).unwrap().input(), charge)
+    }
+
+    #[tokio::test]
+    async fn the_messages_of_a_stream_survive_any_chunking() {
+        let text = r#" {"ID": 1}{"other": {"a": "}\"}\\"}, "ID": "2"}
+            {"ID": -3} "#;
+        for chunk_bytes in 1..=text.len() {
+            let mut requests = requests(method::LEASE_KEEP_ALIVE, text, chunk_bytes);
+            for id in [1, 2, -3] {
+                let next = requests.next().await.unwrap().unwrap();
+                assert_eq!(next.chunk(), grpc::encode(&pb::LeaseKeepAliveRequest { id }));
+            }
+            assert!(requests.next().await.unwrap().is_none());
+        }
+    }
+
+    #[tokio::test]
+    async fn a_request_that_would_swell_is_refused_before_it_is_parsed() {
+        let text = format!(r#"{{"success": [{}{{}}]}}"#, "{},".repeat(500_000));
+        let refusal = requests(method::TXN, &text, 1 << 16).only().await.err();
+        assert_eq!(refusal, Some(Refusal::TooManyOps.into()));
+    }
+}
