@@ -193,7 +193,7 @@ mod tests {
     #[tokio::test]
     async fn a_request_that_would_swell_is_refused_before_it_is_parsed() {
         let text = format!(r#"{{"success": [{}{{}}]}}"#, "{},".repeat(500_000));
-        let refusal = requests(method::TXN, &text, 1 << 16).only().await.err();
+        let refusal = requests(method::TXN, &text, 1 << 16).only(&HeaderMap::new()).await.err();
         assert_eq!(refusal, Some(Refusal::TooManyOps.into()));
     }
 }
