@@ -27,7 +27,7 @@ use crate::observe::reporter::StatusReporter;
 use crate::observe::stage_timer::StageTimer;
 use crate::observe::write_trace::WriteTrace;
 use crate::peer::catch_up::{CatchUp, CatchUpEvent};
-use crate::peer::{Links, PeerEvent, RosterPublisher};
+use crate::peer::{Links, PeerEvent, Receiver, RosterPublisher};
 use crate::polling::Polling;
 use crate::workers::apply::{Applier, Report};
 use crate::workers::readers::{ReaderEvent, Readers};
@@ -48,6 +48,7 @@ pub(crate) struct Driver {
     pub applier: Arc<Applier>,
     pub barrier: Arc<SnapshotBarrier>,
     pub links: Links,
+    pub receiver: Receiver,
     pub roster: RosterPublisher,
     pub readers: Readers,
     pub catch_up: CatchUp,
@@ -250,6 +251,7 @@ impl Driver {
         self.links.connect_to(self.core.replica().addresses());
         self.answers.tick(self.core.replica().is_leader(), now);
         self.polling.tick(now);
+        self.receiver.tick(replica.is_leader(), replica.committed().index, now);
         self.reporter.tick(self.core.replica());
         scheduling::inform(&self.catch_up.scheduler, &self.log, self.core.replica());
     }
@@ -329,7 +331,7 @@ impl Driver {
 
     fn handle_peer_event(&mut self, event: PeerEvent, now: Instant) {
         match event {
-            PeerEvent::Messages(from, admission, messages) => {
+            PeerEvent::Messages(from, admission, messages, _permit) => {
                 for message in messages {
                     // The membership may have changed since the message was read. The connection
                     // sees that too, and closes.

@@ -1,8 +1,8 @@
 //! Everything that other threads tell the driver, which turns most of it into the core's inputs.
 //!
 //! The channel has no bound of its own, because each sender has one. The API server's budget bounds the calls,
-//! the core's window bounds the prefetches, and a socket or a read of old entries has one event in
-//! the channel at a time.
+//! the core's window bounds the prefetches, and a socket or a read of old entries has a few events in
+//! the channel at most.
 
 use tidemark_core::NewCall;
 use tidemark_log::{Index, Notice};

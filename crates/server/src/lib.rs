@@ -10,7 +10,8 @@
 //! - `polling` decides whether the driver looks for work for a moment before it sleeps.
 //! - [`api`] serves clients, and `gate` tells it how many writes an overloaded node has room for.
 //! - [`peer`] connects the members to each other, and transfers the state between them.
-//! - [`net`] has what those two share: listening sockets, TLS and limits on connections.
+//! - [`net`] has what those two share: listening sockets, TLS and limits on connections. `moving` moves
+//!   their connections between threads.
 //! - [`workers`] does whatever may wait for the disk: applying, reading and scrubbing.
 //! - [`observe`] produces the status and the metrics.
 //! - [`recover`] and [`formats`] work on the directory of a stopped node.
@@ -29,6 +30,7 @@ pub mod formats;
 mod gate;
 mod host;
 mod mailbox;
+mod moving;
 pub mod net;
 mod node;
 pub mod observe;

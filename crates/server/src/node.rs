@@ -30,7 +30,7 @@ use crate::observe::shared_status::SharedStatus;
 use crate::observe::stage_timer::StageTimer;
 use crate::observe::write_trace::WriteTrace;
 use crate::peer::catch_up::CatchUp;
-use crate::peer::{Handshake, Links, PeerListener, RosterPublisher};
+use crate::peer::{Handshake, Links, PeerListener, Receiver, RosterPublisher};
 use crate::polling::Polling;
 use crate::runtime_thread::RuntimeThread;
 use crate::storage::Storage;
@@ -122,6 +122,7 @@ impl Node {
             applier: applier.clone(),
             barrier: barrier.clone(),
             links,
+            receiver: Receiver::new(driver_runtime.clone()),
             roster,
             readers,
             catch_up: catch_up.clone(),
@@ -142,8 +143,8 @@ impl Node {
             stop: StopProgress::default(),
         };
 
+        let peers = PeerListener::new(&driver.receiver, inbox.mailbox(Event::Peer), catch_up);
         let driver = driver_runtime.spawn(driver.run(events, config.tick()));
-        let peers = PeerListener::new(driver_runtime, inbox.mailbox(Event::Peer), catch_up);
         let peer_listener = RuntimeThread::start("peer-listener")?;
         peer_listener.serve(peer_socket, |socket| peers.run(socket))?;
 

@@ -14,7 +14,6 @@ use std::io;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
-use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
@@ -24,6 +23,7 @@ use tokio::runtime::Handle;
 
 use super::caller::Caller;
 use crate::gate::Gate;
+use crate::moving::{self, Place, RecentPeak};
 use crate::observe::metrics::Metrics;
 use crate::observe::shared_status::SharedStatus;
 use crate::runtime_thread::RuntimeThread;
@@ -33,8 +33,6 @@ const THREADS_MAX: usize = 4;
 const CALLS_PER_SECOND_PER_THREAD: f64 = 16_000.0;
 /// Connections that take this share of a thread's time count as that many calls.
 const BUSY_SHARE_PER_THREAD: f64 = 0.6;
-/// About how long a high rate is remembered, so that a series of bursts does not move connections.
-const MEMORY: Duration = Duration::from_secs(2);
 
 /// What the driver and the connections both need to know.
 struct Shared {
@@ -64,7 +62,7 @@ impl Shared {
         let busy = Duration::from_nanos(self.busy_nanos.fetch_add(nanos, Relaxed) + nanos);
         let exceeds = |period: Duration| busy > period.mul_f64(BUSY_SHARE_PER_THREAD);
         if self.in_use.load(Relaxed) == 0
-            && exceeds(Demand::PERIOD)
+            && exceeds(RecentPeak::PERIOD)
             && exceeds(now - *self.since.lock())
         {
             self.in_use.fetch_max(1, Relaxed);
@@ -76,31 +74,25 @@ impl Shared {
 struct Demand {
     shared: Arc<Shared>,
     calls: usize,
-    per_second: f64,
+    peak: RecentPeak,
 }
 
 impl Demand {
-    /// A burst that is shorter than this moves nothing.
-    const PERIOD: Duration = Duration::from_millis(45);
-
     fn new(now: Instant) -> Self {
-        Self { shared: Shared::new(now), calls: 0, per_second: 0.0 }
+        Self { shared: Shared::new(now), calls: 0, peak: RecentPeak::default() }
     }
 
     /// How many client threads should be in use.
     fn threads(&mut self, is_leader: bool, now: Instant) -> usize {
         let mut since = self.shared.since.lock();
         let elapsed = now.saturating_duration_since(*since);
-        if elapsed >= Self::PERIOD {
+        if elapsed >= RecentPeak::PERIOD {
             let busy = Duration::from_nanos(self.shared.busy_nanos.swap(0, Relaxed));
             let as_calls = busy.as_secs_f64() / BUSY_SHARE_PER_THREAD * CALLS_PER_SECOND_PER_THREAD;
-            let measured =
-                as_calls.max(std::mem::take(&mut self.calls) as f64) / elapsed.as_secs_f64();
-            let remembered = self.per_second * (-elapsed.div_duration_f64(MEMORY)).exp();
-            self.per_second = measured.max(remembered);
+            self.peak.add(as_calls.max(std::mem::take(&mut self.calls) as f64), elapsed);
             *since = now;
         }
-        let spare = (self.per_second / CALLS_PER_SECOND_PER_THREAD) as usize;
+        let spare = (self.peak.per_second() / CALLS_PER_SECOND_PER_THREAD) as usize;
         if spare == 0 && !is_leader { 0 } else { spare + 1 }
     }
 }
@@ -194,27 +186,26 @@ pub(crate) struct Placement {
 impl Placement {
     /// Runs a connection until it ends. If it comes to belong elsewhere, it moves when it is next woken.
     pub(super) fn spawn(self, number: u64, mut connection: BoxFuture<'static, ()>) {
-        let thread = self.thread_of(number);
-        let runtime = thread.map_or(&self.driver, |at| self.shared.thread(at)).clone();
-        runtime.spawn(async move {
-            let must_move = poll_fn(|cx| {
-                if self.thread_of(number) == thread {
-                    let began = Instant::now();
-                    let polled = connection.as_mut().poll(cx);
-                    self.shared.note_busy(began, Instant::now());
-                    polled.map(|()| false)
-                } else {
-                    Poll::Ready(true)
-                }
-            });
-            if must_move.await {
-                self.spawn(number, connection);
-            }
+        let shared = self.shared.clone();
+        let timed = poll_fn(move |cx| {
+            let began = Instant::now();
+            let polled = connection.as_mut().poll(cx);
+            shared.note_busy(began, Instant::now());
+            polled
         });
+        moving::spawn((self, number), Box::pin(timed));
     }
 
     fn thread_of(&self, number: u64) -> Option<usize> {
         (number as usize).checked_rem(self.shared.in_use.load(Acquire))
+    }
+}
+
+/// The place of the connection that has this number.
+impl Place for (Placement, u64) {
+    fn runtime(&self) -> &Handle {
+        let (placement, number) = self;
+        placement.thread_of(*number).map_or(&placement.driver, |at| placement.shared.thread(at))
     }
 }
 

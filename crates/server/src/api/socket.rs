@@ -9,20 +9,17 @@
 //! - It rewrites [a malformed header](super::authority) that some clients send.
 
 use std::io::{self, IoSlice};
-use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::thread::{self, ThreadId};
 use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
-use tokio_util::either::Either;
 
 use super::authority::AuthorityFilter;
+use crate::moving::Registration;
 use crate::net::tls::Stream;
 
 /// The most that a corked socket collects. No account is charged for it, so it is small.
@@ -38,8 +35,7 @@ pub(super) struct Socket(Arc<Mutex<State>>);
 
 struct State {
     stream: Stream,
-    /// The thread whose runtime watches the socket, once a turn has made sure of that.
-    thread: Option<ThreadId>,
+    registration: Registration,
     turn: Turn,
     is_corked: bool,
     /// Whether a flush was put off by the cork, and has not been completed since.
@@ -93,7 +89,7 @@ impl Socket {
     pub(super) fn new(stream: Stream) -> Self {
         Self(Arc::new(Mutex::new(State {
             stream,
-            thread: None,
+            registration: Registration::default(),
             turn: Turn::default(),
             is_corked: false,
             owes_flush: false,
@@ -135,11 +131,7 @@ impl Socket {
 
 impl State {
     fn cork(&mut self, turn_ends: Instant, may_read: bool) {
-        let current = thread::current().id();
-        if self.thread.replace(current) != Some(current) {
-            // If this fails, the other thread goes on waking the task, which is only slower.
-            drop(register_with_current_runtime(&mut self.stream));
-        }
+        self.registration.follow(&mut self.stream);
         self.is_corked = true;
         let reads = if may_read { Allowed::Once } else { Allowed::Never };
         self.turn = Turn { ends: Some(turn_ends), reads, ..Turn::default() };
@@ -183,16 +175,6 @@ impl State {
         }
         Poll::Ready(Ok(()))
     }
-}
-
-/// Tokio cannot move a socket from under TLS, so the socket is replaced by a duplicate.
-pub(super) fn register_with_current_runtime(stream: &mut Stream) -> io::Result<()> {
-    let socket = match stream {
-        Either::Left(socket) => socket,
-        Either::Right(tls) => tls.get_mut().0,
-    };
-    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-    Ok(())
 }
 
 impl AsyncRead for Socket {
@@ -285,7 +267,9 @@ mod tests {
     use std::pin::pin;
     use std::time::Duration;
 
+    use tokio::net::TcpStream;
     use tokio::time::timeout;
+    use tokio_util::either::Either;
 
     use super::*;
     use crate::fixture::PATIENCE;

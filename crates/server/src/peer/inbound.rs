@@ -14,11 +14,13 @@ use parking_lot::Mutex;
 use tidemark_core::PeerMessage;
 use tidemark_replica::{Lineage, Name};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 
 use super::frame::{Frames, HEADER_BYTES, MESSAGE_BYTES_MAX, invalid};
+use super::receiver::{ReadingThreads, Receiver, Seat};
 use super::{Handshake, Peer, PeerEvent, Purpose};
 use crate::mailbox::Mailbox;
+use crate::moving::{self, Registration};
 use crate::net::connection_pool::ConnectionPool;
 use crate::net::listen::accept;
 use crate::net::tls::Stream;
@@ -34,13 +36,15 @@ const OUTSIDER_BYTES_PER_MILLI: usize = 8 << 10;
 const SMALL_READ_BYTES_MAX: usize = 16 << 10;
 /// Instead, each connection has about this much of such reads decoded in a millisecond.
 const SMALL_READ_BYTES_PER_MILLI: usize = 256;
+/// How many of a connection's reads may wait for the driver. After that the peer's own queue fills.
+const READS_AHEAD_MAX: usize = 16;
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Accepts the connections of peers, and serves them for as long as they are trusted.
 pub(crate) struct PeerListener {
     handshake: Handshake,
     events: Mailbox<PeerEvent>,
-    driver: Handle,
+    threads: Arc<ReadingThreads>,
     catch_up: CatchUp,
     /// Connections that have sent nothing yet.
     silent: ConnectionPool<IpAddr>,
@@ -57,12 +61,12 @@ pub(crate) struct PeerListener {
 }
 
 impl PeerListener {
-    /// Messages are read on the `driver`'s runtime, and `catch_up` serves transfers and values.
-    pub fn new(driver: Handle, events: Mailbox<PeerEvent>, catch_up: CatchUp) -> Self {
+    /// Messages are read where `receiver` says, and `catch_up` serves transfers and values.
+    pub fn new(receiver: &Receiver, events: Mailbox<PeerEvent>, catch_up: CatchUp) -> Self {
         Self {
             handshake: catch_up.handshake.clone(),
             events,
-            driver,
+            threads: receiver.threads(),
             catch_up,
             silent: ConnectionPool::small(CONNECTIONS_MAX),
             handshaking: ConnectionPool::small(CONNECTIONS_MAX),
@@ -92,7 +96,7 @@ impl PeerListener {
         let purpose =
             hold(&self.silent, from.ip(), self.handshake.read_purpose(&mut socket)).await?;
         let runtime = match purpose {
-            Purpose::Control | Purpose::Bulk => &self.driver,
+            Purpose::Control | Purpose::Bulk => &self.threads.driver,
             Purpose::Transfer | Purpose::Values => &self.catch_up.runtime,
         };
         // A socket belongs to the runtime that registered it, and cannot be moved from under TLS.
@@ -108,12 +112,17 @@ impl PeerListener {
             self.events.post(PeerEvent::Refused(name, refused));
         }
         let (stream, peer) = accepted?;
-        let this = self.clone();
-        runtime.spawn(async move {
-            if let Err(error) = this.serve(stream, Arc::new(peer), purpose, seeded).await {
+        let (this, seat) = (self.clone(), Seat::on_driver(self.threads.clone()));
+        let place = seat.clone();
+        let serve = Box::pin(async move {
+            if let Err(error) = this.serve(stream, Arc::new(peer), purpose, seeded, &seat).await {
                 this.log_refusal(from, &error);
             }
         });
+        match purpose {
+            Purpose::Control | Purpose::Bulk => moving::spawn(place, serve),
+            Purpose::Transfer | Purpose::Values => drop(runtime.spawn(serve)),
+        }
         Ok(())
     }
 
@@ -123,6 +132,7 @@ impl PeerListener {
         peer: Arc<Peer>,
         purpose: Purpose,
         seeded: Option<Lineage>,
+        seat: &Seat,
     ) -> io::Result<()> {
         if matches!(purpose, Purpose::Transfer | Purpose::Values) {
             let served = self.catch_up.state_server.serve(stream, &peer, purpose);
@@ -131,7 +141,7 @@ impl PeerListener {
         self.events.post(PeerEvent::InboundOpened(peer.name.clone()));
         let mut was_used = false;
         let ended = tokio::select! {
-            ended = self.while_trusted(&peer, self.read_messages(stream, &peer, &mut was_used)) => ended,
+            ended = self.while_trusted(&peer, self.read_messages(stream, &peer, seat, &mut was_used)) => ended,
             // The peer dials again, and stops if this node's new cluster has replaced its own.
             () = self.handshake.hello_outdated(seeded) => Ok(()),
         };
@@ -164,11 +174,15 @@ impl PeerListener {
         &self,
         mut stream: Stream,
         peer: &Arc<Peer>,
+        seat: &Seat,
         was_used: &mut bool,
     ) -> io::Result<()> {
         let mut caller = self.handshake.occupants.check(&peer.name, peer.process);
         let mut frames = Frames::new(MESSAGE_BYTES_MAX);
+        let reads_ahead = Arc::new(Semaphore::new(READS_AHEAD_MAX));
+        let mut registration = Registration::here();
         loop {
+            let permit = reads_ahead.clone().acquire_owned().await.expect("it is never closed");
             frames.fill(&mut stream).await?;
             *was_used = true;
             let admission = caller.admit(self.handshake.timeout).await?;
@@ -194,13 +208,15 @@ impl PeerListener {
                 messages.push(message);
             }
             if !messages.is_empty() {
-                self.events.post(PeerEvent::Messages(peer.clone(), admission, messages));
+                self.events.post(PeerEvent::Messages(peer.clone(), admission, messages, permit));
             }
             if !is_member && bytes > 0 {
                 let rate =
                     if takes_turn { OUTSIDER_BYTES_PER_MILLI } else { SMALL_READ_BYTES_PER_MILLI };
                 tokio::time::sleep(Duration::from_millis(bytes.div_ceil(rate) as u64)).await;
             }
+            seat.settle(is_member).await;
+            registration.follow(&mut stream);
         }
     }
 
@@ -231,70 +247,164 @@ async fn hold<S: Ord + Clone, T>(
 
 #[cfg(test)]
 mod tests {
+    use std::collections::HashSet;
+    use std::thread::{self, ThreadId};
+
+    use bytes::BytesMut;
     use tidemark_replica::DiskId;
     use tidemark_scheduler::Scheduler;
     use tokio::io::AsyncWriteExt;
+    use tokio::runtime::Handle;
+    use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+    use tokio::sync::watch;
+    use tokio::time::timeout;
 
     use super::*;
     use crate::config::{Config, Settings};
     use crate::fixture::{Home, PATIENCE};
     use crate::net::tls::PeerTls;
+    use crate::peer::frame::put;
     use crate::peer::occupants::Occupants;
+    use crate::peer::roster::Roster;
+
+    /// A node's listener, and a leader that dials it.
+    struct Pair {
+        listener: Arc<PeerListener>,
+        socket: TcpListener,
+        events: UnboundedReceiver<(PeerEvent, ThreadId)>,
+        leader: Handshake,
+        receiver: Receiver,
+        _kept: (watch::Sender<Arc<Roster>>, Home),
+    }
+
+    impl Pair {
+        async fn new(roster: Roster) -> Self {
+            let (publisher, roster) = watch::channel(Arc::new(roster));
+            let handshake = |name: &'static str| Handshake {
+                name: name.into(),
+                disk: DiskId(1),
+                tls: PeerTls::default(),
+                roster: roster.clone(),
+                dialler: tidemark_dial::Dialler::default(),
+                occupants: Occupants::new(),
+                timeout: PATIENCE,
+            };
+            let (leader, newcomer) = (handshake("n1"), handshake("n4"));
+            let settings = Settings {
+                name: Some("n4".into()),
+                data_dir: Some("/unused".into()),
+                initial_cluster: Some("n4=127.0.0.1:1".into()),
+                ..Settings::default()
+            };
+            let (home, runtime) = (Home::new(), Handle::current());
+            let (log, store) = (home.log(), home.store());
+            let catch_up = CatchUp::start(
+                &Config::new(settings).unwrap(),
+                &newcomer,
+                (&log.reader(), &store),
+                &Scheduler::default(),
+                Mailbox::new(drop),
+                &runtime,
+            );
+            let ((sender, events), receiver) = (unbounded_channel(), Receiver::new(runtime));
+            let mailbox =
+                Mailbox::new(move |event| drop(sender.send((event, thread::current().id()))));
+            let listener = Arc::new(PeerListener::new(&receiver, mailbox, catch_up));
+            let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            Self { listener, socket, events, leader, receiver, _kept: (publisher, home) }
+        }
+
+        async fn dial(&self, name: &'static str) -> io::Result<Stream> {
+            let address = self.socket.local_addr().unwrap().to_string();
+            Ok(self.leader.dial(&name.into(), &address, Purpose::Control, &mut None).await?.0)
+        }
+
+        /// Accepts one connection, and serves it until it ends.
+        async fn serve(&self) {
+            let (mut accepted, _) = self.socket.accept().await.unwrap();
+            let handshake = &self.listener.handshake;
+            let purpose = handshake.read_purpose(&mut accepted).await.unwrap();
+            let (stream, peer) = handshake.accept(accepted, &mut None).await.unwrap();
+            let seat = Seat::on_driver(self.receiver.threads());
+            self.listener.serve(stream, Arc::new(peer), purpose, None, &seat).await.unwrap_err();
+        }
+
+        async fn connect(&mut self) -> Stream {
+            let accept = async {
+                let (accepted, from) = self.socket.accept().await.unwrap();
+                self.listener.admit(accepted, from).await.unwrap();
+            };
+            let (stream, ()) = tokio::join!(self.dial("n4"), accept);
+            assert!(matches!(self.next_event().await.0, PeerEvent::InboundOpened(_)));
+            stream.unwrap()
+        }
+
+        async fn next_event(&mut self) -> (PeerEvent, ThreadId) {
+            timeout(PATIENCE, self.events.recv()).await.unwrap().unwrap()
+        }
+    }
+
+    fn numbered(id: u64) -> BytesMut {
+        let mut bytes = BytesMut::new();
+        put(&mut bytes, |out| PeerMessage::NotLeader { id }.encode(out));
+        bytes
+    }
 
     #[tokio::test]
     async fn only_the_end_of_a_connection_that_was_used_counts_as_a_loss() {
-        let (_publisher, roster) = tokio::sync::watch::channel(Arc::default());
-        let handshake = |name: &'static str| Handshake {
-            name: name.into(),
-            disk: DiskId(1),
-            tls: PeerTls::default(),
-            roster: roster.clone(),
-            dialler: tidemark_dial::Dialler::default(),
-            occupants: Occupants::new(),
-            timeout: PATIENCE,
-        };
-        let (leader, newcomer) = (handshake("n1"), handshake("n4"));
-        let settings = Settings {
-            name: Some("n4".into()),
-            data_dir: Some("/unused".into()),
-            initial_cluster: Some("n4=127.0.0.1:1".into()),
-            ..Settings::default()
-        };
-        let (home, runtime) = (Home::new(), Handle::current());
-        let (log, store) = (home.log(), home.store());
-        let catch_up = CatchUp::start(
-            &Config::new(settings).unwrap(),
-            &newcomer,
-            (&log.reader(), &store),
-            &Scheduler::default(),
-            Mailbox::new(drop),
-            &runtime,
-        );
-        let (sender, events) = std::sync::mpsc::channel();
-        let mailbox = Mailbox::new(move |event| drop(sender.send(event)));
-        let listener = PeerListener::new(runtime, mailbox, catch_up);
-        let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = socket.local_addr().unwrap().to_string();
-
-        let reports_loss = async |dialled: &'static str| {
+        let mut pair = Pair::new(Roster::default()).await;
+        let mut reports_loss = async |dialled: &'static str| {
             let dial = async {
-                let name = dialled.into();
-                if let Ok((mut stream, _)) =
-                    leader.dial(&name, &address, Purpose::Control, &mut None).await
-                {
+                if let Ok(mut stream) = pair.dial(dialled).await {
                     stream.write_all(&[0]).await.unwrap();
                 }
             };
-            let serve = async {
-                let (mut accepted, _) = socket.accept().await.unwrap();
-                let purpose = newcomer.read_purpose(&mut accepted).await.unwrap();
-                let (stream, peer) = newcomer.accept(accepted, &mut None).await.unwrap();
-                listener.serve(stream, Arc::new(peer), purpose, None).await.unwrap_err();
-            };
-            tokio::join!(dial, serve);
-            events.try_iter().any(|event| matches!(event, PeerEvent::InboundClosed(_)))
+            tokio::join!(dial, pair.serve());
+            let mut events = std::iter::from_fn(|| pair.events.try_recv().ok());
+            events.any(|(event, _)| matches!(event, PeerEvent::InboundClosed(_)))
         };
         assert!(!reports_loss("n3").await, "the leader only looked for a former member here");
         assert!(reports_loss("n4").await);
+    }
+
+    /// Each write ends within a frame, so half of a message moves with the connection.
+    #[tokio::test]
+    async fn a_members_messages_stay_in_order_while_its_connection_moves_and_an_outsiders_stay_put()
+    {
+        for (roster, threads_expected) in [(Roster::of_one_member("n1"), 2), (Roster::default(), 1)]
+        {
+            let mut pair = Pair::new(roster).await;
+            let (mut stream, mut threads) = (pair.connect().await, HashSet::new());
+            stream.write_all(&numbered(0)[..5]).await.unwrap();
+            for sent in 0..30 {
+                pair.receiver.set_wanted(sent % 6 >= 3);
+                let bytes = [&numbered(sent)[5..], &numbered(sent + 1)[..5]].concat();
+                stream.write_all(&bytes).await.unwrap();
+                let (PeerEvent::Messages(_, _, messages, _), thread) = pair.next_event().await
+                else {
+                    panic!("a move is no loss");
+                };
+                assert!(matches!(messages[..], [PeerMessage::NotLeader { id }] if id == sent));
+                threads.insert(thread);
+            }
+            assert_eq!(threads.len(), threads_expected);
+            drop(stream);
+            assert!(matches!(pair.next_event().await.0, PeerEvent::InboundClosed(_)));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_connection_is_read_only_a_little_ahead_of_the_driver() {
+        let mut pair = Pair::new(Roster::of_one_member("n1")).await;
+        pair.receiver.set_wanted(true);
+        let (mut stream, mut unhandled) = (pair.connect().await, Vec::new());
+        for id in 0..READS_AHEAD_MAX as u64 {
+            stream.write_all(&numbered(id)).await.unwrap();
+            unhandled.push(pair.next_event().await);
+        }
+        stream.write_all(&numbered(99)).await.unwrap();
+        assert!(timeout(Duration::from_millis(50), pair.events.recv()).await.is_err());
+        unhandled.pop();
+        assert!(matches!(pair.next_event().await.0, PeerEvent::Messages(..)));
     }
 }

@@ -10,7 +10,7 @@
 //!
 //! `outbound` dials and `inbound` accepts. Both begin with a `handshake`, in which `roster` checks
 //! the peer's certificate and `occupants` checks that the peer is not a copy of a member.
-//! `catch_up` and `transfer` help a member that has fallen behind.
+//! `receiver` says which thread reads. `catch_up` and `transfer` help a member that has fallen behind.
 
 pub(crate) mod catch_up;
 mod frame;
@@ -19,6 +19,7 @@ mod inbound;
 mod occupants;
 mod outbound;
 mod read_threads;
+mod receiver;
 mod redial;
 mod roster;
 pub(crate) mod state_call;
@@ -29,17 +30,20 @@ use std::sync::Arc;
 
 use tidemark_core::PeerMessage;
 use tidemark_replica::{Name, RefusedCaller, SeededNode};
+use tokio::sync::OwnedSemaphorePermit;
 
 pub(crate) use self::handshake::{Handshake, Purpose};
 pub(crate) use self::inbound::PeerListener;
 pub(crate) use self::outbound::Links;
+pub(crate) use self::receiver::Receiver;
 pub(crate) use self::roster::{Peer, RosterPublisher};
 
 /// What the connections report to the driver.
 #[derive(Debug)]
 pub(crate) enum PeerEvent {
-    /// Messages have arrived from this peer, in the order in which it sent them.
-    Messages(Arc<Peer>, occupants::Admission, Vec<PeerMessage>),
+    /// Messages have arrived from this peer, in the order in which it sent them. The permit is one of the
+    /// few reads that their connection may be ahead of the driver.
+    Messages(Arc<Peer>, occupants::Admission, Vec<PeerMessage>, OwnedSemaphorePermit),
     /// An attempt to connect to that name, at that address, has ended.
     Dialled(Name, String, Option<SeededNode>),
     /// A caller of that name was refused, and may belong to a live cluster. Or that name has refused this node.

@@ -96,6 +96,11 @@ impl Roster {
         self.addresses.get(name).map(String::as_str)
     }
 
+    #[cfg(test)]
+    pub fn of_one_member(name: &'static str) -> Self {
+        Self { members: [(DiskId(1), name.into())].into(), ..Self::default() }
+    }
+
     pub fn is_member(&self, name: &Name) -> bool {
         self.members.values().any(|member| member == name)
     }

@@ -23,7 +23,7 @@ use super::response::{Part, Parts, json_head};
 use crate::api::call::Outgoing;
 use crate::api::dispatch::{Dispatcher, HEADER_BYTES_MAX};
 use crate::api::interruptions::Interruptions;
-use crate::api::socket::register_with_current_runtime;
+use crate::moving::register_with_current_runtime;
 use crate::net::tls::Stream;
 
 type Frames = BoxStream<'static, io::Result<Frame<Outgoing>>>;
