@@ -108,9 +108,7 @@ impl Default for Allowance {
 /// The result of an operation that succeeded. It passes through several queues, so large variants are boxed.
 #[derive(Clone, Debug)]
 pub enum Reply {
-    /// The response to an [`Operation::Kv`].
-    Kv(Box<Response>),
-    /// Such a response in its wire form, because it is large or has come from another node.
+    /// The response to a request of the `KV` service or a command, in its wire form.
     Encoded(EncodedResponse, Reservation),
     /// The unfinished response to a costly write. It leaves the core only as `Output::Encode`.
     Drafted(Box<DraftReply>, Reservation),
@@ -122,7 +120,6 @@ impl Reply {
     /// The revision of a finished response.
     pub fn revision(&self) -> Option<Index> {
         match self {
-            Self::Kv(response) => Some(Index(response.revision().cast_unsigned())),
             Self::Encoded(response, _) => Some(Index(response.revision.cast_unsigned())),
             Self::Drafted(..) | Self::Members(_) => None,
         }
@@ -133,6 +130,13 @@ impl Reply {
         let encoded = EncodedResponse::new(response);
         let reservation = memory.reserve(encoded.body_len());
         Self::Encoded(encoded, reservation)
+    }
+}
+
+/// A response for which this node has reserved no memory.
+impl From<EncodedResponse> for Reply {
+    fn from(response: EncodedResponse) -> Self {
+        Self::Encoded(response, Reservation::default())
     }
 }
 

@@ -88,9 +88,6 @@ impl PeerMessage {
                 out.extend_from_slice(records.as_bytes());
             }
             Self::Written { replies, .. } => out.extend_from_slice(replies.as_bytes()),
-            Self::Answer { answer: Ok(Reply::Kv(response)), .. } => {
-                out.extend_from_slice(&EncodedResponse::new(response).body[0]);
-            }
             Self::Answer { answer: Ok(Reply::Encoded(reply, _)), .. }
             | Self::EarlyAnswer { reply, .. } => {
                 reply.body.iter().for_each(|piece| out.extend_from_slice(piece));
@@ -120,9 +117,6 @@ impl PeerMessage {
                 }
             },
             Self::Answer { id, ref answer, hash } => match answer {
-                Ok(Reply::Kv(response)) => {
-                    Header::Response { id, revision: response.revision(), hash }
-                }
                 Ok(Reply::Encoded(reply, _)) => {
                     Header::Response { id, revision: reply.revision, hash }
                 }

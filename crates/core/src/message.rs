@@ -76,7 +76,6 @@ impl PeerMessage {
                 Self::Replica(message) => message.payload_bytes(),
                 Self::Ping(message) => message.padding(),
                 Self::Forward { operation, .. } => operation.request_bytes(),
-                Self::Answer { answer: Ok(Reply::Kv(response)), .. } => response.encoded_len(),
                 Self::Answer { answer: Ok(Reply::Encoded(reply, _)), .. }
                 | Self::EarlyAnswer { reply, .. } => reply.body_len(),
                 Self::Written { replies, .. } => replies.as_bytes().len(),

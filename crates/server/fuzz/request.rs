@@ -56,7 +56,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     assert_eq!(*forwarded, request);
 
     let answer = evaluate(&forwarded);
-    let sent = answer.clone().map(|it| Reply::Kv(it.into())).map_err(Into::into);
+    let sent = answer.clone().map(|it| Reply::from(EncodedResponse::new(&it))).map_err(Into::into);
     match (over_a_link(&PeerMessage::Answer { id: 1, answer: sent, hash: None }), answer) {
         (PeerMessage::Answer { answer: Ok(Reply::Encoded(reply, _)), .. }, Ok(response)) => {
             assert_eq!(reply, EncodedResponse::new(&response));

@@ -76,7 +76,7 @@ impl Chore for AutoCompaction {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_kv::{EncodedResponse, Response};
+    use tidemark_kv::EncodedResponse;
 
     use super::*;
     use crate::call::Reply;
@@ -101,7 +101,7 @@ mod tests {
             committed = committed + 1;
             compactions.push((now, request.revision.cast_unsigned()));
             let reply = EncodedResponse { revision: revision(committed), body: Vec::new() };
-            chore.handle_answer(asked, Ok(Reply::Kv(Response::Command(reply).into())));
+            chore.handle_answer(asked, Ok(Reply::from(reply)));
         }
         (compactions, revisions)
     }

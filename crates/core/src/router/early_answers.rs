@@ -14,7 +14,7 @@ use tidemark_replica::{Name, Replica, Sample};
 use super::Router;
 use crate::call::{Answer, Call, Origin, Reply};
 use crate::message::PeerMessage;
-use crate::reply_memory::{Reservation, SMALL_REPLY_BYTES_MAX};
+use crate::reply_memory::SMALL_REPLY_BYTES_MAX;
 
 #[derive(Default)]
 pub(super) struct EarlyAnswers {
@@ -51,9 +51,6 @@ impl Router {
         };
         let reply = match answer {
             Ok(Reply::Encoded(it, _)) if it.body_len() <= SMALL_REPLY_BYTES_MAX => it.clone(),
-            Ok(Reply::Kv(it)) if it.encoded_len() <= SMALL_REPLY_BYTES_MAX => {
-                EncodedResponse::new(it)
-            }
             _ => return,
         };
         let next = Position { term: replica.term(), index: replica.next_index() };
@@ -87,8 +84,7 @@ impl Router {
             self.early_answers.held.pop_front_if(|(once, _)| is_due(*once, committed))
         {
             if is_confirmed(replica, once) {
-                let answer = Ok(Reply::Encoded(reply, Reservation::default()));
-                self.take_answer(&peer, id, answer);
+                self.take_answer(&peer, id, Ok(reply.into()));
             }
         }
     }

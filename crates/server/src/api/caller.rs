@@ -105,7 +105,6 @@ impl Client for Caller {
 
 pub(super) fn encoded(reply: Reply) -> Result<EncodedResponse, Failure> {
     match reply {
-        Reply::Kv(response) => Ok(EncodedResponse::new(&response)),
         Reply::Encoded(reply, _) => Ok(reply),
         Reply::Drafted(..) | Reply::Members(_) => Err(mismatched_reply()),
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU64;
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
-use tidemark_core::{Answer, Operation, Output, PeerMessage, Reply};
+use tidemark_core::{Answer, Operation, Output, PeerMessage};
 use tidemark_log::{Index, Notice, Op, Ticket};
 use tidemark_replica::{Name, Pledge};
 
@@ -132,12 +132,7 @@ impl WriteTrace {
 
     /// The revision of a write is the index of its entry.
     fn sampled_revision(&self, answer: &Answer) -> Option<Index> {
-        let revision = match answer {
-            Ok(Reply::Kv(response)) => response.revision(),
-            Ok(Reply::Encoded(response, _)) => response.revision,
-            _ => return None,
-        };
-        u64::try_from(revision).ok().map(Index).filter(|index| self.sampler.includes(*index))
+        answer.as_ref().ok()?.revision().filter(|index| self.sampler.includes(*index))
     }
 }
 

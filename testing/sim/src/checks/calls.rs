@@ -53,20 +53,13 @@ pub struct Call {
 }
 
 impl Call {
-    /// Decodes an answer that came encoded, as the client would.
-    fn receive(&self, id: CallId, answer: Answer) -> Answer {
-        let answer = match (answer, &self.operation) {
-            (Ok(Reply::Encoded(reply, _)), Operation::Kv(request)) => {
-                Ok(Reply::Kv(reply.decode(request).expect("a client can read the reply").into()))
-            }
-            (answer, _) => answer,
+    /// Decodes the response in an answer, as the client would.
+    pub fn response_in(&self, answer: &Answer) -> Option<Response> {
+        let (Ok(Reply::Encoded(reply, _)), Operation::Kv(request)) = (answer, &self.operation)
+        else {
+            return None;
         };
-        match &answer {
-            Ok(Reply::Kv(it)) => detail!("answers call {id} at {}", it.revision()),
-            Ok(_) => detail!("answers call {id}"),
-            Err(failure) => detail!("answers call {id}: {failure}"),
-        }
-        answer
+        Some(reply.decode(request).expect("a client can read the reply"))
     }
 
     /// Whether only a majority can answer it.
@@ -295,11 +288,16 @@ impl CallChecker {
         history: &History,
     ) -> Checked<CoverageMark> {
         let call = &mut self.all[id];
-        let answer = call.receive(id, answer);
+        let response = call.response_in(&answer);
+        match (&answer, &response) {
+            (_, Some(it)) => detail!("answers call {id} at {}", it.revision()),
+            (Ok(_), None) => detail!("answers call {id}"),
+            (Err(failure), None) => detail!("answers call {id}: {failure}"),
+        }
         require!(call.answer.is_none(), Liveness, "call {id} was answered twice");
         let mark = match (&call.operation, &answer) {
             (_, Err(Failure::OutcomeUnknown(_))) => CoverageMark::OutcomeUnknown,
-            (Operation::Kv(request), Ok(Reply::Kv(response))) => {
+            (Operation::Kv(request), _) if let Some(response) = &response => {
                 let shown = check_response(id, call, request, response, history, &mut self.leases)?;
                 check_past_read(id, request, response, history)?;
                 if call.is_linearizable() {

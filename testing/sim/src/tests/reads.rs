@@ -199,8 +199,10 @@ fn a_serializable_read_shows_what_its_node_has_just_acknowledged() {
                 world.write(machine, 1)?;
                 let written = world.history.last_committed().index;
                 let read = world.request(machine, kind);
-                let Ok(Reply::Kv(response)) = world.answer_to(read)? else { panic!("it failed") };
-                let shown = response.revision().cast_unsigned();
+                let Ok(Reply::Encoded(response, _)) = world.answer_to(read)? else {
+                    panic!("it failed")
+                };
+                let shown = response.revision.cast_unsigned();
                 require!(shown >= written.0, Linearizability, "it shows {shown}, not {written}");
             }
         }

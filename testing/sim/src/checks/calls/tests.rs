@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use fastrand::Rng;
-use tidemark_core::{Answer, Failure, Operation, Reply};
-use tidemark_kv::{Outcome, Request, read};
+use tidemark_core::{Answer, Failure, Operation};
+use tidemark_kv::{EncodedResponse, Outcome, Request, read};
 use tidemark_log::{Mode, Position};
 use tidemark_replica::Kind;
 
@@ -49,7 +49,7 @@ impl Fixture {
         self.history.note_commit(position, at(0, 0)).unwrap();
         let checked =
             self.calls.check_commit(self.history.record(position).unwrap(), &self.history);
-        (Ok(Reply::Kv(response.into())), broken(checked))
+        (Ok(EncodedResponse::new(&response).into()), broken(checked))
     }
 
     fn answer(&mut self, id: CallId, answer: Answer) -> Option<Promise> {
@@ -82,7 +82,7 @@ fn only_a_local_read_on_another_node_may_miss_a_write_that_was_acknowledged_befo
         it.sell_the_slot();
         let (id, request) = it.begin_at(machine, kind);
         let stale = read(&it.history.record(at(0, 0)).unwrap().state, &request).unwrap();
-        assert_eq!(it.answer(id, Ok(Reply::Kv(stale.into()))), expected);
+        assert_eq!(it.answer(id, Ok(EncodedResponse::new(&stale).into())), expected);
     }
 }
 
