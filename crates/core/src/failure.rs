@@ -1,7 +1,8 @@
 //! The errors that clients see.
 //!
 //! Each says whether a write certainly did not happen or may have happened. A write that may have
-//! happened gets the gRPC code `UNKNOWN` and the words "outcome unknown", and no other error does.
+//! happened gets the gRPC code `UNKNOWN` and the words "outcome unknown", and no other error does,
+//! apart from [those of locks](LockError) that have this code in etcd.
 //!
 //! Two other codes seem to fit better, but stock clients resend on both, which could apply a write
 //! twice. gRPC's retry policies resend on `UNAVAILABLE`. etcd's Go client takes `DEADLINE_EXCEEDED`
@@ -41,6 +42,9 @@ pub enum Failure {
     /// There are no users. At these words, a client that was given a user name goes on without it.
     #[error("etcdserver: authentication is not enabled")]
     AuthNotEnabled,
+    /// A call of the `Lock` or the `Election` service has failed for a reason that etcd has too.
+    #[error(transparent)]
+    Lock(#[from] LockError),
     /// A health check names a service that has no health of its own.
     #[error("unknown service")]
     NoSuchService,
@@ -84,7 +88,8 @@ impl Failure {
             Self::Refused(refusal) => Code::from_number(refusal.grpc_code().into()),
             Self::Overloaded | Self::ReplyTooLarge(_) => Code::ResourceExhausted,
             Self::Unavailable(_) | Self::NoLeader => Code::Unavailable,
-            Self::OutcomeUnknown(_) => Code::Unknown,
+            Self::Lock(LockError::DeadlineExceeded) => Code::DeadlineExceeded,
+            Self::OutcomeUnknown(_) | Self::Lock(_) => Code::Unknown,
             Self::Rejected(_) | Self::AuthNotEnabled => Code::FailedPrecondition,
             Self::Member(error) => error.code(),
             Self::NoSuchService => Code::NotFound,
@@ -140,4 +145,25 @@ impl MemberError {
             | Self::BadTransferee => Code::FailedPrecondition,
         }
     }
+}
+
+/// Why a call of the `Lock` or the `Election` service failed, in etcd's exact words. Members do not send these
+/// to each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LockError {
+    /// The caller's key was deleted while it waited, as happens when its lease ends.
+    #[error("mutex: session is expired")]
+    SessionExpired,
+    /// The caller's deadline passed while it waited, and it has left the queue.
+    #[error("context deadline exceeded")]
+    DeadlineExceeded,
+    /// The caller's key in an election has been deleted.
+    #[error("election: not leader")]
+    NotLeader,
+    /// The election has no candidate.
+    #[error("election: no leader")]
+    NoLeader,
+    /// The request does not say who makes it.
+    #[error(r#""leader" field must be provided"#)]
+    MissingLeaderKey,
 }

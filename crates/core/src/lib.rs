@@ -80,7 +80,7 @@ pub use self::call::{
     Allowance, Answer, CALL_TICKS_MAX, CallHandle, ChoreId, Operation, Origin, Reply,
 };
 pub use self::chores::{AutoCompaction, Chore, Leading, Moment};
-pub use self::failure::{Failure, MemberError};
+pub use self::failure::{Failure, LockError, MemberError};
 pub use self::input::Input;
 pub use self::message::PeerMessage;
 pub use self::node::Core;

@@ -40,3 +40,18 @@ pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descrip
 pub mod pb {
     include!(concat!(env!("OUT_DIR"), "/etcdserverpb.rs"));
 }
+
+// The generated code of the other packages knows it by this name.
+use pb as etcdserverpb;
+
+/// The messages of the `Lock` service.
+#[allow(missing_docs, clippy::pedantic)]
+pub mod lock {
+    include!(concat!(env!("OUT_DIR"), "/v3lockpb.rs"));
+}
+
+/// The messages of the `Election` service.
+#[allow(missing_docs, clippy::pedantic)]
+pub mod election {
+    include!(concat!(env!("OUT_DIR"), "/v3electionpb.rs"));
+}

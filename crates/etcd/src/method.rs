@@ -34,6 +34,8 @@ pub const MEMBER_PROMOTE: &str = "/etcdserverpb.Cluster/MemberPromote";
 pub const ALARM: &str = "/etcdserverpb.Maintenance/Alarm";
 /// `Maintenance.Status`.
 pub const STATUS: &str = "/etcdserverpb.Maintenance/Status";
+/// `Maintenance.HashKV`.
+pub const HASH_KV: &str = "/etcdserverpb.Maintenance/HashKV";
 /// `Maintenance.MoveLeader`.
 pub const MOVE_LEADER: &str = "/etcdserverpb.Maintenance/MoveLeader";
 /// `Maintenance.Defragment`.
@@ -46,3 +48,17 @@ pub const AUTH_STATUS: &str = "/etcdserverpb.Auth/AuthStatus";
 pub const HEALTH_CHECK: &str = "/grpc.health.v1.Health/Check";
 /// `Watch` of that service.
 pub const HEALTH_WATCH: &str = "/grpc.health.v1.Health/Watch";
+/// `Lock.Lock`.
+pub const LOCK: &str = "/v3lockpb.Lock/Lock";
+/// `Lock.Unlock`.
+pub const UNLOCK: &str = "/v3lockpb.Lock/Unlock";
+/// `Election.Campaign`.
+pub const CAMPAIGN: &str = "/v3electionpb.Election/Campaign";
+/// `Election.Proclaim`.
+pub const PROCLAIM: &str = "/v3electionpb.Election/Proclaim";
+/// `Election.Leader`.
+pub const LEADER: &str = "/v3electionpb.Election/Leader";
+/// `Election.Observe`.
+pub const OBSERVE: &str = "/v3electionpb.Election/Observe";
+/// `Election.Resign`.
+pub const RESIGN: &str = "/v3electionpb.Election/Resign";

@@ -74,3 +74,36 @@ async fn etcdctl_shows_an_endpoint_that_is_given_as_a_url() {
         assert_says(&etcdctl(&url, arguments).await.unwrap(), &url);
     }
 }
+
+#[tokio::test]
+async fn the_hash_of_a_revision_is_the_same_on_all_members_whatever_is_written_later() {
+    let mut cluster = Cluster::start(3, "").await;
+    let at = &cluster.endpoints();
+    let hash = async |revision: i64| {
+        let shown = etcdctl(at, &format!("endpoint hashkv -w json --rev {revision}")).await?;
+        let shown: Vec<Value> = serde_json::from_str(&shown).unwrap();
+        let hashes: Vec<_> =
+            shown.iter().map(|it| it["HashKV"]["hash"].as_u64().unwrap()).collect();
+        assert_eq!(hashes, [hashes[0]; 3]);
+        Ok::<_, String>(hashes[0])
+    };
+    cluster.write(100, 10).await;
+    cluster.write(40, 1 << 20).await;
+    let (revision, first) =
+        (cluster.acknowledged["key/000139"].0, eventually("a hash", async || hash(0).await).await);
+    let mut seen = vec![first];
+    for change in ["put key/000139 other", "put key/000139 other", "del key/000000", "put z z"] {
+        eventually(change, async || etcdctl(at, change).await).await;
+        let next = eventually("a hash", async || hash(0).await).await;
+        assert!(!seen.contains(&next), "{change}");
+        seen.push(next);
+    }
+    cluster.nodes[0].stop().await;
+    cluster.start_all().await;
+    assert_eq!(eventually("a hash", async || hash(revision).await).await, first);
+    assert_says(&hash(1 << 40).await.unwrap_err(), "required revision is a future revision");
+    etcdctl(at, &format!("compaction {}", revision + 1)).await.unwrap();
+    assert_eq!(Some(eventually("a hash", async || hash(0).await).await), seen.pop());
+    assert_says(&hash(revision).await.unwrap_err(), "required revision has been compacted");
+    assert_eq!(etcdctl(at, "defrag --cluster").await.unwrap().matches("Finished").count(), 3);
+}

@@ -20,6 +20,7 @@ mod compaction;
 mod costly;
 mod differential;
 mod disaster;
+mod elections;
 mod etcdctl;
 mod floods;
 mod formats;

@@ -8,7 +8,7 @@
 //! and `services`. Its answer comes back through `caller`, and its memory is counted in `budget`. A call
 //! that is served on another thread reads its bytes from an `inbox`. The
 //! change feed is served by `watch` and `watch_hub`, a range of over 32 MiB by `long_range`, backups by `backup`,
-//! JSON by `gateway`, and the HTTP port by `probes`. [`own`] defines the methods that etcd does not have.
+//! `HashKV` by `hash`, JSON by `gateway`, and the HTTP port by `probes`. [`own`] defines the methods that etcd does not have.
 
 mod authority;
 pub(crate) mod backend;
@@ -22,6 +22,7 @@ mod dispatch;
 mod doorway;
 mod gateway;
 mod handler;
+mod hash;
 mod inbox;
 mod interruptions;
 mod log_reads;

@@ -8,7 +8,7 @@ use tidemark_etcd::{grpc, method};
 use super::handler::Handler;
 use super::service::Service;
 use super::services::kv::{self, Kv};
-use super::services::{auth, cluster, health, lease, maintenance, node, vouch};
+use super::services::{auth, cluster, health, lease, locks, maintenance, node, vouch};
 use super::watch;
 
 // Off by default, as in etcd, because such a call fails during an election instead of waiting. It
@@ -42,13 +42,14 @@ impl Method {
         }
         match kv::method(head) {
             Ok(Some(kv)) => Self::Kv(kv),
-            Ok(None) => Self::Other(other(head.uri.path(), needs_leader)),
+            Ok(None) => Self::Other(other(head, needs_leader)),
             Err(why) => Self::Other(Handler::refusing(why)),
         }
     }
 }
 
-fn other(path: &str, needs_leader: bool) -> Handler {
+fn other(head: &Parts, needs_leader: bool) -> Handler {
+    let path = head.uri.path();
     if path == method::WATCH {
         return Handler::new(async move |service, call| watch::start(&service, call, needs_leader));
     }
@@ -61,7 +62,7 @@ fn other(path: &str, needs_leader: bool) -> Handler {
         vouch::method,
     ];
     let found = services.iter().find_map(|method| method(path));
-    let found = found.or_else(|| lease::method(path, needs_leader));
+    let found = found.or_else(|| lease::method(path, needs_leader)).or_else(|| locks::method(head));
     found.unwrap_or_else(|| Handler::refusing(not_served(path)))
 }
 
@@ -72,12 +73,7 @@ pub(super) fn not_served(path: &str) -> Failure {
         ("Auth", _) => "users and roles are not served: use client certificates",
         ("Cluster", "MemberUpdate") => "MemberUpdate is not served: remove the member and add it",
         ("Maintenance", "Snapshot") => "Snapshot is not served: use `tidemark backup`",
-        ("Maintenance", "Hash" | "HashKV") => {
-            "hashes are not served: members compare theirs unasked"
-        }
-        (service, _) if service.starts_with("/v3") => {
-            "the Lock and Election services are not served: use the client's own locks and elections"
-        }
+        ("Maintenance", "Hash") => "Hash is not served: use HashKV",
         _ => "this method is not served: see docs/etcd-api.md",
     };
     Failure::NotServed(why.to_owned())

@@ -28,6 +28,8 @@ pub(super) struct Service {
     pub(super) renewals: Renewals,
     /// The calls of two slow backups are served at a time. Each reply takes up to about 3 MiB.
     pub(super) backups: Arc<Semaphore>,
+    /// One `HashKV` reads the state at a time.
+    pub(super) hashing: Semaphore,
     /// The thread for watches and backups. They read files on threads that it starts for that.
     pub(super) readers: Handle,
     /// Each connection and stream holds a receiver until it ends.
@@ -62,6 +64,7 @@ impl Service {
             backend,
             metrics,
             backups: Arc::new(Semaphore::new(2 * tidemark_store::REQUESTS_MAX)),
+            hashing: Semaphore::new(1),
             readers,
             stopping: watch::Sender::new(false),
             call_timeout: config.call_timeout(),

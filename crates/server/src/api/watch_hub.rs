@@ -8,8 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use prost::Message;
 use tidemark_core::watch::{Batch, Hub, PreviousValues, StreamId, Turn, Wanted};
 use tidemark_core::{Failure, Operation};
+use tidemark_etcd::grpc::Deframer;
+use tidemark_etcd::pb;
 use tidemark_kv::{Command, Compacted, GetCompacted, Request};
 use tidemark_replica::{WatchLimit, WatchRefusal};
 use tidemark_scheduler::Class;
@@ -122,6 +125,42 @@ impl WatchHub {
     /// Waits until the stream must end, and returns why.
     pub async fn failure(&self, stream: StreamId) -> Failure {
         poll_fn(|cx| self.hub.lock().poll_failure(stream, cx)).await
+    }
+
+    /// Waits for the first event of a watch that has no client, and returns its revision, or `None` if that has been
+    /// compacted or takes a read to find out. Call this on the thread that runs the streams.
+    pub async fn first_event(
+        &self,
+        watch: &pb::WatchCreateRequest,
+        mut charge: Charge,
+    ) -> Result<Option<i64>, Failure> {
+        struct Closing<'a>(&'a WatchHub, StreamId);
+        impl Drop for Closing<'_> {
+            fn drop(&mut self) {
+                while !self.0.with(|hub| hub.close(self.1)) {}
+            }
+        }
+        let (stream, header) = (self.open(), self.backend.status.header(0));
+        let _closing = Closing(self, stream);
+        self.with(|hub| hub.create(stream, watch, header, |bytes| charge.grow(bytes)))?;
+        loop {
+            tokio::select! {
+                why = self.failure(stream) => return Err(why),
+                () = self.turn_due(stream) => {}
+            }
+            let Ok(batch) = self.with(|hub| hub.take_turn(stream, header))?.encode() else {
+                return Ok(None);
+            };
+            let mut frames = Deframer::new(usize::MAX);
+            frames.push(batch.frames.into());
+            if let Ok(Some(first)) = frames.pop() {
+                let response = pb::WatchResponse::decode(first).expect("the hub has encoded it");
+                return Ok(response
+                    .events
+                    .first()
+                    .and_then(|event| Some(event.kv.as_ref()?.mod_revision)));
+            }
+        }
     }
 
     /// Encodes a turn that needs previous values from the disk. `charge` stands for its memory meanwhile.

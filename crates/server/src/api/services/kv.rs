@@ -70,7 +70,7 @@ pub(in crate::api) fn method(head: &Parts) -> Result<Option<Kv>, Failure> {
 ///
 /// A process's ids rise from a random start, so that leases which end together have neighbouring rows. The
 /// steps are random too, or a client that added one to its id would take the next client's.
-fn grant(mut request: LeaseGrantRequest) -> Command {
+pub(super) fn grant(mut request: LeaseGrantRequest) -> Command {
     static NEXT_ID: LazyLock<AtomicI64> = LazyLock::new(|| fastrand::i64(1 << 60..7 << 60).into());
     if request.id == 0 {
         request.id = NEXT_ID.fetch_add(fastrand::i64(1..1 << 10), Ordering::Relaxed);

@@ -10,6 +10,7 @@ use tidemark_etcd::{method, pb};
 use tidemark_replica::DiskId;
 
 use crate::api::handler::Handler;
+use crate::api::hash;
 use crate::api::own::Empty;
 use crate::api::service::{Service, header};
 
@@ -27,6 +28,7 @@ pub(in crate::api) fn method(path: &str) -> Option<Handler> {
         method::DEFRAGMENT => Handler::unary(|service, pb::DefragmentRequest {}| {
             ready(Ok(pb::DefragmentResponse { header: Some(service.header()) }))
         }),
+        method::HASH_KV => Handler::new(hash::serve),
         method::MOVE_LEADER => Handler::unary(move_leader).changing_cluster(),
         _ => return None,
     })

@@ -7,6 +7,7 @@ pub(super) mod cluster;
 pub(super) mod health;
 pub(super) mod kv;
 pub(super) mod lease;
+pub(super) mod locks;
 pub(super) mod maintenance;
 pub(super) mod node;
 pub(super) mod vouch;

@@ -1,0 +1,101 @@
+//! The methods of the `Election` service. An election is a lock whose holder publishes a value.
+
+use bytes::Bytes;
+use tidemark_core::{Failure, LockError};
+use tidemark_etcd::election::{
+    CampaignRequest, CampaignResponse, LeaderRequest, LeaderResponse, ProclaimRequest,
+    ProclaimResponse, ResignRequest, ResignResponse,
+};
+use tidemark_etcd::pb::{RangeRequest, ResponseHeader, TxnRequest, WatchCreateRequest};
+use tidemark_kv::Refusal;
+
+use super::queue::{self, if_then, is_queued};
+use super::session::Session;
+
+pub(super) async fn campaign(
+    session: &mut Session,
+    request: CampaignRequest,
+) -> Result<CampaignResponse, Failure> {
+    let CampaignRequest { name, lease, value } = request;
+    match queue::acquire(session, name, lease, value).await {
+        Ok((place, header)) => Ok(CampaignResponse { header, leader: Some(place) }),
+        Err(Failure::Lock(LockError::SessionExpired)) => Err(LockError::NotLeader.into()),
+        Err(why) => Err(why),
+    }
+}
+
+pub(super) async fn proclaim(
+    session: &mut Session,
+    request: ProclaimRequest,
+) -> Result<ProclaimResponse, Failure> {
+    let place = request.leader.ok_or(LockError::MissingLeaderKey)?;
+    let reply = session
+        .txn(if_then(is_queued(&place), vec![queue::put(&place, Some(request.value))]))
+        .await?;
+    if reply.succeeded {
+        Ok(ProclaimResponse { header: reply.header })
+    } else {
+        Err(LockError::NotLeader.into())
+    }
+}
+
+pub(super) async fn resign(
+    session: &mut Session,
+    request: ResignRequest,
+) -> Result<ResignResponse, Failure> {
+    let place = request.leader.ok_or(LockError::MissingLeaderKey)?;
+    let reply = session.txn(if_then(is_queued(&place), vec![queue::delete(place.key)])).await?;
+    Ok(ResignResponse { header: reply.header })
+}
+
+pub(super) async fn leader(
+    session: &mut Session,
+    request: LeaderRequest,
+) -> Result<LeaderResponse, Failure> {
+    let reply = leader_at(session, &request.name, None).await?;
+    if reply.kv.is_some() { Ok(reply) } else { Err(LockError::NoLeader.into()) }
+}
+
+/// Sends the leader's row now and after each change, until the call fails. Changes that have been compacted are skipped.
+pub(super) async fn observe(session: &mut Session, request: LeaderRequest) -> Result<(), Failure> {
+    let (mut changed_at, mut sent) = (None, None);
+    loop {
+        let reply = match leader_at(session, &request.name, changed_at.take()).await {
+            Err(Failure::Refused(Refusal::PastRevision | Refusal::BelowFloor)) => continue,
+            outcome => outcome?,
+        };
+        let RangeRequest { mut key, mut range_end, .. } = queue::oldest(&request.name);
+        if let Some(row) = &reply.kv {
+            key = Bytes::copy_from_slice(&row.key);
+            range_end = Bytes::new();
+            if sent.replace(row.mod_revision) != Some(row.mod_revision) {
+                session.send(&reply).await?;
+            }
+        }
+        let start_revision = reply.header.unwrap_or_default().revision + 1;
+        // The value may be large, and nothing is charged for it during the wait.
+        drop(reply);
+        changed_at = session
+            .first_event(WatchCreateRequest {
+                key,
+                range_end,
+                start_revision,
+                ..Default::default()
+            })
+            .await?;
+    }
+}
+
+/// The leader at a revision, or else now. The header names the revision that is shown.
+async fn leader_at(
+    session: &Session,
+    name: &[u8],
+    revision: Option<i64>,
+) -> Result<LeaderResponse, Failure> {
+    let read =
+        queue::range(RangeRequest { revision: revision.unwrap_or(0), ..queue::oldest(name) });
+    let reply = session.txn(TxnRequest { success: vec![read], ..Default::default() }).await?;
+    let header =
+        reply.header.map(|it| ResponseHeader { revision: revision.unwrap_or(it.revision), ..it });
+    Ok(LeaderResponse { header, kv: queue::row(&reply, 0).cloned() })
+}

@@ -1,0 +1,49 @@
+//! etcd's `Lock` and `Election` services. They keep nothing but ordinary keys, laid out as etcd's clients lay out their
+//! own locks and elections, so the two kinds can be mixed.
+
+mod election;
+mod queue;
+mod session;
+
+use bytes::Bytes;
+use http::request::Parts;
+use tidemark_core::Failure;
+use tidemark_etcd::lock::{LockRequest, LockResponse, UnlockRequest, UnlockResponse};
+use tidemark_etcd::{method, pb};
+
+use self::session::{Session, handler};
+use crate::api::handler::Handler;
+
+pub(in crate::api) fn method(head: &Parts) -> Option<Handler> {
+    Some(match head.uri.path() {
+        method::LOCK => handler(head, |session, request| Box::pin(lock(session, request))),
+        method::UNLOCK => handler(head, |session, request| Box::pin(unlock(session, request))),
+        method::CAMPAIGN => {
+            handler(head, |session, request| Box::pin(election::campaign(session, request)))
+        }
+        method::PROCLAIM => {
+            handler(head, |session, request| Box::pin(election::proclaim(session, request)))
+        }
+        method::LEADER => {
+            handler(head, |session, request| Box::pin(election::leader(session, request)))
+        }
+        method::OBSERVE => {
+            handler(head, |session, request| Box::pin(election::observe(session, request)))
+        }
+        method::RESIGN => {
+            handler(head, |session, request| Box::pin(election::resign(session, request)))
+        }
+        _ => return None,
+    })
+}
+
+async fn lock(session: &mut Session, request: LockRequest) -> Result<LockResponse, Failure> {
+    let (place, header) =
+        queue::acquire(session, request.name, request.lease, Bytes::new()).await?;
+    Ok(LockResponse { header, key: place.key })
+}
+
+async fn unlock(session: &mut Session, request: UnlockRequest) -> Result<UnlockResponse, Failure> {
+    let delete = pb::TxnRequest { success: vec![queue::delete(request.key)], ..Default::default() };
+    Ok(UnlockResponse { header: session.txn(delete).await?.header })
+}
