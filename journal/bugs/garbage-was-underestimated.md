@@ -13,4 +13,5 @@ In the second case a file of six values had an estimate of no garbage, although 
 
 **Tests** `correcting_an_estimate_forgets_no_blob_that_is_replaced_meanwhile` and `a_file_that_a_crash_has_cut_back_goes_once_its_blobs_are_replaced`. Both failed before the fix. After it, 2,000 seeds passed at a lower load, which is too few to show much. The random histories now print the list and the tombstones of a leak.
 
-**What is left** Applying hands over a batch's blobs before it writes its tombstones. If a flush of that batch and a reading of the collector both fall in between, that batch's garbage in the file is not counted. No test has shown that.
+**A third cause** Applying hands over a batch's blobs before it writes its tombstones. If a flush of that batch and a reading of the collector both fell in between, that batch's garbage in the file was not counted.
+The collector now waits for the batch in progress, between reading its estimate and reading the tombstones. `the_garbage_of_a_batch_counts_although_its_blobs_are_flushed_before_its_tombstones_exist` kept a file of 100 dead values without that wait.

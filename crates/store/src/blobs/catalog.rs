@@ -30,6 +30,8 @@ pub(super) struct BlobCatalog {
     /// needs it to stay the same, holds this lock.
     collected: Mutex<Index>,
     contents: RwLock<Contents>,
+    /// Is held from before a batch's blobs are added until its tombstones are written. It is taken first.
+    pub adding: Mutex<()>,
     damage: Damage,
     debt: CollectionDebt,
     next_number: AtomicU64,
@@ -79,6 +81,7 @@ impl BlobCatalog {
             context,
             collected: Mutex::new(list.collected),
             contents: RwLock::new(contents),
+            adding: Mutex::default(),
             next_number: list.next_number.into(),
             awaited_horizon: 0.into(),
             is_closed: false.into(),

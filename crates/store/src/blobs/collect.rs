@@ -290,6 +290,9 @@ impl<T: BlobTombstones> Collector<'_, T> {
 
     fn liveness(&self, file: &BlobFile, horizon: Index) -> Result<Liveness, StoreError> {
         let estimated_dead_bytes = file.record().dead_bytes;
+        // The estimate may count a batch whose tombstones are yet to be written. If the scan missed
+        // those, the estimate would be corrected downwards, and that garbage forgotten.
+        drop(self.catalog.adding.lock());
         let tombstones = self.tombstones.scan(file.first(), file.last())?;
         let repair = Repair { catalog: self.catalog };
         let relist = |_| repair.slots(file, (horizon, self.horizon.snapshot()), self.tombstones);

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tidemark_disk::RealDisk;
 use tidemark_log::Index;
 
@@ -102,17 +102,24 @@ impl BlobStore {
         super::convert::convert_all(&self.catalog)
     }
 
-    /// Takes the blobs of the next entries. Call it before their rows are written.
+    /// Takes the blobs of the next entries, and then has their rows and tombstones written. The blobs go
+    /// first, because a snapshot may start as soon as the rows are there.
     ///
     /// Returns whether [`Self::flush_due`] has work to do. It blocks only if flushing has fallen so
     /// far behind that the buffers take twice their limit.
-    pub fn add(&self, buffer: BlobBuffer) -> Result<bool, StoreError> {
+    pub fn add(
+        &self,
+        buffer: BlobBuffer,
+        write_rows: impl FnOnce() -> Result<(), StoreError>,
+    ) -> Result<bool, StoreError> {
         self.replaced_bytes.fetch_add(buffer.replaced.iter().map(|(_, len)| len).sum(), Relaxed);
-        let last = buffer.last;
+        let (last, adding) = (buffer.last, self.catalog.adding.lock());
         let buffered_bytes = self.catalog.add_buffer(buffer);
         if buffered_bytes >= 2 * self.context().config.blob_buffer_bytes_max() {
             self.flusher.flush_due()?;
         }
+        write_rows()?;
+        MutexGuard::unlock_fair(adding);
         Ok(self.flusher.is_due(last))
     }
 

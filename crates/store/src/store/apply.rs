@@ -188,12 +188,10 @@ impl Store {
             batch.record(RENUMBERING_KEY, &renumbering.encode());
         }
 
-        // The blobs go first, because a snapshot may start as soon as the rows are written.
-        let is_flush_due = database.blobs.add(blobs).map_err(|error| database.rocks.fail(error))?;
-        if is_flush_due {
+        let write_rows = || database.rocks.write(batch, progress.position.index);
+        if database.blobs.add(blobs, write_rows).map_err(|error| database.rocks.fail(error))? {
             self.blob_flusher.request(&database);
         }
-        database.rocks.write(batch, progress.position.index)?;
         if database.rocks.is_flush_due() {
             self.table_flusher.request(&database);
         }

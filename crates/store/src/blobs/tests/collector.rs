@@ -5,6 +5,7 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,8 +17,8 @@ use tidemark_log::{Entry, Index};
 use tidemark_scheduler::Observation;
 
 use super::{
-    DATABASE, MemoryTombstones, apply, crash_at_every_step, create_database, open_blobs_in,
-    verify_blobs, write_log,
+    DATABASE, MemoryTombstones, apply, buffer_of, crash_at_every_step, create_database,
+    open_blobs_in, verify_blobs, write_log,
 };
 use crate::blobs::{BlobRead, BlobStore, BlobTombstones};
 use crate::config::StoreConfig;
@@ -462,6 +463,35 @@ fn correcting_an_estimate_forgets_no_blob_that_is_replaced_meanwhile() {
         }
     });
     assert_eq!(rest, None);
+    node.collect(|_| {});
+    assert_eq!(node.sizes(), []);
+}
+
+#[test]
+fn the_garbage_of_a_batch_counts_although_its_blobs_are_flushed_before_its_tombstones_exist() {
+    let node = Node::new(1, config());
+    node.put(0..100, 1000);
+    node.snapshot();
+    for key in 0..100 {
+        node.model.borrow_mut().run(&put(key.to_string(), "")).unwrap();
+    }
+    let (blobs, written_through) = (&node.blobs, &node.tombstones.written_through);
+    *written_through.lock() = Some(node.snapshot.borrow().applied().index);
+    let buffer = buffer_of(&node.tombstones, &node.model.borrow().log[100..]);
+    let ((flushed, is_flushed), (scanned, is_scanned)) = (mpsc::channel(), mpsc::channel());
+    let write_rows = move || {
+        flushed.send(blobs.prepare_snapshot()).unwrap();
+        // This times out, unless the collector goes on without the tombstones.
+        let _ = is_scanned.recv_timeout(Duration::from_millis(100));
+        *written_through.lock() = None;
+        Ok(())
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| blobs.add(buffer, write_rows).unwrap());
+        is_flushed.recv().unwrap().unwrap();
+        node.collect(|_| _ = scanned.send(()));
+    });
+    node.snapshot();
     node.collect(|_| {});
     assert_eq!(node.sizes(), []);
 }

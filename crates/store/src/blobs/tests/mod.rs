@@ -46,11 +46,14 @@ struct MemoryTombstones {
     live: RefCell<BTreeMap<ValueId, u32>>,
     copied_bytes: Cell<u64>,
     is_snapshot_requested: Cell<bool>,
+    /// While this is set, a scan acts as if the tombstones of later entries had yet to be written.
+    written_through: Arc<Mutex<Option<Index>>>,
 }
 
 impl BlobTombstones for MemoryTombstones {
     fn scan(&self, first: Index, last: Index) -> Result<Vec<(ValueId, Index)>, StoreError> {
-        let all = self.replaced_by.borrow().clone().into_iter();
+        let written = self.written_through.lock().unwrap_or(Index(u64::MAX));
+        let all = self.replaced_by.borrow().clone().into_iter().filter(|(_, by)| *by <= written);
         Ok(all.filter(|(id, _)| (first..=last).contains(&id.index)).collect())
     }
 
@@ -246,6 +249,13 @@ fn run(
 }
 
 fn apply(blobs: &BlobStore, tombstones: &MemoryTombstones, entries: &[Entry]) {
+    if blobs.add(buffer_of(tombstones, entries), || Ok(())).unwrap() {
+        blobs.flush_due().unwrap();
+    }
+}
+
+/// Also adds the tombstones of these entries.
+fn buffer_of(tombstones: &MemoryTombstones, entries: &[Entry]) -> BlobBuffer {
     let mut buffer = BlobBuffer::default();
     for entry in entries {
         for write in writes_of(entry).map(Result::unwrap) {
@@ -260,9 +270,7 @@ fn apply(blobs: &BlobStore, tombstones: &MemoryTombstones, entries: &[Entry]) {
         }
         buffer.add_entry(entry);
     }
-    if blobs.add(buffer).unwrap() {
-        blobs.flush_due().unwrap();
-    }
+    buffer
 }
 
 fn count_shared_files(disk: &FaultDisk) -> usize {
