@@ -1,12 +1,15 @@
 //! The contents of an emulated disk. Only what was written, and not discarded since, takes memory.
 
+use std::iter::{Flatten, repeat_with};
 use std::ops::Range;
-use std::sync::mpsc::{Receiver, sync_channel};
+use std::sync::mpsc::{IntoIter, sync_channel};
 
 const EXTENT_BYTES: usize = 64 << 10;
 /// A page fault takes as long as a fast disk's write. So another thread keeps this many new
 /// extents ready, which is 256 MiB.
 const FRESH_EXTENTS: usize = 4096;
+/// That thread is woken once for this many.
+const EXTENTS_PER_BATCH: usize = 32;
 
 type Extent = Box<[u8]>;
 
@@ -15,14 +18,21 @@ pub(super) struct Image {
     extents: Vec<Option<Extent>>,
     /// These are used again before any fresh one, so memory follows the peak of the disk's use.
     discarded: Vec<Extent>,
-    fresh: Receiver<Extent>,
+    fresh: Flatten<IntoIter<Vec<Extent>>>,
 }
 
 impl Image {
     pub(super) fn new(bytes: u64) -> Self {
-        let (supply, fresh) = sync_channel(FRESH_EXTENTS);
+        let (supply, fresh) = sync_channel(FRESH_EXTENTS / EXTENTS_PER_BATCH);
         // They are filled with ones, because the allocator would not touch pages of zeroes.
-        std::thread::spawn(move || while supply.send(vec![1; EXTENT_BYTES].into()).is_ok() {});
+        let extent = || {
+            // A real disk takes no core from a node.
+            std::thread::yield_now();
+            vec![1; EXTENT_BYTES].into()
+        };
+        let batch = move || repeat_with(extent).take(EXTENTS_PER_BATCH).collect();
+        std::thread::spawn(move || while supply.send(batch()).is_ok() {});
+        let fresh = fresh.into_iter().flatten();
         let extents = (0..bytes).step_by(EXTENT_BYTES).map(|_| None).collect();
         Self { extents, discarded: Vec::new(), fresh }
     }
@@ -41,7 +51,7 @@ impl Image {
     pub(super) fn write(&mut self, offset: u64, mut bytes: &[u8]) {
         for (number, part) in parts(offset, bytes.len()) {
             let extent = self.extents[number].get_or_insert_with(|| {
-                let fresh = || self.fresh.recv().expect("the supply does not end");
+                let fresh = || self.fresh.next().expect("the supply does not end");
                 let mut extent = self.discarded.pop().unwrap_or_else(fresh);
                 extent[..part.start].fill(0);
                 extent[part.end..].fill(0);
