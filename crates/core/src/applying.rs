@@ -4,6 +4,7 @@
 //! goes to the store once in each tick or once it is large, and at once if anything waits for it. So
 //! a quiet node applies each entry as soon as it commits.
 
+use tidemark_kv::auth::Policy;
 use tidemark_kv::{Patch, RecentRows, Request, kind};
 use tidemark_log::{Entry, Index};
 
@@ -50,6 +51,10 @@ impl Applying {
 
     pub fn patch_for(&mut self, request: &Request) -> Patch {
         self.recent.patch_for(request)
+    }
+
+    pub fn note_policy(&mut self, index: Index, policy: Policy) {
+        self.recent.note_policy(index, policy);
     }
 
     pub fn note_stored(&mut self, index: Index) {

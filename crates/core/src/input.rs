@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidemark_kv::auth::Policy;
 use tidemark_kv::{Draft, Prefetched, Progress};
 use tidemark_log::{Entry, Index, Notice, Position};
 use tidemark_replica::{Name, RefusedCaller, SeededNode, Space, Stall};
@@ -83,7 +84,7 @@ pub enum Input<'a, C> {
     LogCorrupt(Index),
 
     /// Every view of the state that is taken from now on shows this.
-    Applied(Progress),
+    Applied(Progress, Policy),
     /// The state's running hash at one of the indexes at which replicas compare it.
     Hash(Progress),
     /// The log cannot supply the next entry to apply.

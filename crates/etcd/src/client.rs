@@ -7,13 +7,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use http::HeaderValue;
 use parking_lot::Mutex;
 use prost::Message;
 use tidemark_dial::Dialler;
 use tokio::time::{Instant, timeout_at};
 
 use crate::answers::broken;
-use crate::connection::Connection;
+use crate::connection::{Connection, Target};
+use crate::login::{Login, Session};
 use crate::{Answers, CallError, Tls, grpc, method, pb};
 
 /// Calls fail at once for this long after a failed attempt to connect.
@@ -30,6 +32,7 @@ pub struct Client {
     node: Arc<Node>,
     timeout: Duration,
     metadata: &'static [(&'static str, &'static str)],
+    session: Option<Arc<Session>>,
 }
 
 #[derive(Debug)]
@@ -58,7 +61,7 @@ impl Client {
             dialler: Dialler::default(),
             last_failure: tokio::sync::Mutex::default(),
         };
-        Self { node: Arc::new(node), timeout: Duration::from_secs(5), metadata: &[] }
+        Self { node: Arc::new(node), timeout: Duration::from_secs(5), metadata: &[], session: None }
     }
 
     /// A handle on the same connection whose calls, connecting included, time out after this long.
@@ -71,6 +74,33 @@ impl Client {
     #[must_use]
     pub fn with_metadata(&self, metadata: &'static [(&'static str, &'static str)]) -> Self {
         Self { metadata, ..self.clone() }
+    }
+
+    /// A handle on the same connection that makes its calls as this user. It logs in before the first, and
+    /// again if its token is refused.
+    #[must_use]
+    pub fn with_login(&self, login: Option<Login>) -> Self {
+        Self { session: login.map(|it| Arc::new(Session::new(it))), ..self.clone() }
+    }
+
+    /// The token that its calls show, unless it has no login or the cluster has no users.
+    pub async fn token(&self) -> Result<Option<HeaderValue>, CallError> {
+        let Some(session) = &self.session else { return Ok(None) };
+        Box::pin(session.token(|path, frame| self.call_once((path, None), frame))).await
+    }
+
+    /// A call that is refused for its token has had no effect, so it can be made again.
+    async fn as_user<T, F: Future<Output = Result<T, CallError>>>(
+        &self,
+        call: impl Fn(Option<HeaderValue>) -> F,
+    ) -> Result<T, CallError> {
+        let outcome = call(self.token().await?).await;
+        match (&outcome, &self.session) {
+            (Err(error), Some(session)) if session.ends_at(error) => {
+                call(self.token().await?).await
+            }
+            _ => outcome,
+        }
     }
 
     /// The node's `host:port`.
@@ -104,26 +134,30 @@ impl Client {
     /// If the server is closing the connection and takes no more calls on it, a new one is tried.
     /// Behind a load balancer, that leads to another node.
     pub async fn call_framed(&self, path: &'static str, frame: Bytes) -> Result<Bytes, CallError> {
+        self.as_user(|token| self.call_once((path, token), frame.clone())).await
+    }
+
+    async fn call_once(&self, target: Target, frame: Bytes) -> Result<Bytes, CallError> {
         let deadline = Instant::now() + self.timeout;
         if let Some(connection) = self.node.usable() {
-            match self.call_on(&connection, path, frame.clone(), deadline).await {
+            match self.call_on(&connection, target.clone(), frame.clone(), deadline).await {
                 Err(CallError::NotSent(_)) => {}
                 outcome => return outcome,
             }
         }
         let connection = self.node.connection(deadline).await?;
-        self.call_on(&connection, path, frame, deadline).await
+        self.call_on(&connection, target, frame, deadline).await
     }
 
     async fn call_on(
         &self,
         connection: &Connection,
-        path: &'static str,
+        target: Target,
         frame: Bytes,
         deadline: Instant,
     ) -> Result<Bytes, CallError> {
         let answers_before = connection.answers();
-        timeout_at(deadline, connection.call(path, self.metadata, frame)).await.unwrap_or_else(
+        timeout_at(deadline, connection.call(target, self.metadata, frame)).await.unwrap_or_else(
             |_| {
                 // TCP takes minutes to notice a silent peer, and as long to notice its return.
                 if connection.answers() == answers_before {
@@ -149,9 +183,13 @@ impl Client {
         path: &'static str,
         frames: Bytes,
     ) -> Result<Answers, CallError> {
+        self.as_user(|token| self.stream_once((path, token), frames.clone())).await
+    }
+
+    async fn stream_once(&self, target: Target, frames: Bytes) -> Result<Answers, CallError> {
         let deadline = Instant::now() + self.timeout;
         let connection = self.node.connection(deadline).await?;
-        let answers = connection.stream(path, frames, self.timeout);
+        let answers = connection.stream(target, frames, self.timeout);
         timeout_at(deadline, answers).await.map_err(broken)?
     }
 

@@ -22,6 +22,9 @@ use crate::{Answers, CallError, Status, Tls};
 const WINDOW_BYTES: u32 = 64 << 20;
 const ANSWER_BYTES_MAX: usize = 256 << 20;
 
+/// A call's method, and the token that it shows.
+pub(crate) type Target = (&'static str, Option<HeaderValue>);
+
 type DialError = Box<dyn Error + Send + Sync>;
 
 #[derive(Debug)]
@@ -126,11 +129,11 @@ impl Connection {
 
     pub(crate) async fn call(
         &self,
-        path: &'static str,
+        (path, token): Target,
         metadata: &[(&'static str, &'static str)],
         frame: Bytes,
     ) -> Result<Bytes, CallError> {
-        let mut head = self.head(path);
+        let mut head = self.head(path, token);
         for (key, value) in metadata {
             head.headers_mut().insert(*key, HeaderValue::from_static(value));
         }
@@ -142,11 +145,11 @@ impl Connection {
 
     pub(crate) async fn stream(
         &self,
-        path: &'static str,
+        (path, token): Target,
         frame: Bytes,
         silence_max: Duration,
     ) -> Result<Answers, CallError> {
-        let response = self.send(self.head(path), frame)?.await;
+        let response = self.send(self.head(path, token), frame)?.await;
         let (head, body) = response.map_err(|error| self.unanswered(&error))?.into_parts();
         match Status::read_from(&head.headers) {
             Some(refusal) => Err(refusal.into()),
@@ -154,7 +157,7 @@ impl Connection {
         }
     }
 
-    fn head(&self, path: &'static str) -> Request<()> {
+    fn head(&self, path: &'static str, token: Option<HeaderValue>) -> Request<()> {
         let mut uri = http::uri::Parts::default();
         uri.scheme = Some(self.scheme.clone());
         uri.authority = Some(self.authority.clone());
@@ -165,6 +168,9 @@ impl Connection {
         let headers = head.headers_mut();
         headers.insert(CONTENT_TYPE, const { HeaderValue::from_static(grpc::CONTENT_TYPE) });
         headers.insert(TE, const { HeaderValue::from_static("trailers") });
+        if let Some(token) = token {
+            headers.insert(grpc::TOKEN_KEY, token);
+        }
         head
     }
 }

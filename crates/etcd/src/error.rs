@@ -3,7 +3,10 @@
 use crate::{NOT_APPLIED, OUTCOME_UNKNOWN, Status};
 
 /// etcd's refusals that come before it proposes a write. It has no common wording for them.
-const ETCD_REFUSALS: [&str; 12] = [
+const ETCD_REFUSALS: [&str; 15] = [
+    "etcdserver: permission denied",
+    "etcdserver: user name is empty",
+    "etcdserver: invalid auth token",
     "etcdserver: too many requests",
     "etcdserver: request is too large",
     "etcdserver: no leader",

@@ -5,6 +5,9 @@ use prost::Message;
 
 use crate::{Code, Status};
 
+/// The metadata in which a client shows the token of its login.
+pub const TOKEN_KEY: &str = "token";
+
 /// The `content-type` of every request and response.
 pub const CONTENT_TYPE: &str = "application/grpc";
 

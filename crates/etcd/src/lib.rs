@@ -14,6 +14,8 @@ mod connection;
 #[cfg(feature = "client")]
 mod error;
 pub mod grpc;
+#[cfg(feature = "client")]
+mod login;
 pub mod method;
 mod status;
 #[cfg(feature = "client")]
@@ -27,6 +29,8 @@ pub use answers::Answers;
 pub use client::{Client, address_of};
 #[cfg(feature = "client")]
 pub use error::CallError;
+#[cfg(feature = "client")]
+pub use login::Login;
 pub use status::{Code, NOT_APPLIED, OUTCOME_UNKNOWN, Status};
 #[cfg(feature = "client")]
 pub use tls::{Tls, TlsError};

@@ -42,6 +42,38 @@ pub const MOVE_LEADER: &str = "/etcdserverpb.Maintenance/MoveLeader";
 pub const DEFRAGMENT: &str = "/etcdserverpb.Maintenance/Defragment";
 /// `Auth.Authenticate`.
 pub const AUTHENTICATE: &str = "/etcdserverpb.Auth/Authenticate";
+/// Tidemark's own form of that. A node that finds no majority goes by the passwords that it has applied.
+pub const LOGIN: &str = "/tidemark.Node/Login";
+/// `Auth.AuthEnable`.
+pub const AUTH_ENABLE: &str = "/etcdserverpb.Auth/AuthEnable";
+/// `Auth.AuthDisable`.
+pub const AUTH_DISABLE: &str = "/etcdserverpb.Auth/AuthDisable";
+/// `Auth.UserAdd`.
+pub const USER_ADD: &str = "/etcdserverpb.Auth/UserAdd";
+/// `Auth.UserGet`.
+pub const USER_GET: &str = "/etcdserverpb.Auth/UserGet";
+/// `Auth.UserList`.
+pub const USER_LIST: &str = "/etcdserverpb.Auth/UserList";
+/// `Auth.UserDelete`.
+pub const USER_DELETE: &str = "/etcdserverpb.Auth/UserDelete";
+/// `Auth.UserChangePassword`.
+pub const USER_CHANGE_PASSWORD: &str = "/etcdserverpb.Auth/UserChangePassword";
+/// `Auth.UserGrantRole`.
+pub const USER_GRANT_ROLE: &str = "/etcdserverpb.Auth/UserGrantRole";
+/// `Auth.UserRevokeRole`.
+pub const USER_REVOKE_ROLE: &str = "/etcdserverpb.Auth/UserRevokeRole";
+/// `Auth.RoleAdd`.
+pub const ROLE_ADD: &str = "/etcdserverpb.Auth/RoleAdd";
+/// `Auth.RoleGet`.
+pub const ROLE_GET: &str = "/etcdserverpb.Auth/RoleGet";
+/// `Auth.RoleList`.
+pub const ROLE_LIST: &str = "/etcdserverpb.Auth/RoleList";
+/// `Auth.RoleDelete`.
+pub const ROLE_DELETE: &str = "/etcdserverpb.Auth/RoleDelete";
+/// `Auth.RoleGrantPermission`.
+pub const ROLE_GRANT_PERMISSION: &str = "/etcdserverpb.Auth/RoleGrantPermission";
+/// `Auth.RoleRevokePermission`.
+pub const ROLE_REVOKE_PERMISSION: &str = "/etcdserverpb.Auth/RoleRevokePermission";
 /// `Auth.AuthStatus`.
 pub const AUTH_STATUS: &str = "/etcdserverpb.Auth/AuthStatus";
 /// `Check` of gRPC's standard health service.

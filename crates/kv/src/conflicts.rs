@@ -38,7 +38,8 @@ impl Conflicts {
     /// Starts to record the entries that follow `after`.
     pub fn new(request: &Request, after: Index) -> Self {
         let mut named = BTreeMap::<_, KeyRanges>::new();
-        for (table, span) in Needs::of(request).spans() {
+        let (needs, is_users) = (Needs::of(request), request.principal().name().is_some());
+        for (table, span) in needs.spans().chain(needs.attachments().filter(|_| is_users)) {
             named.entry(table).or_default().insert(span);
         }
         Self { named, last: after, changes: Layer::default(), bytes: 0, forgotten_through: after }

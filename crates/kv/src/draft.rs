@@ -11,6 +11,8 @@ use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{RequestOp, TxnRequest};
 use tidemark_log::Index;
 
+use crate::auth::Policy;
+use crate::authorise::{Judged, Verdict};
 use crate::entry::Encoder;
 use crate::evaluate::evaluate;
 use crate::key_set::SortedKeys;
@@ -28,6 +30,8 @@ pub struct Draft {
     pub(crate) outcome: Result<(DraftEffects, DraftReply), Refusal>,
     /// What the request read, if the sequencer has the time to evaluate it again.
     pub(crate) rows: Option<Rows>,
+    verdict: Verdict,
+    policy: Policy,
 }
 
 impl Draft {
@@ -41,7 +45,7 @@ impl Draft {
         meter: &Meter<'_>,
     ) -> Self {
         let at = view.applied().index;
-        let named_revision = match request {
+        let named_revision = match request.body() {
             Request::Txn(txn) => lowest_named_revision(txn, revision(at)),
             Request::Range(range) | Request::Page(range) => {
                 let request = Some(Op::RequestRange(range.clone()));
@@ -51,24 +55,34 @@ impl Draft {
             Request::Command(command) => {
                 command.named_revision().filter(|&named| named >= revision(at))
             }
-            Request::Put(_) | Request::DeleteRange(_) => None,
+            Request::Put(_) | Request::DeleteRange(_) | Request::By(..) => None,
         };
+        let (verdict, policy) = (Verdict::of(request, view.policy(), view), view.policy().clone());
+        let allowed = verdict.check();
+        let draft = |outcome, rows| Self { at, named_revision, outcome, rows, verdict, policy };
+        if let Err(refusal) = allowed {
+            return draft(Err(refusal), None);
+        }
         let encode = |(response, effects): (Response, Vec<Effect>)| {
             Ok((DraftEffects::new(&effects, at, entry_bytes_max)?, DraftReply::new(response, at)))
         };
         // A prefetch would read all of a lease's keys, and the evaluation stops at those that fit an entry.
         if request.follows_attachments() {
             let outcome = evaluate(view, view, at, request, context, meter).and_then(encode);
-            return Self { at, named_revision, outcome, rows: None };
+            return draft(outcome, None);
         }
         let rows = match fetch_rows(view, request, meter) {
             Ok(rows) => rows,
-            Err(refusal) => return Self { at, named_revision, outcome: Err(refusal), rows: None },
+            Err(refusal) => return draft(Err(refusal), None),
         };
         let meter = meter.fresh();
         let outcome = evaluate(&rows, rows.past(), at, request, context, &meter).and_then(encode);
         let rows = meter.used().is_within(Cost::SEQUENCER_MAX).then_some(rows);
-        Self { at, named_revision, outcome, rows }
+        draft(outcome, rows)
+    }
+
+    pub(crate) fn judged(&self) -> Judged<'_> {
+        Judged { verdict: &self.verdict, policy: &self.policy, at: self.at }
     }
 
     /// A draft must not move past a revision that its request names.

@@ -14,6 +14,7 @@ use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
 use crate::attachments::attach;
+use crate::authorise::Verdict;
 use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
 use crate::commands::Rows;
 use crate::commands::compact::compacted;
@@ -41,6 +42,7 @@ pub fn read_within(
     meter: &Meter<'_>,
 ) -> Result<Response, Refusal> {
     assert!(request.is_read_only(), "only the leader's sequencer may evaluate a write");
+    Verdict::of(request, view.policy(), view).check()?;
     evaluate(view, view, view.applied().index, request, context, meter)
         .map(|(response, _)| response)
 }
@@ -63,7 +65,8 @@ pub(crate) fn evaluate(
         own_effects: 0,
         budget: ByteBudget::new(RESPONSE_BYTES_MAX),
     };
-    let response = match request {
+    let response = match request.body() {
+        Request::By(..) => return Err(Refusal::Malformed),
         Request::Range(range) => Response::Range(evaluation.range(range, Count::Exact)?),
         Request::Page(range) => Response::Range(evaluation.range(range, Count::Skip)?),
         Request::Put(put) => Response::Put(evaluation.put(put)?),

@@ -7,14 +7,14 @@ use std::ops::Range;
 use crate::{Span, Table};
 
 /// The union of some spans.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq)]
 pub(crate) struct KeyRanges {
     /// The start of each range, and its end. No two ranges overlap or touch.
     ranges: BTreeMap<Vec<u8>, End>,
 }
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum End {
+pub(crate) enum End {
     Before(Vec<u8>),
     Open,
 }
@@ -36,7 +36,7 @@ impl KeyRanges {
             Span::Between(_, end) => End::Before(end.to_vec()),
             Span::From(_) => End::Open,
         };
-        let start = self.start_of_range_with(span.start()).unwrap_or(span.start()).to_vec();
+        let start = self.range_with(span.start()).map_or(span.start(), |(start, _)| start).to_vec();
         while let Some(next) = self.first_start_from(&start).filter(|next| end.is_after(next)) {
             let next = next.to_vec();
             end = end.max(self.ranges.remove(&next).expect("it was just found"));
@@ -45,7 +45,7 @@ impl KeyRanges {
     }
 
     pub fn contains(&self, key: &[u8]) -> bool {
-        self.start_of_range_with(key).is_some()
+        self.range_with(key).is_some()
     }
 
     pub fn spans(&self) -> impl Iterator<Item = Span<'_>> {
@@ -55,9 +55,13 @@ impl KeyRanges {
         })
     }
 
-    fn start_of_range_with(&self, key: &[u8]) -> Option<&[u8]> {
+    pub fn end_of_range_with(&self, key: &[u8]) -> Option<&End> {
+        self.range_with(key).map(|(_, end)| end)
+    }
+
+    fn range_with(&self, key: &[u8]) -> Option<(&[u8], &End)> {
         let (start, end) = self.ranges.range::<[u8], _>((Unbounded, Included(key))).next_back()?;
-        end.is_after(key).then_some(start)
+        end.is_after(key).then_some((start, end))
     }
 
     fn first_start_from(&self, key: &[u8]) -> Option<&[u8]> {

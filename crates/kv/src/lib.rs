@@ -21,6 +21,8 @@
 //! Apart from that, the answers are those of etcd 3.4.
 
 mod attachments;
+pub mod auth;
+mod authorise;
 mod budget;
 mod changed_rows;
 mod chunks;
@@ -66,9 +68,10 @@ mod validate;
 mod view;
 mod writes;
 
+pub use authorise::changes_policy;
 pub use budget::RESPONSE_BYTES_MAX;
 pub use commands::compact::{COMPACTED_KEY, compacted_in};
-pub use commands::{Command, Compacted, GetCompacted, lease};
+pub use commands::{Command, Compacted, GetCompacted, lease, users};
 pub use context::{Context, LeaderTime};
 pub use draft::Draft;
 pub use draft_reply::DraftReply;

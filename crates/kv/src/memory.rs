@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidemark_log::{Entry, Index, Position};
 
+use crate::auth::Policy;
 use crate::{
     History, Keys, Membership, Meta, Opening, Progress, Refusal, Row, Span, Table, Undo,
     UndoCursor, UnreadableEffects, ValueId, View, Visitor, Write, is_long, writes_of,
@@ -22,6 +23,7 @@ pub struct MemoryState {
     /// Every long value that a key has ever had.
     long_values: Chunks<(ValueId, Bytes)>,
     floor: Index,
+    policy: Policy,
     progress: Progress,
     membership: Option<Membership>,
     opening: Option<Opening>,
@@ -41,6 +43,7 @@ impl MemoryState {
     }
 
     fn write(&mut self, write: Write) {
+        write.apply_to(&mut self.policy);
         match write {
             Write::Row(table, key, content) => {
                 if let Some(content) = content.as_ref().filter(|it| is_long(it.value.len())) {
@@ -93,6 +96,10 @@ impl Keys for MemoryState {
 }
 
 impl View for MemoryState {
+    fn policy(&self) -> &Policy {
+        &self.policy
+    }
+
     fn applied(&self) -> Position {
         self.progress.position
     }

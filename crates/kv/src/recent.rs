@@ -12,6 +12,7 @@ use bytes::Bytes;
 use tidemark_log::{Entry, Index, Position};
 use tidemark_mutant::mutant;
 
+use crate::auth::Policy;
 use crate::changed_rows::{Change, ChangedRows, bytes_for, try_changes_in};
 use crate::layer::{Changes, Latest, Layer, Layered};
 use crate::prefetch::Needs;
@@ -34,6 +35,8 @@ pub struct RecentRows {
     unstored: Unstored,
     /// The last entry that the store has applied.
     stored: Index,
+    /// The store's policy at some entry.
+    policy: Option<(Index, Policy)>,
     bytes_max: usize,
     /// Those of the last entry. It is kept for its memory.
     changes: Vec<Change>,
@@ -48,6 +51,7 @@ impl RecentRows {
             rows: ChangedRows::new(),
             unstored: Unstored::default(),
             stored,
+            policy: None,
             bytes_max,
             changes: Vec::new(),
         }
@@ -74,6 +78,11 @@ impl RecentRows {
         if let Some(pruned) = self.rows.prune(self.stored, self.bytes_max / KEPT_SHARE) {
             self.floor = pruned;
         }
+    }
+
+    /// Notes the policy that the store has at `index`. No read does without the store unless that is known.
+    pub fn note_policy(&mut self, index: Index, policy: Policy) {
+        self.policy = Some((index, policy));
     }
 
     /// Takes consecutive committed entries. Those that do not fit are left out, and so are all later
@@ -112,7 +121,7 @@ impl RecentRows {
             let is_whole = kind::is_known(entry.kind)
                 && try_changes_in(effects).all(|change| {
                     changes.extend(change);
-                    change.is_some() && changes.len() <= ENTRY_KEYS_MAX
+                    change.is_some_and(may_be_recent) && changes.len() <= ENTRY_KEYS_MAX
                 });
             if !is_whole || rows.bytes() + bytes_for(effects.len(), changes.len()) > *bytes_max {
                 return added;
@@ -137,15 +146,25 @@ impl RecentRows {
             patch.runs = self.unstored.share(&self.rows);
             return patch;
         }
-        patch.is_complete = true;
+        let mut is_complete = true;
         for (table, span) in Needs::of(request).spans() {
             match self.rows.latest(table, span.start()).map(|found| found.shared()) {
                 Some((key, latest)) => patch.rows.insert(table, key, latest),
-                None => patch.is_complete = false,
+                None => is_complete = false,
             }
         }
+        let known = self.policy.as_ref().filter(|(at, _)| is_complete && *at == self.stored);
+        patch.policy_if_complete = known.map(|(_, policy)| policy.clone());
         patch
     }
+}
+
+/// A change of the policy is left to the store, so that the store's policy holds for all recent rows.
+///
+/// Otherwise a read just after an acknowledged revocation would be judged by the policy before it.
+fn may_be_recent(change: Change) -> bool {
+    mutant!(ReadUnderOldPolicy => return true);
+    change.table != Table::Auth
 }
 
 /// The recent rows of one request's keys. It can go to another thread.
@@ -155,8 +174,8 @@ pub struct Patch {
     rows: Layer,
     runs: Runs,
     through: Position,
-    /// Whether every key of the request has a row here.
-    is_complete: bool,
+    /// The policy, if every key of the request has a row here.
+    policy_if_complete: Option<Policy>,
 }
 
 impl Patch {
@@ -164,7 +183,8 @@ impl Patch {
     pub fn alone(&self, bytes_max: usize) -> Option<impl View> {
         let values = self.rows.changes().filter_map(|latest| latest.content.as_ref());
         let is_small = values.map(|(_, value)| value.len()).sum::<usize>() <= bytes_max;
-        (self.is_complete && is_small).then_some(Patched {
+        is_small.then_some(Patched {
+            policy: self.policy_if_complete.as_ref()?,
             keys: Layered { above: self, below: &NoKeys },
             applied: self.through,
             has_lost_runs: false,
@@ -183,12 +203,18 @@ impl Patch {
             mutant!(PatchOverLaterView => return Patched {
                 keys: Layered { above: self, below: view },
                 applied: view.applied(),
+                policy: view.policy(),
                 has_lost_runs: !self.runs.hold_above(Index(0)),
             });
             (&*NO_ROWS, view.applied())
         };
         let has_lost_runs = !above.runs.hold_above(view.applied().index);
-        Patched { keys: Layered { above, below: view }, applied, has_lost_runs }
+        Patched {
+            keys: Layered { above, below: view },
+            applied,
+            policy: view.policy(),
+            has_lost_runs,
+        }
     }
 }
 
@@ -216,6 +242,7 @@ impl Changes for Patch {
 
 struct Patched<'a, K> {
     keys: Layered<'a, K, Patch>,
+    policy: &'a Policy,
     applied: Position,
     /// Whether the store has overtaken the view just now, so that some entries are in neither.
     has_lost_runs: bool,
@@ -254,6 +281,10 @@ impl<K: Keys> Keys for Patched<'_, K> {
 }
 
 impl<K: View> View for Patched<'_, K> {
+    fn policy(&self) -> &Policy {
+        self.policy
+    }
+
     fn applied(&self) -> Position {
         self.applied
     }
@@ -278,6 +309,10 @@ impl Keys for NoKeys {
 }
 
 impl View for NoKeys {
+    fn policy(&self) -> &Policy {
+        unreachable!("a complete patch has the policy")
+    }
+
     fn applied(&self) -> Position {
         Position::default()
     }

@@ -3,6 +3,8 @@
 /// The longest key that a put may have. RocksDB keeps whole keys in the indexes of its tables, and
 /// those stay in memory, so longer ones would take a node past its memory limit at every start.
 pub(crate) const KEY_BYTES_MAX: usize = 1 << 10;
+/// The longest name of a user or a role. Each of a user's requests carries its name.
+pub(crate) const NAME_BYTES_MAX: usize = 1 << 10;
 
 /// A request's failure. Its `Display` text is the gRPC message; stock clients recognise errors by
 /// that text, so where etcd has the same error the text and the code are etcd's.
@@ -78,11 +80,49 @@ pub enum Refusal {
     /// This node's history begins after that revision. Another member's may not.
     #[error("etcdserver: mvcc: required revision has been compacted")]
     BelowFloor,
+    #[error("etcdserver: permission denied")]
+    PermissionDenied,
+    #[error("tidemark: this needs a client certificate for `tidemark-operator`; not applied")]
+    NotAnOperator,
+    #[error("etcdserver: user name is empty")]
+    UserEmpty,
+    #[error("etcdserver: invalid auth token")]
+    InvalidToken,
+    #[error("etcdserver: authentication failed, invalid user ID or password")]
+    LoginFailed,
+    #[error("etcdserver: authentication is not enabled")]
+    AuthNotEnabled,
+    #[error("tidemark: users were turned on during the read; not applied. Try again")]
+    UsersJustEnabled,
+    #[error("etcdserver: root user does not exist")]
+    NoRootUser,
+    #[error("etcdserver: root user does not have root role")]
+    NoRootRole,
+    #[error("etcdserver: user name already exists")]
+    UserExists,
+    #[error("etcdserver: user name not found")]
+    UserNotFound,
+    #[error("etcdserver: role name is empty")]
+    RoleEmpty,
+    #[error("etcdserver: role name already exists")]
+    RoleExists,
+    #[error("etcdserver: role name not found")]
+    RoleNotFound,
+    #[error("etcdserver: role is not granted to the user")]
+    RoleNotGranted,
+    #[error("etcdserver: permission not given")]
+    PermissionNotGiven,
+    #[error("etcdserver: permission is not granted to the role")]
+    PermissionNotGranted,
+    #[error("etcdserver: invalid auth management")]
+    InvalidManagement,
+    #[error("tidemark: a name may have at most {NAME_BYTES_MAX} bytes; not applied")]
+    NameTooLong,
 }
 
 impl Refusal {
     /// Every refusal, in the order of its wire byte. New ones go at the end.
-    const ALL: [Self; 25] = [
+    const ALL: &[Self] = &[
         Self::EmptyKey,
         Self::KeyNotFound,
         Self::ValueProvided,
@@ -108,17 +148,38 @@ impl Refusal {
         Self::LeaseExists,
         Self::LeaseTtlTooLarge,
         Self::BelowFloor,
+        Self::PermissionDenied,
+        Self::NotAnOperator,
+        Self::UserEmpty,
+        Self::InvalidToken,
+        Self::LoginFailed,
+        Self::AuthNotEnabled,
+        Self::UsersJustEnabled,
+        Self::NoRootUser,
+        Self::NoRootRole,
+        Self::UserExists,
+        Self::UserNotFound,
+        Self::RoleEmpty,
+        Self::RoleExists,
+        Self::RoleNotFound,
+        Self::RoleNotGranted,
+        Self::PermissionNotGiven,
+        Self::PermissionNotGranted,
+        Self::InvalidManagement,
+        Self::NameTooLong,
     ];
 
     /// The number of the gRPC status code.
     pub fn grpc_code(self) -> u8 {
         const INVALID_ARGUMENT: u8 = 3;
         const NOT_FOUND: u8 = 5;
+        const PERMISSION_DENIED: u8 = 7;
         const RESOURCE_EXHAUSTED: u8 = 8;
         const FAILED_PRECONDITION: u8 = 9;
         const OUT_OF_RANGE: u8 = 11;
         const UNAVAILABLE: u8 = 14;
         const DATA_LOSS: u8 = 15;
+        const UNAUTHENTICATED: u8 = 16;
         match self {
             Self::EmptyKey
             | Self::KeyNotFound
@@ -129,6 +190,12 @@ impl Refusal {
             | Self::InvalidSort
             | Self::Malformed
             | Self::KeyTooLong
+            | Self::UserEmpty
+            | Self::LoginFailed
+            | Self::RoleEmpty
+            | Self::PermissionNotGiven
+            | Self::InvalidManagement
+            | Self::NameTooLong
             | Self::WriteTooLarge => INVALID_ARGUMENT,
             Self::LeaseNotFound => NOT_FOUND,
             Self::RangeTooLarge | Self::NoSpace | Self::TooCostly => RESOURCE_EXHAUSTED,
@@ -136,9 +203,25 @@ impl Refusal {
             | Self::BelowFloor
             | Self::FutureRevision
             | Self::LeaseTtlTooLarge => OUT_OF_RANGE,
-            Self::StateUnreadable | Self::Stale | Self::Cancelled | Self::Contended => UNAVAILABLE,
-            Self::UpgradeUnfinished | Self::LeaseExists => FAILED_PRECONDITION,
+            Self::StateUnreadable
+            | Self::Stale
+            | Self::Cancelled
+            | Self::UsersJustEnabled
+            | Self::Contended => UNAVAILABLE,
+            Self::AuthNotEnabled
+            | Self::NoRootUser
+            | Self::NoRootRole
+            | Self::UserExists
+            | Self::UserNotFound
+            | Self::RoleExists
+            | Self::RoleNotFound
+            | Self::RoleNotGranted
+            | Self::PermissionNotGranted
+            | Self::UpgradeUnfinished
+            | Self::LeaseExists => FAILED_PRECONDITION,
             Self::ValueLost => DATA_LOSS,
+            Self::PermissionDenied | Self::NotAnOperator => PERMISSION_DENIED,
+            Self::InvalidToken => UNAUTHENTICATED,
         }
     }
 
@@ -152,6 +235,15 @@ impl Refusal {
                 | Self::TooCostly
                 | Self::Cancelled
                 | Self::Contended
+                | Self::UsersJustEnabled
+        )
+    }
+
+    /// Whether it is for who made the request.
+    pub fn is_denial(self) -> bool {
+        matches!(
+            self,
+            Self::PermissionDenied | Self::NotAnOperator | Self::UserEmpty | Self::InvalidToken
         )
     }
 
@@ -172,7 +264,7 @@ mod tests {
 
     #[test]
     fn a_forwarded_refusal_stays_the_same() {
-        for refusal in Refusal::ALL {
+        for &refusal in Refusal::ALL {
             assert_eq!(Refusal::from_byte(refusal.to_byte()), Some(refusal));
         }
         assert_eq!(Refusal::from_byte(Refusal::ALL.len() as u8), None);

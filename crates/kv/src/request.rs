@@ -6,6 +6,7 @@ use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
 use tidemark_mutant::mutant;
 
+use crate::auth::Principal;
 use crate::commands::{Access, Command};
 use crate::txn::ops;
 use crate::{Refusal, Span, validate};
@@ -15,6 +16,8 @@ pub(crate) const TAG_PUT: u8 = 2;
 pub(crate) const TAG_DELETE_RANGE: u8 = 3;
 pub(crate) const TAG_TXN: u8 = 4;
 const TAG_PAGE: u8 = 5;
+/// A principal follows, and then any other request.
+const TAG_BY: u8 = 15;
 
 /// A transaction with more compares and operations than this is [wide](Request::is_wide).
 const NARROW_KEYS_MAX: usize = 8;
@@ -32,19 +35,43 @@ pub enum Request {
     Page(RangeRequest),
     /// A request of any other kind.
     Command(Command),
+    /// Any other request, with who made it. Without this a request is anonymous. See [`Self::body`].
+    By(Principal, Box<Request>),
 }
 
 impl Request {
+    /// The same request as made by `principal`.
+    #[must_use]
+    pub fn by(self, principal: Principal) -> Self {
+        match self {
+            Self::By(_, request) => request.by(principal),
+            request if principal == Principal::anonymous() => request,
+            request => Self::By(principal, Box::new(request)),
+        }
+    }
+
+    /// Who made it.
+    pub fn principal(&self) -> &Principal {
+        static ANONYMOUS: Principal = Principal::anonymous();
+        if let Self::By(principal, _) = self { principal } else { &ANONYMOUS }
+    }
+
+    /// What it asks for, whoever made it. Match on this, which is never [`Self::By`].
+    pub fn body(&self) -> &Self {
+        if let Self::By(_, request) = self { request } else { self }
+    }
+
     /// Makes every check that needs no state. Call it where a request enters the cluster.
     pub fn validate(&self) -> Result<(), Refusal> {
         self.validate_parts()?;
-        if let Self::Txn(txn) = self { validate::no_duplicate_keys(txn) } else { Ok(()) }
+        if let Self::Txn(txn) = self.body() { validate::no_duplicate_keys(txn) } else { Ok(()) }
     }
 
     /// Makes the checks that evaluation relies on, in one pass. That is enough for a request
     /// which another member has validated.
     pub fn validate_parts(&self) -> Result<(), Refusal> {
         match self {
+            Self::By(_, request) => request.validate_parts(),
             Self::Range(range) | Self::Page(range) => validate::range(range),
             Self::Put(put) => validate::put(put),
             Self::DeleteRange(delete) => validate::key(&delete.key),
@@ -56,6 +83,7 @@ impl Request {
     /// Whether no branch of it writes, so that any node can answer it with `read`.
     pub fn is_read_only(&self) -> bool {
         match self {
+            Self::By(_, request) => request.is_read_only(),
             Self::Range(_) | Self::Page(_) => true,
             Self::Put(_) | Self::DeleteRange(_) => false,
             Self::Txn(txn) => only_reads(txn, |_| true),
@@ -65,12 +93,13 @@ impl Request {
 
     /// Whether it is a put, a delete or a transaction that may write, and names only a few single keys.
     pub fn is_plain_write(&self) -> bool {
-        !matches!(self, Self::Command(_)) && !self.is_read_only() && !self.is_wide()
+        !matches!(self.body(), Self::Command(_)) && !self.is_read_only() && !self.is_wide()
     }
 
     /// Whether some branch of it puts a key, and so needs space on the disk.
     pub fn may_put(&self) -> bool {
         match self {
+            Self::By(_, request) => request.may_put(),
             Self::Range(_) | Self::Page(_) | Self::DeleteRange(_) => false,
             Self::Command(command) => command.access() == Access::Put,
             Self::Put(_) => true,
@@ -81,12 +110,12 @@ impl Request {
     /// Whether it must be served however busy the cluster is, as the renewal of a lease must.
     pub fn is_urgent(&self) -> bool {
         mutant!(RenewalsWaitTheirTurn => return false);
-        matches!(self, Self::Command(command) if command.access() == Access::UrgentWrite)
+        matches!(self.body(), Self::Command(command) if command.access() == Access::UrgentWrite)
     }
 
     /// Whether it needs keys that it does not name, because they are those of a lease.
     pub(crate) fn follows_attachments(&self) -> bool {
-        matches!(self, Self::Command(command) if command.leases().iter().any(|it| it.with_keys))
+        matches!(self.body(), Self::Command(command) if command.leases().iter().any(|it| it.with_keys))
     }
 
     /// Whether the client accepts an answer from this node's state, however old.
@@ -94,6 +123,7 @@ impl Request {
     /// A transaction of compares alone has nowhere to say so, and stays linearizable.
     pub fn is_serializable(&self) -> bool {
         match self {
+            Self::By(principal, request) => !principal.is_confirmed() && request.is_serializable(),
             Self::Range(range) | Self::Page(range) => range.serializable,
             Self::Command(command) => command.access() == Access::LocalRead,
             Self::Put(_) | Self::DeleteRange(_) => false,
@@ -110,10 +140,10 @@ impl Request {
                 visit(range);
             }
         };
-        match self {
+        match self.body() {
             Self::Range(range) | Self::Page(range) => visit(range),
             Self::Txn(txn) => each_range(txn, &mut visit),
-            Self::Put(_) | Self::DeleteRange(_) | Self::Command(_) => {}
+            Self::Put(_) | Self::DeleteRange(_) | Self::Command(_) | Self::By(..) => {}
         }
     }
 
@@ -128,6 +158,7 @@ impl Request {
     /// hold more than a few values in memory.
     pub fn is_wide(&self) -> bool {
         match self {
+            Self::By(_, request) => request.is_wide(),
             Self::Range(range) | Self::Page(range) => is_wide_range(range),
             Self::Put(_) => false,
             Self::Command(command) => {
@@ -154,6 +185,7 @@ impl Request {
     /// The number of bytes that [`Self::encode`] writes.
     pub fn encoded_len(&self) -> usize {
         1 + match self {
+            Self::By(principal, request) => principal.encoded_len() + request.encoded_len(),
             Self::Range(range) | Self::Page(range) => range.encoded_len(),
             Self::Put(put) => put.encoded_len(),
             Self::DeleteRange(delete) => delete.encoded_len(),
@@ -165,6 +197,11 @@ impl Request {
     /// Appends the request to a growable buffer.
     pub fn encode(&self, out: &mut impl BufMut) {
         match self {
+            Self::By(principal, request) => {
+                out.put_u8(TAG_BY);
+                principal.encode(out);
+                request.encode(out);
+            }
             Self::Range(range) => encode_tagged(TAG_RANGE, range, out),
             Self::Page(range) => encode_tagged(TAG_PAGE, range, out),
             Self::Put(put) => encode_tagged(TAG_PUT, put, out),
@@ -176,6 +213,15 @@ impl Request {
 
     /// Reads all of `bytes` as one request. Keys and values share its memory.
     pub fn decode(mut bytes: Bytes) -> Result<Self, Refusal> {
+        if bytes.first() != Some(&TAG_BY) {
+            return Self::decode_body(bytes);
+        }
+        bytes.advance(1);
+        let principal = Principal::decode(&mut bytes).ok_or(Refusal::Malformed)?;
+        Ok(Self::By(principal, Box::new(Self::decode_body(bytes)?)))
+    }
+
+    fn decode_body(mut bytes: Bytes) -> Result<Self, Refusal> {
         match bytes.try_get_u8() {
             Ok(TAG_RANGE) => Message::decode(bytes).map(Self::Range),
             Ok(TAG_PAGE) => Message::decode(bytes).map(Self::Page),

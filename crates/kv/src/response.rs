@@ -170,6 +170,7 @@ impl EncodedResponse {
             Request::DeleteRange(_) => TAG_DELETE_RANGE,
             Request::Txn(_) => TAG_TXN,
             Request::Command(_) => TAG_COMMAND,
+            Request::By(_, request) => return self.decode(request),
         };
         let mut bytes = Vec::new();
         self.encode_tagged(tag, &mut bytes);

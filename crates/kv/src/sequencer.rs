@@ -31,6 +31,7 @@ use bytes::Bytes;
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
+use crate::authorise::{Judged, SequencedPolicy, Verdict};
 use crate::changed_rows::{Change, changes_in};
 use crate::chunks::Chunks;
 use crate::conflicts::Conflicts;
@@ -147,6 +148,7 @@ pub struct Sequencer {
     applied: Index,
     last_write: Index,
     overlay: Overlay,
+    policy: SequencedPolicy,
     /// How many tickets are outstanding for each applied index, oldest first.
     tickets: VecDeque<(Index, usize)>,
     /// The keys of the bulk entries that a view may lack, oldest first.
@@ -171,6 +173,7 @@ impl Sequencer {
             applied,
             last_write: applied,
             overlay: Overlay::new(),
+            policy: SequencedPolicy::default(),
             tickets: VecDeque::new(),
             bulk: VecDeque::new(),
             drafts: Vec::new(),
@@ -233,6 +236,9 @@ impl Sequencer {
         if number == 0 {
             batch.lists.warm(&batch.prepared, self.overlay.rows());
         }
+        if let Err(refusal) = self.confirm_rights(batch.judged(number), &request) {
+            return Outcome::Refused { refusal, saw };
+        }
         let outcome = match &mut batch.prepared[number] {
             Some(write) if self.may_take_as_it_is(&batch.lists, write, at, turn.index) => {
                 self.take_prepared(&batch.lists, write, at, turn)
@@ -240,6 +246,9 @@ impl Sequencer {
             _ => {
                 let rows = batch.rows[number].as_ref().map_err(|refusal| *refusal);
                 let outcome = rows.and_then(|rows| self.evaluate_here(rows, &*request()?, turn));
+                if let Ok(Outcome::Write { effects, .. }) = &outcome {
+                    self.policy.note(turn.index, effects, batch.judged(number));
+                }
                 outcome.unwrap_or_else(|refusal| Outcome::Refused { refusal, saw })
             }
         };
@@ -247,6 +256,39 @@ impl Sequencer {
             revision,
             body: &self.response[self.response.len() - body_len..],
         })
+    }
+
+    /// Judges a write again, if the entries since its view could change its verdict.
+    fn confirm_rights<'a>(
+        &self,
+        judged: Judged<'_>,
+        request: impl Fn() -> Result<Cow<'a, Request>, Refusal>,
+    ) -> Result<(), Refusal> {
+        let rests_on_rows = matches!(judged.verdict, Verdict::AllowedSoFar | Verdict::Blocked(_));
+        if !rests_on_rows && !self.policy.has_changed_since(judged.at) {
+            return judged.verdict.check();
+        }
+        let request = request()?;
+        let is_hidden =
+            |keys: &SortedKeys| Needs::of(&request).attachments().any(|it| keys.overlaps(it));
+        if self.bulk.iter().any(|(_, keys)| is_hidden(keys)) {
+            return Err(Refusal::Stale);
+        }
+        self.policy.confirm(&request, judged, &self.overlay.over(judged.verdict))
+    }
+
+    /// A draft may take seconds, and must not outlive a revocation.
+    fn confirm_drafts_rights(
+        &self,
+        request: &Request,
+        judged: Judged<'_>,
+        conflicts: &Conflicts,
+    ) -> Result<(), Refusal> {
+        match (conflicts.changes_since(judged.at), judged.verdict) {
+            (Some(above), below) => self.policy.confirm(request, judged, &Layered { above, below }),
+            (None, Verdict::AllowedSoFar | Verdict::Blocked(_)) => Err(Refusal::Contended),
+            (None, no_rows) => self.policy.confirm(request, judged, no_rows),
+        }
     }
 
     /// A prepared write stands only if no entry after its view has changed a row that it names.
@@ -362,15 +404,20 @@ impl Sequencer {
         let saw = Index(next_index.0 - 1);
         let usable = (ticket.after..=saw).contains(&draft.at)
             && ticket.context.version == self.context.version;
-        let outcome = match self.end_draft(&ticket).filter(|_| usable) {
-            None => Err(Refusal::Stale),
-            Some(conflicts) if conflicts.none_since(draft.at) && draft.may_follow(saw) => {
+        let conflicts = self.end_draft(&ticket).filter(|_| usable).ok_or(Refusal::Stale);
+        let confirm = |it| self.confirm_drafts_rights(request, draft.judged(), &it).map(|()| it);
+        let outcome = match conflicts.and_then(confirm) {
+            Err(refusal) => Err(refusal),
+            Ok(conflicts) if conflicts.none_since(draft.at) && draft.may_follow(saw) => {
                 self.adopt_unchanged(draft, next_index, reply_bytes_max)
             }
-            Some(conflicts) => {
+            Ok(conflicts) => {
                 self.evaluate_again(request, draft, &conflicts, next_index, reply_bytes_max)
             }
         };
+        if let Ok(Outcome::Write { effects, .. }) = &outcome {
+            self.policy.note(next_index, effects, draft.judged());
+        }
         outcome.unwrap_or_else(|refusal| Outcome::Refused { refusal, saw })
     }
 

@@ -1,5 +1,6 @@
 //! The keys that an operation names.
 
+use std::fmt;
 use std::ops::Bound;
 
 /// A set of keys, as etcd's `key` and `range_end` describe it.
@@ -44,6 +45,22 @@ impl<'a> Span<'a> {
             Self::Key(key) => (Bound::Included(key), Bound::Included(key)),
             Self::Between(start, end) => (Bound::Included(start), Bound::Excluded(end)),
             Self::From(start) => (Bound::Included(start), Bound::Unbounded),
+        }
+    }
+}
+
+/// This is for a log line, so the keys are escaped and cut short.
+impl fmt::Display for Span<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const SHOWN_BYTES_MAX: usize = 128;
+        let text = |key: &[u8]| match key.split_at_checked(SHOWN_BYTES_MAX) {
+            Some((shown, [_, ..])) => format!("\"{}\"...", shown.escape_ascii()),
+            _ => format!("\"{}\"", key.escape_ascii()),
+        };
+        match *self {
+            Self::Key(key) => write!(f, "key {}", text(key)),
+            Self::Between(start, end) => write!(f, "from {} before {}", text(start), text(end)),
+            Self::From(start) => write!(f, "from {} on", text(start)),
         }
     }
 }

@@ -3,12 +3,16 @@
 use bytes::Bytes;
 use tidemark_log::{Index, Position};
 
+use crate::auth::Policy;
 use crate::{Keys, Meta, Meter, Previous, Refusal, Span};
 
 /// The state as it was when one entry had been applied, and no later one.
 pub trait View: Keys {
     /// The last entry that this view reflects.
     fn applied(&self) -> Position;
+
+    /// Its users and roles. This reads nothing.
+    fn policy(&self) -> &Policy;
 
     /// What it keeps of earlier revisions, if anything.
     fn history(&self) -> Option<&dyn History> {
@@ -17,6 +21,10 @@ pub trait View: Keys {
 }
 
 impl<V: View> View for &V {
+    fn policy(&self) -> &Policy {
+        V::policy(self)
+    }
+
     fn applied(&self) -> Position {
         V::applied(self)
     }

@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use tidemark_log::{Entry, Index, Term};
 
+use crate::auth::Policy;
 use crate::{
     Effect, Effects, Meta, Previous, Table, Undo, UnreadableEffects, ValueId, is_long, kind, link,
 };
@@ -23,6 +24,15 @@ pub enum Write {
     Membership(Membership),
     /// This is now the first entry of the latest term.
     Opening(Opening),
+}
+
+impl Write {
+    /// Keeps a state's policy in step with its rows.
+    pub fn apply_to(&self, policy: &mut Policy) {
+        if let Self::Row(Table::Auth, key, content) = self {
+            policy.apply(key, content.as_ref().map(|it| &it.value[..]));
+        }
+    }
 }
 
 /// What a row is set to.

@@ -381,10 +381,10 @@ impl Driver {
 
     fn handle_report(&mut self, report: Report, now: Instant) -> Flow {
         let input = match report {
-            Report::Applied(progress) => {
+            Report::Applied(progress, policy) => {
                 self.stage_timer.applied(progress.position.index, now);
                 self.applied.send_replace(progress.position.index.0);
-                Input::Applied(progress)
+                Input::Applied(progress, policy)
             }
             Report::Hash(progress) => Input::Hash(progress),
             Report::SnapshotSaved(position) => Input::SnapshotSaved(position.index),

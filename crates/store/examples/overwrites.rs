@@ -23,6 +23,7 @@ use std::{env, fs, result, thread};
 use bytes::Bytes;
 use fastrand::Rng;
 use tidemark_etcd::pb::PutRequest;
+use tidemark_kv::auth::Policy;
 use tidemark_kv::{
     Effects, Keys, Meta, Outcome, Refusal, Request, Row, Sequencer, Span, Table, View, Visitor,
     kind, prefetch,
@@ -59,6 +60,11 @@ impl Keys for OneRow<'_> {
 }
 
 impl View for OneRow<'_> {
+    fn policy(&self) -> &Policy {
+        static OFF: std::sync::LazyLock<Policy> = std::sync::LazyLock::new(Policy::default);
+        &OFF
+    }
+
     fn applied(&self) -> Position {
         self.applied
     }

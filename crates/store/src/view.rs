@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidemark_kv::auth::Policy;
 use tidemark_kv::{
     Cost, History, Keys, Membership, Meta, Meter, Opening, Progress, Refusal, Row, Span, Table,
     UndoCursor, View, Visitor,
@@ -65,6 +66,7 @@ struct Inner {
     /// It cannot read the revisions before this one either, although it has their values.
     undo_lacks_through: Index,
     renumbering: Arc<Renumbering>,
+    policy: Policy,
 }
 
 /// A view holds the horizon at its floor, and not at what it has applied.
@@ -87,6 +89,7 @@ impl StoreView {
         database: Arc<Database>,
         progress: Progress,
         renumbering: Arc<Renumbering>,
+        policy: Policy,
     ) -> Self {
         let retention = database.retention.lock();
         let (floor, undo_lacks_through) =
@@ -101,15 +104,30 @@ impl StoreView {
             floor,
             undo_lacks_through,
             renumbering,
+            policy,
         }))
     }
 
     /// Takes the first view of a database that has just been opened.
     pub(crate) fn first(database: Arc<Database>, progress: Progress) -> Result<Self, StoreError> {
-        let view = Self::new(database.clone(), progress, Arc::default());
+        let view = Self::new(database.clone(), progress, Arc::default(), Policy::default());
         let record = view.get(layout::RENUMBERING_KEY)?;
         let renumbering = Renumbering::decode(record.as_deref().unwrap_or_default());
-        Ok(Self::new(database, progress, renumbering.ok_or_else(|| view.corrupt_record())?.into()))
+        let renumbering = renumbering.ok_or_else(|| view.corrupt_record())?;
+        Ok(Self::new(database, progress, renumbering.into(), view.read_policy()?))
+    }
+
+    fn read_policy(&self) -> Result<Policy, StoreError> {
+        let (first, end) = (row_key(Table::Auth, &[]), table_end(Table::Auth));
+        let mut rows = self.0.counted.records.cursor(&first, &end, Purpose::Background);
+        let mut policy = Policy::default();
+        while let Some((key, bytes)) =
+            rows.next().map_err(|it| self.database().rocks.fail_read(it))?
+        {
+            let row = self.row(key, bytes)?;
+            policy.apply(row.key, row.value);
+        }
+        Ok(policy)
     }
 
     /// Whether a flush has replaced some of its memtables, or there are better counts.
@@ -257,6 +275,10 @@ impl Keys for StoreView {
 }
 
 impl View for StoreView {
+    fn policy(&self) -> &Policy {
+        &self.0.policy
+    }
+
     fn applied(&self) -> Position {
         self.0.progress.position
     }

@@ -233,7 +233,7 @@ pub fn writer_of(mut value: impl Buf) -> CallId {
 /// Whether this is a [`RequestKind::PutAndList`].
 pub fn has_large_reply(operation: &Operation) -> bool {
     let Operation::Kv(request) = operation else { return false };
-    matches!(&**request, Request::Txn(txn) if txn.success.len() > LISTINGS)
+    matches!(request.body(), Request::Txn(txn) if txn.success.len() > LISTINGS)
 }
 
 fn is_free(key: Bytes) -> Compare {

@@ -34,6 +34,7 @@ mod random;
 mod recovery;
 mod run;
 mod soak;
+mod tenants;
 #[cfg(test)]
 mod tests;
 mod trace;

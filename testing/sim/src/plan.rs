@@ -26,6 +26,8 @@ pub const RETENTION_TICKS: u64 = 50;
 pub const FIRST_COMPACTING_SEED: u64 = 50_000;
 /// So many seeds have no leases, the next as many have, and so on.
 pub const FIRST_LEASING_SEED: u64 = 75_000;
+/// These seeds have users and roles. The first of them have leases too.
+pub const SEEDS_WITH_USERS: std::ops::Range<u64> = 4_125_000..5_000_000;
 /// So many seeds send an empty disk the log if they can, the next as many prefer a checkpoint, and so on.
 pub const FIRST_HEAVY_LOG_SEED: u64 = 110_000;
 
@@ -78,6 +80,7 @@ pub struct Plan {
     pub call_gap_max: Time,
     pub compactor: Option<Compactor>,
     pub has_leases: bool,
+    pub has_users: bool,
     pub latency: LatencyProfile,
 }
 
@@ -126,6 +129,7 @@ impl Plan {
                 .copied()
                 .filter(|_| seed >= FIRST_COMPACTING_SEED),
             log_outweighs_state: seed / FIRST_HEAVY_LOG_SEED % 2 == 1,
+            has_users: SEEDS_WITH_USERS.contains(&seed),
             has_leases: seed / FIRST_LEASING_SEED % 2 == 1,
             mode: pick(rng, [Mode::Strict, Mode::Relaxed]),
             initial_members: pick(rng, [1, 3, 3, 3, 3, 3, 3, 5, 5, 5]),

@@ -19,6 +19,8 @@ pub enum Promise {
     NotApplied,
     /// A lease never ends early, takes its keys and no others with it, and ends if it is left alone.
     Leases,
+    /// A request takes effect only under a policy that allows it, and never after a revocation was acknowledged.
+    Rights,
     /// No term or vote is forgotten, and nobody votes twice.
     Votes,
     /// A term has one leader.

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use fastrand::Rng;
 use tidemark_core::{Answer, Operation, PeerMessage};
 use tidemark_etcd::pb::CompactionRequest;
-use tidemark_kv::{Command, GetCompacted, Request};
+use tidemark_kv::auth::Principal;
+use tidemark_kv::{Command, GetCompacted, MemoryState, Request};
 use tidemark_replica::{InitRequest, InitToken, Replica};
 
 use crate::agenda::{Agenda, TICK, Time};
@@ -26,6 +27,7 @@ use crate::machine::Machine;
 use crate::network::{Network, Packet, with_unknown_field};
 use crate::operator::{FIRST_SEEDED_TOKEN, Operator, RACING_TOKENS};
 use crate::plan::{Compactor, Plan};
+use crate::tenants::{self, Tenants};
 use crate::trace::{self, detail};
 use crate::violation::Checked;
 
@@ -77,6 +79,7 @@ pub struct World {
     pub network: Network,
     pub clients: Clients,
     holders: Holders,
+    tenants: Tenants,
     pub operator: Operator,
 
     pub history: History,
@@ -106,6 +109,7 @@ impl World {
             network: Network::new(count),
             clients: Clients::new(&plan),
             holders: Holders::default(),
+            tenants: Tenants::default(),
             operator: Operator::new(plan.initial_members, count),
             history: History::new(plan.mode),
             votes: VoteChecker::default(),
@@ -249,7 +253,36 @@ impl World {
         let id = self.calls.next_id();
         let request = self.clients.draw_request(kind, id, &mut self.rng);
         detail!("call {id} to n{machine}: {kind:?}");
+        let principal =
+            if self.plan.has_users { Principal::operator() } else { Principal::anonymous() };
+        self.call(machine, Operation::Kv(Arc::new(request.by(principal))))
+    }
+
+    /// A client sends a request, as some user if the plan has any.
+    fn call_as_tenant(&mut self, machine: usize, mut request: Request) -> CallId {
+        if self.plan.has_users {
+            let state = self.committed_state();
+            request = self.tenants.sign(request, &state, &mut self.rng);
+            detail!("it is made by {:?}", request.principal());
+        }
         self.call(machine, Operation::Kv(Arc::new(request)))
+    }
+
+    /// A user makes a request of that kind, and at times the operator changes some right.
+    fn run_tenants(&mut self, machine: usize, kind: RequestKind) {
+        let request = self.clients.draw_request(kind, self.calls.next_id(), &mut self.rng);
+        detail!("call {} to n{machine}: {kind:?}", self.calls.next_id());
+        self.call_as_tenant(machine, request);
+        if self.rng.u8(..3) == 0 {
+            let (id, state) = (self.calls.next_id(), self.committed_state());
+            let change = tenants::draw_change(&state, id, &mut self.rng);
+            detail!("call {id} to n{machine}: {change:?}");
+            self.call(machine, Operation::Kv(Arc::new(change)));
+        }
+    }
+
+    fn committed_state(&self) -> MemoryState {
+        self.history.state_at(self.history.last_committed()).unwrap_or_default()
     }
 
     /// A client compacts near the present revision, or else reads what has been compacted. No revision is
@@ -262,7 +295,7 @@ impl World {
             Command::GetCompacted(GetCompacted {})
         };
         detail!("call {} to n{machine}: {command:?}", self.calls.next_id());
-        self.call(machine, Operation::Kv(Arc::new(Request::Command(command))));
+        self.call_as_tenant(machine, Request::Command(command));
     }
 
     /// A client reads near the present revision, or far before it.
@@ -271,7 +304,7 @@ impl World {
         let revision = (self.history.last_committed().index.0.cast_signed() - age).max(1);
         let request = self.clients.draw_past_request(revision, self.calls.next_id(), &mut self.rng);
         detail!("call {} to n{machine}: a read at revision {revision}", self.calls.next_id());
-        self.call(machine, Operation::Kv(Arc::new(request)));
+        self.call_as_tenant(machine, request);
     }
 
     /// A client or the operator calls a node. A call to a machine that is down is never answered.
@@ -342,7 +375,10 @@ impl World {
                 let id = self.calls.next_id();
                 let request = self.holders.draw_request(&self.clients, id, &mut self.rng);
                 detail!("call {id} to n{machine}: {request:?}");
-                self.call(machine, Operation::Kv(Arc::new(request)));
+                self.call_as_tenant(machine, request);
+            }
+            if self.plan.has_users {
+                self.run_tenants(machine, kind);
             }
             if self.plan.reads_the_past() && self.rng.bool() {
                 self.request_past(machine);

@@ -144,7 +144,8 @@ impl<C: Client> Core<C> {
             Input::LogReadThrottled(from) => replica.handle_log_read_throttled(from),
             Input::LogCorrupt(through) => replica.handle_log_corruption(through),
 
-            Input::Applied(state) => {
+            Input::Applied(state, rights) => {
+                router.note_policy(state.position.index, rights);
                 replica.handle_applied(state.position.index, state.hash);
                 router.handle_stored(replica);
             }

@@ -86,7 +86,10 @@ impl Host {
             Output::Log { op, ticket } => assert_eq!(self.log.submit(op).unwrap(), ticket),
             Output::Apply { entries, .. } => {
                 state.apply(&entries).unwrap();
-                return Some(Input::Applied(state.progress()));
+                return Some(Input::Applied(
+                    state.progress(),
+                    tidemark_kv::View::policy(state).clone(),
+                ));
             }
             Output::Prefetch(mut write) => {
                 let rows = write.prefetch(state, || false);

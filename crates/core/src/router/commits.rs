@@ -1,5 +1,6 @@
 //! Learns which entries are committed, and passes them on to the store.
 
+use tidemark_kv::auth::Policy;
 use tidemark_log::{Entry, Index};
 use tidemark_replica::{ELECTION_TICKS, Replica, Sample};
 
@@ -17,6 +18,10 @@ impl Router {
             self.answer(origin, Ok(reply));
         }
         self.applying.commit(through, entries);
+    }
+
+    pub fn note_policy(&mut self, index: Index, policy: Policy) {
+        self.applying.note_policy(index, policy);
     }
 
     /// The store has applied more entries, or has been replaced.

@@ -16,6 +16,7 @@ mod writes;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use tidemark_kv::auth::Principal;
 use tidemark_kv::{Cancellation, Context, Refusal, Request};
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
@@ -186,7 +187,9 @@ impl Router {
         }
         let call = Call {
             origin,
-            operation: Operation::Kv(request),
+            operation: Operation::Kv(Arc::new(
+                Arc::unwrap_or_clone(request).by(Principal::operator()),
+            )),
             deadline: self.now + CALL_TICKS_MAX,
             allowance,
             cancellation: Cancellation::NEVER,
@@ -354,7 +357,7 @@ fn is_health_probe(call: &Call) -> bool {
     let (Origin::Client(_), Operation::Kv(request)) = (&call.origin, &call.operation) else {
         return false;
     };
-    matches!(&**request, Request::Range(it) if it.key == "health" && it.range_end.is_empty())
+    matches!(request.body(), Request::Range(it) if it.key == "health" && it.range_end.is_empty())
 }
 
 /// The failure of a call that was given up before it was written.

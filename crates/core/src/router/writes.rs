@@ -177,7 +177,7 @@ impl Router {
         match decision {
             Decision::Propose(effects, reply) => {
                 if let Operation::Kv(request) = &call.operation
-                    && matches!(**request, Request::Command(Command::Grant(_)))
+                    && matches!(request.body(), Request::Command(Command::Grant(_)))
                 {
                     self.last_grant = replica.next_index();
                 }

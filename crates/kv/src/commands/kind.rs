@@ -6,6 +6,7 @@ use tidemark_formats::ClusterVersion;
 use tidemark_log::Index;
 
 use crate::attachments::Named;
+use crate::auth::Use;
 use crate::context::Context;
 use crate::effect::Effect;
 use crate::keys::{Keys, ValueId};
@@ -29,6 +30,24 @@ pub(crate) enum Access {
     UrgentWrite,
 }
 
+/// Who may send a command while users are on. Root always may.
+#[derive(Clone, Copy)]
+pub(crate) enum Right<'a> {
+    /// Even a client that has not logged in.
+    Anyone,
+    /// Every user.
+    User,
+    /// A user who may so use every key of the leases that it names.
+    KeysOfLeases(Use),
+    /// The user of this name.
+    OwnUser(&'a str),
+    /// A user who has this role.
+    OwnRole(&'a str),
+    Root,
+    /// Root. While users are off, it needs the operator's certificate if clients have any.
+    Operator,
+}
+
 /// One kind of command. The type is its protobuf message.
 pub(crate) trait Kind: Message + Default {
     /// The first cluster version at which every member knows this kind, and the rows that it writes.
@@ -36,6 +55,11 @@ pub(crate) trait Kind: Message + Default {
     const ACCESS: Access;
     /// Its answer. Field 1 must be left out, because the header is put there.
     type Reply: Message;
+
+    /// Who may send it.
+    fn right(&self) -> Right<'_> {
+        Right::Root
+    }
 
     /// Every row that it may read or write. The sequencer shows it no others.
     fn needs(&self) -> Vec<(Table, Span<'_>)>;

@@ -7,6 +7,7 @@
 pub(crate) mod compact;
 mod kind;
 pub mod lease;
+pub mod users;
 
 use bytes::{BufMut, Bytes};
 use prost::Message;
@@ -15,7 +16,7 @@ use tidemark_etcd::pb::{
 };
 
 pub use self::compact::{Compacted, GetCompacted};
-pub(crate) use self::kind::{Access, Kind, Rows};
+pub(crate) use self::kind::{Access, Kind, Right, Rows};
 use crate::attachments::Named;
 use crate::keys::Keys;
 use crate::refusal::Refusal;
@@ -44,6 +45,10 @@ macro_rules! commands {
         impl Command {
             pub(crate) fn access(&self) -> Access {
                 match self { $(Self::$name(_) => <$kind>::ACCESS,)* }
+            }
+
+            pub(crate) fn right(&self) -> Right<'_> {
+                match self { $(Self::$name(it) => it.right(),)* }
             }
 
             pub(crate) fn needs(&self) -> Vec<(Table, Span<'_>)> {
@@ -118,4 +123,18 @@ commands! {
     FindDue(lease::FindDue) = 39,
     /// A step of the clock by which leases end.
     AdvanceClock(lease::AdvanceClock) = 40,
+    /// Any call of etcd's `Auth` service that writes.
+    ChangeUsers(users::Change) = 64,
+    /// etcd's `Auth.AuthStatus`.
+    GetAuthStatus(users::GetStatus) = 65,
+    /// etcd's `Auth.UserGet`.
+    GetUser(users::GetUser) = 66,
+    /// etcd's `Auth.RoleGet`.
+    GetRole(users::GetRole) = 67,
+    /// etcd's `Auth.UserList` and `Auth.RoleList`.
+    ListNames(users::ListNames) = 68,
+    /// A read of what a login is checked against.
+    GetLogin(users::GetLogin) = 69,
+    /// A read that only root may make.
+    CheckRoot(users::CheckRoot) = 70,
 }

@@ -17,6 +17,8 @@ use tidemark_log::Index;
 
 pub(crate) use self::prepared::{Lists, Prepared, have_one_length};
 use crate::attachments::{Named, attached_key};
+use crate::auth::Policy;
+use crate::authorise::{Judged, Verdict};
 use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
 use crate::commands::compact;
 use crate::context::Context;
@@ -46,6 +48,9 @@ pub struct Prefetched {
     pub(crate) rows: Vec<Result<Rows, Refusal>>,
     pub(crate) prepared: Vec<Option<Prepared>>,
     pub(crate) lists: Lists,
+    policy: Policy,
+    /// Each verdict but [`Verdict::Allowed`], with the number of its write.
+    verdicts: Vec<(usize, Verdict)>,
     /// The size of all that has been read for it.
     read_bytes: usize,
 }
@@ -59,6 +64,8 @@ impl Prefetched {
         self.rows.clear();
         self.prepared.clear();
         self.lists.clear();
+        self.policy = view.policy().clone();
+        self.verdicts.clear();
         self
     }
 
@@ -68,12 +75,31 @@ impl Prefetched {
     /// If a read fails, the batch records that, and the sequencer refuses the write.
     pub fn add(&mut self, view: &impl View, request: &Request, meter: &Meter<'_>) {
         assert_eq!(view.applied().index, self.at, "the writes of a batch share one view");
+        if let Err(refusal) = self.authorise(view, request) {
+            return self.add_refused(refusal);
+        }
         let needs = Needs::of(request);
         let rows = fetch_needed(view, request, &needs, meter);
         let prepare = |rows| self.lists.prepare(rows, self.at, request, &needs);
         self.prepared.push(rows.as_ref().ok().and_then(prepare));
         self.rows.push(rows);
         self.read_bytes += meter.used().bytes;
+    }
+
+    /// Judges the write that is added next.
+    fn authorise(&mut self, view: &impl View, request: &Request) -> Result<(), Refusal> {
+        let verdict = Verdict::of(request, &self.policy, view);
+        let outcome = verdict.check();
+        if verdict != Verdict::Allowed {
+            self.verdicts.push((self.count(), verdict));
+        }
+        outcome
+    }
+
+    pub(crate) fn judged(&self, number: usize) -> Judged<'_> {
+        let verdict = self.verdicts.iter().find(|it| it.0 == number);
+        let verdict = verdict.map_or(&Verdict::Allowed, |it| &it.1);
+        Judged { verdict, policy: &self.policy, at: self.at }
     }
 
     /// Adds a write that the sequencer is to refuse, whatever the view shows.
@@ -110,8 +136,10 @@ pub fn prefetch(view: &impl View, request: &Request) -> Prefetched {
 /// Like [`prefetch`], but prepares nothing, and so leaves all of the evaluation to the sequencer.
 #[cfg(any(test, feature = "test-util"))]
 pub(crate) fn prefetch_unprepared(view: &impl View, request: &Request) -> Prefetched {
-    let rows = vec![fetch_rows(view, request, &Meter::new(Cost::UNLIMITED))];
-    Prefetched { at: view.applied().index, rows, prepared: vec![None], ..Prefetched::default() }
+    let mut batch = Prefetched::default().reused_for(view);
+    let allowed = batch.authorise(view, request);
+    let rows = vec![allowed.and_then(|()| fetch_rows(view, request, &Meter::new(Cost::UNLIMITED)))];
+    Prefetched { rows, prepared: vec![None], ..batch }
 }
 
 /// Reads what `request` could need, and ends as soon as `meter` refuses.
@@ -251,6 +279,7 @@ impl<'a> Needs<'a> {
     pub fn of(request: &'a Request) -> Self {
         let mut needs = Self::default();
         match request {
+            Request::By(_, request) => return Self::of(request),
             Request::Range(range) | Request::Page(range) => needs.range(range),
             Request::Put(put) => needs.put(put),
             Request::DeleteRange(delete) => needs.delete(delete),
@@ -268,6 +297,11 @@ impl<'a> Needs<'a> {
     /// Every span that the request may read or write, in either branch.
     pub fn spans(&self) -> impl Iterator<Item = (Table, Span<'_>)> {
         self.uses().map(|(table, span, _)| (table, span))
+    }
+
+    /// The attachments of the leases that it names, on which its rights may depend.
+    pub fn attachments(&self) -> impl Iterator<Item = (Table, Span<'_>)> {
+        self.leases.iter().map(|lease| (Table::Attachments, lease.attachments()))
     }
 
     fn uses(&self) -> impl Iterator<Item = (Table, Span<'_>, Use)> {

@@ -82,7 +82,7 @@ impl Lists {
         request: &Request,
         needs: &Needs<'_>,
     ) -> Option<Prepared> {
-        let names_later_revision = matches!(request, Request::Txn(txn) if lowest_named_revision(txn, revision(at)).is_some());
+        let names_later_revision = matches!(request.body(), Request::Txn(txn) if lowest_named_revision(txn, revision(at)).is_some());
         if !request.is_plain_write() || names_later_revision {
             return None;
         }

@@ -15,14 +15,14 @@ use crate::{
     Command, Effects, EncodedResponse, MemoryState, Request, Response, View, kind, revision,
 };
 
-struct Etcd {
+pub(super) struct Etcd {
     process: Child,
-    client: Client,
+    pub client: Client,
     _data: tempfile::TempDir,
 }
 
 impl Etcd {
-    async fn start() -> Self {
+    pub async fn start() -> Self {
         let host = format!("127.{}.{}.1", fastrand::u8(1..255), fastrand::u8(..));
         let free = [(); 2].map(|()| TcpListener::bind((&*host, 0)).unwrap());
         let [address, peer] = free.map(|listener| listener.local_addr().unwrap());
@@ -33,6 +33,7 @@ impl Etcd {
             .arg(format!("--advertise-client-urls=http://{address}"))
             .arg(format!("--listen-peer-urls=http://{peer}"))
             .arg("--unsafe-no-fsync")
+            .arg("--bcrypt-cost=4")
             .stderr(Stdio::null())
             .spawn()
             .expect("etcd is installed by scripts/setup");
@@ -48,23 +49,27 @@ impl Etcd {
     }
 
     async fn call(&self, request: &Request) -> Result<Response, CallError> {
+        Self::call_on(&self.client, request).await
+    }
+
+    pub async fn call_on(client: &Client, request: &Request) -> Result<Response, CallError> {
         use tidemark_etcd::method::{COMPACT, DELETE_RANGE, PUT, RANGE, TXN};
         let mut response = match request {
             Request::Range(range) | Request::Page(range) => {
-                Response::Range(self.client.call(RANGE, range).await?)
+                Response::Range(client.call(RANGE, range).await?)
             }
-            Request::Put(put) => Response::Put(self.client.call(PUT, put).await?),
+            Request::Put(put) => Response::Put(client.call(PUT, put).await?),
             Request::DeleteRange(delete) => {
-                Response::DeleteRange(self.client.call(DELETE_RANGE, delete).await?)
+                Response::DeleteRange(client.call(DELETE_RANGE, delete).await?)
             }
-            Request::Txn(txn) => Response::Txn(self.client.call(TXN, txn).await?),
+            Request::Txn(txn) => Response::Txn(client.call(TXN, txn).await?),
             Request::Command(Command::Compact(compact)) => {
-                let reply: CompactionResponse = self.client.call(COMPACT, compact).await?;
+                let reply: CompactionResponse = client.call(COMPACT, compact).await?;
                 // Our compaction takes a revision of its own, and etcd's does not.
                 let revision = reply.header.unwrap().revision + 1;
                 Response::Command(EncodedResponse { revision, body: vec![Bytes::new()] })
             }
-            Request::Command(other) => unreachable!("etcd has no {other:?}"),
+            other => unreachable!("etcd has no {other:?}"),
         };
         response.stamp(0, 0, 0);
         Ok(response)
@@ -85,7 +90,7 @@ fn any_op(txn: &TxnRequest, matches: fn(&Op) -> bool) -> bool {
 }
 
 /// etcd panics if a transaction deletes a key and then wants to keep its value or lease.
-fn could_crash_etcd(request: &Request) -> bool {
+pub(super) fn could_crash_etcd(request: &Request) -> bool {
     let Request::Txn(txn) = request else { return false };
     any_op(txn, |op| matches!(op, Op::RequestDeleteRange(delete) if delete.range_end == "\0"))
         && any_op(

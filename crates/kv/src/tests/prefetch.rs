@@ -71,6 +71,10 @@ impl Keys for Damaged {
 }
 
 impl View for Damaged {
+    fn policy(&self) -> &crate::auth::Policy {
+        self.0.policy()
+    }
+
     fn applied(&self) -> Position {
         self.0.applied()
     }

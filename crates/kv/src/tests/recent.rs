@@ -44,6 +44,7 @@ fn whatever_is_left_out_and_however_far_the_store_lags_a_read_shows_one_state() 
                 stored = rng.usize(stored..=committed);
                 recent.note_stored(states[stored].applied().index);
             }
+            recent.note_policy(states[stored].applied().index, states[stored].policy().clone());
             assert!((shown..=committed).contains(&(recent.shown().0 as usize)));
             shown = recent.shown().0 as usize;
 
@@ -78,6 +79,7 @@ fn rows_are_used_again_once_the_store_has_caught_up_with_an_overflow() {
     recent.extend(&serial.log[..10]);
     assert_eq!(recent.shown().0, 3);
     recent.note_stored(serial.log[9].index);
+    recent.note_policy(serial.log[9].index, serial.state.policy().clone());
     recent.extend(&serial.log[10..12]);
     assert_eq!(recent.shown().0, 12);
     assert!(recent.patch_for(&get("key")).alone(999).is_none());

@@ -15,4 +15,6 @@ mod ledger;
 #[macro_use]
 mod members;
 #[macro_use]
+mod rights;
+#[macro_use]
 mod store;

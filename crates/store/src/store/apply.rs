@@ -136,6 +136,7 @@ impl Store {
                 database.clone(),
                 view.progress(),
                 view.renumbering().clone(),
+                view.policy().clone(),
             ));
         }
     }
@@ -153,6 +154,7 @@ impl Store {
         let mut blobs = BlobBuffer::default();
         let mut milestones = Vec::new();
         let keeps_undo = database.retention.lock().keeps_history() && self.has_space_for_undo();
+        let mut policy = self.policy();
         let (mut compacted, mut undo_left_out) = (None, None);
         for entry in entries {
             let mut writes = writes_of(entry);
@@ -160,6 +162,7 @@ impl Store {
                 let write = write?;
                 blobs.add_write(entry, &write);
                 compacted = write.compaction().or(compacted);
+                write.apply_to(&mut policy);
                 match write {
                     Write::Undo(_) if !keeps_undo => undo_left_out = Some(entry.index),
                     _ => batch.write(entry.index, &write),
@@ -195,7 +198,7 @@ impl Store {
         if database.rocks.is_flush_due() {
             self.table_flusher.request(&database);
         }
-        self.publish(StoreView::new(database, progress, renumbering));
+        self.publish(StoreView::new(database, progress, renumbering, policy));
         Ok(milestones)
     }
 

@@ -10,7 +10,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::{Mutex, RwLock};
-use tidemark_kv::{Membership, Opening, Progress};
+use tidemark_kv::auth::Policy;
+use tidemark_kv::{Membership, Opening, Progress, View};
 use tidemark_log::{Index, Position};
 
 use crate::blobs::{DamageReport, Peers};
@@ -81,6 +82,11 @@ impl Store {
     /// The revision of the last `Compact` applied, or zero. This never waits for the disk.
     pub fn compacted(&self) -> Index {
         self.view.read().database().retention.lock().compacted
+    }
+
+    /// The users and roles that have been applied. This never waits for the disk.
+    pub fn policy(&self) -> Policy {
+        self.view.read().policy().clone()
     }
 
     /// The last entry that would survive a crash, as of the last [`Self::poll`].

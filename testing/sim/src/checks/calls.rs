@@ -21,6 +21,7 @@ use tidemark_replica::{Identity, Membership, Role};
 use super::history::{History, Record};
 use super::leases::{LeaseChecker, changes_leases};
 use super::past::check_past_read;
+use super::rights::{is_allowed, is_limited};
 use crate::agenda::Time;
 use crate::clients::{CallId, Cancellation, writer_of};
 use crate::coverage::CoverageMark;
@@ -109,7 +110,7 @@ impl CallChecker {
 
     pub fn begin(&mut self, machine: usize, operation: Operation, now: Time) -> CallId {
         if let Operation::Kv(request) = &operation
-            && let Request::Command(command) = &**request
+            && let Request::Command(command) = request.body()
         {
             self.leases.note_call(command);
         }
@@ -247,7 +248,7 @@ impl CallChecker {
     pub fn compaction_at(&self, revision: i64) -> Option<CallId> {
         self.all.iter().rposition(|call| {
             let Operation::Kv(request) = &call.operation else { return false };
-            matches!(&**request, Request::Command(Command::Compact(it)) if it.revision == revision)
+            matches!(request.body(), Request::Command(Command::Compact(it)) if it.revision == revision)
         })
     }
 
@@ -269,7 +270,14 @@ impl CallChecker {
         };
         require!(!call.denied, NotApplied, "call {id} was refused, and is now {}", At(position));
         require!(call.committed.is_none(), Linearizability, "call {id} was written twice");
-        match serially(request, &history.record(record.parent)?.state) {
+        let before = &history.record(record.parent)?.state;
+        require!(
+            is_allowed(request, before),
+            Rights,
+            "call {id} has no right to be {}",
+            At(position)
+        );
+        match serially(request, before) {
             Outcome::Write { effects, response }
                 if effects == Receipt::strip(record.entry.payload.clone()) =>
             {
@@ -298,6 +306,7 @@ impl CallChecker {
         let mark = match (&call.operation, &answer) {
             (_, Err(Failure::OutcomeUnknown(_))) => CoverageMark::OutcomeUnknown,
             (Operation::Kv(request), _) if let Some(response) = &response => {
+                check_rights(id, call, request, response, history)?;
                 let shown = check_response(id, call, request, response, history, &mut self.leases)?;
                 check_past_read(id, request, response, history)?;
                 if call.is_linearizable() {
@@ -375,6 +384,30 @@ fn check_compaction(record: &Record, history: &History) -> Checked<Option<i64>> 
     Ok(after)
 }
 
+/// Checks that a call which has succeeded was allowed, by a policy that no acknowledged change had replaced.
+fn check_rights(
+    id: CallId,
+    call: &Call,
+    request: &Request,
+    response: &Response,
+    history: &History,
+) -> Checked {
+    let revision = Index(response.revision() as u64);
+    let allows = |state: &MemoryState| {
+        is_allowed(request, state) && (revision >= call.floor || !is_limited(request, state))
+    };
+    let mut verdicts = history
+        .committed_at(revision)
+        .map(|record| {
+            let before = history.record(record.parent).ok().filter(|_| !request.is_read_only());
+            allows(&record.state) || before.is_some_and(|it| allows(&it.state))
+        })
+        .peekable();
+    let is_right = verdicts.peek().is_none() || verdicts.any(|it| it);
+    require!(is_right, Rights, "call {id} succeeded at {revision} without the right to");
+    Ok(())
+}
+
 /// Checks that a response is fresh and true. Returns the latest write that it shows.
 fn check_response(
     id: CallId,
@@ -388,7 +421,7 @@ fn check_response(
     let floor = if call.is_linearizable() { call.floor } else { call.local_floor };
     let fresh = revision >= floor;
     require!(fresh, Linearizability, "call {id} saw revision {revision} after {floor} was shown");
-    if let (Request::Command(command), Response::Command(reply)) = (&**request, response)
+    if let (Request::Command(command), Response::Command(reply)) = (request.body(), response)
         && changes_leases(command)
     {
         leases.check_answer(command, call.began, reply, history)?;
@@ -409,6 +442,7 @@ fn check_response(
         }
         let outcome = serially(request, &record.state);
         matches!(outcome, Outcome::Read { response: it, .. } if it == *response)
+            || is_its_change(request, record, history)
     };
     match history.committed_at(revision).find(gives) {
         Some(record) => Ok(record.last_write),
@@ -416,6 +450,17 @@ fn check_response(
             broken!(Linearizability, "no committed state gives call {id}'s answer at {revision}")
         }
     }
+}
+
+/// Whether an entry is what this change of users makes of the state before it. It has no value that names its call.
+fn is_its_change(request: &Request, record: &Record, history: &History) -> bool {
+    let (Request::Command(Command::ChangeUsers(_)), Ok(parent)) =
+        (request.body(), history.record(record.parent))
+    else {
+        return false;
+    };
+    let payload = Receipt::strip(record.entry.payload.clone());
+    matches!(serially(request, &parent.state), Outcome::Write { effects, .. } if effects == payload)
 }
 
 /// A refusal names no revision, so any that was current during the call will do.
@@ -427,10 +472,18 @@ fn check_refusal(
     history: &History,
 ) -> Checked {
     let gives = |record: &Record| {
+        if refusal.is_denial() {
+            return !is_allowed(request, &record.state);
+        }
         let outcome = serially(request, &record.state);
         matches!(outcome, Outcome::Refused { refusal: it, .. } if it == refusal)
     };
-    let mut candidates = (call.floor.0..).map(Index).map_while(|index| {
+    // A node may not have heard yet that users were turned on or off, and its serializable reads go by that.
+    let rests_on_users = refusal.is_denial()
+        || history.committed_at(call.floor).any(|it| is_limited(request, &it.state));
+    let floor =
+        if rests_on_users && !call.is_linearizable() { call.local_floor } else { call.floor };
+    let mut candidates = (floor.0..).map(Index).map_while(|index| {
         let mut records = history.committed_at(index).peekable();
         records.peek().is_some().then_some(records)
     });

@@ -6,6 +6,7 @@
 //! | [`history`] | There is one history of entries, and a committed entry is not lost |
 //! | [`calls`] | Every answer to a client is linearizable |
 //! | [`leases`] | No lease ends early, and a key lives as long as its lease |
+//! | [`rights`] | A request succeeds only with the right to it, and is denied only without |
 //! | [`votes`] | No disk forgets a term or a vote, or acknowledges what it does not hold |
 //! | [`replicas`] | Feeds those four after each poll, and checks old disks and false alarms |
 //! | [`past`] | A read at a past revision shows the keys as they were then |
@@ -20,5 +21,6 @@ pub mod history;
 pub mod leases;
 pub mod past;
 pub mod replicas;
+pub mod rights;
 pub mod votes;
 pub mod watchers;

@@ -3,6 +3,7 @@
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::response_op::Response as OpResponse;
 use tidemark_etcd::pb::{RangeRequest, RangeResponse};
+use tidemark_kv::auth::Principal;
 use tidemark_kv::{Request, Response, read};
 use tidemark_log::Index;
 
@@ -24,7 +25,8 @@ pub fn check_past_read(
     let mut at_header = history.committed_at(Index(response.revision().cast_unsigned()));
     let is_readable = at_header.any(|it| compacted(&it.state) <= Some(range.revision));
     require!(is_readable, Linearizability, "call {id} has read a compacted revision");
-    let present = Request::Range(RangeRequest { revision: 0, ..range.clone() });
+    let present =
+        Request::Range(RangeRequest { revision: 0, ..range.clone() }).by(Principal::operator());
     let agrees = |then: &Record| {
         let Ok(Response::Range(it)) = read(&then.state, &present) else { return false };
         RangeResponse { header: shown.header, ..it } == *shown
@@ -43,7 +45,7 @@ fn last_range<'a>(
     request: &'a Request,
     response: &'a Response,
 ) -> Option<(&'a RangeRequest, &'a RangeResponse)> {
-    match (request, response) {
+    match (request.body(), response) {
         (Request::Range(range), Response::Range(shown)) => Some((range, shown)),
         (Request::Txn(txn), Response::Txn(shown)) => {
             match (&txn.success.last()?.request, &shown.responses.last()?.response) {

@@ -254,7 +254,8 @@ fn events_of(record: &Record, span: Span<'_>, prev_kv: bool, history: &History) 
     let previous = |event: &Event| {
         let before = &history.record(record.parent).ok().filter(|_| prev_kv)?.state;
         let get = RangeRequest { key: event.kv.as_ref()?.key.clone(), ..RangeRequest::default() };
-        let Ok(Response::Range(mut found)) = read(before, &Request::Range(get)) else {
+        let get = Request::Range(get).by(tidemark_kv::auth::Principal::operator());
+        let Ok(Response::Range(mut found)) = read(before, &get) else {
             return None;
         };
         found.kvs.pop()

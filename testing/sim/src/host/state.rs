@@ -140,6 +140,10 @@ impl Keys for Applier {
 }
 
 impl View for Applier {
+    fn policy(&self) -> &tidemark_kv::auth::Policy {
+        self.state.memory.policy()
+    }
+
     fn applied(&self) -> Position {
         self.state.position()
     }
@@ -277,7 +281,8 @@ impl World {
             self.raise_floor(process, Index(floor));
         }
         detail!("has applied {}", At(process.applier.applied()));
-        self.report(process, Input::Applied(process.applier.state.memory.progress()));
+        let policy = process.applier.policy().clone();
+        self.report(process, Input::Applied(process.applier.state.memory.progress(), policy));
         Ok(())
     }
 
@@ -423,6 +428,7 @@ impl World {
         self.coverage.hit(machine, CoverageMark::Installed);
         let membership = membership.map(|it| it.payload);
         self.report(process, Input::CheckpointInstalled { position: offered, membership });
-        self.report(process, Input::Applied(progress));
+        let policy = process.applier.policy().clone();
+        self.report(process, Input::Applied(progress, policy));
     }
 }

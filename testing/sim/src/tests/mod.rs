@@ -28,6 +28,7 @@ mod recovery;
 mod regressions;
 mod rehearsals;
 mod restores;
+mod rights;
 mod scenario;
 mod seeds;
 mod senders;

@@ -12,8 +12,9 @@ use tidemark_formats::ClusterVersion;
 use super::clock::{self, Clock, LEAD_MILLIS_MAX};
 use super::rows::Lease;
 use crate::attachments::{Named, attached_key};
+use crate::auth::Use;
 use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX};
-use crate::commands::{Access, Kind, Rows};
+use crate::commands::{Access, Kind, Right, Rows};
 use crate::keys::Keys;
 use crate::refusal::Refusal;
 use crate::span::Span;
@@ -31,6 +32,10 @@ impl Kind for LeaseGrantRequest {
     const SINCE: ClusterVersion = ClusterVersion(10);
     const ACCESS: Access = Access::Put;
     type Reply = LeaseGrantResponse;
+
+    fn right(&self) -> Right<'_> {
+        Right::User
+    }
 
     fn validate(&self) -> Result<(), Refusal> {
         if self.ttl > TTL_SECONDS_MAX {
@@ -79,6 +84,10 @@ impl Kind for Renew {
     const ACCESS: Access = Access::UrgentWrite;
     type Reply = Renewed;
 
+    fn right(&self) -> Right<'_> {
+        Right::KeysOfLeases(Use::Write)
+    }
+
     fn needs(&self) -> Vec<(Table, Span<'_>)> {
         vec![clock::ROW]
     }
@@ -104,6 +113,10 @@ impl Kind for LeaseTimeToLiveRequest {
     const SINCE: ClusterVersion = ClusterVersion(10);
     const ACCESS: Access = Access::Read;
     type Reply = LeaseTimeToLiveResponse;
+
+    fn right(&self) -> Right<'_> {
+        if self.keys { Right::KeysOfLeases(Use::Read) } else { Right::User }
+    }
 
     fn needs(&self) -> Vec<(Table, Span<'_>)> {
         vec![clock::ROW]
@@ -139,6 +152,10 @@ impl Kind for LeaseLeasesRequest {
     const SINCE: ClusterVersion = ClusterVersion(10);
     const ACCESS: Access = Access::Read;
     type Reply = LeaseLeasesResponse;
+
+    fn right(&self) -> Right<'_> {
+        Right::User
+    }
 
     fn needs(&self) -> Vec<(Table, Span<'_>)> {
         vec![(Table::Leases, Span::From(&[]))]

@@ -11,8 +11,9 @@ use tidemark_mutant::mutant;
 use super::clock::{self, Clock};
 use super::rows::{Lease, deadline_key, lease_key, scan_while};
 use crate::attachments::{Named, attached_key};
+use crate::auth::Use;
 use crate::budget::ByteBudget;
-use crate::commands::{Access, Kind, Rows};
+use crate::commands::{Access, Kind, Right, Rows};
 use crate::effect::{Effect, remove_key};
 use crate::keys::Keys;
 use crate::refusal::Refusal;
@@ -132,6 +133,10 @@ impl Kind for Revoke {
     const ACCESS: Access = Access::Write;
     type Reply = Revoked;
 
+    fn right(&self) -> Right<'_> {
+        Right::KeysOfLeases(Use::Write)
+    }
+
     fn needs(&self) -> Vec<(Table, Span<'_>)> {
         Vec::new()
     }
@@ -176,6 +181,10 @@ impl Kind for Close {
     const SINCE: ClusterVersion = ClusterVersion(10);
     const ACCESS: Access = Access::Write;
     type Reply = Closed;
+
+    fn right(&self) -> Right<'_> {
+        Right::KeysOfLeases(Use::Write)
+    }
 
     fn needs(&self) -> Vec<(Table, Span<'_>)> {
         vec![clock::ROW]

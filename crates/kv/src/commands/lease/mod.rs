@@ -19,4 +19,4 @@ mod rows;
 pub use self::calls::{RENEWALS_MAX, Renew, Renewed};
 pub use self::clock::{AdvanceClock, GRACE_MILLIS};
 pub use self::ending::{Close, Closed, Deadline, Due, Expire, FindDue, Revoke, Revoked};
-pub(crate) use self::rows::check_open;
+pub(crate) use self::rows::{check_open, scan_while};

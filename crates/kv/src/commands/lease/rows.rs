@@ -70,7 +70,7 @@ pub(crate) fn check_open(keys: &impl Keys, id: i64) -> Result<(), Refusal> {
 }
 
 /// Shows `visit` the keys of `span` for as long as it returns true. Returns whether it always did.
-pub(super) fn scan_while(
+pub(crate) fn scan_while(
     keys: &impl Keys,
     (table, span): (Table, Span<'_>),
     mut visit: impl FnMut(&[u8]) -> Result<bool, Refusal>,

@@ -52,7 +52,7 @@ impl Default for ApplyConfig {
 #[derive(Clone, Debug)]
 pub enum Report {
     /// The state has reached this point, and every view taken from now on shows it.
-    Applied(Progress),
+    Applied(Progress, tidemark_kv::auth::Policy),
     /// The hash at a milestone, for replicas to compare. It comes before the `Applied` that
     /// covers it.
     Hash(Progress),

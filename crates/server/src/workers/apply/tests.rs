@@ -48,7 +48,9 @@ impl Node {
     }
 
     fn until_applied(&self, index: u64) -> Vec<Report> {
-        self.until(|report| matches!(report, Report::Applied(at) if at.position.index.0 == index))
+        self.until(
+            |report| matches!(report, Report::Applied(at, _) if at.position.index.0 == index),
+        )
     }
 
     /// A checkpoint of a peer that has applied `entries`.
@@ -227,7 +229,7 @@ fn ticks_allowed(is_from_log: bool, has_pressure: bool) -> u64 {
     let (watchdog, (sender, allowed)) = (Watchdog::default(), mpsc::channel());
     let clock = watchdog.clone();
     let report = move |report| {
-        if matches!(report, Report::Applied(_)) {
+        if matches!(report, Report::Applied(..)) {
             sender.send((0..1000).find(|_| clock.tick().is_some())).unwrap();
         }
     };

@@ -219,7 +219,7 @@ impl<R: FnMut(Report)> Worker<R> {
     fn report_applied(&mut self) {
         let progress = self.store.progress();
         self.applied = progress.position.index;
-        (self.report)(Report::Applied(progress));
+        (self.report)(Report::Applied(progress, self.store.policy()));
     }
 
     fn is_snapshot_running(&self) -> bool {

@@ -27,6 +27,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Area::Leases => Some(leases::scenario_test(mutant)),
         Area::Ledger | Area::Store => None,
         Area::Members => members::scenario_test(mutant),
+        Area::Rights => Some(super::rights::the_model_of_rights_notices_each_broken_rule),
     }
 }
 

@@ -1,0 +1,263 @@
+//! Says which rights a request needs, and checks them against a [`Policy`].
+
+use bytes::Bytes;
+use tidemark_etcd::pb::request_op::Request as Op;
+use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
+use tidemark_log::{Entry, Index};
+use tidemark_mutant::mutant;
+
+use crate::attachments::{Named, attached_key};
+use crate::auth::{Holder, Policy, Use};
+use crate::changed_rows::try_changes_in;
+use crate::commands::Right;
+use crate::commands::lease::scan_while;
+use crate::key_set::End;
+use crate::txn::ops;
+use crate::{Effects, Keys, Meta, Refusal, Request, Row, Span, Table, Visitor, kind};
+
+/// Whether a request may be made, and what that depends on besides the policy.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    Allowed,
+    /// It is allowed unless other keys are attached to the leases that it names.
+    AllowedSoFar,
+    /// It is refused for the key of this row of [`Table::Attachments`].
+    Blocked(Vec<u8>),
+    Refused(Refusal),
+}
+
+impl Verdict {
+    /// Judges a request. It reads `attachments` only if the request names a lease.
+    pub fn of(request: &Request, policy: &Policy, attachments: &impl Keys) -> Self {
+        judge(request, policy, attachments).unwrap_or_else(Self::Refused)
+    }
+
+    pub fn check(&self) -> Result<(), Refusal> {
+        match self {
+            Self::Allowed | Self::AllowedSoFar => Ok(()),
+            Self::Blocked(_) => Err(Refusal::PermissionDenied),
+            Self::Refused(refusal) => Err(*refusal),
+        }
+    }
+}
+
+/// The attachments of the view that a verdict is known to rest on. Later entries can be laid over them.
+impl Keys for Verdict {
+    fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        match self {
+            Self::Blocked(key) if table == Table::Attachments && span.contains(key) => {
+                visit(Row::new(table, key, Meta::default(), &[]))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn value(&self, _: &[u8], _: Meta) -> Result<Bytes, Refusal> {
+        unreachable!("an attachment has no value")
+    }
+}
+
+fn judge(request: &Request, policy: &Policy, keys: &impl Keys) -> Result<Verdict, Refusal> {
+    let principal = request.principal();
+    let right = if let Request::Command(it) = request.body() { Some(it.right()) } else { None };
+    match right {
+        Some(Right::Anyone) => return Ok(Verdict::Allowed),
+        // Otherwise any application could make itself root, and then remove members.
+        Some(Right::Operator) if !policy.is_on() && principal.is_application() => {
+            return Err(Refusal::NotAnOperator);
+        }
+        _ if !policy.is_on() => return Ok(Verdict::Allowed),
+        _ => check_is_current(request)?,
+    }
+    let holder = policy.identify(principal)?;
+    if holder.is_root() {
+        return Ok(Verdict::Allowed);
+    }
+    let mut check = Check { holder, leases: Vec::new() };
+    check.request(request)?;
+    for &(lease, used) in &check.leases {
+        if let Some(attachment) = first_forbidden(holder, used, lease, keys)? {
+            return Ok(Verdict::Blocked(attachment));
+        }
+    }
+    Ok(if check.leases.is_empty() { Verdict::Allowed } else { Verdict::AllowedSoFar })
+}
+
+/// A user's read is never judged by a policy that may be stale.
+///
+/// A node is cut off, and the others revoke a permission. If that node served a serializable read, the
+/// user would go on reading there after the revocation was acknowledged.
+fn check_is_current(request: &Request) -> Result<(), Refusal> {
+    mutant!(TrustStalePolicy => return Ok(()));
+    let may_be_stale = request.principal().name().is_some() && request.is_serializable();
+    if may_be_stale { Err(Refusal::UsersJustEnabled) } else { Ok(()) }
+}
+
+/// The first attachment of a lease whose key `holder` may not use.
+///
+/// It skips to the end of each permission that it meets, so a lease's thousandth key costs no more than its second.
+fn first_forbidden(
+    holder: Holder<'_>,
+    used: Use,
+    lease: Named,
+    keys: &impl Keys,
+) -> Result<Option<Vec<u8>>, Refusal> {
+    mutant!(IgnoreKeysOfLease => return Ok(None));
+    let (all, mut from) = (lease.attachments(), &[][..]);
+    loop {
+        let (start, mut found) = ([all.start(), from].concat(), None);
+        let rest = match all {
+            Span::Between(_, end) => Span::Between(&start, end),
+            _ => Span::From(&start),
+        };
+        scan_while(keys, (Table::Attachments, rest), |attachment| {
+            found = Some(attachment.to_vec());
+            Ok(false)
+        })?;
+        let Some(attachment) = found else { return Ok(None) };
+        match holder.end_of_right(used, attached_key(&attachment)) {
+            None => return Ok(Some(attachment)),
+            Some(End::Open) => return Ok(None),
+            Some(End::Before(end)) => from = end,
+        }
+    }
+}
+
+/// One pass over the request of somebody who is not root.
+struct Check<'a> {
+    holder: Holder<'a>,
+    /// The leases to all of whose keys it needs a right.
+    leases: Vec<(Named, Use)>,
+}
+
+impl Check<'_> {
+    fn request(&mut self, request: &Request) -> Result<(), Refusal> {
+        let is_allowed = match request.body() {
+            Request::Range(range) | Request::Page(range) => self.range(range),
+            Request::Put(put) => self.put(put),
+            Request::DeleteRange(delete) => self.delete(delete),
+            Request::Txn(txn) => self.txn(txn),
+            Request::Command(command) => match command.right() {
+                Right::Anyone | Right::User => self.holder.is_user(),
+                Right::KeysOfLeases(used) => {
+                    self.leases.extend(command.leases().into_iter().map(|lease| (lease, used)));
+                    self.holder.is_user()
+                }
+                _ if !self.holder.is_user() => return Err(Refusal::UserNotFound),
+                Right::OwnUser(name) => request.principal().name() == Some(name.as_bytes()),
+                Right::OwnRole(role) => self.holder.has_role(role),
+                Right::Root | Right::Operator => false,
+            },
+            Request::By(..) => false,
+        };
+        if is_allowed { Ok(()) } else { Err(Refusal::PermissionDenied) }
+    }
+
+    fn range(&self, range: &RangeRequest) -> bool {
+        self.holder.may(Use::Read, Span::new(&range.key, &range.range_end))
+    }
+
+    /// Whoever attaches a key to a lease must be able to revoke that. Otherwise a stranger's key would take
+    /// that right from the lease's holder.
+    fn put(&mut self, put: &PutRequest) -> bool {
+        let lease = Named::alone(put.lease);
+        if put.lease != 0 && self.leases.last().is_none_or(|(last, _)| *last != lease) {
+            self.leases.push((lease, Use::Write));
+        }
+        self.replace(Span::Key(&put.key), put.prev_kv)
+    }
+
+    fn delete(&self, delete: &DeleteRangeRequest) -> bool {
+        self.replace(Span::new(&delete.key, &delete.range_end), delete.prev_kv)
+    }
+
+    /// A write that returns what it replaces is a read too.
+    fn replace(&self, span: Span<'_>, prev_kv: bool) -> bool {
+        mutant!(PreviousRowNeedsNoRight => return self.holder.may(Use::Write, span));
+        self.holder.may(Use::Write, span) && (!prev_kv || self.holder.may(Use::Read, span))
+    }
+
+    /// Both branches count, at every depth. A compare is a read, since a few of them reveal any value.
+    fn txn(&mut self, txn: &TxnRequest) -> bool {
+        let may_compare = txn.compare.iter().all(|compare| {
+            mutant!(CompareNeedsNoRight => return true);
+            self.holder.may(Use::Read, Span::new(&compare.key, &compare.range_end))
+        });
+        may_compare
+            && ops(&txn.success).chain(ops(&txn.failure)).all(|op| match op {
+                Op::RequestRange(range) => self.range(range),
+                Op::RequestPut(put) => self.put(put),
+                Op::RequestDeleteRange(delete) => self.delete(delete),
+                Op::RequestTxn(inner) => {
+                    mutant!(NestedTxnNeedsNoRight => return true);
+                    self.txn(inner)
+                }
+            })
+    }
+}
+
+/// Whether an entry changes users or roles. That takes a look at its first effect only.
+pub fn changes_policy(entry: &Entry) -> bool {
+    entry.kind == kind::EFFECTS && begins_with_policy(&entry.payload)
+}
+
+fn begins_with_policy(payload: &[u8]) -> bool {
+    try_changes_in(payload).next().flatten().is_some_and(|first| first.table == Table::Auth)
+}
+
+/// A verdict that was reached off the sequencer, and the view that it was reached under.
+#[derive(Clone, Copy)]
+pub(crate) struct Judged<'a> {
+    pub verdict: &'a Verdict,
+    pub policy: &'a Policy,
+    pub at: Index,
+}
+
+/// The last change that a sequencer has made to the policy. A view may lack it.
+#[derive(Debug, Default)]
+pub(crate) struct SequencedPolicy {
+    changed_at: Index,
+    policy: Policy,
+}
+
+impl SequencedPolicy {
+    /// Notes the entry at `index`, whose request was `judged` under some earlier view.
+    pub fn note(&mut self, index: Index, payload: &Bytes, judged: Judged<'_>) {
+        if !begins_with_policy(payload) {
+            return;
+        }
+        if self.changed_at <= judged.at {
+            self.policy = judged.policy.clone();
+        }
+        self.changed_at = index;
+        for effect in Effects::new(index, payload.clone()) {
+            let effect = effect.expect("the sequencer encoded these");
+            self.policy.apply(&effect.key, effect.content.as_ref().map(|(_, value)| &value[..]));
+        }
+    }
+
+    /// A verdict stands only if the policy has not changed since its view.
+    ///
+    /// A revocation is acknowledged, and the store has yet to apply it. The next write is prefetched from
+    /// a view that still allows it.
+    pub fn has_changed_since(&self, at: Index) -> bool {
+        mutant!(WriteUnderOldPolicy => return false);
+        self.changed_at > at
+    }
+
+    /// Judges a request again at the end of the log. `attachments` are the entries since its view, laid
+    /// over its verdict. It is refused as stale if it is now allowed what was not read for it.
+    pub fn confirm(
+        &self,
+        request: &Request,
+        Judged { verdict, policy, at }: Judged<'_>,
+        attachments: &impl Keys,
+    ) -> Result<(), Refusal> {
+        let has_changed = self.has_changed_since(at);
+        let now =
+            Verdict::of(request, if has_changed { &self.policy } else { policy }, attachments);
+        now.check()?;
+        let lacks_rows = verdict.check().is_err() || (has_changed && now == Verdict::AllowedSoFar);
+        if lacks_rows { Err(Refusal::Stale) } else { Ok(()) }
+    }
+}
