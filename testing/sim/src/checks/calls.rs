@@ -359,7 +359,11 @@ impl CallChecker {
             (_, Err(_)) => CoverageMark::NotApplied,
             (_, Ok(_)) => return broken!(Linearizability, "call {id} got another call's answer"),
         };
-        call.answer = Some(answer);
+        // A client that has its reply holds none of the node's memory.
+        call.answer = Some(answer.map(|reply| match reply {
+            Reply::Encoded(reply, _reservation) => reply.into(),
+            other => other,
+        }));
         Ok(mark)
     }
 }
