@@ -14,6 +14,7 @@ mod connection;
 #[cfg(feature = "client")]
 mod error;
 pub mod grpc;
+mod json_routes;
 #[cfg(feature = "client")]
 mod login;
 pub mod method;
@@ -29,6 +30,7 @@ pub use answers::Answers;
 pub use client::{Client, address_of};
 #[cfg(feature = "client")]
 pub use error::CallError;
+pub use json_routes::JSON_ROUTES;
 #[cfg(feature = "client")]
 pub use login::Login;
 pub use status::{Code, NOT_APPLIED, OUTCOME_UNKNOWN, Status};

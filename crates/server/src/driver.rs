@@ -342,7 +342,7 @@ impl Driver {
                     if !admission.holds_for(roster.address_of(&from.name)) {
                         return self.core.handle(Input::MessagesLost(&from.name));
                     }
-                    self.stage_timer.received(&message, now);
+                    self.stage_timer.received(&from.name, &message, now);
                     if let Some(trace) = &mut self.write_trace {
                         trace.note_message(&from.name, &message);
                     }

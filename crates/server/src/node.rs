@@ -67,7 +67,7 @@ impl Node {
         let replica = core.replica();
         let Storage { log, applier, barrier, .. } = &storage;
         let space = SpaceMonitor::start(config, log, &store, inbox.mailbox(Event::Space))?;
-        let metrics = Arc::new(Metrics::new(Arc::downgrade(log)));
+        let metrics = Arc::new(Metrics::new(Arc::downgrade(log), config.slow_request_time));
         metrics.corruptions.inc_by(storage.corruptions);
 
         let (applied, applied_watch) = watch::channel(replica.applied().0);

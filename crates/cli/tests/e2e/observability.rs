@@ -2,11 +2,12 @@
 
 use std::fs;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use tidemark_server::config::{Config, Settings};
 
 use crate::cluster::Cluster;
-use crate::program::{command, eventually, repository, run, tidemark};
+use crate::gateway::Curl;
+use crate::program::{assert_says, command, eventually, repository, run, tidemark};
 use crate::repair::state_files;
 use crate::tls::Certificates;
 use crate::tools::flip_a_bit;
@@ -27,7 +28,14 @@ async fn metrics_pass_promtool_and_show_the_work_done() {
     let last = cluster.acknowledged["key/000029"].0 as f64;
     let metrics = eventually("the tidemark to rise", async || {
         let (_, metrics) = leader.get("/metrics").await.unwrap();
-        if value(&metrics, "tidemark_index") >= last { Ok(metrics) } else { Err(metrics) }
+        // The first scrape only starts the count of the leases.
+        let is_whole = metrics.contains("\ntidemark_leases ")
+            && metrics.contains("\ntidemark_peer_round_trip");
+        if is_whole && value(&metrics, "tidemark_index") >= last {
+            Ok(metrics)
+        } else {
+            Err(metrics)
+        }
     })
     .await;
     run(&mut command("promtool", "check metrics"), &metrics).await.unwrap();
@@ -124,4 +132,85 @@ async fn the_size_of_the_database_includes_what_no_snapshot_has_written_yet() {
         if size >= 1_000_000 { Ok(()) } else { Err(size) }
     })
     .await;
+}
+
+#[tokio::test]
+async fn metrics_count_the_calls_of_each_method_and_the_watchers_and_leases() {
+    let cluster = Cluster::start(1, "").await;
+    let (node, curl) = (&cluster.nodes[0], Curl::new(&cluster.nodes[0].client, ""));
+    let await_lines = async |lines: &[&str]| {
+        eventually("the metrics", async || {
+            let (_, metrics) = node.get("/metrics").await.unwrap();
+            lines
+                .iter()
+                .find(|line| !metrics.contains(&format!("\ntidemark_{line}\n")))
+                .map_or(Ok(metrics), Err)
+        })
+        .await
+    };
+    for id in [1, 2, -3] {
+        curl.call("lease/grant", json!({"ID": id, "TTL": 600})).await;
+    }
+    curl.call("lease/keepalive", json!({"ID": 1})).await;
+    curl.call("lease/revoke", json!({"ID": 2})).await;
+    curl.post("lease/revoke", &json!({"ID": 2})).await;
+    curl.post("kv/put", &json!({})).await;
+    let watch = curl.stream("watch", &json!({"create_request": {"key": "YQ=="}}));
+    await_lines(&[
+        r#"call_seconds_count{method="Lease.LeaseGrant"} 3"#,
+        r#"call_seconds_count{method="Lease.LeaseRevoke"} 1"#,
+        r#"call_errors_total{method="Lease.LeaseRevoke",code="NotFound"} 1"#,
+        r#"call_errors_total{method="KV.Put",code="InvalidArgument"} 1"#,
+        "leases 2",
+        "lease_renewals_total 1",
+        "watchers 1",
+        "client_connections 1",
+    ])
+    .await;
+    drop(watch);
+    let metrics = await_lines(&[
+        "watchers 0",
+        "watch_lag_entries 0",
+        "client_connections 0",
+        "client_memory_bytes 0",
+    ])
+    .await;
+    for name in ["cpu_seconds_total", "resident_memory_bytes", "open_fds", "threads"] {
+        assert_says(&metrics, &format!("\nprocess_{name} "));
+    }
+}
+
+#[tokio::test]
+async fn slow_and_costly_requests_are_logged_with_their_client_and_without_their_values() {
+    let mut cluster = Cluster::start(1, "--slow-request-time 1us").await;
+    let began = std::time::Instant::now();
+    let mut client = cluster.nodes[0].connect().await;
+    let line_with = |words| {
+        let messages = cluster.nodes[0].messages();
+        messages.lines().find(|line| line.contains(words)).map(str::to_owned).ok_or(messages)
+    };
+    let slow = eventually("a line", async || {
+        for _ in 0..20 {
+            client
+                .put(&b"slot\nERROR \x1b[2J\xff"[..], "secret".repeat(200_000), None)
+                .await
+                .unwrap();
+        }
+        line_with("slow request method=KV.Put")
+    })
+    .await;
+    client.get("", Some(etcd_client::GetOptions::new().with_all_keys())).await.unwrap();
+    let costly = eventually("a line", async || line_with("costly request method=KV.Range")).await;
+    assert_says(&slow, r#"client="127.0.0.1:"#);
+    assert_says(&slow, r#"key="slot\\nERROR \\x1b[2J\\xff""#);
+    assert_says(&costly, "range=true code=Ok reply_bytes=12000");
+
+    cluster.write(200, 1).await;
+    cluster.nodes[0].stop().await;
+    let messages = cluster.nodes[0].messages();
+    assert!(!messages.contains("secret"));
+    assert!(
+        messages.matches("slow request method=KV").count() as u64
+            <= 11 + began.elapsed().as_secs() / 2
+    );
 }

@@ -38,6 +38,16 @@ pub struct StreamId(usize);
 #[derive(Clone, Copy, Debug)]
 pub struct Held(u64);
 
+/// What a hub serves, for the metrics.
+pub struct Census {
+    /// The open streams.
+    pub streams: usize,
+    /// The watchers on those.
+    pub watchers: usize,
+    /// How many entries that may be read have yet to be read for some watcher.
+    pub lag_entries: u64,
+}
+
 /// A node's streams and watchers.
 pub struct Hub {
     passes: Passes<Watcher>,
@@ -191,6 +201,15 @@ impl Hub {
             }
         }
         false
+    }
+
+    /// Counts what it serves, in constant time.
+    pub fn census(&self) -> Census {
+        Census {
+            streams: self.streams.len(),
+            watchers: self.passes.cursors.len(),
+            lag_entries: self.passes.lag_entries(),
+        }
     }
 
     /// Whether any stream is open.

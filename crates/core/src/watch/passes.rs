@@ -106,6 +106,12 @@ impl<Owner> Passes<Owner> {
         self.follow_if_empty();
     }
 
+    /// How far the last pass is from the limit.
+    pub fn lag_entries(&self) -> u64 {
+        let last = self.behind.keys().next().map_or(u64::MAX, |next| next.saturating_sub(1));
+        self.limit.saturating_sub(last.min(self.reached()))
+    }
+
     fn follow_if_empty(&mut self) {
         if self.all[LIVE].index.len() == 0 && self.behind.is_empty() {
             self.all[LIVE].next = self.limit + 1;

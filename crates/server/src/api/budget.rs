@@ -35,8 +35,23 @@ impl Budget {
         Arc::new(Self { limit_bytes: limit_bytes.max(LIMIT_BYTES_MIN), held_bytes: 0.into() })
     }
 
+    pub(super) fn held_bytes(&self) -> usize {
+        self.held_bytes.load(Relaxed)
+    }
+
+    /// How many accounts are open, given that the budget has one other owner.
+    pub(super) fn accounts(self: &Arc<Self>) -> usize {
+        Arc::strong_count(self) - 1
+    }
+
+    #[cfg(test)]
     pub(super) fn open_account(self: &Arc<Self>) -> Arc<Account> {
+        self.open_account_for(String::new())
+    }
+
+    pub(super) fn open_account_for(self: &Arc<Self>, client: String) -> Arc<Account> {
         Arc::new(Account {
+            client,
             budget: Arc::clone(self),
             held_bytes: 0.into(),
             unreleased_bytes: 0.into(),
@@ -50,6 +65,8 @@ impl Budget {
 
 /// What one connection holds.
 pub(super) struct Account {
+    /// The client, as the log names it.
+    pub client: String,
     budget: Arc<Budget>,
     held_bytes: AtomicUsize,
     /// What it held at the last check for hoarding, less what it has released since.
@@ -162,7 +179,7 @@ impl Charge {
 
     /// Gives back some of this charge.
     pub(super) fn release(&mut self, bytes: usize) {
-        let Account { budget, held_bytes, unreleased_bytes } = &*self.account;
+        let Account { budget, held_bytes, unreleased_bytes, .. } = &*self.account;
         self.bytes -= bytes;
         held_bytes.fetch_sub(bytes, Relaxed);
         budget.held_bytes.fetch_sub(bytes, Relaxed);

@@ -23,6 +23,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::budget::{Account, Charge};
 use super::inbox::{self, Inbox};
+use super::stopwatch::Stopwatch;
+use crate::observe::calls::MethodId;
 use crate::observe::metrics::{Cause, Metrics};
 
 /// What a call costs before its messages: its future, its HTTP/2 state and a small reply.
@@ -75,6 +77,9 @@ pub(super) struct Call {
 pub(super) struct Responder {
     respond: Unanswered,
     pub charge: Charge,
+    pub method: MethodId,
+    /// Only a detached call has one.
+    stopwatch: Option<Box<Stopwatch>>,
 }
 
 /// A stream on which nothing has been sent yet. Dropping it fails the call.
@@ -153,6 +158,7 @@ pub(super) fn shutting_down() -> Failure {
 impl Call {
     /// Accepts a call, or refuses it if the connection's account cannot afford one.
     pub(super) fn admit(
+        method: MethodId,
         body: RecvStream,
         stream: SendResponse<Outgoing>,
         account: &Arc<Account>,
@@ -163,6 +169,7 @@ impl Call {
         let Ok(charge) = account.charge(CALL_BYTES) else {
             let why = Failure::no_room(has_leader);
             metrics.failure(Cause::of(&why));
+            metrics.calls.failed(method, &why);
             respond.fail(&why);
             return None;
         };
@@ -171,7 +178,7 @@ impl Call {
         Some(Self {
             requests,
             first: None,
-            responder: Responder { respond, charge },
+            responder: Responder { respond, charge, method, stopwatch: None },
             connection: 0,
         })
     }
@@ -182,6 +189,7 @@ impl Call {
         mut self,
         connection: u64,
         is_urgent: bool,
+        metrics: &Arc<Metrics>,
     ) -> (Self, impl Future<Output = ()> + use<>) {
         let Body::Direct(body) = self.requests.body else {
             unreachable!("a call is detached once")
@@ -190,6 +198,7 @@ impl Call {
         let (inbox, fill) =
             Inbox::new(body, if is_urgent { account.urgent() } else { account.overdraw(0) });
         self.connection = connection;
+        self.responder.stopwatch = Some(Stopwatch::start(metrics, self.responder.method).into());
         self.requests.body = Body::Detached(inbox);
         (self, fill)
     }
@@ -229,7 +238,10 @@ impl Call {
 
     /// Answers a call that may have changed something, and so can no longer be refused.
     pub(super) fn answer(self, reply: &impl Message) {
-        let Responder { mut respond, mut charge } = self.responder;
+        let Responder { mut respond, mut charge, stopwatch, .. } = self.responder;
+        if let Some(stopwatch) = stopwatch {
+            stopwatch.stop(None, charge.account());
+        }
         charge.overdraw(reply.encoded_len());
         let Some(mut stream) = respond.begin_answer() else { return };
         let outgoing = Outgoing { frames: grpc::encode(reply), _charge: charge, _permit: None };
@@ -257,6 +269,7 @@ impl Responder {
             batch_permits: Arc::new(Semaphore::new(BATCHES_UNSENT_MAX)),
             account: Arc::clone(self.charge.account()),
             charge: self.charge,
+            stopwatch: self.stopwatch,
         })
     }
 
@@ -296,6 +309,10 @@ impl Responder {
 
     pub(super) fn fail(mut self, why: &Failure, metrics: &Metrics) {
         metrics.failure(Cause::of(why));
+        match self.stopwatch {
+            Some(stopwatch) => stopwatch.stop(Some(why), self.charge.account()),
+            None => metrics.calls.failed(self.method, why),
+        }
         self.respond.fail(why);
     }
 }
@@ -352,6 +369,7 @@ pub(super) struct Replies {
     pub(super) account: Arc<Account>,
     /// It covers the call itself, and whatever else lasts as long.
     pub(super) charge: Charge,
+    stopwatch: Option<Box<Stopwatch>>,
 }
 
 impl Replies {
@@ -395,6 +413,9 @@ impl Replies {
 
     pub(super) fn end(mut self, outcome: &Result<(), Failure>) {
         let status = outcome.as_ref().map_or_else(status, |()| Status::OK);
+        if let Some(stopwatch) = self.stopwatch {
+            stopwatch.stop(outcome.as_ref().err(), &self.account);
+        }
         let _ = self.stream.send_trailers(trailers(&status));
     }
 }
@@ -476,8 +497,15 @@ mod tests {
 
         let mut server = h2::server::Builder::new().handshake(far).await.unwrap();
         let (request, respond) = server.accept().await.unwrap().unwrap();
-        let metrics = Metrics::new(std::sync::Weak::new());
-        end(Call::admit(request.into_body(), respond, account, has_leader, &metrics));
+        let metrics = Metrics::new(std::sync::Weak::new(), std::time::Duration::ZERO);
+        end(Call::admit(
+            MethodId::of("/"),
+            request.into_body(),
+            respond,
+            account,
+            has_leader,
+            &metrics,
+        ));
         tokio::spawn(async move { server.accept().await.map(drop) });
         let response = response.await.expect("the stream is not reset");
         Code::from_number(response.headers()["grpc-status"].to_str().unwrap().parse().unwrap())
@@ -502,7 +530,8 @@ mod tests {
             tokio::spawn(async move { server.accept().await.map(drop) });
             let respond = Unanswered { stream, if_dropped: IfDropped::NotApplied };
             let charge = Budget::new(0).open_account().overdraw(0);
-            let mut responder = Responder { respond, charge };
+            let mut responder =
+                Responder { respond, charge, method: MethodId::of("/"), stopwatch: None };
 
             let woken = Arc::new(Woken(tokio::sync::Notify::new()));
             assert!(!responder.is_abandoned(&Arc::clone(&woken).into()));

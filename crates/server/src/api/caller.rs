@@ -4,13 +4,15 @@ use std::task::{Context, Waker};
 use std::time::Instant;
 
 use tidemark_core::{Answer, Client, Failure, Reply};
-use tidemark_kv::{EncodedResponse, Refusal};
+use tidemark_kv::{EncodedResponse, Refusal, Request};
 use tokio::sync::oneshot;
 
 use super::budget::Charge;
 use super::call::{Call, Responder};
-use crate::observe::metrics::{Metrics, Stage};
+use crate::observe::calls::CallKind;
+use crate::observe::metrics::Metrics;
 use crate::observe::shared_status::SharedStatus;
+use crate::observe::slow_log::{Answered, Subject};
 
 pub(crate) enum Caller {
     /// A client of the `KV` service. The driver queues the answer on its connection.
@@ -26,8 +28,9 @@ pub(crate) struct Stream {
     responder: Responder,
     connection: u64,
     is_write: bool,
+    subject: Subject,
     began: Instant,
-    /// The memory that is set aside for a large reply.
+    /// The memory that is set aside for a large reply. Only a costly call has any.
     reserved: Option<Charge>,
     fallback: Option<Fallback>,
 }
@@ -36,9 +39,10 @@ impl Caller {
     pub(super) fn of(
         mut call: Call,
         connection: u64,
-        is_write: bool,
+        request: &Request,
         fallback: Option<Fallback>,
     ) -> Self {
+        let is_write = !request.is_read_only();
         if is_write {
             call.note_may_take_effect();
         }
@@ -47,6 +51,7 @@ impl Caller {
             responder,
             connection,
             is_write,
+            subject: Subject::of(request),
             began: Instant::now(),
             reserved: None,
             fallback,
@@ -65,21 +70,40 @@ impl Caller {
     }
 
     pub fn answer(self, answer: Answer, status: &SharedStatus, metrics: &Metrics, now: Instant) {
-        let Stream { responder, is_write, began, reserved, fallback, .. } = match self {
+        let Stream { responder, is_write, subject, began, reserved, fallback, .. } = match self {
             Self::Stream(stream) => stream,
             Self::Task(sender) => return drop(sender.send(answer)),
         };
+        let (method, took) = (responder.method, now.saturating_duration_since(began));
+        let outcome = answer.and_then(encoded);
+        let fallback =
+            fallback.filter(|_| matches!(outcome, Err(Failure::Refused(Refusal::RangeTooLarge))));
+        // A range that goes on in pieces counts as answered now, since the rest is at its client's pace.
+        let failure = outcome.as_ref().err().filter(|_| fallback.is_none());
+        if failure.is_none() {
+            metrics.calls.succeeded(
+                method,
+                if is_write { CallKind::Write } else { CallKind::Read },
+                took,
+            );
+        }
+        let answered = Answered {
+            method,
+            client: &responder.charge.account().client,
+            subject: &subject,
+            took,
+            is_costly: reserved.is_some(),
+            failure,
+            reply_bytes: outcome.as_ref().ok().map(EncodedResponse::body_len),
+        };
+        metrics.slow_log.note(&answered, now);
         drop(reserved);
-        match answer.and_then(encoded) {
-            Ok(reply) => {
-                let stage = if is_write { Stage::Write } else { Stage::Read };
-                metrics.stage(stage, now.saturating_duration_since(began));
+        match (outcome, fallback) {
+            (Ok(reply), _) => {
                 responder.answer_kv(&status.header(reply.revision), reply, is_write, metrics);
             }
-            Err(why) => match fallback.filter(|_| why == Refusal::RangeTooLarge.into()) {
-                Some(fallback) => fallback(responder),
-                None => responder.fail(&why, metrics),
-            },
+            (Err(_), Some(fallback)) => fallback(responder),
+            (Err(why), None) => responder.fail(&why, metrics),
         }
     }
 }

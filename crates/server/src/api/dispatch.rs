@@ -16,6 +16,7 @@ use super::call::{Call, Outgoing};
 use super::route::Method;
 use super::service::Service;
 use crate::net::tls::OPERATOR;
+use crate::observe::calls::MethodId;
 
 /// The HTTP/2 flow-control window. It is wide enough that a large request never waits for credit,
 /// nor a small one behind it. It does not bound memory: calls are charged for their bytes as those
@@ -44,8 +45,10 @@ impl Dispatcher {
         receiving: &mut Receiving,
     ) -> bool {
         let (head, body) = request.into_parts();
+        let method = MethodId::of(head.uri.path());
         let has_leader = self.service.backend.status.has_leader();
-        let call = Call::admit(body, respond, &self.account, has_leader, &self.service.metrics);
+        let call =
+            Call::admit(method, body, respond, &self.account, has_leader, &self.service.metrics);
         call.map(|call| self.begin(call, &head, receiving)).is_some()
     }
 
@@ -56,7 +59,8 @@ impl Dispatcher {
                 return call.fail(&Failure::NotAnOperator(OPERATOR), &self.service.metrics);
             }
             Method::Other(method) => {
-                let (call, fill_inbox) = call.detach(self.number, method.is_urgent());
+                let (call, fill_inbox) =
+                    call.detach(self.number, method.is_urgent(), &self.service.metrics);
                 receiving.push(Box::pin(fill_inbox));
                 return method.serve(&self.service, call);
             }

@@ -36,6 +36,7 @@ mod service;
 mod services;
 mod shared_read;
 mod socket;
+mod stopwatch;
 pub mod watch;
 mod watch_hub;
 
@@ -44,7 +45,6 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use budget::Budget;
 use connection::Connection;
 use dispatch::Dispatcher;
 use doorway::Protocol;
@@ -62,6 +62,7 @@ use crate::config::{Config, Port};
 use crate::net::connection_pool::{ConnectionPool, Slot};
 use crate::net::listen::{ListenError, accept, listen_on};
 use crate::net::tls::ClientTls;
+use crate::observe::log_limit::LogLimit;
 use crate::observe::metrics::Metrics;
 use crate::runtime_thread::RuntimeThread;
 
@@ -124,7 +125,6 @@ impl ApiServer {
             tls: listener.tls,
             placement,
             connections_max: connections_max(config),
-            budget: Budget::new(config.memory_limit_bytes as usize / 8),
         };
         probes.report_on(service);
         aside.serve(listener.client, |listener| Arc::new(acceptor).run(listener))?;
@@ -160,7 +160,6 @@ struct Acceptor {
     placement: Placement,
     gateway: Gateway,
     connections_max: usize,
-    budget: Arc<Budget>,
 }
 
 impl Acceptor {
@@ -210,7 +209,7 @@ impl Acceptor {
             number,
             is_operator: self.tls.is_operator(&stream),
             service: Arc::clone(&self.service),
-            account: self.budget.open_account(),
+            account: self.service.budget.open_account_for(from.to_string()),
         });
         let (gateway, stream) = (self.gateway.clone(), (stream, unread));
         // A connection is served until it ends, or is displaced before its first call.
@@ -242,13 +241,8 @@ fn configure_socket(socket: &TcpStream) -> io::Result<()> {
 
 /// Logs a refused connection, but not so often that a stranger could fill the disk.
 fn log_refusal(from: SocketAddr, why: impl std::fmt::Display) {
-    const WARNINGS_PER_MINUTE_MAX: u32 = 30;
-    static MINUTE: parking_lot::Mutex<Option<(Instant, u32)>> = parking_lot::Mutex::new(None);
-    let mut minute = MINUTE.lock();
-    minute.take_if(|(began, _)| began.elapsed() > Duration::from_mins(1));
-    let (_, warnings) = minute.get_or_insert_with(|| (Instant::now(), 0));
-    if *warnings < WARNINGS_PER_MINUTE_MAX {
-        *warnings += 1;
+    static LIMIT: LogLimit = LogLimit::new(30, Duration::from_secs(2));
+    if LIMIT.admit(Instant::now()).is_some() {
         tracing::warn!(%from, %why, "refused a client");
     }
 }

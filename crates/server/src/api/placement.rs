@@ -251,7 +251,7 @@ mod tests {
     #[test]
     fn further_threads_are_started_when_the_calls_need_them() {
         let driver = RuntimeThread::start("driver").unwrap();
-        let metrics = Arc::new(Metrics::new(std::sync::Weak::new()));
+        let metrics = Arc::new(Metrics::new(std::sync::Weak::new(), Duration::ZERO));
         let (mut answers, placement, threads) =
             Answers::start(driver.handle(), Arc::default(), metrics).unwrap();
         answers.threads_max = THREADS_MAX;

@@ -99,7 +99,7 @@ pub(super) fn answer(service: Option<&Service>, uri: &Uri) -> Response<String> {
             (StatusCode::OK, JSON, service.backend.status.latest().to_json())
         }
         ("/metrics", Some(service)) => {
-            let text = service.metrics.render(service.backend.status.latest());
+            let text = service.render_metrics();
             (StatusCode::OK, "text/plain; version=0.0.4; charset=utf-8", text)
         }
         _ => (StatusCode::NOT_FOUND, TEXT, "try /metrics, /livez, /readyz or /status\n".to_owned()),

@@ -10,6 +10,7 @@ use tidemark_kv::Request;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
+use super::budget::Budget;
 use super::call::Call;
 use super::caller::Caller;
 use super::long_range::LongRanges;
@@ -17,12 +18,15 @@ use super::renewals::Renewals;
 use super::watch_hub::WatchHub;
 use crate::api::backend::Backend;
 use crate::config::Config;
+use crate::observe::lease_count::LeaseCount;
 use crate::observe::metrics::Metrics;
 
 /// The state that all connections share.
 pub(super) struct Service {
     pub(super) backend: Arc<Backend>,
     pub(super) metrics: Arc<Metrics>,
+    pub(super) budget: Arc<Budget>,
+    leases: LeaseCount,
     pub(super) watches: Arc<WatchHub>,
     long_ranges: Arc<LongRanges>,
     pub(super) renewals: Renewals,
@@ -54,6 +58,8 @@ impl Service {
     ) -> Self {
         let scheme = |tls: bool| if tls { "https" } else { "http" };
         Self {
+            budget: Budget::new(config.memory_limit_bytes as usize / 8),
+            leases: LeaseCount::default(),
             renewals: Renewals::start(Arc::clone(&backend), &aside),
             watches: WatchHub::start(
                 Arc::clone(&backend),
@@ -90,7 +96,7 @@ impl Service {
         let timeout_ticks = timeout.unwrap_or(self.call_timeout).div_duration_f64(self.tick) as u64;
         let fallback = self.long_ranges.fallback(&request, connection);
         self.backend.calls.post(NewCall {
-            client: Caller::of(call, connection, !request.is_read_only(), fallback),
+            client: Caller::of(call, connection, &request, fallback),
             connection,
             operation: Operation::of(request),
             allowance: Allowance { costly: false, reply_bytes: self.unreserved_reply_bytes },
@@ -107,6 +113,35 @@ impl Service {
             return Ok(());
         }
         Err(self.backend.status.latest().waiting.unwrap_or_else(|| "starting".to_owned()))
+    }
+
+    /// All of the node's metrics, as text.
+    pub(super) fn render_metrics(&self) -> String {
+        let watches = self.watches.with(|hub| hub.census());
+        let mut gauges = vec![
+            ("client_connections", "Open connections of clients", self.budget.accounts() as u64),
+            (
+                "client_memory_bytes",
+                "Held by requests, replies and watchers",
+                self.budget.held_bytes() as u64,
+            ),
+            (
+                "watch_streams",
+                "Open watch streams, and calls that wait for a lock",
+                watches.streams as u64,
+            ),
+            ("watchers", "Watchers on those streams", watches.watchers as u64),
+            (
+                "watch_lag_entries",
+                "How far the slowest watcher is behind the log",
+                watches.lag_entries,
+            ),
+        ];
+        let leases = self.leases.latest(&self.backend.store);
+        gauges.extend(
+            leases.map(|count| ("leases", "Leases in the state, at an earlier scrape", count)),
+        );
+        self.metrics.render(self.backend.status.latest(), &gauges)
     }
 
     pub(super) fn header(&self) -> pb::ResponseHeader {

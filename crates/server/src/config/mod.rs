@@ -96,6 +96,8 @@ pub struct Config {
     pub log_format: LogFormat,
     /// The least severe log message shown.
     pub log_level: tracing::Level,
+    /// A request that takes this long is logged. Zero turns that off, and the log of costly ones too.
+    pub slow_request_time: Duration,
     /// One write in this many has its steps logged.
     pub trace_writes: Option<std::num::NonZeroU64>,
 }
@@ -243,6 +245,7 @@ impl Config {
             insecure: given.insecure.unwrap_or(false),
             log_format: given.log_format.unwrap_or_default(),
             log_level: given.log_level.unwrap_or(tracing::Level::INFO),
+            slow_request_time: given.slow_request_time.unwrap_or(Duration::from_millis(100)),
             trace_writes: given.trace_writes,
         };
         config.check()?;

@@ -148,6 +148,10 @@ pub struct Settings {
     /// The least severe message shown: error, warn, info, debug or trace [default: info]
     #[arg(long, env = "TIDEMARK_LOG_LEVEL", value_name = "LEVEL")]
     pub log_level: Option<tracing::Level>,
+    /// Log the requests that take this long, and the costly ones; 0s logs neither [default: 100ms]
+    #[arg(long, env = "TIDEMARK_SLOW_REQUEST_TIME", value_name = "TIME")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub slow_request_time: Option<Duration>,
     // Off by default, because each traced write adds lines to every node's messages. It shows in
     // which stage writes spend their time. It gains no speed, and its cost was not measured. Turn
     // it on, on every node, while you look for the cause of a high latency. See
@@ -184,7 +188,7 @@ impl Settings {
             initial_cluster join durability segment_size log_retain memory_limit election_timeout
             background_rate scrub_rate range_count cert_file key_file client_ca_file peer_cert_file
             peer_key_file peer_ca_file log_format log_level trace_writes disk_reserve
-            buffer_memory insecure auto_compaction_retention history_retention
+            buffer_memory insecure auto_compaction_retention history_retention slow_request_time
         ))
     }
 

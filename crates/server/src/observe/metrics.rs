@@ -3,22 +3,30 @@
 //! Events are recorded as they happen, with two relaxed atomic additions and no lock. Positions are
 //! not recorded at all: they are read from a [`Status`] when somebody scrapes.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, prometheus_text};
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, prometheus_text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use tidemark_core::Failure;
 use tidemark_core::status::{Role, Status};
 use tidemark_kv::Refusal;
 use tidemark_log::Log;
+use tidemark_replica::Name;
 
+use super::calls::{CallKind, CallMetrics};
+use super::histogram::{Histogram, encode_buckets};
+use super::process::Process;
+use super::slow_log::SlowLog;
 use crate::net::tls::CertificateMetrics;
 
 macro_rules! label {
@@ -34,12 +42,9 @@ macro_rules! label {
 }
 
 label! {
-    /// One stage on a request's way through the node.
+    /// One stage on a request's way through the node. The stages `write` and `read`, which are the whole way, are sums
+    /// of the methods' metrics.
     Stage {
-        /// A put, delete or transaction, from decoded to answered, on the node that it came to.
-        Write = "write",
-        /// A range request, from decoded to answered.
-        Read = "read",
         /// From passing a request on to the leader until its reply.
         Forward = "forward",
         /// From its arrival on the leader until the rows that it depends on have been read.
@@ -75,54 +80,6 @@ label! {
     }
 }
 
-const BUCKETS: usize = 36;
-
-/// A histogram of durations, in buckets that grow by about √2 from 20 µs to 3.9 s: 20, 30, 40, 60,
-/// 80, 120 and so on. It is aligned so that no two histograms share a cache line.
-#[derive(Debug)]
-#[repr(align(128))]
-struct Histogram {
-    sum_nanos: AtomicU64,
-    /// The last count is for everything above the highest bound.
-    counts: [AtomicU64; BUCKETS + 1],
-}
-
-impl Histogram {
-    fn new() -> Self {
-        Self { sum_nanos: AtomicU64::new(0), counts: std::array::from_fn(|_| AtomicU64::new(0)) }
-    }
-
-    fn bound_nanos(bucket: usize) -> u64 {
-        (10_000 * (2 + bucket as u64 % 2)) << (bucket / 2)
-    }
-
-    fn observe(&self, nanos: u64) {
-        let bucket = (0..BUCKETS).find(|&it| nanos <= Self::bound_nanos(it)).unwrap_or(BUCKETS);
-        self.counts[bucket].fetch_add(1, Relaxed);
-        self.sum_nanos.fetch_add(nanos, Relaxed);
-    }
-
-    fn encode(&self, encoder: MetricEncoder<'_>) -> fmt::Result {
-        let counts = self.counts.each_ref().map(|count| count.load(Relaxed));
-        encode_buckets(encoder, Self::bound_nanos, &counts, self.sum_nanos.load(Relaxed), 1e9)
-    }
-}
-
-/// Writes one histogram. The last of `counts` has no upper bound. The bounds and the sum are
-/// divided by `per_unit`.
-fn encode_buckets(
-    mut encoder: MetricEncoder<'_>,
-    bound: fn(usize) -> u64,
-    counts: &[u64],
-    sum: u64,
-    per_unit: f64,
-) -> fmt::Result {
-    let bounds = (0..counts.len() - 1).map(|bucket| bound(bucket) as f64 / per_unit);
-    let buckets: Vec<_> = bounds.chain([f64::INFINITY]).zip(counts.iter().copied()).collect();
-    let count = counts.iter().sum();
-    encoder.encode_histogram::<NoLabelSet>(sum as f64 / per_unit, count, &buckets, None)
-}
-
 impl Cause {
     /// The label under which a failed call is counted.
     pub fn of(failure: &Failure) -> Self {
@@ -153,25 +110,41 @@ pub struct Metrics {
     /// Damaged segments and state files found by a read or by the scrub.
     pub corruptions: Counter,
     pub(crate) certificates: CertificateMetrics,
+    pub(crate) lease_renewals: Counter,
+    pub(crate) calls: CallMetrics,
+    pub(crate) slow_log: SlowLog,
+    /// The lock is held only to find a histogram, or to copy the map.
+    round_trips: Mutex<BTreeMap<Name, Arc<Histogram>>>,
+    process: Process,
 }
 
 impl Metrics {
     /// Creates the metrics of the node that owns `log`.
-    pub fn new(log: Weak<Log>) -> Self {
+    pub fn new(log: Weak<Log>, slow_request_time: Duration) -> Self {
         Self {
-            stages: std::array::from_fn(|_| Histogram::new()),
+            stages: Default::default(),
             log,
             failures: Default::default(),
             elections: Counter::default(),
             leader_changes: Counter::default(),
             corruptions: Counter::default(),
             certificates: CertificateMetrics::default(),
+            lease_renewals: Counter::default(),
+            calls: CallMetrics::new(),
+            slow_log: SlowLog::new(slow_request_time),
+            round_trips: Mutex::default(),
+            process: Process::starting_now(),
         }
     }
 
     /// Records the time spent in one stage.
     pub fn stage(&self, stage: Stage, took: Duration) {
-        self.stages[stage as usize].observe(took.as_nanos() as u64);
+        self.stages[stage as usize].observe(took);
+    }
+
+    /// Records how long a member took to answer a ping.
+    pub(crate) fn round_trip(&self, member: &Name, took: Duration) {
+        self.round_trips.lock().entry(member.clone()).or_default().observe(took);
     }
 
     /// Records an error that the API server has sent to a client.
@@ -179,9 +152,31 @@ impl Metrics {
         self.failures[cause as usize].fetch_add(1, Relaxed);
     }
 
-    /// Returns all metrics in Prometheus's text format.
-    pub fn render(self: &Arc<Self>, status: Status) -> String {
-        let mut registry = Registry::with_prefix("tidemark");
+    /// Returns all metrics in Prometheus's text format, with further `gauges` that each have a name and a description.
+    pub fn render(self: &Arc<Self>, status: Status, gauges: &[(&str, &str, u64)]) -> String {
+        let is_member = |name: &Name| status.members.iter().any(|it| *it.name == **name);
+        self.round_trips.lock().retain(|name, _| is_member(name));
+        let mut all = Registry::default();
+        all.sub_registry_with_prefix("process").register_collector(Box::new(self.process));
+        let registry = all.sub_registry_with_prefix("tidemark");
+        for &(name, help, value) in gauges {
+            registry.register(name, help, ConstGauge::new(value));
+        }
+        registry.register(
+            "lease_renewals",
+            "Leases renewed through this node",
+            self.lease_renewals.clone(),
+        );
+        registry.register(
+            "slow_requests",
+            "Requests that took --slow-request-time",
+            self.slow_log.slow.clone(),
+        );
+        registry.register(
+            "costly_requests",
+            "Requests that were served as costly",
+            self.slow_log.costly.clone(),
+        );
         registry.register("elections", "Elections that this node started", self.elections.clone());
         registry.register("leader_changes", "New leaders seen", self.leader_changes.clone());
         registry.register("corruptions", "Damaged files found", self.corruptions.clone());
@@ -200,7 +195,7 @@ impl Metrics {
         registry.register_collector(Box::new(Arc::clone(self)));
         registry.register_collector(Box::new(StatusGauges(status)));
         let mut text = String::new();
-        prometheus_text::encode(&mut text, &registry).expect("a String takes any write");
+        prometheus_text::encode(&mut text, &all).expect("a String takes any write");
         text
     }
 }
@@ -210,8 +205,24 @@ impl Collector for Metrics {
         let help = "Time spent in each stage of a request.";
         let mut family =
             encoder.encode_descriptor("stage_seconds", help, None, MetricType::Histogram)?;
+        for (label, kind) in [("write", CallKind::Write), ("read", CallKind::Read)] {
+            self.calls.of_kind(kind).encode(family.encode_family(&[("stage", label)])?)?;
+        }
         for (label, histogram) in Stage::LABELS.iter().zip(&self.stages) {
             histogram.encode(family.encode_family(&[("stage", *label)])?)?;
+        }
+        self.calls.encode(&mut encoder)?;
+        let help =
+            "How long a voter took to answer the leader's ping, which queues behind the entries.";
+        let mut family = encoder.encode_descriptor(
+            "peer_round_trip_seconds",
+            help,
+            None,
+            MetricType::Histogram,
+        )?;
+        let round_trips = self.round_trips.lock().clone();
+        for (member, histogram) in round_trips {
+            histogram.encode(family.encode_family(&[("member", member.to_string())])?)?;
         }
         let log = self.log.upgrade().map(|log| log.stats()).unwrap_or_default();
         for (name, help, histogram, per_unit) in [
@@ -339,11 +350,11 @@ mod tests {
 
     #[test]
     fn a_latency_is_counted_in_every_bucket_from_its_own_up() {
-        let metrics = Arc::new(Metrics::new(Weak::new()));
+        let metrics = Arc::new(Metrics::new(Weak::new(), Duration::ZERO));
         metrics.stage(Stage::Commit, Duration::from_micros(30));
         metrics.stage(Stage::Commit, Duration::from_secs(10));
         metrics.failure(Cause::Overloaded);
-        let text = metrics.render(Status { applied_index: 7, ..Status::default() });
+        let text = metrics.render(Status { applied_index: 7, ..Status::default() }, &[]);
         let commit = |bound: &str| {
             let line = text.lines().find(|line| line.contains("commit\"") && line.contains(bound));
             line.unwrap_or_else(|| panic!("no {bound} in {text}")).rsplit(' ').next().unwrap()

@@ -6,8 +6,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidemark_core::PeerMessage;
+use tidemark_core::{PeerMessage, PingMessage};
 use tidemark_log::{Index, Ticket};
+use tidemark_replica::Name;
 
 use crate::observe::metrics::{Metrics, Stage};
 use crate::pending::Pending;
@@ -25,6 +26,8 @@ pub(crate) struct StageTimer {
     forward: Option<(u64, Instant)>,
     /// The same for a request for the read index.
     read_index: Option<(u64, Instant)>,
+    /// The moment from which the times in pings count. It is `None` after a padded ping, which measures bandwidth.
+    ping_epoch: Option<Instant>,
 }
 
 impl StageTimer {
@@ -36,6 +39,7 @@ impl StageTimer {
             applies: Pending::default(),
             forward: None,
             read_index: None,
+            ping_epoch: None,
         }
     }
 
@@ -69,6 +73,10 @@ impl StageTimer {
         let (timed, id) = match *message {
             PeerMessage::Forward { id, .. } => (&mut self.forward, id),
             PeerMessage::ReadIndexRequest { id, .. } => (&mut self.read_index, id),
+            PeerMessage::Ping(PingMessage::Ping { sent, padding }) => {
+                self.ping_epoch = now.checked_sub(sent).filter(|_| padding == 0);
+                return;
+            }
             _ => return,
         };
         if timed.is_none_or(|(_, began)| now - began > ANSWER_WAIT_MAX) {
@@ -76,13 +84,19 @@ impl StageTimer {
         }
     }
 
-    pub fn received(&mut self, message: &PeerMessage, now: Instant) {
+    pub fn received(&mut self, from: &Name, message: &PeerMessage, now: Instant) {
         let (timed, id, stage) = match *message {
             PeerMessage::Answer { id, .. } => (&mut self.forward, id, Stage::Forward),
             PeerMessage::Written { ref replies, .. } => {
                 let is_timed = |id: &u64| replies.iter().any(|(answered, _)| answered == *id);
                 let Some(id) = self.forward.map(|(id, _)| id).filter(is_timed) else { return };
                 (&mut self.forward, id, Stage::Forward)
+            }
+            PeerMessage::Ping(PingMessage::Pong { sent }) => {
+                if let Some(epoch) = self.ping_epoch {
+                    self.metrics.round_trip(from, (now - epoch).saturating_sub(sent));
+                }
+                return;
             }
             PeerMessage::ReadIndexResponse { id, .. } => {
                 (&mut self.read_index, id, Stage::ReadIndex)

@@ -53,6 +53,7 @@ async fn renew_all(
                 let others = std::iter::from_fn(|| open.next().now_or_never().flatten());
                 for (id, renewed, _charge) in std::iter::once(first).chain(others) {
                     let (ttl, revision) = renewed?;
+                    service.metrics.lease_renewals.inc_by((ttl > 0).into());
                     let header = Some(service.backend.status.header(revision));
                     frames.put(grpc::encode(&LeaseKeepAliveResponse { header, id, ttl }));
                 }
