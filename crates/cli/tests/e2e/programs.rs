@@ -1,10 +1,15 @@
 //! Whole programs that use etcd: the example, `etcdctl`'s longer commands, and the recipes of the Go client.
 
 use std::path::Path;
+use std::process::Stdio;
+
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Child;
 
 use crate::cluster::Cluster;
 use crate::program::{
     assert_says, command, etcdctl, etcdctl_command, eventually, note_not_run, repository, run,
+    tidemark, within_limit,
 };
 
 #[tokio::test]
@@ -100,4 +105,56 @@ async fn the_go_clients_stm_and_mutex_lose_no_update() {
     let cluster = Cluster::start(3, "").await;
     let mut program = command(built.join("concurrency"), &cluster.endpoints().replace(',', " "));
     assert_eq!(run(&mut program, "").await.unwrap(), "150 transfers and 150 counts\n");
+}
+
+/// Starts `etcd grpc-proxy`, which is one Go client that takes turns among the nodes. Also returns its address.
+async fn start_proxy(cluster: &Cluster) -> (Child, String) {
+    let at = format!("127.0.0.1:{}", cluster.ports.base + 35);
+    let arguments = format!(
+        "grpc-proxy start --endpoints {} --listen-addr {at} --advertise-client-url {at}",
+        cluster.endpoints()
+    );
+    let proxy = command("etcd", &arguments)
+        .current_dir(cluster.dir.path())
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
+    eventually("the proxy", async || etcdctl(&at, "put slot ada").await).await;
+    (proxy, at)
+}
+
+#[tokio::test]
+async fn a_watch_through_etcds_proxy_gets_its_events() {
+    let cluster = Cluster::start(1, "").await;
+    let (_proxy, at) = start_proxy(&cluster).await;
+    let mut watcher = etcdctl_command(&at, "watch slot --rev 1").spawn().unwrap();
+    let mut lines = BufReader::new(watcher.stdout.take().unwrap()).lines();
+    for value in ["ada", "ben"] {
+        for expected in ["PUT", "slot", value] {
+            assert_eq!(
+                within_limit("an event", lines.next_line()).await.unwrap().unwrap(),
+                expected
+            );
+        }
+        etcdctl(&at, "put slot ben").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn the_go_client_stops_writing_to_a_member_that_was_removed() {
+    // An election would fail a write.
+    let cluster = Cluster::start(3, "--election-timeout 2s").await;
+    let (_proxy, at) = start_proxy(&cluster).await;
+    let (leader, removed) =
+        (&cluster.nodes[cluster.leader().await], &cluster.nodes[cluster.follower().await]);
+    let remove = format!("member remove {:x}", removed.status().await.member_id);
+    eventually("a removal", async || etcdctl(&leader.client, &remove).await).await;
+    removed.await_reason("not a member").await;
+    let (Ok(shown) | Err(shown)) =
+        tidemark(&format!("status --endpoints {}", removed.client)).await;
+    assert_says(&shown, "not a member");
+    for _ in 0..12 {
+        etcdctl(&at, "put slot ben").await.unwrap();
+        etcdctl(&cluster.endpoints(), "put slot cy").await.unwrap();
+    }
 }

@@ -1,7 +1,8 @@
 //! Finds out which version of HTTP a client speaks, and keeps load balancers away from a node that can do nothing for their calls.
 //!
 //! etcd's Go client takes turns among all the nodes that complete HTTP/2's handshake, and never resends a
-//! refused write. So a node on a new disk does not complete it until it can pass calls to the leader.
+//! refused write. So a node on a new disk does not complete it until it can pass calls to the leader. Nor does one
+//! that has halted or been removed, and it also sends away the clients that it has.
 //!
 //! But `tidemark init` and `tidemark status` must reach such a node. A balancer sends no call and no ping
 //! before the server's half of the handshake, and those commands do. Whoever does so is served.

@@ -1,4 +1,4 @@
-//! The reasons for which the node ends a client's connection: it is stopping, or the connection hoards memory.
+//! The reasons for which the node ends a client's connection: it stops serving, or the connection hoards memory.
 
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -34,8 +34,13 @@ impl<'a> Interruptions<'a> {
     pub fn new(dispatcher: &'a Dispatcher, stopping: &'a mut watch::Receiver<bool>) -> Self {
         let timers = &dispatcher.service.aside;
         let stop = stopping.wait_for(|stopping| *stopping).map(|_| Interruption::Stopping);
+        let drop_out =
+            dispatcher.service.backend.status.dropped_out().map(|()| Interruption::Stopping);
         let hoarding = until_hoarding(&dispatcher.account, timers).map(|()| Interruption::Hoarding);
-        Self { awaited: [stop.boxed(), hoarding.boxed()].into_iter().collect(), timers }
+        Self {
+            awaited: [stop.boxed(), drop_out.boxed(), hoarding.boxed()].into_iter().collect(),
+            timers,
+        }
     }
 
     /// Calls `send_away` if the client should finish its calls and leave. After an error, the connection must be

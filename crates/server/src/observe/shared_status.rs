@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use parking_lot::Mutex;
 use tidemark_core::status::Status;
 use tidemark_etcd::pb::ResponseHeader;
-use tidemark_replica::{Membership, Replica};
+use tidemark_replica::{Membership, Replica, Waiting};
 use tokio::sync::Notify;
 
 use crate::gate::Gate;
@@ -23,6 +23,9 @@ pub(crate) struct SharedStatus {
     has_leader: AtomicBool,
     has_replayed: AtomicBool,
     deters_clients: AtomicBool,
+    /// Whether the node has halted, or has been removed from its cluster.
+    is_out: AtomicBool,
+    dropped_out: Notify,
     membership: Mutex<Membership>,
     published: Notify,
 }
@@ -46,10 +49,25 @@ impl SharedStatus {
         self.note_membership(&replica.identity().membership);
         self.has_leader.store(replica.has_leader(), Relaxed);
         self.has_replayed.store(replica.has_replayed(), Release);
-        self.deters_clients.store(replica.should_deter_clients(), Relaxed);
+        let identity = replica.identity();
+        let is_removed = identity.has_joined
+            && !replica.may_forward()
+            && matches!(replica.waiting(), Some(Waiting::NoSeat { .. }));
+        let is_out = identity.halt.is_some() || is_removed;
+        self.deters_clients.store(is_out || replica.should_deter_clients(), Relaxed);
+        let was_out = self.is_out.swap(is_out, Relaxed);
+        if is_out && !was_out {
+            self.dropped_out.notify_waiters();
+        }
     }
 
-    /// See [`Replica::should_deter_clients`].
+    /// Completes when the node next halts or is removed.
+    pub async fn dropped_out(&self) {
+        self.dropped_out.notified().await;
+    }
+
+    /// Whether this node can do nothing for a client, while others may be serving. That is so once it has halted or
+    /// been removed, and [on a new disk](Replica::should_deter_clients).
     pub fn deters_clients(&self) -> bool {
         self.deters_clients.load(Relaxed)
     }
