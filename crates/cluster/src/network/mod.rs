@@ -13,6 +13,7 @@ mod link;
 mod rate;
 mod relay;
 mod settings;
+mod switch;
 
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
@@ -25,8 +26,9 @@ use parking_lot::{Mutex, MutexGuard};
 pub use self::link::LinkConditions;
 use self::link::{PACKET_BYTES, Transmitter};
 pub use self::rate::BitRate;
-use self::relay::{CHUNK_BYTES_MAX, Relay, TimerLag};
+use self::relay::{CHUNK_BYTES_MAX, Relay};
 pub use self::settings::NetworkSettings;
+use self::switch::Switch;
 use crate::{Cluster, Route};
 
 /// On a capped link, bytes cross in chunks that take about this long to transmit.
@@ -36,12 +38,13 @@ const CHUNK_TIME: Duration = Duration::from_micros(250);
 pub struct Network {
     links: Arc<Links>,
     listeners: Vec<Arc<TcpListener>>,
+    /// It starts with the first proxy.
+    switch: Option<Arc<Switch>>,
 }
 
 /// The state that the relay threads share.
 struct Links {
     senders: Vec<Mutex<Sender>>,
-    timer_lag: TimerLag,
     closed: AtomicBool,
 }
 
@@ -94,12 +97,9 @@ impl Network {
                 deliveries: Deliveries::default(),
             })
         };
-        let links = Links {
-            senders: (0..nodes).map(sender).collect(),
-            timer_lag: TimerLag::default(),
-            closed: AtomicBool::new(false),
-        };
-        let network = Self { links: Arc::new(links), listeners: Vec::new() };
+        let links =
+            Links { senders: (0..nodes).map(sender).collect(), closed: AtomicBool::new(false) };
+        let network = Self { links: Arc::new(links), listeners: Vec::new(), switch: None };
         network.reset(settings);
         network
     }
@@ -125,13 +125,19 @@ impl Network {
     ) -> io::Result<SocketAddr> {
         let listener = Arc::new(TcpListener::bind(address)?);
         let (address, links) = (listener.local_addr()?, Arc::clone(&self.links));
+        let switch = match &self.switch {
+            Some(switch) => switch.clone(),
+            None => self.switch.insert(Arc::new(Switch::start(&links)?)).clone(),
+        };
         self.listeners.push(Arc::clone(&listener));
         link_thread().spawn(move || {
             while !links.is_closed() {
                 let Ok((caller, _)) = listener.accept() else { continue };
-                let links = Arc::clone(&links);
+                let (links, switch) = (links.clone(), switch.clone());
                 // If anything fails, the caller sees its connection close.
-                let _ = link_thread().spawn(move || links.carry(&caller, from, to, target));
+                let _ = link_thread().spawn(move || {
+                    links.connect(caller, from, to, target).map(|relays| switch.add(relays))
+                });
             }
         })?;
         Ok(address)
@@ -239,23 +245,20 @@ impl Links {
         *deliveries = deliveries.plus(Deliveries { count: 1, total_time: sent.elapsed() });
     }
 
-    /// Relays both directions of one connection until it ends.
-    fn carry(
-        &self,
-        caller: &TcpStream,
+    /// Dials the target for a caller, and returns the relays for both directions.
+    fn connect(
+        self: Arc<Self>,
+        caller: TcpStream,
         from: usize,
         to: usize,
         target: SocketAddr,
-    ) -> io::Result<()> {
-        let callee = &TcpStream::connect(target)?;
-        relay::prepare(caller)?;
-        relay::prepare(callee)?;
-        thread::scope(|scope| {
-            let answers = || Relay::new(self, (to, callee), (from, caller)).run();
-            link_thread().spawn_scoped(scope, answers)?;
-            Relay::new(self, (from, caller), (to, callee)).run();
-            Ok(())
-        })
+    ) -> io::Result<[Relay; 2]> {
+        let callee = TcpStream::connect(target)?;
+        relay::prepare(&caller)?;
+        relay::prepare(&callee)?;
+        let (caller, callee) = ((from, Arc::new(caller)), (to, Arc::new(callee)));
+        let answers = Relay::new(self.clone(), callee.clone(), caller.clone());
+        Ok([Relay::new(self, caller, callee), answers])
     }
 }
 

@@ -1,20 +1,18 @@
-//! Carries one direction of one TCP connection over a link, on a thread of its own.
+//! Carries one direction of one TCP connection over a link, without ever waiting.
 //!
-//! The relay must not add its own two wake-ups to the delay, since on a virtual machine they take
-//! as long as a short link does. So the delay runs from the kernel's timestamp of the arrival, and
-//! the timer is set early by as much as timers have recently been late.
+//! The relay must not add its own lateness to the delay. So the delay runs from the kernel's timestamp
+//! of the arrival.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSliceMut, Write};
 use std::net::{Shutdown, TcpStream};
-use std::num::NonZeroU64;
 use std::os::fd::AsRawFd;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
 use nix::sys::time::TimeSpec;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::{PollFd, PollFlags};
 
 use super::Links;
 use super::link::PACKET_BYTES;
@@ -28,7 +26,7 @@ const RECEIVE_BUFFER_BYTES: usize = 512 << 10;
 /// so that a busy connection does not starve the others that share its bandwidth.
 const TRANSMIT_QUEUE_MAX: Duration = Duration::from_millis(1);
 /// How often a relay with nothing to do looks for a change of conditions.
-const IDLE_PERIOD: Duration = Duration::from_millis(100);
+pub(super) const IDLE_PERIOD: Duration = Duration::from_millis(100);
 
 /// Sets the options that a relay needs on both of its sockets.
 pub(super) fn prepare(socket: &TcpStream) -> io::Result<()> {
@@ -36,28 +34,6 @@ pub(super) fn prepare(socket: &TcpStream) -> io::Result<()> {
     socket.set_nonblocking(true)?;
     setsockopt(socket, sockopt::RcvBuf, &RECEIVE_BUFFER_BYTES)?;
     Ok(setsockopt(socket, sockopt::ReceiveTimestampns, &true)?)
-}
-
-/// A running estimate of the median time by which a sleeping thread wakes late.
-#[derive(Default)]
-pub(super) struct TimerLag {
-    microseconds: AtomicU64,
-}
-
-impl TimerLag {
-    /// On a machine that is slower than this, links are late rather than erratic.
-    const MICROSECONDS_MAX: u64 = 100;
-
-    fn get(&self) -> Duration {
-        Duration::from_micros(self.microseconds.load(Relaxed))
-    }
-
-    /// Moves the estimate one step towards this observation.
-    fn observe(&self, lag: Duration) {
-        let old = self.microseconds.load(Relaxed);
-        let new = if lag > self.get() { old + 1 } else { old.saturating_sub(1) };
-        self.microseconds.store(new.min(Self::MICROSECONDS_MAX), Relaxed);
-    }
 }
 
 /// Bytes that are crossing the link. An empty chunk is the end of the connection.
@@ -75,26 +51,26 @@ enum Waiting {
     Until(Instant),
 }
 
-pub(super) struct Relay<'a> {
-    links: &'a Links,
+pub(super) struct Relay {
+    links: Arc<Links>,
     from: usize,
     to: usize,
-    source: &'a TcpStream,
-    sink: &'a TcpStream,
+    source: Arc<TcpStream>,
+    sink: Arc<TcpStream>,
     source_has_ended: bool,
     in_flight: VecDeque<Chunk>,
     in_flight_bytes: usize,
     /// When the last chunk that was read will have left the sending node.
     transmitted: Instant,
-    buffer: Vec<u8>,
+    waiting: Waiting,
     rng: fastrand::Rng,
 }
 
-impl<'a> Relay<'a> {
+impl Relay {
     pub(super) fn new(
-        links: &'a Links,
-        (from, source): (usize, &'a TcpStream),
-        (to, sink): (usize, &'a TcpStream),
+        links: Arc<Links>,
+        (from, source): (usize, Arc<TcpStream>),
+        (to, sink): (usize, Arc<TcpStream>),
     ) -> Self {
         Self {
             links,
@@ -106,30 +82,21 @@ impl<'a> Relay<'a> {
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
             transmitted: Instant::now(),
-            buffer: vec![0; CHUNK_BYTES_MAX],
+            waiting: Waiting::ForSender,
             rng: fastrand::Rng::new(),
         }
     }
 
-    /// Relays until the source has ended, the sink has failed or the network is dropped.
-    pub(super) fn run(mut self) {
-        // By default Linux may fire a timer 50 us late, in order to save wake-ups.
-        let _ = rustix::thread::set_current_timer_slack(NonZeroU64::new(1));
-        while !self.links.is_closed() {
-            let Ok(waiting) = self.deliver() else { break };
-            if self.sleep(&waiting) {
-                self.read_chunk();
-            }
-        }
-        let _ = self.sink.shutdown(Shutdown::Write);
+    /// Delivers what is due. Returns false once the source has ended or the sink has failed.
+    pub(super) fn step(&mut self) -> bool {
+        self.deliver().map(|waiting| self.waiting = waiting).is_ok()
     }
 
     /// Writes out every chunk that has arrived. An error means that the connection is over.
     fn deliver(&mut self) -> io::Result<Waiting> {
         while let Some(chunk) = self.in_flight.front_mut() {
-            let wake_at = chunk.arrives.checked_sub(self.links.timer_lag.get());
-            if let Some(wake_at) = wake_at.filter(|wake_at| *wake_at > Instant::now()) {
-                return Ok(Waiting::Until(wake_at));
+            if chunk.arrives > Instant::now() {
+                return Ok(Waiting::Until(chunk.arrives));
             }
             if chunk.bytes.is_empty() {
                 return Err(io::ErrorKind::UnexpectedEof.into());
@@ -139,7 +106,7 @@ impl<'a> Relay<'a> {
             {
                 return Ok(Waiting::Until(Instant::now() + IDLE_PERIOD));
             }
-            match self.sink.write(&chunk.bytes[chunk.delivered..]) {
+            match (&*self.sink).write(&chunk.bytes[chunk.delivered..]) {
                 Ok(written) => chunk.delivered += written,
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     return Ok(Waiting::ForReceiver);
@@ -155,12 +122,11 @@ impl<'a> Relay<'a> {
         Ok(Waiting::ForSender)
     }
 
-    /// Sleeps until there may be something to do, and returns whether to read the source.
-    fn sleep(&self, waiting: &Waiting) -> bool {
-        let now = Instant::now();
+    /// When to take the next step at the latest, and the socket to watch until then.
+    pub(super) fn awaited(&self, now: Instant) -> (Instant, Option<PollFd<'_>>) {
         let mut wake_at = now + IDLE_PERIOD;
-        if let Waiting::Until(time) = waiting {
-            wake_at = wake_at.min(*time);
+        if let Waiting::Until(time) = self.waiting {
+            wake_at = wake_at.min(time);
         }
         let queued = self.transmitted.saturating_duration_since(now);
         let is_queue_full = queued > TRANSMIT_QUEUE_MAX;
@@ -168,22 +134,21 @@ impl<'a> Relay<'a> {
             wake_at = wake_at.min(now + queued.saturating_sub(TRANSMIT_QUEUE_MAX / 2));
         }
         let has_room = !is_queue_full && self.in_flight_bytes < IN_FLIGHT_BYTES_MAX;
-        let (mut sockets, reads) = match waiting {
-            Waiting::ForReceiver => (Some(PollFd::new(self.sink, PollFlags::OUT)), false),
-            _ if self.source_has_ended || !has_room => (None, false),
-            _ => (Some(PollFd::new(self.source, PollFlags::IN)), true),
+        let socket = match self.waiting {
+            Waiting::ForReceiver => Some(PollFd::new(&self.sink, PollFlags::OUT)),
+            _ if self.source_has_ended || !has_room => None,
+            _ => Some(PollFd::new(&self.source, PollFlags::IN)),
         };
-        let timeout = Timespec::try_from(wake_at - now).expect("it is at most the idle period");
-        let ready = poll(sockets.as_mut_slice(), Some(&timeout));
-        if ready == Ok(0) && wake_at > now && wake_at < now + IDLE_PERIOD {
-            self.links.timer_lag.observe(wake_at.elapsed());
-        }
-        reads && ready == Ok(1)
+        (wake_at, socket)
     }
 
-    fn read_chunk(&mut self) {
+    /// The [awaited](Self::awaited) socket is ready. If that is the source, this reads one chunk.
+    pub(super) fn handle_ready(&mut self, buffer: &mut [u8]) {
+        if matches!(self.waiting, Waiting::ForReceiver) {
+            return;
+        }
         let limit = self.links.chunk_bytes(self.from, self.to);
-        let (length, sent) = match receive(self.source, &mut self.buffer[..limit]) {
+        let (length, sent) = match receive(&self.source, &mut buffer[..limit]) {
             Ok(received) => received,
             Err(nix::Error::EAGAIN | nix::Error::EINTR) => return,
             Err(_) => (0, Instant::now()),
@@ -192,8 +157,14 @@ impl<'a> Relay<'a> {
         self.source_has_ended = length == 0;
         self.transmitted = passage.transmitted;
         self.in_flight_bytes += length;
-        let bytes = self.buffer[..length].to_vec();
+        let bytes = buffer[..length].to_vec();
         self.in_flight.push_back(Chunk { sent, arrives: passage.arrives, bytes, delivered: 0 });
+    }
+}
+
+impl Drop for Relay {
+    fn drop(&mut self) {
+        let _ = self.sink.shutdown(Shutdown::Write);
     }
 }
 

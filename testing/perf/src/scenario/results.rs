@@ -50,7 +50,7 @@ struct Note {
 pub(super) struct Comparison {
     floor_p50_ms: f64,
     floor_p99_ms: f64,
-    /// A write that enters at a follower needs one more round trip than the floor does. That is
+    /// A write that enters at a follower crosses the network once more than the floor does. That is
     /// taken off the latencies before they are divided by the floor's.
     forwarding_ms: f64,
     p50_ratio: f64,
@@ -60,7 +60,7 @@ pub(super) struct Comparison {
 impl Comparison {
     pub(super) fn new(report: &Report, floor: &Floor, clients: Clients) -> Self {
         let round_trip_ms = floor.network.round_trip.as_secs_f64() * 1000.0;
-        let forwarding_ms = if clients == Clients::Leader { 0.0 } else { round_trip_ms };
+        let forwarding_ms = if clients == Clients::Leader { 0.0 } else { round_trip_ms / 2.0 };
         Self {
             floor_p50_ms: floor.p50_ms,
             floor_p99_ms: floor.p99_ms,
