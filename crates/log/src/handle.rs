@@ -1,7 +1,7 @@
 //! The methods of a running log, which any thread may call.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crate::progress::Stage;
 use crate::wait::Goal;
@@ -76,6 +76,15 @@ impl Handle {
     /// ones nor fills them with zeroes.
     pub fn set_short_of_space(&self, short: bool) {
         self.shared.set_short_of_space(short);
+    }
+
+    // Off by default, because it can keep a core busy. It took 0.2 ms off the server's median write on
+    // tmpfs. Turn it on while appends come often, if the disk is quick and a core is free. See
+    // journal/decisions/137-no-thread-of-a-write-sleeps.md.
+    /// Has the writer's thread look for new operations for this long before it sleeps, which saves
+    /// waking it. It is zero at first.
+    pub fn set_poll_time(&self, time: Duration) {
+        *self.shared.poll_time.lock() = time;
     }
 
     /// Figures for metrics.

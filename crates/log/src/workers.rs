@@ -48,6 +48,8 @@ pub(crate) struct Shared {
     pub engine: Engine,
     pub progress: Arc<Progress>,
     pub sync_clock: Mutex<SyncClock>,
+    /// How long the writer polls before it sleeps.
+    pub poll_time: Mutex<Duration>,
     closing: AtomicBool,
     /// The highest ticket that has been given out.
     submitted: AtomicU64,
@@ -77,6 +79,7 @@ impl Shared {
             engine,
             progress,
             sync_clock: Mutex::default(),
+            poll_time: Mutex::default(),
             closing: AtomicBool::new(false),
             submitted: AtomicU64::new(0),
             watchdog_is_idle: AtomicBool::new(false),
@@ -197,7 +200,8 @@ impl Shared {
                 if mark_at.is_some_and(|at| at <= Instant::now()) {
                     self.sync_mark(mark_at)?;
                 } else {
-                    self.writer_wakeup.wait(sync_at.or(mark_at));
+                    let poll_time = *self.poll_time.lock();
+                    self.writer_wakeup.poll_and_wait(poll_time, sync_at.or(mark_at));
                 }
             }
 

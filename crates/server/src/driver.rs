@@ -28,7 +28,7 @@ use crate::observe::stage_timer::StageTimer;
 use crate::observe::write_trace::WriteTrace;
 use crate::peer::catch_up::{CatchUp, CatchUpEvent};
 use crate::peer::{Links, PeerEvent, Receiver, RosterPublisher};
-use crate::polling::Polling;
+use crate::polling::{self, Polling};
 use crate::workers::apply::{Applier, Report};
 use crate::workers::readers::{ReaderEvent, Readers};
 use crate::workers::scheduling;
@@ -251,6 +251,7 @@ impl Driver {
         self.links.connect_to(self.core.replica().addresses());
         self.answers.tick(self.core.replica().is_leader(), now);
         self.polling.tick(now);
+        self.log.set_poll_time(polling::workers::poll_time().unwrap_or_default());
         self.receiver.tick(replica.is_leader(), replica.committed().index, now);
         self.reporter.tick(self.core.replica());
         scheduling::inform(&self.catch_up.scheduler, &self.log, self.core.replica());

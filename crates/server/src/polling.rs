@@ -7,6 +7,8 @@
 //! So a busy driver *polls*: it looks at its sockets and its inbox for a moment before it sleeps. A quiet
 //! one does not, nor one whose core is wanted by other threads. See journal/decisions/105-a-busy-driver-polls.md.
 
+pub(crate) mod workers;
+
 use std::future::pending;
 use std::time::{Duration, Instant};
 
@@ -28,6 +30,7 @@ const CROWDED_PAUSE: Duration = Duration::from_secs(1);
 /// Decides whether the driver polls, and does so.
 pub(crate) struct Polling {
     has_cores: bool,
+    workers: workers::Policy,
     is_on: bool,
     /// When the present period began.
     since: Instant,
@@ -46,6 +49,7 @@ impl Polling {
     fn new(cores: usize, now: Instant) -> Self {
         Self {
             has_cores: cores >= CORES_MIN,
+            workers: workers::Policy::new(cores, now),
             is_on: false,
             since: now,
             work: 0,
@@ -64,9 +68,11 @@ impl Polling {
         if period < PERIOD {
             return;
         }
-        if self.yielded > period.mul_f64(CROWDED_SHARE) {
+        // The workers give way first. A driver that slept among them would often be woken behind one.
+        if self.yielded > period.mul_f64(CROWDED_SHARE) && workers::poll_time().is_none() {
             self.paused_until = now + CROWDED_PAUSE;
         }
+        self.workers.tick(self.work, period, now);
         let is_busy = self.work as f64 >= BUSY_PER_SECOND * period.as_secs_f64();
         self.is_on = self.has_cores && is_busy && now >= self.paused_until;
         (self.since, self.work, self.yielded) = (now, 0, Duration::ZERO);
@@ -84,8 +90,7 @@ impl Polling {
                     break;
                 }
                 // The kernel may have queued a thread on this core that the driver has just woken.
-                std::thread::yield_now();
-                self.yielded += now.elapsed();
+                self.yielded += workers::yield_core();
             }
         }
         pending().await

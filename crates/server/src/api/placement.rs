@@ -8,6 +8,9 @@
 //! A follower is busy if it answers many calls, or if its connections take much time for any other
 //! reason. A few hundred connections that send costly requests, or only pings, would otherwise make
 //! each round of the driver last for seconds.
+//!
+//! While [client threads poll](crate::polling::workers), a hand-off costs next to nothing. A follower then uses
+//! one too, so that its driver answers the other members without waiting for its clients' turns.
 
 use std::future::poll_fn;
 use std::io;
@@ -26,11 +29,14 @@ use crate::gate::Gate;
 use crate::moving::{self, Place, RecentPeak};
 use crate::observe::metrics::Metrics;
 use crate::observe::shared_status::SharedStatus;
+use crate::polling;
 use crate::runtime_thread::RuntimeThread;
 
 const THREADS_MAX: usize = 4;
 /// This is less than half of what a thread can serve, so that a saturated one always exceeds it.
 const CALLS_PER_SECOND_PER_THREAD: f64 = 16_000.0;
+/// A client thread that polls stays awake at this many calls a second.
+const AWAKE_CALLS_PER_SECOND: f64 = 3_000.0;
 /// Connections that take this share of a thread's time count as that many calls.
 const BUSY_SHARE_PER_THREAD: f64 = 0.6;
 
@@ -129,7 +135,10 @@ impl Answers {
 
     /// Moves the connections, if the role or the rate of calls has changed.
     pub fn tick(&mut self, is_leader: bool, now: Instant) {
-        let wanted = self.demand.threads(is_leader, now).min(self.threads_max);
+        let is_hand_off_cheap = polling::workers::poll_time().is_some()
+            && self.demand.peak.per_second() >= AWAKE_CALLS_PER_SECOND;
+        let wanted =
+            self.demand.threads(is_leader, now).clamp(is_hand_off_cheap.into(), self.threads_max);
         // If the system refuses a thread, the others do its work, and the next tick asks again.
         let _ = self.start_threads(wanted);
         self.demand.shared.in_use.store(wanted.min(self.threads.0.lock().len()), Release);
@@ -191,6 +200,9 @@ impl Placement {
             let began = Instant::now();
             let polled = connection.as_mut().poll(cx);
             shared.note_busy(began, Instant::now());
+            if shared.in_use.load(Relaxed) > 0 {
+                polling::workers::stay_awake();
+            }
             polled
         });
         moving::spawn((self, number), Box::pin(timed));

@@ -32,6 +32,7 @@ use super::redial::{LASTING, Redial};
 use super::{Handshake, PeerEvent, Purpose, frame};
 use crate::mailbox::Mailbox;
 use crate::net::tls::Stream;
+use crate::polling;
 use crate::runtime_thread::RuntimeThread;
 
 /// Proxies close a connection that carries nothing, and TCP's keepalive does not pass them. So each
@@ -331,6 +332,7 @@ impl Keeper {
             let mut guard = self.shared.connections.lock();
             let connections = guard.as_mut().expect("only this task closes them");
             connections.write(&self.shared, cx.waker());
+            polling::workers::stay_awake();
             let closed =
                 || connections.control.check_open(cx).and(connections.bulk.check_open(cx)).err();
             connections.failure.take().or_else(closed).map_or(Poll::Pending, Poll::Ready)

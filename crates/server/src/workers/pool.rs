@@ -9,6 +9,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
@@ -17,6 +18,8 @@ use parking_lot::Mutex;
 use tidemark_core::watchdog::Watchdog;
 use tidemark_replica::Stall;
 use tidemark_task::{BackgroundTask, messages};
+
+use crate::polling;
 
 /// A job that took longer than this went to the disk, and the next ones probably will.
 pub(super) const SLOW: Duration = Duration::from_micros(100);
@@ -33,6 +36,8 @@ pub(crate) trait Work: Send + Sync + 'static {
     type Output;
     /// The most results that a thread collects before it delivers them.
     const OUTPUTS_MAX: usize = BATCH_MAX;
+    /// Whether one of the threads [polls](polling::workers) on a busy node.
+    const POLLS: bool = false;
 
     /// Does one job, and returns its result unless it has delivered that itself. A long job reports
     /// its `progress`, with the rows of its next step.
@@ -110,6 +115,8 @@ struct Shared<W: Work> {
     job_ticks_max: u64,
     standby: Standby,
     state: Mutex<State<W::Job>>,
+    /// Whether a thread is polling. Whoever clears this can count on that thread to look for a job.
+    has_poller: AtomicBool,
 }
 
 struct State<J> {
@@ -151,6 +158,7 @@ impl<W: Work> Pool<W> {
             job_ticks_max,
             standby: standby.clone(),
             state: Mutex::new(state),
+            has_poller: AtomicBool::new(false),
         });
         Self { shared, unsubmitted: Vec::new() }
     }
@@ -174,7 +182,9 @@ impl<W: Work> Pool<W> {
         }
         let mut state = self.shared.state.lock();
         state.jobs.extend(self.unsubmitted.drain(..).map(|job| (now, job)));
-        let is_being_served = state.idle.len() < state.threads && state.last_activity + SLOW > now;
+        let is_being_served = state.idle.len() < state.threads
+            && state.last_activity + SLOW > now
+            && !self.shared.has_poller.load(Relaxed);
         drop(state);
         if !is_being_served {
             self.shared.wake_one();
@@ -199,6 +209,9 @@ impl<W: Work> Shared<W> {
             return;
         }
         state.last_activity = Instant::now();
+        if self.has_poller.swap(false, Relaxed) {
+            return;
+        }
         if let Some(thread) = state.idle.pop() {
             drop(state);
             return thread.unpark();
@@ -247,13 +260,23 @@ impl<W: Work> Shared<W> {
         let (me, mut outputs, mut oldest) = (thread::current(), Vec::new(), None);
         let lane = self.watchdog.lane(Stall::Reading, self.job_ticks_max);
         let mut now = Instant::now();
-        let mut idle_since = now;
+        let (mut idle_since, mut may_poll) = (now, false);
         loop {
             let mut state = self.state.lock();
             let job = state.jobs.pop_front();
             if job.is_none() && outputs.is_empty() {
                 if state.closed {
                     return;
+                }
+                if std::mem::take(&mut may_poll)
+                    && let Some(time) = polling::workers::poll_time()
+                    && !self.has_poller.swap(true, Relaxed)
+                {
+                    drop(state);
+                    polling::workers::poll_for(time, || !self.has_poller.load(Relaxed));
+                    self.has_poller.store(false, Relaxed);
+                    now = Instant::now();
+                    continue;
                 }
                 match state.idle.iter().position(|idle| idle.id() == me.id()) {
                     None => {
@@ -277,6 +300,7 @@ impl<W: Work> Shared<W> {
             state.idle.retain(|idle| idle.id() != me.id());
             let has_backlog = state.jobs.len() > BATCH_MAX && state.threads - state.idle.len() < 2;
             state.last_activity = now;
+            may_poll = W::POLLS;
             drop(state);
             if has_backlog {
                 self.wake_one();

@@ -177,6 +177,7 @@ impl Work for Prefetcher {
     type Output = (Evaluation, Prefetched);
     /// A job is a batch already. Under load another is nearly always waiting, and would hold this one up.
     const OUTPUTS_MAX: usize = 1;
+    const POLLS: bool = true;
 
     fn run(&self, mut evaluation: Self::Job, _: &dyn Fn(usize)) -> Option<Self::Output> {
         let mut began = Instant::now();
