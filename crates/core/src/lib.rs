@@ -79,7 +79,7 @@ pub use self::boot::{LogDirectory, Storage, examine_log};
 pub use self::call::{
     Allowance, Answer, CALL_TICKS_MAX, CallHandle, ChoreId, Operation, Origin, Reply,
 };
-pub use self::chores::{AutoCompaction, Chore, Leading, Moment};
+pub use self::chores::{AutoCompaction, Chore, Leading, Moment, Sweeping};
 pub use self::failure::{Failure, LockError, MemberError};
 pub use self::input::Input;
 pub use self::message::PeerMessage;

@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 
+use crate::clears::Clears;
 use crate::effect::Effect;
-use crate::keys::ValueId;
+use crate::keys::{Row, ValueId};
 use crate::span::Span;
 use crate::table::{Table, attachment_key};
 
@@ -20,6 +21,13 @@ pub(crate) fn attach(key: &[u8], lease: i64, id: ValueId) -> Option<Effect> {
 /// The client's key within a key of `Attachments`.
 pub(crate) fn attached_key(attachment: &[u8]) -> &[u8] {
     attachment.get(size_of::<i64>()..).unwrap_or_default()
+}
+
+/// Whether an attachment is that of a hidden row, and so is left to the sweep. It may outlast its lease.
+///
+/// Every put of a key writes its attachment too, so the two are of one age.
+pub(crate) fn is_of_hidden_key(attachment: Row<'_>, clears: &Clears) -> bool {
+    Row { key: attached_key(attachment.key), ..attachment }.hidden_at(clears).is_some()
 }
 
 /// A lease that a request names. This holds the bytes that its spans point to.

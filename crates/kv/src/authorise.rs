@@ -6,7 +6,7 @@ use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest
 use tidemark_log::{Entry, Index};
 use tidemark_mutant::mutant;
 
-use crate::attachments::{Named, attached_key};
+use crate::attachments::{Named, attached_key, is_of_hidden_key};
 use crate::auth::{Holder, Policy, Use};
 use crate::changed_rows::try_changes_in;
 use crate::commands::Right;
@@ -43,6 +43,10 @@ impl Verdict {
 
 /// The attachments of the view that a verdict is known to rest on. Later entries can be laid over them.
 impl Keys for Verdict {
+    fn clears(&self) -> &crate::Clears {
+        crate::Clears::NONE
+    }
+
     fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
         match self {
             Self::Blocked(key) if table == Table::Attachments && span.contains(key) => {
@@ -110,7 +114,11 @@ fn first_forbidden(
             Span::Between(_, end) => Span::Between(&start, end),
             _ => Span::From(&start),
         };
-        scan_while(keys, (Table::Attachments, rest), |attachment| {
+        scan_while(keys, (Table::Attachments, rest), |row| {
+            if is_of_hidden_key(row, keys.clears()) {
+                return Ok(true);
+            }
+            let attachment = row.key;
             found = Some(attachment.to_vec());
             Ok(false)
         })?;

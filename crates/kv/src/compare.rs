@@ -3,25 +3,35 @@
 use tidemark_etcd::pb::Compare;
 use tidemark_etcd::pb::compare::{CompareResult, CompareTarget, TargetUnion};
 
-use crate::{Keys, Meta, Refusal, Span, Table};
+use crate::{Keys, Meta, Refusal, Row, Span, Table};
 
-/// Whether `compare` holds for every key of its span. An empty span counts as one key whose
-/// numbers are all zero and for whose value nothing holds.
+/// Whether `compare` holds for every key of its span.
 pub(crate) fn holds(keys: &impl Keys, compare: &Compare) -> Result<bool, Refusal> {
-    let on_value = compare.target() == CompareTarget::Value;
     let (mut any, mut all) = (false, true);
     keys.scan(Table::Keys, Span::new(&compare.key, &compare.range_end), &mut |row| {
         any = true;
-        if all {
-            let value = if on_value { row.load(keys)? } else { bytes::Bytes::new() };
-            all = accepts(compare, row.meta, &value);
-        }
+        all = all && accepts_row(keys, compare, row)?;
         Ok(())
     })?;
-    Ok(if any { all } else { !on_value && accepts(compare, Meta::default(), &[]) })
+    Ok(if any { all } else { holds_without_keys(compare) })
 }
 
-fn accepts(compare: &Compare, meta: Meta, value: &[u8]) -> bool {
+/// An empty span counts as one key whose numbers are all zero and for whose value nothing holds.
+pub(crate) fn holds_without_keys(compare: &Compare) -> bool {
+    compare.target() != CompareTarget::Value && accepts(compare, Meta::default(), &[])
+}
+
+pub(crate) fn accepts_row(
+    keys: &impl Keys,
+    compare: &Compare,
+    row: Row<'_>,
+) -> Result<bool, Refusal> {
+    let on_value = compare.target() == CompareTarget::Value;
+    let value = if on_value { row.load(keys)? } else { bytes::Bytes::new() };
+    Ok(accepts(compare, row.meta, &value))
+}
+
+pub(crate) fn accepts(compare: &Compare, meta: Meta, value: &[u8]) -> bool {
     use {CompareTarget as Target, TargetUnion as Operand};
     // An operand that is missing, or meant for another target, counts as zero.
     let ordering = match (compare.target(), &compare.target_union) {

@@ -10,10 +10,11 @@ use bytes::Bytes;
 use tidemark_log::Index;
 
 use crate::chunks::SHARED_BYTES_MAX;
-use crate::key_set::{KeyRanges, SortedKeys};
+use crate::key_set::{Footprint, KeyRanges};
 use crate::layer::{Latest, Layer};
 use crate::prefetch::Needs;
-use crate::{Effect, Request, Table};
+use crate::survey::{Drift, Survey};
+use crate::{Effect, Previous, Request, Span, Table};
 
 /// Beyond either of these bounds, only the fact of a conflict is kept, and not the changes.
 const KEYS_MAX: usize = 1024;
@@ -22,8 +23,78 @@ const BYTES_MAX: usize = 4 << 20;
 /// The changes that other writes have made to the keys of one draft.
 #[derive(Debug)]
 pub(crate) struct Conflicts {
-    /// The keys that the draft's request names.
+    all: Recorded,
+    /// If it has a survey: how that has moved, and the changes to the rows which that does not stand in for.
+    surveyed: Option<(Drift, Recorded)>,
+    /// Whether the last effect has swept a key with a lease. The next then detaches that, which concerns no request.
+    awaits_detachment: bool,
+}
+
+impl Conflicts {
+    /// Starts to record the entries that follow `after`.
+    pub fn new(request: &Request, after: Index) -> Self {
+        let (beside, questions) = Needs::with_survey(request);
+        Self {
+            all: Recorded::new(&Needs::of(request), request, after),
+            surveyed: questions
+                .map(|it| (Drift::new(it, after), Recorded::new(&beside, request, after))),
+            awaits_detachment: false,
+        }
+    }
+
+    /// Notes one effect of the entry at `index`, whose whole payload is `entry`.
+    pub fn record(&mut self, index: Index, entry: &Bytes, effect: &Effect) {
+        let had_lease =
+            matches!(&effect.previous, Some(Previous::Whole { meta, .. }) if meta.lease != 0);
+        if std::mem::replace(&mut self.awaits_detachment, effect.is_sweep() && had_lease) {
+            return;
+        }
+        if self.all.record(index, entry, effect)
+            && let Some((drift, beside)) = &mut self.surveyed
+        {
+            beside.record(index, entry, effect);
+            if effect.table == Table::Keys {
+                drift.record(index, effect);
+            }
+        }
+    }
+
+    /// Notes an entry that changes too many keys to go through them.
+    pub fn record_bulk(&mut self, index: Index, keys: &Footprint) {
+        let mut named = self.all.named.iter();
+        if named.any(|(&table, named)| named.spans().any(|span| keys.overlaps((table, span)))) {
+            self.all.last = index;
+            self.all.forget_through(index);
+            if let Some((drift, beside)) = &mut self.surveyed {
+                drift.forget_through(index);
+                beside.forget_through(index);
+            }
+        }
+    }
+
+    /// Whether the named keys are still as a view at `at` shows them.
+    pub fn none_since(&self, at: Index) -> bool {
+        self.all.last <= at
+    }
+
+    /// A layer that brings a view at `at` up to date, unless too much has changed.
+    pub fn changes_since(&self, at: Index) -> Option<&Layer> {
+        self.all.changes_since(at)
+    }
+
+    /// Like [`Self::changes_since`], for a survey of that view and the rows beside it.
+    pub fn survey_since(&self, survey: &Survey, at: Index) -> Option<(Survey, &Layer)> {
+        let (drift, beside) = self.surveyed.as_ref()?;
+        drift.applied_to(survey.clone(), at).zip(beside.changes_since(at))
+    }
+}
+
+/// The changes to some rows.
+#[derive(Debug)]
+struct Recorded {
     named: BTreeMap<Table, KeyRanges>,
+    /// Those of the clients' keys that are named singly. A sweep changes nothing that a range shows.
+    single_keys: KeyRanges,
     /// The last entry that changed a named key, or may have.
     last: Index,
     /// The latest change to each named key, of the entries after `forgotten_through`.
@@ -34,21 +105,26 @@ pub(crate) struct Conflicts {
     forgotten_through: Index,
 }
 
-impl Conflicts {
-    /// Starts to record the entries that follow `after`.
-    pub fn new(request: &Request, after: Index) -> Self {
-        let mut named = BTreeMap::<_, KeyRanges>::new();
-        let (needs, is_users) = (Needs::of(request), request.principal().name().is_some());
+impl Recorded {
+    fn new(needs: &Needs<'_>, request: &Request, after: Index) -> Self {
+        let (mut named, mut single_keys) = (BTreeMap::<_, KeyRanges>::new(), KeyRanges::default());
+        let is_users = request.principal().name().is_some();
         for (table, span) in needs.spans().chain(needs.attachments().filter(|_| is_users)) {
             named.entry(table).or_default().insert(span);
+            if let (Table::Keys, Span::Key(_)) = (table, span) {
+                single_keys.insert(span);
+            }
         }
-        Self { named, last: after, changes: Layer::default(), bytes: 0, forgotten_through: after }
+        let changes = Layer::default();
+        Self { named, single_keys, last: after, changes, bytes: 0, forgotten_through: after }
     }
 
-    /// Notes one effect of the entry at `index`, whose whole payload is `entry`.
-    pub fn record(&mut self, index: Index, entry: &Bytes, effect: &Effect) {
-        if !self.named.get(&effect.table).is_some_and(|named| named.contains(&effect.key)) {
-            return;
+    /// Returns whether the effect concerns these rows.
+    fn record(&mut self, index: Index, entry: &Bytes, effect: &Effect) -> bool {
+        let named =
+            if effect.is_sweep() { Some(&self.single_keys) } else { self.named.get(&effect.table) };
+        if !named.is_some_and(|named| named.contains(&effect.key)) {
+            return false;
         }
         if self.last != index {
             self.last = index;
@@ -63,24 +139,10 @@ impl Conflicts {
         if self.changes.len() > KEYS_MAX || self.bytes > BYTES_MAX {
             self.forget_through(index);
         }
+        true
     }
 
-    /// Notes an entry that changes too many keys to go through them.
-    pub fn record_bulk(&mut self, index: Index, keys: &SortedKeys) {
-        let mut named = self.named.iter();
-        if named.any(|(&table, named)| named.spans().any(|span| keys.overlaps((table, span)))) {
-            self.last = index;
-            self.forget_through(index);
-        }
-    }
-
-    /// Whether the named keys are still as a view at `at` shows them.
-    pub fn none_since(&self, at: Index) -> bool {
-        self.last <= at
-    }
-
-    /// A layer that brings a view at `at` up to date, unless too much has changed.
-    pub fn changes_since(&self, at: Index) -> Option<&Layer> {
+    fn changes_since(&self, at: Index) -> Option<&Layer> {
         (self.forgotten_through <= at).then_some(&self.changes)
     }
 

@@ -5,6 +5,9 @@
 //! [adopts](crate::Sequencer::adopt) it at a later index, if no write in between has changed a key
 //! that the request names. Only the response's revisions then differ, and [`DraftReply`] corrects them.
 //! This is optimistic concurrency control: other writes never wait for a draft.
+//!
+//! A write that deletes or compares many keys is evaluated with a [`Survey`] in place of their rows. That can be brought up
+//! to date, however many of them change.
 
 use bytes::Bytes;
 use tidemark_etcd::pb::request_op::Request as Op;
@@ -14,11 +17,18 @@ use tidemark_log::Index;
 use crate::auth::Policy;
 use crate::authorise::{Judged, Verdict};
 use crate::entry::Encoder;
-use crate::evaluate::evaluate;
-use crate::key_set::SortedKeys;
-use crate::prefetch::{Rows, fetch_rows};
+use crate::evaluate::{evaluate, evaluate_surveyed};
+use crate::key_set::Footprint;
+use crate::metered::Metered;
+use crate::prefetch::{Needs, Rows, fetch_rows};
+use crate::survey::Survey;
 use crate::txn::lowest_named_revision;
-use crate::{Context, Cost, DraftReply, Effect, Meter, Refusal, Request, Response, View, revision};
+use crate::{
+    Context, Cost, DraftReply, Effect, Meter, Refusal, Request, Response, View, Visible, revision,
+};
+
+/// Ranges that would fill this share of an entry are not short. They are hidden if that saves a contended draft.
+const SHORT_SHARE: usize = 8;
 
 /// A write's outcome against one view. It can be large, so drop it on a thread that has time.
 #[derive(Debug)]
@@ -30,6 +40,8 @@ pub struct Draft {
     pub(crate) outcome: Result<(DraftEffects, DraftReply), Refusal>,
     /// What the request read, if the sequencer has the time to evaluate it again.
     pub(crate) rows: Option<Rows>,
+    /// A survey of its ranges and all else that it read, if those ranges are not short and the sequencer has the time.
+    pub(crate) surveyed: Option<(Survey, Rows)>,
     verdict: Verdict,
     policy: Policy,
 }
@@ -42,6 +54,17 @@ impl Draft {
         request: &Request,
         context: Context,
         entry_bytes_max: usize,
+        meter: &Meter<'_>,
+    ) -> Self {
+        Self::within(view, request, context, (entry_bytes_max, entry_bytes_max), meter)
+    }
+
+    /// Like [`Self::new`]. It lists the keys of its ranges only if their [weight](Survey::weight) is within `weight_max`.
+    pub(crate) fn within(
+        view: &impl View,
+        request: &Request,
+        context: Context,
+        (entry_bytes_max, weight_max): (usize, usize),
         meter: &Meter<'_>,
     ) -> Self {
         let at = view.applied().index;
@@ -59,9 +82,17 @@ impl Draft {
         };
         let (verdict, policy) = (Verdict::of(request, view.policy(), view), view.policy().clone());
         let allowed = verdict.check();
-        let draft = |outcome, rows| Self { at, named_revision, outcome, rows, verdict, policy };
+        let draft = |outcome, rows, surveyed| Self {
+            at,
+            named_revision,
+            outcome,
+            rows,
+            surveyed,
+            verdict,
+            policy,
+        };
         if let Err(refusal) = allowed {
-            return draft(Err(refusal), None);
+            return draft(Err(refusal), None, None);
         }
         let encode = |(response, effects): (Response, Vec<Effect>)| {
             Ok((DraftEffects::new(&effects, at, entry_bytes_max)?, DraftReply::new(response, at)))
@@ -69,16 +100,32 @@ impl Draft {
         // A prefetch would read all of a lease's keys, and the evaluation stops at those that fit an entry.
         if request.follows_attachments() {
             let outcome = evaluate(view, view, at, request, context, meter).and_then(encode);
-            return draft(outcome, None);
+            return draft(outcome, None, None);
         }
-        let rows = match fetch_rows(view, request, meter) {
-            Ok(rows) => rows,
-            Err(refusal) => return draft(Err(refusal), None),
+        let attempt = |survey: Option<&Survey>| match fetch_rows(view, request, survey, meter) {
+            Ok(rows) => {
+                let (keys, meter) = ((&rows, survey.cloned()), meter.fresh());
+                let outcome = evaluate_surveyed(keys, rows.past(), at, request, context, &meter);
+                let is_cheap = meter.used().is_within(Cost::SEQUENCER_MAX);
+                (outcome.and_then(encode), is_cheap.then_some(rows))
+            }
+            Err(refusal) => (Err(refusal), None),
         };
-        let meter = meter.fresh();
-        let outcome = evaluate(&rows, rows.past(), at, request, context, &meter).and_then(encode);
-        let rows = meter.used().is_within(Cost::SEQUENCER_MAX).then_some(rows);
-        draft(outcome, rows)
+        let keys = Metered { keys: view, meter };
+        let survey = |questions| Survey::new(questions, &Visible::of(&keys), weight_max);
+        let survey = match Needs::with_survey(request).1.map(survey).transpose() {
+            Ok(survey) => survey.filter(|it| it.weight > weight_max / SHORT_SHARE),
+            Err(refusal) => return draft(Err(refusal), None, None),
+        };
+        let Some(survey) = survey else {
+            let (outcome, rows) = attempt(None);
+            return draft(outcome, rows, None);
+        };
+        // An entry that lists its keys is better where it fits, since watchers then need nothing but the log.
+        let listed = (survey.weight <= weight_max).then(|| attempt(None));
+        let (hiding, beside) = attempt(Some(&survey));
+        let (outcome, rows) = listed.filter(|(it, _)| it.is_ok()).unwrap_or((hiding, None));
+        draft(outcome, rows, beside.map(|rows| (survey, rows)))
     }
 
     pub(crate) fn judged(&self) -> Judged<'_> {
@@ -98,13 +145,12 @@ impl Draft {
 #[derive(Debug)]
 pub(crate) struct DraftEffects {
     pub payload: Bytes,
-    pub keys: SortedKeys,
+    pub keys: Footprint,
 }
 
 impl DraftEffects {
-    fn new(effects: &[Effect], at: Index, entry_bytes_max: usize) -> Result<Self, Refusal> {
+    pub fn new(effects: &[Effect], at: Index, entry_bytes_max: usize) -> Result<Self, Refusal> {
         let payload = Encoder::new(effects, at + 1, entry_bytes_max)?.to_bytes();
-        let keys = SortedKeys::new(effects.iter().map(|effect| (effect.table, &effect.key[..])));
-        Ok(Self { payload, keys })
+        Ok(Self { payload, keys: Footprint::of(effects) })
     }
 }

@@ -3,9 +3,12 @@
 //! Effects are self-contained. Applying them reads nothing, and a watcher needs nothing else.
 
 use bytes::Bytes;
+use tidemark_etcd::pb::event::EventType;
+use tidemark_etcd::pb::{Event, KeyValue};
 use tidemark_log::Index;
 
-use crate::keys::{Meta, Row, ValueId, is_long};
+use crate::clears::Clear;
+use crate::keys::{Meta, Row, ValueId, is_long, revision};
 use crate::table::{Table, attachment_key};
 
 /// The change to one row. `B` is how it holds bytes.
@@ -21,6 +24,18 @@ pub struct Effect<B = Bytes> {
     pub previous: Option<Previous<B>>,
 }
 
+impl<B: AsRef<[u8]>> Effect<B> {
+    /// The clear that it begins, if it is that of a large delete.
+    pub fn begun_clear(&self) -> Option<Clear> {
+        Clear::begun_by(self.table, self.content.as_ref()?.1.as_ref())
+    }
+
+    /// Whether it only removes a row that was hidden already.
+    pub fn is_sweep(&self) -> bool {
+        self.content.is_none() && self.previous.as_ref().is_some_and(Previous::was_hidden)
+    }
+}
+
 impl Effect {
     /// Sets a row of another table than [`Table::Keys`]. `id` is this effect's place in the log.
     pub fn set(table: Table, key: Bytes, value: Bytes, id: ValueId) -> Self {
@@ -33,14 +48,28 @@ impl Effect {
         assert_ne!(table, Table::Keys, "a change to a key must name the row that it replaces");
         Self { table, key, content: None, previous: None }
     }
+
+    /// Its event and the row that this replaces, if clients see a change. `index` is that of its entry.
+    pub fn into_event(self, index: Index) -> Option<(Event, Option<Previous>)> {
+        if self.table != Table::Keys || self.is_sweep() {
+            return None;
+        }
+        let (Self { key, content, previous, .. }, mod_revision) = (self, revision(index));
+        let (kind, kv) = match content {
+            Some((meta, value)) => (EventType::Put, meta.key_value(key, value)),
+            None => (EventType::Delete, KeyValue { key, mod_revision, ..KeyValue::default() }),
+        };
+        let event = Event { r#type: kind.into(), kv: Some(kv), prev_kv: None };
+        Some((event, previous.filter(|it| !it.was_hidden())))
+    }
 }
 
 /// The effects that delete this row of [`Table::Keys`], and detach it from its lease if it has one.
 ///
 /// Every deletion goes through here. If an attachment stayed behind, the end of that lease would
 /// delete a later booking of the same key.
-pub fn remove_key(row: Row<'_>) -> impl Iterator<Item = Effect> + use<> {
-    let (key, previous) = (Bytes::copy_from_slice(row.key), Some(Previous::of(row)));
+pub fn remove_key(row: Row<'_>, hidden_at: Option<Index>) -> impl Iterator<Item = Effect> + use<> {
+    let (key, previous) = (Bytes::copy_from_slice(row.key), Some(Previous::of(row, hidden_at)));
     let deletion = Effect { table: Table::Keys, key, content: None, previous };
     std::iter::once(deletion).chain(detach(row.key, row.meta))
 }
@@ -69,13 +98,16 @@ pub enum Previous<B = Bytes> {
 
 impl Previous {
     /// As much as `row` shows.
-    pub fn of(Row { meta, value, .. }: Row<'_>) -> Self {
+    pub fn of(Row { meta, value, .. }: Row<'_>, hidden_at: Option<Index>) -> Self {
         let short_value = match value {
             _ if is_long(meta.value_len) => Bytes::new(),
             Some(value) => Bytes::copy_from_slice(value),
-            None => return Self::Abridged(meta.value_id(), meta.value_len),
+            None => {
+                assert!(hidden_at.is_none(), "a hidden row is fetched with its short value");
+                return Self::Abridged(meta.value_id(), meta.value_len);
+            }
         };
-        Self::Whole { meta, short_value, hidden_at: None }
+        Self::Whole { meta, short_value, hidden_at }
     }
 
     /// The id and the length of the replaced value.
@@ -85,7 +117,9 @@ impl Previous {
             Self::Abridged(id, len) => (id, len),
         }
     }
+}
 
+impl<B> Previous<B> {
     /// Whether clients have already been shown the row as deleted.
     pub fn was_hidden(&self) -> bool {
         matches!(self, Self::Whole { hidden_at: Some(_), .. })

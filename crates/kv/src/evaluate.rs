@@ -4,11 +4,12 @@
 //! and the simulator all run it. It changes nothing, so a request that is refused at any point has
 //! written nothing.
 
+use prost::Message;
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::response_op::Response as OpResponse;
 use tidemark_etcd::pb::{
-    DeleteRangeRequest, DeleteRangeResponse, PutRequest, PutResponse, RangeRequest, RangeResponse,
-    RequestOp, ResponseHeader, ResponseOp, TxnRequest, TxnResponse,
+    Compare, DeleteRangeRequest, DeleteRangeResponse, PutRequest, PutResponse, RangeRequest,
+    RangeResponse, RequestOp, ResponseHeader, ResponseOp, TxnRequest, TxnResponse,
 };
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
@@ -16,18 +17,26 @@ use tidemark_mutant::mutant;
 use crate::attachments::attach;
 use crate::authorise::Verdict;
 use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
+use crate::clears::NAME_PREFIX;
 use crate::commands::Rows;
 use crate::commands::compact::compacted;
 use crate::effect::detach;
-use crate::layer::{Layer, Layered};
+use crate::layer::{Changes, Layer, Layered};
 use crate::metered::Metered;
 use crate::past::PastRanges;
 use crate::range::{self, Count};
+use crate::survey::Survey;
 use crate::txn::ops;
 use crate::{
-    Context, Cost, Effect, EncodedResponse, Keys, Meta, Meter, Previous, Refusal, Request,
-    Response, Row, Span, Table, ValueId, View, compare, lease, remove_key, revision,
+    Clear, Clears, Context, Cost, Effect, EncodedResponse, Keys, Meta, Meter, Previous, Refusal,
+    Request, Response, Row, Span, Table, ValueId, View, Visible, compare, lease, remove_key,
+    revision,
 };
+
+/// A large delete is refused while so many clears are open. Every lookup of a row goes through them.
+const OPEN_CLEARS_MAX: usize = 256;
+/// Every node keeps the bounds of each clear in memory, and each round of its sweep writes them again.
+const CLEAR_BYTES_MAX: usize = 64 << 10;
 
 /// Answers a validated, read-only request. The header's revision names the state shown.
 pub fn read(view: &impl View, request: &Request) -> Result<Response, Refusal> {
@@ -56,6 +65,19 @@ pub(crate) fn evaluate(
     context: Context,
     meter: &Meter<'_>,
 ) -> Result<(Response, Vec<Effect>), Refusal> {
+    evaluate_surveyed((keys, None), past, at, request, context, meter)
+}
+
+/// Like [`evaluate`]. Given a `survey` of the same state, it takes the compares of ranges from that, and hides the
+/// ranges that it deletes.
+pub(crate) fn evaluate_surveyed(
+    (keys, survey): (&impl Keys, Option<Survey>),
+    past: &dyn PastRanges,
+    at: Index,
+    request: &Request,
+    context: Context,
+    meter: &Meter<'_>,
+) -> Result<(Response, Vec<Effect>), Refusal> {
     let mut evaluation = Evaluation {
         before: Metered { keys, meter },
         past,
@@ -63,6 +85,8 @@ pub(crate) fn evaluate(
         effects: Vec::new(),
         own: Layer::default(),
         own_effects: 0,
+        hiding: survey
+            .map(|survey| Box::new(Hiding { survey, followed: 0, clears: keys.clears().clone() })),
         budget: ByteBudget::new(RESPONSE_BYTES_MAX),
     };
     let response = match request.body() {
@@ -92,7 +116,17 @@ struct Evaluation<'a, K> {
     /// is filled only when one does.
     own: Layer,
     own_effects: usize,
+    hiding: Option<Box<Hiding>>,
     budget: ByteBudget,
+}
+
+/// What an evaluation needs in order to hide the ranges that it deletes.
+struct Hiding {
+    /// It has followed the first `followed` effects.
+    survey: Survey,
+    followed: usize,
+    /// The open clears, with those of the operations so far.
+    clears: Clears,
 }
 
 impl<K: Keys> Evaluation<'_, K> {
@@ -107,14 +141,15 @@ impl<K: Keys> Evaluation<'_, K> {
     }
 
     /// The keys as the operations so far have left them.
-    fn now(&mut self) -> (Metered<'_, Layered<'_, K>>, &mut ByteBudget) {
+    fn now(&mut self) -> (Visible<'_, Metered<'_, Layered<'_, K>>>, &mut ByteBudget) {
         let index = self.next_index();
         for effect in &self.effects[self.own_effects..] {
             self.own.add(index, effect.clone());
         }
         self.own_effects = self.effects.len();
         let keys = Layered { above: &self.own, below: self.before.keys };
-        (Metered { keys, meter: self.before.meter }, &mut self.budget)
+        let clears = self.hiding.as_ref().map_or(self.before.clears(), |it| &it.clears);
+        (Visible { keys: Metered { keys, meter: self.before.meter }, clears }, &mut self.budget)
     }
 
     fn range(&mut self, request: &RangeRequest, count: Count) -> Result<RangeResponse, Refusal> {
@@ -122,7 +157,7 @@ impl<K: Keys> Evaluation<'_, K> {
         let response = if (1..revision(self.at)).contains(&request.revision) {
             self.past.past_range(request, count, &mut self.budget, self.before.meter)?
         } else if request.revision > 0 {
-            range::answer(&self.before, request, count, &mut self.budget)?
+            range::answer(&Visible::of(&self.before), request, count, &mut self.budget)?
         } else {
             let (keys, budget) = self.now();
             range::answer(&keys, request, count, budget)?
@@ -149,7 +184,10 @@ impl<K: Keys> Evaluation<'_, K> {
         let mod_revision = revision(self.next_index());
         let (key, ordinal) = (&request.key, self.effects.len() as u32);
         let (keys, budget) = self.now();
-        let (old, previous) = find(&keys, key, |row| (row.meta, Previous::of(row)))?.unzip();
+        let describe = |row: Row<'_>| (row.meta, Previous::of(row, row.hidden_at(keys.clears)));
+        let (replaced, previous) = find(&keys.keys, key, describe)?.unzip();
+        // A hidden row is replaced like any other, but its key begins anew.
+        let old = replaced.filter(|_| !previous.as_ref().is_some_and(Previous::was_hidden));
         if old.is_none() && (request.ignore_value || request.ignore_lease) {
             return Err(Refusal::KeyNotFound);
         }
@@ -173,7 +211,7 @@ impl<K: Keys> Evaluation<'_, K> {
         };
         let content = Some((meta, value));
         self.effects.push(Effect { table: Table::Keys, key: key.clone(), content, previous });
-        if let Some(old) = old.filter(|old| old.lease != meta.lease) {
+        if let Some(old) = replaced.filter(|old| old.lease != meta.lease) {
             self.effects.extend(detach(key, old));
         }
         let id = ValueId { index: self.next_index(), ordinal: self.effects.len() as u32 };
@@ -182,25 +220,71 @@ impl<K: Keys> Evaluation<'_, K> {
     }
 
     fn delete(&mut self, request: &DeleteRangeRequest) -> Result<DeleteRangeResponse, Refusal> {
+        let span = Span::new(&request.key, &request.range_end);
+        let hides = self.hiding.is_some() && !request.range_end.is_empty();
         let (mut effects, mut prev_kvs, mut deleted) = (Vec::new(), Vec::new(), 0);
         let (keys, budget) = self.now();
-        keys.scan(Table::Keys, Span::new(&request.key, &request.range_end), &mut |row| {
-            let deletion = effects.len();
-            effects.extend(remove_key(row));
-            deleted += 1;
-            if request.prev_kv {
-                budget.take(ROW_OVERHEAD_BYTES + row.key.len() + row.meta.value_len)?;
-                prev_kvs.push(row.meta.key_value(effects[deletion].key.clone(), row.load(&keys)?));
-            }
-            Ok(())
-        })?;
-        // A copy of a large delete's effects would take 30 MB.
-        if self.effects.is_empty() {
-            self.effects = effects;
-        } else {
-            self.effects.append(&mut effects);
+        if request.prev_kv || !hides {
+            keys.scan(Table::Keys, span, &mut |row| {
+                if !hides {
+                    effects.extend(remove_key(row, None));
+                }
+                deleted += 1;
+                if request.prev_kv {
+                    budget.take(ROW_OVERHEAD_BYTES + row.key.len() + row.meta.value_len)?;
+                    prev_kvs.push(row.meta.key_value(row.key.to_vec().into(), row.load(&keys)?));
+                }
+                Ok(())
+            })?;
+        }
+        self.effects.append(&mut effects);
+        if hides {
+            deleted = self.hide(request)?;
         }
         Ok(DeleteRangeResponse { header: Some(self.header()), deleted, prev_kvs })
+    }
+
+    /// Deletes a range by a [`Clear`], and returns the number of its keys.
+    fn hide(&mut self, request: &DeleteRangeRequest) -> Result<i64, Refusal> {
+        let span = Span::new(&request.key, &request.range_end);
+        let hiding = self.hiding.as_mut().expect("the range was surveyed");
+        self.effects[hiding.followed..].iter().for_each(|effect| hiding.survey.follow(effect));
+        let deleted = hiding.survey.delete(span);
+        // A clear hides only the rows of earlier entries.
+        let (mut older, mut listed) = (deleted, Vec::new());
+        for (key, latest) in self.own.within(Table::Keys, span, self.before.meter)? {
+            if let Some((meta, value)) = &latest.content {
+                listed.extend(remove_key(Row::new(Table::Keys, key, *meta, value), None));
+                older -= 1;
+            }
+        }
+        hiding.followed = self.effects.len() + usize::from(older > 0) + listed.len();
+        if older > 0 {
+            self.begin_clear(request)?;
+        }
+        self.effects.append(&mut listed);
+        Ok(deleted)
+    }
+
+    fn begin_clear(&mut self, request: &DeleteRangeRequest) -> Result<(), Refusal> {
+        let index = self.next_index();
+        let hiding = self.hiding.as_mut().expect("the range was surveyed");
+        let (key, range_end) = (request.key.clone(), request.range_end.clone());
+        let value = Clear { key, range_end, ..Clear::default() }.encode_to_vec();
+        if value.len() > CLEAR_BYTES_MAX {
+            return Err(Refusal::WriteTooLarge);
+        }
+        if hiding.clears.iter().count() >= OPEN_CLEARS_MAX {
+            let is_alone = self.before.clears().is_empty();
+            return Err(if is_alone { Refusal::WriteTooLarge } else { Refusal::TooManyClears });
+        }
+        // Two drafts may be made after the same entry, but then only one is adopted unless their spans are apart.
+        let id = ValueId { index, ordinal: self.effects.len() as u32 };
+        let name = [NAME_PREFIX, &self.at.0.to_be_bytes(), &id.ordinal.to_be_bytes(), &request.key]
+            .concat();
+        hiding.clears.write(index, &name, Some(&value)).expect("it was just encoded");
+        self.effects.push(Effect::set(Table::Clears, name.into(), value.into(), id));
+        Ok(())
     }
 
     fn txn(&mut self, txn: &TxnRequest) -> Result<TxnResponse, Refusal> {
@@ -213,18 +297,23 @@ impl<K: Keys> Evaluation<'_, K> {
         Ok(TxnResponse { header: Some(self.header()), ..response })
     }
 
+    fn holds(&self, compare: &Compare) -> Result<bool, Refusal> {
+        let verdict = self.hiding.as_ref().and_then(|it| it.survey.verdict(compare));
+        verdict.unwrap_or_else(|| compare::holds(&Visible::of(&self.before), compare))
+    }
+
     /// Chooses every branch before any operation runs: in etcd even a nested transaction's
     /// compares see the state before the outer one.
     fn plan(&self, txn: &TxnRequest, plan: &mut Plan) -> Result<bool, Refusal> {
         let mut succeeded = true;
         for compare in &txn.compare {
-            succeeded = succeeded && compare::holds(&self.before, compare)?;
+            succeeded = succeeded && self.holds(compare)?;
         }
         for op in ops(taken(txn, succeeded)) {
             match op {
                 Op::RequestPut(put) => {
                     let needs_key = put.ignore_value || put.ignore_lease;
-                    if needs_key && find(&self.before, &put.key, |_| ())?.is_none() {
+                    if needs_key && find(&Visible::of(&self.before), &put.key, |_| ())?.is_none() {
                         plan.bad_put.get_or_insert(Refusal::KeyNotFound);
                     } else if let Err(refusal) = lease::check_open(&self.before, put.lease) {
                         plan.bad_put.get_or_insert(refusal);

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Included, Unbounded};
 use std::ops::Range;
 
-use crate::{Span, Table};
+use tidemark_mutant::mutant;
+
+use crate::{Clear, Effect, Span, Table};
 
 /// The union of some spans.
 #[derive(Debug, Default, PartialEq)]
@@ -55,6 +57,21 @@ impl KeyRanges {
         })
     }
 
+    /// The ranges of all other keys. Some may be empty.
+    pub fn gaps(&self) -> impl Iterator<Item = Span<'_>> {
+        let starts = std::iter::once(&[][..]).chain(self.spans().filter_map(Span::end));
+        let ends = self.spans().map(|span| Some(span.start())).chain([None]);
+        let gap = |(start, end): (_, Option<_>)| {
+            end.map_or(Span::From(start), |end| Span::Between(start, end))
+        };
+        starts.zip(ends).map(gap)
+    }
+
+    fn overlaps(&self, span: Span<'_>) -> bool {
+        self.contains(span.start())
+            || self.first_start_from(span.start()).is_some_and(|start| span.contains(start))
+    }
+
     pub fn end_of_range_with(&self, key: &[u8]) -> Option<&End> {
         self.range_with(key).map(|(_, end)| end)
     }
@@ -66,6 +83,43 @@ impl KeyRanges {
 
     fn first_start_from(&self, key: &[u8]) -> Option<&[u8]> {
         self.ranges.range::<[u8], _>((Included(key), Unbounded)).next().map(|(start, _)| &start[..])
+    }
+}
+
+impl<'a> FromIterator<Span<'a>> for KeyRanges {
+    fn from_iter<I: IntoIterator<Item = Span<'a>>>(spans: I) -> Self {
+        let mut ranges = Self::default();
+        spans.into_iter().for_each(|span| ranges.insert(span));
+        ranges
+    }
+}
+
+/// All the rows that one entry changes or hides.
+#[derive(Debug)]
+pub(crate) struct Footprint {
+    pub listed: SortedKeys,
+    hidden: KeyRanges,
+}
+
+impl Footprint {
+    pub fn of(effects: &[Effect]) -> Self {
+        let clears: Vec<_> = effects.iter().filter_map(Effect::begun_clear).collect();
+        Self {
+            listed: SortedKeys::new(effects.iter().map(|effect| (effect.table, &effect.key[..]))),
+            hidden: clears.iter().map(Clear::span).collect(),
+        }
+    }
+
+    pub fn hides_rows(&self) -> bool {
+        !self.hidden.ranges.is_empty()
+    }
+
+    /// Whether the entry may matter to a request that names this span. Any attachment may lead to a hidden key.
+    pub fn overlaps(&self, (table, span): (Table, Span<'_>)) -> bool {
+        mutant!(EvaluatePastClear => return self.listed.overlaps((table, span)));
+        self.listed.overlaps((table, span))
+            || (table == Table::Keys && self.hidden.overlaps(span))
+            || (table == Table::Attachments && self.hides_rows())
     }
 }
 

@@ -5,7 +5,7 @@ use tidemark_etcd::pb::KeyValue;
 use tidemark_log::Index;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Cost, Meter, Refusal, Span, Table};
+use crate::{Clears, Cost, Meter, Refusal, Span, Table};
 
 /// Whether a key or a value of this length is *long*. This is a part of the stored formats.
 ///
@@ -98,6 +98,11 @@ impl<'a> Row<'a> {
         Self { key, meta, value: (!is_blob).then_some(value) }
     }
 
+    /// The entry of the large delete that has hidden this row of [`Table::Keys`], if one has.
+    pub(crate) fn hidden_at(&self, clears: &Clears) -> Option<Index> {
+        clears.hidden_at(self.key, self.meta.value_id().index)
+    }
+
     /// The value of this row of `keys`.
     pub(crate) fn load(&self, keys: &impl Keys) -> Result<Bytes, Refusal> {
         match self.value {
@@ -114,6 +119,10 @@ pub type Visitor<'v> = dyn FnMut(Row<'_>) -> Result<(), Refusal> + 'v;
 pub trait Keys {
     /// Shows `visit` every row of `table` in `span`, in ascending order.
     fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal>;
+
+    /// The large deletes that hide some of these rows. Scans and counts include such rows, unless they go through
+    /// [`Visible`](crate::Visible). The clears may lag behind the sweeps, whose rows are gone anyway.
+    fn clears(&self) -> &Clears;
 
     /// Like [`Self::scan`], and charges `meter` for the work that `visit` does not see, such as
     /// stepping over tombstones.
@@ -172,6 +181,10 @@ impl<K: Keys> Keys for &K {
         visit: &mut Visitor<'_>,
     ) -> Result<(), Refusal> {
         K::scan_charging_skips(self, table, span, meter, visit)
+    }
+
+    fn clears(&self) -> &Clears {
+        K::clears(self)
     }
 
     fn count(&self, span: Span<'_>) -> Result<Option<u64>, Refusal> {

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, HashMap};
 use bytes::Bytes;
 use tidemark_log::Index;
 
-use crate::{Cost, Effect, Keys, Meta, Meter, Refusal, Row, Span, Table, Visitor};
+use crate::{Clears, Cost, Effect, Keys, Meta, Meter, Refusal, Row, Span, Table, Visitor};
 
 /// Checking whether this many keys are in a span costs about as much as visiting one row.
 const CHECKS_PER_ROW: usize = 32;
@@ -200,6 +200,10 @@ impl<K: Keys, C: Changes> Keys for Layered<'_, K, C> {
             })?;
         }
         Ok(Some(count))
+    }
+
+    fn clears(&self) -> &Clears {
+        self.below.clears()
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {

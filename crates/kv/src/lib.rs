@@ -14,7 +14,7 @@
 //!    changed rows are among the node's [`RecentRows`] at once, and reach the store later.
 //!
 //! All work is charged to a [`Meter`]. A write that costs more than the sequencer has time for is
-//! evaluated on another thread instead, as a [`Draft`].
+//! evaluated on another thread instead, as a [`Draft`]. One that deletes many keys only hides them, with a [`Clear`].
 //!
 //! A request that cannot write needs only [`read`] and a view, and any node can evaluate it. The
 //! revision of a write is its log index, and earlier ones are read from the view's [`History`].
@@ -26,6 +26,7 @@ mod authorise;
 mod budget;
 mod changed_rows;
 mod chunks;
+mod clears;
 mod commands;
 mod compare;
 mod conflicts;
@@ -57,6 +58,7 @@ mod request;
 mod response;
 mod sequencer;
 mod span;
+mod survey;
 mod table;
 #[cfg(any(test, feature = "test-util"))]
 pub mod testing;
@@ -66,12 +68,14 @@ mod txn;
 mod unstored;
 mod validate;
 mod view;
+mod visible;
 mod writes;
 
 pub use authorise::changes_policy;
 pub use budget::RESPONSE_BYTES_MAX;
+pub use clears::{Clear, Clears};
 pub use commands::compact::{COMPACTED_KEY, compacted_in};
-pub use commands::{Command, Compacted, GetCompacted, lease, users};
+pub use commands::{Command, Compacted, GetCompacted, lease, sweep, users};
 pub use context::{Context, LeaderTime};
 pub use draft::Draft;
 pub use draft_reply::DraftReply;
@@ -82,6 +86,7 @@ pub use heading::Heading;
 pub use keys::{Keys, Meta, Row, ValueId, Visitor, is_long, revision};
 pub use memory::MemoryState;
 pub use meter::{Cancellation, Cost, Meter};
+pub use past::Past;
 pub use prefetch::{Prefetched, prefetch};
 pub use progress::{HASH_INTERVAL, Progress};
 pub use range::NOT_COUNTED;
@@ -95,4 +100,5 @@ pub use sequencer::{DraftTicket, Outcome, ReadTicket, Sequencer, Turn};
 pub use span::Span;
 pub use table::{Table, attachment_key};
 pub use view::{History, Undo, UndoCursor, View};
+pub use visible::Visible;
 pub use writes::{Content, Membership, Opening, Write, Writes, writes_of};

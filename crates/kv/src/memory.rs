@@ -9,7 +9,7 @@ use tidemark_log::{Entry, Index, Position};
 
 use crate::auth::Policy;
 use crate::{
-    History, Keys, Membership, Meta, Opening, Progress, Refusal, Row, Span, Table, Undo,
+    Clears, History, Keys, Membership, Meta, Opening, Progress, Refusal, Row, Span, Table, Undo,
     UndoCursor, UnreadableEffects, ValueId, View, Visitor, Write, is_long, writes_of,
 };
 
@@ -19,6 +19,7 @@ type Rows = BTreeMap<Bytes, (Meta, Bytes)>;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MemoryState {
     tables: Arc<[Rows; Table::ALL.len()]>,
+    clears: Clears,
     undo_records: Chunks<Undo>,
     /// Every long value that a key has ever had.
     long_values: Chunks<(ValueId, Bytes)>,
@@ -35,7 +36,9 @@ impl MemoryState {
         for entry in entries {
             let mut writes = writes_of(entry);
             for write in &mut writes {
-                self.write(write?);
+                let write = write?;
+                write.update_clears(entry.index, &mut self.clears)?;
+                self.write(write);
             }
             self.progress.advance(writes);
         }
@@ -87,6 +90,10 @@ impl Keys for MemoryState {
     fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
         let mut rows = self.tables[table as usize].range::<[u8], _>(span.bounds());
         rows.try_for_each(|(key, (meta, value))| visit(Row::new(table, key, *meta, value)))
+    }
+
+    fn clears(&self) -> &Clears {
+        &self.clears
     }
 
     fn value(&self, key: &[u8], _: Meta) -> Result<Bytes, Refusal> {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::budget::ROW_OVERHEAD_BYTES;
-use crate::{Keys, Meta, Meter, Refusal, Span, Table, Visitor};
+use crate::{Clears, Keys, Meta, Meter, Refusal, Span, Table, Visitor};
 
 /// Keys whose every use is charged to a meter.
 pub(crate) struct Metered<'a, K> {
@@ -23,6 +23,10 @@ impl<K: Keys> Keys for Metered<'_, K> {
 
     fn count(&self, span: Span<'_>) -> Result<Option<u64>, Refusal> {
         self.keys.count_charging(span, self.meter)
+    }
+
+    fn clears(&self) -> &Clears {
+        self.keys.clears()
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {

@@ -7,7 +7,7 @@ use tidemark_log::Index;
 
 use crate::changed_rows::{Change, ChangedRows};
 use crate::layer::{Latest, Layer, Layered};
-use crate::{Cost, Effect, Keys, Meta, Meter, Refusal, Row, Span, Table, Visitor};
+use crate::{Clears, Cost, Effect, Keys, Meta, Meter, Refusal, Row, Span, Table, Visitor};
 
 /// Checking whether this many keys are in a span costs about as much as visiting one row.
 const CHECKS_PER_ROW: usize = 32;
@@ -110,6 +110,10 @@ impl<K: Keys> Keys for Overlaid<'_, K> {
             _ => Layered { above: &overlay.ordered, below }
                 .scan_charging_skips(table, span, meter, visit),
         }
+    }
+
+    fn clears(&self) -> &Clears {
+        self.below.clears()
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {

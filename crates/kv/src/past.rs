@@ -19,11 +19,13 @@ use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
 use crate::budget::{ByteBudget, ROW_OVERHEAD_BYTES};
+use crate::commands::sweep::Ended;
 use crate::metered::Metered;
 use crate::range::{self, Count};
+use crate::visible::{Visible, count_around};
 use crate::{
-    Cost, History, Keys, Meta, Meter, Previous, Refusal, Row, Span, Table, Undo, View, Visitor,
-    is_long, revision,
+    Clear, Clears, Cost, History, Keys, Meta, Meter, Previous, Refusal, Row, Span, Table, Undo,
+    View, Visitor, is_long, revision,
 };
 
 /// Answers the ranges that name an earlier revision than the one at which their request is evaluated.
@@ -49,10 +51,10 @@ impl<V: View> PastRanges for V {
         match at.cmp(&self.applied().index) {
             Ordering::Less => {
                 let keys = Past::new(self, at)?;
-                range::answer(&Metered { keys, meter }, request, count, budget)
+                range::answer(&Visible::of(&Metered { keys, meter }), request, count, budget)
             }
             Ordering::Equal => {
-                range::answer(&Metered { keys: self, meter }, request, count, budget)
+                range::answer(&Visible::of(&Metered { keys: self, meter }), request, count, budget)
             }
             // Only a prefetch asks this. The next attempt is a draft, which waits for the store.
             Ordering::Greater => Err(Refusal::Contended),
@@ -85,10 +87,12 @@ impl PastRanges for PastAnswers {
 }
 
 /// The keys of `present` as they were at the entry `at`.
-struct Past<'a, V> {
+pub struct Past<'a, V> {
     present: &'a V,
     history: &'a dyn History,
     at: Index,
+    /// Those of the present clears that had begun by then.
+    clears: Clears,
 }
 
 impl<'a, V: View> Past<'a, V> {
@@ -96,13 +100,17 @@ impl<'a, V: View> Past<'a, V> {
     ///
     /// Entry 8 freed a slot that entry 3 had sold, and that undo record is gone. A read at revision 5 would
     /// show the slot as free.
-    fn new(present: &'a V, at: Index) -> Result<Self, Refusal> {
+    pub fn new(present: &'a V, at: Index) -> Result<Self, Refusal> {
         let history = present.history().ok_or(Refusal::BelowFloor)?;
-        mutant!(ReadBelowFloor => return Ok(Self { present, history, at }));
+        let clears = present.clears().only(|clear| {
+            mutant!(HideRowsInThePast => return true);
+            clear.hidden_at <= at.0
+        });
+        mutant!(ReadBelowFloor => return Ok(Self { present, history, at, clears }));
         if at < history.floor() {
             return Err(Refusal::BelowFloor);
         }
-        Ok(Self { present, history, at })
+        Ok(Self { present, history, at, clears })
     }
 
     /// Shows the row in a key's first undo record after `at`, if the key had it by then.
@@ -158,8 +166,23 @@ impl<V: View> Keys for Past<'_, V> {
         show_undone_before(None, visit)
     }
 
+    /// A stored count includes the rows that were hidden then, even if they have been swept since.
+    ///
+    /// A voyage is deleted at 10 and swept at 12. A page at revision 11 would be empty, and count all its bookings.
     fn count_charging(&self, span: Span<'_>, meter: &Meter<'_>) -> Result<Option<u64>, Refusal> {
-        self.history.count_at(span, self.at, meter)
+        mutant!(CountRowsHiddenThen => return self.history.count_at(span, self.at, meter));
+        let ended = Ended::of(self.present)?.clears;
+        let ended = ended.iter().filter(|it| (it.hidden_at..it.ended_at).contains(&self.at.0));
+        count_around(
+            span,
+            ended.chain(self.clears.iter().map(|(_, clear)| clear)).map(Clear::span),
+            |span| self.history.count_at(span, self.at, meter),
+            |span, visit| Metered { keys: self, meter }.scan(Table::Keys, span, visit),
+        )
+    }
+
+    fn clears(&self) -> &Clears {
+        &self.clears
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {

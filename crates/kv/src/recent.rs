@@ -17,7 +17,9 @@ use crate::changed_rows::{Change, ChangedRows, bytes_for, try_changes_in};
 use crate::layer::{Changes, Latest, Layer, Layered};
 use crate::prefetch::Needs;
 use crate::unstored::{Runs, Unstored};
-use crate::{Cost, History, Keys, Meta, Meter, Refusal, Request, Span, Table, View, Visitor, kind};
+use crate::{
+    Clears, Cost, History, Keys, Meta, Meter, Refusal, Request, Span, Table, View, Visitor, kind,
+};
 
 /// An entry that changes more keys than this is left to the store: there is no time for it here.
 const ENTRY_KEYS_MAX: usize = 512;
@@ -121,7 +123,8 @@ impl RecentRows {
             let is_whole = kind::is_known(entry.kind)
                 && try_changes_in(effects).all(|change| {
                     changes.extend(change);
-                    change.is_some_and(may_be_recent) && changes.len() <= ENTRY_KEYS_MAX
+                    change.is_some_and(|it| may_be_recent(it) && !begins_clear(it, effects))
+                        && changes.len() <= ENTRY_KEYS_MAX
                 });
             if !is_whole || rows.bytes() + bytes_for(effects.len(), changes.len()) > *bytes_max {
                 return added;
@@ -165,6 +168,15 @@ impl RecentRows {
 fn may_be_recent(change: Change) -> bool {
     mutant!(ReadUnderOldPolicy => return true);
     change.table != Table::Auth
+}
+
+/// An entry that begins a clear is left to the store, which alone knows the clears.
+///
+/// Entry 10 deletes a voyage. A read that laid it over a store at 9 would show the bookings at revision 10.
+fn begins_clear(change: Change, payload: &[u8]) -> bool {
+    mutant!(ShowRowsPastClear => return false);
+    change.table == Table::Clears
+        && change.place.effect_in(Index(0), payload).begun_clear().is_some()
 }
 
 /// The recent rows of one request's keys. It can go to another thread.
@@ -271,6 +283,10 @@ impl<K: Keys> Keys for Patched<'_, K> {
         self.keys.count_charging(span, meter)
     }
 
+    fn clears(&self) -> &Clears {
+        self.keys.clears()
+    }
+
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
         self.keys.value(key, meta)
     }
@@ -301,6 +317,10 @@ struct NoKeys;
 impl Keys for NoKeys {
     fn scan(&self, _: Table, _: Span<'_>, _: &mut Visitor<'_>) -> Result<(), Refusal> {
         unreachable!("a complete patch has a row for each key")
+    }
+
+    fn clears(&self) -> &Clears {
+        Clears::NONE
     }
 
     fn value(&self, _: &[u8], _: Meta) -> Result<Bytes, Refusal> {

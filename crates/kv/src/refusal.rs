@@ -118,6 +118,8 @@ pub enum Refusal {
     InvalidManagement,
     #[error("tidemark: a name may have at most {NAME_BYTES_MAX} bytes; not applied")]
     NameTooLong,
+    #[error("tidemark: too many large deletes are still being swept; not applied. Try again later")]
+    TooManyClears,
 }
 
 impl Refusal {
@@ -167,6 +169,7 @@ impl Refusal {
         Self::PermissionNotGranted,
         Self::InvalidManagement,
         Self::NameTooLong,
+        Self::TooManyClears,
     ];
 
     /// The number of the gRPC status code.
@@ -198,7 +201,9 @@ impl Refusal {
             | Self::NameTooLong
             | Self::WriteTooLarge => INVALID_ARGUMENT,
             Self::LeaseNotFound => NOT_FOUND,
-            Self::RangeTooLarge | Self::NoSpace | Self::TooCostly => RESOURCE_EXHAUSTED,
+            Self::RangeTooLarge | Self::NoSpace | Self::TooCostly | Self::TooManyClears => {
+                RESOURCE_EXHAUSTED
+            }
             Self::PastRevision
             | Self::BelowFloor
             | Self::FutureRevision

@@ -36,9 +36,10 @@ use crate::changed_rows::{Change, changes_in};
 use crate::chunks::Chunks;
 use crate::conflicts::Conflicts;
 use crate::context::Context;
+use crate::draft::DraftEffects;
 use crate::entry::Encoder;
-use crate::evaluate::evaluate;
-use crate::key_set::SortedKeys;
+use crate::evaluate::{evaluate, evaluate_surveyed};
+use crate::key_set::Footprint;
 use crate::layer::Layered;
 use crate::overlay::Overlay;
 use crate::prefetch::{Lists, Needs, Prepared, Rows, have_one_length};
@@ -48,7 +49,7 @@ use crate::{
 };
 
 /// An entry that changes more keys than this is a bulk entry: there is no time to put them in the
-/// overlay. Tests use a few keys only.
+/// overlay. So is one that hides rows. Tests use a few keys only.
 const OVERLAID_KEYS_MAX: usize = if cfg!(test) { 3 } else { 512 };
 
 /// The right to have one draft adopted. Hand it back to [`Sequencer::adopt`] or
@@ -147,12 +148,13 @@ pub struct Sequencer {
     context: Context,
     applied: Index,
     last_write: Index,
+    last_clear: Index,
     overlay: Overlay,
     policy: SequencedPolicy,
     /// How many tickets are outstanding for each applied index, oldest first.
     tickets: VecDeque<(Index, usize)>,
     /// The keys of the bulk entries that a view may lack, oldest first.
-    bulk: VecDeque<(Index, SortedKeys)>,
+    bulk: VecDeque<(Index, Footprint)>,
     /// The outstanding drafts, by the numbers of their tickets.
     drafts: Vec<(u64, Conflicts)>,
     drafts_begun: u64,
@@ -172,6 +174,7 @@ impl Sequencer {
             context: Context::default(),
             applied,
             last_write: applied,
+            last_clear: Index(0),
             overlay: Overlay::new(),
             policy: SequencedPolicy::default(),
             tickets: VecDeque::new(),
@@ -270,7 +273,7 @@ impl Sequencer {
         }
         let request = request()?;
         let is_hidden =
-            |keys: &SortedKeys| Needs::of(&request).attachments().any(|it| keys.overlaps(it));
+            |keys: &Footprint| Needs::of(&request).attachments().any(|it| keys.overlaps(it));
         if self.bulk.iter().any(|(_, keys)| is_hidden(keys)) {
             return Err(Refusal::Stale);
         }
@@ -427,6 +430,11 @@ impl Sequencer {
         self.end_draft(&ticket);
     }
 
+    /// The last entry of this term that hides rows, or zero.
+    pub fn last_clear(&self) -> Index {
+        self.last_clear
+    }
+
     /// How many bulk entries have yet to be applied.
     pub fn bulk_entries(&self) -> usize {
         self.bulk.len()
@@ -451,24 +459,26 @@ impl Sequencer {
         }
         let (effects, mut response) = std::mem::replace(&mut draft.outcome, Err(Refusal::Stale))?;
         response.adopted_after = saw;
-        match effects.keys.len() {
-            0 => return Ok(Outcome::Read { response, saw }),
-            1..=OVERLAID_KEYS_MAX => {
-                self.lay_over(
-                    index,
-                    &effects.payload,
-                    &changes_in(&effects.payload).collect::<Vec<_>>(),
-                );
-            }
-            _ => {
-                for (_, conflicts) in &mut self.drafts {
-                    conflicts.record_bulk(index, &effects.keys);
-                }
-                self.bulk.push_back((index, effects.keys));
-                self.last_write = index;
-            }
+        Ok(self.conclude_draft(response, effects, index))
+    }
+
+    /// Makes `effects`, if there are any, the entry at `index`.
+    fn conclude_draft(
+        &mut self,
+        response: DraftReply,
+        DraftEffects { payload, keys }: DraftEffects,
+        index: Index,
+    ) -> Outcome<DraftReply> {
+        if keys.listed.len() <= OVERLAID_KEYS_MAX && !keys.hides_rows() {
+            return self.conclude(response, (keys.listed.len() > 0).then_some(payload), index);
         }
-        Ok(Outcome::Write { effects: effects.payload, response })
+        for (_, conflicts) in &mut self.drafts {
+            conflicts.record_bulk(index, &keys);
+        }
+        self.last_clear = if keys.hides_rows() { index } else { self.last_clear };
+        self.bulk.push_back((index, keys));
+        self.last_write = index;
+        Outcome::Write { effects: payload, response }
     }
 
     fn evaluate_again(
@@ -480,33 +490,30 @@ impl Sequencer {
         reply_bytes_max: usize,
     ) -> Result<Outcome<DraftReply>, Refusal> {
         let saw = Index(index.0 - 1);
-        let (Some(rows), Some(changes)) = (&draft.rows, conflicts.changes_since(draft.at)) else {
-            // A request that names too much is not helped by another attempt.
-            return Err(match draft.outcome {
-                Err(Refusal::RangeTooLarge) => Refusal::RangeTooLarge,
-                _ => Refusal::Contended,
-            });
+        let attempt = |rows: &Rows, changes, survey| {
+            let (keys, meter) =
+                (Layered { above: changes, below: rows }, Meter::new(Cost::SEQUENCER_MAX));
+            let outcome =
+                evaluate_surveyed((&keys, survey), rows.past(), saw, request, self.context, &meter);
+            Some(outcome).filter(|it| !matches!(it, Err(Refusal::TooCostly)))
         };
-        let keys = Layered { above: changes, below: rows };
-        let (response, effects) = match evaluate(
-            &keys,
-            rows.past(),
-            saw,
-            request,
-            self.context,
-            &Meter::new(Cost::SEQUENCER_MAX),
-        ) {
-            Err(Refusal::TooCostly) => Err(Refusal::Contended),
-            outcome => outcome,
-        }?;
+        let listed = || attempt(draft.rows.as_ref()?, conflicts.changes_since(draft.at)?, None);
+        let surveyed = || {
+            let (survey, rows) = draft.surveyed.as_ref()?;
+            let (survey, changes) = conflicts.survey_since(survey, draft.at)?;
+            attempt(rows, changes, Some(survey))
+        };
+        // A request that names too much is not helped by another attempt.
+        let (response, effects) = listed().or_else(surveyed).ok_or(match draft.outcome {
+            Err(Refusal::RangeTooLarge) => Refusal::RangeTooLarge,
+            _ => Refusal::Contended,
+        })??;
         let bytes = response.encoded_len();
         if bytes > reply_bytes_max {
             return Ok(Outcome::ReplyTooLarge { bytes });
         }
-        // Its receipt is added later, so the response is of no use here.
-        let heading = (Heading::default(), ResponseRef { revision: 0, body: &[] });
-        let payload = encode(&mut self.chunks, heading, &effects, index, self.entry_bytes_max)?;
-        Ok(self.conclude(DraftReply::new(response, saw), payload, index))
+        let effects = DraftEffects::new(&effects, saw, self.entry_bytes_max)?;
+        Ok(self.conclude_draft(DraftReply::new(response, saw), effects, index))
     }
 
     /// Makes `payload`, if there is one, the entry at `index`.

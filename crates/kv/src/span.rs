@@ -30,6 +30,23 @@ impl<'a> Span<'a> {
         start
     }
 
+    /// The key before which a range ends, if it is bounded.
+    pub fn end(self) -> Option<&'a [u8]> {
+        if let Self::Between(_, end) = self { Some(end) } else { None }
+    }
+
+    /// The keys that are in both sets, if there are any.
+    pub fn overlap(self, other: Self) -> Option<Self> {
+        if let (Self::Key(key), span) | (span, Self::Key(key)) = (self, other) {
+            return span.contains(key).then_some(Self::Key(key));
+        }
+        let start = self.start().max(other.start());
+        match self.end().into_iter().chain(other.end()).min() {
+            Some(end) => (start < end).then_some(Self::Between(start, end)),
+            None => Some(Self::From(start)),
+        }
+    }
+
     /// Whether `key` is in the set.
     pub fn contains(self, key: &[u8]) -> bool {
         match self {

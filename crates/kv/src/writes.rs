@@ -8,7 +8,8 @@ use tidemark_log::{Entry, Index, Term};
 
 use crate::auth::Policy;
 use crate::{
-    Effect, Effects, Meta, Previous, Table, Undo, UnreadableEffects, ValueId, is_long, kind, link,
+    Clears, Effect, Effects, Meta, Previous, Table, Undo, UnreadableEffects, ValueId, is_long,
+    kind, link,
 };
 
 /// One change to a state.
@@ -32,6 +33,18 @@ impl Write {
         if let Self::Row(Table::Auth, key, content) = self {
             policy.apply(key, content.as_ref().map(|it| &it.value[..]));
         }
+    }
+
+    /// Keeps a state's `clears` equal to its rows, to which the entry at `index` makes this write.
+    #[inline]
+    pub fn update_clears(
+        &self,
+        index: Index,
+        clears: &mut Clears,
+    ) -> Result<(), UnreadableEffects> {
+        let Self::Row(Table::Clears, name, content) = self else { return Ok(()) };
+        let value = content.as_ref().map(|it| &it.value[..]);
+        clears.write(index, name, value).ok_or(UnreadableEffects(index))
     }
 }
 
@@ -73,7 +86,14 @@ pub fn writes_of(entry: &Entry) -> Writes<'_> {
         kind::EMPTY => Some(Write::Opening(Opening { term, hash: link::hash_of(entry) })),
         _ => None,
     };
-    Writes { entry, effects: Effects::of(entry).enumerate(), next, undo: None, checks: 0 }
+    Writes {
+        entry,
+        effects: Effects::of(entry).enumerate(),
+        next,
+        undo: None,
+        put: None,
+        checks: 0,
+    }
 }
 
 /// The writes of one entry.
@@ -85,6 +105,8 @@ pub struct Writes<'a> {
     next: Option<Write>,
     /// The last effect's undo record, which does too.
     undo: Option<Undo>,
+    /// The last effect's row, if that replaces a hidden one.
+    put: Option<Write>,
     /// The sum of the checks of the long keys and values so far.
     checks: u64,
 }
@@ -99,12 +121,18 @@ impl<'a> Writes<'a> {
     fn row_of(&mut self, Effect { table, key, content, previous }: Effect, id: ValueId) -> Write {
         let replaced = previous.as_ref().map(Previous::value).filter(|(_, len)| is_long(*len));
         self.next = replaced.map(|(id, len)| Write::Garbage(id, len));
+        let was_hidden = previous.as_ref().is_some_and(Previous::was_hidden);
         self.undo = previous.and_then(|previous| undo_record(&key, previous, id.index));
         self.add_check(id, &key);
         let content = content.map(|(meta, value)| {
             let blob_check = self.add_check(id, &value).filter(|_| table == Table::Keys);
             Content { meta, value, blob_check }
         });
+        // The store counts each row of version 1 as one more key, so a hidden row is first deleted.
+        if was_hidden && content.is_some() {
+            self.put = Some(Write::Row(table, key.clone(), content));
+            return Write::Row(table, key, None);
+        }
         Write::Row(table, key, content)
     }
 
@@ -130,6 +158,9 @@ impl Iterator for Writes<'_> {
     fn next(&mut self) -> Option<Self::Item> {
         if let Some(write) = self.next.take().or_else(|| self.undo.take().map(Write::Undo)) {
             return Some(Ok(write));
+        }
+        if self.put.is_some() {
+            return self.put.take().map(Ok);
         }
         let (ordinal, effect) = self.effects.next()?;
         let id = ValueId { index: self.entry.index, ordinal: ordinal as u32 };

@@ -84,7 +84,7 @@ macro_rules! declare_mutants {
     };
 }
 
-declare_mutants! { [agreement calls disks histories leases ledger members rights store] }
+declare_mutants! { [agreement calls deletes disks histories leases ledger members rights store] }
 
 static ACTIVE_IN_PROCESS: OnceLock<Mutant> = OnceLock::new();
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_core::{AutoCompaction, Core, LogDirectory, Storage};
+use tidemark_core::{AutoCompaction, Core, LogDirectory, Storage, Sweeping};
 use tidemark_kv::Progress;
 use tidemark_log::{Found, Log, Loss, Position, Verdict};
 use tidemark_replica::{Identity, Start};
@@ -45,6 +45,7 @@ pub(crate) fn open(
     let replica_config = config.for_replica(fastrand::u64(..));
     let (mut core, log) = Core::boot(&mut directory, replica_config, config.for_core())?;
     core.expire_leases(config.tick());
+    core.add_chore(Sweeping::new(config.tick()));
     if let Some(retention) = config.auto_compaction_retention {
         core.add_chore(
             AutoCompaction::new(retention.div_duration_f64(config.tick()).ceil() as u64),

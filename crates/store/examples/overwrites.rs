@@ -54,6 +54,10 @@ impl Keys for OneRow<'_> {
         if row.meta.version == 0 { Ok(()) } else { visit(row) }
     }
 
+    fn clears(&self) -> &tidemark_kv::Clears {
+        tidemark_kv::Clears::NONE
+    }
+
     fn value(&self, _: &[u8], _: Meta) -> result::Result<Bytes, Refusal> {
         unreachable!("a put reads no value")
     }

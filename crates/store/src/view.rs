@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidemark_kv::auth::Policy;
 use tidemark_kv::{
-    Cost, History, Keys, Membership, Meta, Meter, Opening, Progress, Refusal, Row, Span, Table,
-    UndoCursor, View, Visitor,
+    Clears, Cost, History, Keys, Membership, Meta, Meter, Opening, Progress, Refusal, Row, Span,
+    Table, UndoCursor, View, Visitor,
 };
 use tidemark_log::{Index, Position};
 use tidemark_mutant::mutant;
@@ -67,6 +67,8 @@ struct Inner {
     undo_lacks_through: Index,
     renumbering: Arc<Renumbering>,
     policy: Policy,
+    /// A state whose clears cannot be read still opens, so that it can be mended. It shows no row.
+    clears: Result<Clears, StoreError>,
 }
 
 /// A view holds the horizon at its floor, and not at what it has applied.
@@ -90,6 +92,7 @@ impl StoreView {
         progress: Progress,
         renumbering: Arc<Renumbering>,
         policy: Policy,
+        clears: Result<Clears, StoreError>,
     ) -> Self {
         let retention = database.retention.lock();
         let (floor, undo_lacks_through) =
@@ -105,16 +108,29 @@ impl StoreView {
             undo_lacks_through,
             renumbering,
             policy,
+            clears,
         }))
     }
 
     /// Takes the first view of a database that has just been opened.
     pub(crate) fn first(database: Arc<Database>, progress: Progress) -> Result<Self, StoreError> {
-        let view = Self::new(database.clone(), progress, Arc::default(), Policy::default());
+        let view = Self::new(
+            database.clone(),
+            progress,
+            Arc::default(),
+            Policy::default(),
+            Ok(Clears::default()),
+        );
         let record = view.get(layout::RENUMBERING_KEY)?;
         let renumbering = Renumbering::decode(record.as_deref().unwrap_or_default());
         let renumbering = renumbering.ok_or_else(|| view.corrupt_record())?;
-        Ok(Self::new(database, progress, renumbering.into(), view.read_policy()?))
+        Ok(Self::new(
+            database,
+            progress,
+            renumbering.into(),
+            view.read_policy()?,
+            view.read_clears(),
+        ))
     }
 
     fn read_policy(&self) -> Result<Policy, StoreError> {
@@ -128,6 +144,22 @@ impl StoreView {
             policy.apply(row.key, row.value);
         }
         Ok(policy)
+    }
+
+    fn read_clears(&self) -> Result<Clears, StoreError> {
+        let (first, end) = (row_key(Table::Clears, &[]), table_end(Table::Clears));
+        let mut records = self.0.counted.records.cursor(&first, &end, Purpose::Background);
+        let mut clears = Clears::default();
+        while let Some((key, bytes)) = records.next()? {
+            let Row { key, meta, value } = self.row(key, bytes)?;
+            clears.write(meta.value_id().index, key, value).ok_or_else(|| self.corrupt_record())?;
+        }
+        Ok(clears)
+    }
+
+    /// Its clears, from which those of the next view are made.
+    pub(crate) fn known_clears(&self) -> Result<Clears, StoreError> {
+        self.0.clears.clone()
     }
 
     /// Whether a flush has replaced some of its memtables, or there are better counts.
@@ -221,6 +253,9 @@ impl Keys for StoreView {
         meter: &Meter<'_>,
         visit: &mut Visitor<'_>,
     ) -> Result<(), Refusal> {
+        if let Err(error) = &self.0.clears {
+            return Err(self.database().rocks.fail(error.clone()).into());
+        }
         let end = match span {
             Span::Key(key) => {
                 let key = row_key(table, key);
@@ -242,6 +277,10 @@ impl Keys for StoreView {
                 Step::End => return Ok(()),
             }
         }
+    }
+
+    fn clears(&self) -> &Clears {
+        self.0.clears.as_ref().unwrap_or(Clears::NONE)
     }
 
     fn count_charging(&self, span: Span<'_>, meter: &Meter<'_>) -> Result<Option<u64>, Refusal> {

@@ -179,6 +179,26 @@ impl Clients {
         }
     }
 
+    /// A delete of several slots, perhaps only if none of them has been overwritten often.
+    pub fn draw_large_delete(&self, id: CallId, rng: &mut Rng) -> Request {
+        let Request::Put(put) = self.draw_request(RequestKind::Put, id, rng) else {
+            unreachable!("that is its kind")
+        };
+        let receipt = PutRequest { key: RECEIPT.into(), prev_kv: false, ..put };
+        let (key, range_end) =
+            (Bytes::from(pick(rng, ["a", "b"])), Bytes::from(pick(rng, ["e", "g"])));
+        let is_new = Compare {
+            result: CompareResult::Less.into(),
+            target: CompareTarget::Version.into(),
+            key: key.clone(),
+            range_end: range_end.clone(),
+            target_union: Some(TargetUnion::Version(rng.i64(2..5))),
+        };
+        let delete = Op::RequestDeleteRange(DeleteRangeRequest { key, range_end, prev_kv: false });
+        let compare = if rng.bool() { vec![is_new] } else { vec![] };
+        txn(compare, vec![delete, Op::RequestPut(receipt)], vec![])
+    }
+
     /// A request of that kind for a random slot.
     pub fn draw_request(&self, kind: RequestKind, id: CallId, rng: &mut Rng) -> Request {
         let key = Bytes::from(vec![b'a' + rng.u8(..self.keys)]);

@@ -37,6 +37,9 @@ pub const FIRST_PAST_READING_SEED: u64 = 60_000;
 /// In as many seeds from this one on, the followers hear of each other's acknowledgements long before the leader.
 pub const FIRST_LATE_ACK_SEED: u64 = 1_000_000;
 
+/// From this seed until those with users, clients also delete ranges, which are hidden if they have three keys.
+pub const FIRST_CLEARING_SEED: u64 = 4_000_000;
+
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub seed: u64,
@@ -87,6 +90,10 @@ pub struct Plan {
 impl Plan {
     pub fn reads_the_past(&self) -> bool {
         self.seed >= FIRST_PAST_READING_SEED && (self.seed / 10_000).is_multiple_of(2)
+    }
+
+    pub fn has_clears(&self) -> bool {
+        (FIRST_CLEARING_SEED..SEEDS_WITH_USERS.start).contains(&self.seed)
     }
 
     /// A cluster with a healthy network and generous limits, for a scenario to start from.
@@ -159,6 +166,11 @@ impl Plan {
             extra_log_bytes: pick(rng, [0, 0, 0, 16 << 10]),
             unreadable_per_mille: pick(rng, [0, 0, 0, 50]),
         };
+        if plan.has_clears() {
+            let limits = Limits { entry_bytes_max: 1500, ..plan.limits };
+            let value_bytes_max = plan.value_bytes_max.min(300);
+            return Self { limits, value_bytes_max, keys: 6, costly_every: Some(2), ..plan };
+        }
         if seed / FIRST_LATE_ACK_SEED == 1 { plan.with_late_acks(rng) } else { plan }
     }
 

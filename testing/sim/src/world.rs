@@ -383,6 +383,12 @@ impl World {
             if self.plan.reads_the_past() && self.rng.bool() {
                 self.request_past(machine);
             }
+            if self.plan.has_clears() && self.rng.u8(..8) == 0 {
+                let id = self.calls.next_id();
+                let request = self.clients.draw_large_delete(id, &mut self.rng);
+                detail!("call {id} to n{machine}: a large delete");
+                self.call(machine, Operation::Kv(Arc::new(request)));
+            }
             let id = self.request(machine, kind);
             if let Some(patience) = Clients::draw_patience(&mut self.rng) {
                 self.schedule(machine, patience, Work::Cancel(id));

@@ -55,14 +55,18 @@ async fn a_write_that_sorts_large_values_deposes_nobody() {
 }
 
 #[tokio::test]
-async fn deletes_that_are_too_large_depose_nobody_and_smaller_ones_work() {
+async fn large_deletes_depose_nobody_and_only_one_of_them_finds_the_keys() {
     let (mut cluster, client, term) = cluster("--memory-limit 2GiB").await;
     attack::put_many_keys(&client, 100_000).await.unwrap();
     let delete = attack::delete_all_keys(1);
+    let mut counts = Vec::new();
     for outcome in join_all((0..64).map(|_| client.txn(&delete))).await {
-        assert_says(&outcome.unwrap_err().to_string(), "Split it into smaller writes");
+        let response = outcome.unwrap().responses.remove(0).response;
+        let Some(Response::ResponseDeleteRange(reply)) = response else { panic!("{response:?}") };
+        counts.extend((reply.deleted > 0).then_some(reply.deleted));
     }
-    assert_eq!(attack::delete_many_keys(&client, 100_000).await.unwrap(), 100_000);
+    assert_eq!(counts, [100_000]);
+    assert_eq!(attack::delete_many_keys(&client, 100_000).await.unwrap(), 0);
     assert_undisturbed(&mut cluster, term).await;
 }
 

@@ -30,6 +30,7 @@ mod history;
 mod hung_state;
 mod identity;
 mod init;
+mod large_deletes;
 mod last_copy;
 mod last_write;
 mod leases;

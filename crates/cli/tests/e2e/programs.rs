@@ -70,10 +70,7 @@ async fn etcdctl_mirrors_a_prefix_and_then_follows_it_through_a_change_of_leader
 }
 
 /// It takes a minute, whatever the server. Its verdict on the speed is left to the benchmarks.
-///
-/// A known issue: its last step deletes 9,000 keys of 276 bytes at once, which is more than one entry can hold.
 #[tokio::test]
-#[should_panic(expected = "the write changes too much for one log entry")]
 async fn etcdctl_checks_the_performance_without_an_error_and_cleans_up() {
     let cluster = Cluster::start(3, "").await;
     let at = cluster.endpoints();

@@ -8,7 +8,9 @@
 
 mod auto_compaction;
 mod schedule;
+mod sweeping;
 
 pub use self::auto_compaction::AutoCompaction;
-pub(crate) use self::schedule::Chores;
 pub use self::schedule::{Chore, Leading, Moment};
+pub(crate) use self::schedule::{Chores, body};
+pub use self::sweeping::Sweeping;

@@ -4,11 +4,12 @@
 
 use std::sync::Arc;
 
+use prost::Message;
 use slab::Slab;
 use tidemark_kv::Request;
 use tidemark_log::{Index, Term};
 
-use crate::call::{Allowance, Answer, ChoreId};
+use crate::call::{Allowance, Answer, ChoreId, Reply};
 
 /// What a chore is shown at a tick. To see any row, it makes a read.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,6 +31,8 @@ pub struct Leading {
     pub millis: u64,
     /// The last entry of this term that grants a lease, or zero.
     pub last_grant: Index,
+    /// The last entry of this term that hides rows, or zero.
+    pub last_clear: Index,
 }
 
 /// Background work of the leader.
@@ -52,6 +55,14 @@ pub trait Chore: Send {
 
     /// Takes the one answer to a request. A request is never forwarded to another leader.
     fn handle_answer(&mut self, request: &Request, answer: Answer);
+}
+
+/// The answer to a command, if that has succeeded.
+pub(crate) fn body<M: Message + Default>(answer: &Answer) -> Option<M> {
+    match answer {
+        Ok(Reply::Encoded(reply, _)) => reply.decode_body(),
+        _ => None,
+    }
 }
 
 struct Slot {

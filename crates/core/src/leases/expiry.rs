@@ -8,7 +8,6 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use prost::Message;
 use tidemark_kv::lease::{
     AdvanceClock, Close, Closed, Deadline, Due, Expire, FindDue, Revoke, Revoked,
 };
@@ -17,7 +16,7 @@ use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
 use crate::call::{Answer, Reply};
-use crate::chores::{Chore, Leading, Moment};
+use crate::chores::{Chore, Leading, Moment, body};
 use crate::failure::Failure;
 
 /// An election makes every lease later by up to this much, besides the time without a leader.
@@ -234,12 +233,5 @@ impl Round {
     fn note_failure(&mut self) {
         mutant!(SweepPastFailure => return);
         self.swept = None;
-    }
-}
-
-fn body<M: Message + Default>(answer: &Answer) -> Option<M> {
-    match answer {
-        Ok(Reply::Encoded(reply, _)) => reply.decode_body(),
-        _ => None,
     }
 }

@@ -123,7 +123,8 @@ impl Router {
     pub fn leading(&mut self, replica: &mut Replica) -> Option<Leading> {
         self.follow_term(replica);
         let (term, millis) = (replica.term(), self.stopwatch.millis());
-        replica.may_evaluate().then_some(Leading { term, millis, last_grant: self.last_grant })
+        let (last_grant, last_clear) = (self.last_grant, self.writes.last_clear());
+        replica.may_evaluate().then_some(Leading { term, millis, last_grant, last_clear })
     }
 
     pub fn reply_memory(&self) -> &ReplyMemory {

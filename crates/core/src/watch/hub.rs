@@ -17,11 +17,12 @@ use tidemark_etcd::pb::{ResponseHeader, WatchCreateRequest, WatchResponse};
 use tidemark_kv::Span;
 use tidemark_replica::WatchLimit;
 
+use super::cleared::Options;
 use super::index::Scope;
 use super::memory::Audience;
 use super::passes::{Notice, Passes};
 use super::reading::{Read, Wanted};
-use super::stream::{NO_ID, Options, Phase, Progress, Stream, Watcher, not_beyond};
+use super::stream::{NO_ID, Phase, Progress, Stream, Watcher, not_beyond};
 use super::turn::{Turn, response_at};
 use crate::failure::Failure;
 

@@ -138,7 +138,10 @@ impl ScopeIndex {
     /// Each cursor that has an event in `changes`, once.
     pub fn matching(&self, changes: &Changes) -> Vec<usize> {
         let groups = self.look_up_keys(changes).unwrap_or_else(|| {
-            let has_event = |group: &Group| !changes.within(group.scope.span()).is_empty();
+            let has_event = |group: &Group| {
+                let span = group.scope.span();
+                !changes.within(span).is_empty() || changes.clearing(span, 0).is_some()
+            };
             self.groups.iter().filter(|(_, group)| has_event(group)).map(|(id, _)| id).collect()
         });
         groups.into_iter().flat_map(|group| &self.groups[group].cursors).copied().collect()
@@ -147,7 +150,7 @@ impl ScopeIndex {
     /// Finds the groups of each key. It gives up if to look for the keys of each group is cheaper, as it is if a
     /// thousand ranges each have all of a thousand keys.
     fn look_up_keys(&self, changes: &Changes) -> Option<Vec<usize>> {
-        if self.groups.len() <= changes.events.len() {
+        if self.groups.len() <= changes.events.len() || !changes.clears.is_empty() {
             return None;
         }
         let mut groups = Vec::new();

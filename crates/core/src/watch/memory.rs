@@ -55,7 +55,10 @@ impl Memory {
         if self.by_first.contains_key(&changes.first) {
             return;
         }
-        self.digests.add(changes.first, changes.last, &changes.fingerprints);
+        // The keys of a clear have no fingerprints, so no watcher may skip it.
+        if changes.clears.is_empty() {
+            self.digests.add(changes.first, changes.last, &changes.fingerprints);
+        }
         self.by_first.insert(changes.first, Arc::clone(changes));
         let room = &mut self.rooms[audience as usize];
         room.firsts.push_back(changes.first);

@@ -11,9 +11,12 @@
 //! | `index` | Finds the watchers that a read concerns |
 //! | `passes` | Moves all watchers that are at one place in the log together |
 //! | `hub`, `stream` | Answer a client's requests, and decide what its stream is sent next |
-//! | `turn`, `previous` | Encode that, with previous values and in fragments |
+//! | `turn`, `previous`, `cleared` | Encode that, with previous values and the keys of large deletes, and in fragments |
 
 mod changes;
+mod cleared;
+#[cfg(test)]
+mod cleared_tests;
 mod digest;
 mod events;
 mod hub;

@@ -18,7 +18,7 @@ pub(super) enum Unserved {
     Failed(Failure),
 }
 
-fn failed(why: impl std::fmt::Display) -> Unserved {
+pub(super) fn failed(why: impl std::fmt::Display) -> Unserved {
     Unserved::Failed(unreadable(why))
 }
 

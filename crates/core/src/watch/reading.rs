@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidemark_kv::Effects;
-use tidemark_log::{Error, Index, Reader};
+use tidemark_log::{Entry, Error, Index, Reader};
 
 use super::changes::Changes;
 use super::events::Events;
@@ -63,12 +64,26 @@ impl Wanted {
         let payload_bytes: usize = entries.iter().map(|entry| entry.payload.len()).sum();
         *old_bytes += if log.is_old(Index(self.from)) { payload_bytes } else { 0 };
         let mut events = Events::with_capacity(payload_bytes + 64 * entries.len());
-        for event in entries.iter().flat_map(|entry| Effects::of(entry).events_and_previous()) {
-            let (event, previous) = event.map_err(unreadable)?;
-            events.encode(&event, previous.as_ref());
+        let mut clears = Vec::new();
+        for entry in &entries {
+            let mut begun = Vec::new();
+            for effect in Effects::of(entry) {
+                let effect = effect.map_err(unreadable)?;
+                begun.extend(effect.begun_clear());
+                if let Some((event, previous)) = effect.into_event(entry.index) {
+                    events.encode(&event, previous.as_ref());
+                }
+            }
+            if !begun.is_empty() {
+                // Copied, or it would keep the whole read alive.
+                let payload = Bytes::copy_from_slice(&entry.payload);
+                clears.push((Entry { payload, ..*entry }, begun));
+            }
         }
         let last = self.from + entries.len() as u64 - 1;
-        Ok(Read::Changes(Arc::new(Changes::new(self.from, last, events))))
+        let mut changes = Changes::new(self.from, last, events);
+        changes.clears = clears;
+        Ok(Read::Changes(Arc::new(changes)))
     }
 }
 

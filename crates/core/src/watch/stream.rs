@@ -9,9 +9,10 @@ use std::task::Waker;
 use tidemark_etcd::pb::ResponseHeader;
 use tidemark_mutant::mutant;
 
+use super::cleared::Options;
 use super::events::{Events, Replaced};
 use super::passes::Passes;
-use super::turn::{BATCH_BYTES, Response, Turn, compacted, response_at};
+use super::turn::{BATCH_BYTES, Cleared, Response, Source, Turn, compacted, response_at};
 use crate::failure::Failure;
 
 /// Stands for no watcher in a refusal, and for all of them in a report of progress.
@@ -20,6 +21,8 @@ pub(super) const NO_ID: i64 = -1;
 const TURN_WORK: usize = 8192;
 /// About the size of a response without its events.
 const HEADER_BYTES: usize = 48;
+/// What a response counts for whose events have yet to be read from the state. It is sent in pieces.
+const CLEARED_BYTES: usize = 1 << 10;
 
 /// The header for a watcher that has been sent everything up to revision `sent`, and no more.
 ///
@@ -27,16 +30,6 @@ const HEADER_BYTES: usize = 48;
 /// Node's and Java's clients resume after the last header that they saw, and would skip 10 to 90.
 pub(super) fn not_beyond(header: ResponseHeader, sent: u64) -> u64 {
     header.revision.cast_unsigned().min(sent)
-}
-
-/// What a client has asked for, apart from the keys.
-#[derive(Clone, Copy)]
-#[expect(clippy::struct_excessive_bools, reason = "they are the request's independent options")]
-pub(super) struct Options {
-    pub no_put: bool,
-    pub no_delete: bool,
-    pub prev_kv: bool,
-    pub fragment: bool,
 }
 
 /// The owner of a cursor.
@@ -268,8 +261,20 @@ impl Taking {
     fn gather(&mut self, cursor: usize, passes: &mut Passes<Watcher>) {
         let Watcher { id, options, .. } = passes.cursors[cursor].owner;
         let (mut events, mut through) = (Events::default(), 0);
-        while let Some((changes, revisions)) = passes.owed(cursor) {
-            let mut numbers = changes.within(passes.cursors[cursor].scope.span()).to_vec();
+        let mut cleared = None;
+        while let Some((changes, mut revisions)) = passes.owed(cursor) {
+            let scope = &passes.cursors[cursor].scope;
+            let (first, last) = (*revisions.start(), *revisions.end());
+            match changes.clearing(scope.span(), first).filter(|_| !options.no_delete) {
+                Some(entry) if entry.index.0 == first => {
+                    cleared = Some((first, Cleared::new(entry.clone(), scope.clone(), options)));
+                    passes.note_given(cursor, first);
+                    break;
+                }
+                Some(entry) => revisions = first..=last.min(entry.index.0 - 1),
+                None => {}
+            }
+            let mut numbers = changes.within(scope.span()).to_vec();
             self.work += 1 + numbers.len();
             numbers.retain(|it| {
                 let event = changes.events.get(*it as usize);
@@ -301,7 +306,7 @@ impl Taking {
                 break;
             }
         }
-        if events.len() == 0 {
+        if events.len() == 0 && cleared.is_none() {
             return;
         }
         let progress = &mut passes.cursors[cursor].owner.progress;
@@ -310,6 +315,13 @@ impl Taking {
         }
         self.turn.bytes += HEADER_BYTES;
         let may_fragment = options.fragment;
-        self.turn.responses.push(Response { watch_id: id, through, events, may_fragment });
+        let response = |through, source| Response { watch_id: id, through, source, may_fragment };
+        if events.len() > 0 {
+            self.turn.responses.push_back(response(through, Source::Log(events)));
+        }
+        if let Some((revision, cleared)) = cleared {
+            self.turn.bytes += CLEARED_BYTES;
+            self.turn.responses.push_back(response(revision, Source::State(Box::new(cleared))));
+        }
     }
 }

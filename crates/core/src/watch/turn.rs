@@ -2,16 +2,23 @@
 //!
 //! An event is never sent without a previous row that it has and that its watcher wants, since a client would take a
 //! change for a creation. The watcher is told "compacted" instead, and lists the keys again.
+//!
+//! The events of a large delete are one response too, or a client that resumed after the first part would miss the others. Such
+//! a turn takes many batches: as fragments, or else as one message that is first measured and then sent.
+
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use prost::Message;
 use prost::encoding::{WireType, encode_key, encode_varint, message};
 use tidemark_etcd::grpc;
 use tidemark_etcd::pb::{ResponseHeader, WatchResponse};
-use tidemark_kv::{Meta, RESPONSE_BYTES_MAX, View, is_long};
-use tidemark_log::{Index, Reader};
+use tidemark_kv::{MemoryState, Meta, RESPONSE_BYTES_MAX, View, is_long};
+use tidemark_log::{Entry, Index, Reader};
 
+use super::cleared::{Options, Piece, Place};
 use super::events::{Events, Replaced};
+use super::index::Scope;
 use super::previous::{PreviousValues, Unserved};
 use crate::failure::Failure;
 
@@ -19,6 +26,10 @@ use crate::failure::Failure;
 pub const BATCH_BYTES: usize = 256 << 10;
 /// A fragment has one event, or no more than this. Clients that ask for fragments take as much as they may send.
 const FRAGMENT_BYTES_MAX: usize = 1 << 20;
+/// The events of a large delete are read in pieces of this size. Tests use a few events only.
+const PIECE_BYTES: usize = if cfg!(test) { 100 } else { BATCH_BYTES };
+/// No gRPC client takes a larger message.
+const MESSAGE_BYTES_MAX: usize = i32::MAX as usize;
 /// The numbers of the fields `WatchResponse.events` and `Event.prev_kv`.
 const EVENTS_FIELD: u32 = 11;
 const PREV_KV_FIELD: u32 = 3;
@@ -34,30 +45,108 @@ pub(super) fn compacted(sent: WatchResponse, first: u64) -> WatchResponse {
     WatchResponse { canceled: true, compact_revision: first.cast_signed(), ..sent }
 }
 
-/// One watcher's events up to a revision, of which there is at least one. They have replaced rows only if it wants those.
+/// One watcher's events up to a revision.
 pub(super) struct Response {
     pub watch_id: i64,
     pub through: u64,
-    pub events: Events,
+    pub source: Source,
     pub may_fragment: bool,
+}
+
+/// Where a response's events come from.
+pub(super) enum Source {
+    /// There is at least one. They have replaced rows only if the watcher wants those.
+    Log(Events),
+    State(Box<Cleared>),
+}
+
+/// One watcher's events in an entry that begins a clear, and how far they have been sent.
+pub(super) struct Cleared {
+    entry: Entry,
+    scope: Scope,
+    options: Options,
+    place: Place,
+    /// The size of the events before `place`, until the message's length has been sent.
+    measured: Option<usize>,
+}
+
+/// Whether a response has been sent whole.
+#[derive(PartialEq)]
+enum Sent {
+    Partly,
+    Wholly,
+}
+
+impl Cleared {
+    pub fn new(entry: Entry, scope: Scope, options: Options) -> Self {
+        Self { entry, scope, options, place: Place::default(), measured: Some(0) }
+    }
+
+    /// Whether the client has a part of the response, so that nothing else can be sent before the rest.
+    fn has_begun(&self) -> bool {
+        self.measured.is_none()
+    }
+
+    /// Measures or sends the next piece.
+    fn step(
+        &mut self,
+        response: &WatchResponse,
+        values: &PreviousValues<'_, impl View>,
+        (body, frames): (&mut Body, &mut Vec<u8>),
+    ) -> Result<Sent, Unserved> {
+        let wanted = (self.scope.span(), self.options);
+        let piece = Piece::read((&self.entry, &self.place), wanted, values.state, PIECE_BYTES)?;
+        let sent = if piece.next.is_some() { Sent::Partly } else { Sent::Wholly };
+        let is_only_piece = self.place == Place::default() && sent == Sent::Wholly;
+        let is_message = self.options.fragment || is_only_piece;
+        let measured = self.measured.filter(|_| !is_message);
+        let mut long_value = |meta: Meta, replaced_at| match measured {
+            Some(_) => Ok(vec![0; meta.value_len].into()),
+            None => values.long_value(meta, replaced_at),
+        };
+        body.fill(&piece.events, &mut long_value).map_err(|(_, why)| why)?;
+        self.place = piece.next.unwrap_or_default();
+        self.measured = measured.map(|bytes| bytes + body.bytes.len());
+        match self.measured {
+            None if is_message => {
+                let response = WatchResponse { fragment: sent == Sent::Partly, ..response.clone() };
+                body.frame(response, self.options.fragment, frames);
+            }
+            None => frames.extend_from_slice(&body.bytes),
+            Some(bytes) if bytes + response.encoded_len() > MESSAGE_BYTES_MAX => {
+                return Err(Unserved::Before(self.entry.index + 1));
+            }
+            Some(bytes) if sent == Sent::Wholly => {
+                frames.push(0);
+                frames.extend(((response.encoded_len() + bytes) as u32).to_be_bytes());
+                response.encode(frames).expect("a vector grows as needed");
+                self.measured = None;
+                return Ok(Sent::Partly);
+            }
+            Some(_) => {}
+        }
+        Ok(sent)
+    }
 }
 
 /// What a stream is to be sent next.
 #[derive(Default)]
 pub struct Turn {
     pub(super) header: ResponseHeader,
-    pub(super) responses: Vec<Response>,
+    pub(super) responses: VecDeque<Response>,
     /// They follow the responses, and have no events.
     pub(super) reports: Vec<WatchResponse>,
     pub(super) bytes: usize,
 }
 
-/// An encoded turn.
+/// An encoded turn, or a part of one.
 pub struct Batch {
     /// The gRPC messages.
     pub frames: Vec<u8>,
     /// The watchers that these tell "compacted". The caller must cancel them before their stream's next turn.
     pub ended: Vec<i64>,
+    /// What is left of the turn. `frames` may then end within a message, so the stream must be sent nothing else first.
+    pub rest: Option<Box<Turn>>,
 }
 
 impl Turn {
@@ -68,7 +157,10 @@ impl Turn {
 
     /// How many bytes of previous values it reads for old events, which the caller should throttle.
     pub fn old_bytes(&self, log: &Reader) -> usize {
-        let all = self.responses.iter().map(|response| &response.events);
+        let all = self.responses.iter().filter_map(|response| match &response.source {
+            Source::Log(events) => Some(events),
+            Source::State(_) => None,
+        });
         let old = all.filter(|events| log.is_old(Index(events.get(0).revision)));
         old.flat_map(|events| (0..events.len()).map(|number| events.replaced(number).value_bytes()))
             .sum()
@@ -76,46 +168,73 @@ impl Turn {
 
     /// Encodes it, or gives it back if that takes a read of the disk.
     pub fn encode(self) -> Result<Batch, Self> {
-        if self.responses.iter().any(|response| response.events.replaces_a_long_value()) {
+        let needs_state = |response: &Response| match &response.source {
+            Source::Log(events) => events.replaces_a_long_value(),
+            Source::State(_) => true,
+        };
+        if self.responses.iter().any(needs_state) {
             return Err(self);
         }
-        Ok(self.encode_with(|_, _| unreachable!("no value is long")).expect("nothing is read"))
+        Ok(self.encode_with::<MemoryState>(None).expect("nothing is read"))
     }
 
-    /// Encodes it with the long values that its events replace. This may block.
+    /// Encodes it, or its first part, with what only the state has. This may block.
     pub fn read_and_encode(self, values: &PreviousValues<'_, impl View>) -> Result<Batch, Failure> {
-        self.encode_with(|meta, replaced_at| values.long_value(meta, replaced_at))
+        self.encode_with(Some(values))
     }
 
-    fn encode_with(
-        self,
-        mut long_value: impl FnMut(Meta, Index) -> Result<Bytes, Unserved>,
+    fn encode_with<V: View>(
+        mut self,
+        values: Option<&PreviousValues<'_, V>>,
     ) -> Result<Batch, Failure> {
-        let capacity = self.bytes.min(2 * BATCH_BYTES);
-        let mut batch = Batch { frames: Vec::with_capacity(capacity), ended: Vec::new() };
-        let mut body = Body::default();
-        for Response { watch_id, through, events, may_fragment } in self.responses {
-            let at = |revision| response_at(self.header, watch_id, revision);
-            match body.fill(&events, &mut long_value) {
-                Ok(()) => body.frame(at(through), may_fragment, &mut batch.frames),
+        let values = || values.expect("a turn that needs the state is given it");
+        let mut frames = Vec::with_capacity(self.bytes.min(2 * BATCH_BYTES));
+        let (mut body, mut ended) = (Body::default(), Vec::new());
+        while let Some(Response { watch_id, through, source, may_fragment }) =
+            self.responses.front_mut()
+        {
+            let at = |revision| response_at(self.header, *watch_id, revision);
+            let outcome = match source {
+                _ if ended.contains(watch_id) => Ok(()),
+                Source::Log(events) => {
+                    let filled = body.fill(events, &mut |meta, at| values().long_value(meta, at));
+                    let last = filled.as_ref().map_or_else(|(next, _)| next - 1, |()| *through);
+                    body.frame(at(last), *may_fragment, &mut frames);
+                    filled
+                }
+                Source::State(_) if frames.len() >= BATCH_BYTES => break,
+                Source::State(cleared) => {
+                    match cleared.step(&at(*through), values(), (&mut body, &mut frames)) {
+                        Ok(Sent::Wholly) => Ok(()),
+                        Ok(Sent::Partly) => break,
+                        Err(Unserved::Before(_)) if cleared.has_begun() => {
+                            let why = "the keys of a large delete have left this node's history";
+                            return Err(Failure::Unavailable(why.into()));
+                        }
+                        Err(why) => Err((*through, why)),
+                    }
+                }
+            };
+            match outcome {
+                Ok(()) => {}
                 Err((revision, Unserved::Before(first))) => {
-                    body.frame(at(revision - 1), may_fragment, &mut batch.frames);
-                    grpc::encode_into(
-                        &mut batch.frames,
-                        &compacted(at(revision - 1), first.0),
-                        &[],
-                    );
-                    batch.ended.push(watch_id);
+                    grpc::encode_into(&mut frames, &compacted(at(revision - 1), first.0), &[]);
+                    ended.push(*watch_id);
                 }
                 Err((_, Unserved::Failed(why))) => return Err(why),
             }
+            self.responses.pop_front();
         }
-        for report in self.reports.iter().filter(|it| !batch.ended.contains(&it.watch_id)) {
-            grpc::encode_into(&mut batch.frames, report, &[]);
+        self.responses.retain(|it| !ended.contains(&it.watch_id));
+        self.reports.retain(|it| !ended.contains(&it.watch_id));
+        let is_whole = self.responses.is_empty();
+        for report in self.reports.iter().filter(|_| is_whole) {
+            grpc::encode_into(&mut frames, report, &[]);
         }
         // It is charged by its length.
-        batch.frames.shrink_to_fit();
-        Ok(batch)
+        frames.shrink_to_fit();
+        let rest = (!is_whole).then(|| Box::new(Self { bytes: BATCH_BYTES, ..self }));
+        Ok(Batch { frames, ended, rest })
     }
 }
 
@@ -180,12 +299,12 @@ impl Body {
     /// Appends its events, if it has any, as one message or as fragments. As in etcd, those all have the same header.
     fn frame(&self, mut response: WatchResponse, may_fragment: bool, frames: &mut Vec<u8>) {
         let bytes_max = if may_fragment { FRAGMENT_BYTES_MAX } else { usize::MAX };
-        let (mut start, mut ends) = (0, &self.ends[..]);
+        let (mut start, mut ends, has_more) = (0, &self.ends[..], response.fragment);
         while !ends.is_empty() {
             let count = ends.partition_point(|end| end - start <= bytes_max).max(1);
             let end = ends[count - 1];
             ends = &ends[count..];
-            response.fragment = !ends.is_empty();
+            response.fragment = has_more || !ends.is_empty();
             grpc::encode_into(frames, &response, &self.bytes[start..end]);
             start = end;
         }

@@ -267,6 +267,11 @@ impl Writes {
         self.sequencer.get_or_insert_with(new_sequencer).applied(applied);
     }
 
+    /// The last entry of this term that hides rows, or zero.
+    pub fn last_clear(&self) -> Index {
+        self.sequencer.as_ref().map_or(Index(0), Sequencer::last_clear)
+    }
+
     pub fn set_context(&mut self, context: Context) {
         if let Some(sequencer) = &mut self.sequencer {
             sequencer.set_context(context);

@@ -7,6 +7,7 @@
 pub(crate) mod compact;
 mod kind;
 pub mod lease;
+pub mod sweep;
 pub mod users;
 
 use bytes::{BufMut, Bytes};
@@ -105,6 +106,12 @@ commands! {
     Compact(CompactionRequest) = 16,
     /// A read of the revision that the last of those named.
     GetCompacted(GetCompacted) = 17,
+    /// A read of the next rows that a large delete has hidden.
+    FindHidden(sweep::FindHidden) = 24,
+    /// The removal of some of those.
+    Sweep(sweep::Sweep) = 25,
+    /// The record of how far they have been removed.
+    NoteSwept(sweep::NoteSwept) = 26,
     /// etcd's `Lease.LeaseGrant`.
     Grant(LeaseGrantRequest) = 32,
     /// The renewals of many calls of `Lease.LeaseKeepAlive`.

@@ -23,13 +23,12 @@ mod tests;
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidemark_etcd::pb::event::EventType;
-use tidemark_etcd::pb::{Event, KeyValue};
+use tidemark_etcd::pb::Event;
 use tidemark_log::{Entry, Index};
 
 use self::frame::{Frame, Version};
 pub(crate) use self::list::Encoder;
-use crate::{Effect, Previous, Table, ValueId, kind, revision};
+use crate::{Effect, Previous, Table, ValueId, kind};
 
 /// An entry that passed its checksum, but whose kind or effects this build does not understand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -75,7 +74,8 @@ impl Effects {
         self.filter(|effect| !effect.as_ref().is_ok_and(|it| it.table != Table::Keys))
     }
 
-    /// The changes to the clients' keys as etcd's Watch shows them, without `prev_kv`.
+    /// The changes to the clients' keys as etcd's Watch shows them, without `prev_kv`. The keys that a
+    /// [clear](Effect::begun_clear) hides are not among them: those are in the state before the entry.
     pub fn events(self) -> impl Iterator<Item = Result<Event, UnreadableEffects>> {
         self.events_and_previous().map(|event| event.map(|(event, _)| event))
     }
@@ -84,20 +84,9 @@ impl Effects {
     pub fn events_and_previous(
         self,
     ) -> impl Iterator<Item = Result<(Event, Option<Previous>), UnreadableEffects>> {
-        let mod_revision = revision(self.next.index);
-        let was_hidden = |it: &Effect| it.previous.as_ref().is_some_and(Previous::was_hidden);
-        let event = move |effect: Effect| {
-            let (kind, kv) = match effect.content {
-                Some((meta, value)) => (EventType::Put, meta.key_value(effect.key, value)),
-                None if was_hidden(&effect) => return None,
-                None => {
-                    let key = effect.key;
-                    (EventType::Delete, KeyValue { key, mod_revision, ..KeyValue::default() })
-                }
-            };
-            Some((Event { r#type: kind.into(), kv: Some(kv), prev_kv: None }, effect.previous))
-        };
-        self.on_keys().filter_map(move |effect| effect.map(event).transpose())
+        let index = self.next.index;
+        let event = move |effect: Effect| effect.into_event(index);
+        self.filter_map(move |effect| effect.map(event).transpose())
     }
 }
 

@@ -12,7 +12,7 @@ use std::cell::{OnceCell, RefCell};
 use bytes::Bytes;
 use tidemark_etcd::pb::compare::CompareTarget;
 use tidemark_etcd::pb::request_op::Request as Op;
-use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
+use tidemark_etcd::pb::{Compare, DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
 use tidemark_log::Index;
 
 pub(crate) use self::prepared::{Lists, Prepared, have_one_length};
@@ -22,12 +22,13 @@ use crate::authorise::{Judged, Verdict};
 use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
 use crate::commands::compact;
 use crate::context::Context;
-use crate::evaluate::evaluate;
+use crate::evaluate::evaluate_surveyed;
 use crate::metered::Metered;
 use crate::past::{PastAnswers, PastRanges};
 use crate::range;
+use crate::survey::{Questions, Survey};
 use crate::txn::ops;
-use crate::{Cost, Keys, Meta, Meter, Refusal, Request, Row, Span, Table, View, Visitor};
+use crate::{Clears, Cost, Keys, Meta, Meter, Refusal, Request, Row, Span, Table, View, Visitor};
 
 /// Bounds the keys that one write may touch, and so the memory that its draft takes.
 const KEY_BYTES_MAX: usize = RESPONSE_BYTES_MAX / 2;
@@ -79,7 +80,7 @@ impl Prefetched {
             return self.add_refused(refusal);
         }
         let needs = Needs::of(request);
-        let rows = fetch_needed(view, request, &needs, meter);
+        let rows = fetch_needed(view, request, (&needs, None), meter);
         let prepare = |rows| self.lists.prepare(rows, self.at, request, &needs);
         self.prepared.push(rows.as_ref().ok().and_then(prepare));
         self.rows.push(rows);
@@ -138,23 +139,26 @@ pub fn prefetch(view: &impl View, request: &Request) -> Prefetched {
 pub(crate) fn prefetch_unprepared(view: &impl View, request: &Request) -> Prefetched {
     let mut batch = Prefetched::default().reused_for(view);
     let allowed = batch.authorise(view, request);
-    let rows = vec![allowed.and_then(|()| fetch_rows(view, request, &Meter::new(Cost::UNLIMITED)))];
+    let rows =
+        vec![allowed.and_then(|()| fetch_rows(view, request, None, &Meter::new(Cost::UNLIMITED)))];
     Prefetched { rows, prepared: vec![None], ..batch }
 }
 
-/// Reads what `request` could need, and ends as soon as `meter` refuses.
+/// Reads what `request` could need besides any `survey`, and ends as soon as `meter` refuses.
 pub(crate) fn fetch_rows(
     view: &impl View,
     request: &Request,
+    survey: Option<&Survey>,
     meter: &Meter<'_>,
 ) -> Result<Rows, Refusal> {
-    fetch_needed(view, request, &Needs::of(request), meter)
+    let needs = if survey.is_some() { Needs::with_survey(request).0 } else { Needs::of(request) };
+    fetch_needed(view, request, (&needs, survey), meter)
 }
 
 fn fetch_needed(
     view: &impl View,
     request: &Request,
-    needs: &Needs<'_>,
+    (needs, survey): (&Needs<'_>, Option<&Survey>),
     meter: &Meter<'_>,
 ) -> Result<Rows, Refusal> {
     let (rows, values) = needs.fetch(&Metered { keys: view, meter })?;
@@ -163,9 +167,9 @@ fn fetch_needed(
             with_attached_keys(rows, &Metered { keys: view, meter })?
         }
         Values::All => rows,
-        Values::Some => with_used_values(rows, view, request, &meter.fresh())?,
+        Values::Some => with_used_values(rows, view, request, survey, &meter.fresh())?,
     };
-    Ok(Rows(rows.0, past_answers(view, request, meter)?))
+    Ok(Rows(rows.0, past_answers(view, request, meter)?, rows.2))
 }
 
 /// Adds the row of each key whose attachment is in `rows`. A key that is attached after this read is
@@ -210,6 +214,7 @@ fn with_used_values(
     mut rows: Rows,
     view: &impl View,
     request: &Request,
+    survey: Option<&Survey>,
     meter: &Meter<'_>,
 ) -> Result<Rows, Refusal> {
     // A failed read has waited for the peers, and is not repeated.
@@ -219,8 +224,8 @@ fn with_used_values(
         }
     }
     let loading = Loading { rows: &rows, view, budget: ByteBudget::new(VALUE_BYTES_MAX).into() };
-    unless_stopped(evaluate(
-        &loading,
+    unless_stopped(evaluate_surveyed(
+        (&loading, survey.cloned()),
         view,
         view.applied().index,
         request,
@@ -250,6 +255,10 @@ impl<V: Keys> Keys for Loading<'_, V> {
         self.rows.scan(table, span, visit)
     }
 
+    fn clears(&self) -> &Clears {
+        self.rows.clears()
+    }
+
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
         let load = || {
             self.budget.borrow_mut().take(meta.value_len)?;
@@ -273,11 +282,24 @@ struct Use {
 pub(crate) struct Needs<'a> {
     spans: Vec<(Table, Span<'a>, Use)>,
     leases: Vec<Named>,
+    /// The ranges that are deleted and the compares of ranges, if a [`Survey`] stands in for their rows.
+    surveyed: Option<(Vec<Span<'a>>, Vec<&'a Compare>)>,
 }
 
 impl<'a> Needs<'a> {
     pub fn of(request: &'a Request) -> Self {
-        let mut needs = Self::default();
+        Self::gather(Self::default(), request)
+    }
+
+    /// What the request needs besides a survey, and what that must find out, if anything.
+    pub fn with_survey(request: &'a Request) -> (Self, Option<Questions>) {
+        let surveyed = Some((Vec::new(), Vec::new()));
+        let mut needs = Self::gather(Self { surveyed, ..Self::default() }, request);
+        let (deletes, compares) = needs.surveyed.take().unwrap_or_default();
+        (needs, Questions::new(&deletes, &compares))
+    }
+
+    fn gather(mut needs: Self, request: &'a Request) -> Self {
         match request {
             Request::By(_, request) => return Self::of(request),
             Request::Range(range) | Request::Page(range) => needs.range(range),
@@ -286,7 +308,7 @@ impl<'a> Needs<'a> {
             Request::Txn(txn) => needs.txn(txn),
             Request::Command(command) => {
                 for (table, span) in command.needs() {
-                    needs.add(table, span, Use::default());
+                    needs.add(table, span, Use { reads_value: false, replaces: true });
                 }
                 needs.leases = command.leases();
             }
@@ -349,13 +371,25 @@ impl<'a> Needs<'a> {
     }
 
     fn delete(&mut self, delete: &'a DeleteRangeRequest) {
-        self.replace_keys(Span::new(&delete.key, &delete.range_end), delete.prev_kv);
+        let span = Span::new(&delete.key, &delete.range_end);
+        match &mut self.surveyed {
+            Some((deletes, _)) if !delete.range_end.is_empty() => {
+                deletes.push(span);
+                if delete.prev_kv {
+                    self.read_keys(span, true);
+                }
+            }
+            _ => self.replace_keys(span, delete.prev_kv),
+        }
     }
 
     fn txn(&mut self, txn: &'a TxnRequest) {
         for compare in &txn.compare {
             let span = Span::new(&compare.key, &compare.range_end);
-            self.read_keys(span, compare.target() == CompareTarget::Value);
+            match &mut self.surveyed {
+                Some((_, compares)) if !compare.range_end.is_empty() => compares.push(compare),
+                _ => self.read_keys(span, compare.target() == CompareTarget::Value),
+            }
         }
         for op in ops(&txn.success).chain(ops(&txn.failure)) {
             match op {
@@ -374,12 +408,17 @@ impl<'a> Needs<'a> {
         let mut previous_budget = ByteBudget::new(PREVIOUS_BYTES_MAX);
         for (table, span, used) in self.uses() {
             view.scan(table, span, &mut |row| {
+                let is_hidden = table == Table::Keys && row.hidden_at(view.clears()).is_some();
+                // Only a write to a single key replaces a hidden row, and nothing reads one.
+                if is_hidden && !(used.replaces && matches!(span, Span::Key(_))) {
+                    return Ok(());
+                }
                 key_budget.take(ROW_OVERHEAD_BYTES + row.key.len())?;
                 let mut value = OnceCell::new();
                 if table != Table::Keys {
                     key_budget.take(row.meta.value_len)?;
                     value = Ok(row.load(view)?).into();
-                } else if used.reads_value && values == Values::All {
+                } else if used.reads_value && !is_hidden && values == Values::All {
                     if value_budget.take(row.meta.value_len).is_ok() {
                         value = unless_stopped(row.load(view))?.into();
                     }
@@ -388,7 +427,8 @@ impl<'a> Needs<'a> {
                     }
                 }
                 let is_kept = |short: &&[u8]| {
-                    used.replaces && previous_budget.take(row.key.len() + short.len()).is_ok()
+                    let bytes = row.key.len() + short.len();
+                    is_hidden || (used.replaces && previous_budget.take(bytes).is_ok())
                 };
                 let kept = row.value.filter(is_kept);
                 if let Some(short) = kept {
@@ -404,7 +444,7 @@ impl<'a> Needs<'a> {
         let lacks_value = |row: &Fetched| (!row.shows_value, row.value.get().is_none());
         rows.sort_unstable_by(|a, b| (a.name(), lacks_value(a)).cmp(&(b.name(), lacks_value(b))));
         rows.dedup_by(|later, first| later.name() == first.name());
-        Ok((Rows(rows, PastAnswers::default()), values))
+        Ok((Rows(rows, PastAnswers::default(), view.clears().clone()), values))
     }
 }
 
@@ -435,10 +475,10 @@ impl Fetched {
     }
 }
 
-/// Every row of every span that the request names, in the order of their tables and keys, and the
-/// answers to its past ranges.
+/// Every row of every span that the request names, in the order of their tables and keys, the
+/// answers to its past ranges, and the view's clears.
 #[derive(Debug)]
-pub(crate) struct Rows(Vec<Fetched>, PastAnswers);
+pub(crate) struct Rows(Vec<Fetched>, PastAnswers, Clears);
 
 impl Rows {
     pub fn past(&self) -> &PastAnswers {
@@ -461,6 +501,10 @@ impl Keys for Rows {
             .iter()
             .take_while(|row| row.table == table && span.contains(&row.key))
             .try_for_each(|row| visit(row.shown()))
+    }
+
+    fn clears(&self) -> &Clears {
+        &self.2
     }
 
     /// A value that was left out is used only if other writes have changed the request's course.

@@ -1,5 +1,6 @@
 //! A serial model and a generator of requests, for the tests of this crate and of the store.
 
+mod hiding;
 mod requests;
 
 use bytes::Bytes;
@@ -8,6 +9,7 @@ use tidemark_etcd::pb::{
 };
 use tidemark_log::{Entry, Index, Term};
 
+pub use self::hiding::{Twins, round_of_sweep};
 pub use self::requests::Requests;
 use crate::entry::Encoder;
 use crate::prefetch::prefetch_unprepared;
@@ -19,7 +21,7 @@ use crate::{
 /// The largest entry that the model writes.
 pub const ENTRY_BYTES_MAX: usize = 2 << 20;
 
-/// Applies each write before it looks at the next request, so it never has an overlay.
+/// Applies each write before it looks at the next request, so it never has an overlay. Its deletes list their keys.
 #[derive(Default)]
 pub struct Serial {
     /// The state after every entry of `log`.
@@ -81,20 +83,26 @@ impl Serial {
                 Ok(response)
             }
             Outcome::Read { response, .. } => Ok(response),
-            Outcome::Refused { refusal: Refusal::TooCostly, .. } => self.run_as_draft(request),
+            Outcome::Refused { refusal: Refusal::TooCostly, .. } => {
+                self.run_as_draft(request, (ENTRY_BYTES_MAX, usize::MAX))
+            }
             Outcome::Refused { refusal, .. } => Err(refusal),
             Outcome::ReplyTooLarge { .. } => unreachable!("no limit was set"),
         }
     }
 
-    fn run_as_draft(&mut self, request: &Request) -> Result<Response, Refusal> {
+    fn run_as_draft(
+        &mut self,
+        request: &Request,
+        limits: (usize, usize),
+    ) -> Result<Response, Refusal> {
         let mut sequencer = Sequencer::new(self.state.applied().index, ENTRY_BYTES_MAX);
         let ticket = sequencer.begin_draft(request);
-        let mut draft = Draft::new(
+        let mut draft = Draft::within(
             &self.state,
             request,
             ticket.context(),
-            ENTRY_BYTES_MAX,
+            limits,
             &Meter::new(Cost::UNLIMITED),
         );
         match sequencer.adopt(ticket, request, &mut draft, self.next_index(), usize::MAX) {

@@ -9,10 +9,11 @@ use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{CompactionResponse, TxnRequest};
 use tidemark_etcd::{CallError, Client};
 
-use crate::testing::{Requests, Serial, compact, everything, put};
+use crate::testing::{Requests, Serial, compact, everything, put, round_of_sweep};
 use crate::txn::ops;
 use crate::{
-    Command, Effects, EncodedResponse, MemoryState, Request, Response, View, kind, revision,
+    Command, Effects, EncodedResponse, MemoryState, Refusal, Request, Response, View, kind,
+    revision,
 };
 
 pub(super) struct Etcd {
@@ -119,11 +120,20 @@ async fn same_answer(
     number: usize,
     request: &Request,
 ) -> Option<Response> {
+    check_answer(etcd, ours.run(request), number, request).await
+}
+
+async fn check_answer(
+    etcd: &Etcd,
+    ours: Result<Response, Refusal>,
+    number: usize,
+    request: &Request,
+) -> Option<Response> {
     let expected = etcd.call(request).await.map_err(|error| match error {
         CallError::Status(status) => (status.code as u8, status.message),
         other => panic!("request {number}: {other}\n{request:?}"),
     });
-    let got = ours.run(request).map_err(|refusal| (refusal.grpc_code(), refusal.to_string()));
+    let got = ours.map_err(|refusal| (refusal.grpc_code(), refusal.to_string()));
     assert_eq!(got, expected, "request {number}: {request:?}");
     got.ok()
 }
@@ -145,6 +155,38 @@ async fn compactions_succeed_and_fail_as_in_etcd() {
         }
     }
     assert!((100..900).contains(&compactions), "{compactions}");
+}
+
+#[tokio::test]
+async fn deletes_that_hide_their_keys_are_etcds_before_and_after_the_sweep() {
+    let etcd = Etcd::start().await;
+    let (mut ours, mut requests, mut sweeps) = (Serial::default(), Requests::new(3), 0);
+    ours.append(kind::EMPTY, Bytes::new());
+    for number in 0..12_000 {
+        let now = revision(ours.state.applied().index);
+        let mut request = requests.next(now);
+        if let (Request::Range(range), true) = (&mut request, requests.rng.bool()) {
+            range.revision = (now - requests.rng.i64(0..30)).max(1);
+        }
+        if !could_crash_etcd(&request) {
+            check_answer(&etcd, ours.run_hiding(&request), number, &request).await;
+        }
+        for step in round_of_sweep(&ours.state, 2).iter().filter(|_| number % 8 == 0) {
+            // A step takes a revision, so it shares its entry with a put that etcd can make too.
+            let (before, len, filler) = (ours.state.clone(), ours.log.len(), put("filler", ""));
+            ours.run(step).unwrap();
+            let swept: Vec<_> = ours.log.drain(len..).flat_map(|it| Effects::of(&it)).collect();
+            ours.state = before.clone();
+            same_answer(&etcd, &mut ours, number, &filler).await.unwrap();
+            let swept = swept.into_iter().flatten().filter(|it| it.key != "filler");
+            let both: Vec<_> =
+                Effects::of(&ours.log.pop().unwrap()).flatten().chain(swept).collect();
+            ours.state = before;
+            ours.append_effects(&both);
+            sweeps += 1;
+        }
+    }
+    assert!(sweeps > 1000, "{sweeps}");
 }
 
 /// Moves each range of a transaction to `revision`.

@@ -47,13 +47,18 @@ fn a_range_too_large_is_refused_and_its_parts_are_served() {
 }
 
 #[test]
-fn a_delete_too_large_for_one_entry_deletes_nothing() {
+fn a_delete_too_large_for_one_entry_hides_its_keys() {
     let mut model = Serial::default();
     for number in 0..300 {
         model.run_unvalidated(&put(format!("{number:010000}"), "")).unwrap();
     }
-    assert_eq!(model.run(&Request::DeleteRange(delete_everything())), Err(Refusal::WriteTooLarge));
+    let range_end = vec![0xff; 100 << 10].into();
+    let with_long_bound =
+        Request::DeleteRange(DeleteRangeRequest { range_end, ..delete_everything() });
+    assert_eq!(model.run_hiding(&with_long_bound), Err(Refusal::WriteTooLarge));
     assert_eq!(contents(&model.state).unwrap().len(), 300);
+    model.run_hiding(&Request::DeleteRange(delete_everything())).unwrap();
+    assert_eq!(contents(&model.state).unwrap().len(), 0);
 }
 
 #[test]

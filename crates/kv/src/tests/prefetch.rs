@@ -65,6 +65,10 @@ impl Keys for Damaged {
         self.0.scan(table, span, visit)
     }
 
+    fn clears(&self) -> &crate::Clears {
+        self.0.clears()
+    }
+
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
         if key == b"lost" { Err(Refusal::ValueLost) } else { self.0.value(key, meta) }
     }

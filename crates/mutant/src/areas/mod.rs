@@ -5,6 +5,8 @@ mod agreement;
 #[macro_use]
 mod calls;
 #[macro_use]
+mod deletes;
+#[macro_use]
 mod disks;
 #[macro_use]
 mod histories;

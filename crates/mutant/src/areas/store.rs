@@ -67,6 +67,10 @@ macro_rules! store {
             BelieveStaleCounts,
             /// A past count is added up although some flushes since have left no list.
             CountWithoutLists,
+            /// A count includes the rows that are hidden.
+            CountHiddenRows,
+            /// A past count includes the rows that were hidden then, and have been swept since.
+            CountRowsHiddenThen,
         } }
     };
 }

@@ -137,6 +137,7 @@ impl Store {
                 view.progress(),
                 view.renumbering().clone(),
                 view.policy().clone(),
+                view.known_clears(),
             ));
         }
     }
@@ -156,6 +157,7 @@ impl Store {
         let keeps_undo = database.retention.lock().keeps_history() && self.has_space_for_undo();
         let mut policy = self.policy();
         let (mut compacted, mut undo_left_out) = (None, None);
+        let mut clears = self.view.read().known_clears();
         for entry in entries {
             let mut writes = writes_of(entry);
             for write in &mut writes {
@@ -163,6 +165,9 @@ impl Store {
                 blobs.add_write(entry, &write);
                 compacted = write.compaction().or(compacted);
                 write.apply_to(&mut policy);
+                if let Ok(clears) = &mut clears {
+                    write.update_clears(entry.index, clears)?;
+                }
                 match write {
                     Write::Undo(_) if !keeps_undo => undo_left_out = Some(entry.index),
                     _ => batch.write(entry.index, &write),
@@ -198,7 +203,7 @@ impl Store {
         if database.rocks.is_flush_due() {
             self.table_flusher.request(&database);
         }
-        self.publish(StoreView::new(database, progress, renumbering, policy));
+        self.publish(StoreView::new(database, progress, renumbering, policy, clears));
         Ok(milestones)
     }
 

@@ -4,6 +4,7 @@ mod backfill;
 mod backup;
 mod blobs;
 mod checkpoint;
+mod clears;
 mod corruption;
 mod costs;
 mod counts;

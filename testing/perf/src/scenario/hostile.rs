@@ -50,7 +50,7 @@ const fn attack_of(
 const ATTACKS: [Attack; 9] = [
     attack_of("no attack", Data::None, TxnRequest::default, 0),
     attack_of("sorts", Data::LargeValues, || attack::sort_large_values(100), 4),
-    attack_of("refused deletes", Data::Keys(100_000), || attack::delete_all_keys(1), 64),
+    attack_of("large deletes", Data::Keys(100_000), || attack::delete_all_keys(1), 64),
     attack_of("tombstones", Data::Tombstones(3_000_000), || attack::delete_all_keys(1), 4),
     attack_of("deep nesting", Data::None, attack::deeply_nested, 4),
     attack_of("large replies", Data::LargeValues, attack::return_large_values, 400),

@@ -18,6 +18,7 @@ use tidemark_kv::{
 use tidemark_log::{Index, Position};
 use tidemark_replica::{Identity, Membership, Role};
 
+use super::deletes;
 use super::history::{History, Record};
 use super::leases::{LeaseChecker, changes_leases};
 use super::past::check_past_read;
@@ -256,7 +257,8 @@ impl CallChecker {
     /// that call must not have been refused or written already.
     pub fn check_commit(&mut self, record: &Record, history: &History) -> Checked {
         self.leases.check_commit(record, history)?;
-        let position = record.entry.position();
+        let (position, before) = (record.entry.position(), &history.record(record.parent)?.state);
+        deletes::check_commit(record, before)?;
         let last_put =
             Effects::of(&record.entry).on_keys().flatten().filter_map(|it| it.content).last();
         let id = match last_put {
@@ -270,17 +272,22 @@ impl CallChecker {
         };
         require!(!call.denied, NotApplied, "call {id} was refused, and is now {}", At(position));
         require!(call.committed.is_none(), Linearizability, "call {id} was written twice");
-        let before = &history.record(record.parent)?.state;
         require!(
             is_allowed(request, before),
             Rights,
             "call {id} has no right to be {}",
             At(position)
         );
+        // A serial evaluation lists every key that it deletes.
+        let is_entry = |payload: bytes::Bytes| {
+            if !deletes::begins_clear(&record.entry) {
+                return payload == Receipt::strip(record.entry.payload.clone());
+            }
+            let listing = tidemark_log::Entry { payload, ..record.entry };
+            deletes::events_of(&listing, before) == deletes::events_of(&record.entry, before)
+        };
         match serially(request, before) {
-            Outcome::Write { effects, response }
-                if effects == Receipt::strip(record.entry.payload.clone()) =>
-            {
+            Outcome::Write { effects, response } if is_entry(effects.clone()) => {
                 call.committed = Some((position, response));
                 Ok(())
             }

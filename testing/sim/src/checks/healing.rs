@@ -9,6 +9,7 @@
 //! The cluster is excused only if it says that it waits for an operator, and its disks really are
 //! too damaged for it to go on.
 
+use tidemark_kv::Keys;
 use tidemark_log::{Index, Mode};
 use tidemark_replica::{Member, Membership, Replica, Space, Waiting};
 
@@ -62,10 +63,23 @@ pub fn heal(world: &mut World) -> Checked<CoverageMark> {
         return Ok(end);
     }
     await_watchers(world)?;
+    if world.plan.has_clears() {
+        await_sweeps(world)?;
+    }
     if world.plan.has_leases {
         await_expiries(world)?;
     }
     Ok(CoverageMark::Healed)
+}
+
+/// Whoever leads now must sweep what was hidden under any earlier leader.
+fn await_sweeps(world: &mut World) -> Checked {
+    let end = world.now() + HEALING_MAX;
+    while !world.history.record(world.history.last_committed())?.state.clears().is_empty() {
+        require!(world.now() < end, Liveness, "hidden rows stay{}", world.cluster().describe());
+        world.step()?;
+    }
+    Ok(())
 }
 
 /// A grant that was lost on its way to the leader may be sent again seconds after the faults have ended.

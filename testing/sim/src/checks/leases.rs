@@ -11,7 +11,8 @@ use bytes::Buf;
 use tidemark_etcd::pb::LeaseGrantResponse;
 use tidemark_kv::lease::{Close, Renewed, Revoke};
 use tidemark_kv::{
-    Command, Effects, EncodedResponse, Keys, MemoryState, Meta, Span, Table, attachment_key,
+    Command, Effects, EncodedResponse, Keys, MemoryState, Meta, Span, Table, Visible,
+    attachment_key,
 };
 use tidemark_log::{Index, Position};
 
@@ -55,7 +56,8 @@ impl LeaseChecker {
         let leased = || keys.iter().filter(|(_, meta)| meta.lease != 0);
         let attached: BTreeSet<_> =
             leased().map(|(key, it)| attachment_key(it.lease, key)).collect();
-        let is_sound = leased().all(|(_, meta)| live.contains(&meta.lease))
+        let visible = rows(&Visible::of(&record.state), Table::Keys);
+        let is_sound = visible.values().all(|meta| meta.lease == 0 || live.contains(&meta.lease))
             && attached.iter().eq(rows(&record.state, Table::Attachments).keys())
             && rows(&record.state, Table::Deadlines).len() == live.len();
         require!(is_sound, Leases, "{} leaves a key or a row without its lease", At(position));
@@ -68,9 +70,14 @@ impl LeaseChecker {
         }
         // A client's entry always puts a key.
         if Effects::of(&record.entry).on_keys().flatten().all(|it| it.content.is_none()) {
-            let mut kept = rows(before, Table::Keys);
+            let mut kept = rows(&Visible::of(before), Table::Keys);
             kept.retain(|_, meta| meta.lease == 0 || live.contains(&meta.lease));
-            require!(kept == keys, Leases, "{} deletes a key that has not expired", At(position));
+            require!(
+                kept == visible,
+                Leases,
+                "{} deletes a key that has not expired",
+                At(position)
+            );
         }
         for &id in leases(before).difference(&live) {
             self.leases.entry(id).or_default().end = Some((position, record.created_at));
@@ -144,7 +151,7 @@ pub fn leases(state: &MemoryState) -> BTreeSet<i64> {
     rows(state, Table::Leases).keys().map(|key| key.as_slice().get_i64()).collect()
 }
 
-fn rows(state: &MemoryState, table: Table) -> BTreeMap<Vec<u8>, Meta> {
+fn rows(state: &impl Keys, table: Table) -> BTreeMap<Vec<u8>, Meta> {
     let mut rows = BTreeMap::new();
     let scanned = state.scan(table, Span::From(&[]), &mut |row| {
         rows.insert(row.key.to_vec(), row.meta);

@@ -14,6 +14,7 @@
 //! | [`healing`] | Once the faults are over, the cluster serves again |
 
 pub mod calls;
+mod deletes;
 #[cfg(test)]
 pub mod fixtures;
 pub mod healing;

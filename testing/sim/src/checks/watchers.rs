@@ -12,10 +12,11 @@ use tidemark_core::Failure;
 use tidemark_core::watch::{Hub, PreviousValues, Read, StreamId, Wanted};
 use tidemark_etcd::grpc::Deframer;
 use tidemark_etcd::pb::{Event, RangeRequest, ResponseHeader, WatchCreateRequest, WatchResponse};
-use tidemark_kv::{Effects, History as _, MemoryState, Request, Response, Span, read};
+use tidemark_kv::{History as _, MemoryState, Request, Response, Span, read};
 use tidemark_log::{Index, Reader, SteppedLog};
 use tidemark_replica::{WatchLimit, WatchRefusal};
 
+use super::deletes;
 use super::history::{History, Record};
 use crate::coverage::{Coverage, CoverageMark};
 use crate::trace::detail;
@@ -93,7 +94,11 @@ impl Watcher {
             };
             if response.canceled {
                 let first = Index(response.compact_revision.cast_unsigned());
-                let is_at_floor = self.prev_kv && first == state.floor() + 1;
+                let mut skipped =
+                    (self.next[number].0..first.0).flat_map(|it| history.committed_at(Index(it)));
+                let needs_history =
+                    self.prev_kv || skipped.any(|it| deletes::begins_clear(&it.entry));
+                let is_at_floor = needs_history && first == state.floor() + 1;
                 let is_trimmed =
                     self.next[number] < first && (is_at_floor || self.trimmed_to.contains(&first));
                 require!(is_trimmed, Watch, "n{machine}'s watcher was wrongly sent on to {first}");
@@ -260,7 +265,8 @@ fn events_of(record: &Record, span: Span<'_>, prev_kv: bool, history: &History) 
         };
         found.kvs.pop()
     };
-    let events = Effects::of(&record.entry).events().flatten();
+    let before = history.record(record.parent).map_or(&record.state, |parent| &parent.state);
+    let events = deletes::events_of(&record.entry, before).into_iter();
     let events = events.filter(|event| event.kv.as_ref().is_some_and(|kv| span.contains(&kv.key)));
     events.map(|event| Event { prev_kv: previous(&event), ..event }).collect()
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_core::{AutoCompaction, Core, LogDirectory, Storage};
+use tidemark_core::{AutoCompaction, Core, LogDirectory, Storage, Sweeping};
 use tidemark_kv::Progress;
 use tidemark_log::{Error, Found, Log, Loss, Mode, Position, Step, SteppedLog, Verdict};
 use tidemark_replica::{BootError, Config, Start};
@@ -154,6 +154,9 @@ impl World {
             Ok((mut core, log)) => {
                 if self.plan.compactor == Some(Compactor::Chore) {
                     core.add_chore(AutoCompaction::new(RETENTION_TICKS));
+                }
+                if self.plan.has_clears() {
+                    core.add_chore(Sweeping::at_pace(1, 2));
                 }
                 if self.plan.has_leases {
                     core.expire_leases(as_duration(TICK));

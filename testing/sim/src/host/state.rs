@@ -134,6 +134,10 @@ impl Keys for Applier {
         self.readable()?.scan(table, span, visit)
     }
 
+    fn clears(&self) -> &tidemark_kv::Clears {
+        self.state.memory.clears()
+    }
+
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
         self.readable()?.value(key, meta)
     }

@@ -4,6 +4,7 @@
 mod batches;
 mod compaction;
 mod decoders;
+mod deletes;
 mod doubt;
 mod failover;
 mod fetch;

@@ -11,7 +11,7 @@ use tidemark_formats::ClusterVersion;
 
 use super::clock::{self, Clock, LEAD_MILLIS_MAX};
 use super::rows::Lease;
-use crate::attachments::{Named, attached_key};
+use crate::attachments::{Named, attached_key, is_of_hidden_key};
 use crate::auth::Use;
 use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX};
 use crate::commands::{Access, Kind, Right, Rows};
@@ -139,6 +139,9 @@ impl Kind for LeaseTimeToLiveRequest {
             let (named, mut budget) = (Named::alone(self.id), ByteBudget::new(RESPONSE_BYTES_MAX));
             rows.before.scan(Table::Attachments, named.attachments(), &mut |row| {
                 let key = Bytes::copy_from_slice(attached_key(row.key));
+                if is_of_hidden_key(row, rows.before.clears()) {
+                    return Ok(());
+                }
                 budget.take(size_of::<Bytes>() + bytes_field::encoded_len(1, &key))?;
                 reply.keys.push(key);
                 Ok(())

@@ -10,7 +10,7 @@ use tidemark_mutant::mutant;
 
 use super::clock::{self, Clock};
 use super::rows::{Lease, deadline_key, lease_key, scan_while};
-use crate::attachments::{Named, attached_key};
+use crate::attachments::{Named, attached_key, is_of_hidden_key};
 use crate::auth::Use;
 use crate::budget::ByteBudget;
 use crate::commands::{Access, Kind, Right, Rows};
@@ -35,20 +35,23 @@ fn remove(rows: &mut Rows<'_, impl Keys>, id: i64, lease: Lease) -> Result<bool,
     let (keys, named) = (rows.before, Named::with_keys(id));
     let mut budget = ByteBudget::new(DELETION_BYTES_MAX);
     let is_whole = scan_while(keys, (Table::Attachments, named.attachments()), |attachment| {
-        let (key, effects_before) = (attached_key(attachment), rows.effects.len());
+        if is_of_hidden_key(attachment, keys.clears()) {
+            return Ok(true);
+        }
+        let (key, effects_before) = (attached_key(attachment.key), rows.effects.len());
         if budget.take(2 * key.len() + DELETION_OVERHEAD_BYTES).is_err() {
             return Ok(false);
         }
         // After a rescue with gaps, an attachment may name a key that has another lease or none.
         keys.scan(Table::Keys, Span::Key(key), &mut |row| {
             if row.meta.lease == id {
-                rows.effects.extend(remove_key(row));
+                rows.effects.extend(remove_key(row, None));
             }
             Ok(())
         })?;
         if rows.effects.len() == effects_before {
             rows.effects
-                .push(Effect::remove(Table::Attachments, Bytes::copy_from_slice(attachment)));
+                .push(Effect::remove(Table::Attachments, Bytes::copy_from_slice(attachment.key)));
         }
         Ok(true)
     })?;
@@ -280,8 +283,8 @@ impl Kind for FindDue {
         let from = self.swept.max(clock.swept).min(clock.now).to_be_bytes();
         let now = clock.now.to_be_bytes();
         let mut due = Due { deadlines: Vec::new(), swept: clock.now, next_in: Some(0) };
-        let is_whole = scan_while(keys, (Table::Deadlines, Span::Between(&from, &now)), |key| {
-            due.deadlines.push(Deadline::of(key)?);
+        let is_whole = scan_while(keys, (Table::Deadlines, Span::Between(&from, &now)), |row| {
+            due.deadlines.push(Deadline::of(row.key)?);
             Ok(due.deadlines.len() < DUE_MAX)
         })?;
         match due.deadlines.last() {
@@ -295,8 +298,8 @@ impl Kind for FindDue {
 
 fn millis_to_next(keys: &impl Keys, now: u64) -> Result<Option<u64>, Refusal> {
     let mut millis = None;
-    let scanned = scan_while(keys, (Table::Deadlines, Span::From(&now.to_be_bytes())), |key| {
-        millis = Some(Deadline::of(key)?.at - now);
+    let scanned = scan_while(keys, (Table::Deadlines, Span::From(&now.to_be_bytes())), |row| {
+        millis = Some(Deadline::of(row.key)?.at - now);
         Ok(false)
     });
     match scanned {

@@ -176,18 +176,27 @@ impl Stream<'_> {
             Box::pin(sleep(RETRY_PAUSE)).await;
             return Ok(());
         }
-        let batch = match hub.with(|hub| hub.take_turn(id, header))?.encode() {
-            Ok(batch) => batch,
-            Err(turn) => {
-                let charge = self.replies.account.overdraw(turn.bytes());
-                Box::pin(hub.read_and_encode(turn, charge)).await?
+        let mut next = Some((hub.with(|hub| hub.take_turn(id, header))?, batch_permit));
+        while let Some((turn, batch_permit)) = next.take() {
+            let batch = match turn.encode() {
+                Ok(batch) => batch,
+                Err(turn) => {
+                    let charge = self.replies.account.overdraw(turn.bytes());
+                    Box::pin(hub.read_and_encode(turn, charge)).await?
+                }
+            };
+            for watch_id in batch.ended {
+                hub.with(|hub| hub.cancel(id, watch_id, header));
             }
-        };
-        for watch_id in batch.ended {
-            hub.with(|hub| hub.cancel(id, watch_id, header));
-        }
-        if !batch.frames.is_empty() {
-            self.replies.send_batch(Bytes::from(batch.frames), batch_permit)?;
+            if batch.frames.is_empty() {
+                drop(batch_permit);
+            } else {
+                self.replies.send_batch(Bytes::from(batch.frames), batch_permit)?;
+            }
+            if let Some(rest) = batch.rest {
+                let batch_permit = self.replies.batch_permit().await;
+                next = Some((*rest, batch_permit));
+            }
         }
         if hub.with(|hub| hub.has_turn_due(id)) {
             yield_now().await;

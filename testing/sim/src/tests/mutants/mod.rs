@@ -12,9 +12,9 @@ mod members;
 
 use tidemark_mutant::{Area, Mutant};
 
-use super::past;
 use super::scenario::CAUGHT;
 use super::seeds::threads;
+use super::{deletes, past};
 use crate::soak::Soak;
 
 /// The test whose scenario catches this mutant, if random seeds are not expected to.
@@ -25,7 +25,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Area::Disks => disks::scenario_test(mutant),
         Area::Histories => histories::scenario_test(mutant),
         Area::Leases => Some(leases::scenario_test(mutant)),
-        Area::Ledger | Area::Store => None,
+        Area::Deletes | Area::Ledger | Area::Store => None,
         Area::Members => members::scenario_test(mutant),
         Area::Rights => Some(super::rights::the_model_of_rights_notices_each_broken_rule),
     }
@@ -33,7 +33,13 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
 
 fn is_caught(mutant: Mutant) -> bool {
     let Some(test) = scenario_test(mutant) else {
-        let seeds = if past::MUTANTS.contains(&mutant) { past::SEEDS } else { 0..10_000 };
+        let seeds = if mutant.area() == Area::Deletes {
+            deletes::SEEDS
+        } else if past::MUTANTS.contains(&mutant) {
+            past::SEEDS
+        } else {
+            0..10_000
+        };
         return !Soak::run(seeds, Some(mutant), threads(), 1, |_| {}).failures.is_empty();
     };
     test();

@@ -203,6 +203,11 @@ fn every_state_is_the_model_at_some_index_whatever_happens_and_so_are_its_counts
 }
 
 #[test]
+fn every_state_is_the_model_at_some_index_whatever_happens_and_lacks_its_hidden_rows() {
+    run_seeds(crate::tests::clears::hidden_rows_are_neither_shown_nor_counted);
+}
+
+#[test]
 fn every_state_is_the_model_at_some_index_whatever_happens_and_so_are_its_old_views() {
     run_seeds(crate::tests::views::views_stay_exact);
 }
