@@ -146,7 +146,7 @@ impl Node {
         let peers = PeerListener::new(&driver.receiver, inbox.mailbox(Event::Peer), catch_up);
         let driver = driver_runtime.spawn(driver.run(events, config.tick()));
         let peer_listener = RuntimeThread::start("peer-listener")?;
-        peer_listener.serve(peer_socket, |socket| peers.run(socket))?;
+        peers.start(peer_socket, peer_listener.handle())?;
 
         wait_briefly_until_ready(config, &status);
         let listener = ClientListener::bind(config)?;

@@ -41,6 +41,8 @@ pub(crate) enum Purpose {
     Transfer,
     /// The same for a repair, which is not throttled.
     Values,
+    /// Nothing is sent, and its end is [the news](super::lifeline).
+    Lifeline,
 }
 
 /// The first message each way. It is a JSON object, so that any two builds can read each other's:
@@ -174,7 +176,13 @@ impl Handshake {
                  run the same release of Tidemark on every member",
             ));
         }
-        let purposes = [Purpose::Control, Purpose::Bulk, Purpose::Transfer, Purpose::Values];
+        let purposes = [
+            Purpose::Control,
+            Purpose::Bulk,
+            Purpose::Transfer,
+            Purpose::Values,
+            Purpose::Lifeline,
+        ];
         let purpose = purposes.into_iter().find(|it| *it as u8 == preface[MAGIC.len()]);
         let purpose = purpose.filter(|_| preface.starts_with(&MAGIC)).ok_or_else(|| {
             invalid("it does not speak Tidemark's peer protocol; is it a client?")

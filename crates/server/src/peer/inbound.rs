@@ -7,22 +7,24 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidemark_core::PeerMessage;
 use tidemark_replica::{Lineage, Name};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, mpsc};
 
+use super::acceptor::Port;
 use super::frame::{Frames, HEADER_BYTES, MESSAGE_BYTES_MAX, invalid};
 use super::receiver::{ReadingThreads, Receiver, Seat};
-use super::{Handshake, Peer, PeerEvent, Purpose};
+use super::{Handshake, Peer, PeerEvent, Purpose, lifeline};
 use crate::mailbox::Mailbox;
 use crate::moving::{self, Registration};
 use crate::net::connection_pool::ConnectionPool;
-use crate::net::listen::accept;
 use crate::net::tls::Stream;
 use crate::peer::catch_up::CatchUp;
 
@@ -77,14 +79,28 @@ impl PeerListener {
         }
     }
 
-    /// Accepts connections for ever.
-    pub async fn run(self, listener: TcpListener) {
+    /// Accepts connections, and keeps a lifeline to the leader, for as long as that runtime lasts.
+    pub fn start(self, listener: std::net::TcpListener, runtime: &Handle) -> io::Result<()> {
+        let _entered = runtime.enter();
+        runtime.spawn(lifeline::keep(self.handshake.clone(), self.events.clone()));
+        runtime.spawn(self.run(Port::Plain(listener.try_into()?)));
+        Ok(())
+    }
+
+    async fn run(self, mut port: Port) {
+        let (lifelines, mut arrived) = mpsc::unbounded_channel();
         let this = Arc::new(self);
         loop {
-            let (socket, from) = accept(&listener).await;
-            let this = this.clone();
+            let (socket, from) = tokio::select! {
+                accepted = port.accept() => accepted,
+                Some(lifeline) = arrived.recv() => {
+                    port.hold(&lifeline);
+                    continue;
+                }
+            };
+            let (this, lifelines) = (this.clone(), lifelines.clone());
             tokio::spawn(async move {
-                if let Err(error) = this.admit(socket, from).await {
+                if let Err(error) = this.admit(socket, from, &lifelines).await {
                     this.log_refusal(from, &error);
                 }
             });
@@ -92,12 +108,26 @@ impl PeerListener {
     }
 
     /// Completes the handshake of a new connection, and moves it to the runtime that will serve it.
-    async fn admit(self: &Arc<Self>, mut socket: TcpStream, from: SocketAddr) -> io::Result<()> {
+    async fn admit(
+        self: &Arc<Self>,
+        mut socket: TcpStream,
+        from: SocketAddr,
+        lifelines: &mpsc::UnboundedSender<OwnedFd>,
+    ) -> io::Result<()> {
         let purpose =
             hold(&self.silent, from.ip(), self.handshake.read_purpose(&mut socket)).await?;
         let runtime = match purpose {
             Purpose::Control | Purpose::Bulk => &self.threads.driver,
             Purpose::Transfer | Purpose::Values => &self.catch_up.runtime,
+            Purpose::Lifeline => {
+                let lifeline = socket.as_fd().try_clone_to_owned()?;
+                let handshake = Box::pin(async { self.handshake.accept(socket, &mut None).await });
+                let (_, peer) = hold(&self.handshaking, from.ip(), handshake).await?;
+                if self.handshake.roster.borrow().is_member(&peer.name) {
+                    let _ = lifelines.send(lifeline);
+                }
+                return Ok(());
+            }
         };
         // A socket belongs to the runtime that registered it, and cannot be moved from under TLS.
         let socket = {
@@ -121,7 +151,7 @@ impl PeerListener {
         });
         match purpose {
             Purpose::Control | Purpose::Bulk => moving::spawn(place, serve),
-            Purpose::Transfer | Purpose::Values => drop(runtime.spawn(serve)),
+            _ => drop(runtime.spawn(serve)),
         }
         Ok(())
     }
@@ -254,7 +284,7 @@ mod tests {
     use tidemark_replica::DiskId;
     use tidemark_scheduler::Scheduler;
     use tokio::io::AsyncWriteExt;
-    use tokio::runtime::Handle;
+    use tokio::net::TcpListener;
     use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
     use tokio::sync::watch;
     use tokio::time::timeout;
@@ -332,7 +362,7 @@ mod tests {
         async fn connect(&mut self) -> Stream {
             let accept = async {
                 let (accepted, from) = self.socket.accept().await.unwrap();
-                self.listener.admit(accepted, from).await.unwrap();
+                self.listener.admit(accepted, from, &unbounded_channel().0).await.unwrap();
             };
             let (stream, ()) = tokio::join!(self.dial("n4"), accept);
             assert!(matches!(self.next_event().await.0, PeerEvent::InboundOpened(_)));

@@ -11,11 +11,14 @@
 //! `outbound` dials and `inbound` accepts. Both begin with a `handshake`, in which `roster` checks
 //! the peer's certificate and `occupants` checks that the peer is not a copy of a member.
 //! `receiver` says which thread reads. `catch_up` and `transfer` help a member that has fallen behind.
+//! `lifeline` and `acceptor` show a follower at once that its leader has been killed.
 
+mod acceptor;
 pub(crate) mod catch_up;
 mod frame;
 mod handshake;
 mod inbound;
+mod lifeline;
 mod occupants;
 mod outbound;
 mod read_threads;

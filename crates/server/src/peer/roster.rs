@@ -60,6 +60,7 @@ pub(crate) struct Roster {
     pub is_started_for_seat: bool,
     /// The id of this node's cluster, while that has a leader.
     pub live_cluster: Option<u64>,
+    leader: Option<Name>,
     is_halted: bool,
 }
 
@@ -83,6 +84,7 @@ impl Roster {
             known_names: replica.known_names(),
             members: members.map(|member| (member.disk, member.name.clone())).collect(),
             seeded: replica.identity().membership.seeded,
+            leader: replica.leader().map(|it| it.name.clone()),
             is_halted: replica.identity().halt.is_some(),
         }
     }
@@ -99,6 +101,12 @@ impl Roster {
     #[cfg(test)]
     pub fn of_one_member(name: &'static str) -> Self {
         Self { members: [(DiskId(1), name.into())].into(), ..Self::default() }
+    }
+
+    /// The leader's name and address.
+    pub fn leader(&self) -> Option<(Name, String)> {
+        let name = self.leader.as_ref()?;
+        Some((name.clone(), self.addresses.get(name)?.clone()))
     }
 
     pub fn is_member(&self, name: &Name) -> bool {
@@ -175,8 +183,8 @@ pub(crate) type SharedRoster = watch::Receiver<Arc<Roster>>;
 pub(crate) struct RosterPublisher {
     current: Arc<Roster>,
     /// Identifies the membership that `current` was made from, whether the node had halted, and
-    /// whether it had a leader.
-    made_from: (Option<ClusterConfig>, Position, bool, bool),
+    /// its leader.
+    made_from: (Option<ClusterConfig>, Position, bool, Option<DiskId>),
     shared: watch::Sender<Arc<Roster>>,
 }
 
@@ -205,13 +213,13 @@ impl RosterPublisher {
     }
 }
 
-fn membership_id(replica: &Replica) -> (Option<ClusterConfig>, Position, bool, bool) {
+fn membership_id(replica: &Replica) -> (Option<ClusterConfig>, Position, bool, Option<DiskId>) {
     let membership = &replica.identity().membership;
     (
         membership.cluster,
         membership.position,
         replica.identity().halt.is_some(),
-        replica.leader().is_some(),
+        replica.leader().map(|it| it.disk),
     )
 }
 
