@@ -1,9 +1,11 @@
 //! What nodes send each other. The `codec` module defines its bytes.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tidemark_kv::EncodedResponse;
 use tidemark_log::Term;
-use tidemark_replica::{DiskId, Electorate, Message, ReadBounds, Sample};
+use tidemark_replica::{DiskId, Electorate, Message, MessageKind, ReadBounds, Sample};
 
 use crate::call::{Allowance, Answer, Operation, Reply};
 use crate::ping_message::PingMessage;
@@ -11,6 +13,11 @@ use crate::replies::Replies;
 
 /// About the most memory that a message holds besides its payload, with what it has boxed.
 const OVERHEAD_BYTES: usize = 312;
+/// The patience of a message between a follower and its leader that a read waits for. At the peak, others
+/// pass there about this often.
+const READ_PATIENCE: Duration = Duration::from_micros(100);
+/// The patience of a message that seldom holds up a call.
+const SPARE_PATIENCE: Duration = Duration::from_micros(250);
 
 /// A message from one node to another.
 ///
@@ -62,6 +69,23 @@ impl PeerMessage {
             Self::Forward { .. } | Self::Cancel { .. } | Self::EarlyAnswer { .. } => true,
             _ => false,
         }
+    }
+
+    /// How long a busy host may keep it, so that it shares a write with another. Such a message may take
+    /// either connection.
+    pub fn patience(&self) -> Option<Duration> {
+        match self {
+            Self::ReadIndexRequest { .. } | Self::ReadIndexResponse { .. } => Some(READ_PATIENCE),
+            Self::Replica(message) if message.is_spare() => Some(SPARE_PATIENCE),
+            // A follower that counts commits has mostly answered these writes already.
+            Self::Written { .. } => Some(SPARE_PATIENCE),
+            _ => None,
+        }
+    }
+
+    /// Whether it is a question to a voter for the sake of a read, or the answer to one.
+    pub fn is_read_check(&self) -> bool {
+        matches!(self, Self::Replica(it) if matches!(it.kind(), MessageKind::Confirm | MessageKind::Confirmed))
     }
 
     /// Whether it gives the outcome of any forwarded call.

@@ -125,7 +125,7 @@ async fn next_round<E>(
         }
         _ = inbox.recv_many(events, EVENTS_PER_ROUND_MAX) => false,
         () = std::future::ready(()), if has_work => false,
-        never = polling.keep_awake() => never,
+        () = polling.keep_awake() => false,
     }
 }
 
@@ -191,7 +191,8 @@ impl Driver {
             trace.note_committed(committed);
         }
         self.readers.submit(now);
-        self.links.flush();
+        self.links.flush(self.polling.is_on() && !self.stop.is_due);
+        self.polling.wake_at(self.links.riders_due());
         let answers = self.core.drain_answers().inspect(|(caller, answer)| {
             if let Some(trace) = &mut self.write_trace {
                 trace.note_answer(caller.write_began_at(), answer);

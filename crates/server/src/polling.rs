@@ -39,6 +39,8 @@ pub(crate) struct Polling {
     /// The time for which the driver has yielded its core in it.
     yielded: Duration,
     paused_until: Instant,
+    /// When a round is due although nothing has arrived.
+    alarm: Option<Instant>,
 }
 
 impl Polling {
@@ -55,6 +57,7 @@ impl Polling {
             work: 0,
             yielded: Duration::ZERO,
             paused_until: now,
+            alarm: None,
         }
     }
 
@@ -78,22 +81,35 @@ impl Polling {
         (self.since, self.work, self.yielded) = (now, 0, Duration::ZERO);
     }
 
-    /// Keeps the runtime from sleeping for a moment, if that is worth it. Never completes.
-    pub async fn keep_awake(&mut self) -> ! {
+    pub fn is_on(&self) -> bool {
+        self.is_on
+    }
+
+    /// Asks for a round at a time that is too near for the runtime's timers. Only a driver that polls may.
+    pub fn wake_at(&mut self, alarm: Option<Instant>) {
+        assert!(self.is_on || alarm.is_none(), "a driver that sleeps would miss that time");
+        self.alarm = alarm;
+    }
+
+    /// Keeps the runtime from sleeping for a moment, if that is worth it. Completes only at the alarm.
+    pub async fn keep_awake(&mut self) {
         if self.is_on {
             let ends = Instant::now() + POLL_TIME;
             loop {
                 // The runtime runs its other tasks, and looks at the sockets without waiting.
                 tokio::task::yield_now().await;
                 let now = Instant::now();
-                if now >= ends {
+                if self.alarm.is_some_and(|alarm| alarm <= now) {
+                    return;
+                }
+                if now >= ends && self.alarm.is_none() {
                     break;
                 }
                 // The kernel may have queued a thread on this core that the driver has just woken.
                 self.yielded += workers::yield_core();
             }
         }
-        pending().await
+        pending::<()>().await;
     }
 }
 

@@ -160,6 +160,7 @@ mod tests {
     use tidemark_log::Mode;
 
     use super::*;
+    use crate::Action;
     use crate::testing::{at, context, disk};
 
     fn answer(rounds: &mut ReadIndex, cx: &mut Context, node: u64, round: Round) {
@@ -187,7 +188,8 @@ mod tests {
         let mut rounds = ReadIndex::default();
         let round = rounds.request();
         rounds.poll(&mut cx, true);
-        assert_eq!(cx.actions.len(), 3, "two voters are needed, and one is spare");
+        let is_spare = |it: &Action| matches!(it, Action::Send(_, message) if message.is_spare());
+        assert_eq!(cx.actions.iter().map(is_spare).collect::<Vec<_>>(), [false, false, true, true]);
         answer(&mut rounds, &mut cx, 1, round);
         answer(&mut rounds, &mut cx, 3, round);
         assert_eq!(rounds.confirmed(), round);

@@ -51,7 +51,8 @@ pub(crate) fn may_confirm(cx: &Context, term: Term) -> bool {
 /// Which voters a round is sent to.
 #[derive(Clone, Copy)]
 pub(crate) enum Recipients {
-    /// Those that answered last, and one more than are needed, so that a slow one delays nothing.
+    /// Those that answered last, and a *spare* one, so that a slow one delays nothing. While entries wait to
+    /// commit there is a second spare, since each answer may lower the [index](Survey::most_counted) of the read.
     Enough,
     All,
 }
@@ -98,13 +99,16 @@ impl Survey {
         let voters = cx.membership().voters().map(|voter| voter.disk);
         let (unasked, mut others): (Vec<_>, Vec<_>) =
             voters.partition(|disk| [leader, cx.disk()].contains(disk));
+        let mut needed = others.len();
         if let Recipients::Enough = whom {
-            let needed = cx.membership().majority().saturating_sub(unasked.len());
+            needed = cx.membership().majority().saturating_sub(unasked.len());
             others.sort_by_key(|disk| Reverse(self.last_answered(*disk)));
-            others.truncate(if needed == 0 { 0 } else { needed + 1 });
+            let spares = if cx.raft.commit_index() < cx.last().index { 2 } else { 1 };
+            others.truncate(if needed == 0 { 0 } else { needed + spares });
         }
-        for voter in others {
-            cx.send(voter, Content::Confirm { term: cx.raft.term(), round: round.0 });
+        for (rank, voter) in others.into_iter().enumerate() {
+            let is_spare = rank >= needed;
+            cx.send(voter, Content::Confirm { term: cx.raft.term(), round: round.0, is_spare });
         }
     }
 
@@ -374,6 +378,7 @@ mod tests {
     #[test]
     fn voters_that_do_not_answer_are_replaced_after_a_tick() {
         let (mut cx, mut checks) = follower(5);
+        cx.raft.commit_if_held(at(1, 10));
         let check = checks.begin(&mut cx, Index(0)).unwrap();
         assert_eq!(asked(&mut cx), [name(2), name(3)]);
         checks.tick(&mut cx);

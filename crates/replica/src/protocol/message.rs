@@ -48,10 +48,11 @@ pub(crate) enum Body {
 pub(crate) enum Content {
     /// It comes with the sender's doubt, which says what a vote or an acknowledgement is worth.
     Raft(RaftMessage, Doubt),
-    /// The leader, or one of its followers, asks whether it still leads.
-    Confirm { term: Term, round: u64 },
+    /// The leader, or one of its followers, asks whether it still leads. A *spare* question goes to a voter
+    /// whose answer is needed only if another's is late.
+    Confirm { term: Term, round: u64, is_spare: bool },
     /// A voter answers that it has seen no later term, and how far it may have shared acknowledgements.
-    Confirmed { term: Term, round: u64, doubt: Doubt, shared: Index },
+    Confirmed { term: Term, round: u64, doubt: Doubt, shared: Index, is_spare: bool },
     /// A candidate that has enough votes asks whether one of them still stands.
     Recount { term: Term, round: usize },
     /// The voter answers that it does.
@@ -205,6 +206,15 @@ impl Message {
         let Body::Addressed { content: Content::Raft(raft, _), .. } = &*self.0 else { return None };
         let shared = self.1.entries().last().map(|entry| entry.index);
         shared.or_else(|| raft.entries.last().map(|entry| Index(entry.index)))
+    }
+
+    /// Whether it is a spare question about the term, or the answer to one.
+    pub fn is_spare(&self) -> bool {
+        let Body::Addressed { content, .. } = &*self.0 else { return false };
+        matches!(
+            content,
+            Content::Confirm { is_spare: true, .. } | Content::Confirmed { is_spare: true, .. }
+        )
     }
 
     /// Whether it belongs to the stream of entries, which must stay in order and may be long.

@@ -162,12 +162,12 @@ impl Replica {
         }
         match content {
             Content::Raft(message, doubt) => self.handle_raft(message, doubt, sample),
-            Content::Confirm { term, round } if may_confirm(&self.cx, term) => {
+            Content::Confirm { term, round, is_spare } if may_confirm(&self.cx, term) => {
                 let (doubt, shared) =
                     (self.cx.identity.doubt, self.count.most_shared(&self.cx, term));
-                self.cx.send(from, Content::Confirmed { term, round, doubt, shared });
+                self.cx.send(from, Content::Confirmed { term, round, doubt, shared, is_spare });
             }
-            Content::Confirmed { term, round, doubt, shared } if term == self.term() => {
+            Content::Confirmed { term, round, doubt, shared, .. } if term == self.term() => {
                 let answer =
                     Answer { round: Round(round), is_confirmed: doubt.is_confirmed(), shared };
                 if let Some(leadership) = &mut self.leadership {

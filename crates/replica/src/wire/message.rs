@@ -64,8 +64,8 @@ enum Header {
 #[derive(Serialize, Deserialize)]
 enum ContentHeader {
     Raft(RaftHeader),
-    Confirm { term: Term, round: u64 },
-    Confirmed { term: Term, round: u64, doubt: Doubt, shared: Index },
+    Confirm { term: Term, round: u64, is_spare: bool },
+    Confirmed { term: Term, round: u64, doubt: Doubt, shared: Index, is_spare: bool },
     Recount { term: Term, round: usize },
     Recounted { term: Term, round: usize },
     Shared { entry: Position, doubt: Doubt },
@@ -131,9 +131,17 @@ impl Message {
             Content::Raft(ref raft, doubt) => {
                 ContentHeader::Raft(RaftHeader::of(raft, Doubt::pack(&doubt)))
             }
-            Content::Confirm { term, round } => ContentHeader::Confirm { term, round },
-            Content::Confirmed { term, round, doubt, shared } => {
-                ContentHeader::Confirmed { term, round, doubt: Doubt::pack(&doubt), shared }
+            Content::Confirm { term, round, is_spare } => {
+                ContentHeader::Confirm { term, round, is_spare }
+            }
+            Content::Confirmed { term, round, doubt, shared, is_spare } => {
+                ContentHeader::Confirmed {
+                    term,
+                    round,
+                    doubt: Doubt::pack(&doubt),
+                    shared,
+                    is_spare,
+                }
             }
             Content::Recount { term, round } => ContentHeader::Recount { term, round },
             Content::Recounted { term, round } => ContentHeader::Recounted { term, round },
@@ -171,9 +179,11 @@ impl Message {
             ContentHeader::Raft(header) => {
                 Content::Raft(header.message(from, to, entries)?, header.doubt.unpack())
             }
-            ContentHeader::Confirm { term, round } => Content::Confirm { term, round },
-            ContentHeader::Confirmed { term, round, doubt, shared } => {
-                Content::Confirmed { term, round, doubt: doubt.unpack(), shared }
+            ContentHeader::Confirm { term, round, is_spare } => {
+                Content::Confirm { term, round, is_spare }
+            }
+            ContentHeader::Confirmed { term, round, doubt, shared, is_spare } => {
+                Content::Confirmed { term, round, doubt: doubt.unpack(), shared, is_spare }
             }
             ContentHeader::Recount { term, round } => Content::Recount { term, round },
             ContentHeader::Recounted { term, round } => Content::Recounted { term, round },

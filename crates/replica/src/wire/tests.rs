@@ -53,11 +53,15 @@ fn assert_content_sent_as(content: &str, hex: &str) {
 
 #[test]
 fn the_rounds_of_reads_and_elections_keep_their_bytes() {
-    assert_content_sent_as(r#"{"Confirm": {"term": 1, "round": 2}}"#, "01 0102");
+    assert_content_sent_as(
+        r#"{"Confirm": {"term": 1, "round": 2, "is_spare": true}}"#,
+        "01 0102 01",
+    );
     assert_content_sent_as(
         r#"{"Confirmed": {"term": 1, "round": 2,
-            "doubt": {"ack_mark": {"term": 3, "index": 4}, "is_unconfirmed": true}, "shared": 5}}"#,
-        "02 0102 010304 01 05",
+            "doubt": {"ack_mark": {"term": 3, "index": 4}, "is_unconfirmed": true}, "shared": 5,
+            "is_spare": false}}"#,
+        "02 0102 010304 01 05 00",
     );
     assert_content_sent_as(
         r#"{"Shared": {"entry": {"term": 1, "index": 2},

@@ -24,6 +24,7 @@ mod outbound;
 mod read_threads;
 mod receiver;
 mod redial;
+mod riders;
 mod roster;
 pub(crate) mod state_call;
 pub(crate) mod transfer;

@@ -15,7 +15,7 @@ use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, BytesMut};
 use parking_lot::Mutex;
@@ -29,6 +29,7 @@ use tokio::time::{sleep, timeout};
 use super::handshake::TakenForCopy;
 use super::occupants::{Occupancy, ProcessId};
 use super::redial::{LASTING, Redial};
+use super::riders::Riders;
 use super::{Handshake, PeerEvent, Purpose, frame};
 use crate::mailbox::Mailbox;
 use crate::net::tls::Stream;
@@ -63,6 +64,7 @@ struct Link {
     task: AbortHandle,
     /// The messages of the present round.
     unflushed: Vec<PeerMessage>,
+    riders: Riders,
 }
 
 #[derive(Default)]
@@ -133,6 +135,7 @@ impl Links {
                     shared,
                     task: self.sender.handle().spawn(keeper.run()).abort_handle(),
                     unflushed: Vec::new(),
+                    riders: Riders::default(),
                 }
             });
         }
@@ -148,16 +151,26 @@ impl Links {
     /// Keeps a message for the next [`Self::flush`].
     pub fn send(&mut self, to: &Name, message: PeerMessage) {
         if let Some(link) = self.by_name.get_mut(to) {
-            link.unflushed.push(message);
+            link.unflushed.extend(link.riders.offer(message, Instant::now()));
         }
     }
 
-    /// Writes the messages of a round, or has the sender thread do so.
-    pub fn flush(&mut self) {
+    /// When [`Self::flush`] must be called again, for messages that it has kept.
+    pub fn riders_due(&self) -> Option<Instant> {
+        self.by_name.values().filter_map(|link| link.riders.due()).min()
+    }
+
+    /// Writes the messages of a round, or has the sender thread do so. Messages [ride](super::riders) with
+    /// others only if the node `is_busy`, and so can flush again in time.
+    pub fn flush(&mut self, is_busy: bool) {
+        let now = Instant::now();
+        let is_due = |due: Instant| due <= now || !is_busy;
+        let has_mail =
+            |link: &&mut Link| !link.unflushed.is_empty() || link.riders.due().is_some_and(is_due);
         let mut bytes = 0;
         let mut due = Vec::new();
-        for link in self.by_name.values_mut().filter(|link| !link.unflushed.is_empty()) {
-            if let Some((task, queued_bytes)) = link.enqueue(self.queue_bytes_max) {
+        for link in self.by_name.values_mut().filter(has_mail) {
+            if let Some((task, queued_bytes)) = link.enqueue(self.queue_bytes_max, is_busy) {
                 if queued_bytes > INLINE_BYTES_MAX {
                     // It may be catching up. The others' messages need not wait behind its own.
                     task.wake();
@@ -183,11 +196,15 @@ impl Link {
     ///
     /// If a queue is full, the connections are closed. Dropping just one message would let a later one
     /// arrive without the core learning that an earlier one was lost.
-    fn enqueue(&mut self, queue_bytes_max: usize) -> Option<(Waker, usize)> {
+    fn enqueue(&mut self, queue_bytes_max: usize, is_busy: bool) -> Option<(Waker, usize)> {
         let mut guard = self.shared.queues.lock();
-        for message in self.unflushed.drain(..) {
+        let carriers = if is_busy { &self.unflushed[..] } else { &[] };
+        let riders = self.riders.board(carriers, guard.as_ref().map_or(0, |it| it.bulk.bytes));
+        for (is_bulk, message) in
+            self.unflushed.drain(..).map(|it| (it.is_bulk(), it)).chain(riders)
+        {
             let Queues { control, bulk, .. } = guard.as_mut()?;
-            let queue = if message.is_bulk() { bulk } else { control };
+            let queue = if is_bulk { bulk } else { control };
             if queue.bytes > queue_bytes_max {
                 guard.take()?.task.wake();
                 return None;

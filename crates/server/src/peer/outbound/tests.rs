@@ -121,7 +121,7 @@ impl Pair {
             );
             self.sent.push(bytes);
         }
-        self.links.flush();
+        self.links.flush(false);
     }
 
     fn queued(&self) -> usize {
