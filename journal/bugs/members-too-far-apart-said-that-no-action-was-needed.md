@@ -1,6 +1,6 @@
 # Members that were too far apart said that no action was needed
 
-**Cases** `far-elections-160`, which is still open.
+**Cases** `far-elections-160`.
 
 **Found by** a tester of elections.
 
@@ -16,7 +16,10 @@ that setting. And a node began to count its time without progress anew under eac
 
 **Cost** After an outage of over 16 election timeouts, a node is ready only at the new leader's first commit, which is about one round trip and a write later.
 
-## What is still open
+## They now serve
 
-Such a cluster still needs the operator to raise the timeout. With 3.2 s, three members that were 320 ms apart elected a leader and took writes. `far-elections-160` keeps the default, and so is expected to fail.
-We did not let a new leader wait longer. That would only move the limit to about 400 ms, where statuses become too old to count.
+A node that has lacked a leader, and finds a majority's echoes an election timeout old, counts only every second tick (`agreement/distance.rs`). That doubles all its timeouts together,
+including the age at which a status stops counting. A longer wait for a new leader alone would only have moved the limit to about 400 ms.
+The limit is now 600 ms by default, and beyond it the status gives the same advice as before. The factor stays at two, so that a node which has not doubled its own still hears enough heartbeats and statuses.
+
+`nodes_whose_round_trip_is_somewhat_over_their_election_timeout_serve` has the distance at which the test above used to require the advice. That test now has twice its distances.

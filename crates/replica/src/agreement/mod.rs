@@ -3,6 +3,7 @@
 //! | Module | What it decides or holds |
 //! |---|---|
 //! | `counting` | What a follower may commit before its leader has said so |
+//! | `distance` | When the members are too far apart for the timeouts |
 //! | `election` | When to campaign, and whose votes count |
 //! | `log_stream` | Which old entries are read for a follower that lags, and when they are sent |
 //! | `log_writer` | In which order changes go to the log, and when it syncs |
@@ -13,6 +14,7 @@
 //! | `term_check` | Whether a majority confirms the leader's term, for a read on any node |
 
 pub(crate) mod counting;
+pub(crate) mod distance;
 pub(crate) mod election;
 pub(crate) mod log_stream;
 pub(crate) mod log_writer;

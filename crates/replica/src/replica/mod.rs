@@ -28,6 +28,7 @@ use tidemark_log::{Index, Mode, Position, Term, Terms};
 use tidemark_mutant::mutant;
 
 use crate::agreement::counting::Count;
+use crate::agreement::distance::Distance;
 use crate::agreement::election::Election;
 use crate::agreement::log_writer::{LogWriter, NewEntries};
 use crate::agreement::outbox::Outbox;
@@ -60,6 +61,7 @@ pub struct Replica {
     log_writer: LogWriter,
     outbox: Outbox,
     election: Election,
+    distance: Distance,
     count: Count,
     /// Whether the host wants the followers to count commits themselves, while this node leads.
     asks_for_shares: bool,
@@ -111,6 +113,7 @@ impl Replica {
             log_writer: LogWriter::new(&cx),
             outbox: Outbox::default(),
             election,
+            distance: Distance::default(),
             count: Count::new(&cx),
             asks_for_shares: false,
             leadership: None,
@@ -173,6 +176,9 @@ impl Replica {
     /// Marks the passing of one tick. After a pause, call it once, not once for each tick missed:
     /// the node should hear what has arrived before it takes the leader for dead.
     pub fn tick(&mut self) {
+        if !self.distance.counts_tick(&self.cx) {
+            return;
+        }
         self.cx.now += 1;
         self.confirm_if_vouched_for();
         self.log_writer.tick(&mut self.cx);

@@ -225,6 +225,9 @@ impl Replica {
         let init_request = status.init_request;
         if self.cx.membership().member(status.stamp.disk).is_some() {
             self.cx.peers.note_heard(status.stamp.disk, status.echoed_clock);
+            if !self.cx.peers.has_echoed(from, echoed) {
+                self.distance.note_echo(status.stamp.disk, self.cx.now.saturating_sub(echoed));
+            }
         }
         let is_first = self.cx.peers.note_answer(from, echoed, status);
         // The member that passed the request on learns the outcome from our status.

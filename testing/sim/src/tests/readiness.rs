@@ -62,12 +62,25 @@ fn expect_advice_at_distance(world: &mut World, delay: Time) -> Checked {
     Ok(())
 }
 
-/// Each leader steps down before its first heartbeat is answered. At the longer delay, the statuses
+#[test]
+fn nodes_whose_round_trip_is_somewhat_over_their_election_timeout_serve() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let far = Uplink { delay: 7 * TICK, bytes_per_tick: None };
+        (0..3).for_each(|machine| world.network.set_uplink(machine, far));
+        world.restart(&[0, 1, 2], Stop::Kill, &[])?;
+        world.run_for(4 * CALL_TIME)?;
+        (0..3).try_for_each(|machine| world.write(machine, 5))?;
+        (0..3).for_each(|machine| world.network.set_uplink(machine, Uplink::default()));
+        Ok(())
+    });
+}
+
+/// Each leader steps down before its first heartbeat is answered, even with doubled timeouts. At the longer delay, the statuses
 /// are also too old to count.
 #[test]
 fn nodes_that_are_too_far_apart_for_their_election_timeout_say_so() {
-    heals(&Plan::plain(Strict, 3), |world| expect_advice_at_distance(world, 7 * TICK));
-    heals(&Plan::plain(Strict, 3), |world| expect_advice_at_distance(world, 12 * TICK));
+    heals(&Plan::plain(Strict, 3), |world| expect_advice_at_distance(world, 2 * 7 * TICK));
+    heals(&Plan::plain(Strict, 3), |world| expect_advice_at_distance(world, 2 * 12 * TICK));
 }
 
 #[test]
