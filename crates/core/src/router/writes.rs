@@ -48,7 +48,7 @@ impl Router {
         }
         match batch {
             Batch::Forwarded(writes)
-                if may_propose(replica) && self.fences.admits_all(&writes, replica.term()) =>
+                if replica.may_propose() && self.fences.admits_all(&writes, replica.term()) =>
             {
                 self.order_forwarded(replica, writes, &mut ordering);
             }
@@ -169,7 +169,7 @@ impl Router {
 
     /// The index that this write would take, or `None` if this node may not propose it now.
     fn index_to_propose_at(&self, replica: &Replica, write: &Call) -> Option<Index> {
-        (may_propose(replica) && self.fences.admits(write, replica.term()))
+        (replica.may_propose() && self.fences.admits(write, replica.term()))
             .then(|| replica.next_index())
     }
 
@@ -214,10 +214,6 @@ impl Router {
             self.answer(origin, answer);
         }
     }
-}
-
-fn may_propose(replica: &Replica) -> bool {
-    replica.is_leader() && !replica.is_handing_over()
 }
 
 fn next_turn(replica: &Replica, forwarded_as: Option<u64>, allowance: Allowance) -> Turn {

@@ -27,9 +27,21 @@ impl Replica {
     /// Whether a proposal is welcome now.
     pub fn has_room(&self) -> bool {
         self.leadership.as_ref().is_some_and(|it| !it.is_backlogged(&self.cx))
-            && !self.is_handing_over()
+            && self.may_propose()
             && !self.is_sitting_out()
             && self.cx.membership().is_established()
+    }
+
+    /// Whether this node leads, and its log may grow.
+    ///
+    /// It proposes nothing behind its own promotion of a third voter until that has committed. If a power cut
+    /// left such an entry on the third alone, the other two would [wait](crate::safety::quorum::awaited_third).
+    pub fn may_propose(&self) -> bool {
+        let is_own_third =
+            |next: &Membership| next.position.term == self.term() && next.voters().count() == 3;
+        self.is_leader()
+            && !self.is_handing_over()
+            && !self.cx.pending_joint().is_some_and(is_own_third)
     }
 
     /// The index that the next proposal will have.
