@@ -31,7 +31,7 @@ named no present member, nobody called anybody. The entry now stands while a sea
 A tester of the fixes found this (`removed-returns-after-move`). A member that was down while it was moved came back, was refused as a copy, and pointed to the recovery from a disaster. A node without
 a majority now gives that refusal as its reason. `a_member_that_was_moved_while_it_was_down_is_told_when_it_returns` in `crates/cli/tests/e2e/members.rs` shows it.
 
-## What is still open
+## Every other name had moved
 
-If *every* other name on a node's command line has moved, and its disk is replaced, it does not rejoin (`wipe-after-all-others-moved`, which is expected to fail). The members call it under names that do not answer
-at the addresses that it knows, just as a rehearsal's copies would. An empty disk has nothing else to go by, so we keep that refusal. Its status now says to give the new addresses, and it rejoins with them.
+A node whose disk was then replaced did not rejoin (`wipe-after-all-others-moved`), since the members called it under names that did not answer at the addresses that it knew.
+It now takes their [invitation](a-new-node-calls-only-removed-members.md).

@@ -1,8 +1,6 @@
 # A new node calls only members that have been removed
 
-**This is open.** Nothing is lost.
-
-**Cases.** `a_new_node_joins_although_its_command_line_names_only_a_removed_member` is expected to fail. Simulator seeds 98019207 and 98026292 meet it, and 99035648 ends in the same state.
+**Cases.** `a_new_node_joins_although_its_command_line_names_only_a_removed_member`. Simulator seeds 98019207 and 98026292 meet it, and 99035648 ends in the same state.
 
 **Found by** the simulator.
 
@@ -10,9 +8,11 @@
 
 **Cause.** A vacant seat has an address and no name, so the members do not dial it. A removed member passes no call on.
 
-**The way out.** Start the node with the list that `etcdctl member add` prints. The status of an empty disk now says so, unless it was started with `--join`.
+**Fix.** Each hello lists the seats that its cluster has removed, and the leader says hello to each vacant seat once a second. An empty disk that finds an entry of its own command line in that list
+dials the caller at its address on record (`note_invitation`). Everything after that is as before: the caller must answer at that address, with a certificate for it, and only a committed membership admits the disk.
 
-**Fixes that were considered.** Neither was written, since each lets more nodes reach an empty disk, and [such changes](a-starting-node-heard-copies-of-its-members.md) have sold slots twice.
+A staging copy cannot invite, since a copy at another address has no leader. Another cluster cannot, since it has not removed that name at that address. A seed takes no invitation.
 
-- The members dial the vacant seat. Links, handshakes and the check for copies all go by name, so this needs a new kind of call. A staging copy of the cluster would make that call too.
-- The removed member passes on its membership. It would have to answer any empty disk, that membership may be out of date, and the operator has usually stopped it.
+**Rejected.** The removed member could pass on its membership, but the operator has usually stopped it.
+
+**Limit.** The list has the latest 2 KiB of removed seats.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidemark_kv::auth::Policy;
 use tidemark_kv::{Draft, Prefetched, Progress};
 use tidemark_log::{Entry, Index, Notice, Position};
-use tidemark_replica::{Name, RefusedCaller, SeededNode, Space, Stall};
+use tidemark_replica::{Invitation, Name, RefusedCaller, SeededNode, Space, Stall};
 
 use crate::admission::NewCall;
 use crate::call::{Answer, Origin};
@@ -28,6 +28,8 @@ pub enum Input<'a, C> {
     Dialled(&'a Name, &'a str, Option<SeededNode>),
     /// The host has refused a caller of this name, which may belong to a live cluster, or has been refused by it.
     Refused(&'a Name, RefusedCaller),
+    /// A member of a live cluster has called. The leader's host calls each vacant seat for this.
+    Invited(&'a Name, Invitation),
     /// Messages to this node will now be delivered.
     Connected(&'a Name),
     /// Messages to this node may have been lost, and later ones would be.

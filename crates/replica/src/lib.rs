@@ -54,7 +54,7 @@ pub use agreement::term_check::{Electorate, Round, TermCheck, TermCheckStatus, i
 pub use boot::{AdoptError, Boot, BootError, ResumeError, Start, StateFound, adopt, boot, resume};
 pub use cluster::bootstrap::InitError;
 pub use cluster::seats::{Change, ChangeError};
-pub use cluster::status_exchange::RefusedCaller;
+pub use cluster::status_exchange::{Invitation, RefusedCaller};
 pub use config::{Config, ELECTION_TICKS, WINDOW_DEFAULT};
 pub use ids::{DiskId, EmptyName, Name};
 pub use node::action::Action;

@@ -357,6 +357,7 @@ impl Driver {
             PeerEvent::Refused(name, refused) => {
                 self.core.handle(Input::Refused(&name, refused));
             }
+            PeerEvent::Invited(name, it) => self.core.handle(Input::Invited(&name, it)),
             PeerEvent::Up(name) => self.core.handle(Input::Connected(&name)),
             PeerEvent::Down(name) => self.core.handle(Input::Disconnected(&name)),
             PeerEvent::Unreachable(name, why) => self.core.handle(Input::Unreachable(&name, &why)),

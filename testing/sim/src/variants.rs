@@ -35,7 +35,7 @@ macro_rules! variants {
 
 variants! {
     Input<'_, Caller> {
-        Call, Message, Dialled, Refused, Connected, Disconnected, Unreachable, MessagesLost,
+        Call, Message, Dialled, Refused, Invited, Connected, Disconnected, Unreachable, MessagesLost,
         Health, ExtraLogBytes, LogOutweighsState, Clock, TimeOfDay, CpuTime, Tick, StoodStill, StepDown,
         Log, LogRead, LogReadThrottled, LogCorrupt,
         Applied, Hash, ApplyBlocked, SnapshotBlocked, SnapshotSaved, CompactionPressure, StateCorrupt,

@@ -90,6 +90,7 @@ impl<C: Client> Core<C> {
             Input::Message(from, message) => router.handle_message(replica, from, message),
             Input::Dialled(peer, address, found) => replica.handle_dialled(peer, address, found),
             Input::Refused(caller, refused) => replica.handle_refused(caller, refused),
+            Input::Invited(caller, invitation) => replica.handle_invitation(caller, invitation),
             Input::Connected(peer) => {
                 replica.handle_link_up(peer);
                 router.handle_connected(replica, peer);

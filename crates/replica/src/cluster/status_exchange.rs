@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 
 use tidemark_mutant::mutant;
 
+use crate::address::is_same_address;
 use crate::config::ELECTION_TICKS;
 use crate::ids::Name;
 use crate::node::action::Action;
@@ -36,6 +37,15 @@ pub enum RefusedCaller {
     ThisNode,
 }
 
+/// What a member of a cluster that has a leader says of that cluster when it calls, even if it is then refused.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Invitation {
+    /// The caller's address on record.
+    pub address: String,
+    /// The name and address of each seat that the cluster has removed.
+    pub former_seats: Vec<(Name, String)>,
+}
+
 struct Caller {
     address: String,
     called_at: u64,
@@ -58,6 +68,8 @@ pub(crate) struct StatusExchange {
     is_broadcast_due: bool,
     callers: BTreeMap<Name, Caller>,
     claimants: BTreeMap<Name, Claimant>,
+    /// The last member whose [invitation](Self::note_invitation) was taken up.
+    inviter: Option<(Name, Caller)>,
     /// Why the last stranger was refused, and at which tick.
     stranger: Option<(String, u64)>,
     /// The ticks at which each member has first and last refused this node as a copy.
@@ -77,6 +89,7 @@ impl StatusExchange {
     /// Forgets the callers and the stranger that have fallen silent.
     pub fn expire(&mut self, now: u64) {
         self.callers.retain(|_, caller| now < caller.called_at + MEMORY_TICKS);
+        self.inviter.take_if(|(_, caller)| now >= caller.called_at + MEMORY_TICKS);
         self.claimants.retain(|_, claimant| now < claimant.heard_at + MEMORY_TICKS);
         self.refusals.retain(|_, ticks| now < ticks.end() + MEMORY_TICKS);
         self.stranger.take_if(|(_, heard_at)| now >= *heard_at + MEMORY_TICKS);
@@ -84,7 +97,7 @@ impl StatusExchange {
 
     /// The address of every name that this node sends to.
     ///
-    /// Nobody dials a vacant seat, and its node's command line may not name the leader. So a disk
+    /// Nobody keeps a link to a vacant seat, and its node's command line may not name the leader. So a disk
     /// without a cluster also calls the members of one that has a seat for it.
     pub fn addresses(&self, cx: &Context) -> BTreeMap<Name, String> {
         let callers = self.callers.iter().map(|(name, it)| (name.clone(), it.address.clone()));
@@ -103,6 +116,8 @@ impl StatusExchange {
     /// still has C's old address. Only C can admit it, and A would refuse C as a copy.
     pub fn listed_addresses(&self, cx: &Context) -> BTreeMap<Name, String> {
         let mut listed = trust::listed_addresses(cx);
+        let inviter = self.inviter.as_ref().filter(|_| !cx.has_cluster());
+        listed.extend(inviter.map(|(name, it)| (name.clone(), it.address.clone())));
         let heard =
             listed.keys().filter_map(|name| self.claimants.get(name)?.with_our_seat.as_ref());
         if let Some(latest) = heard.max_by_key(|it| it.position.index).filter(|_| !cx.has_cluster())
@@ -114,6 +129,27 @@ impl StatusExchange {
             }
         }
         listed
+    }
+
+    /// An empty disk calls a member back if its own command line names a seat which that member's cluster has
+    /// removed. It would otherwise call nobody who can admit it. A name moves only from such a seat.
+    ///
+    /// B of a staging cluster strays to A, whose disk has just been replaced. If A took that B's address for
+    /// the one on its command line, it would join the staging cluster.
+    pub fn note_invitation(&mut self, cx: &Context, from: &Name, invitation: Invitation) {
+        let is_removed = |(name, given): (&Name, &String)| {
+            invitation.former_seats.iter().any(|it| it.0 == *name && is_same_address(&it.1, given))
+        };
+        let given = &cx.config.initial_cluster;
+        let is_meant = match given.get_key_value(from) {
+            Some(seat) => is_removed(seat) && *from != cx.config.name,
+            None => given.iter().filter(|(name, _)| **name != cx.config.name).any(is_removed),
+        };
+        let is_free = self.inviter.as_ref().is_none_or(|(name, _)| name == from);
+        if is_meant && is_free && !cx.has_cluster() && cx.identity.seed.is_none() {
+            let caller = Caller { address: invitation.address, called_at: cx.now };
+            self.inviter = Some((from.clone(), caller));
+        }
     }
 
     /// While this node has no cluster: what it has heard lately from the nodes that have one.
@@ -204,7 +240,7 @@ impl StatusExchange {
                 tracing::error!("{why}");
             }
             self.stranger = Some((why, cx.now));
-            // Nobody dials a vacant seat, so only our status can tell its node what is wrong.
+            // Nobody keeps a link to a vacant seat, so only our status can tell its node what is wrong.
             if status.membership.cluster.is_none() && claims_seat(cx, from, status) {
                 self.admit_caller(cx, from, status);
             }
@@ -431,6 +467,26 @@ mod tests {
         assert!(exchange.stranger().is_some() && cx.actions.is_empty());
         exchange.expire(MEMORY_TICKS);
         assert_eq!(exchange.stranger(), None);
+    }
+
+    #[test]
+    fn only_an_empty_disk_takes_an_invitation_and_only_from_a_cluster_that_has_removed_what_it_dials()
+     {
+        let dialled = |cx: &Context, caller, former: &str| {
+            let (mut exchange, former_seats) =
+                (StatusExchange::default(), vec![(name(1), former.to_owned())]);
+            exchange.note_invitation(
+                cx,
+                &name(caller),
+                Invitation { address: "new:1".to_owned(), former_seats },
+            );
+            exchange.addresses(cx).get(&name(caller)).is_some_and(|it| it == "new:1")
+        };
+        for caller in [1, 7] {
+            assert!(dialled(&blank_context(2), caller, "n1:1"));
+            assert!(!dialled(&blank_context(2), caller, "staging:1"));
+            assert!(!dialled(&context(Mode::Strict, 2), caller, "n1:1"));
+        }
     }
 
     #[test]

@@ -11,7 +11,7 @@ use tidemark_mutant::mutant;
 use super::Replica;
 use crate::agreement::election;
 use crate::agreement::term_check::{Answer, Round, may_confirm};
-use crate::cluster::status_exchange::RefusedCaller;
+use crate::cluster::status_exchange::{Invitation, RefusedCaller};
 use crate::protocol::message::{Body, Content, RaftMessage, position};
 use crate::protocol::status::PeerStatus;
 use crate::safety::fork::{self, Verdict};
@@ -61,6 +61,11 @@ impl Replica {
     /// Tells the replica that the host has refused a caller that may belong to a live cluster, or was refused.
     pub fn handle_refused(&mut self, caller: &Name, refused: RefusedCaller) {
         self.exchange.note_refused(&self.cx, caller, refused);
+    }
+
+    /// Takes what a caller has said of its cluster, whether or not the host has let it in.
+    pub fn handle_invitation(&mut self, caller: &Name, invitation: Invitation) {
+        self.exchange.note_invitation(&self.cx, caller, invitation);
     }
 
     pub(super) fn halt_if_replaced(&mut self) {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_dial::Dialler;
 use tidemark_formats::Announcement;
-use tidemark_replica::{DiskId, Identity, Lineage, Name, RefusedCaller, SeededNode};
+use tidemark_replica::{DiskId, Identity, Invitation, Lineage, Name, RefusedCaller, SeededNode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -67,12 +67,23 @@ pub(crate) struct Hello {
     /// The id of the sender's cluster, if that has a leader.
     #[serde(default)]
     live_cluster: Option<u64>,
+    /// The seats that the sender's cluster has removed.
+    #[serde(default)]
+    former_seats: Vec<(Name, String)>,
     /// Why the sender takes its caller for a copy, and is about to close the connection.
     #[serde(default)]
     refusal: Option<String>,
     /// Why the caller's certificate may not use the caller's name, which also closes the connection.
     #[serde(default)]
     distrust: Option<String>,
+}
+
+/// A caller whose cluster has a leader, or may have one since the caller is of another release.
+pub(crate) struct LiveCaller {
+    pub name: Name,
+    /// What the replica is told if the handshake fails.
+    pub refused: RefusedCaller,
+    pub invitation: Option<Invitation>,
 }
 
 /// The peer has refused this node, because another process answers at the address of its name.
@@ -191,12 +202,11 @@ impl Handshake {
         Ok(purpose)
     }
 
-    /// Finishes the handshake of an accepted connection. If the caller's cluster has a leader, or may have
-    /// one since the caller is of another release, `live` says so even if this then fails.
+    /// Finishes the handshake of an accepted connection. `live` is set even if this then fails.
     pub async fn accept(
         &self,
         socket: TcpStream,
-        live: &mut Option<(Name, RefusedCaller)>,
+        live: &mut Option<LiveCaller>,
     ) -> io::Result<(Stream, Peer)> {
         self.with_timeout(async {
             let mut stream = self.tls.accept(socket).await?;
@@ -204,7 +214,11 @@ impl Handshake {
             let other_release =
                 hello.formats.check_compatible().err().map(RefusedCaller::OtherRelease);
             let caller = other_release.or(hello.live_cluster.map(RefusedCaller::Live));
-            *live = caller.map(|caller| (hello.name.clone(), caller));
+            *live = caller.map(|refused| LiveCaller {
+                name: hello.name.clone(),
+                refused,
+                invitation: self.invitation_in(&stream, &hello),
+            });
             let admitted = self.occupants.admit(&hello.name, hello.process);
             let peer = self.identify(&stream, &hello);
             // Even a peer that we refuse gets our hello, so that it too can say what is wrong.
@@ -220,10 +234,18 @@ impl Handshake {
 
     /// Accepts the name in a hello only if the certificate on that connection may use it.
     fn identify(&self, stream: &Stream, hello: &Hello) -> io::Result<Peer> {
-        let peer =
-            Peer::new(hello.name.clone(), hello.disk, hello.process, PeerCertificate::of(stream));
+        let peer = peer_of(stream, hello);
         self.roster.borrow().check_name(&peer)?;
         Ok(peer)
+    }
+
+    /// An invitation counts only at an address, and under a name, that the caller's certificate allows.
+    fn invitation_in(&self, stream: &Stream, hello: &Hello) -> Option<Invitation> {
+        let (roster, peer) = (self.roster.borrow(), peer_of(stream, hello));
+        let address =
+            hello.seat.clone().filter(|_| hello.live_cluster.is_some() && !roster.has_cluster())?;
+        roster.check_name_at(&peer, Some(&address)).ok()?;
+        Some(Invitation { address, former_seats: hello.former_seats.clone() })
     }
 
     /// Completes, with the reason, once a peer may no longer use the name that it gave.
@@ -262,6 +284,7 @@ impl Handshake {
             seat: roster.seat.clone(),
             is_started_for_seat: roster.is_started_for_seat,
             live_cluster: roster.live_cluster,
+            former_seats: roster.former_seats.clone(),
             refusal: None,
             distrust: None,
         }
@@ -282,6 +305,10 @@ impl Handshake {
         SockRef::from(socket)
             .set_tcp_keepalive(&TcpKeepalive::new().with_time(probe).with_interval(probe))
     }
+}
+
+fn peer_of(stream: &Stream, hello: &Hello) -> Peer {
+    Peer::new(hello.name.clone(), hello.disk, hello.process, PeerCertificate::of(stream))
 }
 
 async fn send_hello(stream: &mut Stream, hello: &Hello) -> io::Result<()> {

@@ -20,8 +20,9 @@ use tokio::sync::{Semaphore, mpsc};
 
 use super::acceptor::Port;
 use super::frame::{Frames, HEADER_BYTES, MESSAGE_BYTES_MAX, invalid};
+use super::handshake::LiveCaller;
 use super::receiver::{ReadingThreads, Receiver, Seat};
-use super::{Handshake, Peer, PeerEvent, Purpose, lifeline};
+use super::{Handshake, Peer, PeerEvent, Purpose, invitations, lifeline};
 use crate::mailbox::Mailbox;
 use crate::moving::{self, Registration};
 use crate::net::connection_pool::ConnectionPool;
@@ -79,9 +80,10 @@ impl PeerListener {
         }
     }
 
-    /// Accepts connections, and keeps a lifeline to the leader, for as long as that runtime lasts.
+    /// Accepts connections, keeps a lifeline to the leader and sends invitations, while that runtime lasts.
     pub fn start(self, listener: std::net::TcpListener, runtime: &Handle) -> io::Result<()> {
         let _entered = runtime.enter();
+        runtime.spawn(invitations::send(self.handshake.clone()));
         runtime.spawn(lifeline::keep(self.handshake.clone(), self.events.clone()));
         runtime.spawn(self.run(Port::Plain(listener.try_into()?)));
         Ok(())
@@ -121,8 +123,7 @@ impl PeerListener {
             Purpose::Transfer | Purpose::Values => &self.catch_up.runtime,
             Purpose::Lifeline => {
                 let lifeline = socket.as_fd().try_clone_to_owned()?;
-                let handshake = Box::pin(async { self.handshake.accept(socket, &mut None).await });
-                let (_, peer) = hold(&self.handshaking, from.ip(), handshake).await?;
+                let (_, peer) = self.greet(socket, from).await?;
                 if self.handshake.roster.borrow().is_member(&peer.name) {
                     let _ = lifelines.send(lifeline);
                 }
@@ -135,13 +136,7 @@ impl PeerListener {
             TcpStream::from_std(socket.into_std()?)?
         };
         let seeded = self.handshake.roster.borrow().seeded;
-        let mut live = None;
-        let handshake = Box::pin(self.handshake.accept(socket, &mut live));
-        let accepted = hold(&self.handshaking, from.ip(), handshake).await;
-        if let Some((name, refused)) = live.filter(|_| accepted.is_err()) {
-            self.events.post(PeerEvent::Refused(name, refused));
-        }
-        let (stream, peer) = accepted?;
+        let (stream, peer) = self.greet(socket, from).await?;
         let (this, seat) = (self.clone(), Seat::on_driver(self.threads.clone()));
         let place = seat.clone();
         let serve = Box::pin(async move {
@@ -154,6 +149,22 @@ impl PeerListener {
             _ => drop(runtime.spawn(serve)),
         }
         Ok(())
+    }
+
+    /// Exchanges hellos, and tells the core what the caller's shows of a live cluster.
+    async fn greet(&self, socket: TcpStream, from: SocketAddr) -> io::Result<(Stream, Peer)> {
+        let mut live = None;
+        let handshake = Box::pin(self.handshake.accept(socket, &mut live));
+        let accepted = hold(&self.handshaking, from.ip(), handshake).await;
+        if let Some(LiveCaller { name, refused, invitation }) = live {
+            if let Some(invitation) = invitation {
+                self.events.post(PeerEvent::Invited(name.clone(), invitation));
+            }
+            if accepted.is_err() {
+                self.events.post(PeerEvent::Refused(name, refused));
+            }
+        }
+        accepted
     }
 
     async fn serve(

@@ -18,6 +18,7 @@ pub(crate) mod catch_up;
 mod frame;
 mod handshake;
 mod inbound;
+mod invitations;
 mod lifeline;
 mod occupants;
 mod outbound;
@@ -33,7 +34,7 @@ pub(crate) mod values;
 use std::sync::Arc;
 
 use tidemark_core::PeerMessage;
-use tidemark_replica::{Name, RefusedCaller, SeededNode};
+use tidemark_replica::{Invitation, Name, RefusedCaller, SeededNode};
 use tokio::sync::OwnedSemaphorePermit;
 
 pub(crate) use self::handshake::{Handshake, Purpose};
@@ -52,6 +53,8 @@ pub(crate) enum PeerEvent {
     Dialled(Name, String, Option<SeededNode>),
     /// A caller of that name was refused, and may belong to a live cluster. Or that name has refused this node.
     Refused(Name, RefusedCaller),
+    /// A member of a live cluster has called this node, which belongs to none.
+    Invited(Name, Invitation),
     /// Both of our connections to that name are up.
     Up(Name),
     /// One of our connections to that name has ended, so messages to it may have been lost.

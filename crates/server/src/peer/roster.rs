@@ -60,13 +60,18 @@ pub(crate) struct Roster {
     pub is_started_for_seat: bool,
     /// The id of this node's cluster, while that has a leader.
     pub live_cluster: Option<u64>,
+    /// The seats that the cluster has removed.
+    pub former_seats: Vec<(Name, String)>,
+    /// The addresses of the vacant seats, if this node leads.
+    pub to_invite: Vec<String>,
     leader: Option<Name>,
     is_halted: bool,
 }
 
 impl Roster {
     fn of(replica: &Replica, version: u64) -> Self {
-        let members = replica.identity().membership.members.iter();
+        let membership = &replica.identity().membership;
+        let members = membership.members.iter();
         let seat = members.clone().find(|member| member.name == replica.identity().name);
         Self {
             version,
@@ -84,6 +89,8 @@ impl Roster {
             known_names: replica.known_names(),
             members: members.map(|member| (member.disk, member.name.clone())).collect(),
             seeded: replica.identity().membership.seeded,
+            former_seats: membership.former_seats.clone(),
+            to_invite: if replica.is_leader() { membership.vacant_addresses() } else { Vec::new() },
             leader: replica.leader().map(|it| it.name.clone()),
             is_halted: replica.identity().halt.is_some(),
         }
@@ -109,6 +116,10 @@ impl Roster {
         Some((name.clone(), self.addresses.get(name)?.clone()))
     }
 
+    pub fn has_cluster(&self) -> bool {
+        !self.members.is_empty()
+    }
+
     pub fn is_member(&self, name: &Name) -> bool {
         self.members.values().any(|member| member == name)
     }
@@ -132,13 +143,17 @@ impl Roster {
     /// could give a present member's name, and have all of that member's power. A name that has no
     /// address passes the first test, since the replica believes nothing that it says.
     pub fn check_name(&self, peer: &Peer) -> io::Result<()> {
-        let Peer { name, certificate: Some(certificate), passed_version, .. } = peer else {
-            return Ok(());
-        };
-        if passed_version.load(Relaxed) == self.version {
-            return Ok(());
+        if peer.passed_version.load(Relaxed) != self.version {
+            self.check_name_at(peer, self.address_of(&peer.name))?;
+            peer.passed_version.store(self.version, Relaxed);
         }
-        if let Some(address) = self.addresses.get(name) {
+        Ok(())
+    }
+
+    /// Like [`Self::check_name`], if that name had this address.
+    pub fn check_name_at(&self, peer: &Peer, address: Option<&str>) -> io::Result<()> {
+        let Peer { name, certificate: Some(certificate), .. } = peer else { return Ok(()) };
+        if let Some(address) = address {
             check_host(name, certificate, address)?;
         }
         if !certificate.carries_name(name)
@@ -146,7 +161,6 @@ impl Roster {
         {
             return Err(refusal(name, &format!("that name: it was issued to {owner}")));
         }
-        passed_version.store(self.version, Relaxed);
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use tidemark_core::{
 };
 use tidemark_kv::Cost;
 use tidemark_log::{Index, Position, Step, SteppedLog, Term};
-use tidemark_replica::{Pledge, RefusedCaller, SeededNode, Space, Stall};
+use tidemark_replica::{Invitation, Pledge, RefusedCaller, SeededNode, Space, Stall};
 
 use crate::agenda::{TICK, Time, as_duration};
 use crate::checks::replicas::ReplicaSummary;
@@ -405,6 +405,16 @@ impl World {
             && let Some(cluster_id) = caller.identity().membership.cluster_id()
         {
             process.core.handle(Input::Refused(&other.name, RefusedCaller::Live(cluster_id)));
+        }
+        let (own_name, own_address) =
+            (&self.machines[process.machine].name, address_of(process.machine));
+        if let Some(caller) = caller.filter(|it| it.is_leader() && !is_frozen)
+            && !self.network.is_cut(peer, process.machine, self.now())
+            && let membership = &caller.identity().membership
+            && (caller.is_member(own_name) || membership.vacant_addresses().contains(&own_address))
+        {
+            let (address, former_seats) = (address_of(peer), membership.former_seats.clone());
+            process.core.handle(Input::Invited(&other.name, Invitation { address, former_seats }));
         }
         if !up {
             self.lose_link(process, peer);

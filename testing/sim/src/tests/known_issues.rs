@@ -6,8 +6,6 @@ use tidemark_log::Mode::Strict;
 
 use super::recovery::repeat_until_voters;
 use super::scenario::{A_WHILE, heals, is_append};
-use crate::agenda::TICK;
-use crate::clients::RequestKind;
 use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
 use crate::plan::Plan;
@@ -26,40 +24,6 @@ fn a_majority_serves_although_it_has_yet_to_learn_of_a_promotion() {
         world.until("it votes", |it| voters(it) == 5)?;
         world.switch_off(&[leader, absent])?;
         world.until("the three elect a leader", |it| it.leader().is_some())
-    });
-}
-
-/// The third has an entry that the rebooted leader had yet to sync, which looks like a rollback of the leader.
-#[test]
-#[should_panic(expected = "it never happens that the three elect a leader")]
-fn two_voters_elect_a_leader_although_their_third_holds_more() {
-    heals(&Plan::plain(Strict, 2), |world| {
-        let [leader, other] = world.come_to_rest()?;
-        let third = world.add_learner()?;
-        world.network.drop_if(move |_, to, it| to == other && is_append(it));
-        world.inject(Fault::Promote { machine: third })?;
-        world.run_for(2 * TICK)?;
-        world.hang_syncs(&[leader], 3 * TICK)?;
-        world.request(leader, RequestKind::Put);
-        world.run_for(2 * TICK)?;
-        world.restart(&[leader], Stop::PowerLoss, &[])?;
-        world.network.remove_filter();
-        world.until("the three elect a leader", |it| it.leader().is_some())
-    });
-}
-
-/// The members do not dial a vacant seat's address, and the removed one passes no call on.
-#[test]
-#[should_panic(expected = "it never happens that it joins")]
-fn a_new_node_joins_although_its_command_line_names_only_a_removed_member() {
-    heals(&Plan::plain(Strict, 1), |world| {
-        let membership = world.history.membership().expect("there is a cluster").clone();
-        world.operator.configure_spare(2, &membership, &mut world.rng);
-        world.boot_after(2, 1);
-        repeat_until_voters(world, Fault::Add { machine: 1, learner: false }, 2).unwrap();
-        repeat_until_voters(world, Fault::Remove { machine: 0 }, 1).unwrap();
-        world.inject(Fault::Add { machine: 2, learner: false })?;
-        world.until("it joins", |it| it.replica(2).is_some_and(|it| it.identity().has_joined))
     });
 }
 

@@ -256,3 +256,35 @@ fn a_sole_voter_without_its_disk_calls_for_the_operator_beside_a_learner_that_is
         world.restart(&[voter], Stop::Kill, &[DiskFault::Emptied])
     });
 }
+
+/// If the third had an entry that the rebooted leader had yet to sync, that would look like a rollback.
+#[test]
+fn two_voters_elect_a_leader_although_their_third_holds_more() {
+    heals(&Plan::plain(Strict, 2), |world| {
+        let [leader, other] = world.come_to_rest()?;
+        let third = world.add_learner()?;
+        world.network.drop_if(move |_, to, it| to == other && is_append(it));
+        world.inject(Fault::Promote { machine: third })?;
+        world.run_for(2 * TICK)?;
+        world.hang_syncs(&[leader], 3 * TICK)?;
+        world.request(leader, RequestKind::Put);
+        world.run_for(2 * TICK)?;
+        world.restart(&[leader], Stop::PowerLoss, &[])?;
+        world.network.remove_filter();
+        world.until("the three elect a leader", |it| it.leader().is_some())
+    });
+}
+
+/// The removed member passes no call on, so only the leader's invitation reaches the new node.
+#[test]
+fn a_new_node_joins_although_its_command_line_names_only_a_removed_member() {
+    heals(&Plan::plain(Strict, 1), |world| {
+        let membership = world.history.membership().expect("there is a cluster").clone();
+        world.operator.configure_spare(2, &membership, &mut world.rng);
+        world.boot_after(2, 1);
+        repeat_until_voters(world, Fault::Add { machine: 1, learner: false }, 2).unwrap();
+        repeat_until_voters(world, Fault::Remove { machine: 0 }, 1).unwrap();
+        world.inject(Fault::Add { machine: 2, learner: false })?;
+        world.until("it joins", |it| it.replica(2).is_some_and(|it| it.identity().has_joined))
+    });
+}

@@ -208,7 +208,7 @@ impl Membership {
     }
 
     /// The peer address of each vacancy.
-    pub(crate) fn vacant_addresses(&self) -> Vec<String> {
+    pub fn vacant_addresses(&self) -> Vec<String> {
         self.vacancies.iter().map(|vacancy| vacancy.peer_address.clone()).collect()
     }
 
