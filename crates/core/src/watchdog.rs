@@ -5,8 +5,8 @@
 //! disk without touching it. Time is counted in ticks, so a pause of the whole process is no stall.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use tidemark_replica::{ELECTION_TICKS, Stall};
@@ -41,6 +41,8 @@ struct Work {
     steps: AtomicU64,
     /// By how many times the lane's limit the present step may exceed it.
     extra_limits: AtomicU64,
+    /// Whether the present operation [may wait for a snapshot](Lane::allow_wait_for_snapshot).
+    may_await_snapshot: AtomicBool,
 }
 
 impl Watchdog {
@@ -59,6 +61,12 @@ impl Watchdog {
 
     /// Marks the passing of one tick, and returns the work that is overdue, if any is.
     pub fn tick(&self) -> Option<Stall> {
+        self.tick_as(true)
+    }
+
+    /// Like [`Self::tick`], but only a node that `follows` another may wait for a snapshot. A leader would
+    /// stop the cluster meanwhile, and so would a candidate that won.
+    pub fn tick_as(&self, follows: bool) -> Option<Stall> {
         let mut overdue = None;
         let mut lanes = self.watched.lock();
         lanes.retain(|lane| Arc::strong_count(&lane.work) > 1);
@@ -68,7 +76,9 @@ impl Watchdog {
             lane.steps_at_last_tick = steps;
             lane.unchanged_ticks = if is_same_operation { lane.unchanged_ticks + 1 } else { 0 };
             let extra_limits = lane.work.extra_limits.load(Relaxed);
-            if lane.unchanged_ticks >= lane.limit_ticks.saturating_mul(1 + extra_limits) {
+            let may_wait = follows && lane.work.may_await_snapshot.load(Relaxed);
+            let limit_ticks = if may_wait { LONG_WORK_TICKS } else { lane.limit_ticks };
+            if lane.unchanged_ticks >= limit_ticks.saturating_mul(1 + extra_limits) {
                 overdue = overdue.or(Some(lane.stall));
             }
         }
@@ -98,11 +108,17 @@ impl Lane {
         self.set_busy(true);
     }
 
+    /// Gives the present operation as long as a snapshot has, since it may have to wait for one.
+    pub fn allow_wait_for_snapshot(&self) {
+        self.work.may_await_snapshot.store(true, Relaxed);
+    }
+
     /// Says whether an operation is under way. Saying the same again changes nothing.
     pub fn set_busy(&self, busy: bool) {
         let steps = self.work.steps.load(Relaxed);
         if (steps % 2 == 1) != busy {
             self.work.steps.store(steps + 1, Relaxed);
+            self.work.may_await_snapshot.store(false, Relaxed);
         }
     }
 }
@@ -134,6 +150,18 @@ mod tests {
             assert_eq!(ticks_until_stall(), Some(10));
         });
         assert_eq!(lane.watch(ticks_until_stall), Some(2));
+    }
+
+    #[test]
+    fn a_wait_for_a_snapshot_is_a_stall_as_soon_as_the_node_follows_nobody() {
+        let watchdog = Watchdog::default();
+        let lane = watchdog.lane(Stall::Applying, 2);
+        lane.watch(|| {
+            lane.allow_wait_for_snapshot();
+            assert_eq!([true; 9].map(|it| watchdog.tick_as(it)), [None; 9]);
+            assert_eq!(watchdog.tick_as(false), Some(Stall::Applying));
+        });
+        assert!(lane.watch(|| (0..3).any(|_| watchdog.tick().is_some())));
     }
 
     #[test]

@@ -232,7 +232,12 @@ impl Driver {
     }
 
     fn tick(&mut self, now: Instant) {
-        let stall = self.space.is_exhausted().then_some(Stall::Exhausted).or(self.watchdog.tick());
+        let follows = self.core.replica().leader().is_some() && !self.core.replica().is_leader();
+        let stall = self
+            .space
+            .is_exhausted()
+            .then_some(Stall::Exhausted)
+            .or(self.watchdog.tick_as(follows));
         self.report_health(stall);
         self.core.handle(Input::ExtraLogBytes(self.space.latest().extra_log_bytes));
         self.core.handle(Input::LogOutweighsState(self.space.latest().log_outweighs_state));

@@ -244,9 +244,7 @@ fn ticks_allowed(is_from_log: bool, has_pressure: bool) -> u64 {
     allowed.unwrap().expect("it never counts as a stall")
 }
 
-/// This is an open bug: the node cannot tell such a wait from a slow disk.
 #[test]
-#[should_panic(expected = "a sound disk is blamed")]
 fn a_backlog_that_has_outrun_the_flushes_may_wait_for_one_without_a_stall() {
     assert_eq!(ticks_allowed(true, true), LONG_WORK_TICKS, "a sound disk is blamed");
 }

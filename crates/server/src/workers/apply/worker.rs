@@ -186,6 +186,10 @@ impl<R: FnMut(Report)> Worker<R> {
                 // Only half counts: applying must gain on a log that arrives at the full budget.
                 let bytes: usize = entries.iter().map(memory_bytes).sum();
                 self.read_turn = Some(self.scheduler.turn(Class::Member, bytes / 2));
+                // The store's pressure slows the clients, but a backlog goes on until the memtables are full.
+                if self.stats.pressure > 0.0 {
+                    self.step_lane.allow_wait_for_snapshot();
+                }
                 return self.apply(&entries);
             }
             Err(Error::NotThere { .. }) => RETRY_UNWRITTEN,
