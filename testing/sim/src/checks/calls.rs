@@ -501,6 +501,7 @@ fn check_refusal(
     let justified = refusal.is_transient()
         || (refusal == Refusal::Malformed && call.was_unreadable)
         || candidates.any(|mut records| records.any(gives));
+    require!(justified || refusal != Refusal::PermissionDenied, Rights, "call {id} had the right");
     require!(justified, Linearizability, "no state during call {id} gives: {refusal}");
     Ok(())
 }
