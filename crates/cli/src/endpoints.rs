@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use tidemark_core::status::Status;
-use tidemark_etcd::{CallError, Client, Tls};
+use tidemark_etcd::{CallError, Client, Login, Tls};
 use tidemark_server::api::own;
 use tidemark_server::config::Url;
 
@@ -32,6 +32,9 @@ pub struct Endpoints {
     /// The key of --cert
     #[arg(long, env = "TIDEMARK_KEY", value_name = "FILE", requires = "cert")]
     key: Option<PathBuf>,
+    /// The user to log in as, if the cluster has users on
+    #[arg(long, env = "TIDEMARK_USER", hide_env_values = true, value_name = "NAME:PASSWORD")]
+    user: Option<Login>,
 }
 
 impl Endpoints {
@@ -40,13 +43,13 @@ impl Endpoints {
         self.addresses.iter().map(|endpoint| self.client(endpoint)).collect()
     }
 
-    /// A client for any address, with these TLS settings.
+    /// A client for any address, with these TLS settings and this user.
     pub fn client(&self, endpoint: &str) -> anyhow::Result<Client> {
         let identity = self.cert.as_deref().zip(self.key.as_deref());
         let tls = self.cacert.as_ref().map(|ca| Tls::from_pem_files(ca, identity)).transpose()?;
         let Url { address, is_https } = endpoint.parse().map_err(anyhow::Error::msg)?;
         ensure!(tls.is_some() || !is_https, "{endpoint} needs --cacert");
-        Ok(Client::with_tls(&address.to_string(), tls))
+        Ok(Client::with_tls(&address.to_string(), tls).with_login(self.user.clone()))
     }
 }
 
@@ -62,7 +65,8 @@ pub async fn statuses(clients: &[Client]) -> Vec<Result<Status, String>> {
 }
 
 async fn status(client: Client) -> Result<Status, String> {
-    let client = client.with_timeout(std::time::Duration::from_secs(2));
+    // A status is public, and is needed most when a login could not be checked.
+    let client = client.with_login(None).with_timeout(std::time::Duration::from_secs(2));
     let reply = async {
         client.connect().await?;
         client.call::<own::StatusReply>(own::STATUS, &own::Empty {}).await

@@ -39,9 +39,6 @@ pub enum Failure {
     /// A change to the cluster was refused for a reason that etcd has too.
     #[error(transparent)]
     Member(#[from] MemberError),
-    /// There are no users. At these words, a client that was given a user name goes on without it.
-    #[error("etcdserver: authentication is not enabled")]
-    AuthNotEnabled,
     /// A call of the `Lock` or the `Election` service has failed for a reason that etcd has too.
     #[error(transparent)]
     Lock(#[from] LockError),
@@ -63,9 +60,6 @@ pub enum Failure {
     /// The request is over the limit of 1.5 MiB.
     #[error("etcdserver: request is too large")]
     TooLarge,
-    /// The client's certificate is not an operator's.
-    #[error("tidemark: this needs a client certificate for `{0}`; not applied")]
-    NotAnOperator(&'static str),
     /// A part of etcd's API that Tidemark does not have.
     #[error("tidemark: {0}; not applied")]
     NotServed(String),
@@ -90,13 +84,12 @@ impl Failure {
             Self::Unavailable(_) | Self::NoLeader => Code::Unavailable,
             Self::Lock(LockError::DeadlineExceeded) => Code::DeadlineExceeded,
             Self::OutcomeUnknown(_) | Self::Lock(_) => Code::Unknown,
-            Self::Rejected(_) | Self::AuthNotEnabled => Code::FailedPrecondition,
+            Self::Rejected(_) => Code::FailedPrecondition,
             Self::Member(error) => error.code(),
             Self::NoSuchService => Code::NotFound,
             Self::Invalid(_) | Self::NotGrpc | Self::Abandoned | Self::TooLarge => {
                 Code::InvalidArgument
             }
-            Self::NotAnOperator(_) => Code::PermissionDenied,
             Self::NotServed(_) => Code::Unimplemented,
         }
     }

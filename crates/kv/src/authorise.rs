@@ -7,13 +7,14 @@ use tidemark_log::{Entry, Index};
 use tidemark_mutant::mutant;
 
 use crate::attachments::{Named, attached_key, is_of_hidden_key};
-use crate::auth::{Holder, Policy, Use};
+use crate::auth::{Holder, Policy, Principal, Use};
 use crate::changed_rows::try_changes_in;
 use crate::commands::Right;
 use crate::commands::lease::scan_while;
+use crate::commands::users::CheckRoot;
 use crate::key_set::End;
 use crate::txn::ops;
-use crate::{Effects, Keys, Meta, Refusal, Request, Row, Span, Table, Visitor, kind};
+use crate::{Command, Effects, Keys, Meta, Refusal, Request, Row, Span, Table, Visitor, kind};
 
 /// Whether a request may be made, and what that depends on besides the policy.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,6 +59,14 @@ impl Keys for Verdict {
 
     fn value(&self, _: &[u8], _: Meta) -> Result<Bytes, Refusal> {
         unreachable!("an attachment has no value")
+    }
+}
+
+impl CheckRoot {
+    /// What it would answer under this policy.
+    pub fn under(&self, policy: &Policy, principal: &Principal) -> Result<(), Refusal> {
+        let request = Request::Command(Command::CheckRoot(self.clone())).by(principal.clone());
+        Verdict::of(&request, policy, &Verdict::Allowed).check()
     }
 }
 

@@ -107,6 +107,7 @@ impl DatabaseFactory {
             blobs,
             source,
             retention: retention.into(),
+            has_recorded_users: false.into(),
             expiry,
             wants_sweep: false.into(),
             sweep_at: applied.0.into(),
@@ -216,6 +217,8 @@ pub(crate) struct Database {
     pub source: u64,
     /// Only the store's writer changes this.
     pub retention: Mutex<Retention>,
+    /// Whether it has been given the record that users are on, since it was opened.
+    pub has_recorded_users: std::sync::atomic::AtomicBool,
     expiry: Expiry,
     /// The horizon at which undo records are next swept.
     sweep_at: AtomicU64,

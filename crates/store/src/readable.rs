@@ -20,7 +20,8 @@ use bytes::Bytes;
 use rust_rocksdb::DB;
 use tempfile::TempDir;
 use tidemark_disk::RealDisk;
-use tidemark_kv::{Membership, Progress, ValueId, Write, writes_of};
+use tidemark_kv::auth::locked_row;
+use tidemark_kv::{Content, Membership, Meta, Progress, Table, ValueId, Write, writes_of};
 use tidemark_log::{Index, Position, Reader};
 
 use crate::blobs::{BlobContext, BlobList, Copies, ReadableBlobs, Slot};
@@ -288,6 +289,20 @@ impl ReadableState {
         self.all_gaps().iter().filter_map(KeySpan::of_rows_in).collect()
     }
 
+    /// Whether a rescue drops all users and roles, and refuses everybody but the operator.
+    ///
+    /// The row that turned users on may be in a gap, and a revoked permission may be back. A state that shows no
+    /// sign of ever having had users stays open.
+    pub fn loses_users(&self) -> Result<bool, StoreError> {
+        let (start, end) = (layout::row_key(Table::Auth, &[]), layout::table_end(Table::Auth));
+        let has = |key| self.records().find(key).map(|it| it.is_some());
+        let settings = layout::row_key(Table::Auth, locked_row().0);
+        Ok(self.gaps.iter().any(|(first, last)| **first < *end && *start <= **last)
+            && (self.gaps.iter().any(|(first, _)| **first == *layout::HAD_USERS_KEY)
+                || has(layout::HAD_USERS_KEY)?
+                || has(&settings)?))
+    }
+
     fn all_gaps(&self) -> BTreeSet<Gap> {
         self.gaps.iter().chain(&self.earlier_gaps).cloned().collect()
     }
@@ -323,11 +338,13 @@ impl ReadableState {
             layout::PROGRESS_KEY,
         ];
         let (records, index) = (self.records(), self.progress.position.index);
+        let dropped = self.loses_users()?.then(|| layout::row_key(Table::Auth, &[]));
         let is_needed = |key: &[u8], bytes: &[u8]| {
             let replaced = layout::decode_blob_tombstone(key, bytes);
             // The counts may be of rows that are lost.
             !WRITTEN_ANEW.contains(&key)
                 && key.first() < Some(&layout::LIST)
+                && dropped.as_ref().is_none_or(|prefix| !key.starts_with(prefix))
                 && replaced.is_none_or(|(id, _)| !self.blobs.lacking().contains_key(&id))
         };
         let mut batch = Batch::default();
@@ -340,6 +357,13 @@ impl ReadableState {
                 rocks.write(&batch, index)?;
                 batch.clear();
             }
+        }
+        if dropped.is_some() {
+            let (key, value) = locked_row();
+            let meta = Meta::of_value(ValueId { index, ordinal: 0 }, value.len());
+            let content = Content { meta, value, blob_check: None };
+            batch.write(index, &Write::Row(Table::Auth, key.into(), Some(content)));
+            batch.record(layout::HAD_USERS_KEY, &[]);
         }
         for id in self.blobs.orphans() {
             batch.blob_tombstone(*id, index);

@@ -36,6 +36,7 @@ pub(crate) struct Client(Arc<Node>);
 struct Node {
     address: String,
     tls: Option<Tls>,
+    token: Option<String>,
     timeout: Duration,
     dialler: Dialler,
     connection: Mutex<Option<Arc<Mutex<Connection>>>>,
@@ -61,9 +62,19 @@ impl<S: AsyncRead + AsyncWrite + Send + Unpin> Socket for S {}
 impl Client {
     /// A client for `host:port`, with or without a scheme, whose calls are given up after `timeout`.
     pub fn new(endpoint: &str, tls: Option<Tls>, timeout: Duration) -> Self {
+        Self::with_token(endpoint, tls, timeout, None)
+    }
+
+    /// Likewise, and its calls show the token of a login.
+    pub fn with_token(
+        endpoint: &str,
+        tls: Option<Tls>,
+        timeout: Duration,
+        token: Option<String>,
+    ) -> Self {
         let address = tidemark_etcd::address_of(endpoint).to_owned();
         let (dialler, connection) = Default::default();
-        Self(Arc::new(Node { address, tls, timeout, dialler, connection }))
+        Self(Arc::new(Node { address, tls, token, timeout, dialler, connection }))
     }
 
     pub fn address(&self) -> &str {
@@ -134,7 +145,7 @@ impl Node {
             None => (Box::new(socket), "http"),
             Some(tls) => (Box::new(tls.connect(host, socket).await?), "https"),
         };
-        let streams = Streams::new(scheme, &self.address);
+        let streams = Streams::new(scheme, &self.address, self.token.as_deref());
         let connection = Connection { streams, task: Waker::noop().clone(), answers: 0 };
         let connection = Arc::new(Mutex::new(connection));
         let mut transport = Transport { socket, input: Vec::new(), connection };

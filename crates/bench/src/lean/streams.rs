@@ -81,7 +81,7 @@ pub(super) struct Streams<T> {
 
 impl<T> Streams<T> {
     /// Begins the handshake, and sends a ping.
-    pub fn new(scheme: &'static str, authority: &str) -> Self {
+    pub fn new(scheme: &'static str, authority: &str, token: Option<&str>) -> Self {
         let mut output = PREFACE.to_vec();
         let mut settings = Vec::new();
         for (setting, value) in [(ENABLE_PUSH, 0), (INITIAL_WINDOW_SIZE, WINDOW_BYTES)] {
@@ -103,7 +103,7 @@ impl<T> Streams<T> {
             window: DEFAULT_WINDOW_BYTES,
             initial_window: DEFAULT_WINDOW_BYTES,
             unacknowledged_bytes: 0,
-            heads: Heads::new(scheme, authority),
+            heads: Heads::new(scheme, authority, token),
             decoder: Decoder::new(),
             block: (Vec::new(), false),
             has_answered_ping: false,
@@ -322,7 +322,7 @@ impl<T> Streams<T> {
 /// The headers of requests. As in gRPC's own clients, a header is sent once, and from then on by its index.
 struct Heads {
     /// The headers that every request has.
-    common: [(&'static str, String); 5],
+    common: Vec<(&'static str, String)>,
     /// The headers that have been sent, oldest first. They are too few to push any out of the server's table.
     table: Vec<(&'static str, String)>,
     /// The block for each path that has been called since the table last grew.
@@ -332,7 +332,7 @@ struct Heads {
 impl Heads {
     const STATIC_TABLE_ENTRIES: usize = 61;
 
-    fn new(scheme: &str, authority: &str) -> Self {
+    fn new(scheme: &str, authority: &str, token: Option<&str>) -> Self {
         let common = [
             (":method", "POST"),
             (":scheme", scheme),
@@ -340,7 +340,8 @@ impl Heads {
             ("content-type", grpc::CONTENT_TYPE),
             ("te", "trailers"),
         ];
-        let common = common.map(|(name, value)| (name, value.to_owned()));
+        let common = common.into_iter().chain(token.map(|token| (grpc::TOKEN_KEY, token)));
+        let common = common.map(|(name, value)| (name, value.to_owned())).collect();
         Self { common, table: Vec::new(), blocks: Vec::new() }
     }
 

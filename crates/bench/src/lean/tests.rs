@@ -97,7 +97,7 @@ async fn only_a_call_that_the_server_has_not_taken_counts_as_not_sent() {
 
 #[test]
 fn a_goaway_discards_the_calls_after_the_one_that_it_names() {
-    let mut streams = Streams::new("http", "node");
+    let mut streams = Streams::new("http", "node", None);
     (0..3).for_each(|number| streams.start(number, method::PUT, grpc::encode(&())));
     streams.frame_requests();
     let goaway = [0, 0, 8, 7, 0, 0, 0, 0, 0, 0, 0, 0, 3, 0, 0, 0, 0];

@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Parser, value_parser};
 use serde::Serialize;
-use tidemark_etcd::Tls;
+use tidemark_etcd::{CallError, Login, Tls};
 
 use super::Traffic;
 use crate::lean::Client;
@@ -67,6 +67,10 @@ pub struct Plan {
     /// The key of the client's certificate.
     #[arg(long, value_name = "FILE", requires = "cert")]
     pub key: Option<PathBuf>,
+    /// The user to log in as, if the cluster has users on.
+    #[arg(long, env = "TIDEMARK_USER", hide_env_values = true, value_name = "NAME:PASSWORD")]
+    #[serde(skip)]
+    pub user: Option<Login>,
     /// The mix of requests.
     #[command(flatten)]
     #[serde(flatten)]
@@ -117,6 +121,26 @@ impl Plan {
         let secure = self.endpoints.iter().any(|endpoint| endpoint.starts_with("https://"));
         ensure!(tls.is_some() || !secure, "an https endpoint needs --cacert");
         let endpoints = self.endpoints.iter().cycle().take(self.connections);
-        Ok(endpoints.map(|endpoint| Client::new(endpoint, tls.clone(), self.timeout())).collect())
+        let token = self.log_in(tls.as_ref())?;
+        let client = |endpoint: &String| {
+            Client::with_token(endpoint, tls.clone(), self.timeout(), token.clone())
+        };
+        Ok(endpoints.map(client).collect())
+    }
+
+    /// Gets a token from the first endpoint that gives one. Every node accepts it.
+    fn log_in(&self, tls: Option<&Tls>) -> Result<Option<String>> {
+        if self.user.is_none() {
+            return Ok(None);
+        }
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let mut token = Err(CallError::NotSent("there is no endpoint".to_owned()));
+        for endpoint in &self.endpoints {
+            let client = tidemark_etcd::Client::with_tls(endpoint, tls.cloned())
+                .with_login(self.user.clone());
+            token = token.or_else(|_| runtime.block_on(client.token()));
+        }
+        let token = token.context("cannot log in")?;
+        Ok(token.map(|it| String::from_utf8_lossy(it.as_bytes()).into_owned()))
     }
 }

@@ -59,5 +59,6 @@ mod trust;
 mod unanswered;
 mod upgrade;
 mod upkeep;
+mod users;
 mod vouch;
 mod watch;

@@ -28,6 +28,9 @@ impl Certificates {
         let issue = |name: &str, by, hosts: &[&str], uses: &[ExtendedKeyUsagePurpose], until| {
             let hosts: Vec<_> = hosts.iter().map(ToString::to_string).collect();
             let mut params = CertificateParams::new(hosts).unwrap();
+            if name == "reports" {
+                params.distinguished_name.push(DnType::CommonName, name);
+            }
             params.extended_key_usages = uses.to_vec();
             params.not_after = rcgen::date_time_ymd(until, 1, 1);
             let key = KeyPair::generate().unwrap();
@@ -39,6 +42,7 @@ impl Certificates {
         let (here, both) = (&["127.0.0.1"], &[ServerAuth, ClientAuth]);
         issue("member", &ca, here, both, 2999);
         issue("client", &ca, here, &[ClientAuth], 2999);
+        issue("reports", &ca, &[], &[ClientAuth], 2999);
         issue("operator", &ca, &["tidemark-operator"], &[ClientAuth], 2999);
         issue("unmarked-client", &ca, &[], &[], 2999);
         issue("server", &ca, here, &[ServerAuth], 2999);

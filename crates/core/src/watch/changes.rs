@@ -11,6 +11,8 @@ pub struct Changes {
     pub(super) first: u64,
     pub(super) last: u64,
     pub(super) events: Events,
+    /// The last of those entries that changes users or roles, or zero.
+    pub(super) policy_changed_at: u64,
     /// The events' numbers, in the order of their keys.
     by_key: Vec<u32>,
     /// Those of all the keys, in order.
@@ -25,7 +27,7 @@ impl Changes {
         let mut by_key: Vec<u32> = (0..events.len() as u32).collect();
         by_key.sort_unstable_by_key(|number| events.get(*number as usize).key);
         let fingerprints = fingerprints_of((0..events.len()).map(|number| events.get(number).key));
-        Self { first, last, events, by_key, fingerprints, clears: Vec::new() }
+        Self { first, last, events, policy_changed_at: 0, by_key, fingerprints, clears: Vec::new() }
     }
 
     /// The memory that it holds.

@@ -49,6 +49,19 @@ pub struct Census {
     pub lag_entries: u64,
 }
 
+/// The keys that a request asks to watch. etcd takes an empty key for the lowest one.
+pub fn watched_by(request: &WatchCreateRequest) -> Span<'_> {
+    Span::new(if request.key.is_empty() { &[0] } else { &request.key }, &request.range_end)
+}
+
+/// The revision before a watcher's first. The header's revision is the present one.
+fn floor_of(request: &WatchCreateRequest, header: ResponseHeader) -> u64 {
+    match request.start_revision {
+        0 => header.revision.cast_unsigned(),
+        start => start.cast_unsigned() - 1,
+    }
+}
+
 /// A node's streams and watchers.
 pub struct Hub {
     passes: Passes<Watcher>,
@@ -58,6 +71,8 @@ pub struct Hub {
     /// The cursors of the held watchers, each after the number of times that [`Self::held`] had been called.
     held: BTreeSet<(u64, usize)>,
     holdings: u64,
+    /// The last entry that has been read and that changes users or roles.
+    policy_changed_at: u64,
 }
 
 impl Hub {
@@ -69,6 +84,7 @@ impl Hub {
             alarms: BTreeSet::new(),
             held: BTreeSet::new(),
             holdings: 0,
+            policy_changed_at: 0,
         }
     }
 
@@ -117,6 +133,9 @@ impl Hub {
 
     /// Takes the outcome of a read. If it has failed, so do the streams that need it.
     pub fn handle_read(&mut self, wanted: Wanted, read: Result<Read, Failure>) {
+        if let Ok(Read::Changes(changes)) = &read {
+            self.policy_changed_at = self.policy_changed_at.max(changes.policy_changed_at);
+        }
         match read {
             Ok(read) => self.passes.handle_read(wanted, read),
             Err(why) => self.stop(self.passes.waiting_for(wanted), &why),
@@ -258,13 +277,9 @@ impl Hub {
         if request.start_revision < 0 || request.watch_id < 0 {
             return Err(Failure::Invalid("a watch's revision and id cannot be negative".into()));
         }
-        let floor = match request.start_revision {
-            0 => header.revision.cast_unsigned(),
-            start => start.cast_unsigned() - 1,
-        };
+        let floor = floor_of(request, header);
         let refuse = |hub: &Self, reason| Ok(hub.refusal(stream_id, header, floor, reason));
-        // etcd takes an empty key for the lowest one.
-        let key = if request.key.is_empty() { &[0][..] } else { &request.key };
+        let key = watched_by(request).start();
         if matches!(Span::new(key, &request.range_end), Span::Between(start, end) if start == end) {
             return refuse(self, "mvcc: watcher range is empty");
         }
@@ -306,6 +321,29 @@ impl Hub {
         }
         stream.add(cursor, &self.passes);
         Ok(WatchResponse { created: true, ..response_at(header, id, not_beyond(header, floor)) })
+    }
+
+    /// Answers a request for a watcher that its client has no right to.
+    pub fn deny(
+        &self,
+        stream: StreamId,
+        request: &WatchCreateRequest,
+        header: ResponseHeader,
+        reason: &str,
+    ) -> WatchResponse {
+        self.refusal(stream, header, floor_of(request, header), reason)
+    }
+
+    /// The keys of each of the stream's watchers.
+    pub fn watched(&self, stream: StreamId) -> impl Iterator<Item = Span<'_>> {
+        self.streams[stream.0].cursors.values().map(|it| self.passes.cursors[*it].scope.span())
+    }
+
+    /// A policy from this revision on is no older than that at any event which the stream has taken.
+    ///
+    /// Every entry between a watcher's floor and its events has been read, so a change among those is known.
+    pub fn policy_horizon(&self, stream: StreamId) -> u64 {
+        self.streams[stream.0].latest_floor(self.passes.reached()).max(self.policy_changed_at)
     }
 
     /// Refuses a watcher that was to start after `floor`. A refusal has the id of a report on the whole

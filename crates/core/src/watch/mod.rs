@@ -30,7 +30,7 @@ mod stream;
 mod tests;
 mod turn;
 
-pub use self::hub::{Census, Held, Hub, StreamId};
+pub use self::hub::{Census, Held, Hub, StreamId, watched_by};
 pub use self::previous::PreviousValues;
 pub use self::reading::{Read, Wanted};
 pub use self::turn::{BATCH_BYTES, Batch, Turn};

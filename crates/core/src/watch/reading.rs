@@ -83,6 +83,8 @@ impl Wanted {
         let last = self.from + entries.len() as u64 - 1;
         let mut changes = Changes::new(self.from, last, events);
         changes.clears = clears;
+        changes.policy_changed_at =
+            entries.iter().rfind(|it| tidemark_kv::changes_policy(it)).map_or(0, |it| it.index.0);
         Ok(Read::Changes(Arc::new(changes)))
     }
 }

@@ -137,6 +137,11 @@ impl Stream {
         cursors.map(|cursor| passes.given_through(*cursor)).fold(level, u64::min)
     }
 
+    /// The latest floor of the watchers that can have had an event up to `reached`.
+    pub fn latest_floor(&self, reached: u64) -> u64 {
+        self.floors.range(..(reached, i64::MIN)).next_back().map_or(0, |(floor, _)| *floor)
+    }
+
     pub fn enqueue(&mut self, watcher: &mut Watcher) {
         if !std::mem::replace(&mut watcher.is_queued, true) {
             self.ready.push_back(watcher.id);

@@ -70,6 +70,11 @@ impl Policy {
         self.0.settings.changes
     }
 
+    /// The hash of a user's password, or an empty one, and the epoch.
+    pub(crate) fn secrets(&self, name: &str) -> (&str, u64) {
+        (self.0.users.get(name.as_bytes()).map_or("", |it| &it.row.hash), self.0.settings.epoch)
+    }
+
     /// Finds out who a principal is, or refuses it as anonymous or for its token.
     pub fn identify(&self, principal: &Principal) -> Result<Holder<'_>, Refusal> {
         let Rows { settings, users, roles } = &*self.0;
@@ -179,6 +184,6 @@ impl Eq for Policy {}
 /// It never shows a hash.
 impl fmt::Debug for Policy {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.settings.fmt(f)
+        f.debug_struct("Policy").field("changes", &self.changes()).finish_non_exhaustive()
     }
 }

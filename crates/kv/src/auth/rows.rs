@@ -26,7 +26,7 @@ pub(crate) struct Settings {
     /// How many entries have changed this table.
     #[prost(uint64, tag = "1")]
     pub changes: u64,
-    /// While users are on, the number of the change that turned them on. Otherwise it is zero.
+    /// While users are on, a secret number that is new each time they are turned on. Otherwise it is zero.
     #[prost(uint64, tag = "2")]
     pub epoch: u64,
 }

@@ -104,7 +104,7 @@ fn a_lease_whose_keys_exceed_an_entry_is_closed_and_then_ends_in_parts() {
             assert_eq!(model.run(&hold("late", 7)), Err(Refusal::LeaseNotFound));
             assert_eq!(model.run(&grant(7)), Err(Refusal::LeaseExists));
             let Ok(Response::Command(reply)) = model.run(&revoke(7, true)) else { panic!() };
-            assert_eq!(reply.decode_body(), Some(Revoked { has_more }));
+            assert_eq!(reply.decode_body::<Revoked>().unwrap().has_more, has_more);
         }
         assert_eq!(contents(&model.state).unwrap(), []);
 

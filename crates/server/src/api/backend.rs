@@ -7,6 +7,7 @@ use prost::Message;
 use tidemark_core::status::MemberStatus;
 use tidemark_core::{Allowance, Answer, Failure, NewCall, Operation, Reply};
 use tidemark_etcd::pb;
+use tidemark_kv::auth::Principal;
 use tidemark_kv::{Command, Request};
 use tidemark_log::Reader;
 use tidemark_replica::{WatchLimit, WatchRefusal};
@@ -14,7 +15,9 @@ use tidemark_scheduler::Scheduler;
 use tidemark_store::Store;
 use tokio::sync::{oneshot, watch};
 
+use super::audit;
 use super::caller::{Caller, encoded, mismatched_reply};
+use super::requester::Requester;
 use crate::mailbox::Mailbox;
 use crate::observe::shared_status::SharedStatus;
 
@@ -38,27 +41,38 @@ pub(crate) struct Backend {
 
 impl Backend {
     /// Changes the cluster, and returns its members once the change has taken effect.
-    pub async fn admin(&self, change: Operation) -> Result<Vec<MemberStatus>, Failure> {
-        let Reply::Members(membership) = self.call(change).await? else {
+    pub async fn admin(
+        &self,
+        who: &Requester,
+        change: Operation,
+    ) -> Result<Vec<MemberStatus>, Failure> {
+        let Reply::Members(membership) = self.operate(who, change).await? else {
             return Err(mismatched_reply());
         };
         self.status.note_membership(&membership);
         Ok(MemberStatus::list(&membership))
     }
 
-    /// Makes a call on the node's own behalf. All such calls count as one connection.
-    pub async fn call(&self, operation: Operation) -> Answer {
-        self.call_for(u64::MAX, operation).await
+    /// Makes an operator's call, whose rights its handler has checked, and logs it.
+    pub async fn operate(&self, who: &Requester, operation: Operation) -> Answer {
+        let what = format!("{operation:?}");
+        let answer = self.post(Self::itself().connection(), operation).await;
+        audit::note_change(who, what, &answer);
+        answer
     }
 
-    /// Runs a command within the share of `connection`, and returns its answer with the revision of that.
+    /// The node when it acts on its own behalf. It has every right, and all its calls count as one connection.
+    pub fn itself() -> Requester {
+        Requester::new(Principal::operator(), u64::MAX, None)
+    }
+
+    /// Runs a command as `requester`, and returns its answer with the revision of that.
     pub async fn command<A: Message + Default>(
         &self,
-        connection: u64,
+        requester: &Requester,
         command: Command,
     ) -> Result<(A, i64), Failure> {
-        let operation = Operation::Kv(Arc::new(Request::Command(command)));
-        let reply = encoded(self.call_for(connection, operation).await?)?;
+        let reply = encoded(self.call_for(requester, Request::Command(command)).await?)?;
         Ok((reply.decode_body().ok_or_else(mismatched_reply)?, reply.revision))
     }
 
@@ -67,12 +81,26 @@ impl Backend {
     pub async fn latest_revision(&self) -> Result<u64, Failure> {
         let key = Bytes::from_static(b"\0");
         let read = pb::RangeRequest { key, count_only: true, ..Default::default() };
-        let reply = self.call(Operation::Kv(Arc::new(Request::Range(read)))).await?;
+        let reply = self.call_for(&Self::itself(), Request::Range(read)).await?;
         Ok(encoded(reply)?.revision.cast_unsigned())
     }
 
-    /// Makes a call within the share of `connection`.
-    pub async fn call_for(&self, connection: u64, operation: Operation) -> Answer {
+    /// Makes a request with the rights of `requester`, and within the share of its connection.
+    pub async fn call_for(&self, requester: &Requester, request: Request) -> Answer {
+        request.validate()?;
+        self.post(requester.connection(), self.operation(requester.principal().clone(), request))
+            .await
+    }
+
+    /// The form in which the driver takes a validated request of `principal`.
+    pub fn operation(&self, mut principal: Principal, request: Request) -> Operation {
+        if principal.is_application() && request.is_serializable() && self.store.policy().is_on() {
+            principal = principal.confirmed();
+        }
+        Operation::of(request.by(principal))
+    }
+
+    async fn post(&self, connection: u64, operation: Operation) -> Answer {
         // A write that the driver has received may commit even though it is never answered.
         let failure =
             if operation.is_read() { Failure::Unavailable } else { Failure::OutcomeUnknown };

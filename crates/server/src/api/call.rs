@@ -21,8 +21,10 @@ use tidemark_etcd::{Code, Status};
 use tidemark_kv::EncodedResponse;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::audit;
 use super::budget::{Account, Charge};
 use super::inbox::{self, Inbox};
+use super::requester::Requester;
 use super::stopwatch::Stopwatch;
 use crate::observe::calls::MethodId;
 use crate::observe::metrics::{Cause, Metrics};
@@ -69,13 +71,12 @@ pub(super) struct Call {
     /// The first message, while the end of the request has yet to arrive.
     first: Option<Bytes>,
     responder: Responder,
-    /// The number of its connection, once it is detached from that.
-    connection: u64,
 }
 
 /// The means to answer a call.
 pub(super) struct Responder {
     respond: Unanswered,
+    requester: Requester,
     pub charge: Charge,
     pub method: MethodId,
     /// Only a detached call has one.
@@ -161,6 +162,7 @@ impl Call {
         method: MethodId,
         body: RecvStream,
         stream: SendResponse<Outgoing>,
+        requester: Requester,
         account: &Arc<Account>,
         has_leader: bool,
         metrics: &Metrics,
@@ -178,8 +180,7 @@ impl Call {
         Some(Self {
             requests,
             first: None,
-            responder: Responder { respond, charge, method, stopwatch: None },
-            connection: 0,
+            responder: Responder { respond, requester, charge, method, stopwatch: None },
         })
     }
 
@@ -187,7 +188,6 @@ impl Call {
     /// its [`Inbox`].
     pub(super) fn detach(
         mut self,
-        connection: u64,
         is_urgent: bool,
         metrics: &Arc<Metrics>,
     ) -> (Self, impl Future<Output = ()> + use<>) {
@@ -197,14 +197,13 @@ impl Call {
         let account = self.responder.charge.account();
         let (inbox, fill) =
             Inbox::new(body, if is_urgent { account.urgent() } else { account.overdraw(0) });
-        self.connection = connection;
         self.responder.stopwatch = Some(Stopwatch::start(metrics, self.responder.method).into());
         self.requests.body = Body::Detached(inbox);
         (self, fill)
     }
 
-    pub(super) fn connection(&self) -> u64 {
-        self.connection
+    pub(super) fn requester(&self) -> &Requester {
+        &self.responder.requester
     }
 
     /// Roughly how many other calls its connection has open.
@@ -270,6 +269,8 @@ impl Responder {
             account: Arc::clone(self.charge.account()),
             charge: self.charge,
             stopwatch: self.stopwatch,
+            requester: self.requester,
+            method: self.method,
         })
     }
 
@@ -313,6 +314,7 @@ impl Responder {
             Some(stopwatch) => stopwatch.stop(Some(why), self.charge.account()),
             None => metrics.calls.failed(self.method, why),
         }
+        audit::note_failure(&self.requester, self.method, why);
         self.respond.fail(why);
     }
 }
@@ -365,6 +367,8 @@ pub(super) type BatchPermit = OwnedSemaphorePermit;
 /// The sending side of a call that is answered with many messages.
 pub(super) struct Replies {
     stream: SendStream<Outgoing>,
+    requester: Requester,
+    method: MethodId,
     batch_permits: Arc<Semaphore>,
     pub(super) account: Arc<Account>,
     /// It covers the call itself, and whatever else lasts as long.
@@ -412,6 +416,9 @@ impl Replies {
     }
 
     pub(super) fn end(mut self, outcome: &Result<(), Failure>) {
+        if let Err(why) = outcome {
+            audit::note_failure(&self.requester, self.method, why);
+        }
         let status = outcome.as_ref().map_or_else(status, |()| Status::OK);
         if let Some(stopwatch) = self.stopwatch {
             stopwatch.stop(outcome.as_ref().err(), &self.account);
@@ -479,6 +486,10 @@ mod tests {
     use super::*;
     use crate::api::budget::Budget;
 
+    fn anybody() -> Requester {
+        Requester::new(tidemark_kv::auth::Principal::anonymous(), 0, None)
+    }
+
     /// Gives a call to `end`, and returns the code that its client then gets.
     async fn code_after(end: impl FnOnce(Call)) -> Code {
         code_of(&Budget::new(0).open_account(), true, |call| end(call.unwrap())).await
@@ -502,6 +513,7 @@ mod tests {
             MethodId::of("/"),
             request.into_body(),
             respond,
+            anybody(),
             account,
             has_leader,
             &metrics,
@@ -530,8 +542,13 @@ mod tests {
             tokio::spawn(async move { server.accept().await.map(drop) });
             let respond = Unanswered { stream, if_dropped: IfDropped::NotApplied };
             let charge = Budget::new(0).open_account().overdraw(0);
-            let mut responder =
-                Responder { respond, charge, method: MethodId::of("/"), stopwatch: None };
+            let mut responder = Responder {
+                respond,
+                requester: anybody(),
+                charge,
+                method: MethodId::of("/"),
+                stopwatch: None,
+            };
 
             let woken = Arc::new(Woken(tokio::sync::Notify::new()));
             assert!(!responder.is_abandoned(&Arc::clone(&woken).into()));

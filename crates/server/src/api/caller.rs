@@ -7,6 +7,7 @@ use tidemark_core::{Answer, Client, Failure, Reply};
 use tidemark_kv::{EncodedResponse, Refusal, Request};
 use tokio::sync::oneshot;
 
+use super::audit::Witness;
 use super::budget::Charge;
 use super::call::{Call, Responder};
 use crate::observe::calls::CallKind;
@@ -14,6 +15,10 @@ use crate::observe::metrics::Metrics;
 use crate::observe::shared_status::SharedStatus;
 use crate::observe::slow_log::{Answered, Subject};
 
+#[expect(
+    clippy::large_enum_variant,
+    reason = "nearly every call is a client's, and a box would cost each an allocation"
+)]
 pub(crate) enum Caller {
     /// A client of the `KV` service. The driver queues the answer on its connection.
     Stream(Stream),
@@ -33,6 +38,7 @@ pub(crate) struct Stream {
     /// The memory that is set aside for a large reply. Only a costly call has any.
     reserved: Option<Charge>,
     fallback: Option<Fallback>,
+    witness: Option<Witness>,
 }
 
 impl Caller {
@@ -41,6 +47,7 @@ impl Caller {
         connection: u64,
         request: &Request,
         fallback: Option<Fallback>,
+        witness: Option<Witness>,
     ) -> Self {
         let is_write = !request.is_read_only();
         if is_write {
@@ -55,6 +62,7 @@ impl Caller {
             began: Instant::now(),
             reserved: None,
             fallback,
+            witness,
         })
     }
 
@@ -70,12 +78,16 @@ impl Caller {
     }
 
     pub fn answer(self, answer: Answer, status: &SharedStatus, metrics: &Metrics, now: Instant) {
-        let Stream { responder, is_write, subject, began, reserved, fallback, .. } = match self {
-            Self::Stream(stream) => stream,
-            Self::Task(sender) => return drop(sender.send(answer)),
-        };
+        let Stream { responder, is_write, subject, began, reserved, fallback, witness, .. } =
+            match self {
+                Self::Stream(stream) => stream,
+                Self::Task(sender) => return drop(sender.send(answer)),
+            };
         let (method, took) = (responder.method, now.saturating_duration_since(began));
         let outcome = answer.and_then(encoded);
+        if let Some(witness) = witness {
+            witness(outcome.as_ref());
+        }
         let fallback =
             fallback.filter(|_| matches!(outcome, Err(Failure::Refused(Refusal::RangeTooLarge))));
         // A range that goes on in pieces counts as answered now, since the rest is at its client's pace.

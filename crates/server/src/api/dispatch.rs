@@ -9,13 +9,12 @@ use futures_util::stream::FuturesUnordered;
 use h2::RecvStream;
 use h2::server::{Builder, SendResponse};
 use http::request::Parts;
-use tidemark_core::Failure;
 
 use super::budget::Account;
 use super::call::{Call, Outgoing};
+use super::requester::Credentials;
 use super::route::Method;
 use super::service::Service;
-use crate::net::tls::OPERATOR;
 use crate::observe::calls::MethodId;
 
 /// The HTTP/2 flow-control window. It is wide enough that a large request never waits for credit,
@@ -29,9 +28,7 @@ pub(super) type Receiving = FuturesUnordered<BoxFuture<'static, ()>>;
 
 /// All that the methods know about one client's connection.
 pub(super) struct Dispatcher {
-    /// No other connection of this process has the same.
-    pub number: u64,
-    pub is_operator: bool,
+    pub credentials: Credentials,
     pub service: Arc<Service>,
     pub account: Arc<Account>,
 }
@@ -47,32 +44,36 @@ impl Dispatcher {
         let (head, body) = request.into_parts();
         let method = MethodId::of(head.uri.path());
         let has_leader = self.service.backend.status.has_leader();
-        let call =
-            Call::admit(method, body, respond, &self.account, has_leader, &self.service.metrics);
+        let requester = self.credentials.requester(&head.headers);
+        let call = Call::admit(
+            method,
+            body,
+            respond,
+            requester,
+            &self.account,
+            has_leader,
+            &self.service.metrics,
+        );
         call.map(|call| self.begin(call, &head, receiving)).is_some()
     }
 
     fn begin(&self, mut call: Call, head: &Parts, receiving: &mut Receiving) {
         let method = match Method::of(head, &self.service) {
             Method::Kv(method) => method,
-            Method::Other(method) if method.is_for_operators() && !self.is_operator => {
-                return call.fail(&Failure::NotAnOperator(OPERATOR), &self.service.metrics);
-            }
             Method::Other(method) => {
-                let (call, fill_inbox) =
-                    call.detach(self.number, method.is_urgent(), &self.service.metrics);
+                let (call, fill_inbox) = call.detach(method.is_urgent(), &self.service.metrics);
                 receiving.push(Box::pin(fill_inbox));
                 return method.serve(&self.service, call);
             }
         };
         let polled = pin!(call.request()).poll(&mut Context::from_waker(Waker::noop()));
         if let Poll::Ready(request) = polled {
-            return method.serve(&self.service, self.number, call, request);
+            return method.serve(&self.service, call, request);
         }
-        let (service, number) = (Arc::clone(&self.service), self.number);
+        let service = Arc::clone(&self.service);
         receiving.push(Box::pin(async move {
             let request = call.request().await;
-            method.serve(&service, number, call, request);
+            method.serve(&service, call, request);
         }));
     }
 }

@@ -7,16 +7,18 @@ use futures_util::future::BoxFuture;
 use prost::Message;
 use tidemark_core::Failure;
 
+use super::audience::Audience;
 use super::call::Call;
 use super::decode;
+use super::requester::Requester;
 use super::service::Service;
 
 type Serve = Box<dyn FnOnce(Arc<Service>, Call) -> BoxFuture<'static, ()> + Send>;
 
-/// Serves one call, and says who may make it.
+/// Serves one call, and says who may make it. While users are on, that is only root unless it says otherwise.
 pub(super) struct Handler {
     serve: Serve,
-    is_for_operators: bool,
+    audience: Audience,
     changes_cluster: bool,
     is_urgent: bool,
 }
@@ -27,7 +29,7 @@ impl Handler {
         serve: impl FnOnce(Arc<Service>, Call) -> F + Send + 'static,
     ) -> Self {
         let serve: Serve = Box::new(|service, call| Box::pin(serve(service, call)));
-        Self { serve, is_for_operators: false, changes_cluster: false, is_urgent: false }
+        Self { serve, audience: Audience::Root, changes_cluster: false, is_urgent: false }
     }
 
     /// A method that has one small request and one reply.
@@ -37,9 +39,22 @@ impl Handler {
         A: Message,
         F: Future<Output = Result<A, Failure>> + Send,
     {
+        Self::unary_for(|service, _, request| answer(service, request))
+    }
+
+    /// Likewise, for a method that needs to know its caller.
+    pub(super) fn unary_for<Q, A, F>(
+        answer: impl FnOnce(Arc<Service>, Requester, Q) -> F + Send + 'static,
+    ) -> Self
+    where
+        Q: Message + Default,
+        A: Message,
+        F: Future<Output = Result<A, Failure>> + Send,
+    {
         Self::new(|service, mut call| async move {
+            let requester = call.requester().clone();
             let request = call.request().await.and_then(decode::small);
-            match async { answer(Arc::clone(&service), request?).await }.await {
+            match async { answer(Arc::clone(&service), requester, request?).await }.await {
                 Ok(reply) => call.answer(&reply),
                 Err(why) => call.fail(&why, &service.metrics),
             }
@@ -47,17 +62,32 @@ impl Handler {
     }
 
     pub(super) fn refusing(why: Failure) -> Self {
-        Self::new(|service, call| async move { call.fail(&why, &service.metrics) })
+        Self::new(|service, call| async move { call.fail(&why, &service.metrics) }).for_anyone()
+    }
+
+    /// Opens a method that is public, or that makes all its requests as its caller.
+    pub(super) fn for_anyone(self) -> Self {
+        Self { audience: Audience::Anyone, ..self }
     }
 
     /// Keeps the method for operators.
     pub(super) fn for_operators(self) -> Self {
-        Self { is_for_operators: true, ..self }
+        Self { audience: Audience::Operators, ..self }
     }
 
-    /// Keeps the method for operators, and gives a call that is dropped an unknown outcome.
+    /// Keeps the method for those who may create a cluster.
+    pub(super) fn for_founders(self) -> Self {
+        Self { audience: Audience::Founders, ..self }
+    }
+
+    /// Gives a call that is dropped an unknown outcome.
+    pub(super) fn taking_effect(self) -> Self {
+        Self { changes_cluster: true, ..self }
+    }
+
+    /// Likewise, and keeps the method for those whom a majority knows as operators.
     pub(super) fn changing_cluster(self) -> Self {
-        Self { changes_cluster: true, ..self.for_operators() }
+        Self { audience: Audience::CurrentOperators, ..self.taking_effect() }
     }
 
     /// Lets the method's requests arrive even while its connection is refused memory for others.
@@ -69,13 +99,12 @@ impl Handler {
         self.is_urgent
     }
 
-    pub(super) fn is_for_operators(&self) -> bool {
-        self.is_for_operators
-    }
-
     pub(super) fn serve(self, service: &Arc<Service>, mut call: Call) {
         let moved = Arc::clone(service);
         service.aside.spawn(async move {
+            if let Err(why) = self.audience.admit(&moved.backend, &call.requester().clone()).await {
+                return call.fail(&why, &moved.metrics);
+            }
             if self.changes_cluster {
                 call.note_may_take_effect();
             }

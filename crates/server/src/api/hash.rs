@@ -11,6 +11,7 @@ use crc_fast::{CrcAlgorithm, Digest};
 use prost::Message;
 use tidemark_core::Failure;
 use tidemark_etcd::pb::{HashKvRequest, HashKvResponse, RangeRequest};
+use tidemark_kv::auth::Principal;
 use tidemark_kv::{Refusal, Request, Response, View};
 use tidemark_scheduler::Class;
 use tokio::time::{sleep, timeout};
@@ -111,15 +112,16 @@ impl Hasher {
     /// Adds the next piece, and returns its cost in bytes.
     fn add_piece(&mut self, view: &impl View) -> Result<usize, Refusal> {
         let Some(rest) = &mut self.rest else { return Ok(0) };
-        let piece = match tidemark_kv::read(view, &Request::Page(rest.clone())) {
-            Ok(Response::Range(piece)) => piece,
-            Ok(_) => unreachable!("a page is answered as a range"),
-            Err(Refusal::RangeTooLarge) if rest.limit > 1 => {
-                rest.limit = 1;
-                return Ok(PIECE_BYTES);
-            }
-            Err(why) => return Err(why),
-        };
+        let piece =
+            match tidemark_kv::read(view, &Request::Page(rest.clone()).by(Principal::operator())) {
+                Ok(Response::Range(piece)) => piece,
+                Ok(_) => unreachable!("a page is answered as a range"),
+                Err(Refusal::RangeTooLarge) if rest.limit > 1 => {
+                    rest.limit = 1;
+                    return Ok(PIECE_BYTES);
+                }
+                Err(why) => return Err(why),
+            };
         let (mut cost, mut encoded) = (0, Vec::new());
         for row in &piece.kvs {
             encoded.clear();

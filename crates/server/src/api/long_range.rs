@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use prost::Message;
-use tidemark_core::{Failure, Operation};
+use tidemark_core::Failure;
 use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
 use tidemark_etcd::pb::{RangeRequest, RangeResponse};
 use tidemark_kv::{Refusal, Request};
@@ -22,6 +22,7 @@ use super::backend::Backend;
 use super::budget::Account;
 use super::call::{Replies, Responder};
 use super::caller::{Fallback, encoded, mismatched_reply};
+use super::requester::Requester;
 
 /// The size that each piece aims for, going by the rows of the one before.
 const PIECE_BYTES: usize = 1 << 20;
@@ -46,7 +47,11 @@ impl LongRanges {
     }
 
     /// How to answer `request` if it turns out to be too large. Only a range in the order of its keys has pieces.
-    pub fn fallback(self: &Arc<Self>, request: &Request, connection: u64) -> Option<Fallback> {
+    pub fn fallback(
+        self: &Arc<Self>,
+        request: &Request,
+        requester: &Requester,
+    ) -> Option<Fallback> {
         let (Request::Range(range) | Request::Page(range)) = request else { return None };
         let is_in_order =
             range.sort_target() == SortTarget::Key && range.sort_order() != SortOrder::Descend;
@@ -54,13 +59,13 @@ impl LongRanges {
             return None;
         }
         // A call that waits in the driver's mailbox must not keep the node's files open.
-        let (shared, range) = (Arc::downgrade(self), range.clone());
+        let (shared, range, requester) = (Arc::downgrade(self), range.clone(), requester.clone());
         Some(Box::new(move |responder: Responder| {
             let Some(shared) = Weak::upgrade(&shared) else { return };
             let Some(mut replies) = responder.into_replies() else { return };
             shared.thread.clone().spawn(async move {
                 let account = Arc::clone(&replies.account);
-                let pieces = Pieces::new(&shared, &account, connection, range);
+                let pieces = Pieces::new(&shared, &account, &requester, range);
                 let outcome = answer(pieces, &mut replies).await;
                 replies.end(&outcome);
             });
@@ -124,7 +129,7 @@ fn changed() -> Failure {
 struct Pieces<'a> {
     shared: &'a LongRanges,
     account: &'a Arc<Account>,
-    connection: u64,
+    requester: &'a Requester,
     /// It is `None` after the last piece.
     rest: Option<RangeRequest>,
     /// Whether the client asked for the present, and so could not understand "compacted".
@@ -138,14 +143,14 @@ impl<'a> Pieces<'a> {
     fn new(
         shared: &'a LongRanges,
         account: &'a Arc<Account>,
-        connection: u64,
+        requester: &'a Requester,
         range: RangeRequest,
     ) -> Self {
         let is_present = range.revision <= 0;
         Self {
             shared,
             account,
-            connection,
+            requester,
             rest: Some(range),
             is_present,
             is_pinned: false,
@@ -210,8 +215,7 @@ impl<'a> Pieces<'a> {
             tokio::time::sleep(RETRY_PAUSE).await;
         };
         let request = if self.is_pinned { Request::Page(range) } else { Request::Range(range) };
-        let reply =
-            encoded(backend.call_for(self.connection, Operation::Kv(Arc::new(request))).await?)?;
+        let reply = encoded(backend.call_for(self.requester, request).await?)?;
         let piece = RangeResponse::decode(Bytes::from(reply.body.concat()))
             .map_err(|_| mismatched_reply())?;
         Ok(RangeResponse { header: Some(backend.status.header(reply.revision)), ..piece })

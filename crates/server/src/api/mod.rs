@@ -10,6 +10,8 @@
 //! change feed is served by `watch` and `watch_hub`, a range of over 32 MiB by `long_range`, backups by `backup`,
 //! `HashKV` by `hash`, JSON by `gateway`, and the HTTP port by `probes`. [`own`] defines the methods that etcd does not have.
 
+mod audience;
+mod audit;
 mod authority;
 pub(crate) mod backend;
 mod backup;
@@ -28,9 +30,12 @@ mod interruptions;
 mod log_reads;
 mod long_range;
 pub mod own;
+mod passwords;
 pub(crate) mod placement;
+mod policy_reads;
 pub(crate) mod probes;
 mod renewals;
+mod requester;
 mod route;
 mod service;
 mod services;
@@ -52,6 +57,7 @@ use futures_util::future::BoxFuture;
 use gateway::{Gateway, GatewayThread};
 use placement::Placement;
 use probes::Probes;
+use requester::{Credentials, Requester};
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use service::Service;
@@ -205,9 +211,9 @@ impl Acceptor {
             return log_refusal(from, DISPLACED);
         };
         let Some((protocol, unread)) = admitted else { return };
+        let requester = Requester::new(self.tls.principal(&stream), number, Some(from));
         let dispatcher = Arc::new(Dispatcher {
-            number,
-            is_operator: self.tls.is_operator(&stream),
+            credentials: Credentials::new(requester),
             service: Arc::clone(&self.service),
             account: self.service.budget.open_account_for(from.to_string()),
         });

@@ -3,17 +3,21 @@
 //! The core never refuses a renewal for overload, and lets it pass the other writes. So the bounds on
 //! their number and rate are here.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::{BoxFuture, join_all};
 use tidemark_core::Failure;
-use tidemark_kv::Command;
+use tidemark_kv::auth::Principal;
 use tidemark_kv::lease::{RENEWALS_MAX, Renew, Renewed};
+use tidemark_kv::{Command, Refusal};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::backend::Backend;
 use super::call::shutting_down;
+use super::requester::Requester;
 
 /// Renewals count as a connection of their own, whose share no other call can use up.
 const CONNECTION: u64 = u64::MAX - 1;
@@ -29,7 +33,7 @@ const CROWDED_STREAM_OPEN_MAX: usize = 8;
 
 /// A lease's TTL, which is 0 if it has ended, and the revision of that answer.
 type Outcome = Result<(i64, i64), Failure>;
-type Renewal = (i64, oneshot::Sender<Outcome>);
+type Renewal = (i64, Principal, oneshot::Sender<Outcome>);
 
 pub(super) struct Renewals {
     queue: mpsc::UnboundedSender<Renewal>,
@@ -51,9 +55,9 @@ impl Renewals {
     }
 
     /// Queues a renewal at once. The caller accounts for its memory.
-    pub fn renew(&self, id: i64) -> impl Future<Output = Outcome> + use<> {
+    pub fn renew(&self, id: i64, principal: &Principal) -> impl Future<Output = Outcome> + use<> {
         let (answer, answered) = oneshot::channel();
-        drop(self.queue.send((id, answer)));
+        drop(self.queue.send((id, principal.clone(), answer)));
         let open = Arc::clone(&self.open);
         async move {
             let answer = answered.await;
@@ -82,15 +86,50 @@ async fn send_batches(backend: Arc<Backend>, mut waiting: mpsc::UnboundedReceive
     }
 }
 
+/// One request has one principal. While users are off, the renewals of all can go as anonymous ones.
 async fn send(backend: &Backend, batch: Vec<Renewal>) {
-    let ids = batch.iter().map(|(id, _)| *id).collect();
-    let answers = batch.into_iter().map(|(_, answer)| answer);
-    match backend.command(CONNECTION, Command::Renew(Renew { ids })).await {
-        Ok((Renewed { ttls }, revision)) => {
-            answers.zip(ttls).for_each(|(answer, ttl)| drop(answer.send(Ok((ttl, revision)))));
-        }
-        Err(why) => answers.for_each(|answer| drop(answer.send(Err(why.clone())))),
+    if backend.store.policy().is_on() {
+        send_by_principal(backend, batch).await;
+    } else {
+        send_as(backend, Principal::anonymous(), batch).await;
     }
+}
+
+async fn send_by_principal(backend: &Backend, batch: Vec<Renewal>) {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for renewal in batch {
+        groups.entry(renewal.1.clone()).or_default().push(renewal);
+    }
+    join_all(groups.into_iter().map(|(principal, group)| send_as(backend, principal, group))).await;
+}
+
+/// A request that is denied is split, so that a renewal fails only for its own lease and principal.
+fn send_as(backend: &Backend, principal: Principal, mut batch: Vec<Renewal>) -> BoxFuture<'_, ()> {
+    Box::pin(async move {
+        let (ids, requester) =
+            (batch.iter().map(|it| it.0).collect(), Requester::new(principal, CONNECTION, None));
+        match backend.command(&requester, Command::Renew(Renew { ids })).await {
+            Ok((Renewed { ttls }, revision)) => {
+                batch
+                    .into_iter()
+                    .zip(ttls)
+                    .for_each(|(it, ttl)| drop(it.2.send(Ok((ttl, revision)))));
+            }
+            Err(Failure::Refused(Refusal::UserEmpty))
+                if batch.iter().any(|it| it.1 != *requester.principal()) =>
+            {
+                send_by_principal(backend, batch).await;
+            }
+            Err(Failure::Refused(Refusal::PermissionDenied))
+                if batch.iter().any(|it| it.0 != batch[0].0) =>
+            {
+                let halves = [batch.split_off(batch.len() / 2), batch];
+                join_all(halves.map(|half| send_as(backend, requester.principal().clone(), half)))
+                    .await;
+            }
+            Err(why) => batch.into_iter().for_each(|it| drop(it.2.send(Err(why.clone())))),
+        }
+    })
 }
 
 #[cfg(test)]
@@ -100,8 +139,11 @@ mod tests {
     #[test]
     fn a_hundred_greedy_streams_queue_a_tenth_of_a_second_of_renewals() {
         let renewals = Renewals { queue: mpsc::unbounded_channel().0, open: Arc::default() };
-        let greedy =
-            |_| (0..).take_while(|open| *open < renewals.stream_share()).map(|_| renewals.renew(1));
+        let greedy = |_| {
+            (0..)
+                .take_while(|open| *open < renewals.stream_share())
+                .map(|_| renewals.renew(1, &Principal::anonymous()))
+        };
         let open: Vec<_> = (0..100).flat_map(greedy).collect();
         assert!((4096..6400).contains(&open.len()));
         drop(open);

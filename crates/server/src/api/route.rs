@@ -51,7 +51,8 @@ impl Method {
 fn other(head: &Parts, needs_leader: bool) -> Handler {
     let path = head.uri.path();
     if path == method::WATCH {
-        return Handler::new(async move |service, call| watch::start(&service, call, needs_leader));
+        return Handler::new(async move |service, call| watch::start(&service, call, needs_leader))
+            .for_anyone();
     }
     let services = [
         auth::method,
@@ -70,7 +71,6 @@ fn other(head: &Parts, needs_leader: bool) -> Handler {
 pub(super) fn not_served(path: &str) -> Failure {
     let (service, method) = path.rsplit_once('/').unwrap_or_default();
     let why = match (service.trim_start_matches("/etcdserverpb."), method) {
-        ("Auth", _) => "users and roles are not served: use client certificates",
         ("Cluster", "MemberUpdate") => "MemberUpdate is not served: remove the member and add it",
         ("Maintenance", "Snapshot") => "Snapshot is not served: use `tidemark backup`",
         ("Maintenance", "Hash") => "Hash is not served: use HashKV",

@@ -4,16 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_core::status::Status;
-use tidemark_core::{Allowance, NewCall, Operation};
+use tidemark_core::{Allowance, NewCall};
 use tidemark_etcd::pb;
 use tidemark_kv::Request;
+use tidemark_kv::auth::Principal;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
+use super::audit;
 use super::budget::Budget;
 use super::call::Call;
 use super::caller::Caller;
 use super::long_range::LongRanges;
+use super::passwords::Passwords;
 use super::renewals::Renewals;
 use super::watch_hub::WatchHub;
 use crate::api::backend::Backend;
@@ -30,6 +33,7 @@ pub(super) struct Service {
     pub(super) watches: Arc<WatchHub>,
     long_ranges: Arc<LongRanges>,
     pub(super) renewals: Renewals,
+    pub(super) passwords: Passwords,
     /// The calls of two slow backups are served at a time. Each reply takes up to about 3 MiB.
     pub(super) backups: Arc<Semaphore>,
     /// One `HashKV` reads the state at a time.
@@ -60,6 +64,7 @@ impl Service {
         Self {
             budget: Budget::new(config.memory_limit_bytes as usize / 8),
             leases: LeaseCount::default(),
+            passwords: Passwords::new(),
             renewals: Renewals::start(Arc::clone(&backend), &aside),
             watches: WatchHub::start(
                 Arc::clone(&backend),
@@ -83,22 +88,29 @@ impl Service {
     }
 
     /// Passes a range, a put, a delete or a transaction to the driver, which answers it.
-    pub(super) fn submit(
+    pub(super) fn submit(&self, call: Call, request: Request, timeout: Option<Duration>) {
+        let principal = call.requester().principal().clone();
+        self.submit_as(call, principal, request, timeout);
+    }
+
+    pub(super) fn submit_as(
         &self,
         call: Call,
+        principal: Principal,
         request: Request,
-        connection: u64,
         timeout: Option<Duration>,
     ) {
         if let Err(why) = request.validate() {
             return call.fail(&why.into(), &self.metrics);
         }
         let timeout_ticks = timeout.unwrap_or(self.call_timeout).div_duration_f64(self.tick) as u64;
-        let fallback = self.long_ranges.fallback(&request, connection);
+        let fallback = self.long_ranges.fallback(&request, call.requester());
+        let witness = audit::witness(call.requester(), &request, &self.aside);
+        let connection = call.requester().connection();
         self.backend.calls.post(NewCall {
-            client: Caller::of(call, connection, &request, fallback),
+            client: Caller::of(call, connection, &request, fallback, witness),
             connection,
-            operation: Operation::of(request),
+            operation: self.backend.operation(principal, request),
             allowance: Allowance { costly: false, reply_bytes: self.unreserved_reply_bytes },
             timeout_ticks: timeout_ticks.saturating_add(1),
         });

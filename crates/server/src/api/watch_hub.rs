@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use prost::Message;
+use tidemark_core::Failure;
 use tidemark_core::watch::{Batch, Hub, PreviousValues, StreamId, Turn, Wanted};
-use tidemark_core::{Failure, Operation};
 use tidemark_etcd::grpc::Deframer;
 use tidemark_etcd::pb;
 use tidemark_kv::{Command, Compacted, GetCompacted, Request};
@@ -26,7 +26,7 @@ use super::budget::Charge;
 use super::call::shutting_down;
 use super::caller::encoded;
 use super::log_reads::LogReads;
-use super::shared_read::SharedRead;
+use super::policy_reads::PolicyReads;
 
 /// Under load, watchers get what came in this long in one response.
 const PAUSE: Duration = Duration::from_millis(1);
@@ -66,25 +66,19 @@ pub(super) struct WatchHub {
     bells: [Notify; Duty::ALL.len()],
     /// Whether the node has a leader. It is kept up to date only while a stream is open.
     pub has_leader: watch::Sender<bool>,
-    present: SharedRead,
+    pub policy: PolicyReads,
     previous_reads: LogReads,
 }
 
 impl WatchHub {
     /// Starts the tasks on `streams`, the thread that is to run the streams.
     pub fn start(backend: Arc<Backend>, memory_bytes_max: usize, streams: &Handle) -> Arc<Self> {
-        let asked = Arc::clone(&backend);
-        let (present, reading) = SharedRead::new(move || {
-            let backend = Arc::clone(&asked);
-            async move { backend.latest_revision().await }
-        });
-        streams.spawn(reading);
         let shared = Arc::new(Self {
+            policy: PolicyReads::start(Arc::clone(&backend), streams),
             backend,
             hub: Mutex::new(Hub::new(memory_bytes_max)),
             bells: Default::default(),
             has_leader: watch::Sender::new(false),
-            present,
             previous_reads: LogReads::default(),
         });
         for duty in Duty::ALL {
@@ -176,10 +170,15 @@ impl WatchHub {
     /// Returns a revision that covers every write acknowledged so far, by a linearizable read.
     pub async fn present_revision(&self) -> Result<u64, Failure> {
         // Whatever the reason, the client should try again, and stock clients do on `UNAVAILABLE`.
-        self.present.get().await.map_err(|why| match why {
+        self.policy.present_revision().await.map_err(|why| match why {
             Failure::Unavailable(_) => why,
             _ => Failure::Unavailable("this node cannot find the present revision".to_owned()),
         })
+    }
+
+    /// Whether users are on, as far as the store has applied.
+    pub fn has_users(&self) -> bool {
+        self.backend.store.policy().is_on()
     }
 
     async fn perform(self: Arc<Self>, duty: Duty) {
@@ -261,7 +260,7 @@ impl WatchHub {
             return None;
         }
         let read = Request::Command(Command::GetCompacted(GetCompacted {}));
-        let reply = encoded(self.backend.call(Operation::Kv(Arc::new(read))).await.ok()?).ok()?;
+        let reply = encoded(self.backend.call_for(&Backend::itself(), read).await.ok()?).ok()?;
         Some(reply.decode_body::<Compacted>()?.revision.cast_unsigned())
     }
 }

@@ -359,6 +359,12 @@ impl Preview {
             )?;
             lost_values.iter().try_for_each(|value| writeln!(f, "- {value}"))?;
         }
+        if self.remains.loses_users() {
+            writeln!(
+                f,
+                "EXCEPT ALL USERS AND ROLES, since some cannot be read. Only the operator's certificate will be admitted."
+            )?;
+        }
         let spans = self.remains.missing_spans();
         if !spans.is_empty() {
             writeln!(

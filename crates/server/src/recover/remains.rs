@@ -136,7 +136,12 @@ impl Remains {
             });
         }
         let best = candidates.into_iter().rev().max_by_key(|it| {
-            (it.kept.index, it.missing_spans().is_empty(), usize::MAX - it.lost_values.len())
+            (
+                it.kept.index,
+                it.missing_spans().is_empty(),
+                usize::MAX - it.lost_values.len(),
+                !it.loses_users(),
+            )
         });
         Ok(Self { faults, foreign, ..best.expect("an empty state is there if no other is") })
     }
@@ -374,6 +379,11 @@ impl Remains {
         let proof =
             cluster_id.map_or("since the log contradicts a row".to_owned(), |id| format!("{id:x}"));
         Some(format!("{} has tables of another cluster, {proof}", path.display()))
+    }
+
+    /// Whether the users and roles cannot all be read.
+    pub fn loses_users(&self) -> bool {
+        self.state.as_ref().is_some_and(|state| state.loses_users().unwrap_or(true))
     }
 
     /// The spans of keys in which rows could not be read.

@@ -3,6 +3,7 @@
 //! ```text
 //! 'k' key            create_revision mod_revision ordinal version value_len (value | hash) lease?   a row
 //! 't' table key      the same, but always with its value     a row of another table
+//! 'A'                nothing             users have been on at some time
 //! 'a'                index               the undo records up to this entry may be gone
 //! 'b' key index      an old row          an [undo record](super::undo_record)
 //! 'd' index ordinal  index               a blob tombstone
@@ -39,6 +40,8 @@ use crate::blobs::{NO_CHECK, is_blob};
 use crate::memtable::Changes;
 use crate::varint::{self, numbers};
 
+/// It is the lowest key of all. So the MANIFEST shows whether a table has it, even if none of that can be read.
+pub(crate) const HAD_USERS_KEY: &[u8] = b"A";
 pub(crate) const EXPIRED_KEY: &[u8] = b"a";
 pub(crate) const ROW: u8 = b'k';
 pub(crate) const OTHER_ROW: u8 = b't';

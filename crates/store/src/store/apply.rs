@@ -1,6 +1,7 @@
 //! Applies entries, takes snapshots, and starts the background work that is due.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use super::Store;
 use crate::blobs::BlobBuffer;
 use crate::error::StoreError;
 use crate::renumbering::Renumbering;
-use crate::rocks::layout::{Batch, FLOOR_KEY, RENUMBERING_KEY};
+use crate::rocks::layout::{Batch, FLOOR_KEY, HAD_USERS_KEY, RENUMBERING_KEY};
 use crate::stats::StoreStats;
 use crate::view::StoreView;
 
@@ -189,6 +190,9 @@ impl Store {
         }
         drop(retention);
         batch.progress(progress);
+        if policy.is_on() && !database.has_recorded_users.swap(true, Relaxed) {
+            batch.record(HAD_USERS_KEY, &[]);
+        }
         let renumbering =
             renumbering.map_or_else(|| self.view.read().renumbering().clone(), Arc::new);
         // Every table gets a copy, so that one bad block seldom loses it.

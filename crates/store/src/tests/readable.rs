@@ -121,6 +121,52 @@ fn essential_files(state: &Path) -> Vec<(PathBuf, u64)> {
 }
 
 #[test]
+fn a_rescue_keeps_all_users_or_admits_only_the_operator() {
+    use tidemark_kv::auth::{Principal, ROOT};
+    use tidemark_kv::users::{Action, Change};
+
+    let (mut model, state) = layered_state();
+    let store = open(state.path());
+    let [add, grant] = [Action::UserAdd, Action::UserGrantRole];
+    for changes in [
+        &[(add, ROOT), (grant, ROOT), (add, "former"), (grant, "former")][..],
+        &[(Action::AuthEnable, "")],
+        &[(Action::UserDelete, "former")],
+    ] {
+        for &(action, user) in changes {
+            let change = tidemark_kv::Command::ChangeUsers(Change::new(action, user, ROOT));
+            model.run(&Request::Command(change).by(Principal::operator())).unwrap();
+        }
+        store.apply(&model.log[store.progress().position.index.0 as usize..]).unwrap();
+        store.snapshot_and_wait().unwrap();
+    }
+    drop(store);
+
+    let (tables, mut outcomes) = (files_named(&live_database(state.path()), ".sst"), [0; 2]);
+    for lost in 1..(1 << tables.len()) - 1 {
+        let dir = tempfile::tempdir().unwrap();
+        copy(state.path(), dir.path());
+        let database = live_database(dir.path());
+        for (_, table) in tables.iter().enumerate().filter(|(bit, _)| lost >> bit & 1 == 1) {
+            fs::write(database.join(table.file_name().unwrap()), "noise").unwrap();
+        }
+        let readable = ReadableState::read(&database, &[], &mut |_| {}).unwrap();
+        let is_locked = readable.loses_users().unwrap();
+        replace_state(dir.path(), Some(&readable)).unwrap();
+        let policy = open(dir.path()).policy();
+        let is_root = |who| policy.identify(&who).is_ok_and(tidemark_kv::auth::Holder::is_root);
+        assert!(
+            !is_root(Principal::anonymous()) && !is_root(Principal::named("former".into())),
+            "{lost:b}"
+        );
+        assert!(is_root(Principal::operator()));
+        assert_eq!(policy == *model.state.policy(), !is_locked, "{lost:b}");
+        outcomes[usize::from(is_locked)] += 1;
+    }
+    assert!(outcomes.iter().all(|count| *count > 0), "{outcomes:?}");
+}
+
+#[test]
 fn our_reader_of_tables_finds_the_same_records_as_rocksdb() {
     let (_, dir) = layered_state();
     let salvaged = SalvagedRecords::read(&live_database(dir.path())).unwrap();

@@ -129,6 +129,9 @@ pub struct Revoked {
     /// Whether keys are left, so that it must be sent again.
     #[prost(bool, tag = "2")]
     pub has_more: bool,
+    /// How many keys it has deleted.
+    #[prost(int64, tag = "3")]
+    pub deleted: i64,
 }
 
 impl Kind for Revoke {
@@ -151,12 +154,16 @@ impl Kind for Revoke {
     fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<Revoked, Refusal> {
         let lease = Lease::find(rows.before, self.id)?;
         if self.is_closed && lease.is_none_or(|lease| !lease.is_closed) {
-            return Ok(Revoked { has_more: false });
+            return Ok(Revoked::default());
         }
         let lease = lease.ok_or(Refusal::LeaseNotFound)?;
         match remove(rows, self.id, lease)? {
             false if !lease.is_closed => Err(Refusal::WriteTooLarge),
-            is_whole => Ok(Revoked { has_more: !is_whole }),
+            is_whole => {
+                let deleted =
+                    rows.effects.iter().map(|it| i64::from(it.table == Table::Keys)).sum();
+                Ok(Revoked { has_more: !is_whole, deleted })
+            }
         }
     }
 }

@@ -49,6 +49,8 @@ pub struct Change {
     hash: String,
     #[prost(message, optional, boxed, tag = "5")]
     permission: Option<Box<Permission>>,
+    #[prost(fixed64, tag = "6")]
+    salt: u64,
 }
 
 /// A row's key, and its new value unless it is removed.
@@ -80,6 +82,13 @@ impl Change {
     #[must_use]
     pub fn with_permission(self, permission: Option<Permission>) -> Self {
         Self { permission: permission.map(Box::new), ..self }
+    }
+
+    /// Adds a random number to the epoch in which users are turned on. So nobody who has seen the hashes
+    /// before then can make a token.
+    #[must_use]
+    pub fn with_salt(self, salt: u64) -> Self {
+        Self { salt, ..self }
     }
 
     /// The name of its user.
@@ -114,8 +123,11 @@ impl Change {
                 Err(Refusal::NoRootRole)?
             }
             action @ (Action::AuthEnable | Action::AuthDisable) => {
-                settings.epoch =
-                    if action == Action::AuthEnable { settings.changes + 1 } else { 0 };
+                settings.epoch = if action == Action::AuthEnable {
+                    ((settings.changes + 1) ^ self.salt).max(1)
+                } else {
+                    0
+                };
                 Vec::new()
             }
             Action::UserAdd if self.user().is_empty() => Err(Refusal::UserEmpty)?,

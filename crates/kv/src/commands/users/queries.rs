@@ -10,6 +10,7 @@ use tidemark_etcd::pb::{
 use tidemark_formats::ClusterVersion;
 
 use super::named::{SETTINGS, name_in, role, role_key, row, settings, user, user_key};
+use crate::auth::Policy;
 use crate::auth::rows::{ROLES, ROOT, USERS};
 use crate::commands::kind::{Access, Kind, Right, Rows};
 use crate::keys::Keys;
@@ -196,9 +197,17 @@ pub struct Login {
     pub epoch: u64,
 }
 
+impl Login {
+    /// What [`GetLogin`] would answer under this policy.
+    pub fn under(policy: &Policy, name: &str) -> Result<Self, Refusal> {
+        let (hash, epoch) = policy.secrets(name);
+        policy.is_on().then(|| Self { hash: hash.to_owned(), epoch }).ok_or(Refusal::AuthNotEnabled)
+    }
+}
+
 impl fmt::Debug for Login {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Login").field("epoch", &self.epoch).finish_non_exhaustive()
+        f.debug_struct("Login").finish_non_exhaustive()
     }
 }
 

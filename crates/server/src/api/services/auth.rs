@@ -1,19 +1,158 @@
-//! etcd's `Auth` service. There are no users, and it says so as an etcd without authentication does.
+//! etcd's `Auth` service. A password goes no further than this node, which passes on only its hash.
 
-use std::future::ready;
+use std::sync::Arc;
 
+use prost::Message;
 use tidemark_core::Failure;
 use tidemark_etcd::{method, pb};
+use tidemark_kv::auth::Principal;
+use tidemark_kv::users::{Action, Change, GetLogin, GetRole, GetStatus, GetUser, ListNames, Login};
+use tidemark_kv::{Command, Refusal, Request};
 
+use crate::api::audience::{Audience, by_majority};
 use crate::api::handler::Handler;
+use crate::api::requester::{Requester, issue_token};
+use crate::api::service::Service;
+use crate::api::{audit, decode};
 
 pub(in crate::api) fn method(path: &str) -> Option<Handler> {
-    Some(match path {
-        method::AUTHENTICATE => Handler::refusing(Failure::AuthNotEnabled),
-        method::AUTH_STATUS => Handler::unary(|service, pb::AuthStatusRequest {}| {
-            let header = Some(service.header());
-            ready(Ok(pb::AuthStatusResponse { header, enabled: false, auth_revision: 1 }))
+    let handler = match path {
+        method::AUTHENTICATE => {
+            Handler::unary_for(|service, who, it| log_in(service, who, it, false))
+        }
+        method::LOGIN => Handler::unary_for(|service, who, it| log_in(service, who, it, true)),
+        method::AUTH_STATUS => query(|()| Command::GetAuthStatus(GetStatus {})),
+        method::USER_LIST => query(|()| Command::ListNames(ListNames { of_roles: false })),
+        method::ROLE_LIST => query(|()| Command::ListNames(ListNames { of_roles: true })),
+        method::USER_GET => {
+            query(|it: pb::AuthUserGetRequest| Command::GetUser(GetUser::new(&it.name)))
+        }
+        method::ROLE_GET => {
+            query(|it: pb::AuthRoleGetRequest| Command::GetRole(GetRole::new(&it.role)))
+        }
+        method::AUTH_ENABLE => Handler::unary_for(async |service, who, ()| {
+            let salt = getrandom::u64().map_err(|why| Failure::Unavailable(why.to_string()))?;
+            apply(service, who, Change::new(Action::AuthEnable, "", "").with_salt(salt)).await
+        })
+        .taking_effect(),
+        method::AUTH_DISABLE => change(|()| Change::new(Action::AuthDisable, "", "")),
+        method::USER_ADD => Handler::unary_for(add_user).taking_effect(),
+        method::USER_CHANGE_PASSWORD => Handler::unary_for(change_password).taking_effect(),
+        method::USER_DELETE => {
+            change(|it: pb::AuthUserDeleteRequest| Change::new(Action::UserDelete, &it.name, ""))
+        }
+        method::USER_GRANT_ROLE => change(|it: pb::AuthUserGrantRoleRequest| {
+            Change::new(Action::UserGrantRole, &it.user, &it.role)
+        }),
+        method::USER_REVOKE_ROLE => change(|it: pb::AuthUserRevokeRoleRequest| {
+            Change::new(Action::UserRevokeRole, &it.name, &it.role)
+        }),
+        method::ROLE_ADD => {
+            change(|it: pb::AuthRoleAddRequest| Change::new(Action::RoleAdd, "", &it.name))
+        }
+        method::ROLE_DELETE => {
+            change(|it: pb::AuthRoleDeleteRequest| Change::new(Action::RoleDelete, "", &it.role))
+        }
+        method::ROLE_GRANT_PERMISSION => change(|it: pb::AuthRoleGrantPermissionRequest| {
+            Change::new(Action::RoleGrantPermission, "", &it.name).with_permission(it.perm)
+        }),
+        method::ROLE_REVOKE_PERMISSION => change(|it: pb::AuthRoleRevokePermissionRequest| {
+            let permission = pb::Permission { perm_type: 0, key: it.key, range_end: it.range_end };
+            Change::new(Action::RoleRevokePermission, "", &it.role)
+                .with_permission(Some(permission))
         }),
         _ => return None,
+    };
+    Some(handler.for_anyone())
+}
+
+/// A method that is one linearizable read.
+fn query<Q: Message + Default + 'static>(command: fn(Q) -> Command) -> Handler {
+    Handler::new(async move |service, mut call| {
+        match call.request().await.and_then(decode::small) {
+            Ok(request) => {
+                let principal = call.requester().principal().clone().confirmed();
+                service.submit_as(call, principal, Request::Command(command(request)), None);
+            }
+            Err(why) => call.fail(&why, &service.metrics),
+        }
     })
+}
+
+fn change<Q: Message + Default + 'static>(change: fn(Q) -> Change) -> Handler {
+    Handler::unary_for(move |service, who, request| apply(service, who, change(request)))
+        .taking_effect()
+}
+
+/// The answer to every change has only a header.
+type Changed = Result<pb::AuthEnableResponse, Failure>;
+
+async fn apply(service: Arc<Service>, who: Requester, change: Change) -> Changed {
+    let what = format!("{change:?}");
+    let outcome = service.backend.command(&who, Command::ChangeUsers(change)).await;
+    audit::note_change(&who, what, &outcome);
+    outcome.map(|((), revision)| pb::AuthEnableResponse {
+        header: Some(service.backend.status.header(revision)),
+    })
+}
+
+async fn add_user(
+    service: Arc<Service>,
+    who: Requester,
+    request: pb::AuthUserAddRequest,
+) -> Changed {
+    let mut change = Change::new(Action::UserAdd, &request.name, "");
+    if !request.options.is_some_and(|it| it.no_password) {
+        change = change
+            .with_hash(hash(&service, &who, request.password, &request.hashed_password).await?);
+    }
+    apply(service, who, change).await
+}
+
+async fn change_password(
+    service: Arc<Service>,
+    who: Requester,
+    request: pb::AuthUserChangePasswordRequest,
+) -> Changed {
+    let hash = hash(&service, &who, request.password, &request.hashed_password).await?;
+    apply(service, who, Change::new(Action::UserChangePassword, &request.name, "").with_hash(hash))
+        .await
+}
+
+/// Only who may make the change can have the node spend time on its password.
+async fn hash(
+    service: &Service,
+    who: &Requester,
+    password: String,
+    hashed: &str,
+) -> Result<String, Failure> {
+    // That field is for etcd's own use. Ignoring it would give the user an empty password.
+    if !hashed.is_empty() {
+        return Err(Failure::Invalid("give `password`, and not `hashedPassword`".to_owned()));
+    }
+    Audience::CurrentOperators.admit(&service.backend, who).await?;
+    service.passwords.hash(password).await
+}
+
+async fn log_in(
+    service: Arc<Service>,
+    who: Requester,
+    pb::AuthenticateRequest { name, password }: pb::AuthenticateRequest,
+    may_lack_majority: bool,
+) -> Result<pb::AuthenticateResponse, Failure> {
+    let _turn = who.turn_to_log_in().await;
+    let (backend, node) = (&service.backend, who.as_principal(Principal::operator()));
+    let read = backend.command::<Login>(&node, Command::GetLogin(GetLogin::new(&name)));
+    let current =
+        if may_lack_majority { by_majority(backend, read).await } else { Some(read.await) };
+    let Login { hash, epoch } = match current {
+        Some(outcome) => outcome?.0,
+        None => Login::under(&backend.store.policy(), &name)?,
+    };
+    let is_right = service.passwords.verify(password, hash.clone()).await?;
+    let Some(token) = issue_token(&name, &hash, epoch).filter(|_| is_right) else {
+        audit::note_failed_login(&who, Some(&name[..]).filter(|_| !hash.is_empty()));
+        return Err(Refusal::LoginFailed.into());
+    };
+    Ok(pb::AuthenticateResponse { header: Some(service.header()), token })
 }

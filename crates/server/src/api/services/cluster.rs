@@ -8,15 +8,16 @@ use tidemark_etcd::{method, pb};
 use tidemark_replica::{Change, DiskId};
 
 use crate::api::handler::Handler;
+use crate::api::requester::Requester;
 use crate::api::service::Service;
 use crate::config::Address;
 
 pub(in crate::api) fn method(path: &str) -> Option<Handler> {
     Some(match path {
-        method::MEMBER_LIST => Handler::unary(member_list),
-        method::MEMBER_ADD => Handler::unary(member_add).changing_cluster(),
-        method::MEMBER_PROMOTE => Handler::unary(member_promote).changing_cluster(),
-        method::MEMBER_REMOVE => Handler::unary(member_remove).changing_cluster(),
+        method::MEMBER_LIST => Handler::unary(member_list).for_anyone(),
+        method::MEMBER_ADD => Handler::unary_for(member_add).changing_cluster(),
+        method::MEMBER_PROMOTE => Handler::unary_for(member_promote).changing_cluster(),
+        method::MEMBER_REMOVE => Handler::unary_for(member_remove).changing_cluster(),
         _ => return None,
     })
 }
@@ -54,6 +55,7 @@ async fn await_status_at(service: &Service, revision: u64) -> Result<(), Failure
 
 async fn member_add(
     service: Arc<Service>,
+    who: Requester,
     request: pb::MemberAddRequest,
 ) -> Result<pb::MemberAddResponse, Failure> {
     if request.peer_urls.len() > 1 {
@@ -66,7 +68,7 @@ async fn member_add(
     }
     let address = peer_address.to_string();
     let add = Change::Add { peer_address: address.clone(), learner: request.is_learner };
-    let members = service.backend.admin(Operation::Change(add)).await?;
+    let members = service.backend.admin(&who, Operation::Change(add)).await?;
     let added = members.iter().find(|member| member.peer_address == address).ok_or_else(|| {
         Failure::OutcomeUnknown("the new member is not in this node's list".to_owned())
     })?;
@@ -79,19 +81,21 @@ async fn member_add(
 
 async fn member_promote(
     service: Arc<Service>,
+    who: Requester,
     request: pb::MemberPromoteRequest,
 ) -> Result<pb::MemberPromoteResponse, Failure> {
     let promote = Operation::Change(Change::Promote(DiskId(request.id)));
-    let members = describe_all(&service, &service.backend.admin(promote).await?);
+    let members = describe_all(&service, &service.backend.admin(&who, promote).await?);
     Ok(pb::MemberPromoteResponse { header: Some(service.header()), members })
 }
 
 async fn member_remove(
     service: Arc<Service>,
+    who: Requester,
     request: pb::MemberRemoveRequest,
 ) -> Result<pb::MemberRemoveResponse, Failure> {
     let remove = Operation::Change(Change::Remove(DiskId(request.id)));
-    let members = describe_all(&service, &service.backend.admin(remove).await?);
+    let members = describe_all(&service, &service.backend.admin(&who, remove).await?);
     Ok(pb::MemberRemoveResponse { header: Some(service.header()), members })
 }
 

@@ -39,8 +39,10 @@ enum ServingStatus {
 
 pub(in crate::api) fn method(path: &str) -> Option<Handler> {
     Some(match path {
-        method::HEALTH_CHECK => Handler::unary(|service, request| ready(check(&service, &request))),
-        method::HEALTH_WATCH => Handler::new(watch),
+        method::HEALTH_CHECK => {
+            Handler::unary(|service, request| ready(check(&service, &request))).for_anyone()
+        }
+        method::HEALTH_WATCH => Handler::new(watch).for_anyone(),
         _ => return None,
     })
 }

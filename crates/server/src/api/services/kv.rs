@@ -129,7 +129,6 @@ impl Kv {
     pub(in crate::api) fn serve(
         self,
         service: &Arc<Service>,
-        connection: u64,
         call: Call,
         request: Result<Bytes, Failure>,
     ) {
@@ -144,11 +143,9 @@ impl Kv {
         match request.and_then(|bytes| self.decode_to_keep(bytes)) {
             Ok(request @ Request::Txn(_)) if is_large && request.is_wide() => {
                 let moved = Arc::clone(service);
-                service
-                    .aside
-                    .spawn(async move { moved.submit(call, request, connection, self.timeout) });
+                service.aside.spawn(async move { moved.submit(call, request, self.timeout) });
             }
-            Ok(request) => service.submit(call, request, connection, self.timeout),
+            Ok(request) => service.submit(call, request, self.timeout),
             Err(Failure::Overloaded) => {
                 call.fail(&Failure::no_room(service.backend.status.has_leader()), &service.metrics);
             }

@@ -12,6 +12,7 @@ use tidemark_replica::DiskId;
 use crate::api::handler::Handler;
 use crate::api::hash;
 use crate::api::own::Empty;
+use crate::api::requester::Requester;
 use crate::api::service::{Service, header};
 
 /// Clients choose what to send by the server's version, so we give that of the API that we follow.
@@ -22,14 +23,18 @@ pub(in crate::api) const API_VERSION: &str = "3.5.13";
 
 pub(in crate::api) fn method(path: &str) -> Option<Handler> {
     Some(match path {
-        method::STATUS => Handler::unary(|service, Empty {}| ready(Ok(status(&service)))),
-        method::ALARM => Handler::unary(|service, request| ready(alarm(&service, request))),
+        method::STATUS => {
+            Handler::unary(|service, Empty {}| ready(Ok(status(&service)))).for_anyone()
+        }
+        method::ALARM => {
+            Handler::unary(|service, request| ready(alarm(&service, request))).for_anyone()
+        }
         // Space is reclaimed all the time, so there is nothing to do.
         method::DEFRAGMENT => Handler::unary(|service, pb::DefragmentRequest {}| {
             ready(Ok(pb::DefragmentResponse { header: Some(service.header()) }))
         }),
         method::HASH_KV => Handler::new(hash::serve),
-        method::MOVE_LEADER => Handler::unary(move_leader).changing_cluster(),
+        method::MOVE_LEADER => Handler::unary_for(move_leader).changing_cluster(),
         _ => return None,
     })
 }
@@ -72,9 +77,10 @@ fn alarm(service: &Service, request: pb::AlarmRequest) -> Result<pb::AlarmRespon
 
 async fn move_leader(
     service: Arc<Service>,
+    who: Requester,
     request: pb::MoveLeaderRequest,
 ) -> Result<pb::MoveLeaderResponse, Failure> {
-    service.backend.admin(Operation::MoveLeader(DiskId(request.target_id))).await?;
+    service.backend.admin(&who, Operation::MoveLeader(DiskId(request.target_id))).await?;
     Ok(pb::MoveLeaderResponse { header: Some(service.header()) })
 }
 

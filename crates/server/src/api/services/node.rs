@@ -6,13 +6,16 @@ use std::sync::Arc;
 use tidemark_core::{Failure, Operation};
 
 use crate::api::handler::Handler;
+use crate::api::requester::Requester;
 use crate::api::service::Service;
 use crate::api::{backup, own};
 
 pub(in crate::api) fn method(path: &str) -> Option<Handler> {
     Some(match path {
-        own::STATUS => Handler::unary(|service, own::Empty {}| ready(Ok(status(&service)))),
-        own::INIT => Handler::unary(init).changing_cluster(),
+        own::STATUS => {
+            Handler::unary(|service, own::Empty {}| ready(Ok(status(&service)))).for_anyone()
+        }
+        own::INIT => Handler::unary_for(init).for_founders().taking_effect(),
         own::BACKUP => {
             Handler::new(async |service, call| backup::start(&service, call).await).for_operators()
         }
@@ -24,7 +27,11 @@ fn status(service: &Service) -> own::StatusReply {
     own::StatusReply { json: service.backend.status.latest().to_json().into() }
 }
 
-async fn init(service: Arc<Service>, request: own::InitRequest) -> Result<own::InitReply, Failure> {
+async fn init(
+    service: Arc<Service>,
+    who: Requester,
+    request: own::InitRequest,
+) -> Result<own::InitReply, Failure> {
     if request.token == 0 {
         return Err(Failure::Invalid("the token of an init cannot be zero".to_owned()));
     }
@@ -33,7 +40,7 @@ async fn init(service: Arc<Service>, request: own::InitRequest) -> Result<own::I
     let token = tidemark_replica::InitToken(request.token);
     let request =
         tidemark_replica::InitRequest { token, unused_index, from_seed: request.from_seed };
-    match service.backend.admin(Operation::Init(request)).await {
+    match service.backend.admin(&who, Operation::Init(request)).await {
         Ok(_) => Ok(own::InitReply { waiting: None }),
         Err(Failure::Unavailable(why)) => Ok(own::InitReply { waiting: Some(why) }),
         Err(failure) => Err(failure),

@@ -7,13 +7,18 @@ use tidemark_replica::ProcessTag;
 
 use crate::api::handler::Handler;
 use crate::api::own::{Empty, VOUCH, VouchRequest};
+use crate::api::requester::Requester;
 use crate::api::service::Service;
 
 pub(in crate::api) fn method(path: &str) -> Option<Handler> {
-    (path == VOUCH).then(|| Handler::unary(vouch).changing_cluster())
+    (path == VOUCH).then(|| Handler::unary_for(vouch).for_operators().taking_effect())
 }
 
-async fn vouch(service: Arc<Service>, request: VouchRequest) -> Result<Empty, Failure> {
-    service.backend.call(Operation::Vouch(ProcessTag(request.process))).await?;
+async fn vouch(
+    service: Arc<Service>,
+    who: Requester,
+    request: VouchRequest,
+) -> Result<Empty, Failure> {
+    service.backend.operate(&who, Operation::Vouch(ProcessTag(request.process))).await?;
     Ok(Empty {})
 }

@@ -13,6 +13,7 @@
 
 mod progress;
 mod requests;
+mod rights;
 
 use std::future::pending;
 use std::sync::Arc;
@@ -23,11 +24,13 @@ use tidemark_core::Failure;
 use tidemark_core::watch::{BATCH_BYTES, Hub, StreamId};
 use tidemark_etcd::pb::watch_request::RequestUnion;
 use tidemark_etcd::{grpc, pb};
+use tidemark_kv::auth::Policy;
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
 use self::progress::Confirmations;
 use self::requests::{Asked, Asking};
+use self::rights::Rights;
 use super::call::{BatchPermit, Call, Replies, Requests, shutting_down};
 use super::service::Service;
 use super::watch_hub::{self, WatchHub};
@@ -42,12 +45,13 @@ pub(super) fn start(service: &Arc<Service>, call: Call, needs_leader: bool) {
     if let Err(refusal) = watch_hub::access(&service.backend) {
         return call.fail(&refusal, &service.metrics);
     }
+    let rights = Rights::new(call.requester().clone());
     let Some((requests, replies)) = call.into_stream() else { return };
     let mut stopping = service.stopping.subscribe();
     let shared = Arc::clone(service);
     service.readers.spawn(async move {
         let (hub, id) = (&shared.watches, shared.watches.open());
-        let mut stream = Stream { service: &shared, id, replies, watcher_bytes: 0 };
+        let mut stream = Stream { service: &shared, id, replies, rights, watcher_bytes: 0 };
         let outcome = tokio::select! {
             biased;
             why = hub.failure(id) => Err(why),
@@ -76,6 +80,7 @@ struct Stream<'a> {
     service: &'a Service,
     id: StreamId,
     replies: Replies,
+    rights: Rights,
     /// How much of the call's charge is for its watchers. Charges of their own would each be taken for a stream.
     watcher_bytes: usize,
 }
@@ -89,6 +94,7 @@ impl Stream<'_> {
         }
         let mut asking = Asking::new(requests, hub, &self.replies.account);
         let mut confirmations = Confirmations::new(hub);
+        let mut policy_changes = hub.policy.changes.subscribe();
         loop {
             let removed_bytes = self.watcher_bytes - hub.with(|hub| hub.watcher_bytes(id));
             if removed_bytes > 0 {
@@ -114,6 +120,9 @@ impl Stream<'_> {
                         hub.schedule_periodic_progress(id, revision);
                     }
                 }),
+                _ = policy_changes.changed() => {
+                    self.confirm_rights(&self.service.backend.store.policy())?;
+                }
                 () = self.replies.abandoned() => return Ok(()),
             }
         }
@@ -126,11 +135,16 @@ impl Stream<'_> {
         confirmations: &mut Confirmations<'_>,
     ) -> Result<(), Failure> {
         let (hub, id, shown) = (&self.service.watches, self.id, self.shown_revision());
+        let policy = self.service.backend.store.policy();
+        self.confirm_rights(&policy)?;
         let mut frames = Vec::new();
         let mut answer_one = |hub: &mut Hub, request| match request {
             RequestUnion::CreateRequest(create) => {
                 let present = asked.present.filter(|_| create.start_revision == 0);
                 let header = self.header_at(present.unwrap_or(shown));
+                if let Some(reason) = self.rights.objection(&policy, &create) {
+                    return Ok(Some(hub.deny(id, &create, header, &reason)));
+                }
                 let charge =
                     |bytes| self.replies.charge.grow(bytes).map(|()| self.watcher_bytes += bytes);
                 hub.create(id, &create, header, charge).map(Some)
@@ -156,6 +170,10 @@ impl Stream<'_> {
             self.replies.send_frames(Bytes::from(frames.into_boxed_slice()))?;
         }
         outcome
+    }
+
+    fn confirm_rights(&mut self, policy: &Policy) -> Result<(), Failure> {
+        self.service.watches.with(|hub| self.rights.confirm(policy, hub, self.id))
     }
 
     /// A revision that no event so far is beyond. Events can be sent before the state has applied them.
@@ -185,6 +203,9 @@ impl Stream<'_> {
                     Box::pin(hub.read_and_encode(turn, charge)).await?
                 }
             };
+            // No event that follows a revocation is sent, even if the store has yet to apply that.
+            let policy = hub.policy.at_least(hub.with(|hub| hub.policy_horizon(id))).await;
+            self.confirm_rights(&policy)?;
             for watch_id in batch.ended {
                 hub.with(|hub| hub.cancel(id, watch_id, header));
             }

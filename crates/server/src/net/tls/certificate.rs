@@ -48,6 +48,11 @@ impl PeerCertificate {
         self.is_valid_for(name) || self.common_names.iter().any(|it| it == name.as_bytes())
     }
 
+    /// Its common name, which may be empty. Of several it is the last, as in etcd.
+    pub fn common_name(&self) -> &[u8] {
+        self.common_names.last().map_or(&[], Vec::as_slice)
+    }
+
     pub(super) fn chain(&self) -> &[CertificateDer<'static>] {
         &self.chain
     }

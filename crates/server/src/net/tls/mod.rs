@@ -26,6 +26,7 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{RootCertStore, ServerConfig};
 use tidemark_etcd::tls_errors::{explain, explain_io, explain_own};
+use tidemark_kv::auth::Principal;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsStream};
@@ -220,13 +221,13 @@ impl ClientTls {
         self.0.as_ref().is_some_and(|shared| shared.borrow().files.ca.is_some())
     }
 
-    /// Whether the client of an accepted connection may change the cluster and take backups.
-    ///
-    /// Every application has a certificate from the clients' authority. Without this rule, any of them
-    /// could remove four members of five. Without that authority, nothing tells clients apart.
-    pub(crate) fn is_operator(&self, stream: &Stream) -> bool {
-        !self.requires_certificates()
-            || PeerCertificate::of(stream).is_some_and(|it| it.carries_name(OPERATOR))
+    /// Who the client of an accepted connection is by its certificate. Without an authority, it has none.
+    pub(crate) fn principal(&self, stream: &Stream) -> Principal {
+        match self.requires_certificates().then(|| PeerCertificate::of(stream)).flatten() {
+            None => Principal::anonymous(),
+            Some(it) if it.carries_name(OPERATOR) => Principal::operator(),
+            Some(it) => Principal::named(it.common_name().to_vec().into()),
+        }
     }
 
     /// Shakes hands with a client. The error gives the reason for a refusal.

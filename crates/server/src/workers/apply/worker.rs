@@ -51,6 +51,8 @@ pub(super) struct Worker<R> {
     /// The store's statistics as of the last poll, with the pressure that was last reported.
     stats: StoreStats,
     bytes_since_snapshot: usize,
+    /// The changes of users and roles as of the last snapshot that this thread started.
+    saved_policy_changes: u64,
     /// The index that the last snapshot started by this thread will reach.
     snapshot_target: Index,
     snapshot_began: Instant,
@@ -86,6 +88,7 @@ impl<R: FnMut(Report)> Worker<R> {
             applied,
             stats,
             bytes_since_snapshot: 0,
+            saved_policy_changes: 0,
             snapshot_target: Index(0),
             snapshot_began: now,
             poll_at: now,
@@ -241,6 +244,11 @@ impl<R: FnMut(Report)> Worker<R> {
                 return true;
             }
         }
+        // A node that restarts without a majority judges operators' calls by its snapshot's policy.
+        let policy = self.store.policy();
+        if policy.is_on() && policy.changes() != self.saved_policy_changes {
+            return true;
+        }
         let (stats, limit) = (&self.stats, self.config.snapshot_after_bytes as u64);
         let bytes = stats.replaced_bytes.max(self.bytes_since_snapshot as u64);
         let is_cheap = stats.buffered_blob_bytes <= limit / 32;
@@ -248,6 +256,7 @@ impl<R: FnMut(Report)> Worker<R> {
     }
 
     fn start_snapshot(&mut self) -> Result<(), StoreError> {
+        self.saved_policy_changes = self.store.policy().changes();
         if self.applied > self.snapshot_target.max(self.stats.snapshot.index) {
             self.store.start_snapshot()?;
             self.snapshot_began = Instant::now();

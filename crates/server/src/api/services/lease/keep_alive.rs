@@ -11,16 +11,18 @@ use tidemark_etcd::pb::{LeaseKeepAliveRequest, LeaseKeepAliveResponse};
 
 use crate::api::call::{Call, Replies, Requests, shutting_down};
 use crate::api::decode;
+use crate::api::requester::Requester;
 use crate::api::service::Service;
 
 /// The memory that an open renewal takes.
 const RENEWAL_BYTES: usize = 256;
 
 pub(super) async fn serve(service: Arc<Service>, call: Call, needs_leader: bool) {
+    let requester = call.requester().clone();
     let Some((requests, mut replies)) = call.into_stream() else { return };
     let mut stopping = service.stopping.subscribe();
     let outcome = tokio::select! {
-        outcome = renew_all(&service, requests, &mut replies) => outcome,
+        outcome = renew_all(&service, &requester, requests, &mut replies) => outcome,
         _ = stopping.wait_for(|stopping| *stopping) => Err(shutting_down()),
     };
     let lacks_leader = needs_leader && !service.backend.status.has_leader();
@@ -29,6 +31,7 @@ pub(super) async fn serve(service: Arc<Service>, call: Call, needs_leader: bool)
 
 async fn renew_all(
     service: &Service,
+    requester: &Requester,
     mut requests: Requests,
     replies: &mut Replies,
 ) -> Result<(), Failure> {
@@ -46,7 +49,7 @@ async fn renew_all(
                 let LeaseKeepAliveRequest { id } = decode::flat(request)?;
                 arriving = replies.account.urgent();
                 let charge = replies.account.overdraw(RENEWAL_BYTES);
-                open.push_back(service.renewals.renew(id).map(move |it| (id, it, charge)));
+                open.push_back(service.renewals.renew(id, requester.principal()).map(move |it| (id, it, charge)));
             }
             Some(first) = open.next() => {
                 let (batch_permit, mut frames) = (replies.batch_permit().await, BytesMut::new());

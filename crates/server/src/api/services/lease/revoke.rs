@@ -9,8 +9,9 @@ use tidemark_kv::{Command, Refusal};
 
 use crate::api::backend::Backend;
 use crate::api::call::Call;
-use crate::api::decode;
+use crate::api::requester::Requester;
 use crate::api::service::Service;
+use crate::api::{audit, decode};
 
 pub(super) async fn serve(service: Arc<Service>, mut call: Call) {
     let id = match call.request().await.and_then(decode::flat) {
@@ -18,7 +19,7 @@ pub(super) async fn serve(service: Arc<Service>, mut call: Call) {
         Err(why) => return call.fail(&why, &service.metrics),
     };
     call.note_may_take_effect();
-    match revoke(&service.backend, call.connection(), id).await {
+    match revoke(&service.backend, &call.requester().clone(), id).await {
         Ok(revision) => {
             let header = Some(service.backend.status.header(revision));
             call.answer(&LeaseRevokeResponse { header });
@@ -28,20 +29,24 @@ pub(super) async fn serve(service: Arc<Service>, mut call: Call) {
 }
 
 /// Returns the revision at which the lease was gone.
-async fn revoke(backend: &Backend, connection: u64, id: i64) -> Result<i64, Failure> {
-    let step = |is_closed| {
-        backend.command::<Revoked>(connection, Command::Revoke(Revoke { id, is_closed }))
+async fn revoke(backend: &Backend, who: &Requester, id: i64) -> Result<i64, Failure> {
+    let step = async |is_closed| {
+        let outcome =
+            backend.command::<Revoked>(who, Command::Revoke(Revoke { id, is_closed })).await;
+        outcome.inspect(|(it, _)| {
+            audit::note_keys(who, format_args!("LeaseRevoke {id:x}"), it.deleted);
+        })
     };
     match step(false).await {
         Err(Failure::Refused(Refusal::WriteTooLarge | Refusal::Contended)) => {}
         outcome => return outcome.map(|(_, revision)| revision),
     }
-    backend.command::<Closed>(connection, Command::Close(Close { id, if_due_at: None })).await?;
+    backend.command::<Closed>(who, Command::Close(Close { id, if_due_at: None })).await?;
     let unfinished = |_| {
         Failure::OutcomeUnknown("the lease has ended, and its keys are being deleted".to_owned())
     };
     loop {
-        let (Revoked { has_more }, revision) = step(true).await.map_err(unfinished)?;
+        let (Revoked { has_more, .. }, revision) = step(true).await.map_err(unfinished)?;
         if !has_more {
             return Ok(revision);
         }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use http::request::Parts;
 use prost::Message;
-use tidemark_core::{Failure, LockError, Operation};
+use tidemark_core::{Failure, LockError};
 use tidemark_etcd::{grpc, pb};
 use tidemark_kv::Request;
 use tokio::sync::watch;
@@ -17,6 +17,7 @@ use crate::api::call::{Replies, shutting_down};
 use crate::api::caller::{encoded, mismatched_reply};
 use crate::api::decode;
 use crate::api::handler::Handler;
+use crate::api::requester::Requester;
 use crate::api::service::Service;
 use crate::api::services::kv::parse_timeout;
 
@@ -37,7 +38,7 @@ pub(super) fn handler<Q: Message + Default + 'static, A: Message + 'static>(
             Ok(request) => request,
             Err(why) => return call.fail(&why, &service.metrics),
         };
-        let requester = call.connection();
+        let requester = call.requester().clone();
         let Some((_, mut replies)) = call.into_stream() else { return };
         replies.charge.overdraw(SESSION_BYTES);
         let (thread, stopping) = (service.readers.clone(), service.stopping.subscribe());
@@ -50,11 +51,12 @@ pub(super) fn handler<Q: Message + Default + 'static, A: Message + 'static>(
             session.replies.end(&outcome);
         });
     })
+    .for_anyone()
 }
 
 pub(super) struct Session {
     service: Arc<Service>,
-    requester: u64,
+    requester: Requester,
     replies: Replies,
     stopping: watch::Receiver<bool>,
     deadline: Option<Instant>,
@@ -67,8 +69,7 @@ impl Session {
         request: Request,
     ) -> Result<(A, pb::ResponseHeader), Failure> {
         let backend = &self.service.backend;
-        request.validate()?;
-        let reply = encoded(backend.call_for(self.requester, Operation::of(request)).await?)?;
+        let reply = encoded(backend.call_for(&self.requester, request).await?)?;
         let body = A::decode(Bytes::from(reply.body.concat())).map_err(|_| mismatched_reply())?;
         Ok((body, backend.status.header(reply.revision)))
     }

@@ -1,0 +1,285 @@
+//! Users and roles, through etcdctl, our own commands and plain calls.
+
+use tidemark_etcd::pb::watch_request::RequestUnion;
+use tidemark_etcd::{Answers, CallError, Client, grpc, method, pb};
+
+use crate::cluster::Cluster;
+use crate::node::Node;
+use crate::program::{TIME_LIMIT, assert_says, etcdctl, eventually, tidemark};
+use crate::tls::Certificates;
+
+const ROOT: &str = "--user root:r00t-secret";
+const SALES: &str = "sales:sales-secret";
+const DENIED: &str = "etcdserver: permission denied";
+const NO_USER: &str = "etcdserver: user name is empty";
+
+/// A cluster in which `sales` may use the keys under `slot/`, and read `fare`.
+async fn with_users(size: u16) -> Cluster {
+    let cluster = Cluster::start(size, "").await;
+    for arguments in [
+        "user add root:r00t-secret",
+        "user add sales:sales-secret",
+        "role add seller",
+        "role grant-permission seller readwrite slot/ --prefix",
+        "role grant-permission seller read fare",
+        "user grant-role sales seller",
+        "auth enable",
+    ] {
+        etcdctl(&cluster.nodes[0].client, arguments).await.unwrap();
+    }
+    cluster
+}
+
+async fn as_root(node: &Node, arguments: &str) -> String {
+    eventually(arguments, async || etcdctl(&node.client, &format!("{ROOT} {arguments}")).await)
+        .await
+}
+
+fn sales(node: &Node) -> Client {
+    Client::new(&node.client).with_timeout(TIME_LIMIT).with_login(SALES.parse().ok())
+}
+
+fn put(key: &str) -> pb::PutRequest {
+    pb::PutRequest { key: key.to_owned().into(), ..pb::PutRequest::default() }
+}
+
+async fn watch(client: &Client, keys: &[&'static str], start_revision: i64) -> Answers {
+    let create = |key: &&'static str| {
+        let create =
+            pb::WatchCreateRequest { key: (*key).into(), start_revision, ..Default::default() };
+        grpc::encode(&pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) })
+    };
+    client.stream_framed(method::WATCH, keys.iter().flat_map(create).collect()).await.unwrap()
+}
+
+async fn next(stream: &mut Answers) -> Result<pb::WatchResponse, CallError> {
+    stream.next().await.map(Option::unwrap)
+}
+
+#[tokio::test]
+async fn a_user_can_do_only_what_its_roles_allow_and_the_log_says_who_did_what() {
+    let cluster = with_users(3).await;
+    let (node, id) = (&cluster.nodes[0], cluster.nodes[1].status().await.member_id);
+    let as_sales =
+        async |arguments: &str| etcdctl(&node.client, &format!("--user {SALES} {arguments}")).await;
+    let lease = as_root(node, "lease grant 600").await.split(' ').nth(1).unwrap().to_owned();
+    as_root(node, &format!("put hold x --lease {lease}")).await;
+    for allowed in [
+        "put slot/1 ada",
+        "get slot/ --prefix --consistency s",
+        "get fare",
+        "user get sales",
+        "role get seller",
+        "lease grant 9",
+        "member list",
+        "lock slot/lock true",
+    ] {
+        as_sales(allowed).await.unwrap();
+    }
+    for denied in [
+        "put fare 1",
+        "get slot --prefix",
+        "del slot/ --from-key",
+        "compaction 2",
+        "user list",
+        "user add eve:x",
+        "user grant-role sales root",
+        "auth disable",
+        "defrag",
+        "endpoint hashkv",
+        &format!("member remove {id:x}"),
+        &format!("lease revoke {lease}"),
+        &format!("lease keep-alive --once {lease}"),
+        &format!("lease timetolive {lease} --keys"),
+        &format!("put slot/2 x --lease {lease}"),
+    ] {
+        assert_says(&as_sales(denied).await.unwrap_err(), DENIED);
+        assert_says(&etcdctl(&node.client, denied).await.unwrap_err(), NO_USER);
+    }
+    for login in ["sales:wrong-secret", "typed-secret:x"] {
+        assert_says(
+            &etcdctl(&node.client, &format!("--user {login} get fare")).await.unwrap_err(),
+            "authentication failed",
+        );
+    }
+    assert_eq!(as_root(node, "user list").await, "root\nsales\n");
+    as_root(node, "endpoint hashkv").await;
+
+    let client = sales(node);
+    for batch in 0..10 {
+        let op = |number| pb::RequestOp {
+            request: Some(pb::request_op::Request::RequestPut(put(&format!(
+                "slot/\n{batch}/{number}"
+            )))),
+        };
+        client
+            .txn(&pb::TxnRequest { success: (0..100).map(op).collect(), ..Default::default() })
+            .await
+            .unwrap();
+    }
+    let all = pb::DeleteRangeRequest {
+        key: "slot/\n".into(),
+        range_end: "slot/0".into(),
+        prev_kv: false,
+    };
+    client.delete_range(&all).await.unwrap();
+    as_root(node, "member add n4 --learner --peer-urls http://127.0.0.1:1").await;
+    for words in [
+        r#"what=UserGrantRole user "sales" role "seller" outcome=done"#,
+        r#"what=DeleteRange from "slot/\n" before "slot/0" outcome=changed 1000 keys"#,
+        r#"what=Authenticate as "sales" outcome=refused"#,
+        r#"who="sales" by token at 127.0.0.1:"#,
+        "Put outcome=refused: etcdserver: permission denied",
+        "what=Change(Add",
+    ] {
+        node.await_message(words).await;
+    }
+    assert!(
+        cluster
+            .nodes
+            .iter()
+            .all(|node| !node.messages().contains("-secret") && !node.messages().contains("$2b$"))
+    );
+    let mut search = crate::program::command("grep", "-rl -e -secret");
+    assert_eq!(crate::program::run(search.arg(&node.data_dir), "").await.ok(), None);
+}
+
+#[tokio::test]
+async fn a_revocation_binds_at_every_node_as_soon_as_it_is_acknowledged() {
+    let cluster = with_users(3).await;
+    let (leader, lagging) =
+        (&cluster.nodes[cluster.leader().await], &cluster.nodes[cluster.follower().await]);
+    let (clients, mut streams) = (cluster.nodes.iter().map(sales).collect::<Vec<_>>(), Vec::new());
+    for client in &clients {
+        for keys in [&["fare"][..], &["fare", "slot/1"]] {
+            let mut stream = watch(client, keys, 0).await;
+            for _ in keys {
+                assert!(!next(&mut stream).await.unwrap().canceled);
+            }
+            streams.push((stream, if keys.len() == 1 { DENIED } else { "has lost its right" }));
+        }
+    }
+    lagging.freeze();
+    as_root(leader, "role revoke-permission seller fare").await;
+    as_root(leader, "put fare 9").await;
+    lagging.thaw();
+    let get = pb::RangeRequest { key: "fare".into(), serializable: true, ..Default::default() };
+    for client in &clients {
+        assert_says(&client.range(&get).await.unwrap_err().to_string(), DENIED);
+        let refusal = next(&mut watch(client, &["fare"], 1).await).await.unwrap();
+        assert_eq!(
+            refusal.cancel_reason,
+            format!("rpc error: code = PermissionDenied desc = {DENIED}")
+        );
+    }
+    for (mut stream, words) in streams {
+        assert_says(&next(&mut stream).await.unwrap_err().to_string(), words);
+    }
+
+    // The client's token ends with the password, and its next login fails.
+    clients[0].put(&put("slot/1")).await.unwrap();
+    let change = pb::AuthUserChangePasswordRequest {
+        name: "sales".into(),
+        password: "new".into(),
+        ..Default::default()
+    };
+    let root = sales(leader).with_login("root:r00t-secret".parse().ok());
+    lagging.freeze();
+    root.call::<()>(method::USER_CHANGE_PASSWORD, &change).await.unwrap();
+    let token = root.with_login("sales:new".parse().ok()).token().await.unwrap().unwrap();
+    let metadata = vec![("token", &*token.to_str().unwrap().to_owned().leak())].leak();
+    lagging.thaw();
+    let slot = pb::RangeRequest { key: "slot/1".into(), ..get };
+    sales(lagging).with_login(None).with_metadata(metadata).range(&slot).await.unwrap();
+    assert_says(
+        &clients[0].put(&put("slot/1")).await.unwrap_err().to_string(),
+        "authentication failed",
+    );
+}
+
+#[tokio::test]
+async fn rights_survive_a_new_disk_a_lost_majority_a_recovery_and_a_restore() {
+    let mut cluster = with_users(3).await;
+    let assert_rights = async |node: &Node| {
+        eventually("a put", async || sales(node).put(&put("slot/1")).await).await;
+        assert_says(
+            &etcdctl(&node.client, &format!("--user {SALES} get other")).await.unwrap_err(),
+            DENIED,
+        );
+        assert_says(
+            &etcdctl(&node.client, "get slot/1 --consistency s").await.unwrap_err(),
+            NO_USER,
+        );
+    };
+    cluster.nodes[2].kill();
+    cluster.nodes[2].wipe();
+    cluster.start_all().await;
+    assert_rights(&cluster.nodes[2]).await;
+    let at = cluster.endpoints();
+    tidemark(&format!("status --endpoints {at}")).await.unwrap();
+    tidemark(&format!("bench --endpoints {at} {ROOT} --rate 20 --seconds 1 --connections 3"))
+        .await
+        .unwrap();
+
+    let dir = cluster.dir.path().to_owned();
+    let back_up = async |node: &Node, flags: &str| {
+        tidemark(&format!("backup --endpoints {} {}/{flags}", node.client, dir.display())).await
+    };
+    back_up(&cluster.nodes[0], &format!("whole {ROOT}")).await.unwrap();
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    cluster.nodes[0].start();
+    cluster.nodes[0].status().await;
+    assert_says(&back_up(&cluster.nodes[0], "a --local").await.unwrap_err(), NO_USER);
+    assert_says(
+        &back_up(&cluster.nodes[0], &format!("b --local --user {SALES}")).await.unwrap_err(),
+        DENIED,
+    );
+    back_up(&cluster.nodes[0], &format!("local --local {ROOT}")).await.unwrap();
+
+    for is_restored in [false, true] {
+        cluster.nodes.iter_mut().for_each(Node::kill);
+        cluster.nodes[usize::from(!is_restored)..].iter().for_each(Node::wipe);
+        if is_restored {
+            cluster.nodes[0].restore(&dir.join("whole")).await.unwrap();
+        } else {
+            cluster.nodes[0].recover("--accept-loss").await.unwrap();
+        }
+        cluster.start_new("--from-seed").await;
+        for node in &cluster.nodes {
+            assert_rights(node).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_certificate_names_its_user_and_the_operators_replaces_a_lost_root_password() {
+    let (mut cluster, certificates) = (with_users(1).await, Certificates::new());
+    cluster.nodes[0].kill();
+    cluster.nodes[0].flags += &certificates.for_clients();
+    cluster.start_all().await;
+    let at = format!("https://{}", cluster.nodes[0].client);
+    let run = async |name, arguments: &str, input| {
+        let mut command = crate::program::etcdctl_command(
+            &at,
+            &format!("{} {arguments}", certificates.as_client(name)),
+        );
+        crate::program::run(&mut command, input).await
+    };
+    assert_says(&run("reports", "get fare", "").await.unwrap_err(), DENIED);
+    run("operator", "user passwd root --interactive=false", "found\n").await.unwrap();
+    run("client", "--user root:found user add reports --no-password", "").await.unwrap();
+    run("operator", "user grant-role reports seller", "").await.unwrap();
+    run("reports", "get fare --consistency s", "").await.unwrap();
+    assert_says(&run("reports", "del fare", "").await.unwrap_err(), DENIED);
+    assert_says(
+        &run("client", "--user reports:x get fare", "").await.unwrap_err(),
+        "authentication failed",
+    );
+
+    run("operator", "auth disable", "").await.unwrap();
+    run("client", "del fare", "").await.unwrap();
+    assert_says(
+        &run("client", "user grant-role reports root", "").await.unwrap_err(),
+        "tidemark-operator",
+    );
+}

@@ -1,0 +1,140 @@
+//! Logs who has changed members, rights or many keys, and who was refused.
+//!
+//! The node that received the call writes the line. Each kind of line has a bound of its own, so that a flood
+//! of refusals neither fills the disk nor hides a change.
+
+use std::fmt::Display;
+use std::time::{Duration, Instant};
+
+use tidemark_core::Failure;
+use tidemark_etcd::pb::TxnRequest;
+use tidemark_etcd::pb::request_op::Request as Op;
+use tidemark_kv::{EncodedResponse, Refusal, Request, Span};
+use tokio::runtime::Handle;
+
+use super::requester::Requester;
+use crate::observe::log_limit::LogLimit;
+
+/// A write is logged if it puts and deletes at least so many keys.
+const MANY_KEYS: i64 = 1000;
+
+static CHANGES: LogLimit = LogLimit::new(10_000, Duration::from_millis(10));
+static WRITES: LogLimit = LogLimit::new(1000, Duration::from_millis(100));
+static REFUSALS: LogLimit = LogLimit::new(100, Duration::from_secs(1));
+
+fn note(limit: &LogLimit, who: &Requester, what: impl Display, outcome: impl Display) {
+    let Some(skipped) = limit.admit(Instant::now()) else { return };
+    let skipped = Some(skipped).filter(|it| *it > 0);
+    tracing::info!(%who, %what, %outcome, skipped, "audit");
+}
+
+/// Logs a change, unless it has certainly not happened. Whatever a client has chosen in `what` must be escaped.
+pub(super) fn note_change<T>(who: &Requester, what: impl Display, outcome: &Result<T, Failure>) {
+    note_in(&CHANGES, who, what, outcome.as_ref().map(|_| "done"));
+}
+
+fn note_in(limit: &LogLimit, who: &Requester, what: impl Display, outcome: Result<&str, &Failure>) {
+    match outcome {
+        Ok(done) => note(limit, who, what, done),
+        Err(Failure::OutcomeUnknown(_)) => note(limit, who, what, "unknown"),
+        Err(_) => {}
+    }
+}
+
+/// Logs a failure if it is for who has made the call.
+pub(super) fn note_failure(who: &Requester, method: impl Display, why: &Failure) {
+    if matches!(why, Failure::Refused(it) if it.is_denial()) {
+        note(&REFUSALS, who, method, format_args!("refused: {why}"));
+    }
+}
+
+/// A name that is no user's is not logged, since it may be a password that was typed in the wrong place.
+pub(super) fn note_failed_login(who: &Requester, user: Option<&str>) {
+    let user = user.map_or_else(|| "an unknown user".to_owned(), |name| format!("{name:?}"));
+    note(
+        &REFUSALS,
+        who,
+        format_args!("Authenticate as {user}"),
+        format_args!("refused: {}", Refusal::LoginFailed),
+    );
+}
+
+/// What is to be done with the outcome of a write that may change many keys.
+pub(super) type Witness = Box<dyn FnOnce(Result<&EncodedResponse, &Failure>) + Send>;
+
+/// The witness of a request, if it needs one. The reply can be large, so it is read on `thread`.
+pub(super) fn witness(who: &Requester, request: &Request, thread: &Handle) -> Option<Witness> {
+    let (what, count): (_, fn(&EncodedResponse) -> Option<i64>) = match request {
+        Request::DeleteRange(it) if request.is_wide() => {
+            (format!("DeleteRange {}", Span::new(&it.key, &it.range_end)), |it| {
+                Some(it.decode_body::<Deleted>()?.keys)
+            })
+        }
+        Request::Txn(txn) if request.is_wide() => {
+            (format!("Txn that writes {}", widest_write(txn)?), |it| {
+                Some(it.decode_body::<Branch>()?.keys())
+            })
+        }
+        _ => return None,
+    };
+    let (who, thread) = (who.clone(), thread.clone());
+    Some(Box::new(move |outcome| match outcome.cloned() {
+        Ok(reply) => {
+            drop(thread.spawn(async move { note_keys(&who, what, count(&reply).unwrap_or(0)) }));
+        }
+        Err(why) => note_in(&WRITES, &who, what, Err(why)),
+    }))
+}
+
+/// Logs a write if it has changed many keys.
+pub(super) fn note_keys(who: &Requester, what: impl Display, keys: i64) {
+    if keys >= MANY_KEYS {
+        note(&WRITES, who, what, format_args!("changed {keys} keys"));
+    }
+}
+
+/// A range that a transaction deletes, or else any key that it writes.
+fn widest_write(txn: &TxnRequest) -> Option<Span<'_>> {
+    let spans =
+        txn.success.iter().chain(&txn.failure).filter_map(|op| match op.request.as_ref()? {
+            Op::RequestRange(_) => None,
+            Op::RequestPut(put) => Some(Span::Key(&put.key)),
+            Op::RequestDeleteRange(delete) => Some(Span::new(&delete.key, &delete.range_end)),
+            Op::RequestTxn(inner) => widest_write(inner),
+        });
+    spans.min_by_key(|span| matches!(span, Span::Key(_)))
+}
+
+/// A `DeleteRangeResponse` without its rows. Likewise, the next two are a `TxnResponse` and a `ResponseOp`.
+#[derive(prost::Message)]
+struct Deleted {
+    #[prost(int64, tag = "2")]
+    keys: i64,
+}
+
+#[derive(prost::Message)]
+struct Branch {
+    #[prost(message, repeated, tag = "3")]
+    ops: Vec<Done>,
+}
+
+#[derive(prost::Message)]
+struct Done {
+    #[prost(message, tag = "2")]
+    put: Option<()>,
+    #[prost(message, tag = "3")]
+    delete: Option<Deleted>,
+    #[prost(message, tag = "4")]
+    txn: Option<Branch>,
+}
+
+impl Branch {
+    fn keys(&self) -> i64 {
+        let keys = |Done { put, delete, txn }: &Done| {
+            i64::from(put.is_some())
+                + delete.as_ref().map_or(0, |it| it.keys)
+                + txn.as_ref().map_or(0, Self::keys)
+        };
+        self.ops.iter().map(keys).sum()
+    }
+}

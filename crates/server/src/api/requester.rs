@@ -1,0 +1,148 @@
+//! Who has made a call. Nothing here reads the state: a token is checked where the request is evaluated.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use http::header::AUTHORIZATION;
+use http::{HeaderMap, HeaderName};
+use parking_lot::Mutex;
+use tidemark_etcd::grpc::TOKEN_KEY;
+use tidemark_kv::auth::{Principal, Token};
+
+const HOUR_SECONDS: u64 = 3600;
+/// A new connection accepts a token for at least this long after the login, and for at most an hour more.
+const TOKEN_HOURS: u64 = 24;
+/// A token with the longest name is shorter than this.
+const TOKEN_BYTES_MAX: usize = 2 << 10;
+
+/// A principal on one connection. It is cheap to clone.
+#[derive(Clone)]
+pub(crate) struct Requester(Arc<(Principal, Arc<Connection>)>);
+
+struct Connection {
+    number: u64,
+    /// It is `None` if the node acts for itself.
+    from: Option<SocketAddr>,
+    login: tokio::sync::Mutex<()>,
+}
+
+impl Requester {
+    /// No other connection of this process has the same `number`.
+    pub fn new(principal: Principal, number: u64, from: Option<SocketAddr>) -> Self {
+        let connection = Connection { number, from, login: tokio::sync::Mutex::default() };
+        Self(Arc::new((principal, Arc::new(connection))))
+    }
+
+    /// The same connection with another principal.
+    pub fn as_principal(&self, principal: Principal) -> Self {
+        Self(Arc::new((principal, Arc::clone(&self.0.1))))
+    }
+
+    pub fn principal(&self) -> &Principal {
+        &self.0.0
+    }
+
+    pub fn connection(&self) -> u64 {
+        self.0.1.number
+    }
+
+    /// Waits until its connection has no other login under way.
+    pub async fn turn_to_log_in(&self) -> impl Sized {
+        self.0.1.login.lock().await
+    }
+}
+
+/// This is safe in a log line.
+impl fmt::Display for Requester {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0.1.from {
+            Some(from) => write!(f, "{:?} at {from}", self.principal()),
+            None => write!(f, "this node"),
+        }
+    }
+}
+
+/// What one connection has shown.
+pub(super) struct Credentials {
+    without_token: Requester,
+    /// Its last token as it was sent, and what was made of that.
+    last: Mutex<Option<(Box<[u8]>, Requester)>>,
+}
+
+impl Credentials {
+    pub fn new(without_token: Requester) -> Self {
+        Self { without_token, last: Mutex::default() }
+    }
+
+    /// Who has made a call with this metadata.
+    ///
+    /// A token does not expire while a connection goes on showing it. etcd's do not while they are in
+    /// use, so some clients never log in again.
+    pub fn requester(&self, headers: &HeaderMap) -> Requester {
+        let shown = headers.get(const { HeaderName::from_static(TOKEN_KEY) });
+        let Some(shown) =
+            shown.or_else(|| headers.get(AUTHORIZATION)).map(http::HeaderValue::as_bytes)
+        else {
+            return self.without_token.clone();
+        };
+        let shown = &shown[..shown.len().min(TOKEN_BYTES_MAX)];
+        let mut last = self.last.lock();
+        if let Some((_, requester)) = last.as_ref().filter(|(text, _)| **text == *shown) {
+            return requester.clone();
+        }
+        let token = read_token(shown, now()).unwrap_or_default();
+        let principal = self.without_token.principal().with_token(token.into());
+        last.insert((shown.into(), self.without_token.as_principal(principal))).1.clone()
+    }
+}
+
+/// The text of a new token. All of one user's in one hour are equal, so that their renewals of leases can share entries.
+pub(super) fn issue_token(name: &str, hash: &str, epoch: u64) -> Option<String> {
+    let expiry = (now() / HOUR_SECONDS + 1 + TOKEN_HOURS) * HOUR_SECONDS;
+    Token::issue(name, hash, epoch, expiry).map(|token| BASE64_URL_SAFE_NO_PAD.encode(token))
+}
+
+fn read_token(text: &[u8], now: u64) -> Option<Vec<u8>> {
+    let token =
+        BASE64_URL_SAFE_NO_PAD.decode(text.strip_prefix(b"Bearer ").unwrap_or(text)).ok()?;
+    (now < Token::parse(&token)?.expiry()).then_some(token)
+}
+
+fn now() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_lasts_for_a_day() {
+        let (before, text) = (now(), issue_token("app", "hash", 1).unwrap());
+        assert!(read_token(text.as_bytes(), before + 24 * HOUR_SECONDS).is_some());
+        assert!(read_token(text.as_bytes(), now() + 25 * HOUR_SECONDS).is_none());
+    }
+
+    #[test]
+    fn each_call_of_a_connection_counts_as_whoever_its_own_token_names() {
+        let from = "127.0.0.1:9".parse().ok();
+        let credentials = Credentials::new(Requester::new(Principal::operator(), 0, from));
+        let who = |key, value: &str| {
+            let headers =
+                HeaderMap::from_iter([(HeaderName::from_static(key), value.parse().unwrap())]);
+            credentials.requester(&headers).to_string()
+        };
+        let [one, other] = ["a", "b\n"].map(|name| issue_token(name, "hash", 1).unwrap());
+        assert_eq!(who("token", &one), r#""a" by token at 127.0.0.1:9"#);
+        assert_eq!(
+            who("authorization", &format!("Bearer {other}")),
+            r#""b\n" by token at 127.0.0.1:9"#
+        );
+        assert_eq!(who("token", "secret"), "an expired or malformed token at 127.0.0.1:9");
+        assert_eq!(who("other", &one), "the operator at 127.0.0.1:9");
+    }
+}

@@ -1,0 +1,51 @@
+//! A watcher needs the right to read its keys, for as long as it lasts.
+
+use tidemark_core::Failure;
+use tidemark_core::watch::{Hub, StreamId, watched_by};
+use tidemark_etcd::pb::WatchCreateRequest;
+use tidemark_kv::auth::{Policy, Use};
+use tidemark_kv::{Refusal, Span};
+
+use crate::api::audit;
+use crate::api::requester::Requester;
+
+/// The rights of one stream.
+pub(super) struct Rights {
+    requester: Requester,
+    /// The [changes](Policy::changes) of the last policy that allowed all its watchers.
+    checked: u64,
+}
+
+impl Rights {
+    pub fn new(requester: Requester) -> Self {
+        Self { requester, checked: 0 }
+    }
+
+    /// Why a new watcher is refused, in the words at which etcd's clients log in again or give up.
+    pub fn objection(&self, policy: &Policy, request: &WatchCreateRequest) -> Option<String> {
+        let why = Failure::from(self.check(policy, watched_by(request)).err()?);
+        audit::note_failure(&self.requester, format_args!("Watch {}", watched_by(request)), &why);
+        Some(format!("rpc error: code = {:?} desc = {why}", why.code()))
+    }
+
+    /// Ends the stream if any watcher has lost its right. If others have not, it ends as `UNAVAILABLE`. Stock clients
+    /// then resume each watcher, and only those without the right are refused.
+    pub fn confirm(&mut self, policy: &Policy, hub: &Hub, stream: StreamId) -> Result<(), Failure> {
+        if std::mem::replace(&mut self.checked, policy.changes()) == policy.changes() {
+            return Ok(());
+        }
+        let verdicts = || hub.watched(stream).map(|span| self.check(policy, span));
+        match verdicts().find_map(Result::err) {
+            None => Ok(()),
+            Some(_) if verdicts().any(|it| it.is_ok()) => {
+                Err(Failure::Unavailable("a watch of this stream has lost its right".to_owned()))
+            }
+            Some(refusal) => Err(refusal.into()),
+        }
+    }
+
+    fn check(&self, policy: &Policy, span: Span<'_>) -> Result<(), Refusal> {
+        let holder = policy.identify(self.requester.principal())?;
+        if holder.may(Use::Read, span) { Ok(()) } else { Err(Refusal::PermissionDenied) }
+    }
+}
