@@ -87,6 +87,11 @@ impl Handle {
         *self.shared.poll_time.lock() = time;
     }
 
+    /// Tells the log where it stands among those of its cluster. It is cheap enough for every tick.
+    pub fn set_turn(&self, turn: crate::Turn) {
+        *self.shared.engine.turn.lock() = turn;
+    }
+
     /// Figures for metrics.
     pub fn stats(&self) -> Stats {
         self.shared.engine.stats()

@@ -61,6 +61,7 @@ mod stats;
 mod stepped;
 mod sync_clock;
 mod terms;
+mod turn;
 mod wait;
 mod workers;
 
@@ -89,4 +90,5 @@ pub use tidemark_disk as disk;
 #[cfg(feature = "test-util")]
 pub use tidemark_disk::FaultDisk;
 pub use tidemark_disk::{Disk, RealDisk};
+pub use turn::Turn;
 pub use wait::Wait;

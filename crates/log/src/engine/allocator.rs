@@ -440,7 +440,8 @@ impl SegmentAllocator {
         let Some(spare) = spare.filter(|_| is_wanted) else {
             return Ok(None);
         };
-        let race = Race { spare: spare.file.id, zeroes: spare.prepared(), entries, is_awaited };
+        let (zeroes, has_turn) = (spare.prepared(), engine.turn.lock().is_now);
+        let race = Race { spare: spare.file.id, zeroes, entries, is_awaited, has_turn };
         let now = engine.disk.uptime();
         let Some(pause) = self.fill_policy.next_piece(race, config.prepare_bytes_per_second, now)
         else {

@@ -37,6 +37,8 @@ pub(super) struct Race {
     pub entries: u64,
     /// Whether the entries go to a segment that was not filled. They leave it once the spare is.
     pub is_awaited: bool,
+    /// See [`Turn::is_now`](crate::Turn::is_now).
+    pub has_turn: bool,
 }
 
 impl Race {
@@ -53,7 +55,8 @@ pub(super) struct FillPolicy {
     lap_start: Option<Race>,
     lost_laps: u32,
     rest: Duration,
-    resting_until: Duration,
+    /// When the present rest may end.
+    resting_until: Option<Duration>,
     doublings: u32,
     /// How many pieces of the present size have been timed, and how long they took together.
     timed: (u32, Duration),
@@ -67,7 +70,10 @@ impl FillPolicy {
         bytes_per_second_max: u64,
         now: Duration,
     ) -> Option<Duration> {
-        if now < self.resting_until {
+        // One loss may have been a mere stall, so the first rest does not wait for a turn.
+        let may_try = race.has_turn || self.rest <= REST_MIN;
+        self.resting_until.take_if(|until| now >= *until && may_try);
+        if self.resting_until.is_some() {
             return None;
         }
         let pause_min =
@@ -86,7 +92,7 @@ impl FillPolicy {
             self.rest = (self.rest * 4).clamp(REST_MIN, REST_MAX);
             // The members of a cluster lose together. If they tried again together, no majority would be quick.
             let random_share = f64::from(race.spare.salt.0 as u8) / 512.0;
-            self.resting_until = now + self.rest.mul_f64(1.0 - random_share);
+            self.resting_until = Some(now + self.rest.mul_f64(1.0 - random_share));
             return None;
         }
         self.pause = pause_min;
@@ -153,7 +159,7 @@ mod tests {
     impl Run {
         fn new() -> Self {
             let spare = SegmentId { number: 1, salt: Salt(0) };
-            let race = Race { spare, zeroes: 0, entries: 0, is_awaited: false };
+            let race = Race { spare, zeroes: 0, entries: 0, is_awaited: false, has_turn: true };
             Self { policy: FillPolicy::default(), race, now: Duration::ZERO }
         }
 
@@ -209,6 +215,19 @@ mod tests {
         run.load(REST_MAX.as_secs_f64() + 5.0, 20.0, 125.0);
         let totals = run.load(60.0, 20.0, 125.0);
         assert!(totals.filled_segments > 15 && totals.unfilled_segments == 0, "{totals:?}");
+    }
+
+    #[test]
+    fn a_disk_that_has_lost_twice_tries_again_only_in_its_turn() {
+        let mut run = Run::new();
+        run.race.has_turn = false;
+        run.load(10.0, 75.0, 125.0);
+        assert_eq!(run.policy.rest, REST_MIN * 4);
+        assert_eq!(run.load(100.0, 20.0, 125.0).zeroes, 0);
+        run.race.has_turn = true;
+        run.load(0.1, 20.0, 125.0);
+        run.race.has_turn = false;
+        assert!(run.load(60.0, 20.0, 125.0).filled_segments > 15);
     }
 
     #[test]

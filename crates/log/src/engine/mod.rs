@@ -28,7 +28,7 @@ pub(crate) use writer::Writer;
 use crate::catalog::Catalog;
 use crate::mutex::Mutex;
 use crate::runtime::RuntimeFile;
-use crate::{Config, Error, Notice, Op, Reader, Result, Stats, Ticket};
+use crate::{Config, Error, Notice, Op, Reader, Result, Stats, Ticket, Turn};
 
 pub(crate) type Listener = Box<dyn FnMut(Notice) + Send>;
 
@@ -45,6 +45,7 @@ pub(crate) struct Engine {
     queue: Mutex<queue::Queue>,
     catalog: Arc<Mutex<Catalog>>,
     pub stats: Mutex<Stats>,
+    pub turn: Mutex<Turn>,
     failure: OnceLock<Error>,
     pub shortage: shortage::ShortagePolicy,
     pub reader: Reader,
@@ -79,6 +80,7 @@ impl Engine {
             queue: Mutex::new(queue),
             catalog,
             stats: Mutex::default(),
+            turn: Mutex::default(),
             failure: OnceLock::new(),
             shortage: shortage::ShortagePolicy::default(),
         }

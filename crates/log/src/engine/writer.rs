@@ -30,12 +30,14 @@ pub(crate) struct Writer {
     /// What has been written since the last hand-over.
     unsynced: Option<Batch>,
     taken: Vec<Queued>,
+    /// Whether a segment has been ended early for the sake of [`Turn::offset`](crate::Turn::offset).
+    is_offset: bool,
 }
 
 impl Writer {
     pub fn new(meta_files: MirroredFile, meta: MetaRecord) -> Self {
         let (unpublished, taken) = (Vec::new(), Vec::new());
-        Self { meta_files, meta, tail: None, unpublished, unsynced: None, taken }
+        Self { meta_files, meta, tail: None, unpublished, unsynced: None, taken, is_offset: false }
     }
 
     pub fn has_unsynced(&self) -> bool {
@@ -143,7 +145,7 @@ impl Writer {
         Ok(())
     }
 
-    /// Switches to the next segment before this batch, if that makes its fsync cheaper.
+    /// Switches to the next segment before this batch, if that makes its fsync cheaper or offsets the log.
     fn leave_tail_early(&mut self, engine: &Engine, batch_bytes: u64) -> Result<()> {
         let Some(tail) = self.tail.as_ref().filter(|_| batch_bytes > 0) else { return Ok(()) };
         let config = &engine.config;
@@ -156,7 +158,10 @@ impl Writer {
                 spare.prepared() == config.file_len() && !(spare.is_recycled && tail.is_reserved)
             })
         };
-        if straddles || (tail.is_in_unwritten_blocks() && next_is_better()) {
+        let offsets = !self.is_offset
+            && (tail.room() as f64) < config.segment_size as f64 * engine.turn.lock().offset;
+        self.is_offset |= offsets;
+        if straddles || offsets || (tail.is_in_unwritten_blocks() && next_is_better()) {
             self.roll(engine, tail.open.segment.last + 1)?;
         }
         Ok(())

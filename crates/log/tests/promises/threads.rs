@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use tidemark_disk::Fault;
 use tidemark_log::{
-    Config, Disk, Error, Index, Log, Meta, Mode, Notice, Reader, RealDisk, Ticket, Verdict,
+    Config, Disk, Error, Index, Log, Meta, Mode, Notice, Reader, RealDisk, Ticket, Turn, Verdict,
 };
 
 use crate::rig::{Rig, assert_holds, entries, entry, vote};
@@ -213,4 +213,26 @@ fn a_panic_in_the_callback_stops_the_log() {
     assert!(
         matches!(log.close(), Err(Error::Stopped(cause)) if matches!(*cause, Error::Panicked { .. }))
     );
+}
+
+#[test]
+fn a_log_with_an_offset_ends_one_segment_early_by_that_share_and_keeps_every_entry() {
+    for offset in [0.0, 0.2, 0.8, 1.0] {
+        let mut rig = Rig::new();
+        (rig.config.segment_size, rig.config.prepare_bytes_per_second) = (256 << 10, 0);
+        let (log, notices) = open(rig.seam(), &rig.config);
+        log.set_turn(Turn { offset, is_now: true });
+        for index in 1..=300 {
+            wait_until_durable(&notices, log.append(vec![entry(index)]).unwrap());
+        }
+        let reader = log.reader();
+        log.close().unwrap();
+        assert_holds(&rig.open().reader(), 1..=300);
+
+        let after = |index: Index| reader.sealed_segment(index + 1);
+        let segments = std::iter::successors(after(Index(0)), |segment| after(segment.last()));
+        let shares: Vec<_> = segments.map(|it| it.bytes() as f64 / f64::from(256 << 10)).collect();
+        assert!(shares.len() >= 3 && shares[1..].iter().all(|share| *share > 0.9), "{shares:?}");
+        assert!((shares[0] + offset - 1.0).abs() < 0.1, "{offset}: {shares:?}");
+    }
 }
