@@ -20,6 +20,8 @@ pub enum Class {
     Watch,
     /// Rereading the log and the state to find corruption.
     Scrub,
+    /// Giving back the blocks of deleted files.
+    Deletion,
 }
 
 /// What a class is entitled to while the log is busy. Rates are in bytes a second.
@@ -41,7 +43,7 @@ pub(crate) struct Terms {
 
 impl Class {
     /// Every class, in the order of their numbers.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Member,
         Self::Blobs,
         Self::State,
@@ -49,6 +51,7 @@ impl Class {
         Self::Backup,
         Self::Watch,
         Self::Scrub,
+        Self::Deletion,
     ];
 
     pub(crate) fn terms(self) -> Terms {
@@ -61,13 +64,14 @@ impl Class {
             Self::Backup =>     (16.0, 256.0, 1.2,  0.7, Some(4.0)),
             Self::Watch =>      ( 8.0, 128.0, 1.2,  0.7, Some(4.0)),
             Self::Scrub =>      ( 2.0,  64.0, 1.15, 0.5, Some(1.0)),
+            Self::Deletion =>   (16.0, 128.0, 1.15, 0.7, None),
         };
         Terms { floor: floor * MIB, resting: resting * MIB, growth, cut, weight }
     }
 
     /// Whether every member has this work at about the same time, so that they should take turns.
     pub(crate) fn takes_turns(self) -> bool {
-        matches!(self, Self::State | Self::Collection | Self::Scrub)
+        matches!(self, Self::State | Self::Collection | Self::Scrub | Self::Deletion)
     }
 
     /// Whether a member that is behind needs this work in order to catch up.

@@ -18,8 +18,10 @@ use std::time::Duration;
 
 use rustix::fs::{Advice, fadvise};
 use tidemark_disk::RealDisk;
+use tidemark_scheduler::{Class, Scheduler};
 use tidemark_task::{BackgroundTask, Stopped, TaskQueue};
 
+use crate::config::ramp;
 use crate::directory::StateDirectory;
 use crate::durable;
 use crate::error::{At, StoreError};
@@ -33,11 +35,10 @@ const RETIRED_POLL: Duration = Duration::from_millis(20);
 const PIECE_BYTES: u64 = 512 << 10;
 /// A file up to this size is deleted in one call, and is not worth recycling.
 const SMALL_FILE_BYTES_MAX: u64 = 2 << 20;
-/// The trash is emptied over about this many seconds, so it keeps up with any rate of overwrites.
-const SPREAD_SECS: u64 = 4;
-const BYTES_PER_SEC_MIN: u64 = 32 << 20;
-/// A directory in the trash may be a whole state, which must not keep the disk busy.
-const DIRECTORY_BYTES_PER_SEC_MAX: u64 = 384 << 20;
+/// Deleting has no limit once this much waits, so it keeps up with any rate of overwrites.
+const URGENT_BYTES: u64 = 1 << 30;
+/// A directory in the trash may be a whole state, which must not keep the disk busy. This is a floor of 362 MiB/s.
+const DIRECTORY_URGENCY_MAX: f32 = 0.75;
 
 /// This many recycled files last the log from one garbage collection to the next.
 const SPENT_FILES_MAX: usize = 8;
@@ -67,11 +68,13 @@ impl FileDeleter {
     pub fn start(
         directory: &StateDirectory,
         free_space: Arc<FreeSpace>,
+        scheduler: Scheduler,
     ) -> Result<Self, StoreError> {
         let its_directory = directory.clone();
         let task = BackgroundTask::spawn("state-deleter", |commands| {
             let (retired, dropped) = (Vec::new(), Vec::new());
-            Worker { directory: its_directory, free_space, commands, retired, dropped }.run();
+            Worker { directory: its_directory, free_space, scheduler, commands, retired, dropped }
+                .run();
         });
         Ok(Self { task: task.at(directory.root())?, directory: directory.clone() })
     }
@@ -117,6 +120,7 @@ impl FileDeleter {
 struct Worker {
     directory: StateDirectory,
     free_space: Arc<FreeSpace>,
+    scheduler: Scheduler,
     commands: TaskQueue<Command>,
     retired: Vec<Retired>,
     /// The tables that RocksDB has dropped, each as its link in `held/` and RocksDB's own name.
@@ -139,8 +143,7 @@ impl Worker {
                 self.delete_spent();
             }
             // Files may arrive during a sweep, so sweep again until one removes nothing.
-            let Ok(removed) = self.sweep(&self.directory.trash(), BYTES_PER_SEC_MIN, u64::MAX)
-            else {
+            let Ok(removed) = self.sweep(&self.directory.trash(), 0.0, 1.0) else {
                 return;
             };
             idle = !removed;
@@ -207,29 +210,30 @@ impl Worker {
         }
     }
 
-    /// Empties `directory` at a rate within these bounds. Returns whether anything was removed.
+    /// Empties `directory` with an urgency within these bounds. Returns whether anything was removed.
     fn sweep(
         &mut self,
         directory: &Path,
-        bytes_per_sec_min: u64,
-        bytes_per_sec_max: u64,
+        urgency_min: f32,
+        urgency_max: f32,
     ) -> Result<bool, Stopped> {
         let paths = list(directory).unwrap_or_default();
         let bytes: u64 =
             paths.iter().filter_map(|it| Some(fs::symlink_metadata(it).ok()?.len())).sum();
-        let bytes_per_sec = (bytes / SPREAD_SECS).max(bytes_per_sec_min).min(bytes_per_sec_max);
+        let urgency = ramp(bytes, (0, URGENT_BYTES)).max(urgency_min).min(urgency_max);
         let mut removed = false;
         for path in paths {
             let Ok(metadata) = fs::symlink_metadata(&path) else { continue };
             if metadata.is_dir() {
-                removed |= self.sweep(&path, bytes_per_sec, DIRECTORY_BYTES_PER_SEC_MAX)?;
+                removed |= self.sweep(&path, urgency, DIRECTORY_URGENCY_MAX)?;
                 removed |= fs::remove_dir(&path).is_ok();
                 continue;
             }
             // A file with another link is still in use by the log or a checkpoint, and must not change.
             let is_ours = metadata.is_file() && metadata.nlink() == 1;
             if is_ours && !self.free_space.is_short() && !self.recycle(&path, metadata.len()) {
-                self.truncate_slowly(&path, metadata.len(), bytes_per_sec)?;
+                self.scheduler.set_urgency(Class::Deletion, urgency);
+                self.truncate_slowly(&path, metadata.len())?;
             }
             removed |= fs::remove_file(&path).is_ok();
         }
@@ -246,16 +250,13 @@ impl Worker {
             && fs::rename(path, spent.join(format!("{:016x}", fastrand::u64(..)))).is_ok()
     }
 
-    fn truncate_slowly(
-        &mut self,
-        path: &Path,
-        mut len: u64,
-        bytes_per_sec: u64,
-    ) -> Result<(), Stopped> {
+    fn truncate_slowly(&mut self, path: &Path, mut len: u64) -> Result<(), Stopped> {
         let Ok(file) = fs::OpenOptions::new().write(true).open(path) else { return Ok(()) };
         while len > PIECE_BYTES && file.set_len(len - PIECE_BYTES).is_ok() {
             len -= PIECE_BYTES;
-            self.wait(Duration::from_secs_f64(PIECE_BYTES as f64 / bytes_per_sec as f64))?;
+            let mut turn = self.scheduler.turn(Class::Deletion, PIECE_BYTES as usize);
+            self.wait(Duration::ZERO)?;
+            turn.try_for_each(|nap| self.wait(nap))?;
         }
         Ok(())
     }
@@ -287,7 +288,7 @@ mod tests {
         fs::create_dir(&database).unwrap();
         let table = database.join("000007.sst");
         fs::File::create(&table).unwrap().set_len(SMALL_FILE_BYTES_MAX + 1).unwrap();
-        let deleter = FileDeleter::start(&directory, Arc::default()).unwrap();
+        let deleter = FileDeleter::start(&directory, Arc::default(), Scheduler::default()).unwrap();
         let wait_until_empty = |path: &Path| {
             while !list(path).unwrap().is_empty() {
                 thread::sleep(RETIRED_POLL);
@@ -305,5 +306,29 @@ mod tests {
 
         fs::remove_file(table).unwrap();
         wait_until_empty(&directory.held());
+    }
+
+    #[test]
+    fn a_file_is_deleted_beside_a_busy_log_although_the_turn_never_comes() {
+        let dir = tempfile::tempdir().unwrap();
+        let (directory, scheduler) = (StateDirectory::new(dir.path()), Scheduler::default());
+        directory.create().unwrap();
+        let deleter = FileDeleter::start(&directory, Arc::default(), scheduler.clone()).unwrap();
+        let path = dir.path().join("000007.sst");
+        let file = fs::File::create(&path).unwrap();
+        file.set_len(8 * PIECE_BYTES).unwrap();
+
+        let mut log = tidemark_scheduler::Observation::default();
+        let mut sync = || {
+            log.sync_time += RETIRED_POLL;
+            scheduler.observe(log);
+        };
+        sync();
+        deleter.delete(&path).unwrap();
+        while file.metadata().unwrap().nlink() > 0 {
+            sync();
+            thread::sleep(RETIRED_POLL);
+        }
+        assert_eq!(file.metadata().unwrap().len(), PIECE_BYTES, "it went a piece at a time");
     }
 }

@@ -42,7 +42,8 @@ impl Store {
             generations.pop().map_or_else(|| create_empty(&directory, &config, &cache), Ok)?;
 
         let free_space = Arc::new(FreeSpace::default());
-        let deleter = Arc::new(FileDeleter::start(&directory, free_space.clone())?);
+        let deleter =
+            Arc::new(FileDeleter::start(&directory, free_space.clone(), config.scheduler.clone())?);
         let context = Arc::new(BlobContext {
             config,
             directory: directory.clone(),
