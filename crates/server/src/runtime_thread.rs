@@ -25,7 +25,10 @@ impl RuntimeThread {
             // A blocking task may be stuck on a hung disk, so those are not waited for.
             runtime.shutdown_background();
         })?;
-        let runtime = Builder::new_current_thread().enable_all().build()?;
+        // By default, a task that another thread wakes waits for up to 31 turns of a busy one. On the sender,
+        // new entries would then wait behind megabytes of old log.
+        let runtime =
+            Builder::new_current_thread().global_queue_interval(2).enable_all().build()?;
         let handle = runtime.handle().clone();
         thread.send(runtime);
         Ok(Self { handle, _keep_running: keep_running, _thread: thread })
@@ -57,7 +60,23 @@ impl RuntimeThread {
 
 #[cfg(test)]
 mod tests {
+    use std::task::Poll;
+
     use super::*;
+
+    #[test]
+    fn a_task_that_another_thread_wakes_waits_for_at_most_one_more_turn_of_a_busy_one() {
+        let thread = RuntimeThread::start("busy").unwrap();
+        let (busy, turns) = std::sync::mpsc::sync_channel(0);
+        let woken = busy.clone();
+        thread.handle().spawn(std::future::poll_fn(move |cx| {
+            cx.waker().wake_by_ref();
+            if busy.send("busy").is_ok() { Poll::Pending } else { Poll::Ready(()) }
+        }));
+        turns.recv().unwrap();
+        thread.handle().spawn(async move { woken.send("woken") });
+        assert!(turns.into_iter().take(3).any(|turn| turn == "woken"));
+    }
 
     /// The test runs itself again as a child process, in which no thread can get its stack.
     #[tokio::test]
