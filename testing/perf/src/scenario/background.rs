@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use super::harness::Harness;
 use super::loss::{AWAY, FOR_EACH_SECOND_AWAY, await_catch_up, kill, start};
 use super::nodes::{LONG_WAIT, NODES, Nodes};
-use super::usage::each_file;
+use super::usage::{device_written_bytes, each_file};
 use crate::command::output_of;
 
 /// How much log is retained, beyond what a scenario needs. With less, the peak would get small segments.
@@ -94,10 +94,23 @@ pub(super) fn overwrites(harness: &mut Harness) -> Result<()> {
     let keys = (harness.rate * OVERWRITTEN_SECONDS).max(3000);
     let fill = Duration::from_secs(2 * OVERWRITTEN_SECONDS).min(harness.length());
     let (flags, half) = (format!("--keys {keys} {}", warm_up(fill)), harness.length() / 2);
-    let mut state_bytes = [0; 2];
+    let (mut state_bytes, mut written) = ([0; 2], None);
+    let written_so_far =
+        |nodes: &Nodes| device_written_bytes(nodes.cluster.nodes().iter().map(|it| &*it.data_dir));
     let report = harness.measure(&mut nodes, "load", &flags, |nodes, _| {
-        state_bytes.iter_mut().try_for_each(|most| largest_state(nodes, half, most))
+        largest_state(nodes, half, &mut state_bytes[0])?;
+        let (before, began) = (written_so_far(nodes), Instant::now());
+        largest_state(nodes, half, &mut state_bytes[1])?;
+        let rate =
+            |(before, after): (u64, u64)| (after - before) as f64 / began.elapsed().as_secs_f64();
+        written = before.zip(written_so_far(nodes)).map(rate);
+        Ok(())
     })?;
+    if let Some(written) = written {
+        let sent = report.writes.per_second * harness.workload.mean_bytes() * NODES as f64;
+        harness.results.note("second half's disk bytes for a client's byte", written / sent);
+    }
+    harness.results.note("largest state, MB", state_bytes[1] as f64 / 1e6);
     let growth = state_bytes[1] as f64 / state_bytes[0] as f64;
     harness.results.at_most("largest state, second half over first", growth, 1.2);
     harness.results.budget(&report);

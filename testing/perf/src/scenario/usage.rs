@@ -1,11 +1,13 @@
 //! The CPU, memory, disk and network that the nodes use.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Instant;
 use std::{fmt, fs};
 
 use anyhow::{Result, ensure};
+use rustix::fs::{major, minor};
 use serde::Serialize;
 use tidemark_cluster::network::{Deliveries, Network};
 use tidemark_cluster::node_name;
@@ -91,6 +93,19 @@ fn cpu_seconds(stat: &str) -> Option<f64> {
 fn stolen_seconds() -> f64 {
     let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
     stat.split_whitespace().nth(8).and_then(|it| it.parse().ok()).unwrap_or(0.0) / TICKS_PER_SECOND
+}
+
+/// What the block devices under these directories have written so far, unless one has none.
+///
+/// A process's own count is far too high. It includes a whole folio each time that a part of one changes.
+pub(super) fn device_written_bytes<'a>(dirs: impl Iterator<Item = &'a Path>) -> Option<u64> {
+    let devices: BTreeSet<_> =
+        dirs.map(|dir| Some(fs::metadata(dir).ok()?.dev())).collect::<Option<_>>()?;
+    let written = |device| {
+        let path = format!("/sys/dev/block/{}:{}/stat", major(device), minor(device));
+        Some(512 * fs::read_to_string(path).ok()?.split_whitespace().nth(6)?.parse::<u64>().ok()?)
+    };
+    devices.into_iter().map(written).sum()
 }
 
 /// Fails if the disk of `dir` is about to fill, or the memory is, which holds the emulated disks.
