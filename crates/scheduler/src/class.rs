@@ -6,7 +6,9 @@ const MIB: f64 = (1 << 20) as f64;
 /// What a piece of I/O is for. The log's appends have no class, because they never wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
-    /// Bringing a member up to date: old log, the state, and replaying the log.
+    /// Reading old log for a member that is behind, and replaying it there.
+    OldLog,
+    /// Transferring the state to a member.
     Member,
     /// Moving values from memory to blob files.
     Blobs,
@@ -43,7 +45,8 @@ pub(crate) struct Terms {
 
 impl Class {
     /// Every class, in the order of their numbers.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
+        Self::OldLog,
         Self::Member,
         Self::Blobs,
         Self::State,
@@ -57,7 +60,8 @@ impl Class {
     pub(crate) fn terms(self) -> Terms {
         #[rustfmt::skip]
         let (floor, resting, growth, cut, weight) = match self {
-            Self::Member =>     (32.0, 512.0, 1.25, 0.8, Some(32.0)),
+            Self::OldLog =>     (32.0, 512.0, 1.25, 0.8, Some(96.0)),
+            Self::Member =>     (32.0, 128.0, 1.25, 0.8, Some(32.0)),
             Self::Blobs =>      (32.0, 128.0, 1.15, 0.7, None),
             Self::State =>      ( 8.0,  32.0, 1.05, 0.7, None),
             Self::Collection => ( 4.0, 256.0, 1.15, 0.7, None),
@@ -74,8 +78,14 @@ impl Class {
         matches!(self, Self::State | Self::Collection | Self::Scrub | Self::Deletion)
     }
 
+    /// Whether it yields to slow commits, and not only to a slow log. Commits are quickest once a member that
+    /// is a little behind has caught up. Blobs that wait cost more I/O later, and a late snapshot a longer replay.
+    pub(crate) fn yields_to_commits(self) -> bool {
+        !matches!(self, Self::OldLog | Self::Blobs | Self::State)
+    }
+
     /// Whether a member that is behind needs this work in order to catch up.
     pub(crate) fn serves_catching_up(self) -> bool {
-        matches!(self, Self::Member | Self::Blobs | Self::State)
+        matches!(self, Self::OldLog | Self::Member | Self::Blobs | Self::State)
     }
 }

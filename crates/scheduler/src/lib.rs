@@ -11,11 +11,12 @@
 //! scheduler.take(Class::Backup, 1 << 20); // Now read the megabyte.
 //! ```
 //!
-//! While the log is busy, each class has a rate that follows the log's latency (`paces`), and the members
+//! While the log is busy, each class has a rate that follows the latency of its syncs and of commits (`paces`), and the members
 //! take turns at the work that all of them have (`turns`). While it is quiet, only the operator's cap applies (`shares`).
 //!
 //! The scheduler only advises. If it is wrong, something is slower, and nothing is unsafe.
 
+mod baseline;
 mod class;
 mod paces;
 mod shares;
@@ -29,7 +30,7 @@ use parking_lot::{Mutex, MutexGuard};
 pub use self::class::Class;
 pub use self::paces::Observation;
 use self::shares::Shares;
-pub use self::turns::has_turn;
+pub use self::turns::{Phase, has_turn};
 
 /// How soon whoever is waiting notices that the rates have changed.
 const NAP_MAX: Duration = Duration::from_millis(20);

@@ -1,25 +1,28 @@
-//! Sets the rate of each class from the latency of the log. It reads no clock.
+//! Sets the rate of each class from the latency of the log's syncs, and of commits. It reads no clock.
 //!
-//! The *baseline* is the log's mean sync while no class is above its floor. Each period in which the
-//! log is much slower than that cuts the rates of the classes that worked. Each other period raises
-//! the rates of those that wanted more. So no setting has to say how fast the disk is.
-//! If the baseline gets old, every class is held to its floor for one period, which is a *probe*.
-//! See journal/decisions/125-one-scheduler-for-the-disk.md.
+//! Each period in which either is much slower than its [`Baseline`] cuts the rates of the classes that
+//! worked. Each other period raises the rates of those that wanted more. So no setting has to say how
+//! fast the disk is. Commits also show when the work takes cores or a link that the writes need.
+//!
+//! The syncs' baseline is learnt while no class is above its floor. If it gets old, every class is held to
+//! its floor for one period, which is a *probe*. The commits' baseline is learnt in [lulls](Phase). A lull
+//! that is slow too shows that the work was not to blame, and undoes the cuts since the last one.
+//! See journal/decisions/125-one-scheduler-for-the-disk.md and 150-what-upkeep-adds.md.
 
 use std::time::{Duration, Instant};
 
+use crate::baseline::Baseline;
 use crate::class::{CLASSES, Class};
+use crate::turns::Phase;
 
 /// This stands for no limit.
 const RATE_MAX: f64 = (8_u64 << 30) as f64;
 const PERIOD: Duration = Duration::from_millis(100);
 /// After this long without a sync there is nothing to yield to.
 const BUSY_TIME: Duration = Duration::from_secs(2);
-/// The log is slow if its mean sync takes this multiple of the baseline, plus these seconds.
-const SLOW: (f64, f64) = (1.3, 200e-6);
-/// The weight of one period in the baseline. A probe has more, because probes are rare.
-const BASELINE_WEIGHT: f64 = 0.125;
-const PROBE_WEIGHT: f64 = 0.5;
+/// Syncs and commits are slow beyond these multiples of their baselines.
+const SLOW_SYNC: f64 = 1.3;
+const SLOW_COMMIT: f64 = 1.1;
 const BASELINE_AGE_MAX: Duration = Duration::from_secs(3);
 /// A class wants more once it uses this share of its rate.
 const USED_SHARE: f64 = 0.7;
@@ -41,6 +44,14 @@ pub struct Observation {
     pub sync_time: Duration,
     /// The bytes that they made durable.
     pub synced_bytes: u64,
+    /// In how many of the intervals between two observations an entry has committed.
+    pub commit_intervals: u64,
+    /// The sum, over those, of the longest time from an entry's arrival to its commit.
+    pub commit_time: Duration,
+    /// How many members share the sending of a state.
+    pub donors: usize,
+    /// The cluster's phase.
+    pub phase: Phase,
     /// Whether this member is catching up, so that no commit waits for its log.
     pub is_behind: bool,
     /// Whether it is [this member's turn](crate::has_turn).
@@ -51,8 +62,10 @@ pub struct Observation {
 pub(crate) struct Paces {
     rates: [f64; CLASSES],
     urgencies: [f32; CLASSES],
-    /// In seconds.
-    baseline: Option<f64>,
+    rates_at_lull: [f64; CLASSES],
+    commits: Baseline,
+    syncs: Baseline,
+    /// When `syncs` last learnt.
     baseline_at: Instant,
     log_bytes_per_sec: f64,
     latest: Observation,
@@ -73,7 +86,9 @@ impl Paces {
         Self {
             rates: Class::ALL.map(|class| class.terms().resting),
             urgencies: [0.0; CLASSES],
-            baseline: None,
+            rates_at_lull: [0.0; CLASSES],
+            commits: Baseline::default(),
+            syncs: Baseline::default(),
             baseline_at: now,
             log_bytes_per_sec: 0.0,
             latest,
@@ -92,11 +107,13 @@ impl Paces {
 
     /// The bytes a second that a class may have now.
     pub fn limit(&self, class: Class, now: Instant) -> f64 {
-        let Observation { is_behind, has_turn, .. } = self.latest;
+        let Observation { is_behind, has_turn, phase, .. } = self.latest;
+        let is_held = (class.takes_turns() && !has_turn)
+            || (class.yields_to_commits() && phase != Phase::Work);
         let is_quiet = now >= self.busy_until;
         if is_quiet || self.is_exempt(class) || (is_behind && class.serves_catching_up()) {
             RATE_MAX
-        } else if is_behind || self.is_probe(&self.period) || (class.takes_turns() && !has_turn) {
+        } else if is_behind || self.is_probe(&self.period) || is_held {
             self.floor(class)
         } else {
             self.floor(class).max(self.rates[class as usize])
@@ -109,10 +126,11 @@ impl Paces {
 
     fn floor(&self, class: Class) -> f64 {
         let floor = class.terms().floor * URGENT_FLOOR.powf(self.urgencies[class as usize].into());
-        if class == Class::Member {
-            floor.max(CATCH_UP_FLOOR * self.log_bytes_per_sec)
-        } else {
-            floor
+        let catch_up = CATCH_UP_FLOOR * self.log_bytes_per_sec;
+        match class {
+            Class::OldLog => floor.max(catch_up),
+            Class::Member => floor.max(catch_up / self.latest.donors.max(1) as f64),
+            _ => floor,
         }
     }
 
@@ -125,12 +143,13 @@ impl Paces {
         let (start, next) = (self.period, PeriodStart { at: now, log, served });
         let length = now.saturating_duration_since(start.at);
         // A period is judged only if the same rules held all through it.
-        let is_changed = (log.is_behind, log.has_turn) != (before.is_behind, before.has_turn);
+        let rules = |it: Observation| (it.is_behind, it.has_turn, it.phase);
+        let is_changed = rules(log) != rules(before);
         if length < PERIOD && !is_changed {
             return;
         }
         self.period = next;
-        if length >= PERIOD / 2 && !start.log.is_behind {
+        if length >= PERIOD / 2 && !start.log.is_behind && start.log.phase != Phase::Settling {
             self.judge(&start, &next, length.as_secs_f64());
         }
     }
@@ -139,15 +158,28 @@ impl Paces {
         let used =
             |class: Class| (end.served[class as usize] - start.served[class as usize]) / seconds;
         self.log_bytes_per_sec = (end.log.synced_bytes - start.log.synced_bytes) as f64 / seconds;
-        let sync_time = end.log.sync_time.saturating_sub(start.log.sync_time);
-        let mean = sync_time.as_secs_f64() / (end.log.syncs - start.log.syncs).max(1) as f64;
-        let is_slow = self.baseline.is_some_and(|baseline| mean > baseline * SLOW.0 + SLOW.1);
+        let (from, to) = (start.log, end.log);
+        let mean = |time: Duration, count: u64| time.as_secs_f64() / count.max(1) as f64;
+        let sync = mean(to.sync_time.saturating_sub(from.sync_time), to.syncs - from.syncs);
+        let commit = mean(
+            to.commit_time.saturating_sub(from.commit_time),
+            to.commit_intervals - from.commit_intervals,
+        );
+        let (is_log_slow, are_commits_slow) =
+            (self.syncs.finds_slow(sync, SLOW_SYNC), self.commits.finds_slow(commit, SLOW_COMMIT));
 
+        let (is_probe, is_lull) = (self.is_probe(start), from.phase == Phase::Lull);
         let is_at_floor = |class: Class| used(class) * USED_SHARE <= self.floor(class);
-        if self.is_probe(start) {
-            return self.update_baseline(mean, PROBE_WEIGHT, end.at);
-        } else if self.baseline.is_none() || Class::ALL.into_iter().all(is_at_floor) {
-            self.update_baseline(mean, BASELINE_WEIGHT, end.at);
+        if is_probe || !self.syncs.is_known() || Class::ALL.into_iter().all(is_at_floor) {
+            self.syncs.learn(sync);
+            self.baseline_at = end.at;
+        }
+        if is_lull {
+            self.commits.learn(commit);
+            self.end_lull(is_log_slow || are_commits_slow);
+        }
+        if is_probe || is_lull {
+            return;
         }
 
         for class in Class::ALL {
@@ -156,7 +188,7 @@ impl Paces {
                 *rate *= (terms.resting / *rate).powf(RETURN_SHARE);
             } else if class.takes_turns() && !start.log.has_turn {
                 continue;
-            } else if is_slow {
+            } else if is_log_slow || (are_commits_slow && class.yields_to_commits()) {
                 *rate = used.clamp(*rate * USED_SHARE_MIN, *rate) * terms.cut;
             } else if used >= *rate * USED_SHARE {
                 *rate *= terms.growth;
@@ -165,13 +197,13 @@ impl Paces {
         }
     }
 
-    /// `mean` is zero if the period had no sync.
-    fn update_baseline(&mut self, mean: f64, weight: f64, now: Instant) {
-        self.baseline_at = now;
-        if mean > 0.0 {
-            let baseline = self.baseline.get_or_insert(mean);
-            // One stall must not make a slow log look normal for long.
-            *baseline += (mean.min(*baseline * 4.0) - *baseline) * weight;
+    fn end_lull(&mut self, was_slow: bool) {
+        for class in Class::ALL.into_iter().filter(|class| class.yields_to_commits()) {
+            let at = class as usize;
+            if was_slow {
+                self.rates[at] = self.rates[at].max(self.rates_at_lull[at]);
+            }
+            self.rates_at_lull[at] = self.rates[at];
         }
     }
 }
@@ -191,6 +223,11 @@ mod tests {
         now: Instant,
         disk_mb: f64,
         idle_sync_seconds: f64,
+        /// The commits take twice as long beside this many MB/s of background work, which takes their cores.
+        crowding_mb: f64,
+        /// What a busy host multiplies all times by, in each successive period.
+        noise: &'static [f64],
+        ticks: u32,
     }
 
     /// The MB/s of each class, and the log's mean sync as a multiple of an undisturbed one.
@@ -200,7 +237,17 @@ mod tests {
         fn on_disk_of(disk_mb: f64) -> Self {
             let (now, log) = (Instant::now(), Observation { has_turn: true, ..Default::default() });
             let (paces, served) = (Paces::new(now), [0.0; CLASSES]);
-            let mut run = Self { paces, log, served, now, disk_mb, idle_sync_seconds: 0.7e-3 };
+            let mut run = Self {
+                paces,
+                log,
+                served,
+                now,
+                disk_mb,
+                idle_sync_seconds: 0.7e-3,
+                crowding_mb: f64::INFINITY,
+                noise: &[1.0],
+                ticks: 0,
+            };
             run.greedy(&[], 1);
             run
         }
@@ -218,7 +265,13 @@ mod tests {
                     let rate = self.paces.limit(*class, self.now) * got / wanted;
                     self.served[*class as usize] += rate * TICK.as_secs_f64();
                 }
-                let sync = Duration::from_secs_f64(self.sync_seconds(got / MB));
+                let noise = self.noise[self.ticks as usize / 4 % self.noise.len()];
+                let sync = Duration::from_secs_f64(self.sync_seconds(got / MB) * noise);
+                self.log.commit_intervals += 1;
+                self.log.commit_time +=
+                    Duration::from_secs_f64(2e-3 * noise * (1.0 + got / MB / self.crowding_mb));
+                self.ticks += 1;
+                self.log.phase = Phase::at(std::time::UNIX_EPOCH + TICK * self.ticks);
                 self.log.syncs += 10;
                 self.log.sync_time += 10 * sync;
                 self.log.synced_bytes += (70.0 * MB * TICK.as_secs_f64()) as u64;
@@ -256,14 +309,58 @@ mod tests {
         let (mut run, classes) = (Run::on_disk_of(2000.0), Class::ALL);
         run.greedy(&classes, 10);
         let (rates, _) = run.greedy(&classes, 10);
-        assert!(rates[Class::Member as usize] > 350.0, "{rates:?}");
+        assert!(rates[Class::OldLog as usize] > 350.0, "{rates:?}");
         assert!(classes.iter().all(|it| rates[*it as usize] * MB > it.terms().floor * 0.99));
     }
 
     #[test]
     fn a_catch_up_gains_on_the_writes_however_much_that_slows_the_log() {
-        let (rates, _) = Run::on_disk_of(200.0).greedy(&[Class::Member], 10);
-        assert!(rates[Class::Member as usize] > 100.0, "{rates:?}");
+        for class in [Class::OldLog, Class::Member] {
+            let (rates, _) = Run::on_disk_of(200.0).greedy(&[class], 10);
+            assert!(rates[class as usize] > 100.0, "{rates:?}");
+        }
+    }
+
+    #[test]
+    fn a_transfer_yields_to_slow_commits_beside_a_quick_log_and_old_log_does_not() {
+        let rate = |class: Class| {
+            let mut run = Run { crowding_mb: 300.0, ..Run::on_disk_of(4000.0) };
+            run.log.donors = 3;
+            run.greedy(&[class], 10);
+            run.greedy(&[class], 10).0[class as usize]
+        };
+        assert!((70.0..150.0).contains(&rate(Class::Member)), "{}", rate(Class::Member));
+        assert!(rate(Class::OldLog) > 560.0);
+    }
+
+    #[test]
+    fn the_donors_together_send_faster_than_the_writes_however_slow_the_commits_are() {
+        for donors in 1..=4 {
+            let mut run = Run { crowding_mb: 1.0, ..Run::on_disk_of(4000.0) };
+            run.log.donors = donors;
+            run.greedy(&[], 10);
+            run.greedy(&[Class::Member], 2);
+            let rate = run.greedy(&[Class::Member], 1).0[Class::Member as usize];
+            assert!(rate * donors as f64 > 100.0, "{donors}: {rate}");
+        }
+    }
+
+    #[test]
+    fn a_host_that_steals_time_costs_a_backup_little() {
+        let mut run = Run::on_disk_of(2000.0);
+        run.noise = &[1.0, 2.2, 1.2, 3.0, 1.5, 1.1, 2.6, 1.8, 1.0, 3.5, 2.0, 1.3, 2.4];
+        run.greedy(&[Class::Backup], 10);
+        let rate = run.greedy(&[Class::Backup], 60).0[Class::Backup as usize];
+        assert!(rate > 400.0, "{rate}");
+    }
+
+    #[test]
+    fn a_lull_that_is_slow_too_undoes_the_cuts() {
+        let mut run = Run::on_disk_of(2000.0);
+        run.greedy(&[Class::Backup], 20);
+        run.noise = &[4.0];
+        run.greedy(&[Class::Backup], 2);
+        assert!(run.paces.limit(Class::Backup, run.now) > 400.0 * MB);
     }
 
     #[test]

@@ -31,7 +31,7 @@ use crate::peer::{Links, PeerEvent, Receiver, RosterPublisher};
 use crate::polling::{self, Polling};
 use crate::workers::apply::{Applier, Report};
 use crate::workers::readers::{ReaderEvent, Readers};
-use crate::workers::scheduling;
+use crate::workers::scheduling::Scheduling;
 use crate::workers::snapshot_barrier::SnapshotBarrier;
 use crate::workers::space::{SpaceEvent, SpaceMonitor};
 
@@ -57,6 +57,7 @@ pub(crate) struct Driver {
     pub write_trace: Option<WriteTrace>,
     pub watchdog: Watchdog,
     pub space: Arc<SpaceMonitor>,
+    pub scheduling: Scheduling,
     /// Whether the log that this node has missed cannot fit on its full disk, as last found.
     pub lacks_room_for_log: bool,
     pub metrics: Arc<Metrics>,
@@ -187,6 +188,7 @@ impl Driver {
         let committed = self.core.replica().committed().index;
         self.polling.count(committed.0.saturating_sub(committed_before.0));
         self.stage_timer.committed(committed, now);
+        self.scheduling.note_committed(committed, now);
         if let Some(trace) = &mut self.write_trace {
             trace.note_committed(committed);
         }
@@ -260,7 +262,7 @@ impl Driver {
         self.log.set_poll_time(polling::workers::poll_time().unwrap_or_default());
         self.receiver.tick(replica.is_leader(), replica.committed().index, now);
         self.reporter.tick(self.core.replica());
-        scheduling::inform(&self.catch_up.scheduler, &self.log, self.core.replica());
+        self.scheduling.inform(&self.catch_up.scheduler, &self.log, self.core.replica());
     }
 
     fn handle(&mut self, event: Event, now: Instant) -> Flow {
@@ -489,7 +491,8 @@ impl Driver {
             Err(error) => return self.handle_failure(error.into()),
         };
         assert_eq!(ticket, expected, "only the core may submit to the log");
-        if last_appended.is_some() {
+        if let Some(last) = last_appended {
+            self.scheduling.note_append(last, now);
             let proposed = last_appended.filter(|_| self.core.replica().is_leader());
             self.stage_timer.appending(ticket, proposed, now);
         }

@@ -35,6 +35,7 @@ use crate::polling::Polling;
 use crate::runtime_thread::RuntimeThread;
 use crate::storage::Storage;
 use crate::workers::readers::Readers;
+use crate::workers::scheduling::Scheduling;
 use crate::workers::space::SpaceMonitor;
 
 /// A node that has started and is serving.
@@ -62,7 +63,7 @@ impl Node {
 
         let (inbox, events) = Inbox::new();
         let scheduler = Scheduler::new(config.background_bytes_per_second);
-        let watchdog = Watchdog::default();
+        let (watchdog, status) = (Watchdog::default(), Arc::new(SharedStatus::default()));
         let (storage, store, core) = Storage::open(config, &inbox, &scheduler, &watchdog)?;
         let replica = core.replica();
         let Storage { log, applier, barrier, .. } = &storage;
@@ -72,7 +73,6 @@ impl Node {
 
         let (applied, applied_watch) = watch::channel(replica.applied().0);
         let (watch_limit, watched_limit) = watch::channel(replica.watch_limit());
-        let status = Arc::new(SharedStatus::default());
         let backend = Backend {
             calls: inbox.mailbox(Event::Call),
             status: status.clone(),
@@ -137,6 +137,7 @@ impl Node {
             outputs: Vec::new(),
             fetched: None,
             held_ops: Vec::new(),
+            scheduling: Scheduling::default(),
             lacks_room_for_log: false,
             new_calls: std::collections::VecDeque::new(),
             polling: Polling::for_this_machine(),

@@ -130,6 +130,15 @@ impl Replica {
             || self.lag.is_behind()
     }
 
+    /// How many voters answer, and have a complete state. It only advises.
+    pub fn voters_with_a_state(&self) -> usize {
+        let has_state = |voter: &&Member| match self.cx.status_of(voter) {
+            _ if voter.disk == self.cx.disk() => self.has_complete_state(),
+            status => status.is_some_and(|status| status.has_complete_state),
+        };
+        self.cx.membership().voters().filter(has_state).count()
+    }
+
     /// Whether no write can succeed until some node has caught up: a voter that the quorum needs, this
     /// node as a new leader, or the members of a cluster that was made from a seed.
     pub fn do_writes_await_catch_up(&self) -> bool {

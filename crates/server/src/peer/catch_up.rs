@@ -115,7 +115,7 @@ impl CatchUp {
             if from < through {
                 events.post(CatchUpEvent::LogReadThrottled(from));
                 scheduler
-                    .take(Class::Member, entries.iter().map(|entry| entry.payload.len()).sum());
+                    .take(Class::OldLog, entries.iter().map(|entry| entry.payload.len()).sum());
             }
             entries
         };

@@ -188,7 +188,7 @@ impl<R: FnMut(Report)> Worker<R> {
             Ok(entries) => {
                 // Only half counts: applying must gain on a log that arrives at the full budget.
                 let bytes: usize = entries.iter().map(memory_bytes).sum();
-                self.read_turn = Some(self.scheduler.turn(Class::Member, bytes / 2));
+                self.read_turn = Some(self.scheduler.turn(Class::OldLog, bytes / 2));
                 // The store's pressure slows the clients, but a backlog goes on until the memtables are full.
                 if self.stats.pressure > 0.0 {
                     self.step_lane.allow_wait_for_snapshot();
