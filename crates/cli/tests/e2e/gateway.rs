@@ -208,6 +208,7 @@ async fn bad_requests_get_clear_errors_and_change_nothing() {
         for (flags, status) in [("-X PUT -d @-", 405), ("-H Origin:null -d @-", 403)] {
             assert_eq!(curl.request("/v3/kv/put", flags, &put_of(1)).await.unwrap().0, status);
         }
+        let curl = Curl { flags: curl.flags + " -H Grpc-Metadata-Content-Length:1", ..curl };
         assert_eq!(curl.call("kv/range", json!({"key": "YQ=="})).await["kvs"], Value::Null);
     }
 }

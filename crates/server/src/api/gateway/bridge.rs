@@ -67,12 +67,26 @@ impl Bridge {
     }
 }
 
-/// As in etcd, a header `Grpc-Metadata-KEY` is the metadata `KEY`.
+/// As in etcd, a header `Grpc-Metadata-KEY` is the metadata `KEY`, unless HTTP itself gives that name a meaning.
 fn metadata_key(header: &HeaderName) -> Option<HeaderName> {
+    const OF_HTTP: [&str; 7] = [
+        "connection",
+        "content-length",
+        "keep-alive",
+        "proxy-connection",
+        "te",
+        "transfer-encoding",
+        "upgrade",
+    ];
     if header == AUTHORIZATION || header == "grpc-timeout" {
         return Some(header.clone());
     }
-    header.as_str().strip_prefix("grpc-metadata-")?.parse().ok()
+    header
+        .as_str()
+        .strip_prefix("grpc-metadata-")
+        .filter(|key| !OF_HTTP.contains(key))?
+        .parse()
+        .ok()
 }
 
 async fn serve(dispatcher: Arc<Dispatcher>, pipe: DuplexStream) {

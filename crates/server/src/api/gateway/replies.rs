@@ -112,6 +112,7 @@ impl<'a> Replies<'a> {
             match key & 7 {
                 VARINT => {}
                 LENGTH_DELIMITED => {
+                    let _arriving = self.writer.account().overdraw(number as usize);
                     others.extend_from_slice(&self.source.take(number as usize).await?);
                 }
                 _ => return Err(broken("etcd's messages have no field of a fixed width")),

@@ -121,6 +121,10 @@ impl Writer {
         (writer, receiver)
     }
 
+    pub fn account(&self) -> &Arc<Account> {
+        self.charge.account()
+    }
+
     /// Completes once the client has gone.
     pub fn abandoned(&self) -> impl Future<Output = ()> + use<> {
         let parts = self.parts.clone();

@@ -98,10 +98,12 @@ impl Session {
             sleep_until(deadline).await;
         };
         tokio::select! {
-            revision = self.service.watches.first_event(&watch, charge) => revision,
+            // A client that has left must not win, or the lock would be held until its lease ended.
+            biased;
             () = self.replies.abandoned() => Err(Failure::Abandoned),
             _ = self.stopping.wait_for(|stopping| *stopping) => Err(shutting_down()),
             () = late => Err(LockError::DeadlineExceeded.into()),
+            revision = self.service.watches.first_event(&watch, charge) => revision,
         }
     }
 }
