@@ -16,7 +16,7 @@ use tokio::task::coop::consume_budget;
 
 use super::bridge::Bridge;
 use super::replies::{Replies, broken};
-use super::requests::{Body, Requests};
+use super::requests::{Body, Requests, discard};
 use super::response::{Error, Parts, Writer, json_head};
 use super::routes;
 use crate::api::budget::Charge;
@@ -50,24 +50,25 @@ impl Exchange {
     }
 
     /// Starts a task on this thread, which ends early if the response's parts are dropped.
-    pub fn start(self, body: Body) -> Parts {
+    pub fn start(self, mut body: Body) -> Parts {
         let (mut writer, parts) = Writer::new(self.charge.account());
         tokio::spawn(async move {
             let abandoned = writer.abandoned();
             tokio::select! {
                 () = abandoned => {}
-                () = self.answer(body, &mut writer) => {}
+                () = self.answer(&mut body, &mut writer) => {}
             }
         });
         parts
     }
 
-    async fn answer(&self, body: Body, writer: &mut Writer) {
+    async fn answer(&self, body: &mut Body, writer: &mut Writer) {
         if matches!(self.head.uri.path(), "/version" | "/health" | "/livez" | "/readyz") {
             let service = &self.bridge.dispatcher.service;
             let (head, text) = probes::answer(Some(service), &self.head.uri).into_parts();
             writer.head = Some(Response::from_parts(head, ()));
             writer.text = text.into();
+            discard(body).await;
             return writer.send(true).await;
         }
         let (outcome, is_stream) = match self.method() {
@@ -78,7 +79,10 @@ impl Exchange {
         };
         if let Err(error) = outcome {
             match &mut writer.head {
-                Some(head) => *head = json_head(error.http),
+                Some(head) => {
+                    *head = json_head(error.http);
+                    discard(body).await;
+                }
                 // Half of an object has been sent, so no error can follow.
                 None if !is_stream => return,
                 None => {}
@@ -115,7 +119,7 @@ impl Exchange {
         &self,
         path: &str,
         method: &MethodDescriptor,
-        body: Body,
+        body: &mut Body,
         writer: &mut Writer,
     ) -> Result<(), Error> {
         let refuse = |why| refuse(&self.bridge.dispatcher, why);
@@ -127,13 +131,7 @@ impl Exchange {
                 outcome = receive(response, method, writer) => outcome,
             };
         }
-        let request = match requests.only(&self.head.headers).await {
-            Ok(request) => request,
-            Err(why) => {
-                requests.discard().await;
-                return Err(refuse(why));
-            }
-        };
+        let request = requests.only(&self.head.headers).await.map_err(refuse)?;
         drop(requests);
         let (response, mut stream) = self.bridge.call(path, &self.head.headers).await?;
         // A call can be refused before it is read, and the response then says why.
@@ -144,7 +142,7 @@ impl Exchange {
     /// Passes on the messages of a stream. The call may go on after the last, so this ends only with an error.
     async fn send_all(
         &self,
-        mut requests: Requests,
+        mut requests: Requests<'_>,
         mut stream: SendStream<Outgoing>,
     ) -> Result<Infallible, Failure> {
         while let Some(request) = requests.next().await? {

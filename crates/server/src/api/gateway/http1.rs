@@ -66,7 +66,7 @@ async fn answer(
     let (head, frames) = match Exchange::admit(&bridge, head) {
         Ok(exchange) => {
             let body = body.into_data_stream().map_err(|_| Failure::Abandoned);
-            let mut parts = exchange.start(body.boxed());
+            let mut parts = exchange.start(body.boxed().fuse());
             let mut first = parts.recv().await.ok_or(io::ErrorKind::UnexpectedEof)?;
             (first.head.take().expect("the first part has it"), frames(*first, parts))
         }

@@ -67,7 +67,7 @@ impl Http2Requests {
             Ok::<_, Failure>(inbox.next_up_to(usize::MAX).await?.map(|chunk| (chunk, inbox)))
         });
         self.gateway.spawn(async move {
-            send(exchange.start(body.boxed()), respond).await;
+            send(exchange.start(body.boxed().fuse()), respond).await;
         });
         true
     }

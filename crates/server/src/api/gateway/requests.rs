@@ -1,8 +1,10 @@
 //! Translates the JSON in a request's body to gRPC messages.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures_util::StreamExt;
-use futures_util::stream::BoxStream;
+use futures_util::stream::{BoxStream, Fuse};
 use http::HeaderMap;
 use http::header::CONTENT_LENGTH;
 use prost_reflect::{DynamicMessage, FieldDescriptor, Kind, MessageDescriptor};
@@ -10,6 +12,7 @@ use serde_json::Value;
 use tidemark_core::Failure;
 use tidemark_etcd::grpc;
 use tidemark_kv::Refusal;
+use tokio::time::timeout;
 
 use crate::api::REQUEST_BYTES_MAX;
 use crate::api::budget::Charge;
@@ -23,11 +26,25 @@ const VALUES_MAX: usize = 1 << 16;
 const FRAME_BYTES: usize = 256;
 
 /// The bytes of a request's body.
-pub(super) type Body = BoxStream<'static, Result<Bytes, Failure>>;
+pub(super) type Body = Fuse<BoxStream<'static, Result<Bytes, Failure>>>;
+
+/// Reads and drops what is left of a body. Many clients read no answer until they have sent it all, and would see
+/// only a broken connection or a reset stream.
+pub(super) async fn discard(body: &mut Body) {
+    const BYTES_MAX: usize = 8 * TEXT_BYTES_MAX;
+    /// The body of a stream need never end.
+    const SILENCE_MAX: Duration = Duration::from_secs(1);
+    let mut bytes = 0;
+    while bytes < BYTES_MAX
+        && let Ok(Some(Ok(chunk))) = timeout(SILENCE_MAX, body.next()).await
+    {
+        bytes += chunk.len();
+    }
+}
 
 /// The messages in one body.
-pub(super) struct Requests {
-    body: Body,
+pub(super) struct Requests<'a> {
+    body: &'a mut Body,
     kind: MessageDescriptor,
     /// What has arrived beyond the message that is being read.
     rest: Bytes,
@@ -35,9 +52,9 @@ pub(super) struct Requests {
     charge: Charge,
 }
 
-impl Requests {
-    pub fn new(body: Body, kind: MessageDescriptor, charge: Charge) -> Self {
-        Self { body: body.fuse().boxed(), kind, rest: Bytes::new(), charge }
+impl<'a> Requests<'a> {
+    pub fn new(body: &'a mut Body, kind: MessageDescriptor, charge: Charge) -> Self {
+        Self { body, kind, rest: Bytes::new(), charge }
     }
 
     /// The whole body as one message. An empty body is an empty message.
@@ -80,18 +97,6 @@ impl Requests {
             }
             let Some(next) = self.body.next().await else { return Ok((text, charge)) };
             self.rest = next?;
-        }
-    }
-
-    /// Reads and drops what is left of a refused request. Most clients read no answer until they have sent it all,
-    /// and would otherwise see only a broken connection.
-    pub async fn discard(mut self) {
-        const BYTES_MAX: usize = 8 * TEXT_BYTES_MAX;
-        let mut bytes = 0;
-        while bytes < BYTES_MAX
-            && let Some(Ok(chunk)) = self.body.next().await
-        {
-            bytes += chunk.len();
         }
     }
 
@@ -169,11 +174,15 @@ mod tests {
     use super::*;
     use crate::api::budget::Budget;
 
-    fn requests(path: &str, text: &str, chunk_bytes: usize) -> Requests {
+    fn body(text: &str, chunk_bytes: usize) -> Body {
         let chunks: Vec<_> =
             text.as_bytes().chunks(chunk_bytes).map(Bytes::copy_from_slice).collect();
+        stream::iter(chunks).map(Ok).boxed().fuse()
+    }
+
+    fn requests<'a>(path: &str, body: &'a mut Body) -> Requests<'a> {
         let charge = Budget::new(64 << 20).open_account().overdraw(0);
-        Requests::new(stream::iter(chunks).map(Ok).boxed(), describe(path).unwrap().input(), charge)
+        Requests::new(body, describe(path).unwrap().input(), charge)
     }
 
     #[tokio::test]
@@ -181,7 +190,8 @@ mod tests {
         let text = r#" {"ID": 1}{"other": {"a": "}\"}\\"}, "ID": "2"}
             {"ID": -3} "#;
         for chunk_bytes in 1..=text.len() {
-            let mut requests = requests(method::LEASE_KEEP_ALIVE, text, chunk_bytes);
+            let mut body = body(text, chunk_bytes);
+            let mut requests = requests(method::LEASE_KEEP_ALIVE, &mut body);
             for id in [1, 2, -3] {
                 let next = requests.next().await.unwrap().unwrap();
                 assert_eq!(next.chunk(), grpc::encode(&pb::LeaseKeepAliveRequest { id }));
@@ -193,7 +203,8 @@ mod tests {
     #[tokio::test]
     async fn a_request_that_would_swell_is_refused_before_it_is_parsed() {
         let text = format!(r#"{{"success": [{}{{}}]}}"#, "{},".repeat(500_000));
-        let refusal = requests(method::TXN, &text, 1 << 16).only(&HeaderMap::new()).await.err();
+        let refusal =
+            requests(method::TXN, &mut body(&text, 1 << 16)).only(&HeaderMap::new()).await.err();
         assert_eq!(refusal, Some(Refusal::TooManyOps.into()));
     }
 }
