@@ -201,7 +201,7 @@ async fn slow_and_costly_requests_are_logged_with_their_client_and_without_their
     .await;
     client.get("", Some(etcd_client::GetOptions::new().with_all_keys())).await.unwrap();
     let costly = eventually("a line", async || line_with("costly request method=KV.Range")).await;
-    assert_says(&slow, r#"client="127.0.0.1:"#);
+    assert_says(&slow, " at 127.0.0.1:");
     assert_says(&slow, r#"key="slot\\nERROR \\x1b[2J\\xff""#);
     assert_says(&costly, "range=true code=Ok reply_bytes=12000");
 

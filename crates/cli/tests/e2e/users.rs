@@ -1,9 +1,11 @@
 //! Users and roles, through etcdctl, our own commands and plain calls.
 
+use serde_json::json;
 use tidemark_etcd::pb::watch_request::RequestUnion;
 use tidemark_etcd::{Answers, CallError, Client, grpc, method, pb};
 
 use crate::cluster::Cluster;
+use crate::gateway::{Curl, base64};
 use crate::node::Node;
 use crate::program::{TIME_LIMIT, assert_says, etcdctl, eventually, tidemark};
 use crate::tls::Certificates;
@@ -282,4 +284,37 @@ async fn a_certificate_names_its_user_and_the_operators_replaces_a_lost_root_pas
         &run("client", "user grant-role reports root", "").await.unwrap_err(),
         "tidemark-operator",
     );
+}
+
+#[tokio::test]
+async fn a_user_has_the_same_rights_in_json_and_in_locks_and_elections() {
+    let cluster = with_users(1).await;
+    let at = &cluster.nodes[0].client;
+    let anybody = Curl::new(at, "");
+    let log_in = async |name, password| {
+        let reply =
+            anybody.call("auth/authenticate", json!({"name": name, "password": password})).await;
+        Curl::new(at, &format!("-H Authorization:{}", reply["token"].as_str().unwrap()))
+    };
+    let (sales, root) =
+        (log_in("sales", "sales-secret").await, log_in("root", "r00t-secret").await);
+    for (path, field, key) in [
+        ("kv/put", "key", "a"),
+        ("kv/range", "key", "a"),
+        ("lock/lock", "name", "b"),
+        ("lock/unlock", "key", "b/1"),
+        ("election/campaign", "name", "c"),
+        ("election/leader", "name", "c"),
+    ] {
+        let under = |prefix| json!({field: base64(format!("{prefix}/{key}"))});
+        assert_eq!(anybody.post(path, &under("slot")).await.1["error"], NO_USER, "{path}");
+        assert_eq!(sales.post(path, &under("pay")).await.1["error"], DENIED, "{path}");
+        sales.call(path, under("slot")).await;
+    }
+    let observed = sales.post("election/observe", &json!({"name": base64("pay")})).await;
+    assert_eq!(observed.1["error"]["message"], DENIED);
+    assert_eq!(sales.post("maintenance/hashkv", &"").await.0, 403);
+    root.call("maintenance/hashkv", json!({})).await;
+    let role = root.call("auth/role/get", json!({"role": "seller"})).await;
+    assert_eq!(role["perm"][1]["permType"], "READWRITE");
 }

@@ -44,14 +44,8 @@ impl Budget {
         Arc::strong_count(self) - 1
     }
 
-    #[cfg(test)]
     pub(super) fn open_account(self: &Arc<Self>) -> Arc<Account> {
-        self.open_account_for(String::new())
-    }
-
-    pub(super) fn open_account_for(self: &Arc<Self>, client: String) -> Arc<Account> {
         Arc::new(Account {
-            client,
             budget: Arc::clone(self),
             held_bytes: 0.into(),
             unreleased_bytes: 0.into(),
@@ -65,8 +59,6 @@ impl Budget {
 
 /// What one connection holds.
 pub(super) struct Account {
-    /// The client, as the log names it.
-    pub client: String,
     budget: Arc<Budget>,
     held_bytes: AtomicUsize,
     /// What it held at the last check for hoarding, less what it has released since.
@@ -179,7 +171,7 @@ impl Charge {
 
     /// Gives back some of this charge.
     pub(super) fn release(&mut self, bytes: usize) {
-        let Account { budget, held_bytes, unreleased_bytes, .. } = &*self.account;
+        let Account { budget, held_bytes, unreleased_bytes } = &*self.account;
         self.bytes -= bytes;
         held_bytes.fetch_sub(bytes, Relaxed);
         budget.held_bytes.fetch_sub(bytes, Relaxed);

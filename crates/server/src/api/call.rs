@@ -76,7 +76,7 @@ pub(super) struct Call {
 /// The means to answer a call.
 pub(super) struct Responder {
     respond: Unanswered,
-    requester: Requester,
+    pub requester: Requester,
     pub charge: Charge,
     pub method: MethodId,
     /// Only a detached call has one.
@@ -237,9 +237,9 @@ impl Call {
 
     /// Answers a call that may have changed something, and so can no longer be refused.
     pub(super) fn answer(self, reply: &impl Message) {
-        let Responder { mut respond, mut charge, stopwatch, .. } = self.responder;
+        let Responder { mut respond, mut charge, stopwatch, requester, .. } = self.responder;
         if let Some(stopwatch) = stopwatch {
-            stopwatch.stop(None, charge.account());
+            stopwatch.stop(None, &requester);
         }
         charge.overdraw(reply.encoded_len());
         let Some(mut stream) = respond.begin_answer() else { return };
@@ -311,7 +311,7 @@ impl Responder {
     pub(super) fn fail(mut self, why: &Failure, metrics: &Metrics) {
         metrics.failure(Cause::of(why));
         match self.stopwatch {
-            Some(stopwatch) => stopwatch.stop(Some(why), self.charge.account()),
+            Some(stopwatch) => stopwatch.stop(Some(why), &self.requester),
             None => metrics.calls.failed(self.method, why),
         }
         audit::note_failure(&self.requester, self.method, why);
@@ -421,7 +421,7 @@ impl Replies {
         }
         let status = outcome.as_ref().map_or_else(status, |()| Status::OK);
         if let Some(stopwatch) = self.stopwatch {
-            stopwatch.stop(outcome.as_ref().err(), &self.account);
+            stopwatch.stop(outcome.as_ref().err(), &self.requester);
         }
         let _ = self.stream.send_trailers(trailers(&status));
     }

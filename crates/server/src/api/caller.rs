@@ -101,7 +101,7 @@ impl Caller {
         }
         let answered = Answered {
             method,
-            client: &responder.charge.account().client,
+            client: &responder.requester,
             subject: &subject,
             took,
             is_costly: reserved.is_some(),

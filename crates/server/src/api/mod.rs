@@ -215,7 +215,7 @@ impl Acceptor {
         let dispatcher = Arc::new(Dispatcher {
             credentials: Credentials::new(requester),
             service: Arc::clone(&self.service),
-            account: self.service.budget.open_account_for(from.to_string()),
+            account: self.service.budget.open_account(),
         });
         let (gateway, stream) = (self.gateway.clone(), (stream, unread));
         // A connection is served until it ends, or is displaced before its first call.

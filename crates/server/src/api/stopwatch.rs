@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use tidemark_core::Failure;
 
-use super::budget::Account;
+use super::requester::Requester;
 use crate::observe::calls::{CallKind, MethodId};
 use crate::observe::metrics::Metrics;
 use crate::observe::slow_log::{Answered, Subject};
@@ -22,7 +22,7 @@ impl Stopwatch {
         Self { metrics: Arc::clone(metrics), method, began: Instant::now() }
     }
 
-    pub fn stop(self, failure: Option<&Failure>, Account { client, .. }: &Account) {
+    pub fn stop(self, failure: Option<&Failure>, client: &Requester) {
         let (Self { metrics, method, began }, now) = (self, Instant::now());
         let (took, subject) = (now - began, &Subject::NONE);
         match failure {

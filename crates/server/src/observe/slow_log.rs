@@ -2,6 +2,7 @@
 //!
 //! A line has the beginning of the request's first key, with all but printable ASCII escaped. It never has a value.
 
+use std::fmt::Display;
 use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::counter::Counter;
@@ -76,7 +77,8 @@ impl Subject {
 /// A request that has been answered.
 pub(crate) struct Answered<'a> {
     pub method: MethodId,
-    pub client: &'a str,
+    /// It must escape any name that the client has chosen.
+    pub client: &'a dyn Display,
     pub subject: &'a Subject,
     pub took: Duration,
     pub is_costly: bool,
@@ -129,7 +131,7 @@ fn write(limit: &LogLimit, what: &str, answered: &Answered<'_>, now: Instant) {
     let Answered { method, client, subject, took, failure, reply_bytes, .. } = *answered;
     tracing::info!(
         %method,
-        client,
+        %client,
         took_ms = took.as_micros() as f64 / 1e3,
         key = subject.key_as_text(),
         range = subject.is_range.then_some(true),
