@@ -24,7 +24,7 @@ async fn metrics_pass_promtool_and_show_the_work_done() {
     cluster.write(30, 300).await;
     cluster.assert_nothing_is_lost().await;
     let leader = &cluster.nodes[cluster.leader().await];
-    leader.connect().await.user_list().await.unwrap_err();
+    leader.connect().await.put("", "", None).await.unwrap_err();
     let last = cluster.acknowledged["key/000029"].0 as f64;
     let metrics = eventually("the tidemark to rise", async || {
         let (_, metrics) = leader.get("/metrics").await.unwrap();
