@@ -43,6 +43,8 @@ const COSTLY_CALLS_MAX: usize = 2;
 const ATTEMPTS_MAX: u8 = 7;
 /// The memory that an open call takes in addition to its request.
 const CALL_OVERHEAD_BYTES: usize = 2 << 10;
+/// Renewals of leases count as this connection, so that they never wait behind their own client's writes.
+const URGENT_CONNECTION: u64 = u64::MAX - 1;
 
 /// What the host keeps of a call in order to answer it.
 pub trait Client {
@@ -211,6 +213,7 @@ impl<C: Client> Admission<C> {
 
     pub fn receive(&mut self, call: NewCall<C>) {
         let NewCall { client, connection, operation, allowance, timeout_ticks } = call;
+        let connection = if operation.is_urgent() { URGENT_CONNECTION } else { connection };
         let request_bytes = operation.request_bytes();
         let wide_units = if operation.is_wide() { WIDE_UNITS } else { 0 };
         let kind = if operation.is_read() { Kind::Read } else { Kind::Write };

@@ -475,3 +475,13 @@ fn calls_that_hang_on_the_disk_keep_nothing_but_their_memory() {
     assert!(admission.calls.is_empty() && admission.connections.is_empty());
     assert_eq!((admission.routed_writes, admission.routed_write_units), (0, 0));
 }
+
+#[test]
+fn a_renewal_passes_its_own_connections_writes_while_those_wait_for_room() {
+    let mut admission = Admission::new(Limits { open_writes_max: 2, ..LIMITS });
+    send(&mut admission, 1, &write(0).operation, 2 * SHARE);
+    assert_eq!(attempts(&mut admission).len(), 2);
+    let renew = tidemark_kv::Command::Renew(tidemark_kv::lease::Renew { ids: vec![7] });
+    send(&mut admission, 1, &Operation::of(tidemark_kv::Request::Command(renew)), 1);
+    assert!(matches!(&attempts(&mut admission)[..], [only] if only.operation.is_urgent()));
+}

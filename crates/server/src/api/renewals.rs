@@ -19,8 +19,6 @@ use super::backend::Backend;
 use super::call::shutting_down;
 use super::requester::Requester;
 
-/// Renewals count as a connection of their own, whose share no other call can use up.
-const CONNECTION: u64 = u64::MAX - 1;
 const BATCHES_OPEN_MAX: usize = 16;
 /// A node sends one batch in this time at most, which makes 64,000 renewals a second.
 const BATCH_INTERVAL: Duration = Duration::from_millis(4);
@@ -107,7 +105,7 @@ async fn send_by_principal(backend: &Backend, batch: Vec<Renewal>) {
 fn send_as(backend: &Backend, principal: Principal, mut batch: Vec<Renewal>) -> BoxFuture<'_, ()> {
     Box::pin(async move {
         let (ids, requester) =
-            (batch.iter().map(|it| it.0).collect(), Requester::new(principal, CONNECTION, None));
+            (batch.iter().map(|it| it.0).collect(), Requester::new(principal, Backend::itself().connection(), None));
         match backend.command(&requester, Command::Renew(Renew { ids })).await {
             Ok((Renewed { ttls }, revision)) => {
                 batch
