@@ -74,7 +74,7 @@ pub mod watch;
 pub mod watchdog;
 mod writes;
 
-pub use self::admission::{Client, NewCall, WriteRoom};
+pub use self::admission::{Client, NewCall, Room};
 pub use self::boot::{LogDirectory, Storage, examine_log};
 pub use self::call::{
     Allowance, Answer, CALL_TICKS_MAX, CallHandle, ChoreId, Operation, Origin, Reply,

@@ -201,7 +201,8 @@ impl Driver {
             }
         });
         self.answers.deliver(answers);
-        self.answers.gate().set_room(self.core.write_room(), self.new_calls.len());
+        self.answers.gates().writes.set_room(self.core.write_room(), self.new_calls.len());
+        self.answers.gates().reads.set_room(self.core.read_room(), self.new_calls.len());
         self.reporter.watch_elections(self.core.replica());
         if self.stop.is_due && !self.core.awaits_calls() {
             return Break(Ok(Exit::Stopped));

@@ -1,16 +1,23 @@
-//! Refuses the writes that an overloaded node has no room for, before they are decoded.
+//! Refuses the calls that an overloaded node has no room for, before they are decoded.
 //!
 //! The core decides, and would refuse them too. But at three times its capacity, the driver would then spend
-//! much of its time on writes that it refuses. So it tells the connections after each round how many may pass.
+//! much of its time on calls that it refuses. So it tells the connections after each round how many may pass.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tidemark_core::WriteRoom;
+use tidemark_core::Room;
 
 const OPEN: usize = usize::MAX;
 
-/// A [`WriteRoom`] that any thread can take from. Here each write counts as one unit.
+/// Writes and reads are shed apart.
+#[derive(Default)]
+pub(crate) struct Gates {
+    pub writes: Gate,
+    pub reads: Gate,
+}
+
+/// A [`Room`] that any thread can take from. Here each call counts as one unit.
 pub(crate) struct Gate {
     units: AtomicUsize,
     reserved_units: AtomicUsize,
@@ -24,7 +31,7 @@ impl Default for Gate {
 
 impl Gate {
     /// Takes the core's room, and the number of calls that have passed and that it has yet to be given.
-    pub fn set_room(&self, room: Option<WriteRoom>, calls_on_their_way: usize) {
+    pub fn set_room(&self, room: Option<Room>, calls_on_their_way: usize) {
         if let Some(room) = room {
             self.reserved_units.store(room.reserved_units, Relaxed);
             self.units.store(room.units.saturating_sub(calls_on_their_way), Relaxed);
@@ -37,12 +44,11 @@ impl Gate {
         self.units.load(Relaxed) == OPEN
     }
 
-    /// Lets a write pass if there is room for it. Its connection has so many other calls open.
+    /// Lets a call pass if there is room for it. Its connection has so many other calls open.
     pub fn admits(&self, other_calls: usize) -> bool {
         let reserved_units = self.reserved_units.load(Relaxed);
         let take = |units| {
-            (units != OPEN && WriteRoom { units, reserved_units }.admits(other_calls))
-                .then(|| units - 1)
+            (units != OPEN && Room { units, reserved_units }.admits(other_calls)).then(|| units - 1)
         };
         matches!(self.units.try_update(Relaxed, Relaxed, take), Ok(_) | Err(OPEN))
     }
@@ -57,7 +63,7 @@ mod tests {
         let gate = Gate::default();
         let passing = |other_calls| (0..100).filter(|_| gate.admits(other_calls)).count();
         assert_eq!(passing(50), 100);
-        gate.set_room(Some(WriteRoom { units: 12, reserved_units: 3 }), 2);
+        gate.set_room(Some(Room { units: 12, reserved_units: 3 }), 2);
         assert_eq!([passing(50), passing(0)], [7, 3]);
         gate.set_room(None, 2);
         assert_eq!(passing(50), 100);

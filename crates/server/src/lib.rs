@@ -8,7 +8,7 @@
 //! - [`config`] holds the flags, and `sizing` derives the bounds of every queue from them.
 //! - [`run()`], `node`, `storage` and `open` start a node and stop it.
 //! - `polling` decides whether the driver looks for work for a moment before it sleeps.
-//! - [`api`] serves clients, and `gate` tells it how many writes an overloaded node has room for.
+//! - [`api`] serves clients, and `gate` tells it how many calls an overloaded node has room for.
 //! - [`peer`] connects the members to each other, and transfers the state between them.
 //! - [`net`] has what those two share: listening sockets, TLS and limits on connections. `moving` moves
 //!   their connections between threads.

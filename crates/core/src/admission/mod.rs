@@ -4,6 +4,7 @@
 //! connection has used them all, so that a greedy client slows only itself. It then needs room on the
 //! node. A write that finds too many others under way waits for its connection's turn, for as long as there
 //! is memory for it. But a node that is [overloaded](overload) refuses it, which costs the leader nothing.
+//! A node that is [flooded with reads](read_flood) likewise refuses those that it cannot serve soon.
 //!
 //! Every call is first attempted with a small [`Allowance`]. One that turns out to need a long scan or
 //! a large reply comes back unapplied, and is attempted again as a *costly* call. A connection has only
@@ -14,6 +15,7 @@
 //! the disk keeps only its memory: the node may still be able to pass new calls on to the leader.
 
 mod overload;
+mod read_flood;
 mod schedule;
 #[cfg(test)]
 mod tests;
@@ -27,8 +29,9 @@ use tidemark_kv::{Cancellation, Refusal};
 use tidemark_log::{Index, Term};
 use tidemark_mutant::mutant;
 
-pub use self::overload::WriteRoom;
+pub use self::overload::Room;
 use self::overload::{Start, Success, WriteLimit};
+use self::read_flood::ReadLimit;
 use self::schedule::Schedule;
 use crate::call::{Allowance, Answer, CALL_TICKS_MAX, CallHandle, Operation};
 use crate::failure::Failure;
@@ -116,6 +119,11 @@ impl<C> Open<C> {
         self.kind == Kind::Write && self.attempts == 1 && self.may_be_refused()
     }
 
+    /// Likewise for a flood of reads.
+    fn is_ordinary_read(&self) -> bool {
+        self.kind == Kind::Read && self.attempts == 1
+    }
+
     /// The next tick at which time alone changes what [`Admission::tick`] does with this call. It is never
     /// far off, because an entry in the schedule outlives its call.
     fn next_look(&self, now: u64) -> u64 {
@@ -169,6 +177,9 @@ pub(crate) struct Admission<C> {
     /// The units of the ordinary ones among those writes.
     routed_write_units: usize,
     write_limit: WriteLimit,
+    /// How many of the open calls are reads.
+    reads: usize,
+    read_limit: ReadLimit,
     admitted: VecDeque<CallHandle>,
     answered: Vec<(C, Answer)>,
 }
@@ -190,6 +201,8 @@ impl<C: Client> Admission<C> {
             routed_bytes: 0,
             routed_write_units: 0,
             write_limit: WriteLimit::new(),
+            reads: 0,
+            read_limit: ReadLimit::default(),
             admitted: VecDeque::new(),
             answered: Vec::new(),
         }
@@ -207,8 +220,13 @@ impl<C: Client> Admission<C> {
     }
 
     /// The room for writes, if any more would be refused.
-    pub fn write_room(&self) -> Option<WriteRoom> {
+    pub fn write_room(&self) -> Option<Room> {
         self.write_limit.room(self.routed_write_units).filter(|_| self.write_limit.is_shedding())
+    }
+
+    /// The room for reads, if any more would be refused.
+    pub fn read_room(&self) -> Option<Room> {
+        self.read_limit.room()
     }
 
     pub fn receive(&mut self, call: NewCall<C>) {
@@ -233,7 +251,10 @@ impl<C: Client> Admission<C> {
             stage: Stage::Waiting(kind),
             since: self.now,
         });
-        if kind == Kind::Write && self.calls[handle].may_be_refused() {
+        if kind == Kind::Read {
+            self.reads += 1;
+            self.read_limit.note_arrival();
+        } else if self.calls[handle].may_be_refused() {
             self.write_limit.note_arrival();
         }
         self.wait_for(kind, handle);
@@ -281,6 +302,9 @@ impl<C: Client> Admission<C> {
                 }
                 Err(_) => {}
             }
+        }
+        if call.is_ordinary_read() {
+            self.read_limit.note_end(call.units, self.clock.saturating_sub(call.arrived_at));
         }
         let may_repeat = call.attempts < ATTEMPTS_MAX && call.client.is_some();
         let raised = answer.as_ref().err().and_then(|why| raised_allowance(call, why));
@@ -354,6 +378,8 @@ impl<C: Client> Admission<C> {
             self.write_off(handle);
         }
         self.write_limit.tick(self.routed_write_units, awaits_leader);
+        let is_nearly_full = self.is_nearly_full(self.reads * CALL_OVERHEAD_BYTES);
+        self.read_limit.tick(self.clock, awaits_leader || stall.is_some(), is_nearly_full);
         self.admit_line();
     }
 
@@ -382,6 +408,12 @@ impl<C: Client> Admission<C> {
         memory_bytes <= self.limits.open_bytes_max / 2 && !self.write_limit.is_shedding()
     }
 
+    /// Whether calls that take so much are about to be refused. The host may be the first to do that, and
+    /// their backlog would then seem to have stopped growing.
+    fn is_nearly_full(&self, memory_bytes: usize) -> bool {
+        memory_bytes > self.limits.open_bytes_max / 8 * 3
+    }
+
     /// Takes back all that a hung call holds, except for its memory.
     ///
     /// A leader's state hangs under ten writes, and it hands over. If those writes still counted, they
@@ -393,6 +425,8 @@ impl<C: Client> Admission<C> {
         self.routed_writes -= usize::from(call.kind == Kind::Write);
         if call.is_ordinary_write() {
             self.routed_write_units -= call.units;
+        } else if call.is_ordinary_read() {
+            self.read_limit.note_end(call.units, Duration::ZERO);
         }
         let (connection, kind) = (call.connection, call.kind);
         self.admit_waiting(connection, kind);
@@ -503,6 +537,8 @@ impl<C: Client> Admission<C> {
         self.routed_writes += usize::from(call.kind == Kind::Write);
         if call.is_ordinary_write() {
             self.routed_write_units += call.units;
+        } else if call.is_ordinary_read() {
+            self.read_limit.note_start(call.units);
         }
         self.routed_bytes += call.request_bytes;
         self.admitted.push_back(handle);
@@ -527,11 +563,15 @@ impl<C: Client> Admission<C> {
             _ => (8, 8),
         };
         let own_units = if self.write_limit.is_shedding() { others } else { 0 };
+        let has_place = match call.kind {
+            Kind::Read => self.read_room().is_none_or(|room| room.admits(others)),
+            _ => self.has_place(own_units),
+        };
         !call.may_be_refused()
             || (memory_bytes <= self.limits.open_bytes_max / 8 * memory_eighths
                 && self.routed_bytes + call.request_bytes
                     <= self.limits.open_request_bytes_max / 8 * request_eighths
-                && (call.kind == Kind::Read || call.attempts > 0 || self.has_place(own_units)))
+                && (call.attempts > 0 || has_place))
     }
 
     /// Answers a call that the router does not have, and gives back what it held of its shares.
@@ -544,6 +584,7 @@ impl<C: Client> Admission<C> {
     fn remove(&mut self, handle: CallHandle) -> Option<C> {
         let call = self.calls.remove(handle);
         self.request_bytes -= call.request_bytes;
+        self.reads -= usize::from(call.kind == Kind::Read);
         call.client
     }
 

@@ -485,3 +485,24 @@ fn a_renewal_passes_its_own_connections_writes_while_those_wait_for_room() {
     send(&mut admission, 1, &Operation::of(tidemark_kv::Request::Command(renew)), 1);
     assert!(matches!(&attempts(&mut admission)[..], [only] if only.operation.is_urgent()));
 }
+
+#[test]
+fn a_node_that_is_flooded_with_reads_refuses_those_of_busy_connections_and_no_write() {
+    let Loaded { mut admission, mut routed, .. } = Loaded::new();
+    for tick in 1..=80 {
+        admission.set_clock(Duration::from_millis(25 * tick));
+        for attempt in routed.drain(..routed.len().min(500)) {
+            admission.finish(attempt.handle, success());
+        }
+        admission.tick(false, None);
+        (0..10).for_each(|connection| send(&mut admission, connection, &read(0).operation, 150));
+        routed.extend(attempts(&mut admission));
+    }
+    assert!(failures(&mut admission).contains(&Failure::Overloaded));
+    assert!(admission.calls.len() < 2000, "{} reads are open", admission.calls.len());
+    assert_eq!(admission.reads, admission.calls.len());
+    assert!(admission.read_room().is_some() && admission.write_room().is_none());
+    send(&mut admission, 9, &write(0).operation, 1);
+    send(&mut admission, 10, &read(0).operation, 1);
+    assert_eq!(attempts(&mut admission).len(), 2);
+}

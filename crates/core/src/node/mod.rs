@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidemark_log::Index;
 use tidemark_replica::{Action, Config, Replica, Waiting, WatchLimit, WatchRefusal};
 
-use crate::admission::{Admission, Client, WriteRoom};
+use crate::admission::{Admission, Client, Room};
 use crate::boot::{self, Storage};
 use crate::call::Answer;
 use crate::chores::{Chore, Chores, Moment};
@@ -226,8 +226,13 @@ impl<C: Client> Core<C> {
     }
 
     /// The room for writes, if the node is overloaded. The host may refuse further ones without decoding them.
-    pub fn write_room(&self) -> Option<WriteRoom> {
+    pub fn write_room(&self) -> Option<Room> {
         self.admission.write_room()
+    }
+
+    /// Likewise for reads.
+    pub fn read_room(&self) -> Option<Room> {
+        self.admission.read_room()
     }
 
     /// The replica, for status reports, for the addresses of peers, and for the simulator's checks.

@@ -25,7 +25,7 @@ use tidemark_core::Answer;
 use tokio::runtime::Handle;
 
 use super::caller::Caller;
-use crate::gate::Gate;
+use crate::gate::Gates;
 use crate::moving::{self, Place, RecentPeak};
 use crate::observe::metrics::Metrics;
 use crate::observe::shared_status::SharedStatus;
@@ -155,8 +155,8 @@ impl Answers {
         Ok(())
     }
 
-    pub fn gate(&self) -> &Gate {
-        &self.sink.0.gate
+    pub fn gates(&self) -> &Gates {
+        &self.sink.0.gates
     }
 
     /// Queues the answers of one round on their connections.

@@ -9,12 +9,12 @@ use tidemark_etcd::pb::ResponseHeader;
 use tidemark_replica::{Membership, Replica, Waiting};
 use tokio::sync::Notify;
 
-use crate::gate::Gate;
+use crate::gate::Gates;
 
 /// Holds the latest status. Reading it waits neither for the driver nor for other nodes.
 #[derive(Default)]
 pub(crate) struct SharedStatus {
-    pub gate: Gate,
+    pub gates: Gates,
     status: Mutex<Status>,
     // Every reply carries these three fields of the status, so they can be read without the lock.
     cluster_id: AtomicU64,

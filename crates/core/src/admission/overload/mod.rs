@@ -23,11 +23,11 @@ use tidemark_log::{Index, Term};
 use tidemark_replica::ELECTION_TICKS;
 
 /// The limit is adjusted at the first tick after this long, if a write has been served meanwhile.
-const PERIOD: Duration = Duration::from_millis(45);
+pub(super) const PERIOD: Duration = Duration::from_millis(45);
 /// A node sheds once it has been behind in so many periods in a row. That outlasts a burst of 100 ms.
-const PERIODS_BEHIND: u32 = 4;
+pub(super) const PERIODS_BEHIND: u32 = 4;
 /// It is behind if it serves less than this share of what arrives.
-const KEEPING_UP_SHARE: f64 = 0.95;
+pub(super) const KEEPING_UP_SHARE: f64 = 0.95;
 /// Once writes queue for this long, it is behind unless it serves so many times what arrives.
 const LONG_QUEUE: Duration = Duration::from_millis(500);
 const CATCHING_UP_SHARE: f64 = 1.05;
@@ -35,15 +35,15 @@ const CATCHING_UP_SHARE: f64 = 1.05;
 const GROWTH_FACTOR: f64 = 1.3;
 /// It waits for such a queue unless there is a *surge*: it is offered so many times the most that it has
 /// served lately, and has fallen behind by so many writes. A lesser load is held up by something that may pass.
-const SURGE_FACTOR: f64 = 1.1;
+pub(super) const SURGE_FACTOR: f64 = 1.1;
 const SURGE_WRITES_MIN: usize = 512;
-const PEAK_MEMORY: Duration = Duration::from_mins(1);
+pub(super) const PEAK_MEMORY: Duration = Duration::from_mins(1);
 /// A node also sheds while none of its writes has been served for so long, although it has a leader.
 const STALL_TICKS: u64 = 8 * ELECTION_TICKS;
 
 /// A node does not begin to shed so soon after it has awaited a leader, because a new one starts slowly,
 /// and a slow one is better [replaced](crate::slow_leader) than spared.
-const GRACE: Duration = Duration::from_secs(2);
+pub(super) const GRACE: Duration = Duration::from_secs(2);
 /// That holds only until its writes have queued for this long under one leader.
 const GRACE_MAX: Duration = Duration::from_millis(3600);
 /// Nor does it hold for a surge of this factor, which is more than the lost leader's clients can add.
@@ -68,17 +68,23 @@ const UNREACHED_SHARE: f64 = 0.75;
 /// A probe is given up after this, so that one slow write cannot keep out all others.
 const PROBE_ROUND_TRIPS_MAX: u32 = 6;
 
-/// How many more units of writes a node that sheds would admit.
+/// How many more units of writes, or of reads, a node that sheds would admit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct WriteRoom {
+pub struct Room {
     /// The room for a connection that has nothing open.
     pub units: usize,
     /// A connection has less by what it has open, up to this much, so that busy ones cannot starve it.
     pub reserved_units: usize,
 }
 
-impl WriteRoom {
-    /// Whether there is room for a write of a connection that has so many units open.
+impl Room {
+    /// What a limit leaves beside so many open units. Quiet connections may exceed it by a quarter.
+    pub(super) fn under(limit: usize, open_units: usize) -> Self {
+        let reserved_units = limit / 4;
+        Self { units: (limit + reserved_units).saturating_sub(open_units), reserved_units }
+    }
+
+    /// Whether there is room for a call of a connection that has so many units open.
     pub fn admits(self, own_units: usize) -> bool {
         self.units > own_units.min(self.reserved_units)
     }
@@ -299,17 +305,13 @@ impl WriteLimit {
     }
 
     /// The room beside so many open units, or `None` if there is no limit.
-    pub fn room(&self, open_units: usize) -> Option<WriteRoom> {
+    pub fn room(&self, open_units: usize) -> Option<Room> {
         let limit = match self.limit {
             _ if self.is_stalled() => UNITS_MIN as usize,
             Some(Limit { is_probing: true, .. }) => 1,
             limit => limit?.units as usize,
         };
-        let reserved_units = limit / 4;
-        Some(WriteRoom {
-            units: (limit + reserved_units).saturating_sub(open_units),
-            reserved_units,
-        })
+        Some(Room::under(limit, open_units))
     }
 
     /// A write has arrived, whether or not it will be admitted.

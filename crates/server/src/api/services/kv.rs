@@ -16,6 +16,7 @@ use tidemark_kv::{Command, Request};
 use crate::api::call::{Call, FRAME_BYTES_MAX};
 use crate::api::decode;
 use crate::api::service::Service;
+use crate::gate::{Gate, Gates};
 
 // `skip` is off by default, because etcd's clients expect a true count. With it, `etcdctl` got a
 // page of ten keys among a million in 21 to 25 ms, against 326 to 347 ms. Send it with each page
@@ -32,6 +33,7 @@ type Decode = fn(Bytes) -> Result<Request, Failure>;
 pub(in crate::api) struct Kv {
     decode: Decode,
     writes: fn(&[u8]) -> bool,
+    is_command: bool,
     timeout: Option<Duration>,
 }
 
@@ -62,6 +64,10 @@ pub(in crate::api) fn method(head: &Parts) -> Result<Option<Kv>, Failure> {
     Ok(Some(Kv {
         decode,
         writes,
+        is_command: !matches!(
+            head.uri.path(),
+            method::PUT | method::TXN | method::RANGE | method::DELETE_RANGE
+        ),
         timeout: head.headers.get("grpc-timeout").and_then(parse_timeout),
     }))
 }
@@ -125,6 +131,14 @@ impl Kv {
         (self.decode)(Bytes::copy_from_slice(&bytes))
     }
 
+    /// The gate that a request must pass, while the node sheds any calls. Commands are left to the core.
+    fn gate_for<'a>(&self, request: &[u8], gates: &'a Gates) -> Option<&'a Gate> {
+        if self.is_command || (gates.writes.is_open() && gates.reads.is_open()) {
+            return None;
+        }
+        Some(if (self.writes)(request) { &gates.writes } else { &gates.reads })
+    }
+
     /// Takes a call whose request has arrived, or has failed to.
     pub(in crate::api) fn serve(
         self,
@@ -132,11 +146,9 @@ impl Kv {
         call: Call,
         request: Result<Bytes, Failure>,
     ) {
-        let gate = &service.backend.status.gate;
-        if !gate.is_open()
-            && request.as_deref().is_ok_and(self.writes)
-            && !gate.admits(call.other_calls())
-        {
+        let gate =
+            request.as_ref().ok().and_then(|it| self.gate_for(it, &service.backend.status.gates));
+        if gate.is_some_and(|gate| !gate.admits(call.other_calls())) {
             return call.fail(&Failure::Overloaded, &service.metrics);
         }
         let is_large = request.as_ref().is_ok_and(|bytes| bytes.len() > QUICK_TXN_BYTES_MAX);
