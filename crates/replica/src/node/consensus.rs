@@ -75,6 +75,10 @@ pub(crate) struct Consensus {
     nonce: u64,
     /// This node's proposals that have yet to be stored, each with its hash.
     proposed: Vec<(Position, u64)>,
+    /// The shared entries of raft-rs's first unsent messages, one for each.
+    shared: Vec<SharedEntries>,
+    /// The last list among those. A leader's log only grows, so it holds until this node is elected again.
+    latest_shared: SharedEntries,
 }
 
 impl Consensus {
@@ -102,7 +106,13 @@ impl Consensus {
         raft.enable_group_commit(true);
         raft.term = term.0;
         raft.vote = vote.unwrap_or(INVALID_ID);
-        Self { raft, nonce, proposed: Vec::new() }
+        Self {
+            raft,
+            nonce,
+            proposed: Vec::new(),
+            shared: Vec::new(),
+            latest_shared: SharedEntries::default(),
+        }
     }
 
     // Terms, roles and elections.
@@ -219,8 +229,16 @@ impl Consensus {
         // of membership. Ours are not in a form that it knows, so there is nothing to find.
         self.raft.raft_log.applied = self.raft.raft_log.committed;
         let was_leader = self.role() == RaftRole::Leader;
-        self.raft.step(message).expect("only a proposal can be refused, and none is stepped");
+        let is_acknowledgement = message.msg_type == MessageType::MsgAppendResponse;
+        let step = |this: &mut Self| {
+            this.raft.step(message).expect("only a proposal can be refused, and none is stepped");
+        };
+        if was_leader && is_acknowledgement {
+            return self.sharing_entries(step);
+        }
+        step(self);
         if !was_leader && self.role() == RaftRole::Leader {
+            self.latest_shared = SharedEntries::default();
             self.link_first_entry();
         }
     }
@@ -267,8 +285,9 @@ impl Consensus {
     /// Passes on everything that raft-rs wants to send, in order.
     pub fn drain_messages(&mut self, mut send: impl FnMut(Outgoing)) {
         let mut messages = std::mem::take(&mut self.raft.msgs);
-        let mut latest = SharedEntries::default();
+        let mut all_shared = std::mem::take(&mut self.shared).into_iter();
         for mut message in messages.drain(..) {
+            let shared = all_shared.next().unwrap_or_default();
             match message.msg_type {
                 MessageType::MsgAppendResponse if !message.reject && message.index > 0 => {
                     if message.term == self.raft.term {
@@ -283,8 +302,6 @@ impl Consensus {
                 }
                 _ => {}
             }
-            let shared =
-                latest.split_from(&mut message, |from, through| self.log().recent(from, through));
             send(Outgoing::Message(message, shared));
         }
         // The allocation is used again.
@@ -492,18 +509,28 @@ impl Consensus {
     }
 
     /// Sends appends until the follower has been sent the whole log, or may be sent no more.
-    ///
-    /// Their entries are [shared](SharedEntries), so [`Self::drain_messages`] must come before the log changes.
     pub fn send_all_that_fits(&mut self, follower: DiskId) {
-        self.raft.mut_store().shows_ends_only = true;
         let next = |this: &Self| this.progress(follower).map(|progress| progress.next);
-        while let Some(before) = next(self).filter(|next| *next < self.next_index()) {
-            self.send_append(follower);
-            if next(self) == Some(before) {
-                break;
+        self.sharing_entries(|this| {
+            while let Some(before) = next(this).filter(|next| *next < this.next_index()) {
+                this.send_append(follower);
+                if next(this) == Some(before) {
+                    break;
+                }
             }
-        }
+        });
+    }
+
+    /// Runs `send`, whose appends then [share](SharedEntries) their entries.
+    fn sharing_entries(&mut self, send: impl FnOnce(&mut Self)) {
+        self.raft.mut_store().shows_ends_only = true;
+        send(self);
         self.raft.mut_store().shows_ends_only = false;
+        let Raft { r, msgs, .. } = &mut self.raft;
+        for message in &mut msgs[self.shared.len()..] {
+            let recent = |from, through| r.raft_log.store.recent(from, through);
+            self.shared.push(self.latest_shared.split_from(message, recent));
+        }
     }
 
     /// Sends one append with entries that were read back from the log, which the follower needs next.

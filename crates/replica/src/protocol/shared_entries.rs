@@ -43,7 +43,7 @@ impl SharedEntries {
         let skipped = self.entries().len().checked_sub(count);
         Self {
             list: self.list.clone(),
-            skipped: skipped.expect("they were in memory earlier in this poll"),
+            skipped: skipped.expect("raft-rs has just been shown their ends"),
         }
     }
 
