@@ -221,7 +221,11 @@ impl<C: Client> Admission<C> {
 
     /// The room for writes, if any more would be refused.
     pub fn write_room(&self) -> Option<Room> {
-        self.write_limit.room(self.routed_write_units).filter(|_| self.write_limit.is_shedding())
+        let room = self.write_limit.room(self.routed_write_units);
+        let room = room.filter(|_| self.write_limit.is_shedding())?;
+        let places_max = self.limits.open_writes_max;
+        let places = Room::under(places_max - places_max / 5, self.routed_writes);
+        Some(if places.units < room.units { places } else { room })
     }
 
     /// The room for reads, if any more would be refused.
@@ -377,6 +381,9 @@ impl<C: Client> Admission<C> {
         for handle in hung_calls {
             self.write_off(handle);
         }
+        if !self.line.is_empty() && self.is_nearly_full(self.memory_bytes()) {
+            self.write_limit.note_full();
+        }
         self.write_limit.tick(self.routed_write_units, awaits_leader);
         let is_nearly_full = self.is_nearly_full(self.reads * CALL_OVERHEAD_BYTES);
         self.read_limit.tick(self.clock, awaits_leader || stall.is_some(), is_nearly_full);
@@ -402,10 +409,14 @@ impl<C: Client> Admission<C> {
             && self.write_limit.room(self.routed_write_units).is_none_or(|it| it.admits(own_units))
     }
 
+    /// The memory that all open calls take.
+    fn memory_bytes(&self) -> usize {
+        self.request_bytes + self.calls.len() * CALL_OVERHEAD_BYTES
+    }
+
     /// Half of the memory is left for reads, and the host holds more for each call than is counted here.
     fn may_writes_wait(&self) -> bool {
-        let memory_bytes = self.request_bytes + self.calls.len() * CALL_OVERHEAD_BYTES;
-        memory_bytes <= self.limits.open_bytes_max / 2 && !self.write_limit.is_shedding()
+        self.memory_bytes() <= self.limits.open_bytes_max / 2 && !self.write_limit.is_shedding()
     }
 
     /// Whether calls that take so much are about to be refused. The host may be the first to do that, and
@@ -541,6 +552,9 @@ impl<C: Client> Admission<C> {
             self.read_limit.note_start(call.units);
         }
         self.routed_bytes += call.request_bytes;
+        if 4 * self.routed_writes >= 3 * self.limits.open_writes_max {
+            self.write_limit.note_reached();
+        }
         self.admitted.push_back(handle);
     }
 

@@ -506,3 +506,29 @@ fn a_node_that_is_flooded_with_reads_refuses_those_of_busy_connections_and_no_wr
     send(&mut admission, 10, &read(0).operation, 1);
     assert_eq!(attempts(&mut admission).len(), 2);
 }
+
+/// Its writes queue for less than their allowance, so its limit rises beyond its places for them.
+#[test]
+fn a_node_goes_on_shedding_while_a_flood_fills_its_places() {
+    let mut node = Loaded::new();
+    (0..40).for_each(|_| drop(node.tick(Some(Term(0)), 9000, 1000)));
+    (0..200).for_each(|_| drop(node.tick(Some(Term(0)), 9000, 3072)));
+    for _ in 0..200 {
+        node.tick(Some(Term(0)), 9000, 3072);
+        assert!(
+            node.admission.write_room().is_some_and(|it| it.units <= FULL_SIZE.open_writes_max)
+        );
+        assert_eq!(node.admission.calls.len(), node.admission.routed, "writes wait");
+    }
+}
+
+/// The host has memory for 26,000 calls, and refuses the rest before they arrive here.
+#[test]
+fn a_node_sheds_although_its_host_keeps_the_backlog_from_growing() {
+    let mut node = Loaded::new();
+    (0..100).for_each(|_| assert_eq!(node.tick(Some(Term(0)), 2500, 2500), []));
+    for _ in 0..100 {
+        node.tick(Some(Term(0)), 2500.min(26_000 - node.admission.calls.len()), 2000);
+    }
+    assert!(node.admission.write_room().is_some());
+}

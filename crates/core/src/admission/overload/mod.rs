@@ -134,7 +134,7 @@ struct Period {
     /// The entries that the whole cluster has committed.
     entries: u64,
     open_units_max: usize,
-    /// Whether a write was refused because no more could wait.
+    /// Whether hardly any more writes could wait.
     was_full: bool,
     /// The time from a write's arrival to its success. The next two begin when it is routed.
     latency: Mean,
@@ -319,9 +319,19 @@ impl WriteLimit {
         self.period.arrived += 1;
     }
 
-    /// A write has been refused because no more can wait. The queue then stops growing, but not for the better.
+    /// Hardly any more writes can wait. The queue then stops growing, but not for the better.
     pub fn note_full(&mut self) {
         self.period.was_full = true;
+    }
+
+    /// The fixed bound on the writes under way is nearly reached, which counts as reaching the limit.
+    ///
+    /// A leader's own writes are quick, so its limit rises beyond that bound. If it were then lifted for never being
+    /// reached, a flood would queue there for most of a second.
+    pub fn note_reached(&mut self) {
+        if let Some(limit) = &mut self.limit {
+            limit.reached_at = self.clock;
+        }
     }
 
     /// A write is given to the router, beside so many units of others.
@@ -497,8 +507,11 @@ impl WriteLimit {
             limit.reached_at = self.clock;
         }
         let entries = self.recent.entries / self.recent.seconds * self.interval().as_secs_f64();
-        // A node that sees little of a queue has nothing to learn from draining it.
-        let stride = (entries as u64).checked_next_power_of_two().filter(|_| used > 0.25);
+        // A node that sees little of a queue has nothing to learn from draining it. But one lucky write must
+        // not excuse it, since the others learn nothing unless all drain.
+        let mean = period.latency.get().unwrap_or_default();
+        let has_queue = mean > self.usual.get() + self.allowance() / 4;
+        let stride = (entries as u64).checked_next_power_of_two().filter(|_| has_queue);
         limit.probe_stride = stride.unwrap_or(u64::MAX);
         self.limit = Some(limit);
     }
