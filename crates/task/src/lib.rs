@@ -21,6 +21,7 @@ mod affinity;
 mod limit;
 pub mod messages;
 pub mod output;
+mod sleeps;
 mod time_slice;
 
 use std::collections::VecDeque;
@@ -33,6 +34,7 @@ use parking_lot::{Condvar, Mutex};
 
 pub use self::affinity::keep_off_disk_interrupts;
 pub use self::limit::{exit_if_it_aborts, is_refusal, refusal, require_threads};
+pub use self::sleeps::Sleeps;
 pub use self::time_slice::prefer_short_time_slices;
 
 /// The owner's handle on a background thread that takes messages of type `M`.

@@ -17,6 +17,7 @@ use tidemark_core::{
 };
 use tidemark_kv::{Cost, Draft, Prefetched};
 use tidemark_store::Store;
+use tidemark_task::Sleeps;
 
 use crate::mailbox::Mailbox;
 use crate::workers::pool::{Pool, SLOW, Standby, Work};
@@ -180,10 +181,12 @@ impl Work for Prefetcher {
     const POLLS: bool = true;
 
     fn run(&self, mut evaluation: Self::Job, _: &dyn Fn(usize)) -> Option<Self::Output> {
-        let mut began = Instant::now();
+        let (mut began, sleeps) = (Instant::now(), Sleeps::so_far());
+        // A thread that was only preempted must not split its batch. Short batches take more threads and more of
+        // the driver's time, just when cores are scarce.
         let was_slow = || {
             let now = Instant::now();
-            now - std::mem::replace(&mut began, now) > SLOW
+            now - std::mem::replace(&mut began, now) > SLOW && sleeps.may_have_grown()
         };
         let prefetched = evaluation.prefetch(&self.store.view(), was_slow);
         Some((evaluation, prefetched))
