@@ -65,6 +65,8 @@ pub enum Input<'a, C> {
     /// A tick interval has passed. After a pause the host gives one tick, not one for each that
     /// was missed, so that the node hears what has arrived before it takes the leader for dead.
     Tick,
+    /// Whether the host has refused calls for lack of memory since the last tick.
+    CallsRefused(bool),
     /// The process has been frozen for long enough that an operator may have replaced its cluster. This
     /// comes before any input that has arrived meanwhile.
     StoodStill,

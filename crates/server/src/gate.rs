@@ -3,8 +3,8 @@
 //! The core decides, and would refuse them too. But at three times its capacity, the driver would then spend
 //! much of its time on calls that it refuses. So it tells the connections after each round how many may pass.
 
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use tidemark_core::Room;
 
@@ -15,6 +15,19 @@ const OPEN: usize = usize::MAX;
 pub(crate) struct Gates {
     pub writes: Gate,
     pub reads: Gate,
+    was_full: AtomicBool,
+}
+
+impl Gates {
+    /// A call has been refused for lack of memory, before it came to either gate.
+    pub fn note_full(&self) {
+        self.was_full.store(true, Relaxed);
+    }
+
+    /// Whether that has happened since this was last asked.
+    pub fn take_full(&self) -> bool {
+        self.was_full.swap(false, Relaxed)
+    }
 }
 
 /// A [`Room`] that any thread can take from. Here each call counts as one unit.

@@ -35,7 +35,8 @@ macro_rules! variants {
 
 variants! {
     Input<'_, Caller> {
-        Call, Message, Dialled, Refused, Invited, Connected, Disconnected, Unreachable, MessagesLost,
+        Call, CallsRefused,
+        Message, Dialled, Refused, Invited, Connected, Disconnected, Unreachable, MessagesLost,
         Health, ExtraLogBytes, LogOutweighsState, Clock, TimeOfDay, CpuTime, Tick, StoodStill, StepDown,
         Log, LogRead, LogReadThrottled, LogCorrupt,
         Applied, Hash, ApplyBlocked, SnapshotBlocked, SnapshotSaved, CompactionPressure, StateCorrupt,

@@ -233,6 +233,14 @@ impl<C: Client> Admission<C> {
         self.read_limit.room()
     }
 
+    /// The host has refused calls for lack of memory. That counts towards an overload if a backlog here is why.
+    pub fn note_host_full(&mut self) {
+        self.read_limit.note_full(self.reads);
+        if !self.line.is_empty() {
+            self.write_limit.note_full();
+        }
+    }
+
     pub fn receive(&mut self, call: NewCall<C>) {
         let NewCall { client, connection, operation, allowance, timeout_ticks } = call;
         let connection = if operation.is_urgent() { URGENT_CONNECTION } else { connection };
@@ -381,12 +389,8 @@ impl<C: Client> Admission<C> {
         for handle in hung_calls {
             self.write_off(handle);
         }
-        if !self.line.is_empty() && self.is_nearly_full(self.memory_bytes()) {
-            self.write_limit.note_full();
-        }
         self.write_limit.tick(self.routed_write_units, awaits_leader);
-        let is_nearly_full = self.is_nearly_full(self.reads * CALL_OVERHEAD_BYTES);
-        self.read_limit.tick(self.clock, awaits_leader || stall.is_some(), is_nearly_full);
+        self.read_limit.tick(self.clock, awaits_leader || stall.is_some());
         self.admit_line();
     }
 
@@ -409,20 +413,10 @@ impl<C: Client> Admission<C> {
             && self.write_limit.room(self.routed_write_units).is_none_or(|it| it.admits(own_units))
     }
 
-    /// The memory that all open calls take.
-    fn memory_bytes(&self) -> usize {
-        self.request_bytes + self.calls.len() * CALL_OVERHEAD_BYTES
-    }
-
     /// Half of the memory is left for reads, and the host holds more for each call than is counted here.
     fn may_writes_wait(&self) -> bool {
-        self.memory_bytes() <= self.limits.open_bytes_max / 2 && !self.write_limit.is_shedding()
-    }
-
-    /// Whether calls that take so much are about to be refused. The host may be the first to do that, and
-    /// their backlog would then seem to have stopped growing.
-    fn is_nearly_full(&self, memory_bytes: usize) -> bool {
-        memory_bytes > self.limits.open_bytes_max / 8 * 3
+        let memory_bytes = self.request_bytes + self.calls.len() * CALL_OVERHEAD_BYTES;
+        memory_bytes <= self.limits.open_bytes_max / 2 && !self.write_limit.is_shedding()
     }
 
     /// Takes back all that a hung call holds, except for its memory.
@@ -497,6 +491,8 @@ impl<C: Client> Admission<C> {
         let must_queue = kind == Kind::Write
             && !(is_first_in_line && self.has_place(0))
             && self.may_writes_wait();
+        // While reads are shed, each is admitted or refused at once.
+        let is_shed = kind == Kind::Read && self.read_room().is_some();
         let shares = self.connections.get_mut(&connection)?;
         let costly = &mut shares[Kind::Costly as usize];
         if let Some(handle) = costly.waiting.pop_front_if(|_| costly.used < COSTLY_CALLS_MAX) {
@@ -507,7 +503,7 @@ impl<C: Client> Admission<C> {
         let units = |handle: CallHandle| self.calls[handle].units;
         let fits = |handle: CallHandle| {
             mutant!(UnboundedShare => return true);
-            share.used + units(handle) <= self.limits.share_units
+            is_shed || share.used + units(handle) <= self.limits.share_units
         };
         if let Some(&handle) = share.waiting.front().filter(|it| fits(**it)) {
             if !(must_queue && self.calls[handle].may_be_refused()) {

@@ -36,6 +36,8 @@ struct Period {
     /// The sum of the served reads' latencies.
     latency: Duration,
     open_units_max: usize,
+    /// Whether calls were refused for lack of memory, while many reads were open.
+    was_full: bool,
 }
 
 /// The latest periods, in each of which the node was behind.
@@ -59,6 +61,8 @@ pub(super) struct ReadLimit {
     /// The units of the ordinary reads that the router has.
     open_units: usize,
     usual: Duration,
+    /// When the last period ended that was not quiet.
+    quiet_since: Duration,
     period: Period,
     streak: Streak,
     /// The most reads a second that this node has served, which is forgotten slowly.
@@ -91,9 +95,14 @@ impl ReadLimit {
         self.period.latency += latency;
     }
 
+    /// Calls have been refused for lack of memory, beside so many open reads. Their backlog then stops
+    /// growing, but not for the better.
+    pub fn note_full(&mut self, reads: usize) {
+        self.period.was_full |= reads >= BACKLOG_MIN;
+    }
+
     /// A node that `is_held_up`, by a change of leader or a hung disk, is not overloaded and refuses no more.
-    /// `is_nearly_full` says that reads take so much memory that their backlog cannot grow for much longer.
-    pub fn tick(&mut self, now: Duration, is_held_up: bool, is_nearly_full: bool) {
+    pub fn tick(&mut self, now: Duration, is_held_up: bool) {
         if is_held_up {
             self.limit = None;
             self.grace_ends = now + GRACE;
@@ -104,10 +113,14 @@ impl ReadLimit {
         }
         let next = Period { began: now, open_units_max: self.open_units, ..Period::default() };
         let period = std::mem::replace(&mut self.period, next);
-        if period.open_units_max <= QUIET_UNITS && period.served > 0 {
-            self.usual = period.latency / period.served as u32;
+        if period.open_units_max > QUIET_UNITS {
+            self.quiet_since = now;
         }
-        let is_flooded = self.follow_backlog(&period, length, is_nearly_full);
+        // The last reads of a backlog end in a quiet period too.
+        let is_of_quiet_time = |mean: &Duration| self.quiet_since + *mean <= period.began;
+        let mean = period.latency.checked_div(period.served as u32);
+        self.usual = mean.filter(is_of_quiet_time).unwrap_or(self.usual);
+        let is_flooded = self.follow_backlog(&period, length);
         let target = 2 * self.usual + ALLOWANCE;
         let units = (period.served_units as f64 * target.div_duration_f64(length)) as usize;
         let units = units.max(UNITS_MIN);
@@ -124,10 +137,10 @@ impl ReadLimit {
 
     /// Returns whether the node goes on falling behind, under more reads than it has ever served lately.
     /// A lesser load is held up by something that may pass, and may queue for as long as there is memory.
-    fn follow_backlog(&mut self, period: &Period, length: Duration, is_nearly_full: bool) -> bool {
+    fn follow_backlog(&mut self, period: &Period, length: Duration) -> bool {
         let remembered = self.peak_rate * (-length.div_duration_f64(PEAK_MEMORY)).exp();
         self.peak_rate = remembered.max(period.served as f64 / length.as_secs_f64());
-        if period.served as f64 >= KEEPING_UP_SHARE * period.arrived as f64 && !is_nearly_full {
+        if period.served as f64 >= KEEPING_UP_SHARE * period.arrived as f64 && !period.was_full {
             self.streak = Streak::default();
             return false;
         }
@@ -138,7 +151,7 @@ impl ReadLimit {
         streak.served += period.served;
         let is_surge = streak.arrived >= streak.served + BACKLOG_MIN
             && streak.arrived as f64 > SURGE_FACTOR * self.peak_rate * streak.seconds;
-        streak.periods >= PERIODS_BEHIND && (is_surge || is_nearly_full)
+        streak.periods >= PERIODS_BEHIND && (is_surge || period.was_full)
     }
 }
 
@@ -189,7 +202,10 @@ mod tests {
                 }
                 if self.millis.is_multiple_of(25) {
                     let now = Duration::from_millis(self.millis);
-                    self.limit.tick(now, self.awaits_leader, self.open.len() > 30_000);
+                    if self.open.len() == 40_000 {
+                        self.limit.note_full(40_000);
+                    }
+                    self.limit.tick(now, self.awaits_leader);
                 }
             }
             counts

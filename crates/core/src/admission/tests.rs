@@ -528,7 +528,11 @@ fn a_node_sheds_although_its_host_keeps_the_backlog_from_growing() {
     let mut node = Loaded::new();
     (0..100).for_each(|_| assert_eq!(node.tick(Some(Term(0)), 2500, 2500), []));
     for _ in 0..100 {
-        node.tick(Some(Term(0)), 2500.min(26_000 - node.admission.calls.len()), 2000);
+        let room = 26_000 - node.admission.calls.len();
+        if room < 2500 {
+            node.admission.note_host_full();
+        }
+        node.tick(Some(Term(0)), room.min(2500), 2000);
     }
     assert!(node.admission.write_room().is_some());
 }

@@ -137,6 +137,8 @@ impl<C: Client> Core<C> {
                     self.tick_chores();
                 }
             }
+            Input::CallsRefused(true) => admission.note_host_full(),
+            Input::CallsRefused(false) => {}
             Input::StoodStill => replica.handle_standstill(),
             Input::StepDown => self.departure = Some(Departure::begin(replica, router)),
 

@@ -54,6 +54,9 @@ impl Dispatcher {
             has_leader,
             &self.service.metrics,
         );
+        if call.is_none() {
+            self.service.backend.status.gates.note_full();
+        }
         call.map(|call| self.begin(call, &head, receiving)).is_some()
     }
 

@@ -104,8 +104,10 @@ async fn send_by_principal(backend: &Backend, batch: Vec<Renewal>) {
 /// A request that is denied is split, so that a renewal fails only for its own lease and principal.
 fn send_as(backend: &Backend, principal: Principal, mut batch: Vec<Renewal>) -> BoxFuture<'_, ()> {
     Box::pin(async move {
-        let (ids, requester) =
-            (batch.iter().map(|it| it.0).collect(), Requester::new(principal, Backend::itself().connection(), None));
+        let (ids, requester) = (
+            batch.iter().map(|it| it.0).collect(),
+            Requester::new(principal, Backend::itself().connection(), None),
+        );
         match backend.command(&requester, Command::Renew(Renew { ids })).await {
             Ok((Renewed { ttls }, revision)) => {
                 batch

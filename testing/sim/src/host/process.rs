@@ -364,6 +364,8 @@ impl World {
         process.cpu_time.rounds += u64::from(cpu.rounds_per_second) / 40;
         process.core.handle(Input::CpuTime(process.cpu_time));
         process.core.handle(Input::TimeOfDay(self.machines[process.machine].time_of_day));
+        // This host has no budget of its own for calls.
+        process.core.handle(Input::CallsRefused(false));
         process.core.handle(Input::Tick);
         if let Some((id, since)) = process.open_calls.first_key_value() {
             let in_time = process.ticks <= since + ANSWER_TICKS_MAX;

@@ -134,7 +134,7 @@ struct Period {
     /// The entries that the whole cluster has committed.
     entries: u64,
     open_units_max: usize,
-    /// Whether hardly any more writes could wait.
+    /// Whether a write was refused because no more could wait.
     was_full: bool,
     /// The time from a write's arrival to its success. The next two begin when it is routed.
     latency: Mean,
@@ -319,7 +319,7 @@ impl WriteLimit {
         self.period.arrived += 1;
     }
 
-    /// Hardly any more writes can wait. The queue then stops growing, but not for the better.
+    /// A write has been refused because no more can wait. The queue then stops growing, but not for the better.
     pub fn note_full(&mut self) {
         self.period.was_full = true;
     }
