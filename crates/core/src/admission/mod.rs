@@ -215,7 +215,9 @@ impl<C: Client> Admission<C> {
 
     /// Takes the leader's term, if there is a leader, and the commit index.
     pub fn set_progress(&mut self, leader: Option<Term>, committed: Index) {
-        self.write_limit.set_leader(leader);
+        if self.write_limit.set_leader(leader) {
+            self.read_limit.note_held_up(self.clock);
+        }
         self.write_limit.set_committed(committed);
     }
 
@@ -390,7 +392,10 @@ impl<C: Client> Admission<C> {
             self.write_off(handle);
         }
         self.write_limit.tick(self.routed_write_units, awaits_leader);
-        self.read_limit.tick(self.clock, awaits_leader || stall.is_some());
+        if stall.is_some() {
+            self.read_limit.note_held_up(self.clock);
+        }
+        self.read_limit.tick(self.clock);
         self.admit_line();
     }
 

@@ -101,12 +101,13 @@ impl ReadLimit {
         self.period.was_full |= reads >= BACKLOG_MIN;
     }
 
-    /// A node that `is_held_up`, by a change of leader or a hung disk, is not overloaded and refuses no more.
-    pub fn tick(&mut self, now: Duration, is_held_up: bool) {
-        if is_held_up {
-            self.limit = None;
-            self.grace_ends = now + GRACE;
-        }
+    /// Reads now wait for a leader or a hung disk. That is no overload, so it ends the refusals.
+    pub fn note_held_up(&mut self, now: Duration) {
+        self.limit = None;
+        self.grace_ends = now + GRACE;
+    }
+
+    pub fn tick(&mut self, now: Duration) {
         let length = now.saturating_sub(self.period.began);
         if length < PERIOD || (self.period.served == 0 && self.open_units > QUIET_UNITS) {
             return;
@@ -124,8 +125,11 @@ impl ReadLimit {
         let target = 2 * self.usual + ALLOWANCE;
         let units = (period.served_units as f64 * target.div_duration_f64(length)) as usize;
         let units = units.max(UNITS_MIN);
+        // Calls that are on their way to the core take some of the room, so a flood never quite fills it.
+        let mean_open_units =
+            period.served_units as f64 * mean.unwrap_or_default().div_duration_f64(length);
         self.limit = match self.limit {
-            Some(limit) if period.open_units_max >= limit.units => {
+            Some(limit) if 2.0 * mean_open_units >= limit.units as f64 => {
                 Some(Limit { units: units.midpoint(limit.units), reached_at: now })
             }
             Some(limit) => Some(limit).filter(|it| now < it.reached_at + UNREACHED_MAX),
@@ -205,7 +209,10 @@ mod tests {
                     if self.open.len() == 40_000 {
                         self.limit.note_full(40_000);
                     }
-                    self.limit.tick(now, self.awaits_leader);
+                    if self.awaits_leader {
+                        self.limit.note_held_up(now);
+                    }
+                    self.limit.tick(now);
                 }
             }
             counts

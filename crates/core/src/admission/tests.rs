@@ -536,3 +536,12 @@ fn a_node_sheds_although_its_host_keeps_the_backlog_from_growing() {
     }
     assert!(node.admission.write_room().is_some());
 }
+
+/// A write that has a place takes no longer than usual, so the only queue is that for the places.
+#[test]
+fn a_node_sheds_a_surge_that_waits_only_for_its_places() {
+    let mut node = Loaded::new();
+    (0..100).for_each(|_| drop(node.tick(Some(Term(0)), 1, 1)));
+    (0..20).for_each(|_| drop(node.tick(Some(Term(0)), 9000, 3072)));
+    assert!(node.admission.write_room().is_some());
+}

@@ -136,7 +136,9 @@ struct Period {
     open_units_max: usize,
     /// Whether a write was refused because no more could wait.
     was_full: bool,
-    /// The time from a write's arrival to its success. The next two begin when it is routed.
+    /// The least time from a write's arrival to its success.
+    least_latency: Option<Duration>,
+    /// The mean of that time. The next two begin when it is routed.
     latency: Mean,
     fastest: Option<Duration>,
     undisturbed: Mean,
@@ -247,6 +249,8 @@ pub(super) struct WriteLimit {
     wait: Wait,
     /// Since when even the fastest write of each period has queued for more than the allowance.
     queued_since: Option<Duration>,
+    /// The same, counting the wait for a place at this node too. No limit on the places shortens that.
+    waited_since: Option<Duration>,
     /// For how many ticks writes have been open, and none has been served.
     stalled_ticks: u64,
     committed: Index,
@@ -267,9 +271,11 @@ impl WriteLimit {
 
     /// A change of leader ends the refusals, but not the limit. If every link is too narrow for the load,
     /// all the writes that have waited would otherwise jam the successor's, and it would give way too.
-    pub fn set_leader(&mut self, leader: Option<Term>) {
+    ///
+    /// Returns whether the leader has changed, or is missing.
+    pub fn set_leader(&mut self, leader: Option<Term>) -> bool {
         if std::mem::replace(&mut self.leader, leader) == leader && leader.is_some() {
-            return;
+            return false;
         }
         self.limit =
             self.limit.map(|it| Limit { refuses: false, ..Limit::new(it.units, self.clock) });
@@ -277,7 +283,9 @@ impl WriteLimit {
         self.grace_ends = self.clock + GRACE;
         self.streak = Streak::default();
         self.queued_since = None;
+        self.waited_since = None;
         self.stalled_ticks = 0;
+        true
     }
 
     pub fn has_leader(&self) -> bool {
@@ -355,7 +363,9 @@ impl WriteLimit {
             return;
         }
         let latency = self.clock.saturating_sub(write.start.at);
-        period.latency.add(self.clock.saturating_sub(write.arrived_at));
+        let in_all = self.clock.saturating_sub(write.arrived_at);
+        period.latency.add(in_all);
+        period.least_latency = Some(period.least_latency.map_or(in_all, |it| it.min(in_all)));
         period.fastest = Some(period.fastest.map_or(latency, |it| it.min(latency)));
         let entries = self.committed.0.saturating_sub(write.start.committed.0) as usize;
         let is_quiet = entries * write.units.min(UNDISTURBED_UNITS) <= QUIET_UNITS;
@@ -410,6 +420,7 @@ impl WriteLimit {
         } else if period.open_units_max == 0 {
             self.streak = Streak::default();
             self.queued_since = None;
+            self.waited_since = None;
         }
         let unreached_max = self.interval().mul_f64(UNREACHED_SHARE);
         self.limit.take_if(|limit| self.clock > limit.reached_at + unreached_max);
@@ -449,6 +460,8 @@ impl WriteLimit {
     fn follow_backlog(&mut self, period: &Period, fastest: Duration) {
         let has_queue = fastest > self.target();
         self.queued_since = has_queue.then(|| self.queued_since.unwrap_or(period.began));
+        let has_waited = period.least_latency > Some(self.target());
+        self.waited_since = has_waited.then(|| self.waited_since.unwrap_or(period.began));
         let latency = period.latency.get().unwrap_or_default();
         let is_long = latency > 2 * self.usual.get() + LONG_QUEUE;
         self.wait = match self.wait {
@@ -477,8 +490,8 @@ impl WriteLimit {
         streak.arrived += period.arrived;
         streak.served += period.served;
 
-        let Some(queued_since) = self.queued_since else { return };
-        let is_in_grace = self.clock < self.grace_ends.min(queued_since + GRACE_MAX);
+        let Some(waited_since) = self.waited_since else { return };
+        let is_in_grace = self.clock < self.grace_ends.min(waited_since + GRACE_MAX);
         let factor = if is_in_grace { SURGE_FACTOR_IN_GRACE } else { SURGE_FACTOR };
         let is_surge = streak.arrived >= streak.served + SURGE_WRITES_MIN
             && streak.arrived as f64 > factor * self.recent.peak_rate * streak.length.as_secs_f64();
