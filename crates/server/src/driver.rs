@@ -263,6 +263,7 @@ impl Driver {
         self.polling.tick(now);
         self.log.set_poll_time(polling::workers::poll_time().unwrap_or_default());
         self.receiver.tick(replica.is_leader(), replica.committed().index, now);
+        self.links.spare_driver(self.receiver.is_in_use());
         self.reporter.tick(self.core.replica());
         self.scheduling.inform(&self.catch_up.scheduler, &self.log, self.core.replica());
     }

@@ -35,6 +35,9 @@ use crate::runtime_thread::RuntimeThread;
 const THREADS_MAX: usize = 4;
 /// This is less than half of what a thread can serve, so that a saturated one always exceeds it.
 const CALLS_PER_SECOND_PER_THREAD: f64 = 16_000.0;
+/// A call beyond those counts for this much. Each further thread makes the batches smaller, and is one more for
+/// the driver to wake in each round. Threads that are saturated get help by their time, as below.
+const FURTHER_CALL_WEIGHT: f64 = 0.4;
 /// A client thread that polls stays awake at this many calls a second.
 const AWAKE_CALLS_PER_SECOND: f64 = 3_000.0;
 /// Connections that take this share of a thread's time count as that many calls.
@@ -95,7 +98,9 @@ impl Demand {
         if elapsed >= RecentPeak::PERIOD {
             let busy = Duration::from_nanos(self.shared.busy_nanos.swap(0, Relaxed));
             let as_calls = busy.as_secs_f64() / BUSY_SHARE_PER_THREAD * CALLS_PER_SECOND_PER_THREAD;
-            self.peak.add(as_calls.max(std::mem::take(&mut self.calls) as f64), elapsed);
+            let calls = std::mem::take(&mut self.calls) as f64;
+            let first = calls.min(CALLS_PER_SECOND_PER_THREAD * elapsed.as_secs_f64());
+            self.peak.add(as_calls.max(first + FURTHER_CALL_WEIGHT * (calls - first)), elapsed);
             *since = now;
         }
         let spare = (self.peak.per_second() / CALLS_PER_SECOND_PER_THREAD) as usize;
@@ -240,7 +245,7 @@ mod tests {
             (0..periods).map(period).collect::<Vec<_>>().pop().unwrap()
         };
         assert_eq!([offer(10_000, false, 20), offer(10_000, true, 20)], [0, 1]);
-        assert_eq!(offer(30_000, false, 1), 2);
+        assert_eq!(offer(50_000, false, 1), 2);
         assert_eq!([offer(10_000, false, 20), offer(10_000, false, 20)], [2, 0]);
     }
 
@@ -273,7 +278,7 @@ mod tests {
             answers.tick(true, start + Duration::from_secs(second));
             (threads.0.lock().len(), placement.thread_of(2))
         };
-        assert_eq!([offer(0, 1), offer(40_000, 2)], [(1, Some(0)), (3, Some(2))]);
+        assert_eq!([offer(0, 1), offer(60_000, 2)], [(1, Some(0)), (3, Some(2))]);
     }
 
     #[test]

@@ -55,6 +55,8 @@ pub(crate) struct Links {
     queue_bytes_max: usize,
     by_name: BTreeMap<Name, Link>,
     sender: RuntimeThread,
+    /// Whether the driver leaves even small rounds to the sender thread.
+    spares_driver: bool,
 }
 
 /// The queues for one peer, and the task that keeps its connections up.
@@ -109,7 +111,14 @@ impl Links {
         queue_bytes_max: usize,
     ) -> io::Result<Self> {
         let sender = RuntimeThread::start_urgent("sender")?;
-        Ok(Self { handshake, events, queue_bytes_max, by_name: BTreeMap::new(), sender })
+        Ok(Self {
+            handshake,
+            events,
+            queue_bytes_max,
+            by_name: BTreeMap::new(),
+            sender,
+            spares_driver: false,
+        })
     }
 
     /// Keeps connections to exactly these names.
@@ -148,6 +157,11 @@ impl Links {
         }
     }
 
+    /// While the driver limits the cluster's rate, a hand-off costs less than its time for the writes.
+    pub fn spare_driver(&mut self, is_near_its_limit: bool) {
+        self.spares_driver = is_near_its_limit;
+    }
+
     /// Keeps a message for the next [`Self::flush`].
     pub fn send(&mut self, to: &Name, message: PeerMessage) {
         if let Some(link) = self.by_name.get_mut(to) {
@@ -181,8 +195,11 @@ impl Links {
             }
         }
         for (shared, task) in due {
-            let mut connections =
-                if bytes <= INLINE_BYTES_MAX { shared.connections.try_lock() } else { None };
+            let mut connections = if bytes <= INLINE_BYTES_MAX && !self.spares_driver {
+                shared.connections.try_lock()
+            } else {
+                None
+            };
             match connections.as_deref_mut() {
                 Some(Some(connections)) => connections.write(shared, &task),
                 _ => task.wake(),

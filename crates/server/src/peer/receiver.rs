@@ -63,6 +63,11 @@ impl Receiver {
         self.set_wanted(self.has_cores && self.entries.per_second() >= ENTRIES_PER_SECOND_MIN);
     }
 
+    /// Whether the driver is so near its limit that the connections belong on the receiver.
+    pub fn is_in_use(&self) -> bool {
+        self.threads.is_in_use.load(Acquire)
+    }
+
     /// Each connection moves after its next read.
     pub(super) fn set_wanted(&mut self, is_wanted: bool) {
         // If the system refuses the thread, the driver goes on reading, and the next tick asks again.
@@ -129,7 +134,7 @@ mod tests {
                 committed.0 += per_second / 20;
                 receiver.tick(is_leader, committed, now);
             }
-            (receiver.thread.is_some(), receiver.threads.is_in_use.load(Acquire))
+            (receiver.thread.is_some(), receiver.is_in_use())
         };
         assert_eq!([commit(900_000, false, 20), commit(40_000, true, 20)], [(false, false); 2]);
         assert_eq!([commit(160_000, true, 1), commit(40_000, true, 20)], [(true, true); 2]);
