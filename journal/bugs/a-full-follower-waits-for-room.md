@@ -1,6 +1,6 @@
 # A full follower does not get the deletes that would free it
 
-**This is open.** `a_follower_that_missed_the_deletes_gets_its_space_back_unaided` is an expected failure.
+**Test** `a_follower_that_missed_the_deletes_gets_its_space_back_unaided`.
 
 **Found by** a review of the tests that had spared the system.
 
@@ -8,5 +8,9 @@
 
 **Cause** It takes no entries, and the deletes come behind puts that cannot fit. It fetches a state only once the leader's log no longer reaches back to its own.
 
-**Why it is not fixed** Asking for a state sooner would not be enough. A node stops taking entries with a quarter of its reserve left, and a fetch must leave that same quarter free, so
-none would fit. The fetch would have to use the room that is kept for a restart, and a node whose log is sound would have to give it up for a checkpoint. That was not built.
+**Fix** A full follower already asks its leader how large the state is. If that is smaller than its own by half a reserve, and what it lacks would fit with half of its ballast, its status says that it *wants the state*.
+The leader then treats it as behind the log. So it gives up its log under the existing rule (`safe_to_skip`), and fetches like any such follower. The ballast makes the room.
+
+The first version never asked, because deletes show in a state's size only after a snapshot, and the idle leader took none. A leader with ample room now takes one every 1.2 s while a member is full.
+
+**Limit** A follower still waits if the live values that it has missed do not fit beside its old ones.

@@ -10,7 +10,7 @@ was elected until the operator made room, although two disks were sound and leve
 **Cause** A full node took entries whenever the others could not commit without it, also if it was too far behind to help. Within a second it had used its free space and its ballast,
 and its log could record no vote. An election after a reboot needs all three.
 
-**Fix** A full node already asks the leader how much log it has missed. It now takes no entries while that exceeds its free space, its ballast and one segment.
+**Fix** A full node already asks the leader how much log it has missed. It now takes no entries while that exceeds its free space, half of its ballast and one segment.
 
 **Tests** `a_full_node_that_cannot_catch_up_keeps_the_room_to_vote` in `crates/cli/tests/e2e/full_disk.rs`, and a unit test in `fitness.rs`. The simulator's disks have no size, so it cannot show this.
 
@@ -21,11 +21,14 @@ and its log could record no vote. An election after a reboot needs all three.
 The leader counts in whole segments, so a backlog within about one segment of the limit can still use up the disk. So can the first entries of a process that is needed as soon as it
 starts, before the leader has answered. A node without any room cannot vote, and says how much room it needs.
 
-A tester of the fixes found a wider gap. `full-disk-last-stretch` shows it in about one run of five, and is expected to fail. A trace of the full node showed these steps:
+## The last stretch
+
+A tester of the fixes found a wider gap. `full-disk-last-stretch` showed it in about one run of five. A trace of the full node showed these steps:
 
 1. The node stays out only with less than a quarter of its reserve free. Each time that it has collected some garbage, it takes entries again, so its backlog shrinks in steps.
 2. The last entries arrive in a burst: up to 20 MB between two ticks, with 8 to 20 MB free. The disk is full before it has been measured again.
 3. The state then fails for lack of space. The ballast is released so that the node can restart, and is used up too.
 
 Two fixes were tried, and the case still failed with each. One kept the leader's answer for as long as the `NOSPACE` alarm lasts. The other also left the ballast out of the room.
-A fix probably has to charge each entry against the free space before it is taken. The case has a reserve of 48 MiB. It was not tried with the default of a large disk, which is 768 MiB.
+
+A node that has raised the alarm now takes at most a sixteenth of its free space of a backlog in each tick. On a busy machine, the case failed in six runs of six before that, and passed in six of six after.

@@ -46,6 +46,10 @@ pub enum Input<'a, C> {
         space: Space,
         /// Whether the entries that this node has missed are known not to fit in that room.
         lacks_room_for_log: bool,
+        /// Whether the disk is full, and the cluster's state would fit there and free room.
+        state_frees_room: bool,
+        /// How many bytes of a backlog the node may take until the next such input, if that is limited.
+        backlog_ration: Option<u64>,
         /// The work on the state that has stopped making progress, if any has. While there is a
         /// stall, the host should hand back the work that is queued behind it, as
         /// [`Self::NotPrefetched`], [`Self::NotDrafted`] and [`Self::NotRead`].

@@ -231,7 +231,15 @@ impl Driver {
             self.lacks_room_for_log = transfer.missed_log_bytes > disk.log_room_bytes;
         }
         let lacks_room_for_log = self.lacks_room_for_log;
-        self.core.handle(Input::Health { space: disk.space, lacks_room_for_log, stall });
+        let state_frees_room =
+            self.space.make_room_for(transfer.missed_bytes.and(transfer.leaders_state));
+        self.core.handle(Input::Health {
+            space: disk.space,
+            lacks_room_for_log,
+            state_frees_room,
+            backlog_ration: disk.backlog_ration(),
+            stall,
+        });
     }
 
     fn tick(&mut self, now: Instant) {

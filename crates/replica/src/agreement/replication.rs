@@ -275,7 +275,9 @@ impl Leadership {
             self.followers.entry(disk).or_default();
         }
         for (disk, follower) in &mut self.followers {
-            follower.stream.poll(cx, *disk, state.floor_for(cx, *disk).index);
+            let lags = cx.raft.progress(*disk).is_some_and(|it| it.next < first_recent);
+            let floor = if lags { state.floor_for(cx, *disk).index } else { Index(0) };
+            follower.stream.poll(cx, *disk, floor);
         }
     }
 

@@ -53,6 +53,8 @@ pub(crate) struct Health {
     /// It is stalled, or was not long ago.
     pub on_probation: bool,
     pub space: Space,
+    /// It is too full to take entries, and asks to be treated as behind the log, since the state would free room.
+    pub wants_state: bool,
 }
 
 /// This node's own stalls. Times are in ticks.
@@ -95,7 +97,8 @@ impl StallHistory {
 mod tests {
     use super::*;
 
-    const WELL: Health = Health { stalled: false, on_probation: false, space: Space::Ample };
+    const WELL: Health =
+        Health { stalled: false, on_probation: false, space: Space::Ample, wants_state: false };
     const RECOVERED: Health = Health { on_probation: true, ..WELL };
     const STALLED: Health = Health { stalled: true, ..RECOVERED };
 

@@ -224,14 +224,19 @@ impl Replica {
         self.cx.membership().member(leader).is_some_and(|it| self.cx.peers.latest(it).is_some())
     }
 
-    fn takes_entries(&self) -> bool {
+    fn takes_entries(&mut self, append: &RaftMessage) -> bool {
+        let is_backlog = append.commit > append.index + append.entries.len() as u64;
+        let bytes = || append.entries.iter().map(|it| it.data.len()).sum();
         self.cx.durability.unwritten_bytes() <= self.cx.config.backlog_bytes_max
             && !self.is_sitting_out()
+            && (!is_backlog || self.fitness.takes_backlog(bytes))
     }
 
     fn handle_append(&mut self, append: RaftMessage, previous: Sample) {
         // The comparison counts on a full disk too, which may need a checkpoint before it can make room.
-        if self.may_step(&append, previous) && (append.entries.is_empty() || self.takes_entries()) {
+        if self.may_step(&append, previous)
+            && (append.entries.is_empty() || self.takes_entries(&append))
+        {
             self.cx.raft.step(append);
         }
     }

@@ -85,7 +85,7 @@ impl Replica {
             time_of_day: cx.time_of_day,
             applied: state.offered(),
             has_complete_state: state.is_complete(cx),
-            health: self.fitness.health(cx.now),
+            health: self.fitness.health(cx, state.is_complete(cx)),
             hashes: self.audit.recent_hashes(),
             losses: cx.identity.losses.clone(),
             directive: echo

@@ -13,7 +13,7 @@ use crate::safety::fork;
 use crate::safety::{quorum, rollback};
 use crate::saved::doubt;
 use crate::saved::hashes::Sample;
-use crate::{DiskId, Membership, Space, Stall};
+use crate::{Action, DiskId, Membership, Space, Stall};
 
 /// How long a leader waits before it gives way a second time for the same entry: 30 s by default.
 const GIVE_WAY_AGAIN_TICKS: u64 = 100 * ELECTION_TICKS;
@@ -326,6 +326,16 @@ impl Replica {
         self.fitness.set_lacks_room_for_log(lacks_room);
     }
 
+    /// Says whether the cluster's state would fit on this node's full disk, and free room there.
+    pub fn set_state_frees_room(&mut self, frees_room: bool) {
+        self.fitness.set_state_frees_room(frees_room);
+    }
+
+    /// Says how much of a backlog this node may take until it is told again, if its disk is nearly full.
+    pub fn set_backlog_ration(&mut self, bytes: Option<u64>) {
+        self.fitness.set_backlog_ration(bytes);
+    }
+
     /// Says how much more log than is configured the disk can afford to retain.
     pub fn set_extra_log_bytes(&mut self, bytes: u64) {
         self.state.set_extra_log_bytes(bytes);
@@ -368,6 +378,9 @@ impl Replica {
         }
         let is_leader = self.is_leader();
         self.state.truncate_log(&mut self.cx, self.fitness.space(), is_leader);
+        if is_leader && self.fitness.is_snapshot_due_for_full_member(&self.cx) {
+            self.cx.actions.push(Action::SnapshotState);
+        }
         self.state.follow_fetch(&mut self.cx, self.fetch.expected());
         if self.may_fetch() {
             self.fetch.tick(&mut self.cx, &self.state);

@@ -103,7 +103,8 @@ impl StateTracker {
     ///
     /// If a checkpoint is far cheaper, a member with an empty log is treated as if the log had been trimmed
     /// to the snapshot. Any other is sent what it missed, so that it keeps a complete state meanwhile. Entries
-    /// whose read [hangs](Self::set_hung_through) count as trimmed too.
+    /// whose read [hangs](Self::set_hung_through) count as trimmed too. A member that is too full for the entries,
+    /// and [wants the state](crate::protocol::health::Health::wants_state), skips as many as is safe.
     pub fn floor_for(&self, cx: &Context, disk: DiskId) -> Position {
         let status = || cx.peers.latest(cx.membership().member(disk)?);
         let prefers_checkpoint = self.log_outweighs_state
@@ -113,7 +114,10 @@ impl StateTracker {
         let skipped = || cx.log().position(safe_to_skip(cx, self)?.index.min(self.snapshot));
         let hung = cx.log().position(self.hung_through.min(cx.raft.commit_index()));
         let hung = hung.filter(|_| cx.raft.role() == RaftRole::Leader);
-        let unsent = prefers_checkpoint.then(skipped).flatten().max(hung);
+        let wants_state =
+            cx.raft.role() == RaftRole::Leader && status().is_some_and(|it| it.health.wants_state);
+        let unwanted = wants_state.then(|| safe_to_skip(cx, self)).flatten();
+        let unsent = prefers_checkpoint.then(skipped).flatten().max(hung).max(unwanted);
         self.readable_floor(cx).max(unsent.unwrap_or_default())
     }
 

@@ -20,6 +20,10 @@ pub(crate) struct Fitness {
     space: Space,
     /// The entries that this node has missed cannot fit on its disk.
     lacks_room_for_log: bool,
+    /// Whether the cluster's state would fit on this disk, and leave it more room than it has.
+    state_frees_room: bool,
+    /// How many more bytes of a backlog it may [take](Self::takes_backlog), if that is limited.
+    backlog_ration: Option<u64>,
     /// The leader's commit index at the last tick.
     leaders_commit: Index,
     /// For how long the leader has had entries to commit, and has committed none.
@@ -67,6 +71,31 @@ impl Fitness {
         self.lacks_room_for_log = lacks_room;
     }
 
+    pub fn set_state_frees_room(&mut self, frees_room: bool) {
+        self.state_frees_room = frees_room;
+    }
+
+    pub fn set_backlog_ration(&mut self, bytes: Option<u64>) {
+        self.backlog_ration = bytes;
+    }
+
+    /// Charges entries that have committed without this node to its ration. Returns whether it takes them.
+    ///
+    /// A backlog arrives faster than a disk is measured, and would use up the room that is kept for a vote.
+    pub fn takes_backlog(&mut self, bytes: impl FnOnce() -> usize) -> bool {
+        let Some(left) = self.backlog_ration else { return true };
+        self.backlog_ration = Some(left.saturating_sub(bytes() as u64));
+        left > 0
+    }
+
+    /// A full member asks its leader how large the state is, and deletes show in that only after a snapshot.
+    pub fn is_snapshot_due_for_full_member(&self, cx: &Context) -> bool {
+        let mut others = cx.membership().members.iter().filter_map(|it| cx.status_of(it));
+        cx.now.is_multiple_of(4 * ELECTION_TICKS)
+            && self.space == Space::Ample
+            && others.any(|it| it.health.space == Space::Critical)
+    }
+
     pub fn stall(&self) -> Option<Stall> {
         self.stalls.current()
     }
@@ -75,11 +104,13 @@ impl Fitness {
         self.space
     }
 
-    pub fn health(&self, now: u64) -> Health {
+    /// A node asks for the state only while its own is complete. It would otherwise skip past each checkpoint.
+    pub fn health(&self, cx: &Context, has_complete_state: bool) -> Health {
         Health {
             stalled: self.stall().is_some(),
-            on_probation: self.stalls.is_on_probation(now),
+            on_probation: self.stalls.is_on_probation(cx.now),
             space: self.space,
+            wants_state: self.state_frees_room && has_complete_state && self.is_sitting_out(cx),
         }
     }
 

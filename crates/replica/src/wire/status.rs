@@ -91,7 +91,7 @@ wire_struct!(InitRequest carries crate::InitRequest {
     from_seed: bool,
 });
 
-wire_struct!(Health carries health::Health { stalled: bool, on_probation: bool, space: Space });
+wire_struct!(Health carries health::Health { stalled: bool, on_probation: bool, space: Space, wants_state: bool });
 
 wire_enum!(Space carries health::Space { Ample, Tight, Low, Critical });
 

@@ -14,7 +14,7 @@ use tidemark_log::Index;
 use tidemark_replica::DiskId;
 use tidemark_scheduler::{Class, Scheduler};
 use tidemark_store::{
-    Donors, FetchPlan, StagedCheckpoint, StateReply, StateRequest, Store, StoreError,
+    Donors, FetchPlan, StagedCheckpoint, StateReply, StateRequest, Store, StoreError, Summary,
 };
 use tokio::runtime::Handle;
 
@@ -50,6 +50,8 @@ pub(crate) struct TransferProgress {
     pub missed_bytes: Option<u64>,
     /// How much of that would arrive as entries. It is 0 if the leader's log no longer has them.
     pub missed_log_bytes: u64,
+    /// What the leader has said of its state with that answer.
+    pub leaders_state: Option<Summary>,
     /// Whether a fetch was last found to gain little or nothing on the cluster's writes.
     pub is_outpaced: bool,
     /// What all fetches have received since the node started.
@@ -198,6 +200,7 @@ impl Transfer {
             {
                 let mut progress = transfer.progress.lock();
                 progress.missed_bytes = Some(it.catch_up_bytes());
+                progress.leaders_state = Some(it);
                 progress.missed_log_bytes = it.log_bytes.unwrap_or(0);
             }
         });

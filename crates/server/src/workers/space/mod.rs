@@ -28,7 +28,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidemark_log::Log;
 use tidemark_replica::Space;
-use tidemark_store::Store;
+use tidemark_store::{Store, Summary};
 use tidemark_task::BackgroundTask;
 
 pub(crate) use self::ballast::Ballast;
@@ -66,8 +66,8 @@ pub(crate) struct Reading {
     pub space: Space,
     pub free_bytes: u64,
     pub reserve_bytes: u64,
-    /// The ballast, if the state's disk has it and a damaged state. Otherwise 0.
-    ballast_beside_damage_bytes: u64,
+    /// The ballast, if the state's disk has it and a state that only a fetch can shrink. Otherwise 0.
+    ballast_for_fetch_bytes: u64,
     /// The free space that would refill the ballast and end the alarm.
     all_clear_bytes: u64,
     /// The free space that would refill the ballast and leave the reserve.
@@ -76,7 +76,11 @@ pub(crate) struct Reading {
     ample_bytes: u64,
     /// The free space where the state is. The log may be on another disk, with less.
     state_free_bytes: u64,
-    /// The most missed log that could fit, with all of the ballast. It includes one segment, because the
+    /// The size of a copy of this node's state.
+    copy_bytes: u64,
+    /// The most that a fetch could bring, with half of the ballast.
+    fetch_room_bytes: u64,
+    /// The most missed log that could fit, with half of the ballast. It includes one segment, because the
     /// leader counts in whole ones.
     pub log_room_bytes: u64,
     /// How much log the disk can afford beyond `--log-retain`. It is 0 if that flag is set.
@@ -100,12 +104,18 @@ impl Reading {
         Duration::from_secs_f64(headroom as f64 / FILL_BYTES_PER_SEC).clamp(pause_min, PAUSE_MAX)
     }
 
+    /// How much of a backlog a node that has raised the alarm may take in one tick. Several ticks may pass
+    /// until the next measurement, and the state may copy what the log has taken.
+    pub fn backlog_ration(self) -> Option<u64> {
+        (!self.space.has_room_for_puts()).then_some(self.free_bytes / 16 + 1)
+    }
+
     /// The reserve of which a fetch must leave a quarter free.
     ///
     /// A damaged state can give up neither garbage nor history, so only a fetch frees that space. The ballast
     /// then counts towards the quarter. Enough is left that the fetch does not release any of it.
     pub fn fetch_reserve_bytes(self) -> u64 {
-        let uncovered = self.reserve_bytes.saturating_sub(4 * self.ballast_beside_damage_bytes);
+        let uncovered = self.reserve_bytes.saturating_sub(4 * self.ballast_for_fetch_bytes);
         uncovered.max(8 * WORKING_BYTES).min(self.reserve_bytes)
     }
 
@@ -151,6 +161,8 @@ impl Reading {
 pub(crate) struct SpaceMonitor {
     latest: Mutex<Reading>,
     is_exhausted: AtomicBool,
+    /// The size of the fetch that would free room on this full disk, if there is one.
+    freeing_bytes: Mutex<Option<u64>>,
 }
 
 impl SpaceMonitor {
@@ -187,6 +199,20 @@ impl SpaceMonitor {
 
     pub fn latest(&self) -> Reading {
         *self.latest.lock()
+    }
+
+    /// Returns whether a fetch of the leader's state would fit, and would leave this full disk able to take entries
+    /// again. That is so after deletes which come behind puts that cannot fit. The ballast then gives way to it.
+    pub fn make_room_for(&self, leaders_state: Option<Summary>) -> bool {
+        let disk = self.latest();
+        let freeing_bytes = leaders_state.and_then(|it| {
+            let (bytes, whole_bytes) =
+                (it.later_bytes + it.table_bytes, it.value_bytes + it.table_bytes);
+            let frees_enough = whole_bytes + disk.reserve_bytes / 2 <= disk.copy_bytes;
+            (frees_enough && bytes <= disk.fetch_room_bytes).then_some(bytes)
+        });
+        *self.freeing_bytes.lock() = freeing_bytes;
+        freeing_bytes.is_some()
     }
 
     /// Notes that the log or the state has stopped for lack of space or of file descriptors.
@@ -254,8 +280,11 @@ impl Worker {
         let Some(disk) = fullest(disks, budget_of) else { return };
         let (free_bytes, budget) = (disk.free_bytes, budget_of(disk));
         let state_free_bytes = state_disk.unwrap_or(disk).free_bytes;
-        let is_beside_damage =
-            !self.has_two_disks && Store::keeps_damaged_state(&config.state_dir());
+        let freeing_bytes = monitor.freeing_bytes.lock().filter(|_| !self.has_two_disks);
+        let awaits_fetch = freeing_bytes.is_some()
+            || (!self.has_two_disks && Store::keeps_damaged_state(&config.state_dir()));
+        let fetch_bytes = freeing_bytes.map_or(0, |bytes| bytes + 2 * WORKING_BYTES);
+        let spare_ballast_bytes = if self.has_two_disks { 0 } else { self.ballast.bytes() / 2 };
 
         let missing_bytes = self.ballast.missing_bytes(budget.ballast_bytes());
         let before = monitor.latest().space;
@@ -266,7 +295,8 @@ impl Worker {
         // Space comes back only after a snapshot, so there must be room for one. The last eighth
         // of the ballast is for a restart.
         if space == Space::Critical
-            && free_bytes < WORKING_BYTES + stats.snapshot_space_bytes - unwritten_bytes
+            && free_bytes
+                < WORKING_BYTES + fetch_bytes + stats.snapshot_space_bytes - unwritten_bytes
             && self.ballast.bytes() > budget.ballast_bytes() / 8
         {
             self.ballast.release_half();
@@ -286,10 +316,13 @@ impl Worker {
             all_clear_bytes: budget.all_clear_bytes().saturating_add(missing_bytes),
             no_alarm_bytes: budget.reserve_bytes().saturating_add(missing_bytes),
             ample_bytes: budget.ample_bytes().saturating_add(missing_bytes),
-            ballast_beside_damage_bytes: if is_beside_damage { self.ballast.bytes() } else { 0 },
+            ballast_for_fetch_bytes: if awaits_fetch { self.ballast.bytes() } else { 0 },
             state_free_bytes,
+            copy_bytes: stats.copy_bytes,
+            fetch_room_bytes: (state_free_bytes + spare_ballast_bytes)
+                .saturating_sub(3 * WORKING_BYTES),
             log_room_bytes: (log_disk.unwrap_or(disk).free_bytes)
-                .saturating_add(self.ballast.bytes() + self.config.segment_bytes),
+                .saturating_add(self.ballast.bytes() / 2 + self.config.segment_bytes),
             extra_log_bytes,
             log_outweighs_state: retention::log_outweighs_state(
                 self.log.upgrade().map_or(0, |log| log.stats().log_bytes),
