@@ -25,7 +25,7 @@ at least where the nodes share cores and a disk.
 
 ## Options
 
-Neither alternative was built, so neither gain was measured directly.
+Neither alternative was built then. [The first was later](147-old-log-from-a-follower.md), and lost.
 
 | Option | Verdict |
 |---|---|
