@@ -40,11 +40,11 @@ impl Router {
     ) {
         self.follow_term(replica);
         let prefetched = rows.count();
-        let (mut batch, mut ordering) = self.writes.begin_ordering(writes, rows);
-        match batch.split_off(prefetched) {
-            Some(rest) if replica.is_leader() => self.writes.readmit_singly(rest),
-            Some(rest) => self.route_all(replica, rest.into_calls()),
-            None => {}
+        let Some((mut batch, mut ordering)) = self.writes.begin_ordering(writes, rows) else {
+            return;
+        };
+        if let Some(rest) = batch.split_off(prefetched) {
+            self.prefetch_singly(replica, rest);
         }
         match batch {
             Batch::Forwarded(writes)
@@ -55,6 +55,14 @@ impl Router {
             batch => self.order_calls(replica, batch.into_calls(), &mut ordering),
         }
         self.writes.end_ordering(ordering);
+    }
+
+    fn prefetch_singly(&mut self, replica: &mut Replica, writes: Batch) {
+        if replica.is_leader() {
+            self.writes.readmit_singly(writes);
+        } else {
+            self.route_all(replica, writes.into_calls());
+        }
     }
 
     fn order_calls(&mut self, replica: &mut Replica, calls: Vec<Call>, ordering: &mut Ordering) {
@@ -203,6 +211,9 @@ impl Router {
 
     pub(super) fn tick_writes(&mut self, replica: &mut Replica) {
         self.writes.drop_spent();
+        for batch in self.writes.recall_overdue(replica.stall().is_some()).into_iter().rev() {
+            self.prefetch_singly(replica, batch);
+        }
         let now = self.now;
         let is_over = |call: &Call| call.is_expired(now) || call.cancellation.is_cancelled();
         let costly = self.writes.take_costly(is_over);

@@ -24,7 +24,7 @@ pub(crate) fn fit_one_batch(count: usize, bytes: usize) -> bool {
 }
 
 /// Plain writes that another node has forwarded under consecutive ids.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Forwarded {
     pub sender: Name,
     pub first_id: u64,
@@ -141,6 +141,27 @@ impl Batch {
                 Self::Forwarded(Forwarded { sender, first_id, records, ..*writes })
             }
         })
+    }
+
+    /// The same writes again. Each has one answer, so this batch must then never be ordered.
+    pub(super) fn duplicate(&self) -> Self {
+        let duplicate = |call: &Call| {
+            let origin = match &call.origin {
+                Origin::Client(handle) => Origin::Client(*handle),
+                Origin::Leader(chore) => Origin::Leader(*chore),
+                Origin::Peer(name, id) => Origin::Peer(name.clone(), *id),
+            };
+            Call {
+                origin,
+                operation: call.operation.clone(),
+                cancellation: call.cancellation.clone(),
+                ..*call
+            }
+        };
+        match self {
+            Self::Calls(calls, bytes) => Self::Calls(calls.iter().map(duplicate).collect(), *bytes),
+            Self::Forwarded(writes) => Self::Forwarded(writes.clone()),
+        }
     }
 
     pub fn into_calls(self) -> Vec<Call> {

@@ -1,6 +1,7 @@
 //! The work that another thread does for a batch of writes, before the sequencer orders them.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use tidemark_kv::{Cancellation, Cost, Meter, Prefetched, ReadTicket, Refusal, Request, View};
 
@@ -13,7 +14,7 @@ const PREFETCH_COST_MAX: Cost = Cost { rows: 768, bytes: 512 << 10 };
 /// A batch of ordinary writes on its way through a prefetch.
 #[derive(Debug)]
 pub struct Evaluation {
-    pub(super) batch: Batch,
+    pub(super) batch: Arc<Batch>,
     pub(super) ticket: ReadTicket,
     /// The result of an earlier prefetch. The thread that fills its memory again also frees its rows.
     pub(super) spent: Option<Box<Prefetched>>,
@@ -36,7 +37,7 @@ impl Evaluation {
             self.has_met_slow_read = was_slow();
             !self.has_met_slow_read
         };
-        match &self.batch {
+        match &*self.batch {
             Batch::Calls(calls, _) => {
                 calls.iter().all(|call| add(call.operation.decode(), &call.cancellation))
             }

@@ -13,6 +13,7 @@ mod batch;
 mod drafts;
 mod evaluation;
 mod fences;
+mod loans;
 mod proposals;
 mod queue;
 #[cfg(test)]
@@ -33,6 +34,7 @@ use self::drafts::Drafts;
 pub use self::drafts::{Drafting, Encoding};
 pub use self::evaluation::Evaluation;
 pub(crate) use self::fences::Fences;
+use self::loans::Loans;
 pub(crate) use self::proposals::{Decided, Proposals};
 use self::queue::WriteQueue;
 use crate::call::{Call, Reply};
@@ -156,6 +158,7 @@ pub(crate) struct Writes {
     urgent: WriteQueue,
     /// The present size of the window.
     window: usize,
+    loans: Loans,
     prefetching: usize,
     prefetching_bytes: usize,
     /// The writes that have been prefetched without a slow read, halved at each that was slow.
@@ -176,6 +179,7 @@ impl Writes {
             queue: WriteQueue::new(limits.queue_max, limits.queue_bytes_max),
             urgent: WriteQueue::new(limits.queue_max, limits.queue_bytes_max),
             window: limits.window_max,
+            loans: Loans::default(),
             prefetching: 0,
             prefetching_bytes: 0,
             quick_prefetches: QUICK_WRITES_MAX,
@@ -296,7 +300,7 @@ impl Writes {
         self.prefetching += batch.count();
         self.prefetching_bytes += batch.bytes();
         let (ticket, spent) = (sequencer.begin(), self.spent.pop().map(Box::new));
-        Some(Evaluation { batch, ticket, spent, has_met_slow_read: false })
+        Some(Evaluation { batch: self.loans.lend(batch), ticket, spent, has_met_slow_read: false })
     }
 
     /// Frees what is kept for the next batches.
@@ -313,16 +317,34 @@ impl Writes {
         self.drafts.start_next(self.sequencer.as_mut()?, self.applied, &self.reply_memory)
     }
 
-    /// Takes a batch out of the window. Returns it, and what [`Self::order`] needs for its writes.
-    pub fn begin_ordering(&mut self, writes: Evaluation, rows: Prefetched) -> (Batch, Ordering) {
-        self.end_prefetch(&writes.batch);
+    /// Takes a batch out of the window. Returns it, and what [`Self::order`] needs for its writes,
+    /// unless it has been [recalled](Self::recall_overdue).
+    pub fn begin_ordering(
+        &mut self,
+        writes: Evaluation,
+        rows: Prefetched,
+    ) -> Option<(Batch, Ordering)> {
         // A wide write is slow without the disk, and is alone anyway.
         self.quick_prefetches = if writes.has_met_slow_read && !writes.is_wide() {
             self.quick_prefetches / 2
         } else {
             QUICK_WRITES_MAX.min(self.quick_prefetches + rows.count())
         };
-        (writes.batch, Ordering { ticket: writes.ticket, rows })
+        let Some(batch) = self.loans.take_back(writes.batch) else {
+            self.return_ticket(writes.ticket);
+            return None;
+        };
+        self.end_prefetch(&batch);
+        Some((batch, Ordering { ticket: writes.ticket, rows }))
+    }
+
+    /// Counts a tick, and takes the batches out of the window in which some read seems to hang.
+    pub fn recall_overdue(&mut self, has_stalled: bool) -> Vec<Batch> {
+        let recalled = self.loans.tick(has_stalled);
+        for batch in &recalled {
+            self.end_prefetch(batch);
+        }
+        recalled
     }
 
     /// Decides the write at `number` in its batch. It has a `turn` if this node may propose it.
@@ -377,9 +399,10 @@ impl Writes {
 
     /// Takes back a batch without evaluating it.
     pub fn abandon(&mut self, writes: Evaluation) -> Vec<Call> {
-        self.end_prefetch(&writes.batch);
         self.return_ticket(writes.ticket);
-        writes.batch.into_calls()
+        let Some(batch) = self.loans.take_back(writes.batch) else { return Vec::new() };
+        self.end_prefetch(&batch);
+        batch.into_calls()
     }
 
     /// Takes back a costly write without evaluating it.

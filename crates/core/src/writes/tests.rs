@@ -30,7 +30,7 @@ fn decide_against(
     index: Option<Index>,
 ) -> Decision {
     let rows = write.prefetch(state, || false);
-    let (batch, mut ordering) = writes.begin_ordering(write, rows);
+    let (batch, mut ordering) = writes.begin_ordering(write, rows).unwrap();
     let [call] = batch.into_calls().try_into().unwrap();
     let turn = |index| Turn { index, heading: Heading::default(), reply_bytes_max: usize::MAX };
     let (decision, memory) =
@@ -52,7 +52,7 @@ fn a_batch_is_cut_to_the_room_in_the_window() {
     assert_eq!(counts(&start_all(&mut writes, 2)), [2]);
     let started = start_all(&mut writes, 0);
     assert_eq!(counts(&started), [1, 1]);
-    assert!(matches!(&started[0].batch, Batch::Forwarded(it) if it.ids() == (12..=12)));
+    assert!(matches!(&*started[0].batch, Batch::Forwarded(it) if it.ids() == (12..=12)));
 }
 
 #[test]
@@ -62,14 +62,33 @@ fn the_writes_behind_a_slow_read_are_prefetched_one_by_one() {
     let mut started = writes.next_to_prefetch(0).unwrap();
     let rows = started.prefetch(&MemoryState::default(), || true);
     assert_eq!(rows.count(), 1);
-    let (mut batch, ordering) = writes.begin_ordering(started, rows);
+    let (mut batch, ordering) = writes.begin_ordering(started, rows).unwrap();
     writes.readmit_singly(batch.split_off(1).unwrap());
     writes.end_ordering(ordering);
-    let ids = start_all(&mut writes, 0).into_iter().map(|it| match it.batch {
+    let ids = start_all(&mut writes, 0).into_iter().map(|it| match &*it.batch {
         Batch::Forwarded(writes) => writes.ids(),
         Batch::Calls(..) => panic!("they have become calls"),
     });
     assert!(ids.eq([11..=11, 12..=12, 13..=13]));
+}
+
+#[test]
+fn the_writes_beside_a_hung_read_are_prefetched_again_and_ordered_once() {
+    let mut writes = leading(0);
+    writes.admit_all(forwarded_puts(10, 3));
+    let mut hung = writes.next_to_prefetch(0).unwrap();
+    assert!((0..10).all(|_| writes.recall_overdue(false).is_empty()), "the threads may be busy");
+    writes.admit_all(forwarded_puts(20, 1));
+    let later = writes.next_to_prefetch(0).unwrap();
+    decide(&mut writes, later, Some(Index(1)));
+
+    let [recalled] = writes.recall_overdue(false).try_into().unwrap();
+    writes.readmit_singly(recalled);
+    assert_eq!(counts(&start_all(&mut writes, 0)), [1, 1, 1]);
+    assert!((0..10).all(|_| writes.recall_overdue(true).is_empty()));
+    let rows = hung.prefetch(&MemoryState::default(), || false);
+    assert!(writes.begin_ordering(hung, rows).is_none());
+    assert_eq!(writes.prefetching, 3);
 }
 
 #[test]
@@ -81,7 +100,7 @@ fn batches_shrink_while_reads_are_slow_and_grow_again_once_they_are_quick() {
         let mut started = writes.next_to_prefetch(0).unwrap();
         sizes.push(started.count());
         let rows = started.prefetch(&MemoryState::default(), || is_slow);
-        let (_, ordering) = writes.begin_ordering(started, rows);
+        let (_, ordering) = writes.begin_ordering(started, rows).unwrap();
         writes.end_ordering(ordering);
     }
     assert_eq!(
