@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidemark_kv::auth::Policy;
 use tidemark_kv::{Draft, Prefetched, Progress};
 use tidemark_log::{Entry, Index, Notice, Position};
-use tidemark_replica::{Invitation, Name, RefusedCaller, SeededNode, Space, Stall};
+use tidemark_replica::{Invitation, Name, RefusedCaller, Replica, SeededNode, Space, Stall};
 
 use crate::admission::NewCall;
 use crate::call::{Answer, Origin};
@@ -41,20 +41,7 @@ pub enum Input<'a, C> {
     MessagesLost(&'a Name),
 
     /// The condition of the disk. The host must find it out without touching the disk.
-    Health {
-        /// How much room is left.
-        space: Space,
-        /// Whether the entries that this node has missed are known not to fit in that room.
-        lacks_room_for_log: bool,
-        /// Whether the disk is full, and the cluster's state would fit there and free room.
-        state_frees_room: bool,
-        /// How many bytes of a backlog the node may take until the next such input, if that is limited.
-        backlog_ration: Option<u64>,
-        /// The work on the state that has stopped making progress, if any has. While there is a
-        /// stall, the host should hand back the work that is queued behind it, as
-        /// [`Self::NotPrefetched`], [`Self::NotDrafted`] and [`Self::NotRead`].
-        stall: Option<Stall>,
-    },
+    Health(Health),
     /// The disk can afford to retain this much more log than is configured.
     ExtraLogBytes(u64),
     /// Whether the whole log would cost far more to send to an empty disk than the state.
@@ -138,4 +125,31 @@ pub enum Input<'a, C> {
     NotDrafted(Drafting),
     /// An `Output::Read` was not started, because the state has stalled.
     NotRead(Read),
+}
+
+/// What the host has found out about its disk.
+#[derive(Clone, Copy, Debug)]
+pub struct Health {
+    /// How much room is left.
+    pub space: Space,
+    /// Whether the entries that this node has missed are known not to fit in that room.
+    pub lacks_room_for_log: bool,
+    /// Whether the disk is full, and the cluster's state would fit there and free room.
+    pub state_frees_room: bool,
+    /// How many bytes of a backlog the node may take until the next such input, if that is limited.
+    pub backlog_ration: Option<u64>,
+    /// The work on the state that has stopped making progress, if any has. While there is a
+    /// stall, the host should hand back the work that is queued behind it, as
+    /// [`Self::NotPrefetched`], [`Self::NotDrafted`] and [`Self::NotRead`].
+    pub stall: Option<Stall>,
+}
+
+impl Health {
+    pub(crate) fn report_to(self, replica: &mut Replica) {
+        replica.set_space(self.space);
+        replica.set_lacks_room_for_log(self.lacks_room_for_log);
+        replica.set_state_frees_room(self.state_frees_room);
+        replica.set_backlog_ration(self.backlog_ration);
+        replica.set_stall(self.stall);
+    }
 }

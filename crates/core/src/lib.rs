@@ -81,7 +81,7 @@ pub use self::call::{
 };
 pub use self::chores::{AutoCompaction, Chore, Leading, Moment, Sweeping};
 pub use self::failure::{Failure, LockError, MemberError};
-pub use self::input::Input;
+pub use self::input::{Health, Input};
 pub use self::message::PeerMessage;
 pub use self::node::Core;
 pub use self::output::Output;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use tidemark_core::watchdog::Watchdog;
-use tidemark_core::{Core, Input, NewCall, Output};
+use tidemark_core::{Core, Health, Input, NewCall, Output};
 use tidemark_log::{Log, Mode, Notice, Op, Ticket};
 use tidemark_replica::{Stall, Waiting, WatchLimit, WatchRefusal};
 use tidemark_store::StagedCheckpoint;
@@ -233,13 +233,13 @@ impl Driver {
         let lacks_room_for_log = self.lacks_room_for_log;
         let state_frees_room =
             self.space.make_room_for(transfer.missed_bytes.and(transfer.leaders_state));
-        self.core.handle(Input::Health {
+        self.core.handle(Input::Health(Health {
             space: disk.space,
             lacks_room_for_log,
             state_frees_room,
             backlog_ration: disk.backlog_ration(),
             stall,
-        });
+        }));
     }
 
     fn tick(&mut self, now: Instant) {

@@ -105,19 +105,7 @@ impl<C: Client> Core<C> {
                 router.handle_messages_lost(replica, peer);
             }
 
-            Input::Health {
-                space,
-                lacks_room_for_log,
-                state_frees_room,
-                backlog_ration,
-                stall,
-            } => {
-                replica.set_space(space);
-                replica.set_lacks_room_for_log(lacks_room_for_log);
-                replica.set_state_frees_room(state_frees_room);
-                replica.set_backlog_ration(backlog_ration);
-                replica.set_stall(stall);
-            }
+            Input::Health(health) => health.report_to(replica),
             Input::LogOutweighsState(outweighs) => replica.set_log_outweighs_state(outweighs),
             Input::ExtraLogBytes(bytes) => replica.set_extra_log_bytes(bytes),
             Input::Clock(now) => {

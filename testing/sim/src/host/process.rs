@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use tidemark_core::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
 use tidemark_core::{
-    Allowance, CALL_TICKS_MAX, Core, CpuTime, Drafting, Evaluation, Input, NewCall, Operation,
-    Output, PeerMessage, Read,
+    Allowance, CALL_TICKS_MAX, Core, CpuTime, Drafting, Evaluation, Health, Input, NewCall,
+    Operation, Output, PeerMessage, Read,
 };
 use tidemark_kv::Cost;
 use tidemark_log::{Index, Position, Step, SteppedLog, Term};
@@ -355,13 +355,13 @@ impl World {
         }
         let (space, stall) = (self.machines[machine].space, process.lanes.watchdog.tick());
         let state_frees_room = space == Space::Critical && self.plan.log_outweighs_state;
-        process.core.handle(Input::Health {
+        process.core.handle(Input::Health(Health {
             space,
             lacks_room_for_log: false,
             state_frees_room,
             backlog_ration: (!space.has_room_for_puts()).then_some(self.plan.segment_size),
             stall,
-        });
+        }));
         let extra_log_bytes = if space == Space::Ample { self.plan.extra_log_bytes } else { 0 };
         process.core.handle(Input::ExtraLogBytes(extra_log_bytes));
         process.core.handle(Input::LogOutweighsState(self.plan.log_outweighs_state));
