@@ -31,10 +31,6 @@ use crate::tenants::{self, Tenants};
 use crate::trace::{self, detail};
 use crate::violation::Checked;
 
-#[expect(
-    clippy::large_enum_variant,
-    reason = "prefetched writes are the large ones, and are common"
-)]
 pub enum Event {
     /// A process starts on this machine.
     Boot(usize),
