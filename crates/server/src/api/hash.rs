@@ -4,7 +4,7 @@
 //! hashes could be equal because they were of the same disk. The state is read a *piece* at a time, at a backup's pace.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
@@ -26,6 +26,10 @@ use crate::blocking;
 const PIECE_BYTES: usize = 1 << 20;
 /// A row counts as this much larger than it is, because small rows take CPU and not the disk.
 const ROW_BYTES: usize = 128;
+/// The scheduler sees only the disk. So while the node applies so many entries a second, a hash also rests for so
+/// many times as long as it has worked, and takes a fifth of a core.
+const BUSY_ENTRIES_PER_SECOND: f64 = 1000.0;
+const REST_FACTOR: u32 = 4;
 /// How long the state may take to reach a revision that has been acknowledged.
 const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(30);
 
@@ -53,13 +57,22 @@ async fn hash(
     let hash_revision = if wanted > 0 { wanted } else { present };
     let _turn = hashing.acquire().await;
     let mut hasher = Hasher::new(hash_revision);
+    let mark = || (Instant::now(), *backend.applied.borrow());
+    let (began, first_index) = mark();
     while hasher.rest.is_some() {
+        let piece_began = Instant::now();
         let store = Arc::clone(&backend.store);
         let step =
             blocking::run(move || hasher.add_piece(&store.view()).map(|cost| (hasher, cost)));
         let (advanced, cost) =
             step.await.map_err(|why| Failure::Unavailable(why.to_string()))??;
         hasher = advanced;
+        let (now, index) = mark();
+        if index.saturating_sub(first_index) as f64
+            > BUSY_ENTRIES_PER_SECOND * (now - began).as_secs_f64()
+        {
+            sleep(REST_FACTOR * (now - piece_began)).await;
+        }
         backend.scheduler.take_async(Class::Backup, cost, sleep).await;
     }
     Ok(HashKvResponse {
