@@ -238,6 +238,13 @@ async fn rights_survive_a_new_disk_a_lost_majority_a_recovery_and_a_restore() {
     );
     back_up(&cluster.nodes[0], &format!("local --local {ROOT}")).await.unwrap();
 
+    // A node without its state still has the ledger in its log.
+    std::fs::remove_dir_all(cluster.nodes[1].data_dir.join("state")).unwrap();
+    cluster.nodes[0].kill();
+    cluster.nodes[1].start();
+    cluster.nodes[1].status().await;
+    assert_says(&back_up(&cluster.nodes[1], "c --local").await.unwrap_err(), "users are on");
+
     for is_restored in [false, true] {
         cluster.nodes.iter_mut().for_each(Node::kill);
         cluster.nodes[usize::from(!is_restored)..].iter().for_each(Node::wipe);

@@ -11,6 +11,7 @@ use tokio::time::timeout;
 
 use super::backend::Backend;
 use super::requester::Requester;
+use super::users_mark::UsersMark;
 
 /// How long a call that needs no majority waits to hear from one.
 const MAJORITY_WAIT_MAX: Duration = Duration::from_secs(1);
@@ -35,14 +36,26 @@ impl Audience {
     ///
     /// Vouching for a disk and taking a local backup are for when there is no majority. A node then goes by
     /// the policy that it has applied.
-    pub async fn admit(self, backend: &Backend, requester: &Requester) -> Result<(), Failure> {
+    pub async fn admit(
+        self,
+        backend: &Backend,
+        mark: &UsersMark,
+        requester: &Requester,
+    ) -> Result<(), Failure> {
         let is_founder = self == Self::Founders && !requester.principal().is_application();
         if self == Self::Anyone || is_founder || *requester.principal() == Principal::operator() {
             return Ok(());
         }
         let check = CheckRoot { is_for_operators: self != Self::Root };
         let policy = backend.store.policy();
-        let here = check.under(&policy, requester.principal()).map_err(Failure::from);
+        let here = if mark.is_set() && policy.changes() == 0 {
+            Err(Failure::Rejected(
+                "users are on, and this node has none of them: use the operator's certificate"
+                    .to_owned(),
+            ))
+        } else {
+            check.under(&policy, requester.principal()).map_err(Failure::from)
+        };
         let current =
             async { backend.command(requester, Command::CheckRoot(check)).await.map(|((), _)| ()) };
         match self {
@@ -54,7 +67,7 @@ impl Audience {
                     Err(_) => current.await,
                 }
             }
-            _ if here.is_ok() && !policy.is_on() => here,
+            _ if here.is_ok() && !policy.is_on() && backend.status.is_ready() => here,
             _ => by_majority(backend, current).await.unwrap_or(here),
         }
     }

@@ -102,7 +102,11 @@ impl Handler {
     pub(super) fn serve(self, service: &Arc<Service>, mut call: Call) {
         let moved = Arc::clone(service);
         service.aside.spawn(async move {
-            if let Err(why) = self.audience.admit(&moved.backend, &call.requester().clone()).await {
+            if let Err(why) = self
+                .audience
+                .admit(&moved.backend, &moved.users_mark, &call.requester().clone())
+                .await
+            {
                 return call.fail(&why, &moved.metrics);
             }
             if self.changes_cluster {

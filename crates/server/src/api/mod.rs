@@ -42,6 +42,7 @@ mod services;
 mod shared_read;
 mod socket;
 mod stopwatch;
+mod users_mark;
 pub mod watch;
 mod watch_hub;
 

@@ -19,6 +19,8 @@ const PASSWORD_BYTES_MAX: usize = 72;
 /// Logins may take one core in so many, and at least one.
 const CORES_PER_LOGIN: usize = 16;
 const TURN_WAIT_MAX: Duration = Duration::from_secs(10);
+/// A turn rests for this long after a wrong password, so that a flood of those takes a quarter of a core.
+const PENALTY: Duration = Duration::from_millis(150);
 const REMEMBERED_MAX: usize = 4096;
 const LOWEST_PRIORITY: i32 = 19;
 
@@ -65,7 +67,11 @@ impl Passwords {
         let verify = move || {
             let is_right = bcrypt::verify(&password, &hash)
                 .inspect_err(|_| drop(bcrypt::hash(&password, BCRYPT_COST)));
-            is_right.unwrap_or(false) && password.len() <= PASSWORD_BYTES_MAX
+            let is_right = is_right.unwrap_or(false) && password.len() <= PASSWORD_BYTES_MAX;
+            if !is_right {
+                std::thread::sleep(PENALTY);
+            }
+            is_right
         };
         let is_right = run(turn, verify).await?;
         let mut remembered = self.remembered.lock();

@@ -18,6 +18,7 @@ use super::caller::Caller;
 use super::long_range::LongRanges;
 use super::passwords::Passwords;
 use super::renewals::Renewals;
+use super::users_mark::UsersMark;
 use super::watch_hub::WatchHub;
 use crate::api::backend::Backend;
 use crate::config::Config;
@@ -34,6 +35,7 @@ pub(super) struct Service {
     long_ranges: Arc<LongRanges>,
     pub(super) renewals: Renewals,
     pub(super) passwords: Passwords,
+    pub(super) users_mark: UsersMark,
     /// The calls of two slow backups are served at a time. Each reply takes up to about 3 MiB.
     pub(super) backups: Arc<Semaphore>,
     /// One `HashKV` reads the state at a time.
@@ -65,6 +67,7 @@ impl Service {
             budget: Budget::new(config.memory_limit_bytes as usize / 8),
             leases: LeaseCount::default(),
             passwords: Passwords::new(),
+            users_mark: UsersMark::start(&config.data_dir, Arc::clone(&backend), &aside),
             renewals: Renewals::start(Arc::clone(&backend), &aside),
             watches: WatchHub::start(
                 Arc::clone(&backend),
