@@ -143,12 +143,19 @@ fn a_rescue_keeps_all_users_or_admits_only_the_operator() {
     drop(store);
 
     let (tables, mut outcomes) = (files_named(&live_database(state.path()), ".sst"), [0; 2]);
-    for lost in 1..(1 << tables.len()) - 1 {
+    for lost in 0..(1 << tables.len()) - 1 {
         let dir = tempfile::tempdir().unwrap();
         copy(state.path(), dir.path());
         let database = live_database(dir.path());
         for (_, table) in tables.iter().enumerate().filter(|(bit, _)| lost >> bit & 1 == 1) {
             fs::write(database.join(table.file_name().unwrap()), "noise").unwrap();
+        }
+        if lost == 0 {
+            // One block of the oldest table is far from the users.
+            let oldest = database.join(tables.iter().min().unwrap().file_name().unwrap());
+            let mut bytes = fs::read(&oldest).unwrap();
+            bytes[100] ^= 1;
+            fs::write(oldest, bytes).unwrap();
         }
         let readable = ReadableState::read(&database, &[], &mut |_| {}).unwrap();
         let is_locked = readable.loses_users().unwrap();
