@@ -238,8 +238,10 @@ async fn rights_survive_a_new_disk_a_lost_majority_a_recovery_and_a_restore() {
     );
     back_up(&cluster.nodes[0], &format!("local --local {ROOT}")).await.unwrap();
 
-    // A node without its state still has the ledger in its log.
-    std::fs::remove_dir_all(cluster.nodes[1].data_dir.join("state")).unwrap();
+    // A node that can rebuild none of its state must not take users to be off.
+    for part in ["state", "log"] {
+        std::fs::remove_dir_all(cluster.nodes[1].data_dir.join(part)).unwrap();
+    }
     cluster.nodes[0].kill();
     cluster.nodes[1].start();
     cluster.nodes[1].status().await;

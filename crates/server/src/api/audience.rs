@@ -48,7 +48,7 @@ impl Audience {
         }
         let check = CheckRoot { is_for_operators: self != Self::Root };
         let policy = backend.store.policy();
-        let here = if mark.is_set() && policy.changes() == 0 {
+        let here = if mark.is_set() && !policy.is_on() {
             Err(Failure::Rejected(
                 "users are on, and this node has none of them: use the operator's certificate"
                     .to_owned(),
