@@ -55,9 +55,22 @@ At 40,000 `harbor` writes/s, the three seconds of one run each had these figures
 | Users on | 0.75, 0.88, 0.76 | 5.4, 2.7, 5.6 |
 | A flood, with bcrypt on one core of each node at the lowest priority | 1.37, 1.22, 1.17 | 5.9, 7.3, 5.3 |
 
+With a rest of 150 ms after each wrong password, six further runs with users on had these, in this order. Each flood got 28 or 29 logins and 80 refusals.
+
+| | p50 | p99 |
+|---|---|---|
+| No flood | 0.88, 0.94, 0.78 | 4.8, 3.6, 3.0 |
+| A flood | 1.02, 0.98, 0.88 | 5.2, 4.0, 3.8 |
+| A flood | 1.14, 1.00, 1.04 | 6.2, 5.1, 4.8 |
+| No flood | 0.69, 0.71, 0.71 | 6.0, 2.6, 2.4 |
+| No flood | 0.68, 0.73, 0.73 | 3.3, 2.4, 3.1 |
+| A flood | 1.11, 0.88, 0.84 | 5.7, 2.8, 5.0 |
+
+**So a flood still slows the writes here:** the median second goes from 0.73 / 3.1 to 1.00 / 5.0 ms. The cause was not found. The flood's own clients shared the cores.
+
 ## Wrong guesses
 
-- **The lowest priority alone would hide a flood.** It did not, as the last row shows. A turn now also rests for 150 ms after a wrong password.
+- **The lowest priority alone would hide a flood.** It did not, and the rest after a wrong password only about halves its cost.
 - **`init` should need root.** That broke the runbook's recovery for no gain, since an empty node knows no users and takes the same request.
 - **A node's own policy is good enough for a local backup.** One without a state has an empty policy. So a change of rights starts a snapshot, and a file outside the state says that users are on.
 - **etcd 3.4.23 could be the reference for every verdict.** It let a user with the right up to `d` read to the last key, and kept two copies of a permission whose type was changed. We do neither.
