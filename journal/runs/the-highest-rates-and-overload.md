@@ -40,3 +40,13 @@ Each run measured 3 s, after 2 s of the same load, or 3 s for the reads. The lat
 | `harbor`, 540,000/s | 94,000 at 143 / 360 | 101,000 at 46 / 95; 90,000 at 138 / 403; 124,000 at 40 / 75 |
 | `harbor`, 20,000/s, with a million reads a second | 9,100 at 204 / 297, and 52% refused | None refused: 26 / 457, 23 / 328, 20 / 169 |
 | The reads served in that, a second | 415,000 | 461,000, 484,000, 608,000 |
+
+## With all the fixes, on 20 cores
+
+One run each on an Intel VM, whose other 12 cores were compiling and testing. The nodes and the load took 18 of the 20, and the load was late, so the tails are mostly queues in the load and the sockets.
+
+| Offered | Result | The load's lateness at p99, ms |
+|---|---|---|
+| `small`, 750,000/s | 157,000 served at 45 / 161. Refusals took 15 / 129 | 44 |
+| `harbor`, 20,000/s, with 800,000 reads a second | No write refused, at 38 / 561. 274,000 reads served a second | 418 |
+| `leader-loss` at 100,000 small writes/s, which is above the receiver's threshold | No request failed. The other nodes paused for 11 ms after a kill, and 308 ms after a freeze | 2 |
