@@ -20,6 +20,7 @@ Each driver traced its events in one run of `leader-loss` on network volumes, at
 | The slowest write | 59 | 32 |
 
 No write failed at the other nodes. A silent leader cost 325 ms in the second run.
+One later run on fast disks, with 0.2 s stolen, paused for 14.1 ms after a kill and 306 ms after silence, again without a failed write there.
 
 So the election was a quarter of it. Linux frees a killed process's memory before it closes its files, and closes the oldest, such as the port, last.
 That leader had 284 MiB, from which we scale to 60 ms for each GiB.
