@@ -1,8 +1,12 @@
-//! Compiles the C++ that defines a rate limiter, a table property and a memtable, which RocksDB's C API cannot.
+//! Compiles the C++ that defines a rate limiter, a table property, a memtable and the ends of blocks, which RocksDB's C API cannot.
 
 fn main() {
-    const SOURCES: [&str; 3] =
-        ["src/rocks/handover.cc", "src/rocks/label.cc", "src/rocks/write_hook.cc"];
+    const SOURCES: [&str; 4] = [
+        "src/rocks/handover.cc",
+        "src/rocks/label.cc",
+        "src/rocks/long_keys.cc",
+        "src/rocks/write_hook.cc",
+    ];
     for source in SOURCES {
         println!("cargo::rerun-if-changed={source}");
     }

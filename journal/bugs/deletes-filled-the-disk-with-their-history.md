@@ -29,8 +29,8 @@ A snapshot writes no list while the disk is short of space, nor one that is over
 **Cost** On such a disk a past revision cannot be read at all once a key has been replaced or deleted, where it could for a second or two. That includes the pieces of a very long range.
 A past count scans if the keys are long and share no prefix.
 
-## What is still open
+## Rows that are nearly all key
 
-If rows are nearly all key, their deletions take as much room as they do, in the log and then in the tables. Nothing holds deletes back until a compaction has caught up.
-So deleting 170 MB of such keys in three seconds can still fill a disk of 400 MiB for good, and the operator has to make room. In three further runs of each, with about
-165,000 keys, that happened twice to 6aff338 and never with the fix. The case is `deleting-huge-keys-frees-a-full-disk`, which may pass by luck.
+Their deletions take as much room as they do, in the log and then in the tables. So deleting 170 MB of such keys in three seconds could still fill a disk of 400 MiB for good.
+Such deletes now [hide their keys](../decisions/158-hide-and-sweep.md), and the sweep removes at most 25 MB of keys a second. `deleting-huge-keys-frees-a-full-disk` then passed in each of six runs on a busy machine.
+That is a pace and no feedback: nothing waits for the compaction, and deletes of under about 800 such keys each are not held back at all.

@@ -10,4 +10,6 @@
 
 **Tests.** `a_key_of_over_one_kibibyte_cannot_be_put_but_can_be_read_and_deleted` fails without the check.
 
+**Since then** [decision 160](../decisions/160-long-keys.md) has removed the cause, and raised the limit to 16 KiB.
+
 **Cost.** etcd takes longer keys. A node that already stores some stays over its limit until they are deleted.

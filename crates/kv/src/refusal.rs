@@ -1,8 +1,7 @@
 //! The reasons for which a request is refused. A refused request has certainly written nothing.
 
-/// The longest key that a put may have. RocksDB keeps whole keys in the indexes of its tables, and
-/// those stay in memory, so longer ones would take a node past its memory limit at every start.
-pub(crate) const KEY_BYTES_MAX: usize = 1 << 10;
+/// The longest key that a put may have. Where keys share that many bytes, a lookup reads a block of 512 KiB.
+pub(crate) const KEY_BYTES_MAX: usize = 16 << 10;
 /// The longest name of a user or a role. Each of a user's requests carries its name.
 pub(crate) const NAME_BYTES_MAX: usize = 1 << 10;
 

@@ -25,6 +25,7 @@ use crate::config::StoreConfig;
 use crate::directory::{Generation, StateDirectory};
 use crate::error::{At, StoreError};
 use crate::history::{Found, Retention};
+use crate::holes::Holes;
 use crate::migration::settle_pruning;
 use crate::rocks::layout::{self, Batch};
 use crate::rocks::undo::Expiry;
@@ -35,6 +36,8 @@ use crate::warming;
 const TOMBSTONE_SHARE_MIN: f64 = 0.02;
 /// Fewer undo records than this are not worth a compaction.
 const SWEPT_BYTES_MIN: u64 = 1 << 20;
+/// Holes are compacted once the tables have this many.
+const COMPACTED_HOLES_MIN: usize = if cfg!(test) { 2 } else { 32 };
 const TOMBSTONES_PER_WRITE: usize = 4096;
 /// The backfill has the collector's thread for one step, and then leaves it for at least the pause.
 const BACKFILL_STEP: Duration = Duration::from_millis(100);
@@ -114,6 +117,8 @@ impl DatabaseFactory {
             backfill_at,
             warmed_at: Mutex::default(),
             compacted_through: 0.into(),
+            holes: Mutex::default(),
+            holes_compacted_through: 0.into(),
             _lock: lock,
         })
     }
@@ -217,6 +222,10 @@ pub(crate) struct Database {
     pub source: u64,
     /// Only the store's writer changes this.
     pub retention: Mutex<Retention>,
+    /// Likewise.
+    pub holes: Mutex<Holes>,
+    /// The holes that were swept up to this entry have been compacted.
+    holes_compacted_through: AtomicU64,
     /// Whether it has been given the record that users are on, since it was opened.
     pub has_recorded_users: std::sync::atomic::AtomicBool,
     expiry: Expiry,
@@ -346,10 +355,52 @@ impl Database {
             self.sweep_undo_records()?;
         }
         if self.blobs.context().free_space.is_short() {
-            self.compact_deleted_rows()
-        } else {
-            Ok(())
+            return self.compact_deleted_rows();
         }
+        if self.are_holes_due() {
+            self.compact_holes();
+        }
+        Ok(())
+    }
+
+    pub fn holes_compacted_through(&self) -> Index {
+        Index(self.holes_compacted_through.load(Relaxed))
+    }
+
+    pub fn are_holes_due(&self) -> bool {
+        let (holes, snapshot) = (self.holes.lock().clone(), self.blobs.horizon().snapshot());
+        holes.swept(self.holes_compacted_through(), snapshot).count() >= COMPACTED_HOLES_MIN
+            && !self.blobs.context().free_space.is_short()
+    }
+
+    /// Removes the rows and tombstones of the holes. RocksDB would get to them only as later writes push them down.
+    fn compact_holes(&self) {
+        let (holes, snapshot) = (self.holes.lock().clone(), self.blobs.horizon().snapshot());
+        let (db, context) = (self.rocks.db(), self.blobs.context());
+        let size = |first: &[u8], end: &[u8]| -> u64 {
+            db.get_approximate_sizes(&[rust_rocksdb::Range::new(first, end)])
+                .into_iter()
+                .flatten()
+                .sum()
+        };
+        let swept = holes.swept(self.holes_compacted_through(), snapshot);
+        let mut ranges: Vec<_> = swept.map(layout::row_keys).collect();
+        // Each compaction rewrites whole tables, so holes that may share one go together.
+        ranges.dedup_by(|next, range| {
+            let is_near = size(&range.end, &next.start) < context.config.table_file_bytes();
+            if is_near {
+                range.end.clone_from(&next.end);
+            }
+            is_near
+        });
+        let table_bytes = self.rocks.property("rocksdb.live-sst-files-size");
+        let has_room =
+            || context.free_space.fits(context.config.compaction_space_bytes(table_bytes));
+        for range in ranges.into_iter().take_while(|_| has_room()) {
+            db.compact_range(Some(range.start), Some(range.end));
+        }
+        self.rocks.note_compacted(0);
+        self.holes_compacted_through.store(snapshot.0, Relaxed);
     }
 
     /// Removes the undo records up to the horizon. RocksDB would never again compact those of keys that are

@@ -45,6 +45,7 @@ mod durable;
 mod error;
 mod format;
 mod history;
+mod holes;
 mod job;
 mod memtable;
 mod migration;

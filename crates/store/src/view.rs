@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidemark_kv::auth::Policy;
 use tidemark_kv::{
     Clears, Cost, History, Keys, Membership, Meta, Meter, Opening, Progress, Refusal, Row, Span,
-    Table, UndoCursor, View, Visitor,
+    Table, Undo, UndoCursor, View, Visitor,
 };
 use tidemark_log::{Index, Position};
 use tidemark_mutant::mutant;
@@ -14,6 +14,7 @@ use tidemark_mutant::mutant;
 use crate::StoreError;
 use crate::blobs::{BlobRead, is_blob};
 use crate::database::Database;
+use crate::holes::Holes;
 use crate::renumbering::Renumbering;
 use crate::rocks::layout::{self, row_key, table_end};
 use crate::rocks::undo::Cursor;
@@ -67,6 +68,7 @@ struct Inner {
     undo_lacks_through: Index,
     renumbering: Arc<Renumbering>,
     policy: Policy,
+    holes: Holes,
     /// A state whose clears cannot be read still opens, so that it can be mended. It shows no row.
     clears: Result<Clears, StoreError>,
 }
@@ -100,6 +102,7 @@ impl StoreView {
         drop(retention);
         database.blobs.horizon().pin(pinned_index(floor, progress));
         let counted = database.rocks.counted_view();
+        let holes = database.holes.lock().clone();
         Self(Arc::new(Inner {
             counted,
             database,
@@ -108,6 +111,7 @@ impl StoreView {
             undo_lacks_through,
             renumbering,
             policy,
+            holes,
             clears,
         }))
     }
@@ -266,7 +270,10 @@ impl Keys for StoreView {
             Span::From(_) => table_end(table),
         };
         let first = row_key(table, span.start());
-        let mut rows = self.0.counted.records.cursor(&first, &end, Purpose::MeteredRequest);
+        let holes = self.0.holes.swept(self.database().holes_compacted_through(), Index(u64::MAX));
+        let holes = holes.filter(|it| span.overlap(Span::Between(&it.start, &it.end)).is_some());
+        let rows = self.0.counted.records.cursor(&first, &end, Purpose::MeteredRequest);
+        let mut rows = rows.around(holes.map(layout::row_keys));
         loop {
             match rows.step().map_err(|error| self.database().rocks.fail_read(error))? {
                 Step::Record => {
@@ -327,6 +334,16 @@ impl View for StoreView {
     }
 }
 
+/// A cursor that jumps over each hole whose undo records are all too old to be wanted.
+struct AroundHoles<'a>(Cursor<'a>, &'a Holes);
+
+impl UndoCursor for AroundHoles<'_> {
+    fn seek(&mut self, key: &[u8], index: Index) -> Result<Option<Undo>, Refusal> {
+        let hole = self.1.with(key).filter(|hole| hole.hidden_at <= index);
+        self.0.seek(hole.map_or(key, |hole| &hole.keys.end), index)
+    }
+}
+
 impl History for StoreView {
     fn floor(&self) -> Index {
         self.0.floor
@@ -334,7 +351,8 @@ impl History for StoreView {
 
     fn undo_records(&self, span: Span<'_>) -> Box<dyn UndoCursor + '_> {
         let Inner { database, counted, undo_lacks_through, .. } = &*self.0;
-        Box::new(Cursor::new(&database.rocks, &counted.records, span, *undo_lacks_through))
+        let records = Cursor::new(&database.rocks, &counted.records, span, *undo_lacks_through);
+        Box::new(AroundHoles(records, &self.0.holes))
     }
 
     fn count_at(
@@ -343,9 +361,10 @@ impl History for StoreView {
         at: Index,
         meter: &Meter<'_>,
     ) -> Result<Option<u64>, Refusal> {
+        let holes = (&self.0.holes, self.database().holes_compacted_through());
         self.0
             .counted
-            .count((span, at), meter, &|error| self.database().rocks.fail_read(error).into())
+            .count((span, at), holes, meter, &|error| self.database().rocks.fail_read(error).into())
     }
 
     fn long_values(&self, rows: &[Meta]) -> Result<Vec<Bytes>, Refusal> {

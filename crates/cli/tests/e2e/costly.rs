@@ -248,3 +248,28 @@ async fn a_range_larger_than_the_memory_limit_is_sent_whole_at_one_revision_besi
     }
     assert!(peak_bytes(node) < 256 << 20, "{} bytes", peak_bytes(node));
 }
+
+#[tokio::test]
+async fn keys_of_16_kibibytes_stay_within_the_memory_limit() {
+    const KEYS: usize = 24_000;
+    let mut cluster = Cluster::start(1, "--durability relaxed --memory-limit 256MiB").await;
+    let shared: Vec<u8> = std::iter::repeat_with(|| fastrand::u8(1..255)).take(16_376).collect();
+    let key = |number: usize| [&shared[..], &(number * 7919 % KEYS).to_be_bytes()].concat();
+    let mut client = cluster.nodes[0].connect().await;
+    for first in (0..KEYS).step_by(20) {
+        let puts = (first..first + 20).map(|it| etcd_client::TxnOp::put(key(it), "sold", None));
+        client.txn(etcd_client::Txn::new().and_then(puts.collect::<Vec<_>>())).await.unwrap();
+    }
+    let before_restart = peak_bytes(&cluster.nodes[0]);
+    cluster.nodes[0].kill();
+    cluster.start_all().await;
+    let mut client = cluster.nodes[0].connect().await;
+    for number in (0..KEYS).step_by(97) {
+        assert_eq!(client.get(key(number), None).await.unwrap().kvs()[0].value(), b"sold");
+    }
+    let all = etcd_client::DeleteOptions::new().with_prefix();
+    assert_eq!(client.delete(shared.clone(), Some(all)).await.unwrap().deleted() as usize, KEYS);
+    let peaks = [before_restart, peak_bytes(&cluster.nodes[0])].map(|bytes| bytes >> 20);
+    println!("{peaks:?} MiB");
+    assert!(peaks.iter().all(|peak| *peak <= 256), "{peaks:?} MiB");
+}

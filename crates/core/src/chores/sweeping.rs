@@ -18,9 +18,14 @@ use crate::failure::Failure;
 /// A batch holds up the writes behind it for as long as the sequencer takes for its keys.
 const BATCH_KEYS_MAX: usize = 128;
 const BATCH_BYTES_MAX: usize = 32 << 10;
-const BATCHES_OPEN_MAX: usize = 4;
+/// So many batches are under way for each open clear, up to a bound. A sweep that slow commits have set back so speeds up.
+const BATCHES_PER_CLEAR: usize = 4;
+const BATCHES_OPEN_MAX: usize = 16;
 /// This is over twice the peak rate of new keys, and leaves room for the clients' writes.
 const KEYS_PER_SECOND_MAX: f64 = 100_000.0;
+/// A key counts once more for each so many of its bytes. Its deletion takes as much room as it did, until a compaction
+/// removes both, so a faster sweep of long keys could fill a disk that it was to free.
+const KEY_UNIT_BYTES: usize = 256;
 const ROUND_KEYS_MAX: u32 = 4096;
 
 /// The chore that removes hidden rows.
@@ -32,6 +37,8 @@ pub struct Sweeping {
     term: Option<Term>,
     /// How many requests have not been answered.
     open: usize,
+    /// How many clears the last round has found open.
+    clears: usize,
     /// A revision of this term at which no clear was open, if the last round found none.
     none_at: Option<Index>,
     wants_round: bool,
@@ -59,6 +66,7 @@ impl Sweeping {
             keys_left_in_tick: 0,
             term: None,
             open: 0,
+            clears: 0,
             none_at: None,
             wants_round: false,
             waiting: VecDeque::new(),
@@ -82,14 +90,16 @@ impl Sweeping {
 
     fn next_batch(&mut self) -> Option<Sweep> {
         let (mut keys, mut bytes) = (Vec::new(), 0);
-        while keys.len() < BATCH_KEYS_MAX.min(self.keys_left_in_tick)
+        while keys.len() < BATCH_KEYS_MAX
+            && self.keys_left_in_tick > 0
             && bytes < BATCH_BYTES_MAX
             && let Some(key) = self.waiting.pop_front()
         {
             bytes += key.len();
+            self.keys_left_in_tick =
+                self.keys_left_in_tick.saturating_sub(1 + key.len() / KEY_UNIT_BYTES);
             keys.push(key);
         }
-        self.keys_left_in_tick -= keys.len();
         (!keys.is_empty()).then_some(Sweep { keys })
     }
 
@@ -98,6 +108,7 @@ impl Sweeping {
         self.none_at = revision.filter(|_| !self.wants_round);
         self.is_finding_costly &= self.wants_round;
         self.is_sweeping_costly &= self.wants_round;
+        self.clears = hidden.clears as usize;
         self.waiting = hidden.keys.into();
         self.note = hidden.note;
     }
@@ -128,7 +139,7 @@ impl Chore for Sweeping {
     }
 
     fn requests_max(&self) -> usize {
-        BATCHES_OPEN_MAX
+        (BATCHES_PER_CLEAR * self.clears).clamp(1, BATCHES_OPEN_MAX)
     }
 
     fn poll(&mut self) -> Option<Request> {

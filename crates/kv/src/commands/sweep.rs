@@ -43,6 +43,9 @@ pub struct Hidden {
     /// What to send once all of them have been swept. It is absent if no clear is open.
     #[prost(message, optional, tag = "3")]
     pub note: Option<NoteSwept>,
+    /// How many clears are open.
+    #[prost(uint32, tag = "4")]
+    pub clears: u32,
 }
 
 impl Kind for FindHidden {
@@ -80,7 +83,7 @@ impl Kind for FindHidden {
             scanned?;
         }
         let note = Some(NoteSwept { name: name.clone(), hidden_at: clear.hidden_at, next });
-        Ok(Hidden { keys, note })
+        Ok(Hidden { keys, note, clears: clears.iter().count() as u32 })
     }
 }
 

@@ -59,7 +59,7 @@ impl Serial {
 pub fn round_of_sweep(view: &impl View, keys_max: u32) -> Vec<Request> {
     let request = Request::Command(Command::FindHidden(FindHidden { keys_max }));
     let Ok(Response::Command(reply)) = read(view, &request) else { panic!("it cannot be read") };
-    let Hidden { keys, note } = reply.decode_body().unwrap();
+    let Hidden { keys, note, .. } = reply.decode_body().unwrap();
     let commands = note.map(|note| [Command::Sweep(Sweep { keys }), Command::NoteSwept(note)]);
     commands.into_iter().flatten().map(Request::Command).collect()
 }

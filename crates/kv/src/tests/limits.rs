@@ -140,11 +140,11 @@ fn the_log_alone_is_a_complete_change_feed() {
 }
 
 #[test]
-fn a_key_of_over_one_kibibyte_cannot_be_put_but_can_be_read_and_deleted() {
+fn a_key_of_over_16_kibibytes_cannot_be_put_but_can_be_read_and_deleted() {
     let put = |bytes| PutRequest { key: vec![7; bytes].into(), ..PutRequest::default() };
-    assert_eq!(Request::Put(put(1024)).validate(), Ok(()));
-    assert_eq!(Request::Put(put(1025)).validate(), Err(Refusal::KeyTooLong));
-    let nested = txn([Op::RequestTxn(txn([Op::RequestPut(put(1025))]))]);
+    assert_eq!(Request::Put(put(16_384)).validate(), Ok(()));
+    assert_eq!(Request::Put(put(16_385)).validate(), Err(Refusal::KeyTooLong));
+    let nested = txn([Op::RequestTxn(txn([Op::RequestPut(put(16_385))]))]);
     assert_eq!(Request::Txn(nested).validate(), Err(Refusal::KeyTooLong));
 
     let key = put(1 << 20).key;

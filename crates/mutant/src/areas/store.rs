@@ -69,6 +69,8 @@ macro_rules! store {
             CountWithoutLists,
             /// A count includes the rows that are hidden.
             CountHiddenRows,
+            /// Scans go on jumping over a deleted span in which a key has been put.
+            KeepFilledHole,
             /// A past count includes the rows that were hidden then, and have been swept since.
             CountRowsHiddenThen,
         } }

@@ -6,8 +6,10 @@ use tidemark_kv::{Meter, Refusal, Span};
 use tidemark_log::Index;
 
 use super::counts::{self, Counts};
+use super::layout::row_keys;
 use super::view::RecordView;
 use crate::error::StoreError;
+use crate::holes::Holes;
 
 pub(crate) struct CountedView {
     pub records: RecordView,
@@ -25,10 +27,13 @@ impl CountedView {
     pub fn count(
         &self,
         span_at: (Span<'_>, Index),
+        (holes, compacted_through): (&Holes, Index),
         meter: &Meter<'_>,
         fail: &dyn Fn(StoreError) -> Refusal,
     ) -> Result<Option<u64>, Refusal> {
         let Some(counts) = &self.counts else { return Ok(None) };
-        counts::count((&self.records, counts), span_at, meter, fail)
+        let empty: Vec<_> =
+            holes.swept(compacted_through, counts.applied()).map(row_keys).collect();
+        counts::count((&self.records, counts, &empty), span_at, meter, fail)
     }
 }

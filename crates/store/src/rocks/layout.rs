@@ -93,6 +93,11 @@ pub(crate) fn row_key(table: Table, key: &[u8]) -> Vec<u8> {
     out
 }
 
+/// The keys of the records that hold a range of the clients' keys.
+pub(crate) fn row_keys(keys: &std::ops::Range<Bytes>) -> std::ops::Range<Vec<u8>> {
+    row_key(Table::Keys, &keys.start)..row_key(Table::Keys, &keys.end)
+}
+
 fn put_row_key(table: Table, key: &[u8], out: &mut Vec<u8>) {
     match table {
         Table::Keys => out.push(ROW),

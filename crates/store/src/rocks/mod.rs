@@ -15,6 +15,7 @@ mod label;
 mod layers;
 pub(crate) mod layout;
 mod link;
+mod long_keys;
 mod manifest;
 pub(crate) mod options;
 mod records;

@@ -9,7 +9,7 @@ use rust_rocksdb::{
 };
 use tidemark_scheduler::Class;
 
-use super::write_hook;
+use super::{long_keys, write_hook};
 use crate::config::{COMPACTION_DEBT_BYTES, KIB, LEVEL_0_FILES, MEMTABLES_MAX, MIB, StoreConfig};
 use crate::error::{At, StoreError};
 
@@ -57,7 +57,8 @@ pub(crate) fn read_options(config: &StoreConfig, cache: &Cache) -> Options {
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     table.set_partition_filters(true);
     table.set_cache_index_and_filter_blocks(true);
-    table.set_pin_top_level_index_and_filter(true);
+    // Even their top levels may be evicted: with long keys those are a thirtieth of the table.
+    table.set_pin_top_level_index_and_filter(false);
     table.set_pin_l0_filter_and_index_blocks_in_cache(true);
 
     let mut options = Options::default();
@@ -83,6 +84,7 @@ pub(crate) fn write_options(
 ) -> Result<Options, rust_rocksdb::Error> {
     let mut options = read_options(config, cache);
     set_shape(config, &mut options);
+    long_keys::add_to(&mut options);
     set_background_work(config, &mut options)?;
     // There is one column family, so a flush is atomic anyway. This keeps it so with two.
     options.set_atomic_flush(true);

@@ -1,6 +1,6 @@
 //! Shows the records as they were at one moment: the memtables, laid over the tables of one snapshot.
 
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -115,6 +115,7 @@ impl RecordView {
         Cursor {
             view: self,
             end: end.to_vec(),
+            further: Vec::new(),
             purpose,
             in_tables: None,
             skips_max,
@@ -157,6 +158,8 @@ enum Place<'a> {
 pub(crate) struct Cursor<'a> {
     view: &'a RecordView,
     end: Vec<u8>,
+    /// The parts that it goes through after `end`, last first.
+    further: Vec<Range<Vec<u8>>>,
     purpose: Purpose,
     /// It is dropped whenever `skips_max` changes.
     in_tables: Option<DBRawIterator<'a>>,
@@ -170,6 +173,27 @@ pub(crate) struct Cursor<'a> {
 }
 
 impl Cursor<'_> {
+    /// Makes a new cursor jump over these ranges, which are in order and have no records. It must not seek afterwards.
+    pub fn around(mut self, empty: impl Iterator<Item = Range<Vec<u8>>>) -> Self {
+        for Range { start, end } in empty.filter(|it| it.end > self.unvisited) {
+            let last_end = self.further.last_mut().map_or(&mut self.end, |part| &mut part.end);
+            if start >= *last_end {
+                break;
+            }
+            let rest = end..std::mem::replace(last_end, start.max(self.unvisited.clone()));
+            self.further.extend((!rest.is_empty()).then_some(rest));
+        }
+        self.further.reverse();
+        self
+    }
+
+    fn begin_next_part(&mut self) -> Step {
+        let Some(Range { start, end }) = self.further.pop() else { return Step::End };
+        let further = std::mem::take(&mut self.further);
+        *self = Self { further, ..self.view.cursor(&start, &end, self.purpose) };
+        Step::Skipping(FREE_SKIPS_MAX)
+    }
+
     /// The key and the value at which the last step has ended, unless there are no more.
     pub fn record(&self) -> Option<KeyAndValue<'_>> {
         match self.at {
@@ -225,7 +249,7 @@ impl Cursor<'_> {
                 }
             }
             let Some(version) = in_memory.and_then(|_| self.in_memory.next()) else {
-                return Ok(Step::End);
+                return Ok(self.begin_next_part());
             };
             if version.value().is_some() {
                 self.at = Place::Memory(version);

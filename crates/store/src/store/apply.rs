@@ -102,7 +102,9 @@ impl Store {
         if database.rocks.is_split_due() {
             self.counter.request(&database);
         }
-        if database.wants_sweep.swap(false, std::sync::atomic::Ordering::Relaxed) {
+        if database.wants_sweep.swap(false, std::sync::atomic::Ordering::Relaxed)
+            || database.are_holes_due()
+        {
             self.compactor.request(&database);
         }
         if database.blobs.horizon().has_moved()
@@ -159,12 +161,14 @@ impl Store {
         let mut policy = self.policy();
         let (mut compacted, mut undo_left_out) = (None, None);
         let mut clears = self.view.read().known_clears();
+        let mut holes = database.holes.lock().clone();
         for entry in entries {
             let mut writes = writes_of(entry);
             for write in &mut writes {
                 let write = write?;
                 blobs.add_write(entry, &write);
                 compacted = write.compaction().or(compacted);
+                holes.follow(entry.index, &write);
                 write.apply_to(&mut policy);
                 if let Ok(clears) = &mut clears {
                     write.update_clears(entry.index, clears)?;
@@ -207,6 +211,7 @@ impl Store {
         if database.rocks.is_flush_due() {
             self.table_flusher.request(&database);
         }
+        *database.holes.lock() = holes;
         self.publish(StoreView::new(database, progress, renumbering, policy, clears));
         Ok(milestones)
     }

@@ -2,12 +2,17 @@
 
 use fastrand::Rng;
 use tidemark_etcd::pb::{DeleteRangeRequest, RangeRequest};
-use tidemark_kv::testing::{Twins, put};
-use tidemark_kv::{Keys, Past, Request, Response, Span, View, Visible, read, revision};
+use tidemark_kv::testing::{Twins, everything, put};
+use tidemark_kv::{
+    Context, Cost, Keys, Meter, Past, Request, Response, Span, View, Visible, read, read_within,
+    revision,
+};
 use tidemark_log::Index;
 
+use super::checkpoint::{back_up, fetch, receive};
 use super::history::open;
-use crate::StoreView;
+use super::mend::{Member, SAVED};
+use crate::{ReadableState, Store, StoreView, replace_state};
 
 fn key(rng: &mut Rng) -> String {
     rng.u32(..600).to_string()
@@ -33,10 +38,14 @@ pub(super) fn hidden_rows_are_neither_shown_nor_counted(seed: u64) {
     let (dir, mut rng) = (tempfile::tempdir().unwrap(), Rng::with_seed(seed));
     let (mut twins, mut store) = (Twins::default(), open(dir.path()));
     for _ in 0..30 {
-        for _ in 0..rng.usize(1..80) {
+        for _ in 0..rng.usize(1..80) >> rng.u8(..4) {
             twins.run(&put(key(&mut rng), vec![rng.u8(..); rng.usize(..200)])).unwrap();
         }
-        let (key, range_end) = (key(&mut rng).into(), key(&mut rng).into());
+        let (key, range_end) = (key(&mut rng), key(&mut rng));
+        // Few keys are put into a short span, so it stays a hole.
+        let range_end = if rng.bool() { format!("{key}9") } else { range_end };
+        twins.run(&put(key.clone(), "")).unwrap();
+        let (key, range_end) = (key.into(), range_end.into());
         twins
             .run(&Request::DeleteRange(DeleteRangeRequest { key, range_end, prev_kv: false }))
             .unwrap();
@@ -60,4 +69,80 @@ pub(super) fn hidden_rows_are_neither_shown_nor_counted(seed: u64) {
             check(&twins, &view, Index(rng.u64(1..=applied.0)), &mut rng);
         }
     }
+}
+
+#[test]
+fn a_page_beyond_swept_keys_is_cheap_before_and_after_their_compaction() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut twins, store) = (Twins::default(), open(dir.path()));
+    let save = |twins: &Twins| {
+        store.apply(&twins.hiding.log[store.progress().position.index.0 as usize..]).unwrap();
+        store.snapshot_and_wait().unwrap();
+    };
+    for number in 0..6001 {
+        twins.run(&put(format!("{}/{number}", number / 3000), "")).unwrap();
+    }
+    save(&twins);
+    let assert_cheap = |revision| {
+        let (key, range_end) = ("0".into(), "9".into());
+        let page = Request::Page(RangeRequest {
+            key,
+            range_end,
+            limit: 1,
+            revision,
+            ..Default::default()
+        });
+        let meter = Meter::new(Cost { rows: 100, ..Cost::UNLIMITED });
+        read_within(&store.view(), &page, Context::default(), &meter).unwrap();
+    };
+    for voyage in 0..2 {
+        let [key, range_end] = ['/', '0'].map(|last| format!("{voyage}{last}").into());
+        let delete = Request::DeleteRange(DeleteRangeRequest { key, range_end, prev_kv: false });
+        let deleted_at = twins.run(&delete).unwrap().revision();
+        while twins.sweep(500) {}
+        save(&twins);
+        assert_cheap(0);
+        assert_cheap(deleted_at);
+    }
+    let database = store.view().database().clone();
+    database.compact().unwrap();
+    assert_eq!(database.holes_compacted_through(), store.progress().position.index);
+    assert_cheap(0);
+}
+
+#[test]
+fn a_clear_that_is_partly_swept_survives_a_transfer_a_restore_a_mend_and_a_rescue() {
+    let mut twins = Twins::default();
+    for number in 0..SAVED + 200 {
+        twins.run(&put(format!("{:03}", number % 900), vec![7; number % 200])).unwrap();
+    }
+    let delete = DeleteRangeRequest { key: "050".into(), range_end: "750".into(), prev_kv: false };
+    twins.run(&Request::DeleteRange(delete)).unwrap();
+    twins.sweep(100);
+    twins.run(&put("600", "again")).unwrap();
+    let (log, check) =
+        (&twins.hiding.log, |store: &Store| twins.check(&store.view(), everything()));
+
+    let [first, second, third] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let [store, receiver, restored] = [&first, &second, &third].map(|it| super::open(it.path()));
+    store.apply(log).unwrap();
+    receiver.apply(&log[..SAVED]).unwrap();
+    for saved in [&store, &receiver] {
+        saved.snapshot_and_wait().unwrap();
+    }
+    receiver.install(fetch(&store, &receiver)).unwrap();
+    check(&receiver);
+    let (backup, _work) = back_up(&receiver);
+    restored.install(receive(&backup, &restored)).unwrap();
+    check(&restored);
+    drop(restored);
+
+    let member = Member::damaged(log, log.len(), &[(1, 30), (1, 50)]);
+    member.mend(&[&Member::damaged(log, SAVED, &[(0, 0)])]).unwrap();
+    check(&member.store);
+
+    let [database, _] = ReadableState::databases_in(third.path()).unwrap();
+    let readable = ReadableState::read(&database.unwrap(), &[], &mut |_| {}).unwrap();
+    replace_state(third.path(), Some(&readable)).unwrap();
+    check(&super::open(third.path()));
 }

@@ -118,7 +118,7 @@ pub(super) fn overwrites(harness: &mut Harness) -> Result<()> {
 }
 
 /// Waits for `length`, and raises `most` to the size of the largest state meanwhile.
-fn largest_state(nodes: &mut Nodes, length: Duration, most: &mut u64) -> Result<()> {
+pub(super) fn largest_state(nodes: &mut Nodes, length: Duration, most: &mut u64) -> Result<()> {
     let end = Instant::now() + length;
     while Instant::now() < end {
         nodes.sleep(length.min(Duration::from_secs(1)))?;

@@ -24,6 +24,7 @@ mod loss;
 mod nodes;
 mod probe;
 mod results;
+mod retention;
 mod scale;
 mod slow;
 mod sparse;
@@ -54,6 +55,7 @@ const SCENARIOS: &[Scenario] = &[
     Scenario("whole-job", background::whole_job, "harbor with trimming, while one follower catches up and another is rebuilt"),
     Scenario("backup", background::backup, "harbor during a full backup, after --seconds of load"),
     Scenario("overwrites", background::overwrites, "harbor on few keys, with a short history, while garbage is collected"),
+    Scenario("retention", retention::retention, "harbor while 30,000 more keys a second are put, and deleted by their prefixes"),
     Scenario("harbor", steady::harbor, "harbor with constant trimming and no fault"),
     Scenario("small", steady::small, "small at 150,000 writes/s"),
     Scenario("small-rate", steady::small_rate, "finds the highest rate of small that keeps the budget"),
@@ -117,7 +119,7 @@ pub struct Args {
     /// How many times `tls` measures plain text and then TLS.
     #[arg(long, default_value_t = 3, value_name = "N")]
     rounds: u32,
-    /// In `untuned`, `hostile` and `sparse-state`, run only the cases whose labels contain one of these words.
+    /// In `untuned`, `hostile`, `retention` and `sparse-state`, run only the cases whose labels contain one of these words.
     #[arg(long, value_delimiter = ',', value_name = "A,B,...")]
     cases: Vec<String>,
     /// The size of the log or state, where a scenario names one.

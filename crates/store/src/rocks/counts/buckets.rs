@@ -14,6 +14,7 @@ use std::sync::Arc;
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
+use crate::rocks::layout::decode_progress;
 use crate::varint::{self, numbers};
 
 /// No bucket is cut smaller than this.
@@ -56,6 +57,11 @@ impl Counts {
     fn are_of(&self, progress: &[u8]) -> bool {
         mutant!(BelieveStaleCounts => return true);
         self.progress == progress
+    }
+
+    /// The last entry that those tables have applied.
+    pub fn applied(&self) -> Index {
+        decode_progress(&self.progress).map_or(Index(0), |it| it.position.index)
     }
 
     /// The place of the bucket that `key` belongs to.

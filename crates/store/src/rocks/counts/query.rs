@@ -1,5 +1,7 @@
 //! Adds up the number of keys in a span.
 
+use std::ops::Range;
+
 use tidemark_kv::{Meter, Refusal, Span, Table};
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
@@ -19,7 +21,7 @@ const ROWS_PER_PAGE: usize = 8;
 /// The number of keys that were in `span` at the entry `at`, unless the counts cannot tell. `records` must have applied
 /// that entry, and it must be no lower than their floor. A failed read is turned into a refusal by `fail`.
 pub(crate) fn count(
-    (records, counts): (&RecordView, &Counts),
+    (records, counts, empty): (&RecordView, &Counts, &[Range<Vec<u8>>]),
     (span, at): (Span<'_>, Index),
     meter: &Meter<'_>,
     fail: &dyn Fn(StoreError) -> Refusal,
@@ -29,7 +31,8 @@ pub(crate) fn count(
         Span::Between(_, end) => Some(end),
         Span::From(_) => None,
     };
-    let query = Query { tables: &records.tables_alone(), counts, span, end, at, meter, fail };
+    let query =
+        Query { tables: &records.tables_alone(), counts, empty, span, end, at, meter, fail };
     let Some(in_tables) = query.in_tables()? else { return Ok(None) };
     let mut sum = in_tables - query.listed_since()?;
     for (key, change) in records.changes_of_presence() {
@@ -44,6 +47,8 @@ pub(crate) fn count(
 struct Query<'a> {
     tables: &'a RecordView,
     counts: &'a Counts,
+    /// Ranges in which the tables have tombstones and no records.
+    empty: &'a [Range<Vec<u8>>],
     span: Span<'a>,
     end: Option<&'a [u8]>,
     at: Index,
@@ -82,8 +87,11 @@ impl Query<'_> {
         let total = bucket.count.expect("it is known").cast_signed();
         let [first, middle] = [&bucket.first, key].map(|key| row_key(Table::Keys, key));
         let end = next.map_or_else(|| table_end(Table::Keys), |it| row_key(Table::Keys, &it.first));
-        let [mut before, mut after] = [(&first, &middle), (&middle, &end)]
-            .map(|(first, end)| self.tables.cursor(first, end, Purpose::MeteredRequest));
+        let [mut before, mut after] = [(&first, &middle), (&middle, &end)].map(|(first, end)| {
+            self.tables
+                .cursor(first, end, Purpose::MeteredRequest)
+                .around(self.empty.iter().cloned())
+        });
         let mut count = 0;
         loop {
             if !self.has_next(&mut before)? {
