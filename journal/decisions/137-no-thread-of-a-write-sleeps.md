@@ -46,3 +46,33 @@ The switches are [a patch](137-switches.patch) on `6fe6285e`.
 Most gain little alone, and together they halve the median. A driver that is always busy spends each saving on smaller rounds. Only once it has time to spare does a round fall from 130 µs to 40.
 
 Huge pages, in runs of their own, removed nearly all page faults and gave 1.75 / 7.53, 1.82 / 3.51 and 1.51 / 2.85, against 1.85 / 3.49, 1.95 / 3.38 and 1.71 / 3.12. They stay off.
+
+## The decision
+
+From 20,000 calls and entries a second and eight cores on, p, c, s, w and C all apply. Each thread polls only for 500 µs after its own work. **That costs a follower about one more core, and a leader two.**
+The other switches [gained nothing on top](138-what-is-left-in-a-write.md).
+
+These runs switched the built mechanism off and on in the same way, at `a55c0cd3`. A star marks a run from which the host stole over 5 s. The others had at most 1.1 s stolen.
+
+| p50 / p99, ms | Off | On |
+|---|---|---|
+| Fast disks | 2.85 / 6.16, 2.99 / 5.18, 4.90 / 8.50\* | 1.95 / 3.79, 2.04 / 4.61, 4.63 / 12.4\* |
+| Network volumes | 4.30 / 6.71, 3.78 / 5.95, 11.2 / 15.9\* | 3.46 / 5.86, 3.20 / 5.28, 12.3 / 20.5\* |
+| One shared disk | 2.64 / 6.35, 3.91 / 6.31, 4.72 / 7.59\* | 2.25 / 5.53, 3.13 / 6.43, 5.86 / 11.5\* |
+| Fast disks, 1.04 ms apart | 4.46 / 6.82, 4.67 / 6.67, 5.89 / 9.55\* | 3.54 / 6.64, 3.68 / 5.82, 5.13 / 12.4\* |
+| TLS, fast disks | 2.82 / 7.64 | 2.14 / 6.19 |
+| Three reads and a quarter of a scan for each write, fast disks | 5.45 / 11.2 | 6.45 / 31.4 |
+| `harbor` at 140,000/s, tmpfs | 5.88 / 82 | 7.91 / 32 |
+| `small` at 230,000/s, tmpfs, which saturated this build with its timers | 47 / 76 | 48 / 128 |
+| Bursts of three times, fast disks, in separate runs with 5.0 and 2.4 s stolen | 3.52 / 17.5 | 3.07 / 39.4 |
+
+The median read fell from 1.4 to 0.8 ms on fast disks. **The medians are sound, and the p99s are not:** a variant had about two seconds, and its p99 depends on how many segment rolls fell into them.
+The whole runs, in which workers polled for 80 to 90% of the time, took 2.00 / 4.99 and 2.14 / 4.96 on fast disks, 3.54 / 6.66 and 3.26 / 5.98 on network volumes, 2.32 / 6.05 and 3.06 / 6.01 on the shared disk,
+and 3.65 / 6.62 and 3.73 / 6.78 at 1 ms. These builds still rolled their segments together.
+
+## Where polling loses
+
+- **When cores are scarce.** Under heavy reads and at the two high rates, five nodes and the load filled the machine. Other threads then had a median of 27 to 32% of the workers' polling time, against 4 to 8% in the first five rows.
+  Our first limit of 50% was too high to notice that, and it is now 20%. After the run with bursts, only a sole client thread polls. Both changes came after the runs above.
+- **When the host steals cores.** The p99 was 30 to 50% worse in all four starred runs, and the median better in two. A yield does not show stolen time, so nothing reacts to it.
+  On the Intel VM, with 117 s stolen in 27, it made no difference: 3.11 / 13.1 against 3.44 / 11.5.

@@ -205,7 +205,8 @@ impl Placement {
             let began = Instant::now();
             let polled = connection.as_mut().poll(cx);
             shared.note_busy(began, Instant::now());
-            if shared.in_use.load(Relaxed) > 0 {
+            // Several that polled would hold their cores all through the lull between two bursts.
+            if shared.in_use.load(Relaxed) == 1 {
                 polling::workers::stay_awake();
             }
             polled

@@ -17,7 +17,8 @@ const BUSY_PER_SECOND: f64 = 20_000.0;
 /// A leader then keeps five cores busy, and its background work needs some more.
 const CORES_MIN: usize = 8;
 /// The machine is crowded if other threads have had the workers' cores for this share of their polling time.
-const CROWDED_SHARE: f64 = 0.5;
+/// It was 0.04 to 0.08 where polling gained, and about 0.3 where it lost.
+const CROWDED_SHARE: f64 = 0.2;
 /// One crowded period may be a burst of background work, so it takes this many in a row.
 const CROWDED_PERIODS: u32 = 3;
 /// How long they do not poll after that. It doubles for as long as each try finds the machine crowded.
@@ -162,14 +163,14 @@ mod tests {
 
     #[test]
     fn only_the_workers_of_a_busy_node_with_many_cores_poll() {
-        assert_eq!(polls(8, 4000, 0.2, 50).len(), 50);
+        assert_eq!(polls(8, 4000, 0.1, 50).len(), 50);
         assert!(polls(8, 1500, 0.0, 50).is_empty());
         assert!(polls(6, 4000, 0.0, 50).is_empty());
     }
 
     #[test]
     fn on_a_crowded_machine_they_try_ever_more_seldom() {
-        assert_eq!(polls(8, 4000, 0.7, 100), [0, 1, 2, 23, 24, 25, 66, 67, 68]);
+        assert_eq!(polls(8, 4000, 0.3, 100), [0, 1, 2, 23, 24, 25, 66, 67, 68]);
     }
 
     #[tokio::test]
