@@ -72,7 +72,7 @@ impl Polling {
             return;
         }
         // The workers give way first. A driver that slept among them would often be woken behind one.
-        if self.yielded > period.mul_f64(CROWDED_SHARE) && workers::poll_time().is_none() {
+        if self.yielded > period.mul_f64(CROWDED_SHARE) && !self.workers.is_on() {
             self.paused_until = now + CROWDED_PAUSE;
         }
         self.workers.tick(self.work, period, now);
@@ -142,7 +142,8 @@ mod tests {
     fn it_pauses_when_other_threads_want_its_core() {
         let mut periods = [(4000, 0); 12];
         periods[1].1 = 50;
-        let polls = polls(8, &periods);
+        assert_eq!(polls(8, &periods), [true; 12], "not while its workers poll");
+        let polls = polls(6, &periods);
         assert!(polls[0] && !polls[1..11].contains(&true) && polls[11]);
     }
 

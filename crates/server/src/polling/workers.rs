@@ -109,6 +109,7 @@ impl Drop for Tally {
 /// Decides whether workers poll.
 pub(super) struct Policy {
     has_cores: bool,
+    is_on: bool,
     work: RecentPeak,
     /// The crowded periods in a row.
     crowded: u32,
@@ -119,14 +120,19 @@ pub(super) struct Policy {
 impl Policy {
     pub fn new(cores: usize, now: Instant) -> Self {
         let (has_cores, work) = (cores >= CORES_MIN, RecentPeak::default());
-        Self { has_cores, work, crowded: 0, pause: Duration::ZERO, paused_until: now }
+        Self { has_cores, is_on: false, work, crowded: 0, pause: Duration::ZERO, paused_until: now }
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.is_on
     }
 
     /// Takes the driver's `work` in the period that has just ended, and tells the workers.
     pub fn tick(&mut self, work: u64, period: Duration, now: Instant) {
         let [yielded, polled] = [&YIELDED_NANOS, &POLLED_NANOS].map(|it| it.swap(0, Relaxed));
         let yielded_share = yielded as f64 / polled.max(1) as f64;
-        IS_ON.store(self.should_poll(work, yielded_share, period, now), Relaxed);
+        self.is_on = self.should_poll(work, yielded_share, period, now);
+        IS_ON.store(self.is_on, Relaxed);
     }
 
     fn should_poll(&mut self, work: u64, yielded: f64, period: Duration, now: Instant) -> bool {
