@@ -19,7 +19,7 @@ use crate::directory::StateDirectory;
 use crate::error::{At, StoreError};
 use crate::format::write_format_file;
 use crate::rocks::Rocks;
-use crate::rocks::layout::Batch;
+use crate::rocks::layout::{BACKFILL_KEY, Batch, ROW};
 use crate::rocks::options::{block_cache, write_options};
 
 /// A sparse state that is being built.
@@ -105,9 +105,17 @@ impl SparseState {
     }
 
     /// Makes it the state at `progress`, which is beyond every blob and every tombstone.
-    pub fn finish(self, files: Vec<SparseFile>, progress: Progress) -> Result<(), StoreError> {
+    ///
+    /// Its keys have been counted and its backfill has finished. Otherwise a node would begin by reading all rows twice.
+    pub fn finish(mut self, files: Vec<SparseFile>, progress: Progress) -> Result<(), StoreError> {
         save_list(self.rocks.path(), files, progress.position.index)?;
+        self.rocks.flush_and_wait()?;
+        self.rocks.keep_counts(progress.position.index, || false);
+        while self.rocks.is_split_due() {
+            self.rocks.split_buckets()?;
+        }
         let mut batch = Batch::default();
+        batch.record(BACKFILL_KEY, &[ROW + 1]);
         batch.progress(progress);
         self.rocks.write(&batch, progress.position.index)?;
         self.rocks.flush_and_wait()

@@ -11,6 +11,7 @@ use std::fmt;
 use std::fs::{self, File};
 use std::io::Write;
 use std::ops::Range;
+use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -37,8 +38,8 @@ pub(super) struct Shape {
     /// The size of its live values.
     pub bytes: u64,
     pub rows: u64,
-    /// The values are this many times as long as those of `harbor`.
-    stretch: f64,
+    /// Each value is so much longer than one of `harbor`.
+    extra_len: usize,
     values_per_file: u64,
     emptiest_files: u64,
 }
@@ -51,8 +52,9 @@ impl Shape {
         let files = (bytes + SparseState::garbage_bytes_max(bytes)) / SparseState::FILE_BYTES;
         let emptiest_files = EMPTIEST_FILES_MAX.min(files / 4);
         let values_per_file = (4 * rows).div_ceil(4 * files - emptiest_files).next_multiple_of(4);
-        let stretch = unstretched_rows / rows as f64;
-        Self { bytes, rows, stretch, values_per_file, emptiest_files }
+        let extra_len =
+            (bytes as f64 / rows as f64 - SizeDistribution::HARBOR.mean_bytes()) as usize;
+        Self { bytes, rows, extra_len, values_per_file, emptiest_files }
     }
 
     fn replaced_values(self) -> u64 {
@@ -72,7 +74,7 @@ impl Shape {
         let len = SizeDistribution::HARBOR.draw(&mut fastrand::Rng::with_seed(number));
         SparseBlob {
             id: ValueId { index: Index(number + 1), ordinal: 0 },
-            len: (len as f64 * self.stretch) as usize,
+            len: len + self.extra_len,
             is_dead: number % 4 == 3 && number / 4 < self.replaced_values(),
         }
     }
@@ -148,7 +150,8 @@ impl fmt::Display for Shape {
     }
 }
 
-/// Copies the state in `from` to the new directory `to`. Files that never change are shared.
+/// Copies the state in `from` to the new directory `to`. Files that never change are shared. If `to` is on
+/// another disk, they are symbolic links, so that a node reads its old rows from the real disk.
 pub(super) fn link_state(from: &Path, to: &Path) -> Result<()> {
     fs::create_dir(to)?;
     for entry in fs::read_dir(from)? {
@@ -158,7 +161,7 @@ pub(super) fn link_state(from: &Path, to: &Path) -> Result<()> {
             link_state(&from, &to)?;
         } else if from.extension().is_some_and(|it| it == "sst" || it == "values" || it == "slots")
         {
-            fs::hard_link(from, to)?;
+            fs::hard_link(&from, &to).or_else(|_| symlink(std::path::absolute(from)?, to))?;
         } else {
             fs::copy(from, to)?;
         }
@@ -167,7 +170,10 @@ pub(super) fn link_state(from: &Path, to: &Path) -> Result<()> {
 }
 
 /// Runs `task` for each number below `count`. The results are in no order.
-fn in_parallel<T: Send>(count: u64, task: impl Fn(u64) -> Result<T> + Sync) -> Result<Vec<T>> {
+pub(super) fn in_parallel<T: Send>(
+    count: u64,
+    task: impl Fn(u64) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
     let next = AtomicU64::new(0);
     let numbers = || std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
     let work = || numbers().take_while(|number| *number < count).map(&task).collect::<Vec<_>>();

@@ -16,6 +16,7 @@
 
 mod applying;
 mod background;
+mod costs;
 mod counting;
 mod generator;
 mod harness;
@@ -149,7 +150,8 @@ pub struct Args {
     // Off by default, because the states then stay on the disk. It saves generating them again,
     // which took 100 s and 18 GB for 2 TB. Turn it on to repeat `sparse-state`. See
     // journal/decisions/066-testing-two-terabytes.md.
-    /// Keep the sparse states here, and use them again. It must be on the disk of --data-dir.
+    /// Keep the sparse states here, with what they cost, and use both again. It must be on the disk of
+    /// --data-dir.
     #[arg(long, value_name = "DIR")]
     states: Option<PathBuf>,
     /// The memory that a node may use, page cache included [default: 512MiB in `large-state`, and

@@ -1,8 +1,7 @@
 //! Measures each cost that could grow with the state, on [generated](super::generator) states.
 //!
-//! For each size, five nodes share one state's files, and one of them is restarted with nothing
-//! cached. Latency is then measured on a cluster of one. That stands for a node with a disk of its
-//! own, and no majority hides its stalls.
+//! For each size, five nodes share one state's files, and start with nothing cached. Stalls are measured on a
+//! cluster of one, where no majority hides them.
 
 use std::fs::{self, File};
 use std::path::Path;
@@ -11,28 +10,25 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use tidemark_bench::chart::{Axis, Chart, Line, Panel};
 use tidemark_bench::{Load, Percentiles, Report};
 use tidemark_cluster::remove_dir_if_present;
 use tidemark_harness::cgroup::Cgroup;
-use tidemark_log::{Position, Term};
+use tidemark_kv::HASH_INTERVAL;
+use tidemark_log::{Index, Position, Term};
 use tidemark_store::{Store, StoreConfig};
 
-use super::applying::{HoldUps, median};
+use super::applying::{Timing, median, time_work};
+use super::costs::{self, Costs, Kind};
 use super::counting::Pager;
-use super::generator::{Shape, link_state};
+use super::generator::{Shape, in_parallel, link_state};
 use super::harness::Harness;
 use super::loss::{avoiding, await_catch_up, kill, start};
 use super::nodes::{NODES, Nodes, SHORT_WAIT};
 use super::probe::beside_probe;
 use super::usage::Totals;
 
-const VOTE_S: f64 = 1.0;
 const SERVE_S: f64 = 5.0;
-const STALL_MS: f64 = 10.0;
 const PAGE_MS: f64 = 10.0;
-const BUDGET_P99_MS: f64 = 5.0;
-const MEMORY_LIMIT_MIB: f64 = 2048.0;
 /// The memory of the lone node, unless `--memory` is given. Half of it is left for the page cache.
 const MEMORY_BYTES: u64 = 4 << 30;
 /// The log is short, because the disk is needed for the rows.
@@ -42,28 +38,6 @@ const SCRUB_BEGINS: Duration = Duration::from_secs(30);
 /// The rate of the load on empty caches is the usual rate divided by this.
 const UNCACHED_RATE_DIVISOR: u64 = 20;
 const COLD_STARTS: usize = 3;
-
-/// What one size of state cost.
-#[derive(Default)]
-struct Costs {
-    gigabytes: f64,
-    vote_s: f64,
-    serve_s: f64,
-    started_mib: f64,
-    peak_mib: f64,
-    uncached: Latency,
-    usual: Latency,
-    old_keys: Latency,
-    stalls: Stalls,
-    hold_ups: HoldUps,
-}
-
-/// The latency of writes, and that of bare fsyncs at the same time.
-#[derive(Clone, Copy, Default)]
-struct Latency {
-    writes: Percentiles,
-    probe: Percentiles,
-}
 
 /// The longest stall at different times, in ms. The collector works throughout. Reads count too,
 /// because they wait for the applier, and writes do not.
@@ -91,7 +65,6 @@ impl Caches {
 }
 
 pub(super) fn sparse_state(harness: &mut Harness) -> Result<()> {
-    harness.require_shared_disk()?;
     let parent = harness.args.cgroup.as_deref();
     let memory = harness.args.memory.map_or(MEMORY_BYTES, |size| size.as_u64());
     let caches = Caches {
@@ -99,17 +72,22 @@ pub(super) fn sparse_state(harness: &mut Harness) -> Result<()> {
         lone_node: Cgroup::limiting_memory(parent, memory)?,
     };
     let _inside = caches.own.enter()?;
-    let mut costs = Vec::new();
+    let mut costs = Costs::load(harness.args.states.as_deref().unwrap_or(harness.dir()))?;
     for size in harness.args.sizes.clone() {
-        let outcome = measure_size(harness, &caches, size);
+        let outcome = measure_size(harness, &caches, &mut costs, size);
         caches.empty(&harness.args.data_dir)?;
-        costs.push(outcome?);
-        fs::write(harness.out().join("costs.svg"), plot(&costs, harness.rate).to_string())?;
+        outcome?;
+        costs.save(&harness.out().join("costs.svg"), harness.rate)?;
     }
     Ok(())
 }
 
-fn measure_size(harness: &mut Harness, caches: &Caches, size: ByteSize) -> Result<Costs> {
+fn measure_size(
+    harness: &mut Harness,
+    caches: &Caches,
+    costs: &mut Costs,
+    size: ByteSize,
+) -> Result<()> {
     let shape = Shape::new(size.as_u64(), harness.args.rows_max);
     let name = size.display().si().to_string().replace(".0", "");
     println!("\n--- {name}: {shape}");
@@ -123,7 +101,7 @@ fn measure_size(harness: &mut Harness, caches: &Caches, size: ByteSize) -> Resul
         fs::rename(&unfinished, &state)?;
         println!("generated in {:.0?}", began.elapsed());
     }
-    let mut run = Run { harness, caches, shape, name, state: &state, costs: Costs::default() };
+    let mut run = Run { harness, caches, shape, name, state: &state, costs };
     if run.harness.selects("applying") {
         run.hold_ups()?;
     }
@@ -133,18 +111,23 @@ fn measure_size(harness: &mut Harness, caches: &Caches, size: ByteSize) -> Resul
     if run.harness.selects("latency") {
         run.latencies()?;
     }
+    if run.harness.selects("five nodes") {
+        run.five_nodes()?;
+    }
     if run.harness.selects("return") {
-        run.comeback()?;
+        run.comeback("usual load", &run.harness.bounded_keys())?;
+    }
+    if run.harness.selects("scattered") {
+        run.comeback("old keys", &run.old_keys())?;
     }
     if run.harness.selects("count") {
         run.counts()?;
     }
-    let costs = Costs { gigabytes: shape.bytes as f64 / 1e9, ..run.costs };
     harness.clear()?;
     if harness.args.states.is_none() {
         fs::remove_dir_all(&state)?;
     }
-    Ok(costs)
+    Ok(())
 }
 
 /// The measurements of one size.
@@ -154,10 +137,21 @@ struct Run<'a> {
     shape: Shape,
     name: String,
     state: &'a Path,
-    costs: Costs,
+    costs: &'a mut Costs,
 }
 
 impl Run<'_> {
+    /// Prints a figure, and adds it to the results and to a `line` of the plot.
+    fn record(&mut self, kind: Kind, line: &str, figure: f64) {
+        let name = format!("{}, {line}: {}", self.name, kind.name);
+        match kind.limit {
+            Some(limit) if kind.is_of_load => self.harness.results.at_most(&name, figure, limit),
+            Some(limit) => self.harness.results.at_most_anyway(&name, figure, limit),
+            None => self.harness.results.note(&name, figure),
+        }
+        self.costs.set(kind, line, self.shape.bytes, figure);
+    }
+
     /// Creates a cluster, stops it, and gives each node the generated state in place of its own.
     fn stopped_cluster(&mut self, count: usize) -> Result<Nodes> {
         let mut nodes = self.harness.cluster_of(count, SERVE_FLAGS)?;
@@ -167,21 +161,53 @@ impl Run<'_> {
         nodes.wait_all_ready()?;
         nodes.wait_serving(0)?;
         let term = Term(nodes.leader_now().context("there is no leader")?.1.term);
-        let mut membership = None;
-        for node in 0..count {
-            nodes.cluster.terminate(node, SHORT_WAIT);
-            let path = nodes.cluster.nodes()[node].data_dir.join("state");
-            let open = || Store::open(&path, StoreConfig::default(), Arc::new(|_| true));
-            if membership.is_none() {
-                membership = open()?.membership()?;
-            }
-            fs::remove_dir_all(&path)?;
-            link_state(self.state, &path)?;
-            let (store, membership) = (open()?, membership.clone().context("no membership")?);
-            let index = store.progress().position.index + 1;
-            store.skip_to(Position { term, index }, membership.payload)?;
-        }
+        (0..count).for_each(|node| _ = nodes.cluster.terminate(node, SHORT_WAIT));
+        let paths: Vec<_> =
+            nodes.cluster.nodes().iter().map(|it| it.data_dir.join("state")).collect();
+        let open = |path| Store::open(path, StoreConfig::default(), Arc::new(|_| true));
+        let membership = open(&paths[0])?.membership()?.context("no membership")?;
+        in_parallel(count as u64, |node| {
+            let path = &paths[node as usize];
+            fs::remove_dir_all(path)?;
+            link_state(self.state, path)?;
+            let store = open(path)?;
+            // A real state has passed many milestones, and a return needs one.
+            let index = (store.progress().position.index.0 + 1).next_multiple_of(HASH_INTERVAL);
+            Ok(store.skip_to(Position { term, index: Index(index) }, membership.payload.clone())?)
+        })?;
         Ok(nodes)
+    }
+
+    /// Starts five nodes with nothing cached.
+    fn cold_cluster(&mut self) -> Result<Nodes> {
+        let mut nodes = self.stopped_cluster(NODES)?;
+        self.empty_caches()?;
+        nodes.cluster.start_all()?;
+        nodes.wait_all_ready()?;
+        Ok(nodes)
+    }
+
+    /// Puts the load with old keys on the followers, and then kills the leader.
+    fn five_nodes(&mut self) -> Result<()> {
+        let (mut nodes, length) = (self.cold_cluster()?, self.harness.length());
+        let [leader, ..] = nodes.leader_first()?;
+        let flags = format!("{} {}", self.old_keys(), avoiding(&nodes, leader));
+        let label = format!("{} five nodes", self.name);
+        let report = self.harness.measure_without_faults(&mut nodes, &label, &flags)?;
+        self.harness.results.budget(&report);
+        self.costs.set(costs::P99, "five nodes", self.shape.bytes, report.writes.latency.p99_ms);
+        let open_files = fs::read_dir(format!("/proc/{}/fd", nodes.pid(leader)?))?.count();
+        self.record(costs::FILES, "leader", open_files as f64);
+        self.record(costs::MEMORY, "leader", peak_mib(&nodes, leader)?);
+
+        let label = format!("{} killed leader", self.name);
+        let report = self.harness.measure(&mut nodes, &label, &flags, |nodes, load| {
+            nodes.sleep(length / 8)?;
+            kill(nodes, load, leader);
+            nodes.sleep(length / 2)
+        })?;
+        self.record(costs::PAUSE, "killed leader", report.longest_gap_ms);
+        Ok(())
     }
 
     fn old_keys(&self) -> String {
@@ -192,15 +218,12 @@ impl Run<'_> {
         self.caches.empty(&self.harness.args.data_dir)
     }
 
-    /// Lets a follower fall behind the log, and brings it back under load. It and its donor read all
-    /// of their rows, however little it has missed.
-    fn comeback(&mut self) -> Result<()> {
-        let mut nodes = self.stopped_cluster(NODES)?;
-        nodes.cluster.start_all()?;
-        nodes.wait_all_ready()?;
+    /// Lets a follower fall behind the log, and brings it back under a load with these `flags`.
+    fn comeback(&mut self, line: &str, flags: &str) -> Result<()> {
+        let mut nodes = self.cold_cluster()?;
         let [_, away, ..] = nodes.leader_first()?;
-        let flags = format!("{} {}", self.harness.bounded_keys(), avoiding(&nodes, away));
-        let (label, mut took_s) = (format!("{} return", self.name), 0.0);
+        let flags = format!("{flags} {}", avoiding(&nodes, away));
+        let (label, mut took_s) = (format!("{} return after {line}", self.name), 0.0);
         self.harness.measure(&mut nodes, &label, &flags, |nodes, load| {
             kill(nodes, load, away);
             let (_, leader) = nodes.wait_for("a leader", SHORT_WAIT, Nodes::leader_now)?;
@@ -210,24 +233,19 @@ impl Run<'_> {
             Ok(())
         })?;
         let fetched_bytes = nodes.status(away).context("the follower is silent")?.fetched_bytes;
-        self.harness.results.note("caught up after, s", took_s);
+        self.record(costs::RETURN, line, took_s);
         self.harness.results.note("fetched, MB", fetched_bytes as f64 / 1e6);
         Ok(())
     }
 
-    /// The generated state has no counts, like one of an earlier release. So its first page scans, while they are made.
+    /// Times pages whose count is of all keys.
     fn counts(&mut self) -> Result<()> {
         let mut nodes = self.stopped_cluster(1)?;
         nodes.cluster.start(0)?;
         nodes.wait_serving(0)?;
-        let (pager, began) = (Pager::of(&nodes, 0)?, Instant::now());
-        let scanned = pager.page(0)?;
-        let mut counted = scanned;
-        while counted.ms > 10.0 * PAGE_MS {
-            counted = pager.page(0)?;
-        }
-        anyhow::ensure!(counted.count == scanned.count, "a scan gives another count");
-        let counted_s = began.elapsed().as_secs_f64();
+        let pager = Pager::of(&nodes, 0)?;
+        let keys = self.shape.rows + 1;
+        anyhow::ensure!(pager.page(0)?.count as u64 == keys, "the count is not {keys}");
 
         let (length, mut times) = (self.harness.length(), [Vec::new(), Vec::new()]);
         self.measure(&mut nodes, "beside pages", "", |_, _| {
@@ -240,8 +258,6 @@ impl Run<'_> {
         let first = Pager::of(&nodes, 0)?.page(0)?;
 
         let results = &mut self.harness.results;
-        results.note("a page that scans, ms", scanned.ms);
-        results.note("all keys were counted after, s", counted_s);
         for (when, times) in ["present", "past"].into_iter().zip(times) {
             let slowest = times.iter().copied().fold(0.0, f64::max);
             results.note(&format!("slowest page at a {when} revision, ms"), slowest);
@@ -258,13 +274,11 @@ impl Run<'_> {
     fn hold_ups(&mut self) -> Result<()> {
         let path = self.harness.dir().join("state");
         link_state(self.state, &path)?;
-        self.costs.hold_ups = HoldUps::measure(&path)?;
-        let HoldUps { snapshot, scrub_begins, checkpoint } = self.costs.hold_ups;
-        for (cause, ms) in
-            [("a snapshot", snapshot), ("the scrub", scrub_begins), ("a checkpoint", checkpoint)]
-        {
-            let name = format!("{}: applying waits for {cause}, ms", self.name);
-            self.harness.results.at_most_anyway(&name, ms, STALL_MS);
+        let (open_ms, timings) = time_work(&path)?;
+        self.record(costs::WORK, "warm open", open_ms);
+        for Timing { name, duration_ms, hold_up_ms } in timings {
+            self.record(costs::WORK, name, duration_ms);
+            self.record(costs::HOLD_UP, name, hold_up_ms);
         }
         Ok(fs::remove_dir_all(path)?)
     }
@@ -307,18 +321,12 @@ impl Run<'_> {
             );
             starts.push((vote_s, serve_s));
         }
-        let name = &self.name;
         let (votes, serves) = starts.into_iter().unzip();
-        (self.costs.vote_s, self.costs.serve_s) = (median(votes), median(serves));
-        self.harness.results.at_most_anyway(
-            &format!("{name}: voting after, s"),
-            self.costs.vote_s,
-            VOTE_S,
-        );
-        self.harness.results.at_most_anyway(
-            &format!("{name}: serving after, s"),
-            self.costs.serve_s,
-            SERVE_S,
+        self.record(costs::START, "until it votes", median(votes));
+        self.record(
+            Kind { limit: Some(SERVE_S), ..costs::START },
+            "until it serves",
+            median(serves),
         );
         Ok(())
     }
@@ -331,68 +339,62 @@ impl Run<'_> {
         self.caches.lone_node.admit(nodes.pid(0)?)?;
         nodes.wait_serving(0)?;
         let scrub_at = Instant::now() + SCRUB_BEGINS;
-        let memory_mib = |nodes: &Nodes| {
-            let totals = Totals::of(nodes.pid(0)?).context("the node is gone")?;
-            anyhow::Ok((totals.peak_memory_bytes >> 20) as f64)
-        };
-        self.costs.started_mib = memory_mib(&nodes)?;
+        self.record(costs::MEMORY, "after a start", peak_mib(&nodes, 0)?);
 
         let length = self.harness.length();
         let rate = (self.harness.rate / UNCACHED_RATE_DIVISOR).max(1);
         // The warm-up is long enough to open the tables, and reads next to none of their rows.
         let flags = format!("{} --rate {rate} --warm-up 1", self.old_keys());
-        (_, self.costs.uncached) =
-            self.measure(&mut nodes, "uncached rows", &flags, |nodes, _| nodes.sleep(length / 6))?;
+
+        self.measure(&mut nodes, "uncached rows", &flags, |nodes, _| nodes.sleep(length / 6))?;
 
         // The warm-up brings the filters into memory, as they would be after a minute of service.
         let flags = format!("{} --warm-up {}", self.harness.bounded_keys(), length.as_secs() / 3);
         let (mut snapshots, mut scrub_s) = (Vec::new(), 0.0);
-        let (report, usual) = self.measure(&mut nodes, "usual load", &flags, |nodes, load| {
+        let report = self.measure(&mut nodes, "usual load", &flags, |nodes, load| {
             scrub_s =
                 (load.elapsed() + scrub_at.saturating_duration_since(Instant::now())).as_secs_f64();
             snapshots = watch_snapshots(nodes, load, length)?;
             Ok(())
         })?;
         let stalls = Stalls::of(&report, &snapshots, scrub_s);
-        (self.costs.usual, self.costs.stalls) = (usual, stalls);
-        let results = &mut self.harness.results;
-        results.note("snapshots", snapshots.len() as f64);
-        results.at_most("longest stall during a snapshot, ms", stalls.snapshots, STALL_MS);
-        results.at_most("longest stall as the scrub begins, ms", stalls.scrub_begins, STALL_MS);
-        results.at_most("longest stall otherwise, ms", stalls.otherwise, STALL_MS);
+        self.harness.results.note("snapshots", snapshots.len() as f64);
+        self.record(costs::STALL, "in a snapshot", stalls.snapshots);
+        self.record(costs::STALL, "scrub's start", stalls.scrub_begins);
+        self.record(costs::STALL, "otherwise", stalls.otherwise);
 
         let flags = self.old_keys();
-        (_, self.costs.old_keys) =
-            self.measure(&mut nodes, "old keys", &flags, |nodes, _| nodes.sleep(length / 3))?;
-        self.costs.peak_mib = memory_mib(&nodes)?;
-        let results = &mut self.harness.results;
-        results.note("memory after the start, MiB", self.costs.started_mib);
-        let name = format!("{}: peak memory, MiB", self.name);
-        results.at_most_anyway(&name, self.costs.peak_mib, MEMORY_LIMIT_MIB);
+
+        self.measure(&mut nodes, "old keys", &flags, |nodes, _| nodes.sleep(length / 3))?;
+        self.record(costs::MEMORY, "lone node", peak_mib(&nodes, 0)?);
         Ok(())
     }
 
     fn measure(
         &mut self,
         nodes: &mut Nodes,
-        label: &str,
+        line: &str,
         flags: &str,
         script: impl FnOnce(&mut Nodes, &Load) -> Result<()>,
-    ) -> Result<(Report, Latency)> {
-        let (label, dir) = (format!("{} {label}", self.name), self.harness.dir().to_owned());
+    ) -> Result<Report> {
+        let (label, dir) = (format!("{} {line}", self.name), self.harness.dir().to_owned());
         let mut probe = Percentiles::default();
         let report = self.harness.measure(nodes, &label, flags, |nodes, load| {
             ((), probe) = beside_probe(&dir, || script(nodes, load))?;
             Ok(())
         })?;
         println!("  probe    bare fsyncs meanwhile: {probe}");
-        let writes = report.writes.latency;
         let results = &mut self.harness.results;
         results.note("p99 of bare fsyncs, ms", probe.p99_ms);
         results.note("slowest bare fsync, ms", probe.max_ms);
-        results.at_most("commit p99, ms", writes.p99_ms, BUDGET_P99_MS);
-        Ok((report, Latency { writes, probe }))
+        self.record(costs::P99, line, report.writes.latency.p99_ms);
+        Ok(report)
     }
+}
+
+fn peak_mib(nodes: &Nodes, node: usize) -> Result<f64> {
+    let totals = Totals::of(nodes.pid(node)?).context("the node is gone")?;
+    Ok((totals.peak_memory_bytes >> 20) as f64)
 }
 
 /// Waits for `length`, and returns when each snapshot of the lone node began and ended, in seconds.
@@ -429,56 +431,5 @@ impl Stalls {
             *slowest = slowest.max(point.writes.max_ms).max(point.read_p99_ms);
         }
         stalls
-    }
-}
-
-fn plot(costs: &[Costs], rate: u64) -> Chart {
-    let line = |name: &str, cost: fn(&Costs) -> f64| Line {
-        name: name.into(),
-        points: costs.iter().map(|costs| (costs.gigabytes, cost(costs))).collect(),
-    };
-    let panel = |y, lines, limit| Panel { y, lines, limit: Some(limit) };
-    let p99s = vec![
-        line("usual load", |it| it.usual.writes.p99_ms),
-        line("old keys", |it| it.old_keys.writes.p99_ms),
-        line("uncached rows", |it| it.uncached.writes.p99_ms),
-        line("bare fsync", |it| it.usual.probe.p99_ms),
-    ];
-    let stalls = vec![
-        line("in a snapshot", |it| it.stalls.snapshots),
-        line("scrub's start", |it| it.stalls.scrub_begins),
-        line("otherwise", |it| it.stalls.otherwise),
-        line("bare fsync", |it| it.usual.probe.max_ms),
-    ];
-    let hold_ups = vec![
-        line("snapshot", |it| it.hold_ups.snapshot),
-        line("scrub", |it| it.hold_ups.scrub_begins),
-        line("checkpoint", |it| it.hold_ups.checkpoint),
-    ];
-    let memory = vec![line("peak", |it| it.peak_mib), line("after the start", |it| it.started_mib)];
-    Chart {
-        title: "What grows with the state".into(),
-        caption: format!(
-            "Sparse values, {rate} writes/s (a twentieth on uncached rows). Starts are of one node \
-             in five, the rest of a lone node."
-        ),
-        x: Axis::log("live values, GB"),
-        panels: vec![
-            panel(Axis::log("p99 of writes, ms"), p99s, BUDGET_P99_MS),
-            panel(Axis::linear("longest stall, ms"), stalls, STALL_MS),
-            panel(Axis::linear("applying waits, ms"), hold_ups, STALL_MS),
-            panel(
-                Axis::linear("cold start, s"),
-                vec![line("until it votes", |it| it.vote_s)],
-                VOTE_S,
-            ),
-            panel(
-                Axis::linear("cold start, s"),
-                vec![line("until it serves", |it| it.serve_s)],
-                SERVE_S,
-            ),
-            panel(Axis::linear("memory, MiB"), memory, MEMORY_LIMIT_MIB),
-        ],
-        annotations: Vec::new(),
     }
 }
