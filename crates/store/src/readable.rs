@@ -21,7 +21,7 @@ use rust_rocksdb::DB;
 use tempfile::TempDir;
 use tidemark_disk::RealDisk;
 use tidemark_kv::auth::locked_row;
-use tidemark_kv::{Content, Membership, Meta, Progress, Table, ValueId, Write, writes_of};
+use tidemark_kv::{Content, Membership, Meta, Progress, Table, ValueId, Write, lease, writes_of};
 use tidemark_log::{Index, Position, Reader};
 
 use crate::blobs::{BlobContext, BlobList, Copies, ReadableBlobs, Slot};
@@ -79,6 +79,8 @@ pub struct ReadableState {
     records: Source,
     /// The gaps in `records` that the rest of this describes.
     gaps: Vec<Gap>,
+    /// Whether those may hide rows that the log has not given back.
+    may_lack_rows: bool,
     /// Those of the state that it was rescued from, if it is a seed's.
     earlier_gaps: Vec<Gap>,
     renumbering: Renumbering,
@@ -122,8 +124,9 @@ impl ReadableState {
         let Position { term, index } = progress.position;
         let log = logs.iter().find(|log| log.term(index) == Some(term)).cloned();
         let gaps = records.gaps();
+        let mut may_lack_rows = gaps.iter().any(may_hide_rows);
         if let (Source::Salvaged(records), Some(log)) = (&mut records, &log) {
-            fill_gaps_from(log, index, records)?;
+            may_lack_rows &= !fill_gaps_from(log, index, records)?;
         }
 
         let context = Arc::new(BlobContext::of_stopped(path));
@@ -139,6 +142,7 @@ impl ReadableState {
         let mut state = Self {
             records,
             gaps,
+            may_lack_rows,
             earlier_gaps,
             renumbering,
             blobs,
@@ -347,11 +351,21 @@ impl ReadableState {
                 && dropped.as_ref().is_none_or(|prefix| !key.starts_with(prefix))
                 && replaced.is_none_or(|(id, _)| !self.blobs.lacking().contains_key(&id))
         };
-        let mut batch = Batch::default();
+        let set_row = |batch: &mut Batch, (table, key, value): (_, _, Bytes)| {
+            let meta = Meta::of_value(ValueId { index, ordinal: 0 }, value.len());
+            let content = Content { meta, value, blob_check: None };
+            batch.write(index, &Write::Row(table, key, Some(content)));
+        };
+        let (mut batch, mut leases) = (Batch::default(), lease::Repair::default());
         for (count, record) in (1..).zip(records.all()) {
             let (key, bytes) = record?;
             if is_needed(&key, &bytes) {
                 batch.record(&key, &bytes);
+            }
+            if let Some((table, _)) = layout::split_row_key(&key).filter(|_| self.may_lack_rows)
+                && let Some(row) = leases.note(table, records.row(&(key, bytes))?)
+            {
+                set_row(&mut batch, row);
             }
             if count % RECORDS_PER_WRITE == 0 {
                 rocks.write(&batch, index)?;
@@ -360,10 +374,11 @@ impl ReadableState {
         }
         if dropped.is_some() {
             let (key, value) = locked_row();
-            let meta = Meta::of_value(ValueId { index, ordinal: 0 }, value.len());
-            let content = Content { meta, value, blob_check: None };
-            batch.write(index, &Write::Row(Table::Auth, key.into(), Some(content)));
+            set_row(&mut batch, (Table::Auth, key.into(), value));
             batch.record(layout::HAD_USERS_KEY, &[]);
+        }
+        for row in leases.finish() {
+            set_row(&mut batch, row);
         }
         for id in self.blobs.orphans() {
             batch.blob_tombstone(*id, index);
@@ -453,6 +468,11 @@ fn has_prefix((first, last): &Gap, prefix: u8) -> bool {
     (first.first()..=last.first()).contains(&Some(&prefix))
 }
 
+/// Whether a gap may hold rows of any table.
+fn may_hide_rows(gap: &Gap) -> bool {
+    has_prefix(gap, ROW) || has_prefix(gap, OTHER_ROW)
+}
+
 fn is_in_a_gap(key: &[u8], gaps: &[Gap]) -> bool {
     gaps.iter().any(|(first, last)| (&**first..=&**last).contains(&key))
 }
@@ -497,14 +517,14 @@ fn salvaged_progress(records: &SalvagedRecords, logs: &[Reader]) -> Result<Progr
 }
 
 /// Gives each row in a gap the last change that the log has for it, up to the entry `applied`. So a recent
-/// sale is kept even if its row is unreadable.
+/// sale is kept even if its row is unreadable. Returns whether the log has had every entry from the first.
 fn fill_gaps_from(
     log: &Reader,
     applied: Index,
     records: &mut SalvagedRecords,
-) -> Result<(), StoreError> {
+) -> Result<bool, StoreError> {
     let mut gaps = records.gaps();
-    gaps.retain(|gap| has_prefix(gap, ROW) || has_prefix(gap, OTHER_ROW));
+    gaps.retain(may_hide_rows);
     let (mut next, mut changes, mut has_skipped) =
         (log.terms().base().index + 1, BTreeMap::new(), false);
     while next <= applied && !gaps.is_empty() {
@@ -552,7 +572,7 @@ fn fill_gaps_from(
         }
     }
     records.known = changes.into_iter().map(|(key, (_, row))| (key, row)).collect();
-    Ok(())
+    Ok(log.terms().base().index == Index(0) && !has_skipped)
 }
 
 impl fmt::Display for LostValue {

@@ -10,6 +10,7 @@ mod costs;
 mod counts;
 mod growth;
 mod history;
+mod leases;
 mod mend;
 mod races;
 mod readable;

@@ -18,7 +18,7 @@ use crate::refusal::Refusal;
 use crate::span::Span;
 use crate::table::Table;
 
-const KEY: &[u8] = b"lease-clock";
+pub(super) const KEY: &[u8] = b"lease-clock";
 /// What a command that reads the clock needs.
 pub(super) const ROW: (Table, Span<'static>) = (Table::Settings, Span::Key(KEY));
 

@@ -1,0 +1,79 @@
+//! Makes the rows of leases agree again, after a rescue that could not read all rows.
+//!
+//! Any row may then be gone, or be an older one. A lease without its deadline would never end, and nor would a
+//! key without its attachment or its lease. A deadline or an attachment too many does no harm.
+
+use std::collections::BTreeSet;
+
+use bytes::{Buf, Bytes};
+use prost::Message;
+
+use super::clock::{self, Clock};
+use super::rows::{Lease, deadline_key, lease_key};
+use crate::keys::Row;
+use crate::table::{Table, attachment_key};
+
+/// The least TTL of a lease that is granted again.
+const GUESSED_TTL_SECONDS_MIN: i64 = 3600;
+
+/// A row to set: its table, its key and its value.
+type NewRow = (Table, Bytes, Bytes);
+
+/// Is shown every row that a rescue keeps, in any order, and says which to add.
+#[derive(Default)]
+pub struct Repair {
+    /// The leases that keys name, and those that have a row.
+    named: BTreeSet<i64>,
+    found: BTreeSet<i64>,
+    longest_ttl: i64,
+    last_renewal: u64,
+    clock: Clock,
+}
+
+impl Repair {
+    /// Returns the row that must exist because this one does.
+    pub fn note(&mut self, table: Table, Row { mut key, meta, value }: Row<'_>) -> Option<NewRow> {
+        match table {
+            Table::Keys if meta.lease != 0 => {
+                self.named.insert(meta.lease);
+                Some((Table::Attachments, attachment_key(meta.lease, key).into(), Bytes::new()))
+            }
+            Table::Leases => {
+                let (id, lease) = (key.try_get_i64().ok()?, Lease::decode(value?).ok()?);
+                self.found.insert(id);
+                self.longest_ttl = self.longest_ttl.max(lease.ttl);
+                self.last_renewal = self.last_renewal.max(lease.renewed_at);
+                Some((Table::Deadlines, deadline_key(lease.due_at, id), Bytes::new()))
+            }
+            Table::Settings if key == clock::KEY => {
+                self.clock = Clock::decode(value?).ok()?;
+                None
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the clock, and the leases whose rows are gone. They must be written after all other rows.
+    ///
+    /// Such a lease's TTL is not known, and its holder may still count on it. So it gets the longest that there is.
+    pub fn finish(self) -> Vec<NewRow> {
+        if self.named.is_empty() && self.found.is_empty() {
+            return Vec::new();
+        }
+        let mut clock = self.clock;
+        clock.now = clock.now.max(self.last_renewal);
+        // An older row of a lease lacks its last renewal, and may name a deadline that has long been swept.
+        clock.all_renewed_at = clock.now;
+        clock.swept = 0;
+        let mut rows = vec![(Table::Settings, clock::KEY.into(), clock.encode_to_vec().into())];
+
+        let ttl = self.longest_ttl.max(GUESSED_TTL_SECONDS_MIN);
+        let mut lease = Lease { ttl, renewed_at: clock.now, ..Lease::default() };
+        lease.due_at = lease.ends_at(&clock);
+        for &id in self.named.difference(&self.found) {
+            rows.push((Table::Leases, lease_key(id), lease.encode_to_vec().into()));
+            rows.push((Table::Deadlines, deadline_key(lease.due_at, id), Bytes::new()));
+        }
+        rows
+    }
+}
