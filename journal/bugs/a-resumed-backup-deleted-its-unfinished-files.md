@@ -16,4 +16,4 @@
 
 **Cost** Those files keep their room until the backup is complete, and their values are not sent again. A backup makes one more small write for each piece.
 
-**Still open** A node's transfer still gives such files up after a crash, since a node in a crash loop would otherwise fill its disk. That loses a value only if every member loses its own copy after it was fetched.
+**Since replaced** by [one mechanism for backups and transfers](a-crashed-transfer-deleted-its-unfinished-files.md).

@@ -133,6 +133,16 @@ impl BlobList {
         self
     }
 
+    /// Adds a file in its place, unless another has some of its entries. Returns whether it did.
+    pub(super) fn insert(&mut self, record: BlobRecord) -> bool {
+        let at = self.records.partition_point(|other| other.last < record.first);
+        let fits = self.records.get(at).is_none_or(|next| record.last < next.first);
+        if fits {
+            self.records.insert(at, record);
+        }
+        fits
+    }
+
     /// The files hold every blob of the entries up to this index.
     pub fn through(&self) -> Index {
         self.through

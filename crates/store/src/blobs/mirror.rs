@@ -16,8 +16,10 @@
 //!
 //! A second one protects last copies: *no value that is here intact is replaced by a hole.* A file that does
 //! not serve is written again, and each value that it still has is taken from it. A file of the mirror waits
-//! in `replaced/` meanwhile, so that a crash loses none of them. So do those that an interrupted backup had not listed.
+//! in `replaced/` meanwhile, so that a crash loses none of them. A file that a try has not finished or listed is
+//! [adopted](adopt_unlisted) by the next, as far as it was written.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -33,10 +35,10 @@ use super::catalog::BlobCatalog;
 use super::context::BlobContext;
 use super::damage::{Fate, KnownDamage};
 use super::file::BlobFile;
-use super::list::{BlobList, BlobRecord, LIST_FILE, SLOTS, VALUES, file_name, number_of};
+use super::list::{BlobList, BlobRecord, SLOTS, VALUES, file_name, number_of};
 use super::lister::{Lister, ValueSource};
 use super::peers::Holding;
-use super::readable::list_from_files;
+use super::relist::{describe_file, numbers_in};
 use super::search::{Copies, files_in};
 use super::store::BlobStore;
 use super::survey::{KnownRows, Survey};
@@ -47,9 +49,10 @@ use crate::parallel::fold_on_threads;
 use crate::slot::{SLOT_BYTES, Slot};
 
 const REPLACED: &str = "replaced";
-/// The list on disk may lack one in so many files, which a crash then costs. To save it for each of the 32,000 files
-/// of 2 TB would write 20 GB of lists.
+/// The list on disk may lack one in so many files, up to the limit, which are read again after a crash. To save it for
+/// each of the 32,000 files of 2 TB would write 20 GB of lists.
 const FILES_PER_UNLISTED: usize = 64;
+const UNLISTED_FILES_MAX: usize = 32;
 
 /// Is called before each file is fetched, with its first entry and its size.
 pub(crate) type BeforeFile<'a> = &'a mut (dyn FnMut(Index, u64) -> Result<(), StoreError> + Send);
@@ -66,17 +69,7 @@ impl Mirror {
     pub fn open(path: &Path, context: &Arc<BlobContext>) -> Result<Self, StoreError> {
         let disk = &**context.disk();
         disk.create_dir_all(path).at(path)?;
-        let list = match BlobList::read(disk, path) {
-            Err(_) if durable::exists(disk, &path.join(LIST_FILE))? => relist(path, context)?,
-            list => {
-                let list = list.unwrap_or_default();
-                // A node's transfer gives those files up, since each crash would cost it more room.
-                if context.is_of_backup() {
-                    keep_unlisted(disk, path, &list)?;
-                }
-                list
-            }
-        };
+        let list = adopt_unlisted(path, BlobList::read(disk, path).unwrap_or_default(), context)?;
         let blobs = BlobStore::open_listed(path, list, context.clone())?;
         Ok(Self { blobs, unlisted_files: 0.into() })
     }
@@ -277,7 +270,7 @@ impl Mirror {
         let at = catalog.files().partition_point(|file| file.last() < record.first);
         catalog.replace_files(at..at, Index(0), || Some(record));
         *unlisted_files += 1;
-        if *unlisted_files > catalog.files().len() / FILES_PER_UNLISTED {
+        if *unlisted_files > (catalog.files().len() / FILES_PER_UNLISTED).min(UNLISTED_FILES_MAX) {
             catalog.save_list()?;
             *unlisted_files = 0;
         }
@@ -331,28 +324,40 @@ impl Drop for Mirror {
     }
 }
 
-/// Saves a list of the blob files that are in `path`. A crash may have kept one of them from being synced.
-fn relist(path: &Path, context: &Arc<BlobContext>) -> Result<BlobList, StoreError> {
-    let (disk, mut list) = (&**context.disk(), list_from_files(path, context)?);
-    list.next_number = list.records.iter().map(|it| it.number + 1).max().unwrap_or(0);
-    for file in list.files().map(|file| path.join(file.name)) {
-        disk.open(&file, tidemark_disk::OpenMode::Read).and_then(|it| it.sync_all()).at(&file)?;
-    }
-    // These may only have been unreadable.
-    keep_unlisted(disk, path, &list)?;
-    list.save(disk, path).map(|()| list)
-}
-
-/// Saves the files that `list` lacks from the open, which deletes them. Their intact values are still used.
-fn keep_unlisted(disk: &dyn Disk, path: &Path, list: &BlobList) -> Result<(), StoreError> {
-    let is_listed = |number| list.records.iter().any(|it| it.number == number);
-    for part in durable::list(disk, path)? {
-        let is_values = part.extension().is_some_and(|it| it == VALUES);
-        if is_values && number_of(&part).is_some_and(|it| !is_listed(it)) {
-            link_as_replaced(disk, &part)?;
+/// Adds the blob files in `path` that `list` lacks, each up to its last intact value, and saves the list.
+///
+/// A node fetches Alice's record and crashes, and the record then rots on every member. If the unfinished file were
+/// deleted, so would the last copy be. If it were kept beside a new one, a node in a crash loop would fill its disk.
+fn adopt_unlisted(
+    path: &Path,
+    mut list: BlobList,
+    context: &Arc<BlobContext>,
+) -> Result<BlobList, StoreError> {
+    let disk = &**context.disk();
+    let listed: BTreeSet<_> = list.records.iter().map(|record| record.number).collect();
+    let unlisted = &numbers_in(disk, path)? - &listed;
+    for &number in &unlisted {
+        list.next_number = list.next_number.max(number.saturating_add(1));
+        let adopted = describe_file(path, number, context)?.filter(|it| list.insert(it.record));
+        for file in adopted.iter().flat_map(|it| it.record.files()).map(|it| path.join(it.name)) {
+            disk.open(&file, tidemark_disk::OpenMode::Read)
+                .and_then(|it| it.sync_all())
+                .at(&file)?;
+        }
+        // The rest may only have been unreadable, or may overlap another file.
+        if !adopted.is_some_and(|it| it.are_all_slots_intact) {
+            keep_for_searches(disk, &path.join(file_name(number, VALUES)))?;
         }
     }
-    Ok(())
+    if !unlisted.is_empty() {
+        list.save(disk, path)?;
+    }
+    Ok(list)
+}
+
+fn keep_for_searches(disk: &dyn Disk, values: &Path) -> Result<(), StoreError> {
+    let has_no_slots = disk.stat(&values.with_extension(SLOTS)).is_ok_and(|it| it.len == 0);
+    if has_no_slots { Ok(()) } else { link_as_replaced(disk, values).map(drop) }
 }
 
 /// Adds an intact value. It gets its hash if the donor has none.
@@ -375,7 +380,8 @@ fn link_as_replaced(disk: &dyn Disk, part: &Path) -> Result<[PathBuf; 2], StoreE
     durable::sync_dir(disk, part.parent().expect("a blob file is in a directory")).map(|()| links)
 }
 
-/// Writes a blob file that is in no list yet. It leaves nothing behind if `fill` fails or adds no value.
+/// Writes a blob file that is in no list yet. If a donor fails, the next try adopts what it has given. After any
+/// other failure, or if `fill` adds no value, nothing is left behind.
 fn write_file(
     catalog: &BlobCatalog,
     entries: (Index, Index),
@@ -385,17 +391,17 @@ fn write_file(
     let path = |extension| catalog.path().join(file_name(number, extension));
     // A transfer is paced by the node's budget for background I/O.
     let mut writer = BlobWriter::create(disk, catalog.path(), number, &drop)?;
-    if catalog.context().is_of_backup() {
-        writer.write_slots_early();
-    }
+    writer.write_slots_early();
     let written = fill(&mut writer).and_then(|()| {
         (writer.value_bytes() > 0).then(|| writer.finish(entries, None)).transpose()
     });
-    if let Ok(Some(_)) = written {
+    match written {
         // Terabytes of values would push everything else out of the page cache.
-        let _ = disk.open(&path(VALUES), tidemark_disk::OpenMode::Read).and_then(|it| it.evict());
-    } else {
-        catalog.remove_unlisted(number);
+        Ok(Some(_)) => {
+            _ = disk.open(&path(VALUES), tidemark_disk::OpenMode::Read).and_then(|it| it.evict());
+        }
+        Err(StoreError::Donor { .. }) if disk.stat(&path(SLOTS)).is_ok_and(|it| it.len > 0) => {}
+        _ => catalog.remove_unlisted(number),
     }
     written
 }

@@ -49,6 +49,7 @@ mod mirror;
 mod peers;
 mod policy;
 mod readable;
+mod relist;
 mod repair;
 mod retained;
 mod salvage;

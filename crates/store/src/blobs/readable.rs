@@ -17,14 +17,14 @@ use super::census::{self, Difference, Rows};
 use super::context::BlobContext;
 use super::damage::{Fate, KnownDamage};
 use super::file::BlobFile;
-use super::list::{BlobList, BlobRecord, FileSum, SLOTS, VALUES, file_name, number_of};
+use super::list::{BlobList, BlobRecord, SLOTS, VALUES, file_name};
+use super::relist::list_from_files;
 use super::salvage::Salvage;
 use super::search::{Copies, SearchedFile};
 use super::writer::BlobWriter;
-use crate::checksum::{CheckedFile, crc32c};
+use crate::checksum::CheckedFile;
 use crate::durable;
-use crate::error::{StoreError, twice, unless_bad};
-use crate::migration::guess_slot_bytes;
+use crate::error::StoreError;
 use crate::parallel::fold_in_parallel;
 use crate::slot::Slot;
 
@@ -232,59 +232,6 @@ fn read_whole(catalog: &BlobCatalog, file: &BlobFile) -> Result<Vec<Slot>, Store
     }
     intact.retain(|slot| file.ids().contains(&slot.id));
     Ok(intact)
-}
-
-/// Makes a list of the blob files in `path`, in place of one that cannot be read.
-///
-/// After a crash, both the inputs and the output of a rewrite may be there. The inputs have the lower
-/// numbers, and are complete, so they are preferred. A file that is left out may still have values that no
-/// other has, so the caller must search those.
-pub(super) fn list_from_files(
-    path: &Path,
-    context: &Arc<BlobContext>,
-) -> Result<BlobList, StoreError> {
-    let disk = &**context.disk();
-    let catalog =
-        BlobCatalog::new(path, BlobList::default(), KnownDamage::default(), context.clone());
-    let numbers: BTreeSet<_> =
-        durable::list(disk, path)?.iter().filter_map(|file| number_of(file)).collect();
-    let mut records = Vec::<BlobRecord>::new();
-    for number in numbers {
-        let sum = |extension, size_max: u64| {
-            let file = path.join(file_name(number, extension));
-            let bytes = unless_bad(twice(|| disk.read(&file)), &file)?.unwrap_or_default();
-            // A file with a bad sector keeps its size, and so fails its checksum.
-            let size =
-                unless_bad(twice(|| disk.stat(&file)), &file)?.map_or(0, |it| it.len.min(size_max));
-            let crc = crc32c(bytes.get(..size as usize).unwrap_or_default());
-            Ok::<_, StoreError>(FileSum { size, crc })
-        };
-        let (slots, slots_path) = (sum(SLOTS, u64::MAX)?, path.join(file_name(number, SLOTS)));
-        let mut record = BlobRecord {
-            number,
-            first: Index(1),
-            last: Index(u64::MAX),
-            value_bytes: 0,
-            dead_bytes: 0,
-            values: FileSum { size: u64::MAX, crc: 0 },
-            slots,
-            slot_bytes: guess_slot_bytes(disk, &slots_path, slots.size),
-        };
-        let slots = Salvage::open(&catalog, &catalog.file_for(record))?.intact_slots()?;
-        // The checksum was taken just now, so it must not vouch for a slot that may be corrupt.
-        if slots.len() as u64 != record.slot_count() {
-            record.slots.crc = !record.slots.crc;
-        }
-        let (Some(first), Some(last)) = (slots.first(), slots.last()) else { continue };
-        (record.first, record.last) = (first.id.index, last.id.index);
-        record.value_bytes = slots.iter().map(|slot| u64::from(slot.len)).sum();
-        record.values = sum(VALUES, last.end())?;
-        let at = records.partition_point(|other| other.last < record.first);
-        if records.get(at).is_none_or(|next| record.last < next.first) {
-            records.insert(at, record);
-        }
-    }
-    Ok(BlobList { records, ..BlobList::default() })
 }
 
 enum Value {

@@ -727,7 +727,7 @@ fn a_list_that_is_made_from_the_files_omits_none_of_them_for_a_bad_sector() {
         node.disk.power_loss();
         node.disk.spoil_sector(&path, 0).unwrap();
         let context = open(&node.disk, &node.rows).catalog().context().clone();
-        let list = crate::blobs::readable::list_from_files(Path::new(DATABASE), &context).unwrap();
+        let list = crate::blobs::relist::list_from_files(Path::new(DATABASE), &context).unwrap();
         let sizes: Vec<_> = list.files().map(|it| it.size).collect();
         assert_eq!(sizes, node.files().iter().map(|it| it.size).collect::<Vec<_>>());
     }

@@ -1,8 +1,9 @@
 //! Transfers between the real stores of a small cluster, checked against the serial model.
 //!
-//! This file has the cluster and the wire. `stories` and `updates` count what single transfers cost, `faults` breaks
-//! them in one way each, and `model` mixes all of that at random. `safety` adds the rest of a store's life, and its mutants.
+//! This file has the cluster and the wire. `stories` and `updates` count what single transfers cost, `faults` and `crashes`
+//! break them in one way each, and `model` mixes all of that at random. `safety` adds the rest of a store's life, and its mutants.
 
+mod crashes;
 mod faults;
 mod model;
 mod safety;
