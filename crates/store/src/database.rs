@@ -27,6 +27,7 @@ use crate::error::{At, StoreError};
 use crate::history::{Found, Retention};
 use crate::holes::Holes;
 use crate::migration::settle_pruning;
+use crate::parallel::both;
 use crate::rocks::layout::{self, Batch};
 use crate::rocks::undo::Expiry;
 use crate::rocks::{Purpose, Rocks, TableFiles, check_tables, options, scan, snapshot_progress};
@@ -76,15 +77,10 @@ impl DatabaseFactory {
         };
         // The node does not vote until both are done, and at 2 TB each takes some tenths of a second.
         let disk = &**self.context.disk();
-        let (rocks, incomplete) = std::thread::scope(|scope| {
-            let check = || BlobList::read(disk, path)?.incomplete_files(disk, path);
-            let checker = std::thread::Builder::new().spawn_scoped(scope, check);
-            let rocks = Rocks::open(path, options, Box::new(before_flush));
-            (
-                rocks,
-                checker.map_or_else(|_| check(), |it| it.join().expect("a check does not panic")),
-            )
-        });
+        let (incomplete, rocks) = both(
+            || BlobList::read(disk, path)?.incomplete_files(disk, path),
+            || Rocks::open(path, options, Box::new(before_flush)),
+        );
         let (mut rocks, incomplete) = (rocks?, incomplete?);
         let applied = rocks.snapshot_progress()?.position.index;
         // A disk that is short of space gives up its history, and a list can be larger than its memtable.

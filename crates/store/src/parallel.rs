@@ -1,5 +1,6 @@
-//! Shares a list of jobs among a few threads.
+//! Shares work among a few threads. If the system refuses them, the caller's own thread does it all.
 
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread;
 
 use parking_lot::Mutex;
@@ -8,6 +9,49 @@ use crate::error::StoreError;
 
 /// Each thread reads the disk about half of the time, so these keep two or three cores busy.
 pub(crate) const THREADS_MAX: usize = 6;
+
+/// Runs `helper` on up to `count` new threads, and meanwhile `own`, which is told how many have started.
+fn with_helpers<T: Send, R>(
+    count: usize,
+    helper: impl Fn() -> T + Sync,
+    own: impl FnOnce(usize) -> R,
+) -> (Vec<T>, R) {
+    thread::scope(|scope| {
+        let spawn = |_| thread::Builder::new().name("transfer".into()).spawn_scoped(scope, &helper);
+        let helpers: Vec<_> = (0..count).flat_map(spawn).collect();
+        let own = own(helpers.len());
+        (helpers.into_iter().map(|it| it.join().expect("a job does not panic")).collect(), own)
+    })
+}
+
+/// Runs two tasks at once. If that is refused, `other` runs after `own`.
+pub(crate) fn both<T: Send, R>(other: impl Fn() -> T + Sync, own: impl FnOnce() -> R) -> (T, R) {
+    let (mut others, own) = with_helpers(1, &other, |_| own());
+    (others.pop().unwrap_or_else(other), own)
+}
+
+/// Runs `work` on `count` jobs at a time, and passes the results to `take` in the jobs' order.
+pub(crate) fn in_order<J: Sync, T: Send>(
+    (count, jobs): (usize, &[J]),
+    work: impl Fn(&J) -> Result<T, StoreError> + Sync,
+    mut take: impl FnMut(&J, T) -> Result<(), StoreError>,
+) -> Result<(), StoreError> {
+    let (senders, results): (Vec<SyncSender<_>>, Vec<_>) =
+        jobs.iter().map(|_| sync_channel(0)).unzip();
+    let waiting = Mutex::new(jobs.iter().zip(senders));
+    let take_jobs = || {
+        std::iter::from_fn(|| waiting.lock().next())
+            .all(|(job, sender)| sender.send(work(job)).is_ok())
+    };
+    let take_results = |helpers| {
+        jobs.iter().zip(results).try_for_each(|(job, result)| {
+            let result =
+                if helpers == 0 { work(job) } else { result.recv().expect("a job does not panic") };
+            take(job, result?)
+        })
+    };
+    with_helpers(count.min(jobs.len()), take_jobs, take_results).1
+}
 
 /// Runs `work` on each job, with a `start` value for each thread, and returns those values.
 pub(crate) fn fold_in_parallel<J: Sync, T: Send>(
@@ -20,7 +64,7 @@ pub(crate) fn fold_in_parallel<J: Sync, T: Send>(
 
 /// The same on this many threads, for jobs that one thread at a time may take long to produce.
 ///
-/// No job begins after one has failed. If the system refuses threads, the caller's own does all jobs.
+/// No job begins after one has failed.
 pub(crate) fn fold_on_threads<J, T: Send>(
     count: usize,
     jobs: impl Iterator<Item = J> + Send,
@@ -36,14 +80,8 @@ pub(crate) fn fold_on_threads<J, T: Send>(
         }
         Ok(own)
     };
-    thread::scope(|scope| {
-        let spawn =
-            |_| thread::Builder::new().name("transfer".into()).spawn_scoped(scope, take_jobs);
-        let others: Vec<_> = (1..count).flat_map(spawn).collect();
-        let own = take_jobs();
-        let others = others.into_iter().map(|it| it.join().expect("a job does not panic"));
-        others.chain([own]).collect()
-    })
+    let (others, own) = with_helpers(count.saturating_sub(1), take_jobs, |_| take_jobs());
+    others.into_iter().chain([own]).collect()
 }
 
 #[cfg(test)]

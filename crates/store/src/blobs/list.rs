@@ -17,6 +17,7 @@ use tidemark_mutant::mutant;
 use crate::checksum::crc32c;
 use crate::error::{At, is_bad_data};
 use crate::migration::{is_slot_size, translate_list};
+use crate::parallel::fold_on_threads;
 use crate::slot::SLOT_BYTES;
 use crate::varint::numbers;
 use crate::{FileInfo, StoreError, durable};
@@ -154,21 +155,12 @@ impl BlobList {
         disk: &dyn Disk,
         directory: &Path,
     ) -> Result<Vec<(u64, StoreError)>, StoreError> {
-        let share = self.records.len().div_ceil(CHECKING_THREADS_MAX).max(CHECKED_RECORDS_MIN);
-        std::thread::scope(|scope| {
-            let check = |records| incomplete_among(records, disk, directory);
-            let start =
-                |records| std::thread::Builder::new().spawn_scoped(scope, move || check(records));
-            let threads: Vec<_> = self.records.chunks(share).map(start).collect();
-            let mut incomplete = Vec::new();
-            for (thread, records) in threads.into_iter().zip(self.records.chunks(share)) {
-                incomplete.extend(match thread {
-                    Ok(thread) => thread.join().expect("checking sizes does not panic")?,
-                    Err(_refused) => check(records)?,
-                });
-            }
-            Ok(incomplete)
-        })
+        let shares = self.records.chunks(CHECKED_RECORDS_MIN);
+        let check = |incomplete: &mut Vec<_>, records| {
+            incomplete_among(records, disk, directory).map(|found| incomplete.extend(found))
+        };
+        let threads = shares.len().min(CHECKING_THREADS_MAX);
+        Ok(fold_on_threads(threads, shares, Vec::new, check)?.concat())
     }
 
     /// Replaces the list on disk. The contents of its blob files must be durable already.

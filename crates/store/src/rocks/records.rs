@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::path::Path;
-use std::thread;
 
 use rust_rocksdb::{DB, IteratorMode, ReadOptions};
 use tidemark_kv::{Row, ValueId};
@@ -11,6 +10,7 @@ use super::layout::{BLOB_TOMBSTONE, ROW, decode_blob_tombstone, decode_row_and_c
 use super::scan::tally_rows;
 use crate::blobs::{Reference, Rows, Stream, Tally, tally_in_turn};
 use crate::error::{At, StoreError};
+use crate::parallel::both;
 
 /// A key and its value, as [`layout`](super::layout) defines them.
 pub(crate) type Record = (Box<[u8]>, Box<[u8]>);
@@ -72,15 +72,10 @@ impl<T: Records + ?Sized> Rows for &T {
     }
 
     fn tally(&self, empty: &Tally, meanwhile: &mut dyn FnMut()) -> Result<Tally, StoreError> {
-        thread::scope(|scope| {
-            let builder = thread::Builder::new().name("transfer".into());
-            let spawn = |db| builder.spawn_scoped(scope, move || tally_rows(db, empty)).ok();
-            let Some(other) = self.as_db().and_then(spawn) else {
-                return tally_in_turn(self.references(), empty).inspect(|_| meanwhile());
-            };
-            meanwhile();
-            other.join().expect("a tally does not panic")
-        })
+        match self.as_db() {
+            Some(db) => both(|| tally_rows(db, empty), meanwhile).0,
+            None => tally_in_turn(self.references(), empty).inspect(|_| meanwhile()),
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::mpsc::{RecvTimeoutError, channel, sync_channel};
+use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -21,8 +21,10 @@ use crate::blobs::{
 };
 use crate::checksum::{FileInfo, PIECE_BYTES, digest};
 use crate::error::StoreError;
+use crate::parallel::in_order;
 
-/// How many requests for one file are under way at a time.
+/// How many requests for one file are under way at a time, so that neither a round trip nor one end's disk leaves the
+/// other end idle.
 pub const REQUESTS_MAX: usize = 6;
 /// A donor repairs a value that it finds damaged. It is asked again this often, with this pause.
 const REPAIR_TRIES: usize = 50;
@@ -165,7 +167,8 @@ impl<'a> Session<'a> {
             _ => Err(unexpected()),
         };
         let (mut digest, mut size) = (digest(), 0);
-        in_order(&(0..file.size).step_by(PIECE_BYTES).collect::<Vec<_>>(), piece, |_, bytes| {
+        let offsets: Vec<_> = (0..file.size).step_by(PIECE_BYTES).collect();
+        in_order((REQUESTS_MAX, &offsets), piece, |_, bytes| {
             digest.update(&bytes);
             size += bytes.len() as u64;
             take(&bytes)
@@ -332,35 +335,11 @@ impl ValueSource for LiveValues<'_> {
             slots.split_off(..count).filter(|batch| !batch.is_empty())
         };
         in_order(
-            &std::iter::from_fn(batch).collect::<Vec<_>>(),
+            (REQUESTS_MAX, &std::iter::from_fn(batch).collect::<Vec<_>>()),
             |batch| self.session.window.run(|| self.session.fetch_batch(batch)),
             |batch, values| batch.iter().zip(values).try_for_each(|(slot, it)| take(*slot, it)),
         )
     }
-}
-
-/// Runs `request` for each job, several at a time, and passes the results to `take` in the jobs' order.
-/// So neither a round trip nor one end's disk leaves the other end idle.
-pub(super) fn in_order<J: Sync, T: Send>(
-    jobs: &[J],
-    request: impl Fn(&J) -> Result<T, StoreError> + Sync,
-    mut take: impl FnMut(&J, T) -> Result<(), StoreError>,
-) -> Result<(), StoreError> {
-    thread::scope(|scope| {
-        let mut results = Vec::new();
-        for first in 0..REQUESTS_MAX.min(jobs.len()) {
-            let ((sender, receiver), request) = (sync_channel(0), &request);
-            let mut own = jobs.iter().skip(first).step_by(REQUESTS_MAX);
-            let work = move || own.all(|job| sender.send(request(job)).is_ok());
-            let spawned = thread::Builder::new().name("transfer".into()).spawn_scoped(scope, work);
-            spawned.map_err(|error| no_thread(&error))?;
-            results.push(receiver);
-        }
-        for (job, result) in jobs.iter().zip(results.iter().cycle()) {
-            take(job, result.recv().map_err(StoreError::donor)??)?;
-        }
-        Ok(())
-    })
 }
 
 /// Whether the hash of `slot` is not known, and `value` has its length.

@@ -20,7 +20,7 @@ use tidemark_disk::{BLOCK, RealDisk};
 use tidemark_log::{Files, Index};
 
 use super::call::{StateReply, StateRequest};
-use super::donors::{Donors, in_order};
+use super::donors::{Donors, REQUESTS_MAX};
 use super::listing::{DAMAGED, LIVE, LOG, Listing, is_of_blobs, is_valid_name};
 use crate::blobs::BlobContext;
 use crate::checksum::{FileInfo, PIECE_BYTES, crc32c};
@@ -28,6 +28,7 @@ use crate::database::Database;
 use crate::durable;
 use crate::error::{At, StoreError, unless_bad};
 use crate::format::write_format_file;
+use crate::parallel::in_order;
 
 /// Where a node has the bytes of one listed file.
 #[derive(Clone)]
@@ -131,7 +132,7 @@ pub fn copy_raw_files(donors: &dyn Donors, target: &Path) -> Result<Index, Store
             let mut output = File::create_new(&path).at(&path)?;
             let fetch = |&offset: &u64| ask(&StateRequest::Piece { checkpoint: id, file, offset });
             let offsets: Vec<_> = (0..info.size).step_by(PIECE_BYTES).collect();
-            in_order(&offsets, fetch, |_, reply| {
+            in_order((REQUESTS_MAX, &offsets), fetch, |_, reply| {
                 let StateReply::Piece(bytes) = reply else { return Err(unexpected()) };
                 let (piece, crc) = bytes.split_last_chunk().ok_or_else(unexpected)?;
                 if crc32c(piece) != u32::from_le_bytes(*crc) {
