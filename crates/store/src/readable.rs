@@ -24,7 +24,7 @@ use tidemark_kv::auth::locked_row;
 use tidemark_kv::{Content, Membership, Meta, Progress, Table, ValueId, Write, lease, writes_of};
 use tidemark_log::{Index, Position, Reader};
 
-use crate::blobs::{BlobContext, BlobList, Copies, ReadableBlobs, Slot};
+use crate::blobs::{BlobContext, BlobList, Copies, ReadBack, ReadableBlobs, Slot};
 use crate::config::StoreConfig;
 use crate::database::{ReadOnlyDatabase, create_empty, create_rows, open_rows};
 use crate::directory::StateDirectory;
@@ -114,6 +114,16 @@ impl ReadableState {
         logs: &[Reader],
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<Self, StoreError> {
+        Self::read_beyond(&ReadBack::default(), path, logs, on_bytes)
+    }
+
+    /// The same, but the values that have just been `read_back` are not read again.
+    pub(crate) fn read_beyond(
+        read_back: &ReadBack,
+        path: &Path,
+        logs: &[Reader],
+        on_bytes: &mut dyn FnMut(usize),
+    ) -> Result<Self, StoreError> {
         let mut faults = Vec::new();
         let (mut records, progress) = read_sound_rows(path, on_bytes).or_else(|error| {
             faults.push(error.into_fault()?);
@@ -131,7 +141,8 @@ impl ReadableState {
 
         let context = Arc::new(BlobContext::of_stopped(path));
         let place = (path, context.clone());
-        let blobs = ReadableBlobs::read(place, (&records.get(), index), &mut faults, on_bytes)?;
+        let blobs =
+            ReadableBlobs::read(place, read_back, (&records.get(), index), &mut faults, on_bytes)?;
         if let Some(log) = log {
             context.log.get_or_init(|| log);
         }

@@ -175,10 +175,10 @@ fn cluster_of(backup: &Backup) -> Option<u64> {
     Some(membership.cluster?.cluster_id)
 }
 
-/// Reads every byte of a backup, and returns the values that it says it lacks.
+/// Reads every byte of a backup that this process has not read back yet, and returns the values that it says it lacks.
 pub fn verify(backup: &Backup) -> Result<Vec<LostValue>, StoreError> {
     let mut progress = Progress::start("verifying", Some(backup.listing().bytes()));
-    backup.verify(&mut |bytes| progress.advance(bytes))
+    backup.finish_verifying(&mut |bytes| progress.advance(bytes))
 }
 
 /// Prints a line for each of these values, and returns the words that sum them up.

@@ -15,7 +15,7 @@ use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
 use super::list::{BlobRecord, SLOTS, VALUES, file_name};
-use crate::checksum::crc32c;
+use crate::checksum::{CheckedFile, crc32c};
 use crate::durable::read_exact;
 use crate::error::{At, StoreError};
 use crate::migration::translate_slots;
@@ -290,6 +290,31 @@ impl BlobFile {
         translated.at(&self.values_path)?;
         slots.retain(|slot| slot.id.index <= self.record.last);
         Ok(slots)
+    }
+
+    /// Reads all of it once, against its checksum, and returns the slots whose values match.
+    pub fn read_whole(&self) -> Result<Vec<Slot>, StoreError> {
+        let [values, _] = self.record().files();
+        let directory = self.values_path.parent().expect("a blob file is in a directory");
+        let mut values = CheckedFile::open(self.disk.clone(), directory, &values)?;
+        let mut unchecked = self.slots()?.into_iter().peekable();
+        // `window` has the bytes from `start` on, which are those of the slots that are still unchecked.
+        let (mut start, mut window, mut intact) = (0, Vec::new(), Vec::new());
+        while let Some(piece) = values.next_piece()? {
+            window.extend_from_slice(piece);
+            let end = start + window.len();
+            while let Some(slot) = unchecked.next_if(|slot| slot.end() as usize <= end) {
+                let from = (slot.offset as usize).checked_sub(start);
+                let value = from.map(|from| &window[from..][..slot.len as usize]);
+                intact.extend(value.is_some_and(|value| slot.matches(value)).then_some(slot));
+            }
+            let needed =
+                unchecked.peek().map_or(end, |slot| (slot.offset as usize).clamp(start, end));
+            window.drain(..needed - start);
+            start = needed;
+        }
+        intact.retain(|slot| self.ids().contains(&slot.id));
+        Ok(intact)
     }
 
     /// Decodes the contents of its `.slots` file. An error says that some slots lack the checks that they may have.

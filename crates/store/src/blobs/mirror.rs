@@ -38,6 +38,7 @@ use super::file::BlobFile;
 use super::list::{BlobList, BlobRecord, SLOTS, VALUES, file_name, number_of};
 use super::lister::{Lister, ValueSource};
 use super::peers::Holding;
+use super::read_back::WrittenFiles;
 use super::relist::{describe_file, numbers_in};
 use super::search::{Copies, files_in};
 use super::store::BlobStore;
@@ -62,16 +63,21 @@ pub(crate) struct Mirror {
     blobs: BlobStore,
     /// How many of its files the list on disk lacks. Whoever adds a file holds this lock.
     unlisted_files: Mutex<usize>,
+    written: Option<WrittenFiles>,
 }
 
 impl Mirror {
     /// Opens the mirror in `path`. If its list is damaged, it makes a new one, which reads all of its files.
-    pub fn open(path: &Path, context: &Arc<BlobContext>) -> Result<Self, StoreError> {
+    pub fn open(
+        path: &Path,
+        context: &Arc<BlobContext>,
+        written: Option<WrittenFiles>,
+    ) -> Result<Self, StoreError> {
         let disk = &**context.disk();
         disk.create_dir_all(path).at(path)?;
         let list = adopt_unlisted(path, BlobList::read(disk, path).unwrap_or_default(), context)?;
         let blobs = BlobStore::open_listed(path, list, context.clone())?;
-        Ok(Self { blobs, unlisted_files: 0.into() })
+        Ok(Self { blobs, unlisted_files: 0.into(), written })
     }
 
     /// The directories in which the mirror in `path` has blob files.
@@ -274,7 +280,11 @@ impl Mirror {
             catalog.save_list()?;
             *unlisted_files = 0;
         }
-        Ok(Some(catalog.files()[at].clone()))
+        let file = catalog.files()[at].clone();
+        if let Some(written) = &self.written {
+            written.add(file.clone());
+        }
+        Ok(Some(file))
     }
 
     /// Makes every file so far outlast a crash.

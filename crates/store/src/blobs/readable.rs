@@ -18,11 +18,11 @@ use super::context::BlobContext;
 use super::damage::{Fate, KnownDamage};
 use super::file::BlobFile;
 use super::list::{BlobList, BlobRecord, SLOTS, VALUES, file_name};
+use super::read_back::ReadBack;
 use super::relist::list_from_files;
 use super::salvage::Salvage;
 use super::search::{Copies, SearchedFile};
 use super::writer::BlobWriter;
-use crate::checksum::CheckedFile;
 use crate::durable;
 use crate::error::StoreError;
 use crate::parallel::fold_in_parallel;
@@ -45,10 +45,12 @@ pub(crate) struct ReadableBlobs {
 }
 
 impl ReadableBlobs {
-    /// Reads every value in `path`, for `rows` that have applied `index`. Adds to `faults` all that is
+    /// Reads every value in `path` that has not just been `read_back`,
+    /// for `rows` that have applied `index`. Adds to `faults` all that is
     /// wrong, apart from the values that are on record as missing.
     pub fn read(
         (path, context): (&Path, Arc<BlobContext>),
+        read_back: &ReadBack,
         (rows, index): (&dyn Rows, Index),
         faults: &mut Vec<StoreError>,
         on_bytes: &mut dyn FnMut(usize),
@@ -70,7 +72,11 @@ impl ReadableBlobs {
                 let places: Vec<_> = (place..files.len()).take(count).collect();
                 read_through = read_through.max(place + count);
                 let read = |results: &mut Vec<_>, place: &usize| {
-                    results.push((*place, read_whole(&catalog, &files[*place])));
+                    let file = &files[*place];
+                    results.push((
+                        *place,
+                        if read_back.has(file) { file.slots() } else { file.read_whole() },
+                    ));
                     Ok(())
                 };
                 ahead.extend(fold_in_parallel(&places, Vec::new, read)?.into_iter().flatten());
@@ -209,29 +215,6 @@ impl ReadableBlobs {
 
 fn changed(file: &BlobFile) -> StoreError {
     StoreError::damaged(file.values_path(), "it does not read the same twice")
-}
-
-/// Reads a file once, against its checksum, and returns the slots whose values match.
-fn read_whole(catalog: &BlobCatalog, file: &BlobFile) -> Result<Vec<Slot>, StoreError> {
-    let [values, _] = file.record().files();
-    let mut values = CheckedFile::open(catalog.context().disk().clone(), catalog.path(), &values)?;
-    let mut unchecked = file.slots()?.into_iter().peekable();
-    // `window` has the bytes from `start` on, which are those of the slots that are still unchecked.
-    let (mut start, mut window, mut intact) = (0, Vec::new(), Vec::new());
-    while let Some(piece) = values.next_piece()? {
-        window.extend_from_slice(piece);
-        let end = start + window.len();
-        while let Some(slot) = unchecked.next_if(|slot| slot.end() as usize <= end) {
-            let from = (slot.offset as usize).checked_sub(start);
-            let value = from.map(|from| &window[from..][..slot.len as usize]);
-            intact.extend(value.is_some_and(|value| slot.matches(value)).then_some(slot));
-        }
-        let needed = unchecked.peek().map_or(end, |slot| (slot.offset as usize).clamp(start, end));
-        window.drain(..needed - start);
-        start = needed;
-    }
-    intact.retain(|slot| file.ids().contains(&slot.id));
-    Ok(intact)
 }
 
 enum Value {

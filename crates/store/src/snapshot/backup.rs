@@ -11,7 +11,7 @@ use tidemark_kv::Membership;
 
 use super::incoming::{files_in, mirrors_in};
 use super::listing::{LISTING, Listing, is_blob_file, is_table};
-use crate::blobs::{DamageReport, Mirror, recorded_damage};
+use crate::blobs::{DamageReport, Mirror, ReadBack, recorded_damage};
 use crate::checksum::{CheckedFile, FileInfo};
 use crate::config::StoreConfig;
 use crate::database::{ReadOnlyDatabase, open_rows};
@@ -26,6 +26,8 @@ use crate::rocks::options::block_cache;
 pub struct Backup {
     path: PathBuf,
     listing: Listing,
+    /// What was verified while this process made it.
+    read_back: ReadBack,
 }
 
 impl Backup {
@@ -36,7 +38,7 @@ impl Backup {
     pub fn load(path: &Path) -> Result<Self, StoreError> {
         let file = path.join(LISTING);
         let listing = Listing::decode(&fs::read(&file).at(&file)?, &file)?;
-        Ok(Self { path: path.to_owned(), listing })
+        Ok(Self { path: path.to_owned(), listing, read_back: ReadBack::default() })
     }
 
     /// Makes a backup of the database in `path`, by writing its listing. Other files there are removed.
@@ -47,7 +49,11 @@ impl Backup {
         }
         durable::write(&RealDisk, &path.join(LISTING), &listing.encode())?;
         durable::sync_dir(&RealDisk, path)?;
-        Ok(Self { path: path.to_owned(), listing })
+        Ok(Self { path: path.to_owned(), listing, read_back: ReadBack::default() })
+    }
+
+    pub(crate) fn having(self, read_back: ReadBack) -> Self {
+        Self { read_back, ..self }
     }
 
     /// The directories with the values that tries to [make one](crate::Store::back_up) under `work` have fetched.
@@ -90,11 +96,28 @@ impl Backup {
     /// Reads every byte, checks that its files are the database that it lists, and that each row has its
     /// value. Returns the values that it records as missing. It changes nothing.
     pub fn verify(&self, on_bytes: &mut dyn FnMut(usize)) -> Result<Vec<LostValue>, StoreError> {
+        self.verify_beyond(&ReadBack::default(), on_bytes)
+    }
+
+    /// Like [`Self::verify`], for a backup that has just been [made](crate::Store::back_up). It leaves out the values
+    /// that were read back from the disk during the copy.
+    pub fn finish_verifying(
+        &self,
+        on_bytes: &mut dyn FnMut(usize),
+    ) -> Result<Vec<LostValue>, StoreError> {
+        self.verify_beyond(&self.read_back, on_bytes)
+    }
+
+    fn verify_beyond(
+        &self,
+        read_back: &ReadBack,
+        on_bytes: &mut dyn FnMut(usize),
+    ) -> Result<Vec<LostValue>, StoreError> {
         let (tables, others): (Vec<_>, Vec<_>) = (self.listing.files.iter())
             .filter(|info| !is_blob_file(&info.name))
             .partition(|info| is_table(&info.name));
         others.iter().try_for_each(|info| info.read_through(&self.path))?;
-        let read = self.read_database(on_bytes);
+        let read = self.read_database(read_back, on_bytes);
         // The listing may have a table that the database lacks. After a failure, a bad table is the cause to name.
         let is_read = |table| read.as_ref().is_ok_and(|(_, files)| files.contains(table));
         let mut unread = tables.into_iter().filter(|table| !is_read(*table));
@@ -105,9 +128,10 @@ impl Backup {
     /// Returns the values that are recorded as missing, and the files that it has read.
     fn read_database(
         &self,
+        read_back: &ReadBack,
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<(Vec<LostValue>, HashSet<FileInfo>), StoreError> {
-        let state = ReadableState::read(&self.path, &[], on_bytes)?;
+        let state = ReadableState::read_beyond(read_back, &self.path, &[], on_bytes)?;
         state.faults().first().cloned().map_or(Ok(()), Err)?;
         let config = StoreConfig::small();
         let database = self.listing.open_database(&self.path, &config, &block_cache(&config))?;

@@ -27,7 +27,7 @@ use super::donors::{Donors, LiveValues, REQUESTS_MAX, Session};
 use super::incoming::{Incoming, StagedCheckpoint, StateReceiver};
 use super::listing::{Listing, is_of_blobs, is_table};
 use super::update::Update;
-use crate::blobs::{BlobContext, BlobStore, Mirror, Survey};
+use crate::blobs::{BlobContext, BlobStore, Mirror, Survey, WrittenFiles};
 use crate::database::{DatabaseFactory, ReadOnlyDatabase};
 use crate::durable;
 use crate::error::{At, StoreError};
@@ -74,17 +74,29 @@ pub(crate) struct Held<'a> {
     pub backup: Option<&'a Backup>,
 }
 
-/// Fetches a state from `donors`, and uses what is `held` where it can. A node also passes its `own` store.
+/// Who fetches a state.
+pub(crate) enum Fetcher<'a> {
+    /// A node, with its own store.
+    Node(&'a dyn Donors),
+    /// A backup, which reads its files back as they are written.
+    Backup(WrittenFiles),
+}
+
+/// Fetches a state from `donors`, and uses what is `held` where it can.
 pub(crate) fn fetch(
     receiver: &StateReceiver,
-    (donors, own): (&dyn Donors, Option<&dyn Donors>),
+    (donors, fetcher): (&dyn Donors, Fetcher<'_>),
     plan: FetchPlan,
     held: Held<'_>,
     factory: &DatabaseFactory,
 ) -> Result<StagedCheckpoint, StoreError> {
+    let (own, written) = match fetcher {
+        Fetcher::Node(own) => (Some(own), None),
+        Fetcher::Backup(written) => (None, Some(written)),
+    };
     let place = receiver.begin_fetch(plan.history, own.is_none())?;
     let session = Session::new(donors, own, plan.takes_what_there_is);
-    let mirror = Mirror::open(&place.values, &factory.context)?;
+    let mirror = Mirror::open(&place.values, &factory.context, written)?;
     let fetch = Fetch { session, plan, factory, mirror, held, kept_bytes: receiver.kept_bytes() };
     let summary = fetch.copy_values()?;
 

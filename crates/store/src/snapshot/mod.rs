@@ -37,7 +37,7 @@ pub use self::changes::{Changes, RowReply, RowRequest};
 pub(crate) use self::checkpoint::Checkpoints;
 pub use self::donors::{Donors, REQUESTS_MAX};
 pub use self::fetch::FetchPlan;
-pub(crate) use self::fetch::{Held, fetch};
+pub(crate) use self::fetch::{Fetcher, Held, fetch};
 pub(crate) use self::incoming::StateReceiver;
 pub use self::incoming::{Incoming, IncomingFile, StagedCheckpoint};
 pub use self::listing::Listing;

@@ -8,7 +8,7 @@ use tidemark_mutant::mutant;
 
 use super::Store;
 use super::open::open_view;
-use crate::blobs::{BlobList, BlobStore};
+use crate::blobs::{BlobList, BlobStore, ReadBack};
 use crate::config::StoreConfig;
 use crate::database::{ReadOnlyDatabase, create_empty};
 use crate::directory::Generation;
@@ -16,7 +16,7 @@ use crate::error::StoreError;
 use crate::format::write_format_file;
 use crate::rocks::options::block_cache;
 use crate::snapshot::{
-    self, Backup, Donors, FetchPlan, Held, Incoming, Listing, Mending, StagedCheckpoint,
+    self, Backup, Donors, FetchPlan, Fetcher, Held, Incoming, Listing, Mending, StagedCheckpoint,
 };
 use crate::stats::StoreStats;
 
@@ -39,7 +39,7 @@ impl Store {
         let damaged = damaged.ok().filter(|it| it.flushed_through() > live.flushed_through());
         let rows = Some(&database.rocks).filter(|it| damaged.is_none() && it.check().is_ok());
         let held = Held { values: Some(damaged.as_ref().unwrap_or(live)), rows, backup: None };
-        snapshot::fetch(&self.receiver, (donors, Some(self)), plan, held, &self.factory)
+        snapshot::fetch(&self.receiver, (donors, Fetcher::Node(self)), plan, held, &self.factory)
     }
 
     /// Whether the live database has failed because its files are damaged.
@@ -95,14 +95,18 @@ impl Store {
         let (store, _) = Self::open_or_discard(work, StoreConfig::default(), Arc::new(|_| true))?;
         let open = |base: &Backup| BlobStore::of_backup(base.path(), store.factory.context.clone());
         let held = base.map(open).transpose()?;
-        let staged = snapshot::fetch(
-            &store.receiver,
-            (donors, None),
-            plan,
-            Held { values: held.as_ref(), rows: None, backup: base },
-            &store.factory,
-        )?;
-        Backup::of_database(&staged.files, staged.listing)
+        let held = Held { values: held.as_ref(), rows: None, backup: base };
+        let (read_back, staged) = ReadBack::during(|written| {
+            snapshot::fetch(
+                &store.receiver,
+                (donors, Fetcher::Backup(written)),
+                plan,
+                held,
+                &store.factory,
+            )
+        });
+        let staged = staged?;
+        Ok(Backup::of_database(&staged.files, staged.listing)?.having(read_back))
     }
 
     /// Takes a snapshot, closes the state, and turns its database into a backup, from where the caller moves it.
