@@ -1,7 +1,9 @@
-//! Compiles the C++ that defines a rate limiter, a table property, a memtable and the ends of blocks, which RocksDB's C API cannot.
+//! Compiles the C++ that defines a rate limiter, a table property, a memtable and the ends of blocks, and that reads a
+//! table's deletions. RocksDB's C API can do none of those.
 
 fn main() {
-    const SOURCES: [&str; 4] = [
+    const SOURCES: [&str; 5] = [
+        "src/rocks/bookmark.cc",
         "src/rocks/handover.cc",
         "src/rocks/label.cc",
         "src/rocks/long_keys.cc",

@@ -7,6 +7,7 @@ mod crashes;
 mod faults;
 mod model;
 mod safety;
+mod shortcuts;
 mod stories;
 mod updates;
 

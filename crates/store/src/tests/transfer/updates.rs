@@ -21,14 +21,14 @@ fn with_many_keys(len: usize) -> Cluster {
     cluster
 }
 
-fn put_keys(cluster: &Cluster, numbers: impl Iterator<Item = usize>, len: usize) {
+pub(super) fn put_keys(cluster: &Cluster, numbers: impl Iterator<Item = usize>, len: usize) {
     for number in numbers {
         let value = self_checked(&mut cluster.rng.lock(), len);
         cluster.ledger.lock().run(&put(key(number), value)).unwrap();
     }
 }
 
-fn delete(cluster: &Cluster, numbers: Range<usize>) {
+pub(super) fn delete(cluster: &Cluster, numbers: Range<usize>) {
     let (key, range_end) = (key(numbers.start).into(), key(numbers.end).into());
     let request = DeleteRangeRequest { key, range_end, prev_kv: false };
     cluster.ledger.lock().run(&Request::DeleteRange(request)).unwrap();
@@ -46,13 +46,13 @@ fn shared_records_in(db: &DB) -> Vec<Record> {
     records.filter(|(key, _)| **key != *BACKFILL_KEY).collect()
 }
 
-fn shared_records(node: &Node) -> Vec<Record> {
+pub(super) fn shared_records(node: &Node) -> Vec<Record> {
     node.store().snapshot_and_wait().unwrap();
     shared_records_in(node.store().view().database().rocks.db())
 }
 
 /// Brings node 0 level with node 1, record for record, and without a table.
-fn update(cluster: &Cluster) -> Traffic {
+pub(super) fn update(cluster: &Cluster) -> Traffic {
     cluster.settle(1).unwrap();
     let sent = cluster.install(0, &cluster.wire(&[1]));
     assert_eq!(sent.table_bytes, 0);

@@ -212,6 +212,12 @@ fn every_state_is_the_model_at_some_index_whatever_happens_and_so_are_its_old_vi
     run_seeds(crate::tests::views::views_stay_exact);
 }
 
+#[test]
+fn every_state_is_the_model_at_some_index_whatever_happens_and_so_are_the_rows_that_a_return_skips()
+{
+    run_seeds(super::shortcuts::skipped_rows_are_the_donors);
+}
+
 fn run_seeds(run: fn(u64)) {
     #[cfg(feature = "mutants")]
     mutants::activate_as_told();
