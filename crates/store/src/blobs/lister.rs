@@ -9,6 +9,7 @@ use tidemark_log::Index;
 
 use super::peers::{Holding, SlotList};
 use crate::error::StoreError;
+use crate::parallel::{THREADS_MAX, in_order};
 use crate::slot::{Slot, id_after, id_before};
 
 /// Takes each fetched value. That is intact, collected, lost, lacking for now, or an unconfirmed copy from this disk.
@@ -24,7 +25,7 @@ pub(crate) trait ValueSource: Sync {
     fn fetch(&self, slots: &[Slot], take: TakeValue<'_>) -> Result<(), StoreError>;
 }
 
-/// Goes through a donor's lists in the order of the ids, and holds about one file's worth of them.
+/// Goes through a donor's lists in the order of the ids, and holds a few files' worth of them.
 pub(super) struct Lister<'a, S> {
     source: &'a S,
     /// The ids that have yet to be listed.
@@ -32,13 +33,28 @@ pub(super) struct Lister<'a, S> {
     /// Runs of entries that are left out, in order.
     left_out: VecDeque<RangeInclusive<Index>>,
     slots: VecDeque<Slot>,
+    lists_at_once: usize,
+    /// How many entries the next list is likely to cover, once one has been cut short.
+    stride: Option<u64>,
 }
 
 impl<'a, S: ValueSource> Lister<'a, S> {
     pub fn new(source: &'a S, entries: &RangeInclusive<Index>) -> Self {
         let unlisted =
             first_id(*entries.start())..=ValueId { index: *entries.end(), ordinal: u32::MAX };
-        Self { source, unlisted, left_out: VecDeque::new(), slots: VecDeque::new() }
+        Self {
+            source,
+            unlisted,
+            left_out: VecDeque::new(),
+            slots: VecDeque::new(),
+            lists_at_once: 1,
+            stride: None,
+        }
+    }
+
+    /// Has it ask for several lists at once, for a caller that does little else than wait for them.
+    pub fn list_ahead(&mut self) {
+        self.lists_at_once = THREADS_MAX;
     }
 
     /// Has it act as if these runs of entries, which are in order, had no values.
@@ -62,14 +78,45 @@ impl<'a, S: ValueSource> Lister<'a, S> {
         }
         let before_run = self.left_out.front().map(|run| id_before(first_id(*run.start())));
         let ids = *self.unlisted.start()..=before_run.unwrap_or(*self.unlisted.end());
-        let list = self.source.list(&ids)?;
-        if !list.fits(&ids) {
-            return Err(StoreError::donor("its list of values is malformed"));
-        }
-        let slot = |(id, len, check)| Slot::with_check(id, 0, len, check);
-        self.slots.extend(list.slots.into_iter().map(slot));
-        self.unlisted = id_after(list.through)..=*self.unlisted.end();
+        let (source, parts) = (self.source, self.first_parts(&ids));
+        let take = |ids: &RangeInclusive<ValueId>, list: SlotList| {
+            if !list.fits(ids) {
+                return Err(StoreError::donor("its list of values is malformed"));
+            }
+            // The lists after one that was cut short would leave a gap.
+            if ids.start() == self.unlisted.start() {
+                let entries = list.through.index.0 - ids.start().index.0 + 1;
+                self.stride = if list.through < *ids.end() {
+                    Some(entries / 4 * 3)
+                } else {
+                    self.stride.map(|stride| stride.saturating_add(stride / 128 + 1))
+                };
+                let slot = |(id, len, check)| Slot::with_check(id, 0, len, check);
+                self.slots.extend(list.slots.into_iter().map(slot));
+                self.unlisted = id_after(list.through)..=*self.unlisted.end();
+            }
+            Ok(())
+        };
+        in_order((parts.len(), &parts), |ids| source.list(ids), take)?;
         Ok(true)
+    }
+
+    /// The consecutive parts of `ids` to ask for now.
+    fn first_parts(&self, ids: &RangeInclusive<ValueId>) -> Vec<RangeInclusive<ValueId>> {
+        let Some(stride) = self.stride.filter(|_| self.lists_at_once > 1) else {
+            return vec![ids.clone()];
+        };
+        let part_from = |start: ValueId| {
+            let end =
+                ValueId { index: Index(start.index.0.saturating_add(stride)), ordinal: u32::MAX };
+            start..=end.min(*ids.end())
+        };
+        let next = |part: &RangeInclusive<_>| {
+            (part.end() < ids.end()).then(|| part_from(id_after(*part.end())))
+        };
+        std::iter::successors(Some(part_from(*ids.start())), next)
+            .take(self.lists_at_once)
+            .collect()
     }
 
     /// The next values, up to those of the entry `last`.

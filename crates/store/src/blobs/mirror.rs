@@ -144,6 +144,7 @@ impl Mirror {
         note_garbage: &mut dyn FnMut(ValueId) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         let mut lister = Lister::new(source, &(Index(1)..=index));
+        lister.list_ahead();
         lister.leave_out(rows.as_ref().map(KnownRows::settled_entries).unwrap_or_default());
         let mut assembly = Assembly::new(target, index, rows);
         let mut candidates = candidates.into_iter();

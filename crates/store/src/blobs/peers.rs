@@ -198,6 +198,9 @@ impl ValueReply {
     pub fn encode(&self, out: &mut Vec<u8>) {
         match self {
             Self::Values(values) => {
+                let len =
+                    |value: &_| if let Holding::<Bytes>::Intact(it) = value { it.len() } else { 0 };
+                out.reserve(values.iter().map(|value| len(value) + 4).sum::<usize>() + 1);
                 put(out, &[0]);
                 for value in values {
                     value.encode(out, |out, value| {

@@ -64,6 +64,9 @@ pub(crate) const COUNTS_KEY: &[u8] = b"|";
 pub(crate) const SHARED_KEYS: std::ops::Range<[u8; 1]> =
     [BLOB_TOMBSTONE + 1]..[BACKFILL_KEY[0] + 1];
 
+/// A key and its value.
+pub(crate) type Record = (Box<[u8]>, Box<[u8]>);
+
 /// The first and the last key of some records that could not be read.
 pub(crate) type Gap = (Box<[u8]>, Box<[u8]>);
 

@@ -6,14 +6,12 @@ use std::path::Path;
 use rust_rocksdb::{DB, IteratorMode, ReadOptions};
 use tidemark_kv::{Row, ValueId};
 
+pub(crate) use super::layout::Record;
 use super::layout::{BLOB_TOMBSTONE, ROW, decode_blob_tombstone, decode_row_and_check};
 use super::scan::tally_rows;
 use crate::blobs::{Reference, Rows, Stream, Tally, tally_in_turn};
 use crate::error::{At, StoreError};
 use crate::parallel::both;
-
-/// A key and its value, as [`layout`](super::layout) defines them.
-pub(crate) type Record = (Box<[u8]>, Box<[u8]>);
 
 /// The records of a database.
 pub(crate) trait Records {

@@ -6,10 +6,13 @@ use rust_rocksdb::{DB, ReadOptions};
 use tidemark_kv::{Row, ValueId};
 use tidemark_log::Index;
 
-use super::layout::{ROW, blob_tombstone_key, decode_blob_tombstone, decode_row_and_check};
+use super::counts::Counts;
+use super::layout::{
+    COUNTS_KEY, ROW, blob_tombstone_key, decode_blob_tombstone, decode_row_and_check,
+};
 use crate::blobs::{Slot, Tally};
 use crate::error::{At, StoreError};
-use crate::parallel::fold_in_parallel;
+use crate::parallel::{THREADS_MAX, fold_in_parallel};
 
 /// The keys of some records. The end is not one of them.
 pub(crate) type KeyRange = Range<Vec<u8>>;
@@ -35,10 +38,14 @@ pub(crate) fn scan(
     records.status().at(db.path()).map(|()| keys.end.clone())
 }
 
-/// Cuts `keys` where tables begin, so that each part has about one table's records.
-pub(crate) fn split_at_tables(db: &DB, keys: KeyRange) -> Result<Vec<KeyRange>, StoreError> {
+/// Cuts `keys` where tables begin, so that each part has about one table's records, and at any `more` keys.
+pub(crate) fn split_at_tables(
+    db: &DB,
+    keys: KeyRange,
+    more: Vec<Vec<u8>>,
+) -> Result<Vec<KeyRange>, StoreError> {
     let starts = db.live_files().at(db.path())?.into_iter().filter_map(|table| table.start_key);
-    let mut bounds: Vec<_> = starts.filter(|start| keys.contains(start)).collect();
+    let mut bounds: Vec<_> = starts.chain(more).filter(|start| keys.contains(start)).collect();
     bounds.extend([keys.start, keys.end]);
     bounds.sort_unstable();
     bounds.dedup();
@@ -74,7 +81,11 @@ pub(crate) fn tally_rows(db: &DB, empty: &Tally) -> Result<Tally, StoreError> {
         };
         scan(db, keys, add_row).map(drop)
     };
-    let parts = split_at_tables(db, vec![ROW]..vec![ROW + 1])?;
+    // A few tables may all begin before the first row.
+    let counts = db.get(COUNTS_KEY).ok().flatten().unwrap_or_default();
+    let bounds = Counts::bounds_in(&counts, 2 * THREADS_MAX);
+    let bounds = bounds.iter().map(|key| [&[ROW], &key[..]].concat()).collect();
+    let parts = split_at_tables(db, vec![ROW]..vec![ROW + 1], bounds)?;
     Ok(empty.plus(fold_in_parallel(&parts, || empty.clone(), add_rows)?))
 }
 

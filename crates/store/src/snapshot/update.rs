@@ -84,8 +84,11 @@ impl Update<'_> {
         if self.indexes.start > self.indexes.end {
             return Err(StoreError::damaged(self.rocks.path(), "they are ahead of the donor's"));
         }
-        let parts =
-            split_at_tables(self.rocks.db(), SHARED_KEYS.start.into()..SHARED_KEYS.end.into())?;
+        let parts = split_at_tables(
+            self.rocks.db(),
+            SHARED_KEYS.start.into()..SHARED_KEYS.end.into(),
+            Vec::new(),
+        )?;
         // The donor's backfill has not passed the rows that are skipped here.
         let restarts_backfill =
             self.shortcut.is_some() && !backfill::is_recorded_as_finished(self.rocks)?;

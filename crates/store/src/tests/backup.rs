@@ -346,3 +346,28 @@ fn verifying_names_a_bad_table_even_one_that_only_the_listing_has() {
         }
     }
 }
+
+#[test]
+fn a_file_that_is_changed_during_the_copy_fails_the_verification() {
+    struct Rotting<'a>(&'a Store, &'a std::path::Path);
+    impl crate::Donors for Rotting<'_> {
+        fn ask(
+            &self,
+            _: usize,
+            request: &crate::StateRequest,
+        ) -> Result<crate::StateReply, String> {
+            if let crate::StateRequest::Checkpoint(..) = request {
+                flip(&files_named(self.1, ".values")[0], 7500);
+            }
+            Ok(self.0.answer(request))
+        }
+    }
+    let (_, store, _dir) = filled();
+    let works = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let sound = Store::back_up(&store, FetchPlan::default(), None, works[0].path()).unwrap();
+    assert_eq!(sound.finish_verifying(&mut |_| {}), Ok(Vec::new()));
+
+    let work = works[1].path();
+    let backup = Store::back_up(&Rotting(&store, work), FetchPlan::default(), None, work).unwrap();
+    assert!(backup.finish_verifying(&mut |_| {}).unwrap_err().is_damage());
+}

@@ -92,6 +92,13 @@ impl Counts {
         });
     }
 
+    /// Keys that cut the keys into about this many equal parts, by a `record` of any age.
+    pub fn bounds_in(record: &[u8], parts: usize) -> Vec<Arc<[u8]>> {
+        let buckets = Self::decode(record).map(|it| it.buckets).unwrap_or_default();
+        let step = buckets.len().div_ceil(parts).max(1);
+        buckets.into_iter().step_by(step).map(|bucket| bucket.first).collect()
+    }
+
     pub(super) fn encode(&self) -> Vec<u8> {
         let (mut record, mut before) = (Vec::new(), &[][..]);
         put_key(&self.progress, &[], &mut record);
