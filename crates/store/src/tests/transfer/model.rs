@@ -84,6 +84,8 @@ impl Round<'_> {
         self.has_rotten_tables.store(false, SeqCst);
         self.cluster.nodes[self.rotten].store().discard().unwrap();
         self.cluster.settle(self.rotten).unwrap();
+        // A restart may have found the rot, and kept that state. A server deletes it once it has caught up.
+        self.cluster.nodes[self.rotten].store().delete_leftovers().unwrap();
     }
 
     /// Flips a bit in one of these files. Returns whether there was one.
@@ -365,12 +367,14 @@ fn run_seed(seed: u64, reached: &Reached) {
         (0..NODES).filter(|_| rng.bool()).for_each(|node| cluster.settle(node).unwrap());
     }
     (0..NODES).for_each(|node| cluster.settle(node).unwrap());
+    let mut doomed_values = Vec::new();
     for _ in 0..ROUNDS {
         if rng.u8(..4) == 0 {
             let doomed = self_checked(&mut rng, 1000);
             cluster.ledger.lock().run(&put(DOOMED, doomed.clone())).unwrap();
             (0..NODES).for_each(|node| cluster.settle(node).unwrap());
             cluster.nodes.iter().for_each(|node| node.corrupt(&doomed));
+            doomed_values.push(doomed);
         }
         let receiver = rng.usize(..NODES);
         let round = Round {
@@ -387,7 +391,20 @@ fn run_seed(seed: u64, reached: &Reached) {
         };
         round.run();
     }
+    cluster.nodes.iter().for_each(|node| remove_kept_last_copies(node, &doomed_values));
     cluster.assert_nothing_leaks(0..NODES);
+}
+
+/// A file that has lost the slot of a value which no member can supply is kept for the operator. Any other is a leak.
+fn remove_kept_last_copies(node: &Node, doomed_values: &[Vec<u8>]) {
+    for path in node.files("/aside", ".values") {
+        let bytes = fs::read(&path).unwrap();
+        let has = |value: &Vec<u8>| bytes.windows(32).any(|it| it == &value[..32]);
+        let is_of_no_database = path.ancestors().nth(2) == Some(node.dir.path());
+        if is_of_no_database && doomed_values.iter().any(has) {
+            fs::remove_file(path).unwrap();
+        }
+    }
 }
 
 #[test]
