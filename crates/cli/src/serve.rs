@@ -36,7 +36,6 @@ pub fn run(args: Args, unknown_variables: Option<&str>) -> anyhow::Result<()> {
     // raising it fail, the node admits fewer of them.
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    tidemark_task::close_sockets_before_freeing_memory();
     crate::machine::reserve_descriptors();
     let config = Config::new(args.settings)?;
     crate::variables::check_client_authority(&config)?;

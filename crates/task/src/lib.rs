@@ -22,7 +22,6 @@ mod limit;
 pub mod messages;
 pub mod output;
 mod sleeps;
-mod teardown;
 mod time_slice;
 
 use std::collections::VecDeque;
@@ -36,7 +35,6 @@ use parking_lot::{Condvar, Mutex};
 pub use self::affinity::keep_off_disk_interrupts;
 pub use self::limit::{exit_if_it_aborts, is_refusal, refusal, require_threads};
 pub use self::sleeps::Sleeps;
-pub use self::teardown::close_sockets_before_freeing_memory;
 pub use self::time_slice::prefer_short_time_slices;
 
 /// The owner's handle on a background thread that takes messages of type `M`.

@@ -4,7 +4,6 @@ use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::fs::{major, minor};
@@ -94,12 +93,6 @@ impl Cgroup {
 
 impl Drop for Cgroup {
     fn drop(&mut self) {
-        // A node's memory is freed by a second process, which outlives it for a moment.
-        let has_processes =
-            |_: &u32| fs::read(self.0.join("cgroup.procs")).is_ok_and(|it| !it.is_empty());
-        (0..100)
-            .take_while(has_processes)
-            .for_each(|_| std::thread::sleep(Duration::from_millis(10)));
         if let Err(error) = fs::remove_dir(&self.0) {
             eprintln!("cannot remove {}: {error}", self.0.display());
         }
