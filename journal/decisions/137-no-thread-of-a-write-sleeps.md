@@ -76,3 +76,8 @@ and 3.65 / 6.62 and 3.73 / 6.78 at 1 ms. These builds still rolled their segment
   Our first limit of 50% was too high to notice that, and it is now 20%. After the run with bursts, only a sole client thread polls. Both changes came after the runs above.
 - **When the host steals cores.** The p99 was 30 to 50% worse in all four starred runs, and the median better in two. A yield does not show stolen time, so nothing reacts to it.
   On the Intel VM, with 117 s stolen in 27, it made no difference: 3.11 / 13.1 against 3.44 / 11.5.
+
+## A quiet cluster
+
+Nothing polls at 100 writes/s. Yet on the Intel VM, on tmpfs, a build just after `63a7cfff` had medians of 1.73, 1.67, 1.45, 1.38 and 1.35 ms, in turn with 1.33, 1.05, 1.11, 1.23 and 1.30 for `91c1c157`.
+The newer build was incremental, had 0.8 to 2.7 s stolen against 0.3 to 0.9, and has many other changes. We have not found the cause, so **it is not shown that a quiet cluster is no slower.**
