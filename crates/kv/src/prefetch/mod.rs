@@ -301,7 +301,7 @@ impl<'a> Needs<'a> {
 
     fn gather(mut needs: Self, request: &'a Request) -> Self {
         match request {
-            Request::By(_, request) => return Self::of(request),
+            Request::By(_, request) => return Self::gather(needs, request),
             Request::Range(range) | Request::Page(range) => needs.range(range),
             Request::Put(put) => needs.put(put),
             Request::DeleteRange(delete) => needs.delete(delete),

@@ -9,6 +9,7 @@ use tidemark_etcd::pb::{
 };
 use tidemark_log::Entry;
 
+use crate::auth::Principal;
 use crate::testing::{Requests, Serial, contents, everything, put};
 use crate::{Effects, RESPONSE_BYTES_MAX, Refusal, Request, Response, View, revision};
 
@@ -58,6 +59,17 @@ fn a_delete_too_large_for_one_entry_hides_its_keys() {
     assert_eq!(model.run_hiding(&with_long_bound), Err(Refusal::WriteTooLarge));
     assert_eq!(contents(&model.state).unwrap().len(), 300);
     model.run_hiding(&Request::DeleteRange(delete_everything())).unwrap();
+    assert_eq!(contents(&model.state).unwrap().len(), 0);
+}
+
+#[test]
+fn a_client_with_a_certificate_can_make_a_large_delete_too() {
+    let mut model = Serial::default();
+    for number in 0..300 {
+        model.run(&put(format!("{number:010000}"), "")).unwrap();
+    }
+    let delete = Request::DeleteRange(delete_everything()).by(Principal::named("sales".into()));
+    model.run_hiding(&delete).unwrap();
     assert_eq!(contents(&model.state).unwrap().len(), 0);
 }
 
