@@ -28,6 +28,13 @@ use crate::{
     View, Visitor, is_long, revision,
 };
 
+/// A scan takes the present rows in *windows*, each of which ends after so many undo records.
+///
+/// A million keys are deleted and swept. One scan of the present would step over all their tombstones before it showed the
+/// first key, and would do so again for each page, and for each piece of a watcher's events.
+const WINDOW_LEN_MIN: usize = if cfg!(test) { 2 } else { 8 };
+const WINDOW_LEN_MAX: usize = if cfg!(test) { 3 } else { 128 };
+
 /// Answers the ranges that name an earlier revision than the one at which their request is evaluated.
 pub(crate) trait PastRanges {
     fn past_range(
@@ -113,6 +120,31 @@ impl<'a, V: View> Past<'a, V> {
         Ok(Self { present, history, at, clears })
     }
 
+    /// Shows the rows in `window`, given the undo records of its keys.
+    fn scan_window(
+        &self,
+        window: Span<'_>,
+        undone: &[Undo],
+        meter: &Meter<'_>,
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), Refusal> {
+        let mut undone = undone.iter().peekable();
+        let mut show_undone_before = |end: Option<&[u8]>, visit: &mut Visitor<'_>| {
+            while let Some(undo) = undone.next_if(|it| end.is_none_or(|end| *it.key < *end)) {
+                meter.charge(1, 0)?;
+                if undo.replaced_at > self.at {
+                    self.show(undo, visit)?;
+                }
+            }
+            Ok(())
+        };
+        self.present.scan_charging_skips(Table::Keys, window, meter, &mut |row| {
+            show_undone_before(Some(row.key), visit)?;
+            if row.meta.mod_revision <= revision(self.at) { visit(row) } else { meter.charge(1, 0) }
+        })?;
+        show_undone_before(None, visit)
+    }
+
     /// Shows the row in a key's first undo record after `at`, if the key had it by then.
     ///
     /// A slot is sold at 10 and freed at 12. At revision 5 its first undo record is that of entry 12, but
@@ -147,23 +179,26 @@ impl<V: View> Keys for Past<'_, V> {
         assert_eq!(table, Table::Keys, "only the clients' keys have a history");
         let mut cursor = self.history.undo_records(span);
         let mut next = cursor.seek(span.start(), self.at)?;
-        let mut show_undone_before = |end: Option<&[u8]>, visit: &mut Visitor<'_>| {
-            while let Some(undo) = next.take_if(|it| end.is_none_or(|end| *it.key < *end)) {
-                meter.charge(1, 0)?;
+        let (mut start, mut window_len) = (None::<Bytes>, WINDOW_LEN_MIN);
+        loop {
+            let mut undone = Vec::new();
+            while let Some(undo) = next.take_if(|_| undone.len() < window_len) {
                 next = if undo.replaced_at <= self.at {
                     cursor.seek(&undo.key, self.at)?
                 } else {
-                    self.show(&undo, visit)?;
                     cursor.seek(&[&undo.key[..], &[0]].concat(), self.at)?
                 };
+                undone.push(undo);
             }
-            Ok(())
-        };
-        self.present.scan_charging_skips(table, span, meter, &mut |row| {
-            show_undone_before(Some(row.key), visit)?;
-            if row.meta.mod_revision <= revision(self.at) { visit(row) } else { meter.charge(1, 0) }
-        })?;
-        show_undone_before(None, visit)
+            let from = start.as_deref().unwrap_or_default();
+            let window = next.as_ref().map_or(Span::From(from), |it| Span::Between(from, &it.key));
+            if let Some(window) = window.overlap(span) {
+                self.scan_window(window, &undone, meter, visit)?;
+            }
+            let Some(undo) = &next else { return Ok(()) };
+            start = Some(undo.key.clone());
+            window_len = (2 * window_len).min(WINDOW_LEN_MAX);
+        }
     }
 
     /// A stored count includes the rows that were hidden then, even if they have been swept since.

@@ -111,6 +111,23 @@ fn a_page_beyond_swept_keys_is_cheap_before_and_after_their_compaction() {
 }
 
 #[test]
+fn a_page_from_before_a_delete_does_not_step_over_the_later_keys_that_were_swept() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut twins, store) = (Twins::default(), open(dir.path()));
+    for number in 0..10_000 {
+        twins.run(&put(format!("1/{number}"), "")).unwrap();
+    }
+    let delete = DeleteRangeRequest { key: "1".into(), range_end: "2".into(), prev_kv: false };
+    let revision = twins.run(&Request::DeleteRange(delete)).unwrap().revision() - 1;
+    while twins.sweep(500) {}
+    store.apply(&twins.hiding.log).unwrap();
+    let page = Request::Page(RangeRequest { limit: 10, revision, ..everything() });
+    let meter = Meter::new(Cost { rows: 100, ..Cost::UNLIMITED });
+    let read = read_within(&store.view(), &page, Context::default(), &meter);
+    assert!(matches!(&read, Ok(Response::Range(it)) if it.kvs.len() == 10), "{read:?}");
+}
+
+#[test]
 fn a_clear_that_is_partly_swept_survives_a_transfer_a_restore_a_mend_and_a_rescue() {
     let mut twins = Twins::default();
     for number in 0..SAVED + 200 {
