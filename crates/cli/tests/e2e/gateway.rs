@@ -177,6 +177,16 @@ async fn json_gets_the_answers_that_etcd_gives() {
 }
 
 #[tokio::test]
+async fn base64_may_have_line_breaks() {
+    assert_same_as_etcd(async |curl| {
+        let put = json!({"key": "YQ==\n", "value": "YWJj\r\nZGVm\nZw==\n"});
+        curl.call("kv/txn", json!({"success": [{"request_put": put}]})).await;
+        vec![curl.call("kv/range", json!({"key": "YQ=="})).await]
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn bad_requests_get_clear_errors_and_change_nothing() {
     let cluster = Cluster::start(1, "").await;
     let put_of = |bytes| json!({"key": "YQ==", "value": base64(vec![0; bytes])}).to_string();

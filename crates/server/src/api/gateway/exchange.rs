@@ -84,7 +84,7 @@ impl Exchange {
                     discard(body).await;
                 }
                 // Half of an object has been sent, so no error can follow.
-                None if !is_stream => return,
+                None if writer.is_within_message => return,
                 None => {}
             }
             writer.text = if is_stream { error.to_line() } else { error.to_json() }.into();

@@ -17,6 +17,9 @@ use super::response::{Error, Writer};
 const WHOLE_BYTES_MAX: usize = 16 << 10;
 /// After this much text, other calls get their turns.
 const TURN_BYTES: usize = 32 << 10;
+/// A line of a stream is sent in parts from this size on, or from the smaller one while memory is short.
+const WHOLE_LINE_BYTES_MAX: usize = 8 << 20;
+const WHOLE_LINE_BYTES_MIN: usize = 256 << 10;
 const OPTIONS: SerializeOptions = SerializeOptions::new().use_proto_field_name(true);
 
 /// The error of a call whose reply cannot be read, although it may have taken effect.
@@ -29,7 +32,7 @@ pub(super) struct Replies<'a> {
     source: Source,
     kind: MessageDescriptor,
     writer: &'a mut Writer,
-    /// Clients of a stream take each chunk of HTTP/1.1 for one message, so those are not sent in parts.
+    /// Clients of a stream take each chunk of HTTP/1.1 for one message, so only huge ones are sent in parts.
     is_stream: bool,
     /// The length of the writer's text when this call's turn began.
     turn_began: usize,
@@ -56,6 +59,7 @@ impl<'a> Replies<'a> {
                 self.write_message(&kind, length).await?;
                 self.writer.text.extend(b"}\n");
                 self.writer.send(false).await;
+                self.writer.is_within_message = false;
                 self.turn_began = 0;
             } else {
                 self.write_message(&kind, length).await?;
@@ -76,13 +80,21 @@ impl<'a> Replies<'a> {
         }
         if self.writer.text.len() - self.turn_began >= TURN_BYTES {
             self.writer.charge_text();
-            if !self.is_stream {
+            if !self.is_stream || self.is_line_too_long() {
+                self.writer.is_within_message = true;
                 self.writer.send(false).await;
             }
             self.turn_began = self.writer.text.len();
             yield_now().await;
         }
         Ok(())
+    }
+
+    /// A watcher's events of one large delete are one message, which may be larger than the node's memory.
+    fn is_line_too_long(&self) -> bool {
+        let has_memory = self.writer.account().affords(TURN_BYTES);
+        let bytes_max = if has_memory { WHOLE_LINE_BYTES_MAX } else { WHOLE_LINE_BYTES_MIN };
+        self.writer.is_within_message || self.writer.text.len() > bytes_max
     }
 
     /// Writes the fields that are messages one at a time, and then all others. The items of a list must be adjacent,

@@ -119,17 +119,22 @@ impl<'a> Requests<'a> {
 /// The library's lenient mode ignores both. It would take a compare with the result "GRATER" for "EQUAL".
 fn parse(kind: &MessageDescriptor, text: &[u8]) -> serde_json::Result<DynamicMessage> {
     let mut json = serde_json::from_slice(text)?;
-    drop_unknown_fields(kind, &mut json);
+    drop_ignored(kind, &mut json);
     DynamicMessage::deserialize(kind.clone(), json)
 }
 
-fn drop_unknown_fields(kind: &MessageDescriptor, json: &mut Value) {
+/// Drops unknown fields, and the line breaks that the program `base64` writes after every 76 characters.
+fn drop_ignored(kind: &MessageDescriptor, json: &mut Value) {
     match json {
-        Value::Array(items) => items.iter_mut().for_each(|item| drop_unknown_fields(kind, item)),
+        Value::Array(items) => items.iter_mut().for_each(|item| drop_ignored(kind, item)),
         Value::Object(fields) => fields.retain(|name, value| {
             let field = kind.get_field_by_name(name).or_else(|| kind.get_field_by_json_name(name));
-            if let Some(Kind::Message(inner)) = field.as_ref().map(FieldDescriptor::kind) {
-                drop_unknown_fields(&inner, value);
+            match (field.as_ref().map(FieldDescriptor::kind), value) {
+                (Some(Kind::Message(inner)), value) => drop_ignored(&inner, value),
+                (Some(Kind::Bytes), Value::String(text)) if text.contains('\n') => {
+                    text.retain(|it| !matches!(it, '\n' | '\r'));
+                }
+                _ => {}
             }
             field.is_some()
         }),

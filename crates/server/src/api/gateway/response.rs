@@ -97,6 +97,8 @@ pub(super) struct Writer {
     /// It is `None` once the first part has been sent.
     pub head: Option<Response<()>>,
     pub text: Vec<u8>,
+    /// Whether the last part has ended within a message.
+    pub is_within_message: bool,
     /// It covers the first `charged_bytes` of the text.
     charge: Charge,
     charged_bytes: usize,
@@ -113,6 +115,7 @@ impl Writer {
         let writer = Self {
             head: Some(json_head(StatusCode::OK)),
             text: Vec::new(),
+            is_within_message: false,
             charge: account.overdraw(0),
             charged_bytes: 0,
             permits: Arc::new(Semaphore::new(BATCHES_UNSENT_MAX)),
