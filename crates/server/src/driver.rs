@@ -288,7 +288,7 @@ impl Driver {
                     self.core.handle(Input::Prefetched(write, rows));
                 }
             }
-            Event::Reader(ReaderEvent::Served(answers)) => {
+            Event::Reader(ReaderEvent::Served(answers, _receipt)) => {
                 for (origin, answer) in answers {
                     self.core.handle(Input::Served(origin, answer));
                 }

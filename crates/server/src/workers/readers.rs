@@ -8,12 +8,13 @@
 //! disk, and they stop when they have used a small allowance. Costly reads and writes get few
 //! threads, so that they can neither hold up the rest nor fill the memory.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use tidemark_core::watchdog::{LONG_WORK_TICKS, SHORT_WORK_TICKS, Watchdog};
 use tidemark_core::{
-    Answer, Client, Core, Drafting, Encoding, Evaluation, Input, Origin, Read, ReplyMemory,
+    Answer, Client, Core, Drafting, Encoding, Evaluation, Input, Origin, PART_BYTES_MAX, Read,
+    Reply, ReplyMemory,
 };
 use tidemark_kv::{Cost, Draft, Prefetched};
 use tidemark_store::Store;
@@ -28,13 +29,16 @@ const STALLED_WAIT_MAX: Duration = Duration::from_millis(500);
 const SHORT_RANGE_COST_MAX: Cost = Cost { rows: 8192, bytes: 512 << 10 };
 /// A read of a few keys may load the largest value, but not several of them.
 const KEYS_COST_MAX: Cost = Cost { rows: 8192, bytes: 2 << 20 };
+/// A thread that has made replies of this size makes no more until the driver has taken them, or for so long.
+const UNTAKEN_BYTES_MAX: usize = PART_BYTES_MAX;
+const UNTAKEN_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// The results that reader threads hand to the driver.
 pub(crate) enum ReaderEvent {
     /// Writes whose rows have been read, and the time when the first of them was submitted.
     Prefetched(Instant, Vec<(Evaluation, Prefetched)>),
-    /// Answers are ready to be sent.
-    Served(Vec<(Origin, Answer)>),
+    /// Answers are ready to be sent. Their thread may wait until the sender is dropped.
+    Served(Vec<(Origin, Answer)>, Option<mpsc::Sender<()>>),
     /// A costly write has been evaluated.
     Drafted(Drafting, Box<Draft>),
 }
@@ -219,8 +223,21 @@ impl Work for ReadServer {
         self.cost_max.rows == Cost::UNLIMITED.rows
     }
 
+    /// A reply is charged to its client only when the driver takes it.
+    ///
+    /// 400 clients ask for a value of 1 MiB. Many threads make those replies faster than one can refuse them, and
+    /// all would be in the mailbox at once.
     fn deliver(&self, _since: Instant, answers: Vec<Self::Output>) {
-        self.mailbox.post(ReaderEvent::Served(answers));
+        let sizes = answers.iter().map(|(_, answer)| match answer {
+            Ok(Reply::Encoded(reply, _)) => reply.body_len(),
+            _ => 0,
+        });
+        let (receipt, taken) =
+            (sizes.sum::<usize>() > UNTAKEN_BYTES_MAX).then(mpsc::channel).unzip();
+        self.mailbox.post(ReaderEvent::Served(answers, receipt));
+        if let Some(taken) = taken {
+            let _ = taken.recv_timeout(UNTAKEN_WAIT_MAX);
+        }
     }
 }
 
@@ -274,6 +291,6 @@ impl Work for Finisher {
     }
 
     fn deliver(&self, _since: Instant, answers: Vec<Self::Output>) {
-        self.mailbox.post(ReaderEvent::Served(answers));
+        self.mailbox.post(ReaderEvent::Served(answers, None));
     }
 }
