@@ -55,3 +55,18 @@ The log arrived within 0.5 s wherever we looked. The rest is applying, which beg
 | Do flushes yield to it? | No | A later snapshot means a longer replay, which is what limits a catch-up |
 
 **A false result:** we first changed the threads' policies from outside, ten times a second, and saw p99s of 9.1, 6.9, 7.5 and 10.0 ms. That script had found no threads. So this is the noise between four equal designs, on a busy host.
+
+## The final build, on a starved host
+
+**The fix of the sender and the final baseline have not been timed on a quiet machine.** These are all the runs, on a 32-core AMD VM whose host was short of cores.
+"Before" lacks this decision and decision 151. A cell is p50 / p99 in ms, the seconds of catching up for each second away, and the stolen time.
+
+| `whole-job` | Before | After | After, with old log held to 5.5 times the writes |
+|---|---|---|---|
+| Fast disks | 26 / 79, 1.12, 100 s | 65 / 2,007, 13.8, 564 s | 54 / 2,007, 1.27, 619 s |
+| Fast disks | 21 / 41, 0.37, 102 s | 35 / 65, 0.93, 166 s | 31 / 65, 0.72, 159 s |
+| Network volumes | No result within 170 s | 21 / 36, 0.65, 61 s | |
+
+"After" is worse in both pairs. It also lost 10 to 13 cores to the host, and "before" 7 to 9. So a regression on starved hosts is neither shown nor ruled out.
+
+A `backup` after 9 s, on the quiet VM and with the median baseline, took 2.8 / 6.0 ms at 109 MB/s without yielding to commits, and 2.6 / 5.8 ms at 72 MB/s with it. Fixed steps are most of so small a backup.
