@@ -10,9 +10,9 @@ use crate::attachments::{Named, attached_key, is_of_hidden_key};
 use crate::auth::{Holder, Policy, Principal, Use};
 use crate::changed_rows::try_changes_in;
 use crate::commands::Right;
-use crate::commands::lease::scan_while;
 use crate::commands::users::CheckRoot;
 use crate::key_set::End;
+use crate::keys::scan_while;
 use crate::txn::ops;
 use crate::{Command, Effects, Keys, Meta, Refusal, Request, Row, Span, Table, Visitor, kind};
 

@@ -168,6 +168,21 @@ pub trait Keys {
     }
 }
 
+/// Shows `visit` the rows of `span` for as long as it returns true. Returns whether it always did.
+pub fn scan_while(
+    keys: &impl Keys,
+    (table, span): (Table, Span<'_>),
+    mut visit: impl FnMut(Row<'_>) -> Result<bool, Refusal>,
+) -> Result<bool, Refusal> {
+    let mut goes_on = true;
+    let scanned = keys.scan(table, span, &mut |row| {
+        goes_on = visit(row)?;
+        // Only an error ends a scan. This one goes no further.
+        if goes_on { Ok(()) } else { Err(Refusal::Cancelled) }
+    });
+    if goes_on { scanned.map(|()| true) } else { Ok(false) }
+}
+
 impl<K: Keys> Keys for &K {
     fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
         K::scan(self, table, span, visit)

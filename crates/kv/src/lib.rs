@@ -83,7 +83,7 @@ pub use effect::{Effect, Previous, remove_key};
 pub use entry::{Effects, UnreadableEffects, has_corrupt_body};
 pub use evaluate::{read, read_within};
 pub use heading::Heading;
-pub use keys::{Keys, Meta, Row, ValueId, Visitor, is_long, revision};
+pub use keys::{Keys, Meta, Row, ValueId, Visitor, is_long, revision, scan_while};
 pub use memory::MemoryState;
 pub use meter::{Cancellation, Cost, Meter};
 pub use past::Past;

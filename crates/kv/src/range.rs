@@ -7,7 +7,7 @@ use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
 use tidemark_etcd::pb::{RangeRequest, RangeResponse};
 
 use crate::budget::{ByteBudget, ROW_OVERHEAD_BYTES};
-use crate::{Keys, Meta, Refusal, Row, Span, Table};
+use crate::{Keys, Meta, Refusal, Row, Span, Table, scan_while};
 
 /// The `count` of a response whose scan ended before its span did. No true count is negative, so a
 /// caller cannot take it for one.
@@ -36,7 +36,7 @@ pub(crate) fn answer(
     let mut selection = Selection::new(request, budget.remaining());
     let span = Span::new(&request.key, &request.range_end);
     let (mut visited, mut beyond_page, mut count) = (0, 0, None);
-    let scanned = keys.scan(Table::Keys, span, &mut |row| {
+    scan_while(keys, (Table::Keys, span), |row| {
         visited += 1;
         if !request.count_only {
             selection.offer(keys, row)?;
@@ -47,10 +47,9 @@ pub(crate) fn answer(
         } else if beyond_page == ROWS_COUNTED_MAX {
             count = keys.count(span)?.map(u64::cast_signed);
         }
-        // Only an error ends a scan. This one goes no further.
-        count.map_or(Ok(()), |_| Err(Refusal::Cancelled))
-    });
-    let count = count.map_or_else(|| scanned.map(|()| visited), Ok)?;
+        Ok(count.is_none())
+    })?;
+    let count = count.unwrap_or(visited);
     selection.keep_best();
 
     let mut unread = Vec::new();

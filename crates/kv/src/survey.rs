@@ -12,7 +12,7 @@ use tidemark_mutant::mutant;
 
 use crate::compare::{accepts, accepts_row, holds_without_keys};
 use crate::key_set::KeyRanges;
-use crate::{Effect, Keys, Previous, Refusal, Row, Span, Table, is_long};
+use crate::{Effect, Keys, Previous, Refusal, Row, Span, Table, is_long, scan_while};
 
 /// What a row adds to the [weight](Survey::weight) besides its key. An entry of 2 MiB so lists up to about 3,700 short keys.
 const ROW_WEIGHT: usize = 512;
@@ -167,16 +167,15 @@ fn count(
     mut are_many: impl FnMut(Row<'_>) -> bool,
 ) -> Result<i64, Refusal> {
     let (mut visited, mut has_asked, mut told) = (0, false, None);
-    let scanned = keys.scan(Table::Keys, span, &mut |row| {
+    scan_while(keys, (Table::Keys, span), |row| {
         visited += 1;
         if !has_asked && are_many(row) {
             has_asked = true;
             told = keys.count(span)?;
         }
-        // Only an error ends a scan. This one goes no further.
-        told.map_or(Ok(()), |_| Err(Refusal::Cancelled))
-    });
-    told.map_or_else(|| scanned.map(|()| visited), |count| Ok(count.cast_signed()))
+        Ok(told.is_none())
+    })?;
+    Ok(told.map_or(visited, u64::cast_signed))
 }
 
 /// How other writes have moved the numbers of a survey that is being made.

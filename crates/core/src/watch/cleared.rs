@@ -6,7 +6,8 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use tidemark_kv::{
-    Clear, Effect, Effects, History, Keys, Past, Refusal, Span, Table, View, Visible, remove_key,
+    Clear, Effect, Effects, History, Past, Refusal, Span, Table, View, Visible, remove_key,
+    scan_while,
 };
 use tidemark_log::Entry;
 
@@ -129,14 +130,13 @@ fn scan_before(
         return Err(unread(Refusal::FutureRevision));
     }
     let scanned = Past::new(state, entry.index - 1).and_then(|past| {
-        Visible::of(&past).scan(Table::Keys, span, &mut |row| {
+        scan_while(&Visible::of(&past), (Table::Keys, span), |row| {
             let deletion = remove_key(row, None).next().expect("the key's own effect comes first");
-            // Only an error ends a scan. This one goes no further.
-            if visit(deletion) { Ok(()) } else { Err(Refusal::Cancelled) }
+            Ok(visit(deletion))
         })
     });
     match scanned {
-        Ok(()) | Err(Refusal::Cancelled) => Ok(()),
+        Ok(_) => Ok(()),
         Err(Refusal::BelowFloor | Refusal::PastRevision) => {
             let floor = state.history().map_or(entry.index, History::floor);
             Err(Unserved::Before(floor.max(entry.index) + 1))

@@ -12,7 +12,7 @@ use tidemark_mutant::mutant;
 use super::kind::{Access, Kind, Rows};
 use crate::clears::Clear;
 use crate::effect::remove_key;
-use crate::keys::Keys;
+use crate::keys::{Keys, scan_while};
 use crate::refusal::Refusal;
 use crate::span::Span;
 use crate::table::Table;
@@ -63,25 +63,21 @@ impl Kind for FindHidden {
             return Ok(Hidden::default());
         };
         let (mut keys, mut next, mut visited, mut bytes) = (Vec::new(), None, 0, 0);
-        let scanned = rows.before.scan(Table::Keys, clear.unswept(), &mut |row| {
+        scan_while(rows.before, (Table::Keys, clear.unswept()), |row| {
             if visited == VISITED_ROWS_MAX
                 || bytes >= FOUND_BYTES_MAX
                 || keys.len() == self.keys_max as usize
             {
                 next = Some(Bytes::copy_from_slice(row.key));
-                // Only an error ends a scan. This one goes no further.
-                return Err(Refusal::Cancelled);
+                return Ok(false);
             }
             visited += 1;
             if row.meta.value_id().index.0 < clear.hidden_at {
                 bytes += row.key.len() + KEY_OVERHEAD_BYTES;
                 keys.push(Bytes::copy_from_slice(row.key));
             }
-            Ok(())
-        });
-        if next.is_none() {
-            scanned?;
-        }
+            Ok(true)
+        })?;
         let note = Some(NoteSwept { name: name.clone(), hidden_at: clear.hidden_at, next });
         Ok(Hidden { keys, note, clears: clears.iter().count() as u32 })
     }

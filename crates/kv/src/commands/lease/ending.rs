@@ -9,13 +9,13 @@ use tidemark_formats::ClusterVersion;
 use tidemark_mutant::mutant;
 
 use super::clock::{self, Clock};
-use super::rows::{Lease, deadline_key, lease_key, scan_while};
+use super::rows::{Lease, deadline_key, lease_key};
 use crate::attachments::{Named, attached_key, is_of_hidden_key};
 use crate::auth::Use;
 use crate::budget::ByteBudget;
 use crate::commands::{Access, Kind, Right, Rows};
 use crate::effect::{Effect, remove_key};
-use crate::keys::Keys;
+use crate::keys::{Keys, scan_while};
 use crate::refusal::Refusal;
 use crate::span::Span;
 use crate::table::Table;

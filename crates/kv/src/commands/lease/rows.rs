@@ -6,9 +6,8 @@ use tidemark_mutant::mutant;
 
 use super::clock::{Clock, GRACE_MILLIS};
 use crate::commands::Rows;
-use crate::keys::{Keys, Row};
+use crate::keys::Keys;
 use crate::refusal::Refusal;
-use crate::span::Span;
 use crate::table::Table;
 
 /// A row of `Leases`.
@@ -67,19 +66,4 @@ pub(crate) fn check_open(keys: &impl Keys, id: i64) -> Result<(), Refusal> {
         return Err(Refusal::LeaseNotFound);
     }
     Ok(())
-}
-
-/// Shows `visit` the rows of `span` for as long as it returns true. Returns whether it always did.
-pub(crate) fn scan_while(
-    keys: &impl Keys,
-    (table, span): (Table, Span<'_>),
-    mut visit: impl FnMut(Row<'_>) -> Result<bool, Refusal>,
-) -> Result<bool, Refusal> {
-    let mut goes_on = true;
-    let scanned = keys.scan(table, span, &mut |row| {
-        goes_on = visit(row)?;
-        // Only an error ends a scan. This one goes no further.
-        if goes_on { Ok(()) } else { Err(Refusal::Cancelled) }
-    });
-    if goes_on { scanned.map(|()| true) } else { Ok(false) }
 }
