@@ -114,7 +114,7 @@ the next number.
 | 103 | [History from undo records, above a floor of each node's own](decisions/103-history-from-undo-records.md) | Past reads undo the present state. |
 | 104 | [Previous values are read for the watcher that wants them](decisions/104-previous-values-in-watches.md) | `prev_kv` is read from history. |
 | 105 | [A busy driver polls](decisions/105-a-busy-driver-polls.md) | Of about 25 variants, polling for 300 µs gained most. |
-| 106 | [The leader's hand-offs](decisions/106-the-leaders-hand-offs.md) | Prefetched batches are delivered at once. A receiver thread lost at p99. |
+| 106 | [The leader's hand-offs](decisions/106-the-leaders-hand-offs.md) | Prefetched batches are delivered at once. A receiver thread lost at p99, and 141 uses one at high rates. |
 | 109 | [A batch is the unit](decisions/109-a-batch-is-the-unit.md) | Writes move between nodes and threads as batches of flat records. The evaluator still decodes them. |
 | 113 | [Memtables of our own](decisions/113-memtables-of-our-own.md) | They are flushed. Ingestion lost, because RocksDB appends it to the live MANIFEST. |
 | 114 | [Counts are kept with the tables](decisions/114-counts-with-the-tables.md) | Buckets, and a list of creations and deletions for each flush. |
@@ -126,13 +126,34 @@ the next number.
 | 123 | [The front of a node under untuned loads](decisions/123-untuned-shapes.md) | Clients stay on a follower's driver, and `h2` stays. |
 | 125 | [One scheduler for the disk](decisions/125-one-scheduler-for-the-disk.md) | Classes with floors, rates that follow the log's latency, and turns. Supersedes 67. |
 | 126 | [What a disk adds to a write](decisions/126-what-a-disk-adds.md) | Fast disks add 2.5 fsyncs, and the rest is waiting for cores. A narrow disk is written ahead of the fsync. |
-| 127 | [The bursts after a roll](decisions/127-bursts-after-a-roll.md) | Staggered rolls, a copy in turns and a deleter in turns were built, not shown to gain, and kept as patches. |
+| 127 | [The bursts after a roll](decisions/127-bursts-after-a-roll.md) | Staggered rolls, a copy in turns and a deleter in turns were built, not shown to gain, and kept as patches. Two are taken up in 151. |
 | 128 | [Verifying a backup](decisions/128-verifying-a-backup.md) | Tables are read once, and rows beside values. 415 MB/s still misses 560. |
 | 129 | [A return fetches the rows that changed](decisions/129-a-return-fetches-changed-rows.md) | Rows by revision, hashes of ranges and sketches won against a journal of keys. |
 | 130 | [The rate of a rebuild and of a backup](decisions/130-the-rate-of-a-copy.md) | Six files are copied at once. |
-| 131 | [Old log still comes from the leader alone](decisions/131-old-log-comes-from-the-leader.md) | The receiver is the limit, so streaming from followers was not built. |
+| 131 | [Old log still comes from the leader alone](decisions/131-old-log-comes-from-the-leader.md) | The receiver is the limit, so streaming from followers was not built. It was in 147. |
 | 133 | [Passes over the log, each with an index of its watchers](decisions/133-passes-and-an-index-of-the-watchers.md) | Live and late watchers have one mechanism, and nothing queues. |
 | 134 | [A range of over 32 MiB is read twice, in pieces](decisions/134-long-ranges-in-pieces.md) | Kubernetes can fill its caches with large objects. |
+| 137 | [No thread of a write sleeps](decisions/137-no-thread-of-a-write-sleeps.md) | Five changes that gain little alone halve the median on tmpfs together. They lose on a crowded machine. |
+| 138 | [What is left in a write](decisions/138-what-is-left-in-a-write.md) | The tail is in the log. Nine further variants gain nothing. |
+| 139 | [A relay that does not sleep](decisions/139-a-relay-that-does-not-sleep.md) | A fifth of the latency between zones was our instrument. |
+| 141 | [A driver near its limit touches no socket](decisions/141-a-receiver-by-load.md) | From 80,000 writes/s on, other threads read and write the leader's peer connections. |
+| 142 | [What was left of flat batches, and the roofline](decisions/142-what-is-left-of-flat-batches.md) | One encoding for all followers lost, and three parts were not built. |
+| 143 | [Overload when CPU is the limit, and floods of reads](decisions/143-overload-when-cpu-is-the-limit.md) | Four faults had kept nodes from shedding. Reads are shed too. |
+| 145 | [Read checks ride with other messages](decisions/145-read-checks-ride.md) | They wait up to 0.25 ms for another write to their peer. No rule changes. |
+| 146 | [A lifeline to the leader](decisions/146-a-lifeline-to-the-leader.md) | Most of the pause after a kill was the freeing of the leader's memory. See 156 too. |
+| 147 | [Old log from a follower](decisions/147-old-log-from-a-follower.md) | It was built, lost, and is kept as a patch. |
+| 150 | [What upkeep adds to a write](decisions/150-what-upkeep-adds.md) | A catch-up held up the sender, and a rebuild took cores. Background work yields to commits. |
+| 151 | [Staggered rolls, and the deleter in turns](decisions/151-staggered-rolls.md) | Two patches of 127 are taken up. The first halved the p99 on narrow volumes, in one run. |
+| 154 | [A return compares only the keys that were written](decisions/154-a-return-skips-unwritten-rows.md) | It takes 5 s and not 29 with 118 million rows, and finds no damage among the others. |
+| 155 | [A backup is verified during its copy](decisions/155-verifying-during-the-copy.md) | The gain is not shown beyond the noise, and 560 MB/s is still missed. |
+| 156 | [A killed leader with full caches](decisions/156-a-killed-leader-with-full-caches.md) | A second process holds the memory until the sockets have closed. It was not compared with 146. |
+| 158 | [A large delete hides its keys, and a chore sweeps them](decisions/158-hide-and-sweep.md) | Deletes and compares of any size are atomic. Watchers read those events from history. |
+| 159 | [Scans jump over what large deletes have emptied](decisions/159-holes.md) | The store remembers those spans. A page beside retention still misses 10 ms. |
+| 160 | [Blocks grow with what their keys share](decisions/160-long-keys.md) | Keys of 16 KiB stay within the memory limit. |
+| 161 | [Rights are checked where a request is evaluated](decisions/161-rights-are-checked-where-a-request-is-evaluated.md) | The policy is part of every view, and a token is an HMAC under the password's hash. |
+| 164 | [JSON is translated to gRPC calls](decisions/164-json-is-translated-to-grpc.md) | They cross a connection in memory, so no limit or right has a second copy. |
+| 165 | [Locks, elections and `HashKV` add nothing to the state](decisions/165-locks-and-hashes-need-no-state.md) | Locks are transactions on etcd's layout of keys, and a hash reads the node's own state. |
+| 166 | [Metrics that a write does not pay for](decisions/166-metrics-that-a-write-does-not-pay-for.md) | A write makes no more atomic additions than before. |
 
 ## Run logs
 
@@ -191,3 +212,6 @@ These record measurements and test runs in the order in which they were made, th
 | [An attempt to break three hops, batches, overload and watches](runs/attack-on-three-hops-and-batches.md) | No lost write or wrong answer. Two lesser bugs are fixed. Two fault runs on a starved machine refused writes. |
 | [The outside check at `62d89a7`](runs/outside-check-62d89a7.md) | No random run lost a write or gave a wrong answer. A resumed backup dropped a last copy, and a node passed a small memory limit. Both are fixed. |
 | [The outside check at `d6a16e4`](runs/outside-check-d6a16e4.md) | No random run lost a write or gave a wrong answer. One case failed, because its own clients read too slowly. Two fault runs that had failed on a starved machine passed on a quieter one. |
+| [Filled segments and the scheduler on six machines](runs/six-machines.md) | Filling cuts an fsync to a third, but the hosts were too busy to show either gain in a write. No write was refused through a rebuild and two power cuts. |
+| [The highest rates, and three times those](runs/the-highest-rates-and-overload.md) | Each change alone at 250,000 writes/s, and floods of writes and of reads. |
+| [Changed tests for users, large deletes and distant members](runs/changed-tests-for-users-and-deletes.md) | Whether each changed test is as strict as before. Several were not, and are tightened. |
