@@ -306,11 +306,15 @@ mod tests {
 
     #[test]
     fn the_others_yield_to_a_member_but_keep_their_floors() {
-        let (mut run, classes) = (Run::on_disk_of(2000.0), Class::ALL);
-        run.greedy(&classes, 10);
-        let (rates, _) = run.greedy(&classes, 10);
-        assert!(rates[Class::OldLog as usize] > 350.0, "{rates:?}");
-        assert!(classes.iter().all(|it| rates[*it as usize] * MB > it.terms().floor * 0.99));
+        let mut classes = Class::ALL.to_vec();
+        for first in [Class::OldLog, Class::Member] {
+            let mut run = Run::on_disk_of(2000.0);
+            run.greedy(&classes, 10);
+            let (rates, _) = run.greedy(&classes, 10);
+            assert!(rates[first as usize] > 350.0, "{rates:?}");
+            assert!(classes.iter().all(|it| rates[*it as usize] * MB > it.terms().floor * 0.99));
+            classes.retain(|class| *class != first);
+        }
     }
 
     #[test]

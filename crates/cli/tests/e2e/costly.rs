@@ -67,6 +67,8 @@ async fn large_deletes_depose_nobody_and_only_one_of_them_finds_the_keys() {
     }
     assert_eq!(counts, [100_000]);
     assert_eq!(attack::delete_many_keys(&client, 100_000).await.unwrap(), 0);
+    attack::put_many_keys(&client, 100_000).await.unwrap();
+    assert_eq!(attack::delete_many_keys(&client, 100_000).await.unwrap(), 100_000);
     assert_undisturbed(&mut cluster, term).await;
 }
 

@@ -103,8 +103,10 @@ fn a_lease_whose_keys_exceed_an_entry_is_closed_and_then_ends_in_parts() {
         for has_more in [true, true, false] {
             assert_eq!(model.run(&hold("late", 7)), Err(Refusal::LeaseNotFound));
             assert_eq!(model.run(&grant(7)), Err(Refusal::LeaseExists));
+            let before = contents(&model.state).unwrap().len();
             let Ok(Response::Command(reply)) = model.run(&revoke(7, true)) else { panic!() };
-            assert_eq!(reply.decode_body::<Revoked>().unwrap().has_more, has_more);
+            let deleted = (before - contents(&model.state).unwrap().len()).try_into().unwrap();
+            assert_eq!(reply.decode_body(), Some(Revoked { has_more, deleted }));
         }
         assert_eq!(contents(&model.state).unwrap(), []);
 

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use bytes::Buf;
 use tidemark_core::{Answer, Failure, Operation, PeerMessage, Reply};
+use tidemark_kv::auth::Principal;
 use tidemark_kv::{
     Command, Effects, Keys, MemoryState, Outcome, Receipt, Refusal, Request, Response, Sequencer,
     Table, View, prefetch, read,
@@ -482,25 +483,33 @@ fn check_refusal(
     refusal: Refusal,
     history: &History,
 ) -> Checked {
-    let gives = |record: &Record| {
-        if refusal.is_denial() {
-            return !is_allowed(request, &record.state);
-        }
-        let outcome = serially(request, &record.state);
+    let any_since = |floor: Index, holds: &dyn Fn(&MemoryState) -> bool| {
+        let candidates = (floor.0..).map(Index).map_while(|index| {
+            let mut records = history.committed_at(index).peekable();
+            records.peek().is_some().then_some(records)
+        });
+        candidates.flatten().any(|record| holds(&record.state))
+    };
+    let gives = |request: &Request, state: &MemoryState| {
+        let outcome = serially(request, state);
         matches!(outcome, Outcome::Refused { refusal: it, .. } if it == refusal)
     };
     // A node may not have heard yet that users were turned on or off, and its serializable reads go by that.
-    let rests_on_users = refusal.is_denial()
-        || history.committed_at(call.floor).any(|it| is_limited(request, &it.state));
-    let floor =
-        if rests_on_users && !call.is_linearizable() { call.local_floor } else { call.floor };
-    let mut candidates = (floor.0..).map(Index).map_while(|index| {
-        let mut records = history.committed_at(index).peekable();
-        records.peek().is_some().then_some(records)
-    });
-    let justified = refusal.is_transient()
-        || (refusal == Refusal::Malformed && call.was_unreadable)
-        || candidates.any(|mut records| records.any(gives));
+    let policy_floor = if call.is_linearizable() { call.floor } else { call.local_floor };
+    let justified = if refusal.is_denial() {
+        any_since(policy_floor, &|state| !is_allowed(request, state))
+    } else if refusal == Refusal::UsersJustEnabled {
+        any_since(policy_floor, &|state| is_limited(request, state))
+    } else {
+        // Only the right to ask may be that old. The refusal itself must be current.
+        let unlimited = request.clone().by(Principal::operator());
+        refusal.is_transient()
+            || (refusal == Refusal::Malformed && call.was_unreadable)
+            || any_since(call.floor, &|state| gives(request, state))
+            || (!call.is_linearizable()
+                && any_since(policy_floor, &|state| !is_limited(request, state))
+                && any_since(call.floor, &|state| gives(&unlimited, state)))
+    };
     require!(justified || refusal != Refusal::PermissionDenied, Rights, "call {id} had the right");
     require!(justified, Linearizability, "no state during call {id} gives: {refusal}");
     Ok(())

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tidemark_etcd::pb::event::EventType;
 use tidemark_etcd::pb::{Event, KeyValue, RangeRequest};
-use tidemark_kv::{Effects, Keys, MemoryState, Request, Response, read, revision};
+use tidemark_kv::{Effects, Keys, MemoryState, Request, Response, Span, read, revision};
 use tidemark_log::Entry;
 
 use super::history::Record;
@@ -22,6 +22,11 @@ fn visible(state: &MemoryState) -> BTreeMap<Bytes, KeyValue> {
 
 pub fn begins_clear(entry: &Entry) -> bool {
     Effects::of(entry).flatten().any(|effect| effect.begun_clear().is_some())
+}
+
+pub fn clears_part_of(entry: &Entry, span: Span<'_>) -> bool {
+    let mut clears = Effects::of(entry).flatten().filter_map(|effect| effect.begun_clear());
+    clears.any(|clear| clear.span().overlap(span).is_some())
 }
 
 /// The events that `entry` would have if it listed its keys. Our clients delete a range before they write anything else.

@@ -96,8 +96,10 @@ impl Watcher {
                 let first = Index(response.compact_revision.cast_unsigned());
                 let mut skipped =
                     (self.next[number].0..first.0).flat_map(|it| history.committed_at(Index(it)));
+                let (key, range_end) = SCOPES[number];
+                let watched = Span::new(key.as_bytes(), range_end.as_bytes());
                 let needs_history =
-                    self.prev_kv || skipped.any(|it| deletes::begins_clear(&it.entry));
+                    self.prev_kv || skipped.any(|it| deletes::clears_part_of(&it.entry, watched));
                 let is_at_floor = needs_history && first == state.floor() + 1;
                 let is_trimmed =
                     self.next[number] < first && (is_at_floor || self.trimmed_to.contains(&first));

@@ -48,12 +48,16 @@ fn a_follower_whose_own_messages_are_lost_is_not_ready() {
     });
 }
 
-fn expect_advice_at_distance(world: &mut World, delay: Time) -> Checked {
+fn restart_at_distance(world: &mut World, delay: Time) -> Checked {
     for machine in 0..3 {
         world.network.set_uplink(machine, Uplink { delay, bytes_per_tick: None });
     }
     world.restart(&[0, 1, 2], Stop::Kill, &[])?;
-    world.run_for(4 * CALL_TIME)?;
+    world.run_for(4 * CALL_TIME)
+}
+
+fn expect_advice_at_distance(world: &mut World, delay: Time) -> Checked {
+    restart_at_distance(world, delay)?;
     for _ in 0..500 {
         world.run_for(TICK)?;
         (0..3).try_for_each(|machine| expect_words(world, machine, "--election-timeout"))?;
@@ -62,25 +66,30 @@ fn expect_advice_at_distance(world: &mut World, delay: Time) -> Checked {
     Ok(())
 }
 
+fn expect_service_at_distance(world: &mut World, delay: Time) -> Checked {
+    restart_at_distance(world, delay)?;
+    (0..3).try_for_each(|machine| world.write(machine, 5))?;
+    for _ in 0..500 {
+        world.run_for(TICK)?;
+        require!(world.leader().is_some(), Liveness, "the leader has not lasted");
+    }
+    (0..3).try_for_each(|machine| world.write(machine, 5))?;
+    (0..3).for_each(|machine| world.network.set_uplink(machine, Uplink::default()));
+    Ok(())
+}
+
 #[test]
 fn nodes_whose_round_trip_is_somewhat_over_their_election_timeout_serve() {
-    heals(&Plan::plain(Strict, 3), |world| {
-        let far = Uplink { delay: 7 * TICK, bytes_per_tick: None };
-        (0..3).for_each(|machine| world.network.set_uplink(machine, far));
-        world.restart(&[0, 1, 2], Stop::Kill, &[])?;
-        world.run_for(4 * CALL_TIME)?;
-        (0..3).try_for_each(|machine| world.write(machine, 5))?;
-        (0..3).for_each(|machine| world.network.set_uplink(machine, Uplink::default()));
-        Ok(())
-    });
+    heals(&Plan::plain(Strict, 3), |world| expect_service_at_distance(world, 7 * TICK));
+    heals(&Plan::plain(Strict, 3), |world| expect_service_at_distance(world, 12 * TICK));
 }
 
 /// Each leader steps down before its first heartbeat is answered, even with doubled timeouts. At the longer delay, the statuses
 /// are also too old to count.
 #[test]
 fn nodes_that_are_too_far_apart_for_their_election_timeout_say_so() {
-    heals(&Plan::plain(Strict, 3), |world| expect_advice_at_distance(world, 2 * 7 * TICK));
-    heals(&Plan::plain(Strict, 3), |world| expect_advice_at_distance(world, 2 * 12 * TICK));
+    heals(&Plan::plain(Strict, 3), |world| expect_advice_at_distance(world, 14 * TICK));
+    heals(&Plan::plain(Strict, 3), |world| expect_advice_at_distance(world, 24 * TICK));
 }
 
 #[test]

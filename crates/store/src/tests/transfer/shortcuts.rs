@@ -67,6 +67,23 @@ fn a_value_of_a_skipped_row_is_fetched_if_its_file_is_known_to_be_gone() {
     update(&cluster);
 }
 
+#[test]
+fn a_bad_block_among_the_skipped_rows_is_left_to_the_scrub_and_then_replaced() {
+    let cluster = with_old_tables(1, 64_000);
+    let receiver = &cluster.nodes[0];
+    put_keys(&cluster, 0..1, 200);
+    cluster.settle(1).unwrap();
+    let mut tables = receiver.files("/db-", ".sst");
+    tables.sort();
+    try_flip(&tables[tables.len() / 2], 50_000);
+    let staged = cluster.fetch(0, &cluster.wire(&[1])).unwrap();
+    assert_eq!(receiver.store().install(staged), Ok(true));
+    assert!(!receiver.scrub());
+
+    assert!(cluster.install(0, &cluster.wire(&[1])).table_bytes > 0);
+    assert!(receiver.scrub());
+}
+
 /// The donor puts, deletes, compacts and restarts. The receiver may have had another history, for long or briefly.
 pub(super) fn skipped_rows_are_the_donors(seed: u64) {
     const KEYS: usize = 4000;

@@ -152,7 +152,7 @@ fn a_base_with_a_wrong_or_a_missing_row_is_replaced_by_the_donors_tables() {
 }
 
 #[test]
-fn a_base_with_a_bad_block_that_nobody_has_met_is_replaced_by_the_donors_tables() {
+fn a_base_with_a_bad_block_that_the_return_meets_is_replaced_by_the_donors_tables() {
     let cluster = with_many_keys(200);
     cluster.put([0], 1..2);
     cluster.nodes[0].files("/db-", ".sst").iter().for_each(|table| try_flip(table, 5000));
