@@ -140,13 +140,13 @@ the next number.
 | 142 | [What was left of flat batches, and the roofline](decisions/142-what-is-left-of-flat-batches.md) | One encoding for all followers lost, and three parts were not built. |
 | 143 | [Overload when CPU is the limit, and floods of reads](decisions/143-overload-when-cpu-is-the-limit.md) | Four faults had kept nodes from shedding. Reads are shed too. |
 | 145 | [Read checks ride with other messages](decisions/145-read-checks-ride.md) | They wait up to 0.25 ms for another write to their peer. No rule changes. |
-| 146 | [A lifeline to the leader](decisions/146-a-lifeline-to-the-leader.md) | Most of the pause after a kill was the freeing of the leader's memory. See 156 too. |
+| 146 | [A lifeline to the leader](decisions/146-a-lifeline-to-the-leader.md) | Most of the pause after a kill was the freeing of the leader's memory. |
 | 147 | [Old log from a follower](decisions/147-old-log-from-a-follower.md) | It was built, lost, and is kept as a patch. |
 | 150 | [What upkeep adds to a write](decisions/150-what-upkeep-adds.md) | A catch-up held up the sender, and a rebuild took cores. Background work yields to commits. |
 | 151 | [Staggered rolls, and the deleter in turns](decisions/151-staggered-rolls.md) | Two patches of 127 are taken up. The first halved the p99 on narrow volumes, in one run. |
 | 154 | [A return compares only the keys that were written](decisions/154-a-return-skips-unwritten-rows.md) | It takes 5 s and not 29 with 118 million rows, and finds no damage among the others. |
 | 155 | [A backup is verified during its copy](decisions/155-verifying-during-the-copy.md) | The gain is not shown beyond the noise, and 560 MB/s is still missed. |
-| 156 | [A killed leader with full caches](decisions/156-a-killed-leader-with-full-caches.md) | A second process holds the memory until the sockets have closed. It was not compared with 146. |
+| 156 | [A killed leader with full caches](decisions/156-a-killed-leader-with-full-caches.md) | A second process that holds the memory was built too, and is kept as a patch. 146 has the chosen design. |
 | 158 | [A large delete hides its keys, and a chore sweeps them](decisions/158-hide-and-sweep.md) | Deletes and compares of any size are atomic. Watchers read those events from history. |
 | 159 | [Scans jump over what large deletes have emptied](decisions/159-holes.md) | The store remembers those spans. A page beside retention still misses 10 ms. |
 | 160 | [Blocks grow with what their keys share](decisions/160-long-keys.md) | Keys of 16 KiB stay within the memory limit. |

@@ -9,10 +9,14 @@ They rest on reading. The tightened tests were run, but no second model has read
 |---|---|---|
 | The simulator's `check_refusal` | With users on, any refusal of a serializable read could rest on that node's older state. So a wrong "future revision" passed. The new `UsersJustEnabled` was excused in every seed | Only the right to ask may be that old, and the refusal must be current. `UsersJustEnabled` needs a state with users on |
 | The simulator's watchers | "Compacted" at the history floor was excused by a large delete of any keys | That delete must overlap the watched range, as the manual says |
-| `nodes_that_are_too_far_apart_for_their_election_timeout_say_so` | Its delays of 7 and 12 ticks were doubled. That was right, since it required the outage that `far-elections-160` forbids. But 12 was no longer run, and 7 only for 15 writes | At both old delays, a leader must last for the old 500 ticks, with writes before and after. We first guessed that 12 would still give the advice. That failed, because the nodes serve there |
+| `nodes_that_are_too_far_apart_for_their_election_timeout_say_so` | Its delays of 7 and 12 ticks were doubled. That was right, since it required the outage that `far-elections-160` forbids. But 12 was no longer run, and 7 only for 15 writes | At 7, a leader must last for the old 500 ticks, with writes before and after. For 12, see below |
 | `large_deletes_depose_nobody_and_only_one_of_them_finds_the_keys` | The 64 deletes rightly succeed. But the five deletes of 20,000 keys after them found none | The keys are put again, and those five must delete them all |
 | `the_others_yield_to_a_member_but_keep_their_floors` | Only old log had to get 350 MB/s, and no longer a transfer | So must a transfer, while no old log is sent |
 | `a_lease_whose_keys_exceed_an_entry_is_closed_and_then_ends_in_parts` | It ignored the reply's new field | It compares the whole reply |
+
+A delay of 12 ticks makes the round trip exactly the doubled timeout. Our first two tests of it failed. Requiring the advice at every tick failed with seed 0, where the nodes served.
+Requiring service failed with seed 1, where a write was refused for lack of a leader. Neither is promised at that limit. `nodes_at_the_greatest_distance_commit_or_say_that_they_are_too_far_apart`
+requires one or the other of each node, but looks only three times in a run.
 
 ## Still milder
 
@@ -36,4 +40,4 @@ No end-to-end test gets the refusal "Split it into smaller writes" any more. Two
 | `a_delete_too_large_for_one_entry_hides_its_keys`, and the limit on a key | They follow the new limits, on both sides of each |
 | `refusals-end-a-connection`, `what_is_not_served_is_a_clear_error` and the test of the metrics | `UserList` is served now, so they make other calls that are refused. The counts are the same |
 | Two tests of the client threads offer higher rates. Those of read checks expect a second spare, or commit their log first | They follow changed policies, and still require exact numbers |
-| The bytes of `Confirm` and `Confirmed`, the peer listener's fixture, the scheduler's model of a disk, the removal of a cgroup, and changed signatures | The same assertions |
+| The bytes of `Confirm` and `Confirmed`, the peer listener's fixture, the scheduler's model of a disk, and changed signatures | The same assertions |

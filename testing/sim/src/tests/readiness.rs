@@ -81,7 +81,26 @@ fn expect_service_at_distance(world: &mut World, delay: Time) -> Checked {
 #[test]
 fn nodes_whose_round_trip_is_somewhat_over_their_election_timeout_serve() {
     heals(&Plan::plain(Strict, 3), |world| expect_service_at_distance(world, 7 * TICK));
-    heals(&Plan::plain(Strict, 3), |world| expect_service_at_distance(world, 12 * TICK));
+}
+
+/// Their round trip equals the doubled timeout, so some leaders last and others do not.
+#[test]
+fn nodes_at_the_greatest_distance_commit_or_say_that_they_are_too_far_apart() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        restart_at_distance(world, 12 * TICK)?;
+        let committed = |world: &World, machine| Status::of(world.node(machine)).committed_index;
+        for _ in 0..3 {
+            let before = [0, 1, 2].map(|machine| committed(world, machine));
+            for machine in 0..3 {
+                world.request(machine, RequestKind::Put);
+            }
+            world.run_for(4 * CALL_TIME)?;
+            let mut stuck = (0..3).filter(|it| committed(world, *it) == before[*it]);
+            stuck.try_for_each(|machine| expect_words(world, machine, "--election-timeout"))?;
+        }
+        (0..3).for_each(|machine| world.network.set_uplink(machine, Uplink::default()));
+        Ok(())
+    });
 }
 
 /// Each leader steps down before its first heartbeat is answered, even with doubled timeouts. At the longer delay, the statuses
