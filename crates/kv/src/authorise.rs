@@ -16,6 +16,9 @@ use crate::keys::scan_while;
 use crate::txn::ops;
 use crate::{Command, Effects, Keys, Meta, Refusal, Request, Row, Span, Table, Visitor, kind};
 
+/// A user may have a thousand permissions, and a lease with one key must not take a scan for each.
+const BOUNDED_SCANS_MAX: usize = 4;
+
 /// Whether a request may be made, and what that depends on besides the policy.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
@@ -108,7 +111,8 @@ fn check_is_current(request: &Request) -> Result<(), Refusal> {
 
 /// The first attachment of a lease whose key `holder` may not use.
 ///
-/// It skips to the end of each permission that it meets, so a lease's thousandth key costs no more than its second.
+/// It skips to the end of each permission that it meets, so a lease's thousandth key costs no more than its second. Its first
+/// scans also end where the next permission begins. Otherwise each put would step over every key that the lease once had.
 fn first_forbidden(
     holder: Holder<'_>,
     used: Use,
@@ -116,13 +120,22 @@ fn first_forbidden(
     keys: &impl Keys,
 ) -> Result<Option<Vec<u8>>, Refusal> {
     mutant!(IgnoreKeysOfLease => return Ok(None));
-    let (all, mut from) = (lease.attachments(), &[][..]);
+    let (all, mut from, mut scans) = (lease.attachments(), &[][..], 0);
+    let mut end_of_right = holder.end_of_right(used, from);
     loop {
+        match end_of_right {
+            None => scans += 1,
+            Some(End::Open) => return Ok(None),
+            Some(End::Before(end)) => {
+                (from, end_of_right) = (end, holder.end_of_right(used, end));
+                continue;
+            }
+        }
+        let next = holder.start_of_next_right(used, from).filter(|_| scans <= BOUNDED_SCANS_MAX);
         let (start, mut found) = ([all.start(), from].concat(), None);
-        let rest = match all {
-            Span::Between(_, end) => Span::Between(&start, end),
-            _ => Span::From(&start),
-        };
+        let end = next.map(|next| [all.start(), next].concat());
+        let end = end.as_deref().or(all.end());
+        let rest = end.map_or(Span::From(&start), |end| Span::Between(&start, end));
         scan_while(keys, (Table::Attachments, rest), |row| {
             if is_of_hidden_key(row, keys.clears()) {
                 return Ok(true);
@@ -131,11 +144,10 @@ fn first_forbidden(
             found = Some(attachment.to_vec());
             Ok(false)
         })?;
-        let Some(attachment) = found else { return Ok(None) };
-        match holder.end_of_right(used, attached_key(&attachment)) {
-            None => return Ok(Some(attachment)),
-            Some(End::Open) => return Ok(None),
-            Some(End::Before(end)) => from = end,
+        let Some(key) = found.as_deref().map(attached_key).or(next) else { return Ok(None) };
+        end_of_right = holder.end_of_right(used, key);
+        if end_of_right.is_none() {
+            return Ok(found);
         }
     }
 }

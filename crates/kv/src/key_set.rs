@@ -81,7 +81,7 @@ impl KeyRanges {
         end.is_after(key).then_some((start, end))
     }
 
-    fn first_start_from(&self, key: &[u8]) -> Option<&[u8]> {
+    pub fn first_start_from(&self, key: &[u8]) -> Option<&[u8]> {
         self.ranges.range::<[u8], _>((Included(key), Unbounded)).next().map(|(start, _)| &start[..])
     }
 }

@@ -162,8 +162,18 @@ impl<'a> Holder<'a> {
 
     /// The end of the permission that covers `key` and reaches furthest.
     pub(crate) fn end_of_right(self, used: Use, key: &[u8]) -> Option<&'a End> {
-        let roles = self.user?.roles.iter().filter_map(|name| self.roles.get(name.as_bytes()));
-        roles.filter_map(|role| role.0[used as usize].end_of_range_with(key)).max()
+        self.rights(used).filter_map(|it| it.end_of_range_with(key)).max()
+    }
+
+    /// The start of the first permission that begins at `key` or later.
+    pub(crate) fn start_of_next_right(self, used: Use, key: &[u8]) -> Option<&'a [u8]> {
+        self.rights(used).filter_map(|it| it.first_start_from(key)).min()
+    }
+
+    /// The keys that each of its roles may use.
+    fn rights(self, used: Use) -> impl Iterator<Item = &'a KeyRanges> {
+        let names = self.user.into_iter().flat_map(|user| &user.roles);
+        names.filter_map(move |name| Some(&self.roles.get(name.as_bytes())?.0[used as usize]))
     }
 }
 

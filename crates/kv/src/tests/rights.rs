@@ -1,13 +1,19 @@
 //! The sequencer judges a write by the policy and the leases at its own index, whatever its view showed.
 
+use std::cell::Cell;
+
+use bytes::Bytes;
 use tidemark_etcd::pb::{LeaseGrantRequest, Permission, PutRequest};
 
+use crate::attachments::Named;
 use crate::auth::{Principal, ROOT, Token};
+use crate::authorise::Verdict;
 use crate::lease::Revoke;
 use crate::testing::{ENTRY_BYTES_MAX, Serial, put};
 use crate::users::{Action, Change};
 use crate::{
-    Command, Cost, Draft, Meter, Outcome, Record, Refusal, Request, Sequencer, View, prefetch,
+    Clears, Command, Cost, Draft, Keys, Meta, Meter, Outcome, Record, Refusal, Request, Sequencer,
+    Span, Table, View, Visitor, prefetch,
 };
 
 fn change(action: Action, user: &str, role: &str) -> Request {
@@ -88,6 +94,62 @@ fn a_key_that_has_just_been_attached_protects_its_lease() {
         assert_eq!(refusals, [Some(Refusal::PermissionDenied); 2]);
     }
     assert_eq!(refusals_after(&attach("a2").by(Principal::operator()), attach("a1")), [None; 2]);
+}
+
+fn attach(key: u8) -> Request {
+    Request::Put(PutRequest { key: vec![key].into(), lease: 1, ..PutRequest::default() })
+}
+
+#[test]
+fn a_lease_may_be_used_only_if_all_its_keys_may_however_many_permissions_lie_between() {
+    for seed in 0..500 {
+        let (mut model, mut rng) = (with_users(), fastrand::Rng::with_seed(seed));
+        let mut allowed = vec![b'a'];
+        for _ in 0..rng.u8(..12) {
+            let first = rng.u8(b'U'..b'm');
+            let end = first + rng.u8(1..4);
+            let (key, range_end) = (vec![first].into(), vec![end].into());
+            let grant = Change::new(Action::RoleGrantPermission, "", "a")
+                .with_permission(Some(Permission { perm_type: 2, key, range_end }));
+            let grant = Request::Command(Command::ChangeUsers(grant));
+            model.run(&grant.by(Principal::operator())).unwrap();
+            allowed.extend(first..end);
+        }
+        let keys: Vec<_> = (0..rng.u8(..4)).map(|_| rng.u8(b'T'..b'q')).collect();
+        for &key in &keys {
+            model.run(&attach(key).by(Principal::operator())).unwrap();
+        }
+        let is_denied = keys.iter().any(|key| !allowed.contains(key));
+        let refusal = model.run(&attach(b'a').by(Principal::named("app".into()))).err();
+        assert_eq!(refusal, is_denied.then_some(Refusal::PermissionDenied), "seed {seed}");
+    }
+}
+
+#[test]
+fn the_keys_that_a_user_may_attach_are_not_scanned_for_its_rights() {
+    /// It has no rows, and counts the scans that would step over the tombstone of this one.
+    struct Emptied(Vec<u8>, Cell<usize>);
+    impl Keys for Emptied {
+        fn scan(&self, _: Table, span: Span<'_>, _: &mut Visitor<'_>) -> Result<(), Refusal> {
+            self.1.update(|scans| scans + usize::from(span.contains(&self.0)));
+            Ok(())
+        }
+
+        fn clears(&self) -> &Clears {
+            Clears::NONE
+        }
+
+        fn value(&self, _: &[u8], _: Meta) -> Result<Bytes, Refusal> {
+            unreachable!("it has no rows")
+        }
+    }
+    let (model, request) = (with_users(), attach(b'a').by(Principal::named("app".into())));
+    for (key, scans) in [("A", 1), ("a7", 0), ("b", 1)] {
+        let attachment = [Named::alone(1).attachments().start(), key.as_bytes()].concat();
+        let emptied = Emptied(attachment, Cell::new(0));
+        assert_eq!(Verdict::of(&request, model.state.policy(), &emptied), Verdict::AllowedSoFar);
+        assert_eq!(emptied.1.get(), scans, "{key}");
+    }
 }
 
 #[test]
