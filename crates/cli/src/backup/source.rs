@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use tidemark_core::status::{Role, Status};
-use tidemark_etcd::Client;
+use tidemark_etcd::{CallError, Client, Code};
 use tidemark_server::api::own::{self, BackupReply, BackupRequest};
 use tidemark_store::{Donors, StateReply, StateRequest};
 use tidemark_task::errln;
@@ -21,6 +21,8 @@ use crate::progress::Progress;
 
 /// How long the node may be silent. The longest wait is while it catches up and takes a snapshot.
 const SILENCE_MAX: Duration = Duration::from_mins(2);
+/// The pause before a request is repeated for which the node had no memory.
+const REFUSAL_PAUSE: Duration = Duration::from_millis(20);
 /// So many calls are likely to meet every node behind a balancer.
 const ROUND_CALLS: usize = 16;
 /// The pause after a round in which no call has reached the node.
@@ -75,8 +77,7 @@ impl<'a> Node<'a> {
         let mut client = self.client.lock().expect("no thread has panicked").clone();
         loop {
             for _ in 0..ROUND_CALLS {
-                let reply: BackupReply =
-                    client.with_timeout(SILENCE_MAX).call(own::BACKUP, request).await?;
+                let reply = call_until_admitted(&client, request).await?;
                 if !reply.is_misdirected {
                     *self.client.lock().expect("no thread has panicked") = client;
                     return Ok(reply);
@@ -90,6 +91,25 @@ impl<'a> Node<'a> {
             // The balancer may choose a node only once for each connection.
             tokio::time::sleep(ROUND_PAUSE).await;
             client = self.endpoints.client(client.address())?;
+        }
+    }
+}
+
+/// Repeats a request while the node has no memory for it. Replies that we have yet to read count against that
+/// memory, and so do other clients' calls. Neither is a reason to give up hours of copying.
+async fn call_until_admitted(
+    client: &Client,
+    request: &BackupRequest,
+) -> Result<BackupReply, CallError> {
+    let started = Instant::now();
+    loop {
+        match client.with_timeout(SILENCE_MAX).call(own::BACKUP, request).await {
+            Err(CallError::Status(status))
+                if status.code == Code::ResourceExhausted && started.elapsed() < SILENCE_MAX =>
+            {
+                tokio::time::sleep(REFUSAL_PAUSE).await;
+            }
+            outcome => return outcome,
         }
     }
 }

@@ -310,13 +310,33 @@ async fn a_restore_deletes_neither_its_backup_nor_any_other_file_in_the_states_d
     }
 }
 
-/// Each has six requests under way, and the node serves twelve at a time.
+/// Each has six requests under way, and the node serves five at a time.
 #[tokio::test]
 async fn backups_beyond_the_nodes_limit_wait_for_their_turn_and_end_no_other() {
     let mut cluster = Cluster::start(1, "--background-rate 32MiB").await;
     cluster.write(24, 1 << 20).await;
     let backups = ["1", "2", "3", "4"].map(|name| cluster.dir.path().join(name));
     for outcome in join_all(backups.iter().map(|to| back_up(&cluster, to))).await {
+        outcome.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn backups_of_a_small_node_outlast_a_client_that_fills_its_memory() {
+    let mut cluster = Cluster::start(1, "--buffer-memory 64MiB --background-rate 0").await;
+    cluster.write(48, 1 << 20).await;
+    let client = cluster.nodes[0].connect().await;
+    let read_for_ever = async |_| {
+        loop {
+            let _ = client.kv_client().get("key/000000", None).await;
+        }
+    };
+    let backups = ["1", "2", "3", "4"].map(|name| cluster.dir.path().join(name));
+    let outcomes = tokio::select! {
+        outcomes = join_all(backups.iter().map(|to| back_up(&cluster, to))) => outcomes,
+        _ = join_all((0..32).map(read_for_ever)) => unreachable!(),
+    };
+    for outcome in outcomes {
         outcome.unwrap();
     }
 }

@@ -35,6 +35,10 @@ impl Budget {
         Arc::new(Self { limit_bytes: limit_bytes.max(LIMIT_BYTES_MIN), held_bytes: 0.into() })
     }
 
+    pub(super) fn limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
     pub(super) fn held_bytes(&self) -> usize {
         self.held_bytes.load(Relaxed)
     }

@@ -25,6 +25,11 @@ use crate::config::Config;
 use crate::observe::lease_count::LeaseCount;
 use crate::observe::metrics::Metrics;
 
+/// The calls of two slow backups are served at a time, if there is memory for them.
+const BACKUP_CALLS_MAX: usize = 2 * tidemark_store::REQUESTS_MAX;
+/// About the most that one reply to a backup takes. Most take a third of it.
+const BACKUP_REPLY_BYTES_MAX: usize = 3 << 20;
+
 /// The state that all connections share.
 pub(super) struct Service {
     pub(super) backend: Arc<Backend>,
@@ -36,7 +41,7 @@ pub(super) struct Service {
     pub(super) renewals: Renewals,
     pub(super) passwords: Passwords,
     pub(super) users_mark: UsersMark,
-    /// The calls of two slow backups are served at a time. Each reply takes up to about 3 MiB.
+    /// The turns of backups' calls. Their replies cannot be refused, so all of them must fit the budget.
     pub(super) backups: Arc<Semaphore>,
     /// One `HashKV` reads the state at a time.
     pub(super) hashing: Semaphore,
@@ -63,8 +68,10 @@ impl Service {
         aside: Handle,
     ) -> Self {
         let scheme = |tls: bool| if tls { "https" } else { "http" };
+        let budget = Budget::new(config.memory_limit_bytes as usize / 8);
+        let backup_calls = (budget.limit_bytes() / BACKUP_REPLY_BYTES_MAX).min(BACKUP_CALLS_MAX);
         Self {
-            budget: Budget::new(config.memory_limit_bytes as usize / 8),
+            budget,
             leases: LeaseCount::default(),
             passwords: Passwords::new(),
             users_mark: UsersMark::start(&config.data_dir, Arc::clone(&backend), &aside),
@@ -77,7 +84,7 @@ impl Service {
             long_ranges: LongRanges::new(Arc::clone(&backend), readers.clone()),
             backend,
             metrics,
-            backups: Arc::new(Semaphore::new(2 * tidemark_store::REQUESTS_MAX)),
+            backups: Arc::new(Semaphore::new(backup_calls)),
             hashing: Semaphore::new(1),
             readers,
             stopping: watch::Sender::new(false),
