@@ -307,15 +307,20 @@ impl ReadableState {
     /// Whether a rescue drops all users and roles, and refuses everybody but the operator.
     ///
     /// The row that turned users on may be in a gap, and a revoked permission may be back. A state that shows no
-    /// sign of ever having had users stays open.
+    /// sign of ever having had users stays open, and one whose log has given back every row keeps them.
     pub fn loses_users(&self) -> Result<bool, StoreError> {
         let (start, end) = (layout::row_key(Table::Auth, &[]), layout::table_end(Table::Auth));
+        Ok(self.may_lack_rows
+            && self.gaps.iter().any(|(first, last)| **first < *end && *start <= **last)
+            && self.may_have_had_users()?)
+    }
+
+    fn may_have_had_users(&self) -> Result<bool, StoreError> {
         let has = |key| self.records().find(key).map(|it| it.is_some());
         let settings = layout::row_key(Table::Auth, locked_row().0);
-        Ok(self.gaps.iter().any(|(first, last)| **first < *end && *start <= **last)
-            && (self.gaps.iter().any(|(first, _)| **first == *layout::HAD_USERS_KEY)
-                || has(layout::HAD_USERS_KEY)?
-                || has(&settings)?))
+        Ok(self.gaps.iter().any(|(first, _)| **first == *layout::HAD_USERS_KEY)
+            || has(layout::HAD_USERS_KEY)?
+            || has(&settings)?)
     }
 
     fn all_gaps(&self) -> BTreeSet<Gap> {

@@ -69,7 +69,7 @@ struct Inner {
     renumbering: Arc<Renumbering>,
     policy: Policy,
     holes: Holes,
-    /// A state whose clears cannot be read still opens, so that it can be mended. It shows no row.
+    /// A state whose clears or users cannot be read still opens, so that it can be mended. It shows no row.
     clears: Result<Clears, StoreError>,
 }
 
@@ -128,22 +128,19 @@ impl StoreView {
         let record = view.get(layout::RENUMBERING_KEY)?;
         let renumbering = Renumbering::decode(record.as_deref().unwrap_or_default());
         let renumbering = renumbering.ok_or_else(|| view.corrupt_record())?;
-        Ok(Self::new(
-            database,
-            progress,
-            renumbering.into(),
-            view.read_policy()?,
-            view.read_clears(),
-        ))
+        let (policy, clears) = match view.read_policy() {
+            Ok(policy) => (policy, view.read_clears()),
+            Err(error) if error.is_damage() => (Policy::unreadable(), Err(error)),
+            Err(error) => return Err(error),
+        };
+        Ok(Self::new(database, progress, renumbering.into(), policy, clears))
     }
 
     fn read_policy(&self) -> Result<Policy, StoreError> {
         let (first, end) = (row_key(Table::Auth, &[]), table_end(Table::Auth));
         let mut rows = self.0.counted.records.cursor(&first, &end, Purpose::Background);
         let mut policy = Policy::default();
-        while let Some((key, bytes)) =
-            rows.next().map_err(|it| self.database().rocks.fail_read(it))?
-        {
+        while let Some((key, bytes)) = rows.next()? {
             let row = self.row(key, bytes)?;
             policy.apply(row.key, row.value);
         }
@@ -159,6 +156,11 @@ impl StoreView {
             clears.write(meta.value_id().index, key, value).ok_or_else(|| self.corrupt_record())?;
         }
         Ok(clears)
+    }
+
+    /// Fails the database if its clears or its users could not be read when it was opened.
+    pub(crate) fn check_opened_whole(&self) -> Result<(), StoreError> {
+        self.0.clears.as_ref().map(drop).map_err(|error| self.database().rocks.fail(error.clone()))
     }
 
     /// Its clears, from which those of the next view are made.
@@ -257,9 +259,7 @@ impl Keys for StoreView {
         meter: &Meter<'_>,
         visit: &mut Visitor<'_>,
     ) -> Result<(), Refusal> {
-        if let Err(error) = &self.0.clears {
-            return Err(self.database().rocks.fail(error.clone()).into());
-        }
+        self.check_opened_whole()?;
         let end = match span {
             Span::Key(key) => {
                 let key = row_key(table, key);

@@ -21,6 +21,7 @@ pub struct Policy(Arc<Rows>);
 
 #[derive(Clone, Default, PartialEq)]
 struct Rows {
+    are_unreadable: bool,
     settings: Settings,
     users: ByName<User>,
     roles: ByName<Role>,
@@ -46,8 +47,22 @@ pub enum Use {
 }
 
 impl Policy {
+    /// The policy of a state whose users are in a bad block. They may be on, so it lets only the operator in.
+    /// They may be off, so it tells all others to try another node, and not that they lack a right.
+    pub fn unreadable() -> Self {
+        Self(Arc::new(Rows { are_unreadable: true, settings: Settings::LOCKED, ..Rows::default() }))
+    }
+
+    /// Whether it is other than [`Self::unreadable`].
+    pub fn is_readable(&self) -> bool {
+        !self.0.are_unreadable
+    }
+
     /// Sets or removes one row. One that cannot be decoded gives no rights.
     pub fn apply(&mut self, key: &[u8], value: Option<&[u8]>) {
+        if !self.is_readable() {
+            return;
+        }
         let rows = Arc::make_mut(&mut self.0);
         if let Some(name) = key.strip_prefix(USER_PREFIX.as_bytes()) {
             let row = value.and_then(|it| UserRow::decode(it).ok());
@@ -77,10 +92,11 @@ impl Policy {
 
     /// Finds out who a principal is, or refuses it as anonymous or for its token.
     pub fn identify(&self, principal: &Principal) -> Result<Holder<'_>, Refusal> {
-        let Rows { settings, users, roles } = &*self.0;
+        let Rows { are_unreadable, settings, users, roles } = &*self.0;
         let user = match principal.proof() {
             _ if !settings.is_on() => return Ok(Holder { roles, user: None, is_root: true }),
             Proof::Operator => return Ok(Holder { roles, user: None, is_root: true }),
+            _ if *are_unreadable => return Err(Refusal::StateUnreadable),
             Proof::Nothing => return Err(Refusal::UserEmpty),
             Proof::Name(name) => users.get(name),
             Proof::Token(token) => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidemark_core::Failure;
 use tidemark_core::status::Role;
 use tidemark_kv::Command;
-use tidemark_kv::auth::Principal;
+use tidemark_kv::auth::{Policy, Principal};
 use tidemark_kv::users::CheckRoot;
 use tokio::time::timeout;
 
@@ -47,7 +47,8 @@ impl Audience {
             return Ok(());
         }
         let check = CheckRoot { is_for_operators: self != Self::Root };
-        let policy = backend.store.policy();
+        // A node that cannot read its users goes by the mark, like one that has discarded them.
+        let policy = Some(backend.store.policy()).filter(Policy::is_readable).unwrap_or_default();
         let here = if mark.is_set() && !policy.is_on() {
             Err(Failure::Rejected(
                 "users are on, and this node has none of them: use the operator's certificate"

@@ -54,9 +54,9 @@ async fn maintain(data_dir: PathBuf, backend: Arc<Backend>, is_set: Arc<AtomicBo
 
 /// Only a node that has caught up may conclude from its own state that they are off.
 async fn are_users_on(backend: &Backend) -> Option<bool> {
-    let (is_ready, is_on) = (backend.status.is_ready(), backend.store.policy().is_on());
-    if is_on || is_ready {
-        return Some(is_on);
+    let (is_ready, policy) = (backend.status.is_ready(), backend.store.policy());
+    if policy.is_readable() && (policy.is_on() || is_ready) {
+        return Some(policy.is_on());
     }
     let node = Backend::itself().as_principal(Principal::operator().confirmed());
     let read = backend.command::<AuthStatusResponse>(&node, Command::GetAuthStatus(GetStatus {}));

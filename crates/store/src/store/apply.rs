@@ -90,6 +90,8 @@ impl Store {
         let _not_replaced_meanwhile = self.writer.lock();
         let database = self.database();
         database.rocks.check()?;
+        // Without a policy, no client's request gets as far as a row, so none would find the damage.
+        self.view.read().check_opened_whole()?;
         let before = self.stats();
         let mut snapshot = before.snapshot;
         if let Some(progress) = database.rocks.take_new_snapshot()? {
@@ -196,7 +198,10 @@ impl Store {
         }
         drop(retention);
         batch.progress(progress);
-        if policy.is_on() && !database.has_recorded_users.swap(true, Relaxed) {
+        if policy.is_on()
+            && policy.is_readable()
+            && !database.has_recorded_users.swap(true, Relaxed)
+        {
             batch.record(HAD_USERS_KEY, &[]);
         }
         let renumbering =

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use fastrand::Rng;
-use tidemark_kv::{Effect, Keys, Meta, Span, Table, ValueId, kind, revision};
+use tidemark_kv::auth::Principal;
+use tidemark_kv::{Effect, Keys, Meta, Refusal, Span, Table, ValueId, kind, revision};
 
 use super::checkpoint::{back_up, fetch, receive};
 use super::mend::{Member, SAVED};
@@ -101,4 +102,24 @@ fn a_row_of_any_table_survives_a_snapshot_a_transfer_a_backup_a_restore_a_mend_a
         replace_state(third.path(), Some(&readable)).unwrap();
         assert_whole(&open(third.path()), "a rescue");
     }
+}
+
+#[test]
+fn a_state_whose_users_are_in_a_bad_block_opens_judges_nobody_and_reports_the_damage() {
+    let (mut model, dir) = (Serial::default(), tempfile::tempdir().unwrap());
+    for row in 0..2000 {
+        let value: Bytes = std::iter::repeat_with(|| fastrand::u8(..)).take(40).collect();
+        model.write_row(Table::Auth, format!("{row:04}").into(), Some(value));
+    }
+    let store = open(dir.path());
+    store.apply(&model.log).unwrap();
+    store.snapshot_and_wait().unwrap();
+    drop(store);
+    let table = &files_named(dir.path(), ".sst")[0];
+    flip(table, table.metadata().unwrap().len() / 2);
+
+    let store = open(dir.path());
+    let policy = store.policy();
+    assert_eq!(policy.identify(&Principal::anonymous()).err(), Some(Refusal::StateUnreadable));
+    assert!(store.poll().unwrap_err().is_damage() && store.is_damaged());
 }
