@@ -86,7 +86,14 @@ impl StageTimer {
 
     pub fn received(&mut self, from: &Name, message: &PeerMessage, now: Instant) {
         let (timed, id, stage) = match *message {
-            PeerMessage::Answer { id, .. } => (&mut self.forward, id, Stage::Forward),
+            PeerMessage::Answer { id, .. } | PeerMessage::EarlyAnswer { id, .. } => {
+                (&mut self.forward, id, Stage::Forward)
+            }
+            PeerMessage::NotLeader { id } => {
+                // No answer will come, so the next call is timed instead.
+                self.forward.take_if(|(timed, _)| *timed == id);
+                return;
+            }
             PeerMessage::Written { ref replies, .. } => {
                 let is_timed = |id: &u64| replies.iter().any(|(answered, _)| answered == *id);
                 let Some(id) = self.forward.map(|(id, _)| id).filter(is_timed) else { return };
@@ -106,5 +113,21 @@ impl StageTimer {
         if let Some((_, began)) = timed.take_if(|(timed, _)| *timed == id) {
             self.metrics.stage(stage, now - began);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_call_that_the_leader_returns_is_timed_no_longer() {
+        let metrics = Arc::new(Metrics::new(std::sync::Weak::new(), Duration::ZERO));
+        let now = Instant::now();
+        let mut timer = StageTimer { forward: Some((7, now)), ..StageTimer::new(metrics) };
+        timer.received(&"n1".into(), &PeerMessage::NotLeader { id: 6 }, now);
+        assert!(timer.forward.is_some());
+        timer.received(&"n1".into(), &PeerMessage::NotLeader { id: 7 }, now);
+        assert!(timer.forward.is_none());
     }
 }
