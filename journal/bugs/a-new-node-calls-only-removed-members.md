@@ -13,6 +13,9 @@ dials the caller at its address on record (`note_invitation`). Everything after 
 
 A staging copy cannot invite, since a copy at another address has no leader. Another cluster cannot, since it has not removed that name at that address. A seed takes no invitation.
 
+**The fix first worked only in the simulator.** The server dialled a vacant seat under an empty name, which panics, and so sent no invitation. The fault runner
+found the panic. `a_new_node_that_names_only_a_removed_member_is_invited` now tests real processes.
+
 **Rejected.** The removed member could pass on its membership, but the operator has usually stopped it.
 
 **Limit.** The list has the latest 2 KiB of removed seats.

@@ -70,6 +70,23 @@ async fn a_member_added_as_a_voter_votes_once_it_has_caught_up() {
     cluster.assert_nothing_is_lost().await;
 }
 
+#[tokio::test]
+async fn a_new_node_that_names_only_a_removed_member_is_invited() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(5, 300).await;
+    let at = cluster.nodes[0].client.clone();
+    let remove = format!("member remove {:x}", cluster.nodes[2].status().await.member_id);
+    cluster.nodes[2].stop().await;
+    eventually("a removal", async || etcdctl(&at, &remove).await).await;
+
+    add_member(&mut cluster, "").await;
+    let (removed, own) = (&cluster.nodes[2].peer, &cluster.nodes[3].peer);
+    cluster.nodes[3].flags = format!("--join --initial-cluster n3={removed},n4={own}");
+    cluster.nodes[3].start();
+    await_voters(&cluster, 3).await;
+    cluster.assert_nothing_is_lost().await;
+}
+
 /// The others keep their command lines, and the removed node is left running.
 #[tokio::test]
 async fn a_member_is_added_again_under_its_name_at_another_address() {

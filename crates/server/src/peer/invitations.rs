@@ -13,9 +13,9 @@ pub(super) async fn send(handshake: Handshake) {
     loop {
         tokio::time::sleep(PAUSE).await;
         let roster = handshake.roster.borrow().clone();
-        // A vacant seat has no name yet, so each call ends after the hellos.
+        // A vacant seat has no name yet. No other node has ours, so each call ends after the hellos.
         let call = async |address: &String| {
-            drop(handshake.dial(&"".into(), address, Purpose::Lifeline, &mut None).await);
+            drop(handshake.dial(&handshake.name, address, Purpose::Lifeline, &mut None).await);
         };
         if !roster.former_seats.is_empty() {
             join_all(roster.to_invite.iter().map(call)).await;
