@@ -15,6 +15,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::time::Duration;
 
+use nix::sys::signal::SigSet;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use rustix::net::{
@@ -77,8 +78,10 @@ impl Acceptor {
         let numbers = [listener.as_raw_fd(), theirs.as_raw_fd()];
         let (report, has_own_table) = std::sync::mpsc::channel();
         let thread = BackgroundTask::spawn("peer-acceptor", move |_| {
-            // SAFETY: `serve` uses these two descriptors, and otherwise only those that it opens.
-            let _ = report.send(unsafe { keep_in_own_table(numbers) });
+            // A signal's handler writes to a socket, which this thread's table will lack.
+            let takes_no_signal = SigSet::all().thread_block().is_ok();
+            // SAFETY: Only `serve` runs here. It uses these two descriptors, and those that it opens.
+            let _ = report.send(takes_no_signal && unsafe { keep_in_own_table(numbers) });
             serve(listener.as_fd(), theirs.as_fd());
         })?;
         if has_own_table.recv() == Ok(true) {
@@ -186,7 +189,9 @@ fn receive(channel: BorrowedFd<'_>) -> Result<OwnedFd, Errno> {
 
 #[cfg(test)]
 mod tests {
+    use rustix::process::{Pid, Signal, kill_process};
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::signal::unix::{SignalKind, signal};
 
     use super::*;
     use crate::net::listen::listen;
@@ -219,6 +224,26 @@ mod tests {
         drop(acceptor);
         assert_eq!(lifeline.read(&mut [0]).await.unwrap(), 0);
         listen("--listen-peer", &address.to_string().parse().unwrap()).unwrap();
+    }
+
+    /// A signal that is sent to a thread's id goes to its process, and the kernel offers it to that thread first.
+    #[tokio::test]
+    async fn it_swallows_no_signal() {
+        let mut signals = signal(SignalKind::user_defined2()).unwrap();
+        let (mut port, _) = start();
+        port.hold(&UnixStream::pair().unwrap().0);
+        let mut sent = 0;
+        for thread in std::fs::read_dir("/proc/self/task").unwrap().map(Result::unwrap) {
+            let id = Pid::from_raw(thread.file_name().to_str().unwrap().parse().unwrap()).unwrap();
+            if std::fs::read(thread.path().join("comm")).is_ok_and(|it| it == b"peer-acceptor\n")
+                && kill_process(id, Signal::USR2).is_ok()
+            {
+                let arrival = tokio::time::timeout(Duration::from_secs(10), signals.recv());
+                arrival.await.expect("the signal is lost");
+                sent += 1;
+            }
+        }
+        assert!(sent > 0);
     }
 
     #[tokio::test]
