@@ -330,6 +330,9 @@ impl Writes {
         } else {
             QUICK_WRITES_MAX.min(self.quick_prefetches + rows.count())
         };
+        mutant!(OrderRecalledBatch => if std::sync::Arc::strong_count(&writes.batch) == 1 {
+            return Some((writes.batch.duplicate(), Ordering { ticket: writes.ticket, rows }));
+        });
         let Some(batch) = self.loans.take_back(writes.batch) else {
             self.return_ticket(writes.ticket);
             return None;

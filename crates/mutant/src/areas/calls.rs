@@ -37,6 +37,8 @@ macro_rules! calls {
             IgnoreEntryTerm,
             /// A batch of forwarded writes is answered once its first entry has committed.
             AnswerRunEarly,
+            /// A batch that has been recalled is ordered too when its first prefetch ends.
+            OrderRecalledBatch,
             /// A leader proposes a write that was forwarded to it in an earlier term.
             ProposeInAnyTerm,
             /// A leader proposes a forwarded write that its sender has fenced.

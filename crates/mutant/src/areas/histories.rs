@@ -7,6 +7,8 @@ macro_rules! histories {
             IgnoreStateAhead,
             /// A node drops the log that its fetch will cover, although no majority has a state that far.
             FollowFetchTooFar,
+            /// A full follower gives up its log, although no majority has a state and a log beyond it.
+            SkipWheneverFull,
             /// A node keeps committed entries that contradict the leader's log.
             KeepDiverged,
             /// A strict node sets its data aside when its committed entries are contradicted.

@@ -21,6 +21,8 @@ macro_rules! members {
             ServeWithoutListening,
             /// An empty disk takes up the membership of any cluster that it hears.
             JoinUnadmitted,
+            /// An empty disk takes the invitation of a cluster that never had a seat on its command line.
+            TakeAnyInvitation,
             /// A cluster is created from a seed whose state is not what the recovery said.
             InitFromPartialSeed,
             /// An empty cluster is created although the operator expects a seed.

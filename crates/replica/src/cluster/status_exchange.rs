@@ -138,6 +138,7 @@ impl StatusExchange {
     /// the one on its command line, it would join the staging cluster.
     pub fn note_invitation(&mut self, cx: &Context, from: &Name, invitation: Invitation) {
         let is_removed = |(name, given): (&Name, &String)| {
+            mutant!(TakeAnyInvitation => return true);
             invitation.former_seats.iter().any(|it| it.0 == *name && is_same_address(&it.1, given))
         };
         let given = &cx.config.initial_cluster;

@@ -306,6 +306,11 @@ fn has_followed_true_leader(cx: &Context) -> bool {
 /// The position up to which a majority has both state and log. A follower that restarts its log
 /// there gives up nothing that the cluster could come to need.
 pub(crate) fn safe_to_skip(cx: &Context, state: &StateTracker) -> Option<Position> {
+    mutant!(SkipWheneverFull => {
+        if cx.membership().voters().filter_map(|it| cx.status_of(it)).any(|it| it.health.wants_state) {
+            return cx.log().position(cx.raft.commit_index());
+        }
+    });
     let held = cx.membership().majority_reached(|voter| {
         if voter.disk == cx.disk() {
             return state.is_complete(cx).then(|| cx.durable_commit());

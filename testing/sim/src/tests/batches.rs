@@ -98,6 +98,39 @@ fn each_write_of_an_interrupted_batch_takes_effect_once() {
     }
 }
 
+/// Makes batches whose reads hang, and has later writes overtake them. Returns before those reads end.
+fn overtake_batches(world: &mut World) -> Checked<Vec<CallId>> {
+    let [leader, follower, _] = world.leader_first();
+    let kinds = [RequestKind::Put, RequestKind::Claim, RequestKind::Release];
+    let usual_max = std::mem::replace(&mut world.latency.read.usual_max, 15 * TICK);
+    let mut calls = burst(world, follower, &kinds, 30)?;
+    calls.extend(burst(world, leader, &kinds, 30)?);
+    world.run_for(TICK)?;
+    world.latency.read.usual_max = usual_max;
+    for _ in 0..world.rng.usize(3..8) {
+        calls.push(world.request(leader, RequestKind::Put));
+        world.run_for(TICK)?;
+    }
+    Ok(calls)
+}
+
+/// The leader stays, hands over, or hands over and leads again, while the first prefetch is still out.
+#[test]
+pub fn each_write_of_a_recalled_batch_takes_effect_once() {
+    let scenario: Scenario = |world| {
+        let [leader, _, other] = world.leader_first();
+        let calls = overtake_batches(world)?;
+        for machine in [other, leader].into_iter().take(world.rng.usize(..3)) {
+            world.inject(Fault::MoveLeader { machine })?;
+            world.run_for(3 * TICK)?;
+        }
+        all_succeed(world, calls)?;
+        world.run_for(20 * TICK)
+    };
+    heals(&roomy(32), scenario);
+    breaks(Promise::Linearizability, Mutant::OrderRecalledBatch, &roomy(32), scenario);
+}
+
 /// The entries are too many for one append, so some batch's are acknowledged in two parts.
 #[test]
 pub fn a_batch_is_answered_only_once_its_last_entry_has_committed() {

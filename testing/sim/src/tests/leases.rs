@@ -15,6 +15,7 @@ use crate::agenda::{SECOND, TICK};
 use crate::checks::leases::leases;
 use crate::clients::{CallId, RequestKind};
 use crate::faults::{Fault, Stop};
+use crate::network::Uplink;
 use crate::plan::{FIRST_LEASING_SEED, Plan};
 use crate::soak::Soak;
 use crate::violation::{Checked, Promise, require};
@@ -97,6 +98,27 @@ pub fn a_lease_ends_although_there_is_an_election_every_second() {
     };
     heals(&plan(Strict, 3), scenario);
     breaks(Promise::Leases, Mutant::RestartLeasesAtElection, &plan(Strict, 3), scenario);
+}
+
+/// A member that restarts has the configured timeouts again, while the others' are still doubled.
+#[test]
+fn a_lease_keeps_its_ttl_while_only_some_members_have_doubled_their_timeouts() {
+    heals(&plan(Strict, 3), |world| {
+        let far = Uplink { delay: 7 * TICK, bytes_per_tick: None };
+        (0..3).for_each(|machine| world.network.set_uplink(machine, far));
+        world.restart(&[0, 1, 2], Stop::Kill, &[])?;
+        world.run_for(20 * SECOND)?;
+        grant(world, 0, 6)?;
+        world.run_for(2 * SECOND)?;
+        renew(world, 1)?;
+        let restarted = world.rng.usize(..3);
+        world.restart(&[restarted], Stop::Kill, &[])?;
+        world.run_for(5 * SECOND)?;
+        require!(!has_ended(world), Leases, "the lease has ended early");
+        world.until("the lease ends", has_ended)?;
+        (0..3).for_each(|machine| world.network.set_uplink(machine, Uplink::default()));
+        Ok(())
+    });
 }
 
 #[test]

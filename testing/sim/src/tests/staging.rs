@@ -8,13 +8,14 @@ use serde_json::{Value, json};
 use tidemark_core::{Input, PeerMessage};
 use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_mutant::Mutant;
-use tidemark_replica::{Message, MessageKind};
+use tidemark_replica::{Invitation, Message, MessageKind};
 
 use super::doubt::catches;
 use super::scenario::{A_WHILE, Scenario, heals};
 use crate::agenda::TICK;
+use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
-use crate::machine::name_of;
+use crate::machine::{address_of, name_of};
 use crate::plan::Plan;
 use crate::violation::{Checked, Promise, require};
 use crate::world::World;
@@ -80,6 +81,25 @@ pub fn a_node_takes_no_membership_from_a_copy_of_a_member_that_it_can_expose() {
             *status.pointer_mut(process).expect("it has that field") = json!(7);
         }
         require_disbelief(world, copied, victim, &status)
+    });
+}
+
+/// That cluster has removed members with the names of ours, but at other addresses. The host lets in whoever
+/// answers at the address that the replica dials.
+#[test]
+pub fn an_empty_disk_dials_no_other_cluster_that_invites_it() {
+    catches(Mutant::TakeAnyInvitation, Promise::MembersOnly, &Plan::plain(Strict, 3), |world| {
+        let [leader, _, empty] = world.come_to_rest()?;
+        world.isolate(&[empty]);
+        world.restart(&[empty], Stop::Kill, &[DiskFault::Emptied])?;
+
+        let former_seats = (0..3).map(|it| (name_of(it), format!("staging:{it}"))).collect();
+        let invitation = Invitation { address: "staging:2380".to_owned(), former_seats };
+        let core = &mut world.machines[empty].process.as_mut().expect("it runs").core;
+        core.handle(Input::Invited(&name_of(leader), invitation));
+        let dialled = &core.replica().addresses()[&name_of(leader)];
+        require!(*dialled == address_of(leader), MembersOnly, "it takes {dialled} for a member");
+        Ok(())
     });
 }
 

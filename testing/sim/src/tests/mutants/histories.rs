@@ -8,6 +8,7 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
     Some(match mutant {
         Mutant::KeepDiverged => doubt::a_learner_that_applied_lost_writes_starts_afresh,
         Mutant::FollowFetchTooFar => fetch::a_node_that_fetches_keeps_the_entries_that_only_its_donors_state_has_too,
+        Mutant::SkipWheneverFull => fetch::a_full_follower_keeps_its_log_while_no_majority_could_do_without_it,
         Mutant::TakeUpOutdatedRecord => old_disks::a_majority_serves_although_a_late_status_brings_an_old_record_of_terms,
         Mutant::KeepShortRecord => old_disks::a_leader_that_once_lost_its_record_takes_in_a_follower_from_before_then,
         Mutant::FetchWithoutComparing => old_disks::a_witness_that_has_lost_its_state_fetches_none_before_it_has_heard_the_leader,

@@ -25,6 +25,7 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::ServeBeforeDialling => recovery::an_old_majority_waits_for_a_successor_that_is_slow_to_answer,
         Mutant::ServeOnWaking => recovery::an_old_majority_that_wakes_finds_its_successor_before_it_sells,
         Mutant::InitBesideLiveCluster => recovery::no_cluster_is_made_from_a_seed_beside_a_live_one,
+        Mutant::TakeAnyInvitation => staging::an_empty_disk_dials_no_other_cluster_that_invites_it,
         Mutant::JoinUnadmitted => recovery::the_remains_of_a_dead_cluster_do_not_capture_the_empty_disks_of_a_new_one,
         Mutant::ReportLossFromLogEnd => recovery::the_loss_that_a_deposed_leader_reports_covers_the_writes_that_took_the_place_of_its_own,
         Mutant::ForgetEarlierLosses => recovery::a_second_recovery_reports_the_first_loss_too,
