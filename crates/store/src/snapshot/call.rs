@@ -104,8 +104,11 @@ fn optional(number: Option<u64>) -> u64 {
 }
 
 impl StateRequest {
-    /// No request is longer than this when it is encoded.
-    pub const BYTES_MAX: usize = 11 + ValueRequest::BYTES_MAX;
+    /// No request is longer than this when it is encoded. One for rows may be the longest.
+    pub const BYTES_MAX: usize = {
+        assert!(ValueRequest::BYTES_MAX <= RowRequest::BYTES_MAX);
+        11 + RowRequest::BYTES_MAX
+    };
 
     /// The request as it is sent.
     pub fn encode(&self) -> Vec<u8> {

@@ -38,6 +38,8 @@ const CHANGED_BYTES_MAX: usize = if cfg!(test) { 8 << 10 } else { 1 << 20 };
 const LOOKUP_BYTES: usize = 256;
 /// A request may name this many bytes of keys and one key more, and the donor adds at most as many of its own.
 pub(super) const WRITTEN_BYTES_MAX: usize = if cfg!(test) { 1 << 10 } else { 8 << 10 };
+/// Earlier releases stored any key that fitted a client's request. This also covers the numbers around it.
+const KEY_BYTES_MAX: usize = 2 << 20;
 
 /// A range of a checkpoint's records.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -85,6 +87,9 @@ pub struct Changes {
 }
 
 impl RowRequest {
+    /// Both ends and the last named key may each be the longest of all keys. Lengths at most double the others.
+    pub(super) const BYTES_MAX: usize = 3 * KEY_BYTES_MAX + 2 * WRITTEN_BYTES_MAX;
+
     pub(crate) fn checkpoint(&self) -> u64 {
         self.checkpoint
     }

@@ -9,7 +9,6 @@ use rust_rocksdb::DB;
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
-use super::call::StateRequest;
 use super::changes::{RowRequest, WRITTEN_BYTES_MAX, Wanted};
 use super::donors::{Session, unexpected};
 use crate::error::StoreError;
@@ -69,11 +68,8 @@ impl Shortcut {
         let rows = start..end.min(vec![prefix + 1]);
         let (keys, end) = self.own_writes_among(&rows);
         let wanted = Wanted::Written { waypoint: self.waypoint, keys };
-        let (request, mut encoded) =
-            (RowRequest { keys: rows.start..end, wanted, ..*whole }, Vec::new());
-        // Earlier releases stored keys that are longer than a request may be.
-        request.encode(&mut encoded);
-        (!request.keys.is_empty() && encoded.len() < StateRequest::BYTES_MAX).then_some(request)
+        Some(RowRequest { keys: rows.start..end, wanted, ..*whole })
+            .filter(|it| !it.keys.is_empty())
     }
 
     /// After the waypoint, this node applied a sale that was then rolled back. The donor has never written that key.

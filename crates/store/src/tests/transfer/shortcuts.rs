@@ -127,3 +127,63 @@ pub(super) fn skipped_rows_are_the_donors(seed: u64) {
     assert!(shared_records(&cluster.nodes[0]) == shared_records(&cluster.nodes[1]));
     cluster.assert_nothing_leaks(0..1);
 }
+
+/// A tenth of the keys are long, and some of those have the most bytes that a key may have.
+fn write_anything(cluster: &Cluster, rng: &mut Rng, keys: usize) {
+    let name = |number: usize| {
+        let padding = if number % 200 < 20 { [300, 5000, (16 << 10) - 16][number % 3] } else { 0 };
+        format!("{}{}{}", key(number / 4 * 4), "-".repeat(padding), key(number))
+    };
+    let (first, table) = (rng.usize(..keys), [Table::Leases, Table::Deadlines][rng.usize(..2)]);
+    let (numbers, kind) = (first..first + [1, 1, 10, 150][rng.usize(..4)], rng.u8(..7));
+    if kind < 2 {
+        return delete(cluster, numbers);
+    }
+    let mut ledger = cluster.ledger.lock();
+    for number in numbers {
+        let value = self_checked(rng, [8, 200][number % 2]);
+        match kind {
+            2 | 3 => ledger.write_row(table, key(number).into(), (kind == 2).then(|| value.into())),
+            _ => drop(ledger.run(&put(name(number), value)).unwrap()),
+        }
+    }
+}
+
+/// So a state that one return has made is the base or the donor of the next. `RETURN_SEEDS=100` runs more seeds.
+#[test]
+fn members_that_return_from_each_other_in_turn_keep_the_same_rows() {
+    const KEYS: usize = 3000;
+    for seed in 0..std::env::var("RETURN_SEEDS").map_or(2, |it| it.parse().unwrap()) {
+        let (cluster, mut rng) = (with_old_tables(seed, KEYS), Rng::with_seed(seed));
+        let shortcuts = AtomicUsize::new(0);
+        cluster.settle(2).unwrap();
+        for _ in 0..10 {
+            let receiver = rng.usize(..3);
+            let donor = (receiver + rng.usize(1..3)) % 3;
+            for step in 0..rng.usize(6..14) {
+                write_anything(&cluster, &mut rng, KEYS);
+                for node in (0..3).filter(|node| *node != receiver || step < 4) {
+                    cluster.apply(node, cluster.last()).unwrap();
+                    let first = rng.usize(..KEYS);
+                    match rng.u8(..16) {
+                        0 | 1 => assert!(cluster.restart(node)),
+                        2 | 3 => compact(&cluster, node, first..first + 300),
+                        4 => cluster.nodes[node].store().view().database().rocks.compact_all(),
+                        5..12 => cluster.settle(node).unwrap(),
+                        _ => {}
+                    }
+                }
+            }
+            cluster.put([KEYS], donor..donor + 1);
+            let wire = cluster.wire(&[donor]).before(|_, request, _| {
+                shortcuts.fetch_add(format!("{request:?}").contains("Written").into(), SeqCst);
+                Ok(())
+            });
+            assert_eq!(cluster.install(receiver, &wire).table_bytes, 0, "seed {seed}");
+            let [own, donors] = [receiver, donor].map(|it| shared_records(&cluster.nodes[it]));
+            assert!(own == donors, "seed {seed}");
+        }
+        assert!(shortcuts.into_inner() > 0, "seed {seed} skips nothing");
+        cluster.assert_nothing_leaks(0..3);
+    }
+}

@@ -225,3 +225,21 @@ fn no_flipped_bit_in_the_changes_or_a_sketch_gets_a_wrong_state_installed() {
     }
     assert!(sketches.into_inner() > 0);
 }
+
+/// A request names both ends of its range. Earlier releases stored keys of over a megabyte.
+#[test]
+fn a_node_returns_although_its_keys_are_long() {
+    for (count, len) in [(100, 16 << 10), (4, 3 << 19)] {
+        let cluster = Cluster::new(1);
+        for number in 0..count {
+            cluster.ledger.lock().write_row(
+                Table::Attachments,
+                vec![number; len].into(),
+                Some("".into()),
+            );
+        }
+        cluster.settle(0).unwrap();
+        put_keys(&cluster, 0..1, 8);
+        update(&cluster);
+    }
+}
