@@ -11,3 +11,5 @@ A lease that only keys name is granted again, with the longest TTL of any other 
 **Test** `every_lease_and_every_held_key_ends_whichever_block_is_lost`
 
 **Cost** Such a rescue holds the ids of all leases in memory. A lease that is granted again may have a longer TTL than before, or a shorter one if it was the longest.
+
+**Since changed** A shorter TTL [broke the promise of leases](a-rescue-ended-a-long-lease-early.md), so it is no longer guessed.

@@ -309,10 +309,7 @@ impl ReadableState {
     /// The row that turned users on may be in a gap, and a revoked permission may be back. A state that shows no
     /// sign of ever having had users stays open, and one whose log has given back every row keeps them.
     pub fn loses_users(&self) -> Result<bool, StoreError> {
-        let (start, end) = (layout::row_key(Table::Auth, &[]), layout::table_end(Table::Auth));
-        Ok(self.may_lack_rows
-            && self.gaps.iter().any(|(first, last)| **first < *end && *start <= **last)
-            && self.may_have_had_users()?)
+        Ok(self.may_lack_rows_of(Table::Auth) && self.may_have_had_users()?)
     }
 
     fn may_have_had_users(&self) -> Result<bool, StoreError> {
@@ -321,6 +318,17 @@ impl ReadableState {
         Ok(self.gaps.iter().any(|(first, _)| **first == *layout::HAD_USERS_KEY)
             || has(layout::HAD_USERS_KEY)?
             || has(&settings)?)
+    }
+
+    /// Whether the row of a large delete may be gone. Its unswept keys are then back, although they are in no missing span.
+    pub fn may_undo_a_delete(&self) -> bool {
+        self.may_lack_rows_of(Table::Clears)
+    }
+
+    fn may_lack_rows_of(&self, table: Table) -> bool {
+        let (start, end) = (layout::row_key(table, &[]), layout::table_end(table));
+        self.may_lack_rows
+            && self.gaps.iter().any(|(first, last)| **first < *end && *start <= **last)
     }
 
     fn all_gaps(&self) -> BTreeSet<Gap> {

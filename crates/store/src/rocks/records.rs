@@ -36,9 +36,10 @@ pub(crate) trait Records {
         None
     }
 
-    /// The value of one of the keys that are a single byte.
+    /// The value of `key`. It reads the earlier records with the same first byte.
     fn find(&self, key: &[u8]) -> Result<Option<Box<[u8]>>, StoreError> {
-        Ok(self.with_prefix(key[0]).next().transpose()?.map(|(_, value)| value))
+        let next = self.with_prefix(key[0]).find(|it| !it.as_ref().is_ok_and(|it| *it.0 < *key));
+        Ok(next.transpose()?.filter(|it| *it.0 == *key).map(|(_, value)| value))
     }
 
     /// Decodes the record of a row.

@@ -4,8 +4,8 @@ use fastrand::Rng;
 use tidemark_etcd::pb::{DeleteRangeRequest, RangeRequest};
 use tidemark_kv::testing::{Twins, everything, put};
 use tidemark_kv::{
-    Context, Cost, Keys, Meter, Past, Request, Response, Span, View, Visible, read, read_within,
-    revision,
+    Context, Cost, Keys, Meter, Past, Request, Response, Span, Table, View, Visible,
+    attachment_key, read, read_within, revision,
 };
 use tidemark_log::Index;
 
@@ -162,4 +162,32 @@ fn a_clear_that_is_partly_swept_survives_a_transfer_a_restore_a_mend_and_a_rescu
     let readable = ReadableState::read(&database.unwrap(), &[], &mut |_| {}).unwrap();
     replace_state(third.path(), Some(&readable)).unwrap();
     check(&super::open(third.path()));
+}
+
+/// The other rows keep the clear's block apart from those of the keys.
+#[test]
+fn a_rescue_says_so_whenever_it_brings_back_hidden_keys() {
+    let mut twins = Twins::default();
+    for number in 0..300 {
+        twins.run(&put(format!("{number:03}"), "sold")).unwrap();
+    }
+    let delete = DeleteRangeRequest { key: "0".into(), range_end: "9".into(), prev_kv: false };
+    twins.run(&Request::DeleteRange(delete)).unwrap();
+    for number in 0..300 {
+        let key = attachment_key(1, format!("{number:<40}").as_bytes());
+        twins.hiding.write_row(Table::Attachments, key.into(), Some("".into()));
+    }
+    let state = tempfile::tempdir().unwrap();
+    let store = super::open(state.path());
+    store.apply(&twins.hiding.log).unwrap();
+    store.snapshot_and_wait().unwrap();
+    drop(store);
+
+    let mut is_reached = false;
+    super::leases::rescue_each_block(state.path(), |readable, view| {
+        let are_back = !super::contents(view).unwrap().is_empty();
+        assert!(!are_back || readable.may_undo_a_delete());
+        is_reached |= are_back && readable.missing_spans().is_empty();
+    });
+    assert!(is_reached);
 }

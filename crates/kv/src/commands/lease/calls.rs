@@ -22,7 +22,7 @@ use crate::table::Table;
 
 /// etcd's bounds on a TTL, at its default election timeout. A lower one is raised.
 const TTL_SECONDS_MIN: i64 = 2;
-const TTL_SECONDS_MAX: i64 = 9_000_000_000;
+pub(super) const TTL_SECONDS_MAX: i64 = 9_000_000_000;
 
 /// The most leases that one [`Renew`] should name. The prefetch of an ordinary write can read so many.
 pub const RENEWALS_MAX: usize = 256;

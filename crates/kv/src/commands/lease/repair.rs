@@ -3,18 +3,16 @@
 //! Any row may then be gone, or be an older one. A lease without its deadline would never end, and nor would a
 //! key without its attachment or its lease. A deadline or an attachment too many does no harm.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::{Buf, Bytes};
 use prost::Message;
 
+use super::calls::TTL_SECONDS_MAX;
 use super::clock::{self, Clock};
 use super::rows::{Lease, deadline_key, lease_key};
 use crate::keys::Row;
 use crate::table::{Table, attachment_key};
-
-/// The least TTL of a lease that is granted again.
-const GUESSED_TTL_SECONDS_MIN: i64 = 3600;
 
 /// A row to set: its table, its key and its value.
 type NewRow = (Table, Bytes, Bytes);
@@ -25,7 +23,8 @@ pub struct Repair {
     /// The leases that keys name, and those that have a row.
     named: BTreeSet<i64>,
     found: BTreeSet<i64>,
-    longest_ttl: i64,
+    /// The latest deadline of each lease.
+    deadlines: BTreeMap<i64, u64>,
     last_renewal: u64,
     clock: Clock,
 }
@@ -41,9 +40,14 @@ impl Repair {
             Table::Leases => {
                 let (id, lease) = (key.try_get_i64().ok()?, Lease::decode(value?).ok()?);
                 self.found.insert(id);
-                self.longest_ttl = self.longest_ttl.max(lease.ttl);
                 self.last_renewal = self.last_renewal.max(lease.renewed_at);
                 Some((Table::Deadlines, deadline_key(lease.due_at, id), Bytes::new()))
+            }
+            Table::Deadlines => {
+                let (at, id) = (key.try_get_u64().ok()?, key.try_get_i64().ok()?);
+                let latest = self.deadlines.entry(id).or_default();
+                *latest = at.max(*latest);
+                None
             }
             Table::Settings if key == clock::KEY => {
                 self.clock = Clock::decode(value?).ok()?;
@@ -55,7 +59,8 @@ impl Repair {
 
     /// Returns the clock, and the leases whose rows are gone. They must be written after all other rows.
     ///
-    /// Such a lease's TTL is not known, and its holder may still count on it. So it gets the longest that there is.
+    /// Such a lease's TTL is not known, and its holder may still count on it. So it gets the longest that it can have
+    /// had. A deadline bounds that, since it is one TTL after some time on a clock that began at 0.
     pub fn finish(self) -> Vec<NewRow> {
         if self.named.is_empty() && self.found.is_empty() {
             return Vec::new();
@@ -67,10 +72,11 @@ impl Repair {
         clock.swept = 0;
         let mut rows = vec![(Table::Settings, clock::KEY.into(), clock.encode_to_vec().into())];
 
-        let ttl = self.longest_ttl.max(GUESSED_TTL_SECONDS_MIN);
-        let mut lease = Lease { ttl, renewed_at: clock.now, ..Lease::default() };
-        lease.due_at = lease.ends_at(&clock);
         for &id in self.named.difference(&self.found) {
+            let millis_max = self.deadlines.get(&id).unwrap_or(&u64::MAX);
+            let ttl = (millis_max / 1000).cast_signed().min(TTL_SECONDS_MAX);
+            let mut lease = Lease { ttl, renewed_at: clock.now, ..Lease::default() };
+            lease.due_at = lease.ends_at(&clock);
             rows.push((Table::Leases, lease_key(id), lease.encode_to_vec().into()));
             rows.push((Table::Deadlines, deadline_key(lease.due_at, id), Bytes::new()));
         }
