@@ -7,7 +7,7 @@ import time
 
 from cases import case
 from etcd import encode, put_op, txn
-from rig import Node, Rig, each, endpoints, insist, outrun, require, serving, until
+from rig import Node, Rig, each, endpoints, insist, outrun, require, serving
 
 KEYS = 60_000
 

@@ -187,3 +187,15 @@ fn members_that_return_from_each_other_in_turn_keep_the_same_rows() {
         cluster.assert_nothing_leaks(0..3);
     }
 }
+
+#[test]
+fn a_state_with_a_known_bad_block_among_its_old_rows_skips_nothing() {
+    let cluster = with_old_tables(1, 8000);
+    let mut tables = cluster.nodes[0].files("/db-", ".sst");
+    tables.sort();
+    flip(&tables[tables.len() / 2], 5000);
+    assert!(!cluster.nodes[0].scrub());
+    cluster.put([0], 1..2);
+    assert!(cluster.install(0, &cluster.wire(&[1])).table_bytes > 0);
+    assert!(cluster.nodes[0].scrub());
+}
