@@ -1,5 +1,6 @@
 """A leader that cuts a corrupt entry off its log."""
 from cases import case
+from cases.transfer import alone
 from etcd import *
 from rig import *
 
@@ -17,9 +18,18 @@ def salvageable(rig, n, rows):
     return counts
 
 
+def shows_alone(rig, n, rows):
+    """Whether the stopped node has all the rows, once it is recovered as a cluster of one."""
+    require(rig.recover(n), f"{n} cannot be recovered")
+    shown = insist(alone(rig, n).etcd.get, "sale/")
+    n.stop(signal.SIGTERM)
+    return shown.rows() == rows
+
+
 def leader_cuts(rig, mode, count, is_passing=False, **flags):
     """C is down. A and B acknowledge sales, and crash. B's disk is lost, and one bit flips in A's copy of an early sale. A and C start.
-    The cluster may wait, but A must keep the other sales, of which it has the only copies (B15, D9). Disarmed, no bit flips."""
+    The cluster may wait, but A must keep the other sales, of which it has the only copies (B15, D9). Disarmed, no bit flips.
+    Once a passing error has ended and the cluster serves, A may trim its log. A and C must then each show every sale when it is recovered alone."""
     a, b, c = by_role(rig.cluster(3, durability=mode, log_retain=None, election_timeout=None, **flags))
     c.stop(signal.SIGTERM)
     rows = {f"sale/{i}": (b"<<sale/%d>>" % i + row(i)[1])[:ROW] for i in range(count)}
@@ -36,7 +46,7 @@ def leader_cuts(rig, mode, count, is_passing=False, **flags):
         a.fault(f"eio:{path.stat().st_ino}:{at // 4096 * 4096 + 8192}")
         threading.Timer(3, a.fault_link.unlink).start()
     start([a, b, c])
-    until(lambda: a.serves() and c.serves(), 30)
+    has_healed = until(lambda: a.serves() and c.serves(), 30)
     says = a.says()
     rig.tool("status", "--endpoints", endpoints([a, b, c]))
     stop([a, b, c], signal.SIGTERM)
@@ -44,6 +54,10 @@ def leader_cuts(rig, mode, count, is_passing=False, **flags):
     print(*sorted(str(f.relative_to(a.dir)) for f in a.dir.rglob("*")))
     after = salvageable(rig, a, rows)
     words = f"of {count} acknowledged sales, a salvage of {a} read {before[0]} before the start and {after[0]} after it; {after[1]} are left in any of its files. {says}"
+    if is_passing and has_healed and after[0] < count:
+        for n in (a, c):
+            require(shows_alone(rig, n, rows), f"{n} alone does not show every sale; {words}")
+        return f"{a} has trimmed its log, and it and {c} each show all {count} sales alone"
     require(after[0] >= count - 1, words)
     return words
 
