@@ -32,8 +32,19 @@ The machine had a load of 70 to 440 on 32 cores, so nothing here measures speed.
 | Three nodes with TLS on both ports, and seven surges of load with kills, pauses and stops | The leader had four client threads in each surge. No wrong answer, and 12,169 keys read back |
 | A leader with no descriptor for 4 s, while a follower restarts | It kept its term, and all three were ready afterwards |
 
+## With the switches forced
+
+The machine could not reach the 80,000 writes/s at which the receiver starts. So a build of 3a566596, which has both fixes, was altered: its leader moved the
+members' connections by the parity of `committed / 100` at each tick, and its drivers polled in about every second period, which lets read checks ride.
+
+| Run, on three nodes with TLS | Result |
+|---|---|
+| 5,000 writes/s, and seven surges of 30,000 with kills, pauses and stops | No wrong answer and no panic, and 20,128 keys read back. 5,798 of the steady writes were shed |
+| 8,000 writes/s, two rolling restarts and three kills of the leader | None of 360,000 calls was refused. The only errors were connections reset at the kills, and there were six elections |
+| SIGTERM to the acceptor's thread id | The leader stopped |
+
 ## Not shown
 
-- The receiver thread under faults. The machine never reached its 80,000 writes/s.
-- That nothing is shed below capacity. Seed 81712 refused 4,371 calls as too many, but it also cut all power and slowed a disk.
-- Read checks that ride on narrow links.
+- Faults at a real 80,000 writes/s, and relaxed mode at 40,000.
+- That nothing is shed at 40,000 writes/s. Seed 81712 refused 4,371 calls as too many, but it also cut all power and slowed a disk.
+- Read checks that ride on narrow links, and invitations over TLS.
