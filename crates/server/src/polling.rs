@@ -66,6 +66,11 @@ impl Polling {
         self.work += work;
     }
 
+    /// Has the workers pause, since the node is limiting writes for lack of capacity.
+    pub fn note_shedding(&mut self, now: Instant) {
+        self.workers.note_shedding(now);
+    }
+
     pub fn tick(&mut self, now: Instant) {
         let period = now.saturating_duration_since(self.since);
         if period < PERIOD {

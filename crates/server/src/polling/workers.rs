@@ -127,6 +127,12 @@ impl Policy {
         self.is_on
     }
 
+    /// A node that sheds has a standing queue, so a quicker hand-off gains nothing, and it may need every core.
+    /// See journal/decisions/144-no-polling-while-shedding.md.
+    pub fn note_shedding(&mut self, now: Instant) {
+        self.paused_until = self.paused_until.max(now + PAUSE_MIN);
+    }
+
     /// Takes the driver's `work` in the period that has just ended, and tells the workers.
     pub fn tick(&mut self, work: u64, period: Duration, now: Instant) {
         let [yielded, polled] = [&YIELDED_NANOS, &POLLED_NANOS].map(|it| it.swap(0, Relaxed));
@@ -177,6 +183,20 @@ mod tests {
     #[test]
     fn on_a_crowded_machine_they_try_ever_more_seldom() {
         assert_eq!(polls(8, 4000, 0.3, 100), [0, 1, 2, 23, 24, 25, 66, 67, 68]);
+    }
+
+    #[test]
+    fn they_pause_while_the_node_sheds_and_resume_afterwards() {
+        let start = Instant::now();
+        let mut policy = Policy::new(8, start);
+        let polls = |period: &u32| {
+            let now = start + PERIOD * *period;
+            if (2..=40).contains(period) {
+                policy.note_shedding(now);
+            }
+            policy.should_poll(4000, 0.0, PERIOD, now)
+        };
+        assert_eq!((0..62).filter(polls).collect::<Vec<_>>(), [0, 1, 60, 61]);
     }
 
     #[tokio::test]
