@@ -139,6 +139,7 @@ the next number.
 | 141 | [A driver near its limit touches no socket](decisions/141-a-receiver-by-load.md) | From 80,000 writes/s on, other threads read and write the leader's peer connections. |
 | 142 | [What was left of flat batches, and the roofline](decisions/142-what-is-left-of-flat-batches.md) | One encoding for all followers lost, and three parts were not built. |
 | 143 | [Overload when CPU is the limit, and floods of reads](decisions/143-overload-when-cpu-is-the-limit.md) | Four faults had kept nodes from shedding. Reads are shed too. |
+| 144 | [Workers do not poll while their node sheds](decisions/144-no-polling-while-shedding.md) | The feared loss of capacity was not there, but polling slowed the admitted writes of an overload. |
 | 145 | [Read checks ride with other messages](decisions/145-read-checks-ride.md) | They wait up to 0.25 ms for another write to their peer. No rule changes. |
 | 146 | [A lifeline to the leader](decisions/146-a-lifeline-to-the-leader.md) | Most of the pause after a kill was the freeing of the leader's memory. |
 | 147 | [Old log from a follower](decisions/147-old-log-from-a-follower.md) | It was built, lost, and is kept as a patch. |
@@ -215,3 +216,5 @@ These record measurements and test runs in the order in which they were made, th
 | [Filled segments and the scheduler on six machines](runs/six-machines.md) | Filling cuts an fsync to a third, but the hosts were too busy to show either gain in a write. No write was refused through a rebuild and two power cuts. |
 | [The highest rates, and three times those](runs/the-highest-rates-and-overload.md) | Each change alone at 250,000 writes/s, and floods of writes and of reads. |
 | [Changed tests for users, large deletes and distant members](runs/changed-tests-for-users-and-deletes.md) | Whether each changed test is as strict as before. Several were not, and are tightened. |
+| [An attack on returns, backups and rescues](runs/attack-on-returns-and-rescues.md) | Long keys kept a node from returning, and a rescue had three bugs. Two are still partly open. |
+| [An attempt to break invitations, lifelines and recalled batches](runs/attack-on-invitations-lifelines-and-recalls.md) | No lost write or wrong answer. Invitations panicked, and a thread swallowed signals. Both are fixed. |

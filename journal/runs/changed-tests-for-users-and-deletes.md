@@ -1,6 +1,6 @@
 # Changed tests for users, large deletes and distant members
 
-This covers every existing test, check and outside case that changed after `91c1c157`, as found in the diff. The verdicts are model-labelled, by a model that wrote none of those changes.
+This covers every existing test, check and outside case that changed between `91c1c157` and `0cc10f52`, as found in the diff. The verdicts are model-labelled, by a model that wrote none of those changes.
 They rest on reading. The tightened tests were run, but no second model has read them.
 
 ## Milder, and tightened
@@ -22,7 +22,7 @@ requires one or the other of each node, but looks only three times in a run.
 
 | Test | Change | Verdict |
 |---|---|---|
-| The transfer model's check for leaks | After seed 4 or 9 had failed, it excuses a file in `aside` that holds a value which the model has destroyed on every node | The old check was wrong: a repair keeps such a file on purpose if it has lost the value's slot. The excuse is a little wider than that, since it does not look at the slot |
+| The transfer model's check for leaks | After seed 4 or 9 had failed, it excuses a file in `aside` that holds a value which the model has destroyed on every node | The old check was wrong: a repair keeps such a file on purpose if it has lost the value's slot. The excuse does not look at the slot, so [it lets a real leak pass](tests-that-were-wrong.md#files-that-the-transfer-model-took-for-leaks). It has yet to be narrowed |
 | `a_base_with_a_bad_block_that_nobody_has_met_…` | None, but [a return now skips rows](../decisions/154-a-return-skips-unwritten-rows.md), and it passes only because its block is not among them | **The system promises less.** The test is renamed. `a_bad_block_among_the_skipped_rows_is_left_to_the_scrub_and_then_replaced` shows what happens otherwise |
 | `it_pauses_when_other_threads_want_its_core` | Its assertions moved from eight cores to six | By design: with eight, the workers pause first. No test shows that the driver then follows |
 
@@ -35,6 +35,8 @@ No end-to-end test gets the refusal "Split it into smaller writes" any more. Two
 | The simulator compares an entry that begins a clear by its events, and checks leases on the visible keys | A new check requires that the visible keys change by exactly those events. Entries without a clear are compared by their bytes |
 | The simulator's calls decode each reply, and drop its reservation | The same response is checked. The server drops it too, and the checker had held a node's memory for ever |
 | A wrongful denial breaks `Rights`, and not `Linearizability` | The run fails either way |
+| `leader-cuts-only-copies-passing-eio` | The old case took a healed node's trimmed log for a loss. If the cluster has healed and trimmed, two nodes must now each show every sale alone. Otherwise the old check applies |
+| `every_lease_and_every_held_key_ends_whichever_block_is_lost` | Its body moved into two functions |
 | The transfer model deletes a rebuilt donor's leftovers | It does so only once that donor has caught up, as a server does, and as it did for the receiver. A damaged state that is kept still counts as a leak |
 | Five Rust tests and four outside cases are no longer expected to fail | Their steps are the same. The one that needs a small tmpfs is skipped without it, like its neighbours |
 | `a_delete_too_large_for_one_entry_hides_its_keys`, and the limit on a key | They follow the new limits, on both sides of each |
