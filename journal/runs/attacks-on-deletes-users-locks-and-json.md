@@ -15,8 +15,8 @@ Real processes, built at opt-level 1, on a machine whose load was two to fourtee
 
 | Tried | Outcome |
 |---|---|
-| `contended-large-deletes`, four times, once as a user | 2,381 writes, 1,929 pages, 221 comparisons of hashes and 960,000 events agreed with the replay |
-| `locks-under-faults` | 427 turns, and never two holders |
+| `contended-large-deletes`, five times, once as a user | 2,901 writes, 2,419 pages, 290 comparisons of hashes and 1.16 million events agreed with the replay |
+| `locks-under-faults` | 943 turns in two runs, and never two holders |
 | `record-leases-3-strict`, `record-past-kept` and three other cases, with every client as a user who is not root | All passed. No saved case does this |
 | 46 JSON requests, each as six kinds of client | None was allowed without its right. No log or metric had a password, a hash or a token |
 | A backup, and a recovery, just after a large delete | The same keys, counts and hashes on every node |

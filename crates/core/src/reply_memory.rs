@@ -3,6 +3,7 @@
 //! A reply's memory is reserved while its request can still be refused, and is given back when the
 //! reply has been sent or dropped, on whichever thread that happens.
 
+use std::fmt::Debug;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -50,7 +51,14 @@ impl ReplyMemory {
 /// One reply's share of the [`ReplyMemory`], given back when the last clone is dropped.
 #[derive(Clone, Debug, Default)]
 pub struct Reservation {
-    _share: Option<Arc<Share>>,
+    _share: Option<Arc<dyn Debug + Send + Sync>>,
+}
+
+impl Reservation {
+    /// One that stands for some other bound on memory, and drops `guard` when it ends.
+    pub fn holding(guard: impl Debug + Send + Sync + 'static) -> Self {
+        Self { _share: Some(Arc::new(guard)) }
+    }
 }
 
 #[derive(Debug)]

@@ -291,7 +291,7 @@ impl Driver {
                     self.core.handle(Input::Prefetched(write, rows));
                 }
             }
-            Event::Reader(ReaderEvent::Served(answers, _receipt)) => {
+            Event::Reader(ReaderEvent::Served(answers)) => {
                 for (origin, answer) in answers {
                     self.core.handle(Input::Served(origin, answer));
                 }

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use tidemark_core::watchdog::{LONG_WORK_TICKS, SHORT_WORK_TICKS, Watchdog};
 use tidemark_core::{
     Answer, Client, Core, Drafting, Encoding, Evaluation, Input, Origin, PART_BYTES_MAX, Read,
-    Reply, ReplyMemory,
+    Reply, ReplyMemory, Reservation,
 };
 use tidemark_kv::{Cost, Draft, Prefetched};
 use tidemark_store::Store;
@@ -29,7 +29,7 @@ const STALLED_WAIT_MAX: Duration = Duration::from_millis(500);
 const SHORT_RANGE_COST_MAX: Cost = Cost { rows: 8192, bytes: 512 << 10 };
 /// A read of a few keys may load the largest value, but not several of them.
 const KEYS_COST_MAX: Cost = Cost { rows: 8192, bytes: 2 << 20 };
-/// A thread that has made replies of this size makes no more until the driver has taken them, or for so long.
+/// A thread that has made a larger reply makes no more until that has been charged or refused, or for so long.
 const UNTAKEN_BYTES_MAX: usize = PART_BYTES_MAX;
 const UNTAKEN_WAIT_MAX: Duration = Duration::from_secs(1);
 
@@ -37,8 +37,8 @@ const UNTAKEN_WAIT_MAX: Duration = Duration::from_secs(1);
 pub(crate) enum ReaderEvent {
     /// Writes whose rows have been read, and the time when the first of them was submitted.
     Prefetched(Instant, Vec<(Evaluation, Prefetched)>),
-    /// Answers are ready to be sent. Their thread may wait until the sender is dropped.
-    Served(Vec<(Origin, Answer)>, Option<mpsc::Sender<()>>),
+    /// Answers are ready to be sent.
+    Served(Vec<(Origin, Answer)>),
     /// A costly write has been evaluated.
     Drafted(Drafting, Box<Draft>),
 }
@@ -223,19 +223,23 @@ impl Work for ReadServer {
         self.cost_max.rows == Cost::UNLIMITED.rows
     }
 
-    /// A reply is charged to its client only when the driver takes it.
+    /// A reply is charged to its client only when it reaches the thread of that connection.
     ///
     /// 400 clients ask for a value of 1 MiB. Many threads make those replies faster than one can refuse them, and
-    /// all would be in the mailbox at once.
-    fn deliver(&self, _since: Instant, answers: Vec<Self::Output>) {
-        let sizes = answers.iter().map(|(_, answer)| match answer {
-            Ok(Reply::Encoded(reply, _)) => reply.body_len(),
-            _ => 0,
-        });
-        let (receipt, taken) =
-            (sizes.sum::<usize>() > UNTAKEN_BYTES_MAX).then(mpsc::channel).unzip();
-        self.mailbox.post(ReaderEvent::Served(answers, receipt));
-        if let Some(taken) = taken {
+    /// all would be on their way at once.
+    fn deliver(&self, _since: Instant, mut answers: Vec<Self::Output>) {
+        let mut channel = None;
+        for answer in &mut answers {
+            if let (Origin::Client(_), Ok(Reply::Encoded(reply, reservation))) = answer
+                && reply.body_len() > UNTAKEN_BYTES_MAX
+            {
+                let (receipt, _) = channel.get_or_insert_with(mpsc::channel::<()>);
+                *reservation = Reservation::holding(receipt.clone());
+            }
+        }
+        self.mailbox.post(ReaderEvent::Served(answers));
+        if let Some((receipt, taken)) = channel {
+            drop(receipt);
             let _ = taken.recv_timeout(UNTAKEN_WAIT_MAX);
         }
     }
@@ -291,6 +295,6 @@ impl Work for Finisher {
     }
 
     fn deliver(&self, _since: Instant, answers: Vec<Self::Output>) {
-        self.mailbox.post(ReaderEvent::Served(answers, None));
+        self.mailbox.post(ReaderEvent::Served(answers));
     }
 }
