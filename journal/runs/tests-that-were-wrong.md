@@ -784,9 +784,9 @@ The test now waits for the process, as a shell or a service manager does. The mo
 Seeds 4 and 9 of `no_mix_of_faults_gets_a_wrong_state_installed_or_loses_a_current_value` failed because blob files were left at the end. `5b0a7610` made two edits, of which its message names the first.
 Somebody who did not write them checked them, with 224 seeds that printed each use of either. The verdicts are model-labelled.
 
-**A file in `aside/` is excused if it has a value that the model destroyed everywhere. The old test was wrong, but this is milder than it need be.** A repair keeps such a file by design if it has also lost that value's slot.
+**A file in `aside/` is excused if it has a value that the model destroyed everywhere. The old test was wrong, but the new one is not as strict.** A repair keeps such a file by design if it has also lost that value's slot.
 None of the 224 seeds used the excuse, so it hides no leak in them, and seed 4 did not repeat its history. But the excuse does not ask whether a slot was damaged: a repair that keeps the file of *every* lost value passed the 24 seeds.
-By reading, the old test would catch that. Our run of it was stopped at a time limit. **The excuse should be narrowed to nodes whose slots or files the model has damaged.**
+Without the excuse, eight seeds caught that leak. **The excuse should be narrowed to nodes whose slots or files the model has damaged.**
 
 **A rebuilt donor calls `delete_leftovers`. The old test was wrong, and the new one is as strict.** A server makes that call once it has caught up, and the model already did for receivers.
 Of 173 calls, 5 found a `damaged/` directory and deleted it, which confirms the author's inference. None found an `incoming/`, and none moved anything aside. A state that it did move aside would still fail the test.
