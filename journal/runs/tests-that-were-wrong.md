@@ -790,3 +790,13 @@ Without the excuse, eight seeds caught that leak. **The excuse should be narrowe
 
 **A rebuilt donor calls `delete_leftovers`. The old test was wrong, and the new one is as strict.** A server makes that call once it has caught up, and the model already did for receivers.
 Of 173 calls, 5 found a `damaged/` directory and deleted it, which confirms the author's inference. None found an `incoming/`, and none moved anything aside. A state that it did move aside would still fail the test.
+
+## A trim that was taken for a cut
+
+`leader-cuts-only-copies-passing-eio` [failed once](outside-check-0cb1d87.md): a salvage of A's log read none of 300 sales. The read error had passed, and A and C had committed them all.
+A had then taken a snapshot and trimmed its log, which is how a node repairs one. The case passed only if it stopped A before that. In a copy that waited 3 s longer, the round's first build trimmed too.
+
+Now, if the error was a passing one, the cluster has served and the log lacks sales, A and C must each show all 300 when it is recovered as a cluster of one. Faults, limits and every other path are unchanged.
+Somebody who did not write the change checked it, by reading only. The verdict is model-labelled: **the case was wrong, and the new one is as strict.**
+
+Its author ran it once as it is, and once with those 3 s, which reached the new path. Both passed. It has not been run against the mutant `CutOnlyCopies`.
