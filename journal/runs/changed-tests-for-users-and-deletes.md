@@ -22,7 +22,7 @@ requires one or the other of each node, but looks only three times in a run.
 
 | Test | Change | Verdict |
 |---|---|---|
-| The transfer model's check for leaks | After seed 4 or 9 had failed, it excuses a file in `aside` that holds a value which the model has destroyed on every node | The old check was wrong: a repair keeps such a file on purpose if it has lost the value's slot. The excuse does not look at the slot, so [it lets a real leak pass](tests-that-were-wrong.md#files-that-the-transfer-model-took-for-leaks). It has yet to be narrowed |
+| The transfer model's check for leaks | After seed 4 or 9 had failed, it excuses a file in `aside` that holds a value which the model has destroyed on every node | The old check was wrong: a repair keeps such a file on purpose if it has lost the value's slot. The excuse did not look at the slot, so [it let a real leak pass](tests-that-were-wrong.md#files-that-the-transfer-model-took-for-leaks). It now applies only to nodes whose slots or blob files the model has damaged. That leak was not planted again |
 | `a_base_with_a_bad_block_that_nobody_has_met_…` | None, but [a return now skips rows](../decisions/154-a-return-skips-unwritten-rows.md), and it passes only because its block is not among them | **The system promises less.** The test is renamed. `a_bad_block_among_the_skipped_rows_is_left_to_the_scrub_and_then_replaced` shows what happens otherwise |
 | `it_pauses_when_other_threads_want_its_core` | Its assertions moved from eight cores to six | By design: with eight, the workers pause first. No test shows that the driver then follows |
 

@@ -27,6 +27,8 @@ type Reached = Mutex<BTreeMap<&'static str, usize>>;
 struct Round<'a> {
     cluster: &'a Cluster,
     reached: &'a Reached,
+    /// Whether each node has had a slot or a whole blob file damaged, in any round so far.
+    may_lack_slots: &'a [AtomicBool; NODES],
     receiver: usize,
     /// The only donor whose disk goes bad, so that every value has a good copy somewhere.
     rotten: usize,
@@ -124,7 +126,10 @@ impl Round<'_> {
                 assert!(has_opened || donor == self.rotten && self.has_rotten_tables.load(SeqCst));
             }
             5 => drop(self.flip_one_of(&rotten.files("/db-", ".values"))),
-            6 => drop(self.flip_one_of(&rotten.files("/db-", ".slots"))),
+            6 => {
+                self.may_lack_slots[self.rotten].store(true, SeqCst);
+                self.flip_one_of(&rotten.files("/db-", ".slots"));
+            }
             7 => {
                 self.has_rotten_tables.store(true, SeqCst);
                 self.flip_one_of(&rotten.files("/db-", ".sst"));
@@ -284,6 +289,7 @@ impl Round<'_> {
                 has_rows |= !has_opened;
             }
         }
+        self.may_lack_slots[receiver].fetch_or(self.has_lost_a_file, SeqCst);
         self.finish();
     }
 
@@ -368,6 +374,7 @@ fn run_seed(seed: u64, reached: &Reached) {
     }
     (0..NODES).for_each(|node| cluster.settle(node).unwrap());
     let mut doomed_values = Vec::new();
+    let may_lack_slots = &[const { AtomicBool::new(false) }; NODES];
     for _ in 0..ROUNDS {
         if rng.u8(..4) == 0 {
             let doomed = self_checked(&mut rng, 1000);
@@ -380,6 +387,7 @@ fn run_seed(seed: u64, reached: &Reached) {
         let round = Round {
             cluster,
             reached,
+            may_lack_slots,
             receiver,
             rotten: (receiver + rng.usize(1..NODES)) % NODES,
             has_rotten_tables: false.into(),
@@ -391,7 +399,9 @@ fn run_seed(seed: u64, reached: &Reached) {
         };
         round.run();
     }
-    cluster.nodes.iter().for_each(|node| remove_kept_last_copies(node, &doomed_values));
+    for node in (0..NODES).filter(|node| may_lack_slots[*node].load(SeqCst)) {
+        remove_kept_last_copies(&cluster.nodes[node], &doomed_values);
+    }
     cluster.assert_nothing_leaks(0..NODES);
 }
 
