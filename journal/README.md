@@ -218,3 +218,5 @@ These record measurements and test runs in the order in which they were made, th
 | [Changed tests for users, large deletes and distant members](runs/changed-tests-for-users-and-deletes.md) | Whether each changed test is as strict as before. Several were not, and are tightened. |
 | [An attack on returns, backups and rescues](runs/attack-on-returns-and-rescues.md) | Long keys kept a node from returning, and a rescue had three bugs. Two are still partly open. |
 | [An attempt to break invitations, lifelines and recalled batches](runs/attack-on-invitations-lifelines-and-recalls.md) | No lost write or wrong answer. Invitations panicked, and a thread swallowed signals. Both are fixed. |
+| [Trying to break deletes, users, locks and JSON](runs/attacks-on-deletes-users-locks-and-json.md) | The bugs that were found, and what held. |
+| [The outside check at `0cb1d87`](runs/outside-check-0cb1d87.md) | No wrong answer, and no loss beyond `possible_loss`. It met two bugs, since fixed, one wrong case and two errors under load. It was not repeated on the later fixes. |

@@ -3,7 +3,7 @@
 Somebody who wrote none of the code ran every case once, with new seeds, and listed [what is newly promised](../../testing/outside/PROMISES.md#since-91c1c157).
 No recorded run lost an acknowledged write beyond a relaxed cluster's `possible_loss`, or gave a wrong answer. **The check met two bugs, which have since been fixed, and one case that was wrong.** The verdicts on causes are model-labelled.
 
-**This was not the round's last commit.** More than ten fixes followed it, and the whole check has not been repeated on them.
+**This was not the last commit.** More than ten fixes followed it, and the whole check has not been repeated on them.
 
     OLD_BINARY=build-of-e089171 testing/outside/run --binary build --known-issues --jobs 8
 
@@ -42,7 +42,7 @@ Each of these ran once, on `9a0c274a` with the fix of `cfcc4a34`, at load averag
 | `record-full-rate`, seed 952118 | Passed. Of 39,989 writes/s, 16,208 were acknowledged |
 | `bulk-deletes-pass-memory-limit-full-caches` | Passed in 147 s, with a peak of 183 MiB |
 
-Neither fix concerns the last two, which had a less busy machine. Their errors above stand. Beside the last, the round's first build took 109 s and 231 MiB for the same case.
+Neither fix concerns the last two, which had a less busy machine. Their errors above stand. Beside the last, `91c1c157` took 109 s and 231 MiB for the same case.
 **So that workload may have become slower.** One pair on a busy machine, of which the newer was an incremental build, cannot tell.
 
 ## Not checked

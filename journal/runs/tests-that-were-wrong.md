@@ -786,7 +786,7 @@ Somebody who did not write them checked them, with 224 seeds that printed each u
 
 **A file in `aside/` is excused if it has a value that the model destroyed everywhere. The old test was wrong, but the new one is not as strict.** A repair keeps such a file by design if it has also lost that value's slot.
 None of the 224 seeds used the excuse, so it hides no leak in them, and seed 4 did not repeat its history. But the excuse does not ask whether a slot was damaged: a repair that keeps the file of *every* lost value passed the 24 seeds.
-Without the excuse, eight seeds caught that leak. **The excuse should be narrowed to nodes whose slots or files the model has damaged.**
+Without the excuse, eight seeds caught that leak. **The excuse has since been narrowed to nodes whose slots or files the model has damaged.**
 
 **A rebuilt donor calls `delete_leftovers`. The old test was wrong, and the new one is as strict.** A server makes that call once it has caught up, and the model already did for receivers.
 Of 173 calls, 5 found a `damaged/` directory and deleted it, which confirms the author's inference. None found an `incoming/`, and none moved anything aside. A state that it did move aside would still fail the test.
