@@ -16,7 +16,7 @@ lint:
 QUICK := $(addprefix -p tidemark-,kv replica core sim model mutant formats task scheduler dial \
 	disk log log-member log-raft-rs log-openraft)
 
-# Lints and tests those crates, with every mutant, in about a minute. It does not replace `make test`.
+# Lints and tests those crates, with every mutant. It does not replace `make test`.
 check:
 	scripts/setup test
 	scripts/check-cycles
