@@ -220,4 +220,5 @@ These record measurements and test runs in the order in which they were made, th
 | [An attack on returns, backups and rescues](runs/attack-on-returns-and-rescues.md) | Long keys kept a node from returning, and a rescue had three bugs. Two are still partly open. |
 | [An attempt to break invitations, lifelines and recalled batches](runs/attack-on-invitations-lifelines-and-recalls.md) | No lost write or wrong answer. Invitations panicked, and a thread swallowed signals. Both are fixed. |
 | [Trying to break deletes, users, locks and JSON](runs/attacks-on-deletes-users-locks-and-json.md) | The bugs that were found, and what held. |
-| [The outside check at `0cb1d87`](runs/outside-check-0cb1d87.md) | No wrong answer, and no loss beyond `possible_loss`. It met two bugs, since fixed, one wrong case and two errors under load. It was not repeated on the later fixes. |
+| [The outside check at `0cb1d87`](runs/outside-check-0cb1d87.md) | No wrong answer, and no loss beyond `possible_loss`. It met two bugs, since fixed, one wrong case and two errors under load. |
+| [The outside check at `9d264df`](runs/outside-check-9d264df.md) | After those fixes: no wrong answer, no loss beyond `possible_loss`, and no new bug. One case's set-up did not work. |

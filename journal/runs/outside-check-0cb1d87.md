@@ -3,7 +3,7 @@
 Somebody who wrote none of the code ran every case once, with new seeds, and listed [what is newly promised](../../testing/outside/PROMISES.md#since-91c1c157).
 No recorded run lost an acknowledged write beyond a relaxed cluster's `possible_loss`, or gave a wrong answer. **The check met two bugs, which have since been fixed, and one case that was wrong.** The verdicts on causes are model-labelled.
 
-**This was not the last commit.** More than ten fixes followed it, and the whole check has not been repeated on them.
+**This was not the last commit.** More than ten fixes followed it, and the whole check was [repeated on them](outside-check-9d264df.md).
 
     OLD_BINARY=build-of-e089171 testing/outside/run --binary build --known-issues --jobs 8
 
