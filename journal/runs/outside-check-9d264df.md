@@ -31,5 +31,5 @@ The unchanged case then ran twice by itself, with seeds 54423 and 70950. Both se
 
 ## Not checked
 
-The list of promises was not extended, and [what no case judged at `0cb1d87d`](outside-check-0cb1d87.md#not-checked) is still not judged.
+The list of promises was not extended. Newer cases close some of [the gaps at `0cb1d87d`](outside-check-0cb1d87.md#not-checked). None checks that reads are shed apart from writes, election calls other than `Campaign`, the audit log, users through a rescue, or a removed member's GOAWAY.
 `bulk-deletes-pass-memory-limit-full-caches` took 91 s with no older build beside it, so whether it has become slower remains open.
