@@ -24,8 +24,12 @@ fn tables_grow_once_they_could_not_all_stay_open_and_only_their_ends_are_warmed(
     let (dir, config) =
         (tempfile::tempdir().unwrap(), StoreConfig { open_files_max: 4, ..StoreConfig::small() });
     let store = filled(dir.path(), &config);
-    store.manage_space().unwrap();
     let database = store.view().database().clone();
+    // No compaction may be under way when the size changes. It would go on writing small tables, and
+    // `compact_all` passes over those that are written after it was called.
+    database.rocks.compact_all();
+    assert!(database.table_names().unwrap().len() > config.open_tables_max());
+    store.manage_space().unwrap();
     database.rocks.compact_all();
     assert_eq!(database.table_names().unwrap().len(), 1);
 
