@@ -10,4 +10,14 @@
 
 **Cost** Such a lease lasts as long as the cluster has had leases, or in effect for ever. [The runbook](../../docs/runbook.md#a-damaged-disk-is-all-that-is-left) says how to find and revoke it.
 
-**Still open** If a client has reused a lease's id, a gap can bring back the row or the deadline of the earlier lease, with a shorter TTL. This is from reading, and has no test.
+## Again, with a reused id
+
+**How it showed** By reading, and then in a test. A lease of a minute was revoked, and one of a week was granted with its id. With a block of the newer table lost, that lease had 59 s left.
+
+**Cause** A gap also uncovers older rows. The repair trusted any row of a lease, and any deadline, that it could read. An older row could have a shorter TTL, or say that the lease was closed.
+
+**Fix** Only a row that is known to be the latest limits a lease's life. That is one outside every gap, or one that an undamaged log has given back. A lease with any other row is granted again like one without a row. Deadlines give a bound only if their table has no gap.
+
+The other rows of leases do no harm when they are older. An older clock is behind, and every lease counts as renewed at its time. An older attachment is checked against its key. An older key is in a missing span.
+
+**Test** `a_lease_whose_id_was_used_before_gets_its_whole_ttl_whichever_block_is_lost`

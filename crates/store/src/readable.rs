@@ -21,6 +21,7 @@ use rust_rocksdb::DB;
 use tempfile::TempDir;
 use tidemark_disk::RealDisk;
 use tidemark_kv::auth::locked_row;
+use tidemark_kv::lease::Age;
 use tidemark_kv::{Content, Membership, Meta, Progress, Table, ValueId, Write, lease, writes_of};
 use tidemark_log::{Index, Position, Reader};
 
@@ -331,6 +332,12 @@ impl ReadableState {
             && self.gaps.iter().any(|(first, last)| **first < *end && *start <= **last)
     }
 
+    fn age_of(&self, key: &[u8]) -> Age {
+        let Source::Salvaged(records) = &self.records else { return Age::Latest };
+        let is_from_log = !records.may_know_older && records.known.contains_key(key);
+        if is_in_a_gap(key, &self.gaps) && !is_from_log { Age::Unknown } else { Age::Latest }
+    }
+
     fn all_gaps(&self) -> BTreeSet<Gap> {
         self.gaps.iter().chain(&self.earlier_gaps).cloned().collect()
     }
@@ -387,7 +394,8 @@ impl ReadableState {
                 batch.record(&key, &bytes);
             }
             if let Some((table, _)) = layout::split_row_key(&key).filter(|_| self.may_lack_rows)
-                && let Some(row) = leases.note(table, records.row(&(key, bytes))?)
+                && let age = self.age_of(&key)
+                && let Some(row) = leases.note(table, records.row(&(key, bytes))?, age)
             {
                 set_row(&mut batch, row);
             }
@@ -401,7 +409,8 @@ impl ReadableState {
             set_row(&mut batch, (Table::Auth, key.into(), value));
             batch.record(layout::HAD_USERS_KEY, &[]);
         }
-        for row in leases.finish() {
+        let may_lack_deadlines = self.may_lack_rows_of(Table::Deadlines);
+        for row in leases.finish(if may_lack_deadlines { Age::Unknown } else { Age::Latest }) {
             set_row(&mut batch, row);
         }
         for id in self.blobs.orphans() {
@@ -596,6 +605,7 @@ fn fill_gaps_from(
         }
     }
     records.known = changes.into_iter().map(|(key, (_, row))| (key, row)).collect();
+    records.may_know_older = has_skipped;
     Ok(log.terms().base().index == Index(0) && !has_skipped)
 }
 

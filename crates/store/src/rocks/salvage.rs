@@ -42,6 +42,8 @@ pub(crate) struct SalvagedRecords {
     labels: BTreeSet<Vec<u8>>,
     /// The latest versions of some keys, from elsewhere. They take the place of those in the tables.
     pub known: BTreeMap<Box<[u8]>, Option<Box<[u8]>>>,
+    /// Whether their source may have lacked later ones.
+    pub may_know_older: bool,
 }
 
 impl SalvagedRecords {
@@ -55,7 +57,14 @@ impl SalvagedRecords {
         let label = |table: &ListedTable| open_table(path, table)?.label();
         let labels = tables.iter().filter_map(|it| label(it).transpose());
         let labels = labels.collect::<Result<_, _>>()?;
-        let salvaged = Self { path: path.to_owned(), tables, gaps, labels, known: BTreeMap::new() };
+        let salvaged = Self {
+            path: path.to_owned(),
+            tables,
+            gaps,
+            labels,
+            known: BTreeMap::new(),
+            may_know_older: false,
+        };
         for table in &salvaged.tables {
             let mut cursor = Cursor::new(&salvaged, table);
             while cursor.next_version()?.is_some() {}

@@ -7,7 +7,7 @@ use tidemark_etcd::pb::{
     LeaseGrantRequest, LeaseTimeToLiveRequest, LeaseTimeToLiveResponse, PutRequest,
 };
 use tidemark_kv::auth::Principal;
-use tidemark_kv::lease::{Due, FindDue};
+use tidemark_kv::lease::{Close, Due, FindDue, Revoke};
 use tidemark_kv::{Command, Keys, Request, Response, Span, Table, View, attachment_key, read};
 
 use super::{Serial, copy, files_named, flip, open};
@@ -15,6 +15,7 @@ use crate::{ReadableState, StoreView, replace_state};
 
 const LEASES: usize = 600;
 const TTL_SECONDS: i64 = 7200;
+const WEEK: i64 = 7 * 24 * 3600;
 
 fn keys_in(view: &StoreView, table: Table) -> BTreeSet<Vec<u8>> {
     let mut keys = BTreeSet::new();
@@ -47,15 +48,19 @@ fn assert_all_will_end(view: &StoreView) {
     assert_eq!(next_in / 1000, TTL_SECONDS.cast_unsigned(), "a lease ends early or late");
 }
 
+fn grant_with_key(model: &mut Serial, lease: i64, ttl: i64) {
+    model.run(&Request::Command(Command::Grant(LeaseGrantRequest { id: lease, ttl }))).unwrap();
+    let key = format!("slot/{lease:05}").into();
+    model.run(&Request::Put(PutRequest { key, lease, ..PutRequest::default() })).unwrap();
+}
+
 /// Gives each lease one key, and shows `check` the state and what is rescued of it with each block damaged in turn.
 fn check_each_rescue(ttls: &[i64], check: impl Fn(&StoreView)) {
     let (state, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
     let three_days = [8, 0x80, 0x80, 0x80, 0x80, 1].as_slice();
     model.write_row(Table::Settings, "lease-clock".into(), Some(three_days.into()));
     for (lease, &ttl) in (1..).zip(ttls) {
-        model.run(&Request::Command(Command::Grant(LeaseGrantRequest { id: lease, ttl }))).unwrap();
-        let key = format!("slot/{lease:05}").into();
-        model.run(&Request::Put(PutRequest { key, lease, ..PutRequest::default() })).unwrap();
+        grant_with_key(&mut model, lease, ttl);
     }
     let store = open(state.path());
     store.apply(&model.log).unwrap();
@@ -65,13 +70,14 @@ fn check_each_rescue(ttls: &[i64], check: impl Fn(&StoreView)) {
     rescue_each_block(state.path(), |_, view| check(view));
 }
 
-/// Damages each block of the only table of a stopped `state` in turn, and shows `check` its rescue.
+/// Damages each block of the newest table of a stopped `state` in turn, and shows `check` its rescue.
 pub(super) fn rescue_each_block(state: &Path, mut check: impl FnMut(&ReadableState, &StoreView)) {
-    let table_bytes = files_named(state, ".sst")[0].metadata().unwrap().len();
+    let newest_table = |dir: &Path| files_named(dir, ".sst").into_iter().max().unwrap();
+    let table_bytes = newest_table(state).metadata().unwrap().len();
     for offset in (0..table_bytes).step_by(2000) {
         let dir = tempfile::tempdir().unwrap();
         copy(state, dir.path());
-        let table = files_named(dir.path(), ".sst").remove(0);
+        let table = newest_table(dir.path());
         flip(&table, offset);
         let readable = ReadableState::read(table.parent().unwrap(), &[], &mut |_| {}).unwrap();
         replace_state(dir.path(), Some(&readable)).unwrap();
@@ -84,21 +90,50 @@ fn every_lease_and_every_held_key_ends_whichever_block_is_lost() {
     check_each_rescue(&[TTL_SECONDS; LEASES], assert_all_will_end);
 }
 
+fn assert_first_has_a_week(view: &StoreView) {
+    if !keys_in(view, Table::Keys).contains(&b"slot/00001"[..]) {
+        return;
+    }
+    let ask = Command::TimeToLive(LeaseTimeToLiveRequest { id: 1, keys: false });
+    let answer = read(view, &Request::Command(ask).by(Principal::operator()));
+    let Ok(Response::Command(reply)) = answer else { panic!("{answer:?}") };
+    let left = reply.decode_body::<LeaseTimeToLiveResponse>().unwrap().ttl;
+    assert!(left >= WEEK - 1, "a lease of a week has {left} s left");
+}
+
 /// Among few leases, its deadline is in the same block as its row.
 #[test]
 fn the_longest_lease_gets_its_whole_ttl_whichever_block_is_lost() {
-    const WEEK: i64 = 7 * 24 * 3600;
     for others in [10, 30, 120, LEASES] {
-        check_each_rescue(&[vec![WEEK], vec![60; others]].concat(), |view| {
-            if !keys_in(view, Table::Keys).contains(&b"slot/00001"[..]) {
-                return;
-            }
-            let ask = Command::TimeToLive(LeaseTimeToLiveRequest { id: 1, keys: false });
-            let answer = read(view, &Request::Command(ask).by(Principal::operator()));
-            let Ok(Response::Command(reply)) = answer else { panic!("{answer:?}") };
-            let left = reply.decode_body::<LeaseTimeToLiveResponse>().unwrap().ttl;
-            assert!(left >= WEEK - 1, "a lease of a week has {left} s left");
-        });
+        check_each_rescue(&[vec![WEEK], vec![60; others]].concat(), assert_first_has_a_week);
+    }
+}
+
+/// The older table has the row and the deadline of an earlier lease of that id, which may have been closed.
+#[test]
+fn a_lease_whose_id_was_used_before_gets_its_whole_ttl_whichever_block_is_lost() {
+    for (others, was_closed) in [(30, false), (600, false), (600, true)] {
+        let (state, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+        let store = open(state.path());
+        grant_with_key(&mut model, 1, 60);
+        if was_closed {
+            model.run(&Request::Command(Command::Close(Close { id: 1, if_due_at: None }))).unwrap();
+        }
+        store.apply(&model.log).unwrap();
+        store.snapshot_and_wait().unwrap();
+
+        let stored = model.log.len();
+        let revoke = Revoke { id: 1, is_closed: was_closed };
+        model.run(&Request::Command(Command::Revoke(revoke))).unwrap();
+        grant_with_key(&mut model, 1, WEEK);
+        for lease in 2..others {
+            grant_with_key(&mut model, lease, 60);
+        }
+        store.apply(&model.log[stored..]).unwrap();
+        store.snapshot_and_wait().unwrap();
+        drop(store);
+        assert_eq!(files_named(state.path(), ".sst").len(), 2);
+        rescue_each_block(state.path(), |_, view| assert_first_has_a_week(view));
     }
 }
 

@@ -20,5 +20,5 @@ mod rows;
 pub use self::calls::{RENEWALS_MAX, Renew, Renewed};
 pub use self::clock::{AdvanceClock, GRACE_MILLIS};
 pub use self::ending::{Close, Closed, Deadline, Due, Expire, FindDue, Revoke, Revoked};
-pub use self::repair::Repair;
+pub use self::repair::{Age, Repair};
 pub(crate) use self::rows::check_open;

@@ -2,6 +2,9 @@
 //!
 //! Any row may then be gone, or be an older one. A lease without its deadline would never end, and nor would a
 //! key without its attachment or its lease. A deadline or an attachment too many does no harm.
+//!
+//! Only a row that is known to be the latest may limit a lease's life. A client revokes a lease of a minute, and
+//! grants one of a week with the same id. An older row or deadline would end that one after a minute.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,11 +20,21 @@ use crate::table::{Table, attachment_key};
 /// A row to set: its table, its key and its value.
 type NewRow = (Table, Bytes, Bytes);
 
+/// Whether a block that cannot be read may hold a later version of some rows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Age {
+    /// None does.
+    Latest,
+    /// One may.
+    Unknown,
+}
+
 /// Is shown every row that a rescue keeps, in any order, and says which to add.
 #[derive(Default)]
 pub struct Repair {
-    /// The leases that keys name, and those that have a row.
+    /// The leases that keys name, those whose rows may be older ones, and those that have their latest rows.
     named: BTreeSet<i64>,
+    doubted: BTreeSet<i64>,
     found: BTreeSet<i64>,
     /// The latest deadline of each lease.
     deadlines: BTreeMap<i64, u64>,
@@ -31,7 +44,12 @@ pub struct Repair {
 
 impl Repair {
     /// Returns the row that must exist because this one does.
-    pub fn note(&mut self, table: Table, Row { mut key, meta, value }: Row<'_>) -> Option<NewRow> {
+    pub fn note(
+        &mut self,
+        table: Table,
+        Row { mut key, meta, value }: Row<'_>,
+        age: Age,
+    ) -> Option<NewRow> {
         match table {
             Table::Keys if meta.lease != 0 => {
                 self.named.insert(meta.lease);
@@ -39,7 +57,10 @@ impl Repair {
             }
             Table::Leases => {
                 let (id, lease) = (key.try_get_i64().ok()?, Lease::decode(value?).ok()?);
-                self.found.insert(id);
+                match age {
+                    Age::Latest => self.found.insert(id),
+                    Age::Unknown => self.doubted.insert(id),
+                };
                 self.last_renewal = self.last_renewal.max(lease.renewed_at);
                 Some((Table::Deadlines, deadline_key(lease.due_at, id), Bytes::new()))
             }
@@ -57,12 +78,12 @@ impl Repair {
         }
     }
 
-    /// Returns the clock, and the leases whose rows are gone. They must be written after all other rows.
+    /// Returns the clock, and the leases whose rows are gone or in doubt. They must be written after all other rows.
     ///
     /// Such a lease's TTL is not known, and its holder may still count on it. So it gets the longest that it can have
-    /// had. A deadline bounds that, since it is one TTL after some time on a clock that began at 0.
-    pub fn finish(self) -> Vec<NewRow> {
-        if self.named.is_empty() && self.found.is_empty() {
+    /// had. Its own deadline bounds that, since it is one TTL after some time on a clock that began at 0.
+    pub fn finish(mut self, deadlines: Age) -> Vec<NewRow> {
+        if self.named.is_empty() && self.doubted.is_empty() && self.found.is_empty() {
             return Vec::new();
         }
         let mut clock = self.clock;
@@ -72,7 +93,12 @@ impl Repair {
         clock.swept = 0;
         let mut rows = vec![(Table::Settings, clock::KEY.into(), clock.encode_to_vec().into())];
 
-        for &id in self.named.difference(&self.found) {
+        match deadlines {
+            // A lease without a deadline had ended. Its older row may end it again.
+            Age::Latest => self.doubted.retain(|id| self.deadlines.contains_key(id)),
+            Age::Unknown => self.deadlines.clear(),
+        }
+        for &id in (&self.named | &self.doubted).difference(&self.found) {
             let millis_max = self.deadlines.get(&id).unwrap_or(&u64::MAX);
             let ttl = (millis_max / 1000).cast_signed().min(TTL_SECONDS_MAX);
             let mut lease = Lease { ttl, renewed_at: clock.now, ..Lease::default() };
