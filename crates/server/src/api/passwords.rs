@@ -1,14 +1,19 @@
-//! Hashes and checks passwords. Each takes about 50 ms of a core, so few run at once, and at the lowest priority.
+//! Hashes and checks passwords. Each takes about 50 ms of a core, at the lowest priority.
+//!
+//! Logins are checked one at a time, with a rest after each, so that no flood of them slows the writes. The least
+//! suspect goes first, so that a flood waits behind everybody else. See journal/decisions/177-a-queue-for-logins.md.
 
-use std::collections::HashSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashSet};
+use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use tidemark_core::Failure;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::timeout;
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use crate::blocking;
 
@@ -16,28 +21,49 @@ use crate::blocking;
 const BCRYPT_COST: u32 = 10;
 /// bcrypt ignores what comes after these.
 const PASSWORD_BYTES_MAX: usize = 72;
-/// Logins may take one core in so many, and at least one.
-const CORES_PER_LOGIN: usize = 16;
-const TURN_WAIT_MAX: Duration = Duration::from_secs(10);
-/// A turn rests for this long after a wrong password, so that a flood of those takes a quarter of a core.
-const PENALTY: Duration = Duration::from_millis(150);
+const WAIT_MAX: Duration = Duration::from_secs(10);
+/// The least time from one login to the next.
+const LOGIN_GAP: Duration = Duration::from_millis(1);
+/// The rest after a wrong password grows by this much with each. So a typing error holds nobody up.
+const REST_STEP: Duration = Duration::from_millis(50);
+/// A flood of wrong passwords then takes a twentieth of a core.
+const REST_MAX: Duration = Duration::from_secs(1);
+/// Wrong passwords are forgotten once none has followed a rest for this long.
+const CALM: Duration = Duration::from_secs(2);
+/// How many right passwords are remembered, and how many wrong ones are counted.
 const REMEMBERED_MAX: usize = 4096;
 const LOWEST_PRIORITY: i32 = 19;
 
+/// A password that a client has shown.
+#[derive(Clone)]
+pub(super) struct Attempt {
+    pub password: String,
+    /// That of the user's password. If it is empty, the answer takes as long, and is no.
+    pub hash: String,
+    pub from: Option<IpAddr>,
+    /// How many logins its connection has tried before.
+    pub earlier: u64,
+}
+
+struct Login {
+    attempt: Attempt,
+    verdict: oneshot::Sender<Result<bool, Failure>>,
+    /// It is refused unless its turn has come by then.
+    deadline: Instant,
+}
+
 pub(super) struct Passwords {
-    logins: Arc<Semaphore>,
+    /// Each connection has one login under way at most.
+    logins: mpsc::UnboundedSender<Login>,
     /// New passwords have a turn of their own, so that no flood of logins keeps one from being changed.
     changes: Arc<Semaphore>,
-    /// A digest of each password that was right, with its hash. So a thousand clients of one service, which all
-    /// log in when it starts, cost one run of bcrypt.
-    remembered: Mutex<HashSet<[u8; 32]>>,
 }
 
 impl Passwords {
-    pub fn new() -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let logins = Semaphore::new((cores / CORES_PER_LOGIN).max(1)).into();
-        Self { logins, changes: Semaphore::new(1).into(), remembered: Mutex::default() }
+    pub fn start(runtime: &Handle) -> Self {
+        let (logins, arrivals) = mpsc::unbounded_channel();
+        runtime.spawn(serve(arrivals));
+        Self { logins, changes: Semaphore::new(1).into() }
     }
 
     pub async fn hash(&self, password: String) -> Result<String, Failure> {
@@ -46,71 +72,132 @@ impl Passwords {
                 "a password may have at most {PASSWORD_BYTES_MAX} bytes"
             )));
         }
-        let hash = run(turn(&self.changes).await?, || bcrypt::hash(password, BCRYPT_COST)).await?;
+        let turn = timeout(WAIT_MAX, Arc::clone(&self.changes).acquire_owned()).await;
+        let turn = turn.map_err(|_| Failure::Overloaded)?;
+        // The turn lasts until the work has ended, even if nobody waits for it any more.
+        let (hash, _) = run(|| (bcrypt::hash(password, BCRYPT_COST), turn)).await?;
         hash.map_err(|why| Failure::Unavailable(format!("cannot hash the password: {why}")))
     }
 
-    /// Whether `password` has this hash. If the hash is empty, the answer takes as long, and is no.
+    /// Whether the password has that hash.
     ///
     /// Even a remembered password waits for its turn. Otherwise a quick answer would tell a right guess from
     /// the wrong ones that wait, and guesses could be made at any rate.
-    pub async fn verify(&self, password: String, hash: String) -> Result<bool, Failure> {
-        let turn = turn(&self.logins).await?;
-        let digest: [u8; 32] = Sha256::new()
-            .chain_update(Sha256::digest(&hash))
-            .chain_update(&password)
-            .finalize()
-            .into();
-        if self.remembered.lock().contains(&digest) {
+    pub async fn verify(&self, attempt: Attempt) -> Result<bool, Failure> {
+        let (verdict, given) = oneshot::channel();
+        let _ = self.logins.send(Login { attempt, verdict, deadline: Instant::now() + WAIT_MAX });
+        given.await.unwrap_or(Err(Failure::Overloaded))
+    }
+}
+
+async fn serve(mut arrivals: mpsc::UnboundedReceiver<Login>) {
+    let (mut waiting, mut wrong, mut right) = (Vec::new(), Wrong::default(), Right::default());
+    let (mut turns, mut rested) = (interval(LOGIN_GAP), Instant::now());
+    turns.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    while !waiting.is_empty() || arrivals.recv_many(&mut waiting, 1).await > 0 {
+        turns.tick().await;
+        let now = Instant::now();
+        if now > rested + CALM || wrong.count as usize >= REMEMBERED_MAX {
+            wrong = Wrong::default();
+        }
+        waiting.extend(std::iter::from_fn(|| arrivals.try_recv().ok()));
+        waiting.retain(|login| now < login.deadline);
+        let Some(next) = wrong.least_suspect(waiting.iter().map(|it| &it.attempt)) else {
+            continue;
+        };
+        let Login { attempt, verdict, .. } = waiting.remove(next);
+        let outcome = right.check(attempt.clone()).await;
+        let is_wrong = outcome == Ok(false);
+        let _ = verdict.send(outcome);
+        if is_wrong {
+            sleep(wrong.add(attempt)).await;
+            rested = Instant::now();
+        }
+    }
+}
+
+/// The recent wrong passwords.
+#[derive(Default)]
+struct Wrong {
+    count: u32,
+    by_address: BTreeMap<Option<IpAddr>, u32>,
+    /// All names that are not users count as one, so that making names up gains nothing.
+    by_hash: BTreeMap<String, u32>,
+}
+
+impl Wrong {
+    /// Counts one, and returns how long to rest after it.
+    fn add(&mut self, attempt: Attempt) -> Duration {
+        *self.by_address.entry(attempt.from).or_default() += 1;
+        *self.by_hash.entry(attempt.hash).or_default() += 1;
+        self.count += 1;
+        (REST_STEP * self.count).min(REST_MAX)
+    }
+
+    /// Which of these goes next, given in the order of their arrival. Among equals it is the newest, because
+    /// the first attempts of a flood's connections look like anybody's.
+    fn least_suspect<'a>(&self, waiting: impl Iterator<Item = &'a Attempt>) -> Option<usize> {
+        let suspicion = |&(at, it): &(usize, &Attempt)| {
+            (self.by_address.get(&it.from), self.by_hash.get(&it.hash), it.earlier, Reverse(at))
+        };
+        waiting.enumerate().min_by_key(suspicion).map(|(at, _)| at)
+    }
+}
+
+/// A digest of each password that was right, with its hash. So a thousand clients of one service, which all
+/// log in when it starts, cost one run of bcrypt.
+#[derive(Default)]
+struct Right(HashSet<[u8; 32]>);
+
+impl Right {
+    async fn check(&mut self, Attempt { password, hash, .. }: Attempt) -> Result<bool, Failure> {
+        let digest = Sha256::new().chain_update(Sha256::digest(&hash)).chain_update(&password);
+        let digest: [u8; 32] = digest.finalize().into();
+        if self.0.contains(&digest) {
             return Ok(true);
         }
         let verify = move || {
             let is_right = bcrypt::verify(&password, &hash)
                 .inspect_err(|_| drop(bcrypt::hash(&password, BCRYPT_COST)));
-            let is_right = is_right.unwrap_or(false) && password.len() <= PASSWORD_BYTES_MAX;
-            if !is_right {
-                std::thread::sleep(PENALTY);
-            }
-            is_right
+            is_right.unwrap_or(false) && password.len() <= PASSWORD_BYTES_MAX
         };
-        let is_right = run(turn, verify).await?;
-        let mut remembered = self.remembered.lock();
-        if remembered.len() >= REMEMBERED_MAX {
-            remembered.clear();
+        let is_right = run(verify).await?;
+        if self.0.len() >= REMEMBERED_MAX {
+            self.0.clear();
         }
-        remembered.extend(is_right.then_some(digest));
+        self.0.extend(is_right.then_some(digest));
         Ok(is_right)
     }
 }
 
-async fn turn(turns: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit, Failure> {
-    let turn = timeout(TURN_WAIT_MAX, Arc::clone(turns).acquire_owned()).await;
-    turn.ok().and_then(Result::ok).ok_or(Failure::Overloaded)
-}
-
-/// The turn lasts until the work has ended, even if nobody waits for it any more.
-async fn run<T: Send + 'static>(
-    turn: OwnedSemaphorePermit,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> Result<T, Failure> {
+async fn run<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Failure> {
     let done = blocking::run(move || {
         // On Linux this concerns only the calling thread, which ends with the work.
         let _ = rustix::process::setpriority_process(None, LOWEST_PRIORITY);
-        (work(), turn)
+        work()
     });
-    done.await.map(|(outcome, _)| outcome).map_err(|why| Failure::Unavailable(why.to_string()))
+    done.await.map_err(|why| Failure::Unavailable(why.to_string()))
 }
 
 #[cfg(test)]
 mod tests {
+    use futures_util::StreamExt;
+    use futures_util::stream::FuturesUnordered;
+
     use super::*;
+
+    fn attempt(password: &str, hash: &str, host: u8, earlier: u64) -> Attempt {
+        let from = Some([127, 0, 0, host].into());
+        Attempt { password: password.into(), hash: hash.into(), from, earlier }
+    }
 
     #[tokio::test]
     async fn only_the_very_password_is_right_even_once_it_is_remembered() {
-        let (passwords, longest) = (Passwords::new(), "p".repeat(PASSWORD_BYTES_MAX));
+        let (passwords, longest) =
+            (Passwords::start(&Handle::current()), "p".repeat(PASSWORD_BYTES_MAX));
         let hash = passwords.hash(longest.clone()).await.unwrap();
         let verify = async |password: &str, hash: &str| {
-            passwords.verify(password.into(), hash.into()).await.unwrap()
+            passwords.verify(attempt(password, hash, 1, 0)).await.unwrap()
         };
         assert!(verify(&longest, &hash).await && verify(&longest, &hash).await);
         assert!(
@@ -118,5 +205,34 @@ mod tests {
         );
         assert!(!verify("", "").await && !verify(&format!("{hash}{longest}"), "").await);
         assert!(passwords.hash(longest + "p").await.is_err());
+    }
+
+    #[test]
+    fn a_login_goes_before_a_flood_that_differs_in_its_address_its_user_or_its_connection() {
+        let mut wrong = Wrong::default();
+        let rests: Vec<_> = (0..100).map(|_| wrong.add(attempt("", "app", 1, 0))).collect();
+        assert_eq!([rests[0], rests[99]], [REST_STEP, REST_MAX]);
+        let flood = attempt("", "app", 1, 1);
+        for other in [attempt("", "app", 2, 9), attempt("", "root", 1, 9), attempt("", "app", 1, 0)]
+        {
+            assert_eq!(wrong.least_suspect([&flood, &other, &flood].into_iter()), Some(1));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_login_amid_a_thousand_wrong_ones_waits_for_one_of_them() {
+        let (logins, arrivals) = mpsc::unbounded_channel();
+        let [app, root] = ["a", "r"].map(|it| bcrypt::hash(it, 4).unwrap());
+        let log_in = |number| {
+            let attempt = attempt("r", if number == 500 { &root } else { &app }, 1, 0);
+            let (verdict, given) = oneshot::channel();
+            let deadline = Instant::now() + Duration::from_hours(1);
+            assert!(logins.send(Login { attempt, verdict, deadline }).is_ok());
+            given
+        };
+        let verdicts: FuturesUnordered<_> = (0..=1000).map(log_in).collect();
+        tokio::spawn(serve(arrivals));
+        let first: Vec<_> = verdicts.map(|it| it.unwrap().unwrap()).take(2).collect().await;
+        assert!(first.contains(&true));
     }
 }

@@ -1,7 +1,7 @@
 //! Who has made a call. Nothing here reads the state: a token is checked where the request is evaluated.
 
 use std::fmt;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
@@ -27,13 +27,14 @@ struct Connection {
     number: u64,
     /// It is `None` if the node acts for itself.
     from: Option<SocketAddr>,
-    login: tokio::sync::Mutex<()>,
+    /// How many logins it has tried. The one that is under way holds the lock.
+    logins: tokio::sync::Mutex<u64>,
 }
 
 impl Requester {
     /// No other connection of this process has the same `number`.
     pub fn new(principal: Principal, number: u64, from: Option<SocketAddr>) -> Self {
-        let connection = Connection { number, from, login: tokio::sync::Mutex::default() };
+        let connection = Connection { number, from, logins: tokio::sync::Mutex::default() };
         Self(Arc::new((principal, Arc::new(connection))))
     }
 
@@ -50,9 +51,16 @@ impl Requester {
         self.0.1.number
     }
 
-    /// Waits until its connection has no other login under way.
-    pub async fn turn_to_log_in(&self) -> impl Sized {
-        self.0.1.login.lock().await
+    pub fn address(&self) -> Option<IpAddr> {
+        self.0.1.from.map(|it| it.ip())
+    }
+
+    /// Waits until its connection has no other login under way. Also returns how many it has had.
+    pub async fn turn_to_log_in(&self) -> (impl Sized, u64) {
+        let mut logins = self.0.1.logins.lock().await;
+        let earlier = *logins;
+        *logins += 1;
+        (logins, earlier)
     }
 }
 

@@ -73,7 +73,7 @@ impl Service {
         Self {
             budget,
             leases: LeaseCount::default(),
-            passwords: Passwords::new(),
+            passwords: Passwords::start(&aside),
             users_mark: UsersMark::start(&config.data_dir, Arc::clone(&backend), &aside),
             renewals: Renewals::start(Arc::clone(&backend), &aside),
             watches: WatchHub::start(

@@ -11,6 +11,7 @@ use tidemark_kv::{Command, Refusal, Request};
 
 use crate::api::audience::{Audience, by_majority};
 use crate::api::handler::Handler;
+use crate::api::passwords::Attempt;
 use crate::api::requester::{Requester, issue_token};
 use crate::api::service::Service;
 use crate::api::{audit, decode};
@@ -140,7 +141,7 @@ async fn log_in(
     pb::AuthenticateRequest { name, password }: pb::AuthenticateRequest,
     may_lack_majority: bool,
 ) -> Result<pb::AuthenticateResponse, Failure> {
-    let _turn = who.turn_to_log_in().await;
+    let (_turn, earlier) = who.turn_to_log_in().await;
     let (backend, node) = (&service.backend, who.as_principal(Principal::operator()));
     let read = backend.command::<Login>(&node, Command::GetLogin(GetLogin::new(&name)));
     let current =
@@ -149,7 +150,8 @@ async fn log_in(
         Some(outcome) => outcome?.0,
         None => Login::under(&backend.store.policy(), &name)?,
     };
-    let is_right = service.passwords.verify(password, hash.clone()).await?;
+    let attempt = Attempt { password, hash: hash.clone(), from: who.address(), earlier };
+    let is_right = service.passwords.verify(attempt).await?;
     let Some(token) = issue_token(&name, &hash, epoch).filter(|_| is_right) else {
         audit::note_failed_login(&who, Some(&name[..]).filter(|_| !hash.is_empty()));
         return Err(Refusal::LoginFailed.into());
