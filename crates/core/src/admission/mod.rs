@@ -14,9 +14,11 @@
 //! could queue any amount of work by cancelling each call as soon as it was admitted. A call that hangs on
 //! the disk keeps only its memory: the node may still be able to pass new calls on to the leader.
 
+mod open;
 mod overload;
 mod read_flood;
 mod schedule;
+mod surge;
 #[cfg(test)]
 mod tests;
 
@@ -29,8 +31,9 @@ use tidemark_kv::{Cancellation, Refusal};
 use tidemark_log::{Index, Term};
 use tidemark_mutant::mutant;
 
+use self::open::{Kind, Open, Stage, raised_allowance};
 pub use self::overload::Room;
-use self::overload::{Start, Success, WriteLimit};
+use self::overload::{Success, WriteLimit};
 use self::read_flood::ReadLimit;
 use self::schedule::Schedule;
 use crate::call::{Allowance, Answer, CALL_TICKS_MAX, CallHandle, Operation};
@@ -81,70 +84,6 @@ pub(crate) struct Attempt {
     pub operation: Operation,
     pub allowance: Allowance,
     pub cancellation: Cancellation,
-}
-
-struct Open<C> {
-    /// This is `None` once the client has been told that the node has given up.
-    client: Option<C>,
-    connection: u64,
-    operation: Operation,
-    allowance: Allowance,
-    cancellation: Cancellation,
-    arrived_at: Duration,
-    deadline: u64,
-    request_bytes: usize,
-    units: usize,
-    /// The share that the units of its first attempt count against.
-    kind: Kind,
-    attempts: u8,
-    stage: Stage,
-    /// The tick at which it entered that stage.
-    since: u64,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Stage {
-    /// It waits for this share of its connection, or for room among the writes that are under way.
-    Waiting(Kind),
-    /// The router has it.
-    Routed(Start),
-    /// A thread that hangs on the disk has it, and its client has been answered.
-    Hung,
-}
-
-impl<C> Open<C> {
-    /// Whether the present attempt counts towards overload. A costly one does not: it takes as long as
-    /// its scan, and has a share of its own. Nor does a call that is never refused.
-    fn is_ordinary_write(&self) -> bool {
-        self.kind == Kind::Write && self.attempts == 1 && self.may_be_refused()
-    }
-
-    /// Likewise for a flood of reads.
-    fn is_ordinary_read(&self) -> bool {
-        self.kind == Kind::Read && self.attempts == 1
-    }
-
-    /// The next tick at which time alone changes what [`Admission::tick`] does with this call. It is never
-    /// far off, because an entry in the schedule outlives its call.
-    fn next_look(&self, now: u64) -> u64 {
-        let (slow, overdue) = (self.since + 2, self.since + CALL_TICKS_MAX + 1);
-        let (cancelled, late) = (self.deadline.saturating_add(1), self.deadline.saturating_add(2));
-        let to_come = [slow, overdue, cancelled, late].into_iter().filter(|tick| *tick > now);
-        to_come.fold(now + CALL_TICKS_MAX, u64::min)
-    }
-
-    /// An operator can act, and leases are renewed, however busy the node is.
-    fn may_be_refused(&self) -> bool {
-        self.operation.is_kv() && !self.operation.is_urgent()
-    }
-}
-
-/// The three shares of a connection.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Kind {
-    Read,
-    Write,
-    Costly,
 }
 
 #[derive(Default)]
@@ -611,27 +550,5 @@ impl<C: Client> Admission<C> {
             (Stage::Routed(_), 1) => shares[call.kind as usize].used -= call.units,
             (Stage::Routed(_), _) => shares[Kind::Costly as usize].used -= 1,
         }
-    }
-}
-
-/// The allowance with which to try again after this failure, if any would help. Each of these
-/// failures means that nothing was written.
-fn raised_allowance<C>(call: &Open<C>, why: &Failure) -> Option<Allowance> {
-    let allowance = call.allowance;
-    match *why {
-        Failure::Refused(Refusal::TooCostly | Refusal::Contended) => {
-            Some(Allowance { costly: true, ..allowance })
-        }
-        // Only a draft has its reply encoded on another thread. The eighth is for keys that are put
-        // before the next attempt.
-        Failure::ReplyTooLarge(bytes) => Some(Allowance {
-            costly: allowance.costly || call.kind == Kind::Write,
-            reply_bytes: allowance.reply_bytes.max(bytes.saturating_add(bytes / 8)),
-        }),
-        Failure::OutcomeUnknown(_) => {
-            mutant!(RepeatUnknownOutcome => return Some(allowance));
-            None
-        }
-        _ => None,
     }
 }

@@ -11,9 +11,8 @@
 
 use std::time::Duration;
 
-use super::overload::{
-    GRACE, KEEPING_UP_SHARE, PEAK_MEMORY, PERIOD, PERIODS_BEHIND, Room, SURGE_FACTOR,
-};
+use super::overload::{GRACE, Room};
+use super::surge::{KEEPING_UP_SHARE, PERIOD, PeakRate, SURGE_FACTOR, Streak};
 
 /// A node does not shed before it has fallen behind by this many reads.
 const BACKLOG_MIN: usize = 4096;
@@ -40,15 +39,6 @@ struct Period {
     was_full: bool,
 }
 
-/// The latest periods, in each of which the node was behind.
-#[derive(Default)]
-struct Streak {
-    periods: u32,
-    seconds: f64,
-    arrived: usize,
-    served: usize,
-}
-
 #[derive(Clone, Copy)]
 struct Limit {
     units: usize,
@@ -65,8 +55,7 @@ pub(super) struct ReadLimit {
     quiet_since: Duration,
     period: Period,
     streak: Streak,
-    /// The most reads a second that this node has served, which is forgotten slowly.
-    peak_rate: f64,
+    peak_rate: PeakRate,
     grace_ends: Duration,
 }
 
@@ -142,20 +131,14 @@ impl ReadLimit {
     /// Returns whether the node goes on falling behind, under more reads than it has ever served lately.
     /// A lesser load is held up by something that may pass, and may queue for as long as there is memory.
     fn follow_backlog(&mut self, period: &Period, length: Duration) -> bool {
-        let remembered = self.peak_rate * (-length.div_duration_f64(PEAK_MEMORY)).exp();
-        self.peak_rate = remembered.max(period.served as f64 / length.as_secs_f64());
+        self.peak_rate.add(period.served as f64 / length.as_secs_f64(), length);
         if period.served as f64 >= KEEPING_UP_SHARE * period.arrived as f64 && !period.was_full {
             self.streak = Streak::default();
             return false;
         }
-        let streak = &mut self.streak;
-        streak.periods += 1;
-        streak.seconds += length.as_secs_f64();
-        streak.arrived += period.arrived;
-        streak.served += period.served;
-        let is_surge = streak.arrived >= streak.served + BACKLOG_MIN
-            && streak.arrived as f64 > SURGE_FACTOR * self.peak_rate * streak.seconds;
-        streak.periods >= PERIODS_BEHIND && (is_surge || period.was_full)
+        self.streak.add(length, period.arrived, period.served);
+        let is_surge = self.streak.is_surge(BACKLOG_MIN, SURGE_FACTOR, self.peak_rate);
+        self.streak.has_lasted() && (is_surge || period.was_full)
     }
 }
 

@@ -22,22 +22,15 @@ use std::time::Duration;
 use tidemark_log::{Index, Term};
 use tidemark_replica::ELECTION_TICKS;
 
-/// The limit is adjusted at the first tick after this long, if a write has been served meanwhile.
-pub(super) const PERIOD: Duration = Duration::from_millis(45);
-/// A node sheds once it has been behind in so many periods in a row. That outlasts a burst of 100 ms.
-pub(super) const PERIODS_BEHIND: u32 = 4;
-/// It is behind if it serves less than this share of what arrives.
-pub(super) const KEEPING_UP_SHARE: f64 = 0.95;
-/// Once writes queue for this long, it is behind unless it serves so many times what arrives.
+use super::surge::{KEEPING_UP_SHARE, PERIOD, PeakRate, SURGE_FACTOR, Streak};
+
+/// Once writes queue for this long, a node is behind unless it serves so many times what arrives.
 const LONG_QUEUE: Duration = Duration::from_millis(500);
 const CATCHING_UP_SHARE: f64 = 1.05;
 /// Such a queue must also have grown by this factor. On very slow disks, writes take as long without one.
 const GROWTH_FACTOR: f64 = 1.3;
-/// It waits for such a queue unless there is a *surge*: it is offered so many times the most that it has
-/// served lately, and has fallen behind by so many writes. A lesser load is held up by something that may pass.
-pub(super) const SURGE_FACTOR: f64 = 1.1;
+/// It waits for such a queue unless a [surge](super::surge) has put it behind by so many writes.
 const SURGE_WRITES_MIN: usize = 512;
-pub(super) const PEAK_MEMORY: Duration = Duration::from_mins(1);
 /// A node also sheds while none of its writes has been served for so long, although it has a leader.
 const STALL_TICKS: u64 = 8 * ELECTION_TICKS;
 
@@ -153,8 +146,8 @@ struct Recent {
     writes: f64,
     units: f64,
     entries: f64,
-    /// The most writes a second that those sums have shown, which is forgotten slowly.
-    peak_rate: f64,
+    /// The most writes a second that those sums have shown.
+    peak_rate: PeakRate,
     /// The latency of the last period's fastest write.
     round_trip: Duration,
 }
@@ -168,8 +161,7 @@ impl Recent {
         self.writes = kept * self.writes + period.served as f64;
         self.units = kept * self.units + period.served_units as f64;
         self.entries = kept * self.entries + period.entries as f64;
-        let remembered = self.peak_rate * (-length.div_duration_f64(PEAK_MEMORY)).exp();
-        self.peak_rate = remembered.max(self.writes / self.seconds);
+        self.peak_rate.add(self.writes / self.seconds, length);
     }
 }
 
@@ -190,15 +182,6 @@ impl Usual {
         self.samples.rotate_right(1);
         self.samples[0] = Some(latency);
     }
-}
-
-/// The latest periods, in each of which the node was behind. The sums also cover the period before those.
-#[derive(Default)]
-struct Streak {
-    periods: u32,
-    length: Duration,
-    arrived: usize,
-    served: usize,
 }
 
 /// How long writes take, from their arrival.
@@ -480,22 +463,16 @@ impl WriteLimit {
         let length = self.clock.saturating_sub(period.began);
         if period.served as f64 >= enough {
             // If the process stood still in this period, its writes are still in the sockets.
-            let arrived = period.arrived;
-            self.streak = Streak { periods: 0, length, arrived, served: arrived };
+            self.streak = Streak::after(length, period.arrived);
             return;
         }
-        let streak = &mut self.streak;
-        streak.periods += 1;
-        streak.length += length;
-        streak.arrived += period.arrived;
-        streak.served += period.served;
+        self.streak.add(length, period.arrived, period.served);
 
         let Some(waited_since) = self.waited_since else { return };
         let is_in_grace = self.clock < self.grace_ends.min(waited_since + GRACE_MAX);
         let factor = if is_in_grace { SURGE_FACTOR_IN_GRACE } else { SURGE_FACTOR };
-        let is_surge = streak.arrived >= streak.served + SURGE_WRITES_MIN
-            && streak.arrived as f64 > factor * self.recent.peak_rate * streak.length.as_secs_f64();
-        if streak.periods >= PERIODS_BEHIND
+        let is_surge = self.streak.is_surge(SURGE_WRITES_MIN, factor, self.recent.peak_rate);
+        if self.streak.has_lasted()
             && (is_surge || (has_grown && !is_in_grace))
             && !self.is_shedding()
         {
