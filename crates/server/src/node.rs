@@ -122,7 +122,7 @@ impl Node {
             applier: applier.clone(),
             barrier: barrier.clone(),
             links,
-            receiver: Receiver::new(driver_runtime.clone()),
+            receiver: Receiver::new(driver_runtime.clone(), config.receiver_rate),
             roster,
             readers,
             catch_up: catch_up.clone(),

@@ -40,6 +40,7 @@ mod members;
 mod observability;
 mod patroni;
 mod programs;
+mod receiver;
 mod recover;
 mod repair;
 mod rollback;

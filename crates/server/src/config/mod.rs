@@ -100,6 +100,8 @@ pub struct Config {
     pub slow_request_time: Duration,
     /// One write in this many has its steps logged.
     pub trace_writes: Option<std::num::NonZeroU64>,
+    /// The writes a second from which a leader has a receiver thread, if a test has chosen them.
+    pub receiver_rate: Option<std::num::NonZeroU32>,
 }
 
 /// One entry of `--initial-cluster`.
@@ -247,6 +249,7 @@ impl Config {
             log_level: given.log_level.unwrap_or(tracing::Level::INFO),
             slow_request_time: given.slow_request_time.unwrap_or(Duration::from_millis(100)),
             trace_writes: given.trace_writes,
+            receiver_rate: given.receiver_rate,
         };
         config.check()?;
         Ok(config)

@@ -159,6 +159,11 @@ pub struct Settings {
     /// Log every step of one write in N, to find where the time goes [default: none]
     #[arg(long, env = "TIDEMARK_TRACE_WRITES", value_name = "N")]
     pub trace_writes: Option<std::num::NonZeroU64>,
+    // Unset by default, because the thread costs a hand-off, and gains only near the driver's limit. Set it
+    // in tests, which cannot count on reaching that. See journal/decisions/141-a-receiver-by-load.md.
+    /// Have a leader read its peers on another thread from N writes a second on, however few its cores
+    #[arg(long, env = "TIDEMARK_RECEIVER_RATE", value_name = "N", hide = true)]
+    pub receiver_rate: Option<std::num::NonZeroU32>,
 }
 
 fn rate(text: &str) -> Result<ByteSize, String> {
@@ -187,7 +192,7 @@ impl Settings {
             config name data_dir runtime_dir listen_client listen_peer listen_http advertise_client
             initial_cluster join durability segment_size log_retain memory_limit election_timeout
             background_rate scrub_rate range_count cert_file key_file client_ca_file peer_cert_file
-            peer_key_file peer_ca_file log_format log_level trace_writes disk_reserve
+            peer_key_file peer_ca_file log_format log_level trace_writes receiver_rate disk_reserve
             buffer_memory insecure auto_compaction_retention history_retention slow_request_time
         ))
     }

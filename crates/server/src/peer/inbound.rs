@@ -347,7 +347,7 @@ mod tests {
                 Mailbox::new(drop),
                 &runtime,
             );
-            let ((sender, events), receiver) = (unbounded_channel(), Receiver::new(runtime));
+            let ((sender, events), receiver) = (unbounded_channel(), Receiver::new(runtime, None));
             let mailbox =
                 Mailbox::new(move |event| drop(sender.send((event, thread::current().id()))));
             let listener = Arc::new(PeerListener::new(&receiver, mailbox, catch_up));

@@ -4,6 +4,7 @@
 //! followers send takes up to a third of a leader's driver, which limits the cluster's rate. So near that limit
 //! the connections move to the *receiver* thread. See journal/decisions/141-a-receiver-by-load.md.
 
+use std::num::NonZeroU32;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, OnceLock};
@@ -16,7 +17,7 @@ use crate::moving::{Place, RecentPeak};
 use crate::runtime_thread::RuntimeThread;
 
 /// The receiver takes over at this many committed entries a second.
-const ENTRIES_PER_SECOND_MIN: f64 = 80_000.0;
+const ENTRIES_PER_SECOND_MIN: u32 = 80_000;
 /// With fewer cores, the threads of such a leader already fill them all.
 const CORES_MIN: usize = 6;
 
@@ -24,19 +25,21 @@ const CORES_MIN: usize = 6;
 pub(crate) struct Receiver {
     thread: Option<RuntimeThread>,
     threads: Arc<ReadingThreads>,
-    has_cores: bool,
+    /// The rate at which it takes over, if it ever does.
+    rate_min: Option<u32>,
     entries: RecentPeak,
     /// The time and the commit index at which the present period of measurement began, if this node leads.
     since: Option<(Instant, Index)>,
 }
 
 impl Receiver {
-    pub fn new(driver: Handle) -> Self {
+    pub fn new(driver: Handle, chosen_rate: Option<NonZeroU32>) -> Self {
+        let has_cores = std::thread::available_parallelism().is_ok_and(|it| it.get() >= CORES_MIN);
         let threads = ReadingThreads { driver, receiver: OnceLock::new(), is_in_use: false.into() };
         Self {
             thread: None,
             threads: Arc::new(threads),
-            has_cores: std::thread::available_parallelism().is_ok_and(|it| it.get() >= CORES_MIN),
+            rate_min: chosen_rate.map(u32::from).or(has_cores.then_some(ENTRIES_PER_SECOND_MIN)),
             entries: RecentPeak::default(),
             since: None,
         }
@@ -60,7 +63,7 @@ impl Receiver {
             self.entries = RecentPeak::default();
             self.since = None;
         }
-        self.set_wanted(self.has_cores && self.entries.per_second() >= ENTRIES_PER_SECOND_MIN);
+        self.set_wanted(self.rate_min.is_some_and(|it| self.entries.per_second() >= it.into()));
     }
 
     /// Whether the driver is so near its limit that the connections belong on the receiver.
@@ -125,8 +128,8 @@ mod tests {
 
     #[tokio::test]
     async fn only_a_busy_leader_has_a_receiver_and_it_gives_it_up_slowly() {
-        let mut receiver = Receiver::new(Handle::current());
-        receiver.has_cores = true;
+        let mut receiver =
+            Receiver::new(Handle::current(), NonZeroU32::new(ENTRIES_PER_SECOND_MIN));
         let (mut now, mut committed) = (Instant::now(), Index(0));
         let mut commit = |per_second: u64, is_leader, periods| {
             for _ in 0..periods {
