@@ -1,9 +1,10 @@
-//! Compiles the C++ that defines a rate limiter, a table property, a memtable and the ends of blocks, and that reads a
-//! table's deletions. RocksDB's C API can do none of those.
+//! Compiles the C++ that defines a rate limiter, a checksum, a table property, a memtable and the ends of blocks, and
+//! that reads a table's deletions. RocksDB's C API can do none of those.
 
 fn main() {
-    const SOURCES: [&str; 5] = [
+    const SOURCES: [&str; 6] = [
         "src/rocks/bookmark.cc",
+        "src/rocks/file_checksum.cc",
         "src/rocks/handover.cc",
         "src/rocks/label.cc",
         "src/rocks/long_keys.cc",

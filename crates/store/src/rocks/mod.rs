@@ -9,6 +9,7 @@ mod bookmark;
 mod counted;
 mod counts;
 mod events;
+mod file_checksum;
 mod files;
 mod handover;
 mod instance;

@@ -5,11 +5,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rust_rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, ChecksumType, DB, DBCompressionType, Env,
-    FileChecksumGenFactory, LogLevel, Options,
+    LogLevel, Options,
 };
 use tidemark_scheduler::Class;
 
-use super::{long_keys, write_hook};
+use super::{file_checksum, long_keys, write_hook};
 use crate::config::{COMPACTION_DEBT_BYTES, KIB, LEVEL_0_FILES, MEMTABLES_MAX, MIB, StoreConfig};
 use crate::error::{At, StoreError};
 
@@ -90,7 +90,7 @@ pub(crate) fn write_options(
     options.set_atomic_flush(true);
     // A flush at shutdown could make entries durable in the state that are not durable in the log.
     options.set_avoid_flush_during_shutdown(true);
-    options.set_file_checksum_gen_factory(&FileChecksumGenFactory::crc32c());
+    file_checksum::add_to(&mut options);
     // Each edit gets a new MANIFEST, which is synced before `CURRENT` names it. An append would share
     // a sector with durable records, and a power cut can leave that whole sector as noise.
     options.set_max_manifest_file_size(1);
