@@ -10,6 +10,7 @@ mod backup;
 mod dev;
 mod endpoints;
 mod hangup;
+mod import;
 mod init;
 mod inspect;
 mod machine;
@@ -59,6 +60,8 @@ enum Command {
     Backup(backup::Args),
     /// Make an empty directory the seed of a new cluster, from a backup
     Restore(Box<restore::Args>),
+    /// Copy the keys, leases, roles and users of a running etcd into an empty cluster
+    Import(Box<import::Args>),
     Bench(Box<bench::Args>),
     Floor(floor::Args),
     Sweep(sweep::Args),
@@ -94,6 +97,7 @@ fn main() {
         Command::Verify(args) => verify::run(&args),
         Command::Backup(args) => backup::run(&args),
         Command::Restore(args) => restore::run(*args),
+        Command::Import(args) => import::run(&args),
         Command::Bench(args) => bench::run(&args),
         Command::Floor(args) => floor::run(&args),
         Command::Sweep(args) => sweep::run(&args),

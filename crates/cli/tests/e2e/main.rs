@@ -29,6 +29,7 @@ mod gateway;
 mod history;
 mod hung_state;
 mod identity;
+mod import;
 mod init;
 mod large_deletes;
 mod last_copy;
