@@ -36,6 +36,7 @@ mod last_copy;
 mod last_write;
 mod leases;
 mod locks;
+mod manual;
 mod many_files;
 mod members;
 mod observability;
