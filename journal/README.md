@@ -4,7 +4,7 @@ The journal is the project's history, and `docs/` describes its present. An entr
 that it names. It is not rewritten later, so older entries use words and file names that have changed
 since. The [glossary](../docs/glossary.md#older-words) translates them.
 
-[bugs/](bugs/README.md) has a file for each bug: how it showed, its cause, its fix and its test.
+[bugs/](bugs/README.md) has a file for each bug: how it showed, its cause, its fix and its test. [Thresholds and rare cases in operation](operating-details.md) has the detail that the manual leaves out.
 
 ## Decisions
 
@@ -156,6 +156,8 @@ the next number.
 | 165 | [Locks, elections and `HashKV` add nothing to the state](decisions/165-locks-and-hashes-need-no-state.md) | Locks are transactions on etcd's layout of keys, and a hash reads the node's own state. |
 | 166 | [Metrics that a write does not pay for](decisions/166-metrics-that-a-write-does-not-pay-for.md) | A write makes no more atomic additions than before. |
 | 177 | [Logins take turns, and the least suspect goes first](decisions/177-a-queue-for-logins.md) | A flood of wrong passwords waits behind everybody else, and takes a twentieth of a core. |
+| 191 | [No compile flags](decisions/191-no-compile-flags.md) | RocksDB takes its checksums with our code, so an install from git is as fast as one from a path. |
+| 192 | [Moving from etcd](decisions/192-moving-from-etcd.md) | `tidemark import` is a client of both, and refuses to reuse revisions. |
 
 ## Run logs
 

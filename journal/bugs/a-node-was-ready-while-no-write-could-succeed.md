@@ -7,7 +7,7 @@ peers were dropped. A node that could not finish an election or a join said "no 
 
 **Cause.** Readiness asked only whether the node had a leader and a state that moved. Heartbeats need no fsync, and no answer.
 
-**Fix.** A node [is not ready](../../docs/operating.md#a-node-that-makes-no-progress) once its log, its exchange with the leader or its commit index has stood still for
+**Fix.** A node [is not ready](../operating-details.md#a-node-that-makes-no-progress) once its log, its exchange with the leader or its commit index has stood still for
 16 election timeouts while it should have moved. After as long in waits that should end by themselves, it stops reassuring the operator. This only reports, and decides nothing.
 
 **Tests.** The simulator's `no_node_is_ready_while_the_logs_of_a_majority_hang` and `a_follower_whose_own_messages_are_lost_is_not_ready` fail without the fix.

@@ -14,7 +14,7 @@ The difficulty is that overload, and a network that is slow for everyone, look t
 
 The leader pings the voters on both connections and reads its thread's CPU time. A lasting symptom starts a survey, in
 which the followers measure the same thing among themselves. `crates/replica/src/slow_leader.rs` decides, and
-`crates/core/src/pings/` measures. [Operating](../../docs/operating.md#a-slow-leader) has the thresholds.
+`crates/core/src/pings/` measures. [Operating](../operating-details.md#a-slow-leader) has the thresholds.
 
 The comparison is biased towards the leader: its shortest round trip is set against a follower's median, and the same
 follower must win several surveys in a row.

@@ -87,5 +87,5 @@ not explain that. The wait for [a fourth fsync](027-last-write.md) may.
 - It cost about 750 shipped lines, two kinds of message, and two control loops that worked against the one for
   [a slow leader](047-slow-leader.md). A relayed append was also the only message that one member sent in another's name.
 
-[Operating](../../docs/operating.md#the-leaders-link) now says what bandwidth a leader needs. Our wrong guess was that a limit of the
+[Operating](../../docs/operating.md#the-machine) now says what bandwidth a leader needs. Our wrong guess was that a limit of the
 machines on which we measured was a limit that the product had to overcome.

@@ -1,6 +1,6 @@
 # 55. A slow leader gives way only to a follower that has won trials
 
-This replaces the rules of [decision 47](047-slow-leader.md). [Operating](../../docs/operating.md#a-slow-leader) has the thresholds.
+This replaces the rules of [decision 47](047-slow-leader.md). [Operating](../operating-details.md#a-slow-leader) has the thresholds.
 
 ## The problem
 

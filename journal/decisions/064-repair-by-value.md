@@ -84,7 +84,7 @@ the simulator of the core must catch.
 ## A bad sector in the log
 
 The same sector in the log's tail still kept a node from starting, because the log failed its open on any read error. The reason was
-sound: an error may pass, and cutting the log cannot be undone. The log now [reads a bad block as noise](../../docs/log.md#a-bad-sector),
+sound: an error may pass, and cutting the log cannot be undone. The log now [reads a bad block as noise](../../crates/log/FORMAT.md#a-bad-sector),
 so the rules for a failed checksum apply unchanged. A test spoils each block of twelve stopped logs in turn, and requires the same
 verdict, intent and readable entries as with noise in that block.
 

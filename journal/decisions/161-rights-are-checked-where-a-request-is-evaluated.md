@@ -3,7 +3,7 @@
 ## The problem
 
 A reporting service's certificate could delete every key, and no log named it. etcd's users and roles were to be served so that nothing succeeds after its
-revocation was acknowledged, at no cost while they are off, and for at most a twentieth of the capacity while they are on. [The manual](../../docs/users.md) has the rules.
+revocation was acknowledged, at no cost while they are off, and for at most a twentieth of the capacity while they are on. [The manual](../../docs/operating.md#users-and-roles) has the rules.
 
 ## The options
 

@@ -341,7 +341,7 @@ no pressure before the next flush, the exact debt and full pressure after it, an
 
 ## Two tests that relied on one failed read failing the log's open
 
-The log now [reads again after an error](../../docs/log.md#a-bad-sector). Both tests are in `log/tests/promises`.
+The log now [reads again after an error](../../crates/log/FORMAT.md#a-bad-sector). Both tests are in `log/tests/promises`.
 
 | The test | It required | It requires now |
 |---|---|---|
