@@ -16,8 +16,8 @@
 
 **Cause** A gap also uncovers older rows. The repair trusted any row of a lease, and any deadline, that it could read. An older row could have a shorter TTL, or say that the lease was closed.
 
-**Fix** Only a row that is known to be the latest limits a lease's life. That is one outside every gap, or one that an undamaged log has given back. A lease with any other row is granted again like one without a row. Deadlines give a bound only if their table has no gap.
+**Fix** Only a row that is known to be the latest limits a lease's life. That is one outside every gap, or one that an undamaged log has given back. A lease with any other row is granted again like one without a row. Deadlines give a bound only if their table has no gap. They then also name the leases that have no keys, which a lost row used to end at once. If both tables have gaps, a lease with neither a readable row nor a readable key is gone.
 
 The other rows of leases do no harm when they are older. An older clock is behind, and every lease counts as renewed at its time. An older attachment is checked against its key. An older key is in a missing span.
 
-**Test** `a_lease_whose_id_was_used_before_gets_its_whole_ttl_whichever_block_is_lost`
+**Test** `a_lease_whose_id_was_used_before_gets_its_whole_ttl_whichever_block_is_lost`, `only_rows_that_are_known_to_be_the_latest_limit_a_lease`

@@ -83,6 +83,11 @@ impl Repair {
     /// Such a lease's TTL is not known, and its holder may still count on it. So it gets the longest that it can have
     /// had. Its own deadline bounds that, since it is one TTL after some time on a clock that began at 0.
     pub fn finish(mut self, deadlines: Age) -> Vec<NewRow> {
+        match deadlines {
+            // They then say which leases there are. Any other had ended, and its older row may end it again.
+            Age::Latest => self.doubted = self.deadlines.keys().copied().collect(),
+            Age::Unknown => self.deadlines.clear(),
+        }
         if self.named.is_empty() && self.doubted.is_empty() && self.found.is_empty() {
             return Vec::new();
         }
@@ -93,11 +98,6 @@ impl Repair {
         clock.swept = 0;
         let mut rows = vec![(Table::Settings, clock::KEY.into(), clock.encode_to_vec().into())];
 
-        match deadlines {
-            // A lease without a deadline had ended. Its older row may end it again.
-            Age::Latest => self.doubted.retain(|id| self.deadlines.contains_key(id)),
-            Age::Unknown => self.deadlines.clear(),
-        }
         for &id in (&self.named | &self.doubted).difference(&self.found) {
             let millis_max = self.deadlines.get(&id).unwrap_or(&u64::MAX);
             let ttl = (millis_max / 1000).cast_signed().min(TTL_SECONDS_MAX);
@@ -107,5 +107,42 @@ impl Repair {
             rows.push((Table::Deadlines, deadline_key(lease.due_at, id), Bytes::new()));
         }
         rows
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Meta;
+
+    /// The TTL that a lease without keys is granted again with, given its row of a minute and its deadline.
+    fn ttl_after(row: Option<Age>, deadline: Option<u64>, deadlines: Age) -> Option<i64> {
+        let mut repair = Repair::default();
+        let mut note = |table, key: Bytes, value: &[u8], age| {
+            repair.note(table, Row::new(table, &key, Meta::default(), value), age);
+        };
+        if let Some(age) = row {
+            note(
+                Table::Leases,
+                lease_key(1),
+                &Lease { ttl: 60, ..Lease::default() }.encode_to_vec(),
+                age,
+            );
+        }
+        if let Some(at) = deadline {
+            note(Table::Deadlines, deadline_key(at, 1), &[], deadlines);
+        }
+        let (.., value) = repair.finish(deadlines).into_iter().find(|it| it.0 == Table::Leases)?;
+        Some(Lease::decode(value).unwrap().ttl)
+    }
+
+    #[test]
+    fn only_rows_that_are_known_to_be_the_latest_limit_a_lease() {
+        use Age::{Latest, Unknown};
+        assert_eq!(ttl_after(Some(Latest), Some(900_000), Unknown), None);
+        assert_eq!(ttl_after(Some(Unknown), None, Latest), None);
+        assert_eq!(ttl_after(Some(Unknown), Some(900_000), Latest), Some(900));
+        assert_eq!(ttl_after(None, Some(900_000), Latest), Some(900));
+        assert_eq!(ttl_after(Some(Unknown), Some(900_000), Unknown), Some(TTL_SECONDS_MAX));
     }
 }
