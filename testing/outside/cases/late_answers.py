@@ -83,7 +83,7 @@ def relaxed_holder(rig, how, seconds=8):
     run.cut_power([a, b])
     c.stop(signal.SIGTERM if how == "log" else signal.SIGKILL)
     ends = {n: json.loads(subprocess.check_output([rig.binary, "inspect", n.dir, "--json"]))["last_index"] for n in (a, b, c)}
-    control(ends[c] > max(ends[a], ends[b]) + 1, f"the power cut took nothing: {ends}")
+    premise(ends[c] > max(ends[a], ends[b]) + 1, f"the power cut took nothing: {ends}")
     if rig.armed and how == "log":
         sh("rm", "-rf", c.dir / "log")
     c.start()

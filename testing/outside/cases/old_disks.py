@@ -138,7 +138,7 @@ def relaxed_moved_holder(rig):
     run.cut_power([a, b])
     c.stop(signal.SIGTERM)
     ends = {n: json.loads(subprocess.check_output([rig.binary, "inspect", n.dir, "--json"]))["last_index"] for n in (a, b, c)}
-    control(ends[c] > max(ends[a], ends[b]) + 1, f"the power cut took nothing: {ends}")
+    premise(ends[c] > max(ends[a], ends[b]) + 1, f"the power cut took nothing: {ends}")
     if rig.armed:
         sh("cp", "-a", c.dir / "log", c.dir / "new"); sh("rm", "-rf", c.dir / "log"); sh("mv", c.dir / "new", c.dir / "log")
     c.start()
