@@ -73,6 +73,13 @@ struct Rig {
     cluster: Cluster,
 }
 
+/// A node that outlived its disk would report its files as damaged.
+impl Drop for Rig {
+    fn drop(&mut self) {
+        self.cluster.nodes.iter_mut().for_each(Node::kill);
+    }
+}
+
 impl Rig {
     /// Returns `None` if nothing can be mounted here. The test is then listed as not run.
     async fn start(size: u16, mebibytes: u64) -> Option<Self> {
