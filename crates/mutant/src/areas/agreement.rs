@@ -25,6 +25,8 @@ macro_rules! agreement {
             LeadWithHungLog,
             /// A full node takes no entries although the others commit nothing without it.
             SitOutWhileNeeded,
+            /// A node that has dropped appends for lack of room does not ask for them again.
+            DropAppendsSilently,
             /// A voter whose log hangs counts towards the majority that has room.
             CountRoomOfHungLog,
             /// The acknowledgement of an unconfirmed voter completes a majority.

@@ -44,6 +44,14 @@ impl Outbox {
         }
     }
 
+    /// Makes the leader, if there is one, send again whatever this node has not acknowledged.
+    pub fn queue_rejection(&mut self, cx: &Context) {
+        if let Some(leader) = cx.raft.leader() {
+            let content = Content::Raft(cx.raft.rejection(leader), cx.identity.doubt);
+            self.hold(leader, content, SharedEntries::default());
+        }
+    }
+
     /// Takes what raft-rs wants to send, and sends all that may go now. Returns the last
     /// acknowledgement among that.
     pub fn poll(&mut self, cx: &mut Context) -> Option<Ack> {

@@ -322,6 +322,21 @@ impl Consensus {
         })
     }
 
+    /// The message which tells the leader that this log lacks the entry after its last. It acknowledges nothing.
+    pub fn rejection(&self, leader: DiskId) -> RaftMessage {
+        let next = self.next_index();
+        RaftMessage {
+            msg_type: MessageType::MsgAppendResponse,
+            from: self.raft.id,
+            to: leader.0,
+            term: self.raft.term,
+            index: next.0,
+            reject: true,
+            reject_hint: (next - 1).0,
+            ..Default::default()
+        }
+    }
+
     /// Notes how far this node's own log counts, without letting raft-rs count it towards a commit.
     pub fn acknowledge_own_log(&mut self, held: Acknowledgeable) {
         if let Some(held) = self.log().position(held.index()) {

@@ -228,8 +228,7 @@ impl Replica {
         let is_backlog = append.commit > append.index + append.entries.len() as u64;
         let bytes = || append.entries.iter().map(|it| it.data.len()).sum();
         self.cx.durability.unwritten_bytes() <= self.cx.config.backlog_bytes_max
-            && !self.is_sitting_out()
-            && (!is_backlog || self.fitness.takes_backlog(bytes))
+            && self.fitness.takes_append(&self.cx, is_backlog, bytes)
     }
 
     fn handle_append(&mut self, append: RaftMessage, previous: Sample) {

@@ -187,6 +187,9 @@ impl Replica {
             if self.is_leader() {
                 self.tick_leader();
             } else {
+                if self.fitness.asks_again(&self.cx) {
+                    self.outbox.queue_rejection(&self.cx);
+                }
                 self.term_checks.tick(&mut self.cx);
                 self.election.tick(&mut self.cx, &mut self.rng);
                 self.campaign_if_due();

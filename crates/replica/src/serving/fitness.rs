@@ -24,6 +24,8 @@ pub(crate) struct Fitness {
     state_frees_room: bool,
     /// How many more bytes of a backlog it may [take](Self::takes_backlog), if that is limited.
     backlog_ration: Option<u64>,
+    /// It has dropped an append for lack of room, and has yet to [ask again](Self::asks_again).
+    has_dropped_append: bool,
     /// The leader's commit index at the last tick.
     leaders_commit: Index,
     /// For how long the leader has had entries to commit, and has committed none.
@@ -79,10 +81,31 @@ impl Fitness {
         self.backlog_ration = bytes;
     }
 
+    /// Returns whether there is room for an append. `is_backlog` says that later entries have committed already.
+    pub fn takes_append(
+        &mut self,
+        cx: &Context,
+        is_backlog: bool,
+        bytes: impl FnOnce() -> usize,
+    ) -> bool {
+        let takes = !self.is_sitting_out(cx) && (!is_backlog || self.takes_backlog(bytes));
+        self.has_dropped_append |= !takes;
+        takes
+    }
+
+    /// Returns whether to tell the leader now that appends were dropped. Call it at each tick, which renews the ration.
+    ///
+    /// C takes one append of a window, and drops the rest. If it said nothing, the leader would wait
+    /// for two election timeouts before it sent more, and so again after each ration.
+    pub fn asks_again(&mut self, cx: &Context) -> bool {
+        mutant!(DropAppendsSilently => return false);
+        !self.is_sitting_out(cx) && std::mem::take(&mut self.has_dropped_append)
+    }
+
     /// Charges entries that have committed without this node to its ration. Returns whether it takes them.
     ///
     /// A backlog arrives faster than a disk is measured, and would use up the room that is kept for a vote.
-    pub fn takes_backlog(&mut self, bytes: impl FnOnce() -> usize) -> bool {
+    fn takes_backlog(&mut self, bytes: impl FnOnce() -> usize) -> bool {
         let Some(left) = self.backlog_ration else { return true };
         self.backlog_ration = Some(left.saturating_sub(bytes() as u64));
         left > 0

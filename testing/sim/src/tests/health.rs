@@ -4,7 +4,7 @@ use tidemark_core::{Failure, Operation};
 use tidemark_kv::Refusal;
 use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_mutant::Mutant;
-use tidemark_replica::{Change, Space, Waiting};
+use tidemark_replica::{Change, ELECTION_TICKS, Space, Waiting};
 
 use super::scenario::{A_WHILE, LONG, Scenario, breaks, heals};
 use crate::agenda::TICK;
@@ -103,6 +103,36 @@ fn puts_are_refused_only_while_no_majority_has_room() {
         world.calls.set_seems_full_until(None);
         world.write(third, 3)
     });
+}
+
+/// The backlog is several times the leader's window, and a window arrives within one tick.
+#[test]
+pub fn a_node_that_rations_its_backlog_is_not_left_waiting_for_the_rest() {
+    let scenario: Scenario = |world| {
+        let [leader, short, _] = world.leader_first();
+        fill(world, short)?;
+        world.until("it sits out", |it| it.node(short).is_sitting_out())?;
+        world.write(leader, 80)?;
+        world.latency.network.usual_max = TICK / 200;
+        world.latency.read.usual_max = TICK / 200;
+        world.latency.disk.usual_max = TICK / 200;
+        world.inject(Fault::Room { machine: short, space: Space::Low })?;
+        while world.last(short) < world.last(leader) {
+            let before = world.last(short);
+            world.run_for(ELECTION_TICKS * TICK)?;
+            require!(world.last(short) > before, Liveness, "it got nothing after {before}");
+        }
+        Ok(())
+    };
+    let mut plan = Plan {
+        segment_size: 128 << 10,
+        value_bytes_max: 100 << 10,
+        recent_bytes_max: 64 << 10,
+        ..Plan::plain(Strict, 3)
+    };
+    plan.limits.entry_bytes_max = 110 << 10;
+    heals(&plan, scenario);
+    breaks(Promise::Liveness, Mutant::DropAppendsSilently, &plan, scenario);
 }
 
 fn fill(world: &mut World, machine: usize) -> Checked {

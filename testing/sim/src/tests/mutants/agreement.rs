@@ -17,6 +17,7 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::IgnoreStall => health::a_leader_whose_state_hangs_hands_over_and_its_clients_are_served,
         Mutant::LeadWithHungLog => health::a_leader_whose_disk_hangs_gives_way_while_a_follower_needs_old_entries,
         Mutant::SitOutWhileNeeded => health::a_removal_commits_although_a_disk_that_it_needs_has_just_filled,
+        Mutant::DropAppendsSilently => health::a_node_that_rations_its_backlog_is_not_left_waiting_for_the_rest,
         Mutant::CountRoomOfHungLog => health::a_full_node_stands_in_for_one_whose_log_hangs,
         Mutant::CountUnconfirmedAck | Mutant::CountUnconfirmedAnswer => reboots::a_deposed_leader_regains_no_majority_from_a_disk_that_forgot_the_later_term,
         Mutant::CommitWithOldVotersAlone => reboots::a_removal_leaves_no_write_on_one_disk_alone,
