@@ -47,6 +47,10 @@ async fn all_keys(endpoint: &str) -> Vec<pb::KeyValue> {
     Client::new(endpoint).with_timeout(TIME_LIMIT).range(&all).await.unwrap().kvs
 }
 
+async fn delete_all_keys(endpoint: &str) {
+    run(etcdctl_command(endpoint, "del --from-key").arg(""), "").await.unwrap();
+}
+
 #[tokio::test]
 async fn keys_and_leases_arrive_at_revisions_that_etcd_never_used() {
     let (etcd, mut cluster) = (Etcd::start().await, Cluster::start(1, "").await);
@@ -74,6 +78,9 @@ async fn keys_and_leases_arrive_at_revisions_that_etcd_never_used() {
     assert_says(&past.unwrap_err(), "compacted");
     assert_says(&etcdctl(at, "lease timetolive 8").await.unwrap(), "granted with TTL(3600s)");
     assert_says(&etcd.import(at, "").await.unwrap_err(), "has keys already");
+    // The leases stay, as they would after a failed import.
+    delete_all_keys(at).await;
+    assert_says(&etcd.import(at, "").await.unwrap(), "Imported 303 keys and 2 leases.");
 }
 
 #[tokio::test]
@@ -81,7 +88,7 @@ async fn an_import_that_cannot_be_whole_fails_and_can_be_repeated() {
     let (etcd, cluster) = (Etcd::start().await, Cluster::start(1, "").await);
     let at = &cluster.endpoints();
     let import = async || {
-        run(etcdctl_command(at, "del --from-key").arg(""), "").await.unwrap();
+        delete_all_keys(at).await;
         etcd.import(at, "--reuse-revisions").await
     };
 
