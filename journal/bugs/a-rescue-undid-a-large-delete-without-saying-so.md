@@ -5,8 +5,14 @@ Only the new cluster's `possible_loss` showed that anything could be wrong.
 
 **Cause** A missing span was made only for a gap among the clients' keys. The row that hides keys lies elsewhere, and is all that says which they are.
 
-**Fix** `tidemark recover` warns of this whenever a gap may hold such a row (`may_undo_a_delete` in `store/src/readable.rs`).
+**Fix** A first fix only made `tidemark recover` warn. Now the row is taken from whatever still has it, and otherwise its loss needs consent.
 
-**Test** `a_rescue_says_so_whenever_it_brings_back_hidden_keys`
+- Each table repeats its own records of large deletes in a property (`store/src/rocks/label.rs`), which a rescue reads in place of a bad block. The log fills the gap as before.
+- If the table's copy is unreadable too, and the log does not go back to the first entry, the rescue names one more missing span. It has all keys, and says that only deleted ones can be wrong.
+  `KeySpan::all_of` makes the spans for `recover`, `backup`, `verify` and `restore`.
+- `restore` now needs `--missing-spans`, as `recover` does. `backup --local` needs no consent, since it gives nothing up and its node may not last. It names the spans and that flag, and says when the users were dropped.
+- If the record of the progress is lost, the rows of all tables now bound it. The row of a delete from beyond that bound could have hidden a new cluster's first writes.
 
-**Still open** The keys still come back, unless the log has the delete or a step of its sweep. `backup --local` does not warn.
+We did not give each table a list of all open deletes, which would survive the loss of a whole older table. A table that is written during a flush or a transfer could then list those of a state that never became durable.
+
+**Tests** `no_bad_block_brings_back_hidden_keys_or_leaves_a_clear_that_hides_later_writes`, `hidden_keys_that_are_back_with_a_lost_table_are_named_by_the_rescue_and_by_its_backup`, `a_rescue_keeps_all_users_or_admits_only_the_operator`

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use rustix::fs::{Access, access};
 use rustix::process::geteuid;
 use tidemark_server::config::{Config, Settings, default_runtime_dir};
@@ -10,6 +10,7 @@ use tidemark_server::recover::restore::restore;
 use tidemark_store::{Backup, StoreError};
 use tidemark_task::outln;
 
+use crate::backup::LostRows;
 use crate::progress::Progress;
 use crate::recover::NEXT_STEPS;
 
@@ -17,6 +18,12 @@ use crate::recover::NEXT_STEPS;
 pub struct Args {
     /// A directory made by `tidemark backup`
     backup: PathBuf,
+    // Off by default, because a slot in such a span could be sold twice. It restores all the other
+    // rows of a rescued backup. Give it when the restore asks for it, and no sound disk or backup is
+    // left. See journal/bugs/a-rescue-undid-a-large-delete-without-saying-so.md.
+    /// Accept that the backup lacks rows in this many spans of keys, where a sold slot may look free
+    #[arg(long, value_name = "COUNT")]
+    missing_spans: Option<usize>,
     #[command(flatten, next_help_heading = "The settings that this member will be served with")]
     settings: Settings,
 }
@@ -27,6 +34,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Err(StoreError::Format(unknown)) => return Err(unknown.into()),
         loaded => loaded.context("this is not a whole backup")?,
     };
+    let lost_rows = LostRows::of(&backup).context("the backup cannot be restored")?;
+    if args.missing_spans.unwrap_or(0) != lost_rows.span_count() {
+        bail!(
+            "nothing has been changed: the backup lacks {}. Restore another backup, or accept that with --missing-spans {}",
+            lost_rows.list().as_deref().unwrap_or("no rows"),
+            lost_rows.span_count()
+        );
+    }
     let mut progress = Progress::start("restoring", Some(backup.listing().bytes()));
     restore(&backup, &config, |bytes| progress.advance(bytes))
         .context("the backup cannot be restored")?;
@@ -39,9 +54,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(warning) = backup.damage().warning() {
         outln!("WARNING: when the backup was taken, {warning}. `tidemark verify` names the keys.");
     }
-    let spans = backup.missing_spans()?;
-    if !spans.is_empty() {
-        outln!("WARNING: the backup lacks {}", crate::backup::list_spans(&spans));
+    if let Some(rows) = lost_rows.list() {
+        outln!("WARNING: the backup lacks {rows}");
     }
     Ok(())
 }

@@ -9,7 +9,7 @@ use tidemark_server::formats::{self, Entries, FormatError};
 use tidemark_store::{Backup, FormatFileStatus, ReadableState, StoreError, check_state_format};
 use tidemark_task::outln;
 
-use crate::backup::{list, list_spans};
+use crate::backup::{LostRows, list};
 use crate::progress::Progress;
 
 #[derive(clap::Args)]
@@ -23,9 +23,8 @@ pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
         let backup = Backup::load(dir)?;
         let lost = crate::backup::verify(&backup)?;
         let last = backup.listing().progress.position;
-        let spans = backup.missing_spans()?;
         let values = (!lost.is_empty()).then(|| list(&lost));
-        let rows = (!spans.is_empty()).then(|| list_spans(&spans));
+        let rows = LostRows::of(&backup)?.list();
         let lacking: Vec<_> = values.into_iter().chain(rows).collect();
         let lacks = lacking.join(". It also lacks ");
         ensure!(lacking.is_empty(), "the backup restores up to {last}, but it lacks {lacks}");

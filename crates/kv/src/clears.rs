@@ -43,6 +43,9 @@ pub struct Clear {
 }
 
 impl Clear {
+    /// The keys of all their rows.
+    pub const NAMES: std::ops::Range<&[u8]> = NAME_PREFIX..b"clear0";
+
     /// The clear that begins if a row of `table` is set to `value`, if one does.
     pub fn begun_by(table: Table, value: &[u8]) -> Option<Self> {
         let clear = (table == Table::Clears).then(|| Self::decode(value))?;

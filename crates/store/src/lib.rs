@@ -20,7 +20,7 @@
 //! | `store` | The public interface, and which database is live |
 //! | `sparse` | Builds huge states for benchmarks. It is compiled only with the feature `sparse` |
 //! | `snapshot`, `scrub` | Copying the state to a peer or a backup; looking for corruption |
-//! | `readable` | Verifying a stopped state, and rescuing what can be read of it |
+//! | `readable`, `loss` | Verifying a stopped state, and rescuing what can be read of it; naming the rest |
 //! | `view`, `stats`, `job`, `format` | Reads; measurements; background work; the version check |
 //! | `database` | One RocksDB together with its blobs |
 //! | `history` | How far back past revisions can be read |
@@ -48,6 +48,7 @@ mod format;
 mod history;
 mod holes;
 mod job;
+mod loss;
 mod memtable;
 mod migration;
 mod parallel;
@@ -77,9 +78,8 @@ pub use config::StoreConfig;
 pub use database::SnapshotGuard;
 pub use error::StoreError;
 pub use format::{FormatFileStatus, check_state_format};
-pub use readable::{
-    KeySpan, LostValue, ReadableState, replace_state, set_damaged_state_aside, verify_state,
-};
+pub use loss::{KeySpan, LostValue};
+pub use readable::{ReadableState, replace_state, set_damaged_state_aside, verify_state};
 pub use scrub::{Scrub, damage_in_state};
 pub use snapshot::{
     Backup, Changes, Donors, FetchPlan, Incoming, IncomingFile, Listing, REQUESTS_MAX, RowReply,

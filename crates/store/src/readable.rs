@@ -1,17 +1,12 @@
 //! Reads every byte of a stopped state or of a backup, says what is wrong, and rescues the rest.
 //!
 //! There is one rule: *all that can be read is kept, all else is named, and the original is not deleted.*
-//! Every loss takes one of two forms.
-//!
-//! - A [`LostValue`] has its row. A read of that key fails, so nobody is misled.
-//! - In a [`KeySpan`], rows could not be read. A key there may be missing, may have an older value, or may
-//!   be back although it was deleted. Reads there succeed, so an operator has to accept that.
+//! [`crate::loss`] has the forms that a loss can take.
 //!
 //! The rows that can be read in a span are kept. Most are right, and without them every slot that was sold
 //! in the span would look free.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -32,9 +27,10 @@ use crate::directory::StateDirectory;
 use crate::durable;
 use crate::error::{At, StoreError, twice};
 use crate::format::write_format_file;
+use crate::loss::{KeySpan, LostValue, recorded_gaps};
 use crate::parallel::{THREADS_MAX, fold_in_parallel};
 use crate::renumbering::Renumbering;
-use crate::rocks::layout::{self, BLOB_TOMBSTONE, Batch, Gap, OTHER_ROW, ROW};
+use crate::rocks::layout::{self, BLOB_TOMBSTONE, Batch, Gap, OTHER_ROW, ROW, may_hold_rows_of};
 use crate::rocks::{
     ManifestRepair, Records, Rocks, SalvagedRecords, TableFiles, options, snapshot_progress,
 };
@@ -42,38 +38,6 @@ use crate::rocks::{
 /// How much of the log is read at a time, and how many records are written.
 const LOG_BYTES_MAX: usize = 8 << 20;
 const RECORDS_PER_WRITE: usize = 4096;
-
-/// A key whose row is intact, and whose value cannot be read.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct LostValue {
-    /// The key.
-    pub key: Bytes,
-    /// The revision that put the value.
-    pub revision: Index,
-}
-
-/// Keys among which some rows could not be read. Both ends belong to it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct KeySpan {
-    /// It is empty if the span has no lower end.
-    pub first: Bytes,
-    /// It is `None` if the span has no upper end.
-    pub last: Option<Bytes>,
-}
-
-impl KeySpan {
-    /// Whether `key` is in it.
-    pub fn contains(&self, key: &[u8]) -> bool {
-        self.first <= *key && self.last.as_ref().is_none_or(|last| *last >= *key)
-    }
-
-    /// The part of a gap that holds rows, if there is one.
-    pub(crate) fn of_rows_in(gap @ (first, last): &Gap) -> Option<Self> {
-        let key = |record: &[u8]| record.strip_prefix(&[ROW]).map(Bytes::copy_from_slice);
-        has_prefix(gap, ROW)
-            .then(|| Self { first: key(first).unwrap_or_default(), last: key(last) })
-    }
-}
 
 /// What can be read of one database.
 pub struct ReadableState {
@@ -300,9 +264,9 @@ impl ReadableState {
         self.lost_values.len() < self.blobs.lacking().len()
     }
 
-    /// The spans in which rows could not be read, now or by an earlier rescue, in order.
+    /// The spans in which rows could not be read, now or by an earlier rescue.
     pub fn missing_spans(&self) -> Vec<KeySpan> {
-        self.all_gaps().iter().filter_map(KeySpan::of_rows_in).collect()
+        KeySpan::all_of(&self.all_gaps())
     }
 
     /// Whether a rescue drops all users and roles, and refuses everybody but the operator.
@@ -313,6 +277,10 @@ impl ReadableState {
         Ok(self.may_lack_rows_of(Table::Auth) && self.may_have_had_users()?)
     }
 
+    fn may_lack_rows_of(&self, table: Table) -> bool {
+        self.may_lack_rows && self.gaps.iter().any(|gap| may_hold_rows_of(table, gap))
+    }
+
     fn may_have_had_users(&self) -> Result<bool, StoreError> {
         let has = |key| self.records().find(key).map(|it| it.is_some());
         let settings = layout::row_key(Table::Auth, locked_row().0);
@@ -321,25 +289,21 @@ impl ReadableState {
             || has(&settings)?)
     }
 
-    /// Whether the row of a large delete may be gone. Its unswept keys are then back, although they are in no missing span.
-    pub fn may_undo_a_delete(&self) -> bool {
-        self.may_lack_rows_of(Table::Clears)
-    }
-
-    fn may_lack_rows_of(&self, table: Table) -> bool {
-        let (start, end) = (layout::row_key(table, &[]), layout::table_end(table));
-        self.may_lack_rows
-            && self.gaps.iter().any(|(first, last)| **first < *end && *start <= **last)
-    }
-
     fn age_of(&self, key: &[u8]) -> Age {
         let Source::Salvaged(records) = &self.records else { return Age::Latest };
         let is_from_log = !records.may_know_older && records.known.contains_key(key);
         if is_in_a_gap(key, &self.gaps) && !is_from_log { Age::Unknown } else { Age::Latest }
     }
 
-    fn all_gaps(&self) -> BTreeSet<Gap> {
-        self.gaps.iter().chain(&self.earlier_gaps).cloned().collect()
+    /// The gaps of this rescue and of earlier ones, in order. They leave out the clears if the log has given those back.
+    fn all_gaps(&self) -> Vec<Gap> {
+        let mut gaps = BTreeSet::from_iter(self.earlier_gaps.clone());
+        if self.may_lack_rows {
+            gaps.extend(self.gaps.clone());
+        } else {
+            gaps.extend(self.gaps.iter().flat_map(layout::parts_around_clears));
+        }
+        gaps.into_iter().collect()
     }
 
     /// Writes a sound database with all that can be read into the new directory `target`.
@@ -490,20 +454,9 @@ pub fn verify_state(path: &Path, mut on_bytes: impl FnMut(usize)) -> Result<Prog
     state.faults.first().cloned().map_or(Ok(state.progress), Err)
 }
 
-/// The gaps of the state that these records were rescued from.
-pub(crate) fn recorded_gaps(records: &dyn Records) -> Result<Vec<Gap>, StoreError> {
-    let gaps = records.find(layout::GAPS_KEY)?;
-    Ok(gaps.as_deref().and_then(layout::decode_gaps).unwrap_or_default())
-}
-
-/// Whether a gap may hold records whose keys begin with `prefix`.
-fn has_prefix((first, last): &Gap, prefix: u8) -> bool {
-    (first.first()..=last.first()).contains(&Some(&prefix))
-}
-
 /// Whether a gap may hold rows of any table.
 fn may_hide_rows(gap: &Gap) -> bool {
-    has_prefix(gap, ROW) || has_prefix(gap, OTHER_ROW)
+    Table::ALL.into_iter().any(|table| may_hold_rows_of(table, gap))
 }
 
 fn is_in_a_gap(key: &[u8], gaps: &[Gap]) -> bool {
@@ -535,7 +488,8 @@ fn salvaged_progress(records: &SalvagedRecords, logs: &[Reader]) -> Result<Progr
         return Ok(recorded);
     }
     let mut index = recorded.position.index;
-    for record in records.with_prefix(ROW) {
+    // A clear from beyond the state's last entry would hide the new cluster's first writes.
+    for record in records.with_prefix(ROW).chain(records.with_prefix(OTHER_ROW)) {
         index = index.max(records.row(&record?)?.meta.value_id().index);
     }
     // A log is trimmed only as far as a snapshot. It begins later only while a state is being fetched.
@@ -607,23 +561,4 @@ fn fill_gaps_from(
     records.known = changes.into_iter().map(|(key, (_, row))| (key, row)).collect();
     records.may_know_older = has_skipped;
     Ok(log.terms().base().index == Index(0) && !has_skipped)
-}
-
-impl fmt::Display for LostValue {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "\"{}\", of revision {}", self.key.escape_ascii(), self.revision)
-    }
-}
-
-impl fmt::Display for KeySpan {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match &self.first[..] {
-            [] => write!(f, "from the first key")?,
-            first => write!(f, "from \"{}\"", first.escape_ascii())?,
-        }
-        match &self.last {
-            None => write!(f, " through the last key"),
-            Some(last) => write!(f, " through \"{}\"", last.escape_ascii()),
-        }
-    }
 }

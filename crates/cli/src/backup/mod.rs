@@ -5,6 +5,7 @@
 //! has been read back and opened, so a backup that has its name restores. It needs no other backup, even
 //! if it shares files with the one that it was based on.
 
+mod lost_rows;
 mod source;
 
 use std::fs::{self, File};
@@ -15,9 +16,10 @@ use tidemark_core::status::Status;
 use tidemark_replica::Membership;
 use tidemark_server::DirectoryLock;
 use tidemark_server::recover::local_backup::rescue;
-use tidemark_store::{Backup, FetchPlan, KeySpan, LostValue, Store, StoreError};
+use tidemark_store::{Backup, FetchPlan, LostValue, Store, StoreError};
 use tidemark_task::{errln, outln};
 
+pub use self::lost_rows::LostRows;
 use self::source::{Node, answers, choose};
 use crate::endpoints::Endpoints;
 use crate::progress::Progress;
@@ -89,14 +91,14 @@ fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
         Some(base) => verified.with_context(|| format!("{} may be damaged", base.display()))?,
         None => verified?,
     };
-    let missing_spans = taken.missing_spans()?;
+    let lost_rows = LostRows::of(&taken)?;
     let revision = taken.listing().progress.position.index;
     let is_rescued = taken.path().starts_with(work.join(RESCUE));
     // This fails if another run has finished under the same name meanwhile.
     fs::rename(taken.path(), backup)
         .with_context(|| format!("cannot give the backup the name {}", backup.display()))?;
     File::open(backup.join(".."))?.sync_all()?;
-    let is_whole = lost_values.is_empty() && missing_spans.is_empty();
+    let is_whole = lost_values.is_empty() && lost_rows.is_empty();
     if args.resume && (is_resumed || is_rescued) && !is_whole {
         if work.join(RESCUE).exists() {
             fs::remove_dir_all(work.join(RESCUE))?;
@@ -115,8 +117,11 @@ fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
     if !lost_values.is_empty() {
         outln!("WARNING: it lacks {}", list(&lost_values));
     }
-    if !missing_spans.is_empty() {
-        outln!("WARNING: it lacks {}", list_spans(&missing_spans));
+    if let Some(rows) = lost_rows.list() {
+        outln!("WARNING: it lacks {rows}");
+    }
+    if let count @ 1.. = lost_rows.span_count() {
+        outln!("`tidemark restore` takes it only with --missing-spans {count}");
     }
     Ok(())
 }
@@ -187,16 +192,4 @@ pub fn list(lost_values: &[LostValue]) -> String {
         outln!("- {value}");
     }
     format!("{} damaged values. The keys above cannot be read", lost_values.len())
-}
-
-/// Prints a line for each of these spans, and returns the words that sum them up.
-pub fn list_spans(missing_spans: &[KeySpan]) -> String {
-    for span in missing_spans {
-        outln!("- {span}");
-    }
-    format!(
-        "rows in the {} spans of keys above. A key in them may be gone, may have an older value, or may be \
-         back although it was deleted. A SLOT THAT WAS SOLD MAY LOOK FREE",
-        missing_spans.len()
-    )
 }

@@ -651,7 +651,14 @@ async fn a_local_backup_of_a_damaged_node_has_all_that_can_be_read_and_names_the
         let verified = tidemark(&format!("verify {}", backup.display())).await;
         assert_eq!(verified.is_ok(), damaged == "VALUES", "{verified:?}");
         let mut new = Cluster::plan(3, "127.0.0.1", "");
-        let restored = new.nodes[0].restore(&backup).await.unwrap();
+        let mut restore = new.nodes[0].restore_arguments(&backup);
+        if said.contains("spans of keys above") {
+            let consent = format!(" --missing-spans {}", number_after(&said, "--missing-spans "));
+            assert_says(&tidemark(&restore).await.unwrap_err(), &consent);
+            assert!(!new.nodes[0].data_dir.join("state").exists());
+            restore += &consent;
+        }
+        let restored = tidemark(&restore).await.unwrap();
         assert_eq!(restored.contains("WARNING"), damaged != "VALUES", "{restored}");
         let held = number_after(&said, "as of revision ");
         assert!(old.acknowledged.values().all(|(revision, _)| *revision <= held), "{said}");

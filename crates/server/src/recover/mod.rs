@@ -365,12 +365,6 @@ impl Preview {
                 "EXCEPT ALL USERS AND ROLES, since some cannot be read. Only the operator's certificate will be admitted."
             )?;
         }
-        if self.remains.may_undo_a_delete() {
-            writeln!(
-                f,
-                "If a large delete was still being swept, ITS KEYS MAY BE BACK, wherever they are."
-            )?;
-        }
         let spans = self.remains.missing_spans();
         if !spans.is_empty() {
             writeln!(

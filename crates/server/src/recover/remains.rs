@@ -386,11 +386,6 @@ impl Remains {
         self.state.as_ref().is_some_and(|state| state.loses_users().unwrap_or(true))
     }
 
-    /// Whether deleted keys may be back outside the missing spans.
-    pub fn may_undo_a_delete(&self) -> bool {
-        self.state.as_ref().is_some_and(ReadableState::may_undo_a_delete)
-    }
-
     /// The spans of keys in which rows could not be read.
     pub fn missing_spans(&self) -> Vec<KeySpan> {
         self.state.as_ref().map(ReadableState::missing_spans).unwrap_or_default()

@@ -1,4 +1,4 @@
-// Adds one property to each table that RocksDB finishes. label.rs says what it is for.
+// Adds two properties to each table that RocksDB finishes. label.rs says what they are for.
 
 #include <memory>
 #include <mutex>
@@ -54,6 +54,62 @@ class Factory final : public rocksdb::TablePropertiesCollectorFactory {
   const std::shared_ptr<Property> property_;
 };
 
+struct Copied {
+  std::string name;
+  std::string first;
+  std::string end;
+  size_t bytes_max;
+};
+
+// Its property has the format of a block of records, without restart points.
+class Copier final : public rocksdb::TablePropertiesCollector {
+ public:
+  explicit Copier(Copied copied) : copied_(std::move(copied)) {}
+
+  Status AddUserKey(const Slice& key, const Slice& value, rocksdb::EntryType type,
+                    rocksdb::SequenceNumber sequence, uint64_t) override {
+    if (key.compare(copied_.first) < 0 || key.compare(copied_.end) >= 0) return Status::OK();
+    is_whole_ &= type == rocksdb::kEntryPut || type == rocksdb::kEntryDelete;
+    is_whole_ &= block_.size() + key.size() + value.size() <= copied_.bytes_max;
+    if (!is_whole_) return Status::OK();
+    for (size_t number : {size_t{0}, key.size() + 8, value.size()}) {
+      for (; number >= 128; number >>= 7) block_.push_back(static_cast<char>(number | 128));
+      block_.push_back(static_cast<char>(number));
+    }
+    block_.append(key.data(), key.size());
+    const uint64_t tail = sequence << 8 | (type == rocksdb::kEntryPut);
+    for (int shift = 0; shift < 64; shift += 8) block_.push_back(static_cast<char>(tail >> shift));
+    block_.append(value.data(), value.size());
+    return Status::OK();
+  }
+
+  Status Finish(UserCollectedProperties* properties) override {
+    if (is_whole_) properties->emplace(copied_.name, block_ + std::string(4, '\0'));
+    return Status::OK();
+  }
+
+  UserCollectedProperties GetReadableProperties() const override { return {}; }
+  const char* Name() const override { return "TidemarkCopy"; }
+
+ private:
+  const Copied copied_;
+  std::string block_;
+  bool is_whole_ = true;
+};
+
+class CopierFactory final : public rocksdb::TablePropertiesCollectorFactory {
+ public:
+  explicit CopierFactory(Copied copied) : copied_(std::move(copied)) {}
+
+  rocksdb::TablePropertiesCollector* CreateTablePropertiesCollector(Context) override {
+    return new Copier(copied_);
+  }
+  const char* Name() const override { return "TidemarkCopy"; }
+
+ private:
+  const Copied copied_;
+};
+
 }  // namespace
 
 struct TidemarkLabel {
@@ -76,3 +132,10 @@ extern "C" void tidemark_label_set(const TidemarkLabel* label, const char* value
 }
 
 extern "C" void tidemark_label_drop(TidemarkLabel* label) { delete label; }
+
+extern "C" void tidemark_copy_add(rocksdb::Options* options, const char* name, size_t name_len,
+                                  const char* first, size_t first_len, const char* end,
+                                  size_t end_len, size_t bytes_max) {
+  options->table_properties_collector_factories.push_back(std::make_shared<CopierFactory>(
+      Copied{{name, name_len}, {first, first_len}, {end, end_len}, bytes_max}));
+}

@@ -1,4 +1,4 @@
-//! Makes each table say which cluster it is of.
+//! Makes each table say which cluster it is of, and repeat its clears.
 //!
 //! A table's *label* is a property with a copy of the state's record of its membership. That record lies in
 //! one block of one table. If it were all that named the cluster, then with that block damaged, `recover`
@@ -6,6 +6,11 @@
 //!
 //! A label is as of the time at which its table was written, and is no part of the state. Tables that a
 //! cluster has inherited from its seed keep the earlier cluster's label until they are compacted.
+//!
+//! A [clear](tidemark_kv::Clear) is one row that decides about any number of keys. So a second property has a copy of
+//! exactly those records of the table that put or delete a clear. Nearly always it says that there are none.
+//! Earlier builds wrote no copy, and a table without one may have held any clear.
+//!
 //! RocksDB's C API cannot add a property, which is why `label.cc` exists.
 #![expect(unsafe_code, reason = "it calls label.cc")]
 
@@ -14,16 +19,48 @@ use std::ffi::c_void;
 use rust_librocksdb_sys::rocksdb_options_t;
 use rust_rocksdb::{AsRawPtr, Options};
 
-use super::layout::MEMBERSHIP_KEY;
+use super::layout::{MEMBERSHIP_KEY, clear_keys};
 use super::view::RecordView;
 
-/// The name of the property.
+/// The name of the label.
 pub(super) const LABEL_NAME: &[u8] = b"tidemark.membership";
+/// The name of the copy of the clears.
+pub(super) const CLEARS_NAME: &[u8] = b"tidemark.clears";
+/// A larger copy is left out, since RocksDB keeps the properties of open tables in memory.
+const CLEARS_BYTES_MAX: usize = 1 << 20;
 
 unsafe extern "C" {
+    fn tidemark_copy_add(
+        to: *mut rocksdb_options_t,
+        name: *const u8,
+        name_len: usize,
+        first: *const u8,
+        first_len: usize,
+        end: *const u8,
+        end_len: usize,
+        bytes_max: usize,
+    );
     fn tidemark_label_add(to: *mut rocksdb_options_t, name: *const u8, len: usize) -> *mut c_void;
     fn tidemark_label_set(label: *const c_void, value: *const u8, len: usize);
     fn tidemark_label_drop(label: *mut c_void);
+}
+
+/// Copies the clears of every table that is written with these `options`.
+pub(super) fn copy_clears(options: &mut Options) {
+    let std::ops::Range { start, end } = clear_keys();
+    // SAFETY: the options are borrowed mutably, and the name and the keys are copied.
+    unsafe {
+        tidemark_copy_add(
+            options.as_raw_ptr(),
+            CLEARS_NAME.as_ptr(),
+            CLEARS_NAME.len(),
+            start.as_ptr(),
+            start.len(),
+            end.as_ptr(),
+            end.len(),
+            CLEARS_BYTES_MAX,
+        );
+    }
 }
 
 /// The label that tables get from now on. There is none until it is set.

@@ -33,7 +33,9 @@
 
 use bytes::{Buf, Bytes};
 use prost::encoding::encode_varint;
-use tidemark_kv::{Content, Membership, Meta, Opening, Progress, Row, Table, ValueId, Write};
+use tidemark_kv::{
+    Clear, Content, Membership, Meta, Opening, Progress, Row, Table, ValueId, Write,
+};
 use tidemark_log::{Index, Position, Term};
 
 use super::undo_record;
@@ -125,6 +127,33 @@ pub(crate) fn table_end(table: Table) -> Vec<u8> {
     let mut end = row_key(table, &[]);
     *end.last_mut().expect("every table has a prefix") += 1;
     end
+}
+
+/// The keys of the records that hold [clears](Clear).
+pub(crate) fn clear_keys() -> std::ops::Range<Box<[u8]>> {
+    let key = |name| row_key(Table::Clears, name).into();
+    key(Clear::NAMES.start)..key(Clear::NAMES.end)
+}
+
+/// Whether `gap` may hold rows of `table`.
+pub(crate) fn may_hold_rows_of(table: Table, (first, last): &Gap) -> bool {
+    **first < *table_end(table) && *row_key(table, &[]) <= **last
+}
+
+/// Whether `gap` may hold a clear. None has the first of [`clear_keys`].
+pub(crate) fn may_hold_clears((first, last): &Gap) -> bool {
+    let keys = clear_keys();
+    *first < keys.end && keys.start < *last
+}
+
+/// What is left of `gap` once the clears are known.
+pub(crate) fn parts_around_clears(gap @ (first, last): &Gap) -> Vec<Gap> {
+    if !may_hold_clears(gap) {
+        return vec![gap.clone()];
+    }
+    let keys = clear_keys();
+    let parts = [(first.clone(), keys.start), (keys.end, last.clone())];
+    parts.into_iter().filter(|(first, last)| first <= last).collect()
 }
 
 /// Decodes the record of a row. Also returns the hash of its blob, or else [`NO_CHECK`].

@@ -11,6 +11,8 @@
 //! | A table's top index or footer, or all of it | The table's keys, which the MANIFEST has |
 //! | The MANIFEST | All keys. Every table is merged, but one may be gone, or left over from a compaction |
 //! | A filter, a table's properties or `CURRENT` | None |
+//!
+//! A gap leaves out the clears if the table's [copy](super::label) of those can be read.
 
 use std::cell::RefCell;
 use std::cmp::Reverse;
@@ -22,7 +24,7 @@ use std::path::{Path, PathBuf};
 use tidemark_disk::RealDisk;
 use tidemark_mutant::mutant;
 
-use super::layout::Gap;
+use super::layout::{Gap, parts_around_clears};
 use super::manifest::{self, ListedTable};
 use super::records::{Record, Records};
 use super::table::{Piece, Table, Version};
@@ -129,22 +131,31 @@ struct Cursor<'a> {
     block: std::vec::IntoIter<Version>,
     /// The last key of the last block that could be read.
     reached: Box<[u8]>,
+    has_ended: bool,
 }
 
 impl<'a> Cursor<'a> {
     fn new(records: &'a SalvagedRecords, listed: &'a ListedTable) -> Self {
         let reached = listed.first.clone();
-        Self { records, listed, table: None, block: Vec::new().into_iter(), reached }
+        Self {
+            records,
+            listed,
+            table: None,
+            block: Vec::new().into_iter(),
+            reached,
+            has_ended: false,
+        }
     }
 
     fn next_version(&mut self) -> Result<Option<Version>, StoreError> {
-        if let Some(version) = self.block.next() {
-            return Ok(Some(version));
+        let next = self.block.next();
+        if next.is_some() || self.has_ended {
+            return Ok(next);
         }
         let opened =
             self.table.take().map_or_else(|| open_table(&self.records.path, self.listed), Ok);
         let (mut table, mut has_skipped) = (opened?, false);
-        let versions = loop {
+        let mut versions = loop {
             match table.next_piece()? {
                 Some(Piece::Unreadable) => has_skipped = true,
                 Some(Piece::Block(versions)) => break versions,
@@ -152,17 +163,30 @@ impl<'a> Cursor<'a> {
             }
         };
         mutant!(RescueHidesGap => has_skipped &= false);
-        if has_skipped {
-            let resumed = versions.first().map_or(&self.listed.last, |version| &version.key);
-            self.records.gaps.borrow_mut().insert((self.reached.clone(), resumed.clone()));
-        }
+        let resumed = versions.first().map_or(&self.listed.last, |version| &version.key);
+        let copies = if has_skipped { self.skip_to(resumed, &mut table)? } else { Vec::new() };
+        self.has_ended = versions.is_empty();
         // A table that has ended is closed, since there can be more tables than descriptors.
         if let Some(last) = versions.last() {
             self.reached.clone_from(&last.key);
             self.table = Some(table);
         }
+        versions.splice(..0, copies);
         self.block = versions.into_iter();
         Ok(self.block.next())
+    }
+
+    /// Notes the gap before the key `resumed`, and returns the versions in it of which `table` has copies.
+    fn skip_to(&self, resumed: &[u8], table: &mut Table) -> Result<Vec<Version>, StoreError> {
+        let (gap, mut gaps) =
+            ((self.reached.clone(), resumed.into()), self.records.gaps.borrow_mut());
+        let Some(mut copies) = table.copy_of_clears()? else {
+            gaps.insert(gap);
+            return Ok(Vec::new());
+        };
+        gaps.extend(parts_around_clears(&gap));
+        copies.retain(|copy| (&gap.0..=&gap.1).contains(&&copy.key));
+        Ok(copies)
     }
 }
 

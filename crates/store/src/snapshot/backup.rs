@@ -6,8 +6,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rust_rocksdb::DB;
 use tidemark_disk::RealDisk;
-use tidemark_kv::Membership;
+use tidemark_kv::auth::locked_row;
+use tidemark_kv::{Membership, Table};
 
 use super::incoming::{files_in, mirrors_in};
 use super::listing::{LISTING, Listing, is_blob_file, is_table};
@@ -18,7 +20,10 @@ use crate::database::{ReadOnlyDatabase, open_rows};
 use crate::directory::StateDirectory;
 use crate::durable;
 use crate::error::{At, StoreError};
-use crate::readable::{KeySpan, LostValue, ReadableState, recorded_gaps};
+use crate::loss::{KeySpan, LostValue, recorded_gaps};
+use crate::readable::ReadableState;
+use crate::rocks::Records;
+use crate::rocks::layout::row_key;
 use crate::rocks::options::block_cache;
 
 /// A copy of a state that no longer changes.
@@ -113,14 +118,12 @@ impl Backup {
         read_back: &ReadBack,
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<Vec<LostValue>, StoreError> {
-        let (tables, others): (Vec<_>, Vec<_>) = (self.listing.files.iter())
-            .filter(|info| !is_blob_file(&info.name))
-            .partition(|info| is_table(&info.name));
-        others.iter().try_for_each(|info| info.read_through(&self.path))?;
+        self.verify_small_files()?;
+        let tables = self.listing.files.iter().filter(|info| is_table(&info.name));
         let read = self.read_database(read_back, on_bytes);
         // The listing may have a table that the database lacks. After a failure, a bad table is the cause to name.
         let is_read = |table| read.as_ref().is_ok_and(|(_, files)| files.contains(table));
-        let mut unread = tables.into_iter().filter(|table| !is_read(*table));
+        let mut unread = tables.filter(|table| !is_read(*table));
         unread.try_for_each(|table| table.read_through(&self.path))?;
         read.map(|(lost_values, _)| lost_values)
     }
@@ -146,9 +149,31 @@ impl Backup {
 
     /// The spans of keys in which rows could not be read when it was made, or before.
     pub fn missing_spans(&self) -> Result<Vec<KeySpan>, StoreError> {
+        Ok(KeySpan::all_of(&recorded_gaps(&self.rows()?)?))
+    }
+
+    /// Whether it comes from a rescue that has [dropped all users and roles](ReadableState::loses_users).
+    pub fn has_lost_users(&self) -> Result<bool, StoreError> {
+        let (rows, (key, locked)) = (self.rows()?, locked_row());
+        let settings = Box::from(row_key(Table::Auth, key));
+        let Some(bytes) = rows.get(&settings).at(&self.path)? else { return Ok(false) };
+        Ok(rows.row(&(settings, bytes.into()))?.value == Some(&locked))
+    }
+
+    /// Call this before RocksDB opens the backup, which may never end if the MANIFEST is damaged.
+    fn verify_small_files(&self) -> Result<(), StoreError> {
+        let is_small = |info: &&FileInfo| !is_blob_file(&info.name) && !is_table(&info.name);
+        self.listing
+            .files
+            .iter()
+            .filter(is_small)
+            .try_for_each(|info| info.read_through(&self.path))
+    }
+
+    fn rows(&self) -> Result<DB, StoreError> {
+        self.verify_small_files()?;
         let config = StoreConfig::small();
-        let rows = open_rows(&self.path, &config, &block_cache(&config))?;
-        Ok(recorded_gaps(&rows)?.iter().filter_map(KeySpan::of_rows_in).collect())
+        open_rows(&self.path, &config, &block_cache(&config))
     }
 
     /// The values in it that were lost when it was made.

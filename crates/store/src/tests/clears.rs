@@ -164,9 +164,11 @@ fn a_clear_that_is_partly_swept_survives_a_transfer_a_restore_a_mend_and_a_rescu
     check(&super::open(third.path()));
 }
 
-/// The other rows keep the clear's block apart from those of the keys.
-#[test]
-fn a_rescue_says_so_whenever_it_brings_back_hidden_keys() {
+const DELETED_AT: Index = Index(301);
+
+/// A stopped state in which 300 keys are hidden. The other rows keep the clear's block apart from those of the keys.
+/// It takes a snapshot before the delete if `is_apart`.
+fn state_with_hidden_keys(is_apart: bool) -> tempfile::TempDir {
     let mut twins = Twins::default();
     for number in 0..300 {
         twins.run(&put(format!("{number:03}"), "sold")).unwrap();
@@ -177,17 +179,37 @@ fn a_rescue_says_so_whenever_it_brings_back_hidden_keys() {
         let key = attachment_key(1, format!("{number:<40}").as_bytes());
         twins.hiding.write_row(Table::Attachments, key.into(), Some("".into()));
     }
-    let state = tempfile::tempdir().unwrap();
+    let (state, log) = (tempfile::tempdir().unwrap(), &twins.hiding.log);
     let store = super::open(state.path());
-    store.apply(&twins.hiding.log).unwrap();
-    store.snapshot_and_wait().unwrap();
-    drop(store);
+    for entries in log.chunk_by(|_, next| !is_apart || next.index != DELETED_AT) {
+        store.apply(entries).unwrap();
+        store.snapshot_and_wait().unwrap();
+    }
+    state
+}
 
-    let mut is_reached = false;
+#[test]
+fn no_bad_block_brings_back_hidden_keys_or_leaves_a_clear_that_hides_later_writes() {
+    let state = state_with_hidden_keys(false);
+    let mut has_gap_beyond_keys = false;
     super::leases::rescue_each_block(state.path(), |readable, view| {
-        let are_back = !super::contents(view).unwrap().is_empty();
-        assert!(!are_back || readable.may_undo_a_delete());
-        is_reached |= are_back && readable.missing_spans().is_empty();
+        assert_eq!(super::contents(view).unwrap().len(), 0);
+        assert!(view.clears().is_empty() || view.applied().index >= DELETED_AT);
+        let has_gap = readable.first_lost().unwrap().is_some();
+        has_gap_beyond_keys |= has_gap && readable.missing_spans().is_empty();
     });
-    assert!(is_reached);
+    assert!(has_gap_beyond_keys);
+}
+
+#[test]
+fn hidden_keys_that_are_back_with_a_lost_table_are_named_by_the_rescue_and_by_its_backup() {
+    let state = state_with_hidden_keys(true);
+    let newest = super::files_named(state.path(), ".sst").into_iter().max().unwrap();
+    std::fs::remove_file(&newest).unwrap();
+    let readable = ReadableState::read(newest.parent().unwrap(), &[], &mut |_| {}).unwrap();
+    replace_state(state.path(), Some(&readable)).unwrap();
+    let (store, spans) = (super::open(state.path()), readable.missing_spans());
+    assert_eq!(super::contents(&store.view()).unwrap().len(), 300);
+    assert!(spans.iter().any(|it| it.is_for_large_deletes && it.contains(b"150")), "{spans:?}");
+    assert_eq!(back_up(&store).0.missing_spans().unwrap(), spans);
 }

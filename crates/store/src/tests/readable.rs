@@ -160,7 +160,9 @@ fn a_rescue_keeps_all_users_or_admits_only_the_operator() {
         let readable = ReadableState::read(&database, &[], &mut |_| {}).unwrap();
         let is_locked = readable.loses_users().unwrap();
         replace_state(dir.path(), Some(&readable)).unwrap();
-        let policy = open(dir.path()).policy();
+        let store = open(dir.path());
+        let policy = store.policy();
+        assert_eq!(store.into_backup().unwrap().has_lost_users(), Ok(is_locked));
         let is_root = |who| policy.identify(&who).is_ok_and(tidemark_kv::auth::Holder::is_root);
         assert!(
             !is_root(Principal::anonymous()) && !is_root(Principal::named("former".into())),

@@ -1,0 +1,92 @@
+//! Names what a [rescue](crate::readable) has lost. A recovery, a backup and a restore all take the names from here.
+//!
+//! - A [`LostValue`] has its row. A read of that key fails, so nobody is misled.
+//! - In a [`KeySpan`], rows could not be read. A key there may be missing, may have an older value, or may
+//!   be back although it was deleted. Reads there succeed, so an operator has to accept that.
+
+use std::fmt;
+
+use bytes::Bytes;
+use tidemark_kv::Table;
+use tidemark_log::Index;
+
+use crate::error::StoreError;
+use crate::rocks::Records;
+use crate::rocks::layout::{self, Gap, ROW, may_hold_rows_of};
+
+/// A key whose row is intact, and whose value cannot be read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LostValue {
+    /// The key.
+    pub key: Bytes,
+    /// The revision that put the value.
+    pub revision: Index,
+}
+
+/// Keys among which some rows could not be read. Both ends belong to it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeySpan {
+    /// It is empty if the span has no lower end.
+    pub first: Bytes,
+    /// It is `None` if the span has no upper end.
+    pub last: Option<Bytes>,
+    /// Whether the row that may be lost is that of a large delete. The only harm is then that its keys are back.
+    pub is_for_large_deletes: bool,
+}
+
+impl KeySpan {
+    /// Whether `key` is in it.
+    pub fn contains(&self, key: &[u8]) -> bool {
+        self.first <= *key && self.last.as_ref().is_none_or(|last| *last >= *key)
+    }
+
+    /// The spans outside which every key is right, although the records in `gaps` are lost.
+    ///
+    /// A voyage is deleted, and the one row that hides its keys is lost before they are swept. They are back, far from
+    /// that gap, and nothing says which they are. So that gap's span has all keys.
+    pub(crate) fn all_of(gaps: &[Gap]) -> Vec<Self> {
+        let key = |record: &[u8]| record.strip_prefix(&[ROW]).map(Bytes::copy_from_slice);
+        let of_keys =
+            gaps.iter().filter(|gap| may_hold_rows_of(Table::Keys, gap)).map(|(first, last)| {
+                Self {
+                    first: key(first).unwrap_or_default(),
+                    last: key(last),
+                    is_for_large_deletes: false,
+                }
+            });
+        let may_lack_clears = gaps.iter().any(layout::may_hold_clears);
+        let all_keys = Self { first: Bytes::new(), last: None, is_for_large_deletes: true };
+        of_keys.chain(may_lack_clears.then_some(all_keys)).collect()
+    }
+}
+
+/// The gaps of the state that these records were rescued from.
+pub(crate) fn recorded_gaps(records: &dyn Records) -> Result<Vec<Gap>, StoreError> {
+    let gaps = records.find(layout::GAPS_KEY)?;
+    Ok(gaps.as_deref().and_then(layout::decode_gaps).unwrap_or_default())
+}
+
+impl fmt::Display for LostValue {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "\"{}\", of revision {}", self.key.escape_ascii(), self.revision)
+    }
+}
+
+impl fmt::Display for KeySpan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.is_for_large_deletes {
+            return write!(
+                f,
+                "all keys, but only in that those of a large delete which was still being swept may be back"
+            );
+        }
+        match &self.first[..] {
+            [] => write!(f, "from the first key")?,
+            first => write!(f, "from \"{}\"", first.escape_ascii())?,
+        }
+        match &self.last {
+            None => write!(f, " through the last key"),
+            Some(last) => write!(f, " through \"{}\"", last.escape_ascii()),
+        }
+    }
+}
