@@ -20,6 +20,7 @@ mod recover;
 mod restore;
 mod serve;
 mod status;
+mod upgrade;
 mod variables;
 mod verify;
 mod vouch;
@@ -54,6 +55,8 @@ enum Command {
     Recover(recover::Args),
     /// Say that running nodes which count as rebooted have the latest copies of their disks
     Vouch(vouch::Args),
+    /// Finish a rolling upgrade
+    Upgrade(upgrade::Args),
     /// Check every byte of a stopped node, or of a backup
     Verify(verify::Args),
     /// Copy the ledger from a running cluster into a new directory
@@ -94,6 +97,7 @@ fn main() {
         Command::Inspect(args) => inspect::run(&args),
         Command::Recover(args) => recover::run(args),
         Command::Vouch(args) => vouch::run(&args),
+        Command::Upgrade(args) => upgrade::run(&args),
         Command::Verify(args) => verify::run(&args),
         Command::Backup(args) => backup::run(&args),
         Command::Restore(args) => restore::run(*args),

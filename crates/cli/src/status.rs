@@ -198,6 +198,8 @@ fn remarks(rows: &[Row]) -> Vec<String> {
         }
         None => "None of these nodes is the leader.".to_owned(),
     }];
+    let member = || answers().filter(|it| it.cluster_id != 0).max_by_key(|it| it.committed_index);
+    remarks.extend(leader.or_else(member).map(crate::upgrade::remark));
     if let Some(Status { name, unreachable, .. }) = leader {
         let each = unreachable.iter();
         remarks.extend(each.map(|(peer, why)| format!("{name}: no connection to {peer}: {why}")));

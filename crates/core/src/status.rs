@@ -23,6 +23,8 @@ pub struct Status {
     pub cluster_id: u64,
     /// The cluster's version, which chooses the formats that its members write.
     pub cluster_version: u32,
+    /// The latest cluster version that its program has. If that is later, an upgrade is unfinished.
+    pub program_version: u32,
     /// The cluster's durability mode.
     pub tier: Mode,
     /// What it does in the cluster.
@@ -121,6 +123,7 @@ impl Status {
         let waiting = explain_waiting(replica, &unreachable);
         let mut members = MemberStatus::list(membership);
         for (status, member) in members.iter_mut().zip(&membership.members) {
+            status.program_version = replica.newest_version_of(member).map(|it| it.0);
             status.lag_entries = replica.lag(member);
             status.nospace_alarm =
                 replica.space_of(member).is_some_and(|it| !it.has_room_for_puts());
@@ -129,6 +132,7 @@ impl Status {
             member_id: me.map_or(identity.disk, Member::public_id).0,
             cluster_id: membership.cluster_id().unwrap_or(0),
             cluster_version: membership.version.0,
+            program_version: replica.newest_version().0,
             role: Role::of(replica, me),
             leader: replica.leader().map(|leader| leader.public_id().0),
             term: progress.durable_term.0,
@@ -242,6 +246,8 @@ pub struct MemberStatus {
     pub learner: bool,
     /// How many entries it is behind. Only the leader knows.
     pub lag_entries: Option<u64>,
+    /// The latest cluster version that its program has, if it answers.
+    pub program_version: Option<u32>,
     /// It answers, and has raised the `NOSPACE` alarm.
     pub nospace_alarm: bool,
 }

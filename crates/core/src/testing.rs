@@ -135,6 +135,7 @@ pub fn replica_config(seed: u64) -> Config {
         join: false,
         has_data_set_aside: false,
         listen_ticks: 0,
+        newest_version: tidemark_replica::ClusterVersion::NEWEST,
         silence_max: std::time::Duration::MAX,
         window: 64,
         retain_bytes: 1 << 20,

@@ -26,6 +26,12 @@ impl Announcement {
         Self(EXCHANGED.iter().map(|format| (format.name.to_owned(), format.versions)).collect())
     }
 
+    /// The version of the protocol on a connection with a compatible peer: the latest that both have.
+    pub fn common_protocol(&self) -> u32 {
+        let theirs = self.0.get(PEER.name).map_or(PEER.versions.oldest, |it| it.newest);
+        theirs.min(PEER.versions.newest)
+    }
+
     /// Refuses a peer that has no version of some format in common with this build.
     ///
     /// Otherwise a member could acknowledge entries that it cannot apply, or install a state that
@@ -61,6 +67,11 @@ mod tests {
         assert_eq!(Announcement::ours().check_compatible(), Ok(()));
         assert_eq!(announcing("entry", 1, 99).check_compatible(), Ok(()));
         assert_eq!(announcing("a format of the future", 7, 7).check_compatible(), Ok(()));
+    }
+
+    #[test]
+    fn a_connection_to_a_later_release_uses_our_protocol() {
+        assert_eq!(announcing("peer protocol", 10, 99).common_protocol(), PEER.versions.newest);
     }
 
     #[test]

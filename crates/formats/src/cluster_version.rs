@@ -15,14 +15,25 @@ impl ClusterVersion {
     /// The earliest version at which this build can be a member.
     pub const OLDEST: Self = Self::first();
     /// The latest.
-    pub const NEWEST: Self = Self(10);
+    pub const NEWEST: Self = Self(Self::RELEASED.0 + cfg!(feature = "next-version") as u32);
+    /// The latest that is not [made up](crate::made_up).
+    pub(crate) const RELEASED: Self = Self(10);
 
-    /// How many versions this build has.
-    pub(crate) const COUNT: usize = (Self::NEWEST.0 + 1 - Self::OLDEST.0) as usize;
+    /// How many real versions this build has.
+    pub(crate) const COUNT: usize = (Self::RELEASED.0 + 1 - Self::OLDEST.0) as usize;
 
     /// The first version that there was. It is not stored, so data that records none has this one.
     pub const fn first() -> Self {
         Self(10)
+    }
+
+    /// The version in an encoded membership, for the state, which reads nothing else of one.
+    pub fn of_membership(json: &[u8]) -> Self {
+        #[derive(Deserialize)]
+        struct Recorded {
+            version: ClusterVersion,
+        }
+        serde_json::from_slice(json).map_or(Self::first(), |it: Recorded| it.version)
     }
 
     /// Whether it is [the first](Self::first).

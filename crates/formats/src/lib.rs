@@ -5,6 +5,7 @@
 
 mod announcement;
 mod cluster_version;
+pub mod made_up;
 
 use std::fmt;
 use std::path::{Path, PathBuf};
@@ -22,14 +23,15 @@ pub const PEER: Format = Format::new("peer protocol", 10, [10]);
 pub const ENTRY: Format = Format::new("entry", 2, [5]);
 /// The record that a node keeps beside its term and vote.
 pub const IDENTITY: Format = Format::new("identity", 1, [3]);
-/// The state directory, whose files are also what a state transfer and a backup carry.
+/// The state directory, whose files are also what a state transfer and a backup carry. It rises with every
+/// cluster version, because that is what keeps an old program from a state that has a later membership.
 pub const STATE: Format = Format::new("state", 2, [5]);
 /// The list of files that heads a backup or a state transfer.
 pub const BACKUP: Format = Format::new("backup", 1, [2]);
 
 /// The cluster's version itself, which is checked and announced like that of a format.
 const CLUSTER: Format =
-    Format::new("cluster", ClusterVersion::OLDEST.0, [ClusterVersion::NEWEST.0]);
+    Format::new("cluster", ClusterVersion::OLDEST.0, [ClusterVersion::RELEASED.0]);
 
 /// A format, with the versions of it that this build can read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,7 +43,8 @@ pub struct Format {
 
 impl Format {
     const fn new(name: &'static str, oldest: u32, written: [u32; ClusterVersion::COUNT]) -> Self {
-        let newest = written[ClusterVersion::COUNT - 1];
+        let made_up = ClusterVersion::NEWEST.0 - ClusterVersion::RELEASED.0;
+        let newest = written[ClusterVersion::COUNT - 1] + made_up;
         Self { name, versions: Versions { oldest, newest }, written }
     }
 
@@ -65,6 +68,12 @@ impl Format {
 }
 
 impl ClusterVersion {
+    /// The version of a cluster whose state has that version, which this build reads.
+    pub fn of_state(version: u32) -> Self {
+        let mut all = (Self::OLDEST.0..=Self::NEWEST.0).map(Self);
+        all.find(|it| STATE.written_at(*it) >= version).unwrap_or(Self::NEWEST)
+    }
+
     /// Refuses a version, found in `place`, at which this build cannot be a member.
     pub fn check(self, place: &Path) -> Result<(), UnknownFormat> {
         CLUSTER.check(self.0, place)
@@ -127,6 +136,16 @@ mod tests {
         assert_eq!((check(2), check(3)), (Ok(()), Ok(())));
         assert!(check(1).unwrap_err().to_string().contains("An older release"));
         assert!(check(4).unwrap_err().to_string().contains("A newer release"));
+    }
+
+    #[test]
+    fn the_version_of_a_state_tells_that_of_its_cluster() {
+        for cluster in (ClusterVersion::OLDEST.0..=ClusterVersion::NEWEST.0).map(ClusterVersion) {
+            assert_eq!(ClusterVersion::of_state(STATE.written_at(cluster)), cluster);
+        }
+        assert_eq!(ClusterVersion::of_state(2), ClusterVersion::OLDEST);
+        let of = |json: &str| ClusterVersion::of_membership(json.as_bytes()).0;
+        assert_eq!([of(r#"{"members":[]}"#), of(r#"{"version":12,"members":[]}"#)], [10, 12]);
     }
 
     #[test]

@@ -80,6 +80,7 @@ pub use context::{Context, LeaderTime};
 pub use draft::Draft;
 pub use draft_reply::DraftReply;
 pub use effect::{Effect, Previous, remove_key};
+pub use entry::frame::written_at;
 pub use entry::{Effects, UnreadableEffects, has_corrupt_body};
 pub use evaluate::{read, read_within};
 pub use heading::Heading;

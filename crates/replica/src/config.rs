@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidemark_formats::ClusterVersion;
 use tidemark_log::Mode;
 
 use crate::{Host, Name};
@@ -29,6 +30,8 @@ pub struct Config {
     pub client_address: String,
     /// Where this process runs.
     pub host: Host,
+    /// The latest cluster version that this program has.
+    pub newest_version: ClusterVersion,
     /// The durability mode that the cluster must have.
     pub mode: Mode,
     /// Whether this node only joins a cluster that exists, and never helps to create one.

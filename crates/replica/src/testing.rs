@@ -59,6 +59,7 @@ fn config(mode: Mode, nodes: u64) -> Config {
         join: false,
         has_data_set_aside: false,
         listen_ticks: 5,
+        newest_version: crate::ClusterVersion::NEWEST,
         silence_max: std::time::Duration::MAX,
         window: ACK_WINDOW,
         retain_bytes: 1000,

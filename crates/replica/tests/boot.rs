@@ -29,6 +29,7 @@ fn config(mode: Mode) -> Config {
         join: false,
         has_data_set_aside: false,
         listen_ticks: 0,
+        newest_version: tidemark_replica::ClusterVersion::NEWEST,
         silence_max: Duration::MAX,
         window: 8,
         retain_bytes: 0,

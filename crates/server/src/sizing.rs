@@ -135,6 +135,7 @@ impl Config {
             mode: self.durability.into(),
             join: self.join,
             has_data_set_aside: crate::observe::set_aside::is_any(self),
+            newest_version: tidemark_replica::ClusterVersion::NEWEST,
             silence_max: LISTEN_BEFORE_INIT.max(5 * self.election_timeout),
             listen_ticks: (LISTEN_BEFORE_INIT * ELECTION_TICKS as u32)
                 .div_duration_f64(self.election_timeout)

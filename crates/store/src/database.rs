@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rust_rocksdb::{Cache, DB};
 use tidemark_disk::RealDisk;
+use tidemark_formats::ClusterVersion;
 use tidemark_kv::{COMPACTED_KEY, Membership, Progress, Row, Table, ValueId, compacted_in};
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
@@ -107,6 +108,7 @@ impl DatabaseFactory {
             source,
             retention: retention.into(),
             has_recorded_users: false.into(),
+            cluster_version: ClusterVersion::OLDEST.0.into(),
             expiry,
             wants_sweep: false.into(),
             sweep_at: applied.0.into(),
@@ -224,6 +226,7 @@ pub(crate) struct Database {
     holes_compacted_through: AtomicU64,
     /// Whether it has been given the record that users are on, since it was opened.
     pub has_recorded_users: std::sync::atomic::AtomicBool,
+    cluster_version: std::sync::atomic::AtomicU32,
     expiry: Expiry,
     /// The horizon at which undo records are next swept.
     sweep_at: AtomicU64,
@@ -240,6 +243,15 @@ pub(crate) struct Database {
 }
 
 impl Database {
+    /// The latest version among the memberships that it has been given.
+    pub fn cluster_version(&self) -> ClusterVersion {
+        ClusterVersion(self.cluster_version.load(Relaxed))
+    }
+
+    pub fn note_cluster_version(&self, version: ClusterVersion) {
+        self.cluster_version.fetch_max(version.0, Relaxed);
+    }
+
     pub fn path(&self) -> &Path {
         self.rocks.path()
     }

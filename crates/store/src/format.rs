@@ -9,6 +9,8 @@
 //! | Any other | Was written with the options of version 1 | Refused, untouched |
 //! | Names an older version, is missing or fails its checksum | Any other | The file is written again |
 //!
+//! The file is raised before the state takes a membership of a later cluster version, by an entry or in a checkpoint.
+//!
 //! Version 1, and the first builds of version 2, wrote no such file.
 
 use std::fs;
@@ -25,13 +27,9 @@ use crate::durable;
 use crate::error::{disk_answers, is_unreadable};
 use crate::migration::is_version_1;
 
-/// The version of every state that is open. Opening never raises a state beyond what the oldest cluster
-/// version allows, because the release before could then not serve it again.
-pub(crate) const STATE_WRITTEN: u32 = STATE.written_at(ClusterVersion::OLDEST);
-const _: () = assert!(
-    STATE_WRITTEN == STATE.written_at(ClusterVersion::NEWEST),
-    "raise FORMAT before applying the membership that raises the cluster's version"
-);
+/// The version to which opening raises an older state. It is that of the oldest cluster version, because the
+/// release before could not serve any later one again.
+const STATE_WRITTEN: u32 = STATE.written_at(ClusterVersion::OLDEST);
 
 const FORMAT_FILE: &str = "FORMAT";
 const PREFIX: &str = "tidemark state ";
@@ -39,7 +37,7 @@ const PREFIX: &str = "tidemark state ";
 /// The condition of the file that names the state's version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FormatFileStatus {
-    /// It names the version that this build writes.
+    /// It names a version that this build writes.
     Intact,
     /// It names an earlier version that this build reads. Opening the state converts that.
     Older,
@@ -59,8 +57,10 @@ pub fn check_state_format(path: &Path) -> Result<FormatFileStatus, StoreError> {
     let is_bad_sector =
         |error: &_| is_unreadable(error) && live.as_ref().is_some_and(|it| disk_answers(&it.path));
     let status = match fs::read(&file).map(|bytes| decode(&bytes)) {
-        Ok(Some(version)) if version == STATE_WRITTEN => FormatFileStatus::Intact,
-        Ok(Some(version)) => STATE.check(version, path).map(|()| FormatFileStatus::Older)?,
+        Ok(Some(version)) => {
+            STATE.check(version, path)?;
+            if version < STATE_WRITTEN { FormatFileStatus::Older } else { FormatFileStatus::Intact }
+        }
         Ok(None) => FormatFileStatus::Damaged,
         Err(error) if matches!(error.kind(), NotFound | NotADirectory) => FormatFileStatus::Missing,
         Err(ref error) if is_bad_sector(error) => FormatFileStatus::Damaged,
@@ -72,10 +72,32 @@ pub fn check_state_format(path: &Path) -> Result<FormatFileStatus, StoreError> {
     Ok(status)
 }
 
+/// The cluster version that the file `FORMAT` in `path` stands for. It is the oldest if that cannot be read.
+pub fn cluster_version_in(path: &Path) -> ClusterVersion {
+    let version = fs::read(path.join(FORMAT_FILE)).ok().and_then(|bytes| decode(&bytes));
+    version.map(ClusterVersion::of_state).unwrap_or_default()
+}
+
+/// Makes programs that lack this cluster version refuse the state in `path`.
+///
+/// An upgrade is finished, and C loses its log. If the old program opened C's state, it would take the new records
+/// for damage, and discard what may be the last copy.
+pub(crate) fn raise_format_file(path: &Path, cluster: ClusterVersion) -> Result<(), StoreError> {
+    if cluster > ClusterVersion::OLDEST && cluster > cluster_version_in(path) {
+        write_format_file(path, cluster)?;
+    }
+    Ok(())
+}
+
+/// Writes the `FORMAT` of a directory that is to take a database of the state in `path`.
+pub(crate) fn format_like(path: &Path) -> impl FnOnce(&Path) -> Result<(), StoreError> {
+    |target| write_format_file(target, cluster_version_in(path))
+}
+
 /// Writes the file `FORMAT` in `path`. A crash leaves either the old file or the new one.
-pub(crate) fn write_format_file(path: &Path) -> Result<(), StoreError> {
+pub(crate) fn write_format_file(path: &Path, cluster: ClusterVersion) -> Result<(), StoreError> {
     let next = path.join(format!("{FORMAT_FILE}.next"));
-    durable::write(&RealDisk, &next, encode(STATE_WRITTEN).as_bytes())?;
+    durable::write(&RealDisk, &next, encode(STATE.written_at(cluster)).as_bytes())?;
     durable::rename(&RealDisk, &next, &path.join(FORMAT_FILE))
 }
 

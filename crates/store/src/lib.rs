@@ -77,7 +77,7 @@ pub use checksum::{CheckedFile, FileInfo, PIECE_BYTES};
 pub use config::StoreConfig;
 pub use database::SnapshotGuard;
 pub use error::StoreError;
-pub use format::{FormatFileStatus, check_state_format};
+pub use format::{FormatFileStatus, check_state_format, cluster_version_in};
 pub use loss::{KeySpan, LostValue};
 pub use readable::{ReadableState, replace_state, set_damaged_state_aside, verify_state};
 pub use scrub::{Scrub, damage_in_state};

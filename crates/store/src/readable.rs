@@ -26,7 +26,7 @@ use crate::database::{ReadOnlyDatabase, create_empty, create_rows, open_rows};
 use crate::directory::StateDirectory;
 use crate::durable;
 use crate::error::{At, StoreError, twice};
-use crate::format::write_format_file;
+use crate::format::format_like;
 use crate::loss::{KeySpan, LostValue, recorded_gaps};
 use crate::parallel::{THREADS_MAX, fold_in_parallel};
 use crate::renumbering::Renumbering;
@@ -417,9 +417,9 @@ pub fn replace_state(path: &Path, readable: Option<&ReadableState>) -> Result<()
     let directory = StateDirectory::new(path);
     directory.create()?;
     for database in ReadableState::databases_in(path)?.iter().flatten() {
-        directory.link_aside(database, write_format_file)?;
+        directory.link_aside(database, format_like(path))?;
     }
-    write_format_file(path)?;
+    format_like(path)(path)?;
     if let Some(readable) = readable {
         directory.throw_away(&directory.new_database())?;
         readable.write(&directory.new_database())?;
@@ -436,7 +436,7 @@ pub fn replace_state(path: &Path, readable: Option<&ReadableState>) -> Result<()
 pub fn set_damaged_state_aside(path: &Path) -> Result<(), StoreError> {
     let directory = StateDirectory::new(path);
     if directory.has_damaged()? {
-        directory.link_aside(&directory.damaged(), write_format_file)?;
+        directory.link_aside(&directory.damaged(), format_like(path))?;
         directory.throw_away(&directory.damaged())?;
     }
     Ok(())

@@ -42,7 +42,7 @@ impl SparseState {
     pub fn create(path: &Path) -> Result<Self, StoreError> {
         let (directory, config) = (StateDirectory::new(path), StoreConfig::default());
         directory.create()?;
-        write_format_file(path)?;
+        write_format_file(path, tidemark_formats::ClusterVersion::OLDEST)?;
         let cache = block_cache(&config);
         let database = create_empty(&directory, &config, &cache)?.path;
         let options = write_options(&config, &cache).at(path)?;

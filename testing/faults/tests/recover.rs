@@ -223,6 +223,7 @@ fn replica_config() -> tidemark_replica::Config {
         join: false,
         has_data_set_aside: false,
         listen_ticks: 0,
+        newest_version: tidemark_replica::ClusterVersion::NEWEST,
         silence_max: std::time::Duration::MAX,
         window: WINDOW_DEFAULT,
         retain_bytes: 0,

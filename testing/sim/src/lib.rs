@@ -38,6 +38,7 @@ mod tenants;
 #[cfg(test)]
 mod tests;
 mod trace;
+mod upgrades;
 mod variants;
 mod violation;
 mod world;

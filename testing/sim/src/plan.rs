@@ -40,7 +40,11 @@ pub const FIRST_LATE_ACK_SEED: u64 = 1_000_000;
 /// From this seed until those with users, clients also delete ranges, which are hidden if they have three keys.
 pub const FIRST_CLEARING_SEED: u64 = 4_000_000;
 
+/// In these seeds, the operator upgrades machines, takes them back, and finishes the upgrade.
+pub const SEEDS_WITH_UPGRADES: std::ops::Range<u64> = 5_000_000..6_000_000;
+
 #[derive(Clone, Debug)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent choices")]
 pub struct Plan {
     pub seed: u64,
     /// The deliberate bug that is active, if any.
@@ -84,6 +88,7 @@ pub struct Plan {
     pub compactor: Option<Compactor>,
     pub has_leases: bool,
     pub has_users: bool,
+    pub has_upgrades: bool,
     pub latency: LatencyProfile,
 }
 
@@ -137,6 +142,7 @@ impl Plan {
                 .filter(|_| seed >= FIRST_COMPACTING_SEED),
             log_outweighs_state: seed / FIRST_HEAVY_LOG_SEED % 2 == 1,
             has_users: SEEDS_WITH_USERS.contains(&seed),
+            has_upgrades: SEEDS_WITH_UPGRADES.contains(&seed),
             has_leases: seed / FIRST_LEASING_SEED % 2 == 1,
             mode: pick(rng, [Mode::Strict, Mode::Relaxed]),
             initial_members: pick(rng, [1, 3, 3, 3, 3, 3, 3, 5, 5, 5]),

@@ -51,7 +51,7 @@ variants! {
     }
     Action { Log, Send, Apply, ReadLog, SnapshotState, FetchState, Restart, Quit }
     Operation { Kv, Record, Records, Change, MoveLeader, Init, Vouch }
-    Change { Add, Promote, Remove }
+    Change { Add, Promote, Remove, FinishUpgrade }
     PeerMessage {
         Replica, Ping, Forward, Unreadable, Cancel, Part, NextPart, Answer, Written, NotLeader,
         EarlyAnswer, Fence, Fenced, ReadIndexRequest, ReadIndexResponse,

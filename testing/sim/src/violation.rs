@@ -31,6 +31,8 @@ pub enum Promise {
     OldDisk,
     /// A node with a sound disk keeps its id and its data.
     NoFalseAlarm,
+    /// A program holds nothing of a version that it lacks, and can be gone back to until an upgrade is finished.
+    Versions,
     /// A node that is not a member can neither read nor write.
     #[cfg(test)]
     MembersOnly,

@@ -85,6 +85,8 @@ pub struct World {
     /// Whether a restored leader's second entries may reach another log, or outlast an election. That
     /// is so only if nothing could have shown the restore by then.
     pub may_fork_spread: bool,
+    /// Whether any node has held a membership of the new version, committed or not.
+    pub has_proposed_raise: bool,
 
     /// Once this is set, faults are ignored, including those that are on the agenda already.
     faults_are_over: bool,
@@ -112,6 +114,7 @@ impl World {
             calls: CallChecker::default(),
             coverage: Coverage::default(),
             may_fork_spread: false,
+            has_proposed_raise: false,
             faults_are_over: false,
             steps: 0,
             step_hash: DefaultHasher::new(),
@@ -372,6 +375,9 @@ impl World {
                 let request = self.holders.draw_request(&self.clients, id, &mut self.rng);
                 detail!("call {id} to n{machine}: {request:?}");
                 self.call_as_tenant(machine, request);
+            }
+            if self.plan.has_upgrades {
+                self.run_upgrader();
             }
             if self.plan.has_users {
                 self.run_tenants(machine, kind);

@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use prost::encoding::decode_varint;
+use tidemark_formats::{ClusterVersion, ENTRY, made_up};
 
 /// A receipt that has a reply. Lower tags begin the effects of versions 2 to 4.
 pub(crate) const RECEIPT: u8 = 5;
@@ -12,6 +14,8 @@ pub(crate) const BARE_RECEIPT: u8 = 6;
 pub(crate) const LINK: u8 = 7;
 /// The list of effects of version 5.
 pub(crate) const LIST: u8 = 8;
+/// The same list in the [made-up](made_up) version.
+const MADE_UP_LIST: u8 = 0x7f;
 
 /// How an entry's effects are encoded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,7 +35,8 @@ pub(crate) struct Frame {
 impl Frame {
     pub fn of(payload: &[u8]) -> Self {
         let effects = without_link_and_receipt(payload);
-        if let [LIST, rest @ ..] = effects
+        if let [tag, rest @ ..] = effects
+            && (*tag == LIST || (made_up::IS_BUILT && *tag == MADE_UP_LIST))
             && let Some((len, rest)) = rest.split_first_chunk()
             && let Some(body) = rest.get(u32::from_le_bytes(*len) as usize..)
         {
@@ -39,6 +44,19 @@ impl Frame {
             return Self { version: Version::Five, list };
         }
         Self { version: Version::Old, list: payload.len() - effects.len()..payload.len() }
+    }
+}
+
+/// The payload of a write, as the leader of a cluster of that version proposes it.
+#[inline]
+pub fn written_at(cluster: ClusterVersion, payload: Bytes) -> Bytes {
+    if !made_up::is_in(ENTRY, ENTRY.written_at(cluster)) {
+        return payload;
+    }
+    let (start, list) = payload.split_at(payload.len() - without_link_and_receipt(&payload).len());
+    match list {
+        [LIST, rest @ ..] => [start, &[MADE_UP_LIST], rest].concat().into(),
+        _ => payload,
     }
 }
 

@@ -65,6 +65,14 @@ macro_rules! members {
             TrustLossesOfLog,
             /// A restart ends the halt for a real successor that spells its addresses differently.
             FenceByAddressAlone,
+            /// The leader raises the cluster's version without asking what its members run.
+            FinishWithoutEveryMember,
+            /// A node stores a membership of a version that its program lacks.
+            StoreLaterVersion,
+            /// A node takes such a membership from a peer's status.
+            AdoptLaterVersion,
+            /// A raise that never committed still makes the old program refuse the disk.
+            KeepFailedRaise,
         } }
     };
 }

@@ -348,7 +348,7 @@ pub(crate) fn first_membership(cx: &Context, request: InitRequest) -> Membership
 /// The latest cluster version that every initial member has.
 fn newest_common_version(cx: &Context) -> ClusterVersion {
     let others = other_initial_members(cx).filter_map(|name| cx.occupant(name));
-    others.map(|status| status.newest_version).fold(ClusterVersion::NEWEST, Ord::min)
+    others.map(|status| status.newest_version).fold(cx.config.newest_version, Ord::min)
 }
 
 /// Whether the first membership may not be on this disk yet. Until it is, nobody is told of it:

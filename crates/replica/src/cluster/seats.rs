@@ -14,6 +14,7 @@ use crate::ids::{DiskId, Name};
 use crate::node::context::Context;
 use crate::protocol::status::PeerStatus;
 use crate::safety::quorum::{Voice, expected_voice, is_quorum};
+use crate::safety::version;
 use crate::saved::membership::{Member, Membership, Role, Vacancy};
 use crate::serving::catch_up::StateTracker;
 
@@ -34,6 +35,8 @@ pub enum Change {
     Promote(DiskId),
     /// Remove a seat.
     Remove(DiskId),
+    /// Raise the cluster's version to the latest that its members have.
+    FinishUpgrade,
 }
 
 /// Why a change was refused. It did not happen.
@@ -58,6 +61,8 @@ pub enum ChangeError {
     WouldLoseState,
     #[error("no majority of the voters would have room for puts; free some disk space first")]
     WouldLoseRoom,
+    #[error("{0}")]
+    NotAllUpgraded(String),
 }
 
 /// Proof that the leader may propose one change now.
@@ -121,6 +126,10 @@ impl<'a> ChangePlanner<'a> {
                 if removed.role == Role::Voter {
                     self.check_state_remains(&next, state)?;
                 }
+            }
+            Change::FinishUpgrade => {
+                next.version =
+                    version::to_finish_with(self.cx).map_err(ChangeError::NotAllUpgraded)?;
             }
         }
         Ok(next)

@@ -50,6 +50,8 @@ pub(crate) struct Context {
     pub peers: Peers,
     /// What the host must do after the next poll.
     pub actions: Vec<Action>,
+    /// Whether this process has asked to quit, because its program lacks its cluster's version.
+    pub lacks_version: bool,
     requested_save: Option<Urgency>,
     pub saved_starts: SavedStarts,
 }
@@ -68,6 +70,7 @@ impl Context {
             raft: Consensus::new(identity.disk, term, vote, terms, config.seed),
             peers: Peers::default(),
             actions: Vec::new(),
+            lacks_version: false,
             requested_save: None,
             saved_starts,
             now: 0,
@@ -97,9 +100,9 @@ impl Context {
     }
 
     /// Whether this process must leave its log and state as they are, because it is about to
-    /// restart or has halted.
+    /// restart or quit, or has halted.
     pub fn has_withdrawn(&self) -> bool {
-        self.is_rejoining() || self.identity.halt.is_some()
+        self.is_rejoining() || self.identity.halt.is_some() || self.lacks_version
     }
 
     /// The newest membership that this node knows to be committed.

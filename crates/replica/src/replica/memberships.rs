@@ -1,9 +1,12 @@
 //! Joins a cluster, and puts the memberships that this node learns of into effect.
 
+use tidemark_mutant::mutant;
+
 use super::Replica;
 use crate::cluster::adoption;
 use crate::node::consensus::RaftRole;
-use crate::{Membership, Rejoin};
+use crate::safety::version;
+use crate::{Action, Membership, Rejoin};
 
 impl Replica {
     /// Takes a committed membership from a peer or from the state. That commits nothing in the log,
@@ -35,7 +38,24 @@ impl Replica {
         }
     }
 
+    /// Returns whether this program has that membership's version. If not, the node withdraws and quits.
+    pub(super) fn accepts_version_of(&mut self, membership: &Membership) -> bool {
+        let Some(why) = version::why_refused(&self.cx, membership) else { return true };
+        self.cx.lacks_version = true;
+        self.step_down();
+        self.cx.actions.push(Action::Quit(why));
+        false
+    }
+
+    pub(super) fn may_adopt(&mut self, membership: &Membership) -> bool {
+        mutant!(AdoptLaterVersion => return true);
+        self.accepts_version_of(membership)
+    }
+
     pub(super) fn adopt(&mut self, membership: Membership) {
+        if !self.may_adopt(&membership) {
+            return;
+        }
         let goes_on_leading = self.is_leader() && membership.is_voter(self.cx.disk());
         if self.cx.raft.role() != RaftRole::Follower && !goes_on_leading {
             self.step_down();

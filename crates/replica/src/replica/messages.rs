@@ -15,7 +15,7 @@ use crate::cluster::status_exchange::{Invitation, RefusedCaller};
 use crate::protocol::message::{Body, Content, RaftMessage, position};
 use crate::protocol::status::PeerStatus;
 use crate::safety::fork::{self, Verdict};
-use crate::safety::{fence, trust};
+use crate::safety::{fence, trust, version};
 use crate::saved::doubt::Doubt;
 use crate::saved::hashes::Sample;
 use crate::{DiskId, Halt, Message, Name, Rejoin, SeededNode};
@@ -80,7 +80,10 @@ impl Replica {
 
     pub(super) fn resume_if_halt_was_mistaken(&mut self, status: &PeerStatus) {
         let is_members_word = self.cx.membership().member(status.stamp.disk).is_some();
-        if is_members_word && fence::is_lifted_by(&self.cx, &status.membership) {
+        if is_members_word
+            && fence::is_lifted_by(&self.cx, &status.membership)
+            && self.may_adopt(&status.membership)
+        {
             self.cx.identity.halt = None;
             self.cx.identity.seed_heard = None;
             self.adopt(status.membership.clone());
@@ -235,9 +238,17 @@ impl Replica {
         // The comparison counts on a full disk too, which may need a checkpoint before it can make room.
         if self.may_step(&append, previous)
             && (append.entries.is_empty() || self.takes_entries(&append))
+            && self.accepts_versions_in(&append)
         {
             self.cx.raft.step(append);
         }
+    }
+
+    /// A deposed leader's raise stops nobody. raft-rs stores nothing of an earlier term.
+    fn accepts_versions_in(&mut self, append: &RaftMessage) -> bool {
+        mutant!(StoreLaterVersion => return true);
+        Term(append.term) < self.term()
+            || version::memberships_in(append).all(|it| self.accepts_version_of(&it))
     }
 
     /// An append that continues the committed entries compares them with the leader's, by a hash that covers

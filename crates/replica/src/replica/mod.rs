@@ -45,7 +45,7 @@ use crate::node::links::Links;
 use crate::safety::audit::Audit;
 use crate::safety::fence::Fence;
 use crate::safety::rollback::RollbackDetector;
-use crate::safety::{fork, trust};
+use crate::safety::{fork, trust, version};
 use crate::saved::doubt::CatchUpTarget;
 use crate::serving::catch_up::StateTracker;
 use crate::serving::fetch::Fetch;
@@ -181,6 +181,7 @@ impl Replica {
         }
         self.cx.now += 1;
         self.confirm_if_vouched_for();
+        version::forget_failed_raise(&mut self.cx);
         self.log_writer.tick(&mut self.cx);
         self.fitness.tick(&self.cx);
         if self.takes_part() {

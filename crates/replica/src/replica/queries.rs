@@ -223,6 +223,16 @@ impl Replica {
         self.fitness.space_of(&self.cx, member)
     }
 
+    /// The latest cluster version that this node's program has.
+    pub fn newest_version(&self) -> crate::ClusterVersion {
+        self.cx.config.newest_version
+    }
+
+    /// The same for a member, if that is this node or answers now.
+    pub fn newest_version_of(&self, member: &Member) -> Option<crate::ClusterVersion> {
+        crate::safety::version::newest_of(&self.cx, member)
+    }
+
     /// Whether puts must be refused, because no majority has room for them.
     pub fn refuses_puts(&self) -> bool {
         self.fitness.refuses_puts(&self.cx)

@@ -57,6 +57,7 @@ impl Replica {
     /// Appends the effects of a write. This is only for a leader that [has room](Self::has_room).
     pub fn propose(&mut self, effects: Bytes) -> Position {
         let leadership = self.leadership.as_mut().expect("only a leader proposes");
+        let effects = tidemark_kv::written_at(self.cx.membership().version, effects);
         leadership.propose(&mut self.cx, Kind::Effects, effects)
     }
 

@@ -53,7 +53,7 @@ impl Replica {
             stamp: Stamp { disk: cx.disk(), process: rollback.process(), tick: cx.now },
             echo,
             witnessed: echo.and_then(|echo| rollback::testimony(cx, echo.disk)),
-            newest_version: crate::ClusterVersion::NEWEST,
+            newest_version: cx.config.newest_version,
             mode: cx.mode(),
             peer_address: cx.peer_address().to_owned(),
             client_address: cx.config.client_address.clone(),

@@ -9,6 +9,7 @@
 //! | `quorum` | Which voters are enough, when some have rebooted |
 //! | `rollback` | Whether this disk is an old copy |
 //! | `trust` | Whose messages count |
+//! | `version` | When the cluster's version rises, and which programs may then take part |
 //! | `vouching` | When a runtime directory or the operator confirms a disk |
 
 pub(crate) mod audit;
@@ -18,4 +19,5 @@ pub(crate) mod history_exchange;
 pub(crate) mod quorum;
 pub(crate) mod rollback;
 pub(crate) mod trust;
+pub(crate) mod version;
 pub(crate) mod vouching;

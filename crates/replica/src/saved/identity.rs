@@ -246,6 +246,7 @@ impl Identity {
         }
         let mut seed = Seed::of_state(&self.membership, last).filter(|_| last.index.0 > 0)?;
         seed.earlier_losses.merge(&self.losses);
+        seed.version = self.cluster_version();
         mutant!(ReportLossFromLogEnd => return Some(seed));
         seed.first_lost = first_lost;
         mutant!(TrustLossesOfLog => return Some(seed));
@@ -338,7 +339,7 @@ impl Identity {
 
     /// The latest cluster version that this disk may hold data of. A membership that is only pending
     /// counts, since the entries after it are in its formats.
-    fn cluster_version(&self) -> ClusterVersion {
+    pub fn cluster_version(&self) -> ClusterVersion {
         let pending = self.pending.iter().map(|it| it.version);
         pending
             .chain(self.seed.as_ref().map(|it| it.version))

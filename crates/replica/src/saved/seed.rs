@@ -31,7 +31,7 @@ pub struct Seed {
     pub(crate) earlier_losses: Losses,
     /// The version of that cluster, which the new one keeps.
     #[serde(default = "ClusterVersion::first", skip_serializing_if = "ClusterVersion::is_first")]
-    pub(crate) version: ClusterVersion,
+    pub version: ClusterVersion,
 }
 
 impl Seed {
@@ -147,6 +147,16 @@ mod tests {
         let identity = Identity { seed: seed.clone(), ..blank_context(3).identity };
         assert_eq!(seed_of(&identity, 10, 10), seed);
         assert_eq!(seed_of(&identity, 5, 5).unwrap().first_lost, Index(6));
+    }
+
+    /// The raise may have committed, and the entries after it are then in its formats.
+    #[test]
+    fn a_seed_has_the_version_of_a_raise_that_its_disk_did_not_know_to_be_committed() {
+        let mut identity = context(Mode::Strict, 3).identity;
+        assert_eq!(seed_of(&identity, 10, 7).unwrap().version, ClusterVersion::OLDEST);
+        let version = ClusterVersion(99);
+        identity.pending.push(Membership { version, position: at(1, 8), ..Membership::default() });
+        assert_eq!(seed_of(&identity, 10, 7).unwrap().version, version);
     }
 
     #[test]

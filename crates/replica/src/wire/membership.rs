@@ -50,6 +50,7 @@ pub enum Change {
     Add { peer_address: String, learner: bool },
     Promote(DiskId),
     Remove(DiskId),
+    FinishUpgrade,
 }
 
 impl Carries<crate::Change> for Change {
@@ -58,6 +59,7 @@ impl Carries<crate::Change> for Change {
             crate::Change::Add { peer_address, learner } => Self::Add { peer_address, learner },
             crate::Change::Promote(id) => Self::Promote(id),
             crate::Change::Remove(id) => Self::Remove(id),
+            crate::Change::FinishUpgrade => Self::FinishUpgrade,
         }
     }
 
@@ -66,6 +68,7 @@ impl Carries<crate::Change> for Change {
             Self::Add { peer_address, learner } => crate::Change::Add { peer_address, learner },
             Self::Promote(id) => crate::Change::Promote(id),
             Self::Remove(id) => crate::Change::Remove(id),
+            Self::FinishUpgrade => crate::Change::FinishUpgrade,
         }
     }
 }

@@ -6,7 +6,6 @@
 use bytes::Bytes;
 use raft::eraftpb::MessageType;
 use serde::{Deserialize, Serialize};
-use tidemark_formats::ClusterVersion;
 use tidemark_kv::has_corrupt_body;
 use tidemark_log::{Index, Position, Term};
 
@@ -170,7 +169,9 @@ impl Message {
         entries: impl Iterator<Item = Result<WireEntry, WireError>>,
     ) -> Result<Self, WireError> {
         let (cluster_id, from, opens, to, content, clock, sample) = match header.0 {
-            Header::Status(status) => return Self::from_status(*status),
+            Header::Status(status) => {
+                return Ok(Self::new(Body::Status(Box::new(status.unpack()))));
+            }
             Header::Addressed { cluster_id, from, opens, to, content, clock, sample } => {
                 (cluster_id, from, opens, to, content, clock.unpack(), sample.unpack())
             }
@@ -192,16 +193,6 @@ impl Message {
             }
         };
         Ok(Self::new(Body::Addressed { cluster_id, from, opens, to, content, clock, sample }))
-    }
-
-    /// A node takes its membership from any status. If it saved one of a later cluster version than it
-    /// has, it would go on in the old formats, and its next start would refuse its own disk.
-    fn from_status(status: PeerStatus) -> Result<Self, WireError> {
-        let status = status.unpack();
-        if status.membership.version > ClusterVersion::NEWEST {
-            return Err(WireError("its cluster has a later version than this build"));
-        }
-        Ok(Self::new(Body::Status(status.into())))
     }
 }
 

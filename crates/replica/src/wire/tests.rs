@@ -37,9 +37,10 @@ fn a_status_keeps_its_bytes() {
     assert_sent_as(STATUS, include_str!("samples/status.hex"));
 }
 
+/// That is how an old program learns that it must stop, or that its disk was rolled back.
 #[test]
-fn a_status_of_a_cluster_with_a_later_version_is_refused() {
-    received(&STATUS.replace(r#""version": 10"#, r#""version": 99"#)).unwrap_err();
+fn a_status_of_a_cluster_with_a_later_version_reaches_the_replica() {
+    received(&STATUS.replace(r#""version": 10"#, r#""version": 99"#)).unwrap();
 }
 
 fn assert_content_sent_as(content: &str, hex: &str) {

@@ -10,6 +10,8 @@ pub const BACKUP: &str = "/tidemark.Node/Backup";
 pub const INIT: &str = "/tidemark.Node/Init";
 /// Takes a [`VouchRequest`] and returns an [`Empty`]. It is safe to repeat. `FAILED_PRECONDITION` is a refusal.
 pub const VOUCH: &str = "/tidemark.Disk/Vouch";
+/// Takes an [`Empty`] and returns a [`FinishUpgradeReply`]. It is safe to repeat. `FAILED_PRECONDITION` is a refusal.
+pub const FINISH_UPGRADE: &str = "/tidemark.Upgrade/Finish";
 
 /// A request without fields.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
@@ -49,6 +51,14 @@ pub struct VouchRequest {
     /// That process, as its status names it.
     #[prost(fixed32, tag = "1")]
     pub process: u32,
+}
+
+/// What has come of finishing an upgrade.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct FinishUpgradeReply {
+    /// The cluster's version from now on.
+    #[prost(uint32, tag = "1")]
+    pub cluster_version: u32,
 }
 
 /// One of the many requests of `tidemark backup`.

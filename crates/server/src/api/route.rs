@@ -8,7 +8,7 @@ use tidemark_etcd::{grpc, method};
 use super::handler::Handler;
 use super::service::Service;
 use super::services::kv::{self, Kv};
-use super::services::{auth, cluster, health, lease, locks, maintenance, node, vouch};
+use super::services::{auth, cluster, health, lease, locks, maintenance, node, upgrade, vouch};
 use super::watch;
 
 // Off by default, as in etcd, because such a call fails during an election instead of waiting. It
@@ -60,6 +60,7 @@ fn other(head: &Parts, needs_leader: bool) -> Handler {
         health::method,
         maintenance::method,
         node::method,
+        upgrade::method,
         vouch::method,
     ];
     let found = services.iter().find_map(|method| method(path));

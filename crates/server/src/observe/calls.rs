@@ -13,7 +13,7 @@ use tidemark_etcd::{Code, JSON_ROUTES, method};
 use super::histogram::Histogram;
 
 /// The methods that have no path in JSON. The last stands for all unknown ones, so that no client can add a series.
-const OTHERS: [&str; 8] = [
+const OTHERS: [&str; 9] = [
     method::LOGIN,
     method::HEALTH_CHECK,
     method::HEALTH_WATCH,
@@ -21,6 +21,7 @@ const OTHERS: [&str; 8] = [
     BACKUP,
     "/tidemark.Node/Init",
     "/tidemark.Disk/Vouch",
+    "/tidemark.Upgrade/Finish",
     "Other",
 ];
 const BACKUP: &str = "/tidemark.Node/Backup";

@@ -265,6 +265,16 @@ impl Collector for StatusGauges {
             ("ready", "1 if requests should be served.", status.ready.into()),
             ("is_leader", "1 on the leader.", (status.role == Role::Leader).into()),
             ("has_leader", "1 if a leader is known.", status.leader.is_some().into()),
+            (
+                "cluster_version",
+                "The version that chooses the formats which members write.",
+                status.cluster_version.into(),
+            ),
+            (
+                "program_version",
+                "The latest cluster version that this program has.",
+                status.program_version.into(),
+            ),
             ("doubt", "1 while the log may have lost acknowledged entries.", status.doubt.into()),
             (
                 "possible_loss",

@@ -20,6 +20,7 @@ use tokio::time::timeout;
 
 use super::frame::{self, Frames, invalid};
 use super::occupants::{Occupants, ProcessId};
+use super::protocol::Protocol;
 use super::roster::{Peer, SharedRoster};
 use crate::config::{Address, Config};
 use crate::net::tls::{PeerCertificate, PeerTls, Stream};
@@ -76,6 +77,12 @@ pub(crate) struct Hello {
     /// Why the caller's certificate may not use the caller's name, which also closes the connection.
     #[serde(default)]
     distrust: Option<String>,
+}
+
+impl Hello {
+    pub fn protocol(&self) -> Protocol {
+        Protocol(self.formats.common_protocol())
+    }
 }
 
 /// A caller whose cluster has a leader, or may have one since the caller is of another release.
@@ -308,7 +315,10 @@ impl Handshake {
 }
 
 fn peer_of(stream: &Stream, hello: &Hello) -> Peer {
-    Peer::new(hello.name.clone(), hello.disk, hello.process, PeerCertificate::of(stream))
+    let mut peer =
+        Peer::new(hello.name.clone(), hello.disk, hello.process, PeerCertificate::of(stream));
+    peer.protocol = hello.protocol();
+    peer
 }
 
 async fn send_hello(stream: &mut Stream, hello: &Hello) -> io::Result<()> {

@@ -240,7 +240,7 @@ impl PeerListener {
                 if body.is_empty() {
                     continue;
                 }
-                let message = decode(body).map_err(invalid)?;
+                let message = decode(peer.protocol.message_in(body)?).map_err(invalid)?;
                 if let PeerMessage::Replica(message) = &message
                     && let Some(address) = message.claimed_address()
                 {

@@ -22,6 +22,7 @@ mod invitations;
 mod lifeline;
 mod occupants;
 mod outbound;
+mod protocol;
 mod read_threads;
 mod receiver;
 mod redial;

@@ -28,6 +28,7 @@ use tokio::time::{sleep, timeout};
 
 use super::handshake::TakenForCopy;
 use super::occupants::{Occupancy, ProcessId};
+use super::protocol::Protocol;
 use super::redial::{LASTING, Redial};
 use super::riders::Riders;
 use super::{Handshake, PeerEvent, Purpose, frame};
@@ -296,7 +297,7 @@ impl Keeper {
         &self,
         pause: Duration,
         previous: Option<ProcessId>,
-    ) -> io::Result<(Stream, Stream, ProcessId)> {
+    ) -> io::Result<(Connection, Connection, ProcessId)> {
         let Self { handshake, name, address, .. } = self;
         let mut dialling = Box::pin(self.dial_control(pause));
         let (control, occupant) = tokio::select! {
@@ -311,11 +312,11 @@ impl Keeper {
             self.report_unreachable("it has restarted");
         }
         self.occupancy.set(Some(occupant));
-        let (bulk, _) = handshake.dial(name, address, Purpose::Bulk, &mut None).await?;
-        Ok((control, bulk, occupant))
+        let (bulk, hello) = handshake.dial(name, address, Purpose::Bulk, &mut None).await?;
+        Ok((control, Connection::new(bulk, hello.protocol()), occupant))
     }
 
-    async fn dial_control(&self, pause: Duration) -> io::Result<(Stream, ProcessId)> {
+    async fn dial_control(&self, pause: Duration) -> io::Result<(Connection, ProcessId)> {
         let Self { handshake, name, address, .. } = self;
         if !pause.is_zero() {
             drop(timeout(pause, self.shared.hurry.notified()).await);
@@ -328,7 +329,7 @@ impl Keeper {
                 self.events.post(PeerEvent::Refused(name.clone(), RefusedCaller::ThisNode));
             }
         })?;
-        Ok((control, hello.process))
+        Ok((Connection::new(control, hello.protocol()), hello.process))
     }
 
     /// Completes once another process than `occupant` answers at the address. It looks whenever a caller
@@ -352,12 +353,11 @@ impl Keeper {
     /// Writes both queues to their connections until either fails, and returns that failure.
     async fn write_until_broken(
         &self,
-        control: Stream,
-        bulk: Stream,
+        control: Connection,
+        bulk: Connection,
         occupant: ProcessId,
     ) -> io::Error {
         let task = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
-        let (control, bulk) = (Connection::new(control), Connection::new(bulk));
         *self.shared.connections.lock() = Some(Connections { control, bulk, failure: None });
         *self.shared.queues.lock() =
             Some(Queues { control: Queue::default(), bulk: Queue::default(), task });
@@ -451,6 +451,7 @@ impl Connections {
 /// One connection, and the bytes that are on their way into it.
 struct Connection {
     stream: Stream,
+    protocol: Protocol,
     /// Empty between writes, and kept for its memory.
     batch: Vec<PeerMessage>,
     unsent: BytesMut,
@@ -459,8 +460,8 @@ struct Connection {
 }
 
 impl Connection {
-    fn new(stream: Stream) -> Self {
-        Self { stream, batch: Vec::new(), unsent: BytesMut::new(), needs_flush: false }
+    fn new(stream: Stream, protocol: Protocol) -> Self {
+        Self { stream, protocol, batch: Vec::new(), unsent: BytesMut::new(), needs_flush: false }
     }
 
     /// The peer never writes here, so a read ends only when the connection does.
@@ -476,7 +477,7 @@ impl Connection {
 
     fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         for message in self.batch.drain(..) {
-            frame::put(&mut self.unsent, |out| message.encode(out));
+            frame::put(&mut self.unsent, |out| self.protocol.encode(&message, out));
         }
         while !self.unsent.is_empty() {
             self.needs_flush = true;

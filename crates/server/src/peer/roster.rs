@@ -15,6 +15,7 @@ use tidemark_replica::{ClusterConfig, DiskId, Lineage, Name, Replica};
 use tokio::sync::watch;
 
 use super::occupants::ProcessId;
+use super::protocol::Protocol;
 use crate::config::Address;
 use crate::net::tls::PeerCertificate;
 
@@ -24,6 +25,7 @@ pub(crate) struct Peer {
     pub name: Name,
     pub disk: DiskId,
     pub process: ProcessId,
+    pub protocol: Protocol,
     /// `None` in plain text, where a name has to be taken on trust.
     pub certificate: Option<PeerCertificate>,
     /// The version of the last roster that accepted this peer, so that it is checked once for each
@@ -38,7 +40,14 @@ impl Peer {
         process: ProcessId,
         certificate: Option<PeerCertificate>,
     ) -> Self {
-        Self { name, disk, process, certificate, passed_version: AtomicU64::new(u64::MAX) }
+        Self {
+            name,
+            disk,
+            process,
+            protocol: Protocol::default(),
+            certificate,
+            passed_version: AtomicU64::new(u64::MAX),
+        }
     }
 }
 

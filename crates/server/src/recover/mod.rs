@@ -25,7 +25,7 @@ use tidemark_log::{
     Found, Index, Inspection, Log, Loss, Meta, Position, RealDisk, Salvage, Terms, Verdict,
 };
 use tidemark_replica::{BootError, DiskId, Doubt, Identity, Name, Seed};
-use tidemark_store::{ReadableState, Store};
+use tidemark_store::{ReadableState, Store, cluster_version_in};
 
 use self::origin::OwnCluster;
 use self::remains::{
@@ -196,6 +196,8 @@ impl Recovery {
                  volume is mounted and that no data was set aside, recover another node, or restore a backup"
             )));
         };
+        // The state may be ahead of the identity, or have lost its membership.
+        seed.version = seed.version.max(cluster_version_in(&self.data_dir.join("state")));
         let had_rival = remains.may_have_a_rival(identity);
         let first_uncertain = identity.first_uncertain(kept_terms, remains.applied, remains.kept);
         let contested =

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use tidemark_core::LogDirectory;
 use tidemark_replica::{Membership, Seed};
-use tidemark_store::{Backup, Store, StoreConfig, StoreError, verify_state};
+use tidemark_store::{Backup, Store, StoreConfig, StoreError, cluster_version_in, verify_state};
 
 use super::remains::unknown_membership;
 use super::{LogFiles, identity_in, open_as_seed, refused};
@@ -64,6 +64,7 @@ pub fn restore(
         seed.ok_or_else(|| refused("this backup does not say which cluster it is of"))?;
     // It may be a local backup of a seed, or lack rows.
     seed.first_lost = store.first_lost()?.map_or(seed.first_lost, |it| it.min(seed.first_lost));
+    seed.version = seed.version.max(cluster_version_in(&config.state_dir()));
     drop(store);
     let found = LogFiles(config.for_log()).examine()?;
     open_as_seed(found, config.for_replica(0).name, seed)?.close()?;

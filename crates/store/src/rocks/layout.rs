@@ -33,6 +33,7 @@
 
 use bytes::{Buf, Bytes};
 use prost::encoding::encode_varint;
+use tidemark_formats::{ClusterVersion, STATE, made_up};
 use tidemark_kv::{
     Clear, Content, Membership, Meta, Opening, Progress, Row, Table, ValueId, Write,
 };
@@ -218,8 +219,17 @@ pub(crate) fn decode_progress(mut bytes: &[u8]) -> Option<Progress> {
     Some(Progress { position: Position { term: Term(term), index: Index(index) }, hash })
 }
 
+/// Comes before a membership in the [made-up](made_up) version.
+const MADE_UP_TAG: &[u8] = &[0x7f];
+
+/// The version in the payload of a membership entry.
+pub(crate) fn cluster_version_of(payload: &[u8]) -> ClusterVersion {
+    ClusterVersion::of_membership(tidemark_kv::link::split(payload).1)
+}
+
 pub(crate) fn decode_membership(mut bytes: &[u8]) -> Option<Membership> {
     let [index] = numbers(&mut bytes)?;
+    let bytes = bytes.strip_prefix(MADE_UP_TAG).filter(|_| made_up::IS_BUILT).unwrap_or(bytes);
     Some(Membership { index: Index(index), payload: Bytes::copy_from_slice(bytes) })
 }
 
@@ -318,7 +328,11 @@ impl Batch {
     }
 
     fn membership(&mut self, index: Index, payload: &[u8]) {
-        self.fill(&[index.0], payload);
+        if made_up::is_in(STATE, STATE.written_at(cluster_version_of(payload))) {
+            self.fill(&[index.0], &[MADE_UP_TAG, payload].concat());
+        } else {
+            self.fill(&[index.0], payload);
+        }
         self.changes.put(MEMBERSHIP_KEY, &self.value);
     }
 

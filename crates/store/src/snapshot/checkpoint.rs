@@ -115,7 +115,13 @@ impl Checkpoints {
             database.fail_if_damage(error)
         })?;
 
-        let listing = Listing { id, source: database.source, progress, files };
+        let listing = Listing {
+            id,
+            source: database.source,
+            cluster_version: database.cluster_version(),
+            progress,
+            files,
+        };
         self.insert(listing, Some(Whole { rows, _pin: pin }), Vec::new())
     }
 
@@ -138,7 +144,17 @@ impl Checkpoints {
         let (files, index) = listed.inspect_err(|_| drop(self.deleter.delete(&self.path(id))))?;
         let (files, sources) = files.into_iter().unzip();
         let progress = Progress { position: Position { index, ..Position::default() }, hash: 0 };
-        self.insert(Listing { id, source: database.source, progress, files }, None, sources)
+        self.insert(
+            Listing {
+                id,
+                source: database.source,
+                cluster_version: database.cluster_version(),
+                progress,
+                files,
+            },
+            None,
+            sources,
+        )
     }
 
     /// Reads a piece of the file at this `place`, if the checkpoint has raw files.

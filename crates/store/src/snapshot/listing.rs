@@ -14,7 +14,7 @@ use std::path::Path;
 
 use prost::encoding::encode_varint;
 use rust_rocksdb::Cache;
-use tidemark_formats::{BACKUP, ClusterVersion, STATE};
+use tidemark_formats::{BACKUP, ClusterVersion, Format, STATE};
 use tidemark_kv::Progress;
 use tidemark_log::{Index, Position, Term};
 
@@ -23,7 +23,6 @@ use crate::checksum::{FileInfo, crc32c};
 use crate::config::StoreConfig;
 use crate::database::ReadOnlyDatabase;
 use crate::error::StoreError;
-use crate::format::STATE_WRITTEN;
 use crate::migration::{PRUNED_FILE, version_of_unversioned_backup};
 use crate::varint::numbers;
 
@@ -42,6 +41,8 @@ pub struct Listing {
     /// Names the database that it was taken from. Files of different sources are never mixed,
     /// whatever their names: two copies of one database go on to use the same ones.
     pub source: u64,
+    /// The version of its cluster, which chooses its formats.
+    pub cluster_version: ClusterVersion,
     /// What the checkpoint has applied.
     pub progress: Progress,
     /// Its files.
@@ -97,8 +98,8 @@ impl Listing {
     pub fn encode(&self) -> Vec<u8> {
         let Progress { position: Position { term, index }, hash } = self.progress;
         let mut out = MAGIC.to_vec();
-        for version in [BACKUP.written_at(ClusterVersion::OLDEST), STATE_WRITTEN] {
-            encode_varint(version.into(), &mut out);
+        for format in [BACKUP, STATE] {
+            encode_varint(format.written_at(self.cluster_version).into(), &mut out);
         }
         for number in [self.id, self.source, term.0, index.0, hash, self.files.len() as u64] {
             encode_varint(number, &mut out);
@@ -131,11 +132,14 @@ impl Listing {
             return Err(damaged());
         }
         let listing = if let Some(mut rest) = bytes.strip_prefix(MAGIC) {
-            for format in [BACKUP, STATE] {
+            let mut take_version = |format: Format| {
                 let version = numbers(&mut rest).and_then(|[it]| u32::try_from(it).ok());
-                format.check(version.ok_or_else(damaged)?, place)?;
-            }
-            Self::decode_body(rest).ok_or_else(damaged)?
+                let version = version.ok_or_else(damaged)?;
+                format.check(version, place).map(|()| version).map_err(StoreError::from)
+            };
+            take_version(BACKUP)?;
+            let cluster_version = ClusterVersion::of_state(take_version(STATE)?);
+            Self { cluster_version, ..Self::decode_body(rest).ok_or_else(damaged)? }
         } else {
             let listing = Self::decode_body(bytes).ok_or_else(damaged)?;
             STATE.check(version_of_unversioned_backup(&listing.files), place)?;
@@ -161,6 +165,7 @@ impl Listing {
         bytes.is_empty().then_some(Self {
             id,
             source,
+            cluster_version: ClusterVersion::OLDEST,
             progress: Progress { position, hash },
             files,
         })

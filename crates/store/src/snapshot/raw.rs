@@ -125,7 +125,7 @@ pub fn copy_raw_files(donors: &dyn Donors, target: &Path) -> Result<Index, Store
         for directory in [LOG, LIVE].map(|name| target.join(name)) {
             fs::create_dir_all(&directory).at(&directory)?;
         }
-        write_format_file(&target.join("state"))?;
+        write_format_file(&target.join("state"), listing.cluster_version)?;
         for (file, info) in (0..).zip(&listing.files) {
             let path = target.join(&info.name);
             path.parent().map(fs::create_dir_all).transpose().at(&path)?;

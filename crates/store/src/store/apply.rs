@@ -11,8 +11,9 @@ use tidemark_log::{Entry, Index, Position};
 use super::Store;
 use crate::blobs::BlobBuffer;
 use crate::error::StoreError;
+use crate::format::raise_format_file;
 use crate::renumbering::Renumbering;
-use crate::rocks::layout::{Batch, FLOOR_KEY, HAD_USERS_KEY, RENUMBERING_KEY};
+use crate::rocks::layout::{Batch, FLOOR_KEY, HAD_USERS_KEY, RENUMBERING_KEY, cluster_version_of};
 use crate::stats::StoreStats;
 use crate::view::StoreView;
 use crate::waypoint::Waypoint;
@@ -166,6 +167,12 @@ impl Store {
         let mut clears = self.view.read().known_clears();
         let mut holes = database.holes.lock().clone();
         for entry in entries {
+            if entry.kind == kind::MEMBERSHIP {
+                let version = cluster_version_of(&entry.payload);
+                raise_format_file(self.directory.root(), version)
+                    .map_err(|error| database.rocks.fail(error))?;
+                database.note_cluster_version(version);
+            }
             let mut writes = writes_of(entry);
             for write in &mut writes {
                 let write = write?;

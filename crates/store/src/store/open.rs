@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock};
+use tidemark_formats::ClusterVersion;
 use tidemark_kv::View;
 use tidemark_log::{Position, Reader};
 
@@ -15,8 +16,12 @@ use crate::database::{Database, DatabaseFactory, SnapshotGuard, create_empty};
 use crate::deleter::FileDeleter;
 use crate::directory::{Generation, StateDirectory};
 use crate::error::{At, StoreError, read_from_disk};
-use crate::format::{FormatFileStatus, check_state_format, write_format_file};
+use crate::format::{
+    FormatFileStatus, check_state_format, cluster_version_in, format_like, raise_format_file,
+    write_format_file,
+};
 use crate::job::DatabaseJob;
+use crate::rocks::layout::cluster_version_of;
 use crate::rocks::options::block_cache;
 use crate::snapshot::{Checkpoints, StateReceiver};
 use crate::space::FreeSpace;
@@ -33,11 +38,15 @@ impl Store {
         let format_file = check_state_format(path)?;
         let directory = StateDirectory::new(path);
         directory.create()?;
-        if format_file != FormatFileStatus::Intact {
-            write_format_file(path)?;
+        let mut generations = directory.generations()?;
+        // A directory whose state was set aside may join a cluster of an earlier version.
+        let is_raised_in_vain = generations.is_empty()
+            && cluster_version_in(path) > ClusterVersion::OLDEST
+            && !directory.has_damaged()?;
+        if format_file != FormatFileStatus::Intact || is_raised_in_vain {
+            write_format_file(path, ClusterVersion::OLDEST)?;
         }
         let cache = block_cache(&config);
-        let mut generations = directory.generations()?;
         let live =
             generations.pop().map_or_else(|| create_empty(&directory, &config, &cache), Ok)?;
 
@@ -55,6 +64,7 @@ impl Store {
         });
         let factory = DatabaseFactory { context, cache, guard };
         let view = open_view(&factory, &live)?;
+        raise_format_file(path, view.database().cluster_version())?;
         generations.iter().try_for_each(|replaced| directory.throw_away(&replaced.path))?;
         directory.throw_away(&directory.new_database())?;
         deleter.link_tables(&live.path, view.database().table_names()?);
@@ -118,7 +128,7 @@ impl Store {
         }
         let (mut store, damage) = match opened {
             Err(error) if error.is_damage() => {
-                directory.keep_as_damaged(write_format_file)?;
+                directory.keep_as_damaged(format_like(path))?;
                 unread = error.unread_file_in(&directory.damaged());
                 (open()?, Some(error))
             }
@@ -178,7 +188,7 @@ impl Store {
             return Ok(None);
         }
         // Another release may open that directory years later, so it records its own format.
-        StateDirectory::new(path).set_aside(write_format_file)
+        StateDirectory::new(path).set_aside(format_like(path))
     }
 }
 
@@ -191,7 +201,9 @@ pub(super) fn open_view(
     let progress = database.rocks.snapshot_progress()?;
     let view = StoreView::first(Arc::new(database), progress)?;
     // Every start needs these, so any damage is found now, while the caller can still discard the state.
-    view.membership()?;
+    if let Some(membership) = view.membership()? {
+        view.database().note_cluster_version(cluster_version_of(&membership.payload));
+    }
     view.first_lost()?;
     Ok(view)
 }

@@ -13,7 +13,7 @@ use crate::config::StoreConfig;
 use crate::database::{ReadOnlyDatabase, create_empty};
 use crate::directory::Generation;
 use crate::error::StoreError;
-use crate::format::write_format_file;
+use crate::format::{format_like, raise_format_file};
 use crate::rocks::options::block_cache;
 use crate::snapshot::{
     self, Backup, Donors, FetchPlan, Fetcher, Held, Incoming, Listing, Mending, StagedCheckpoint,
@@ -113,12 +113,13 @@ impl Store {
     pub fn into_backup(self) -> Result<Backup, StoreError> {
         self.snapshot_and_wait()?;
         let (path, source) = (self.database().path().to_owned(), self.source());
+        let cluster_version = self.database().cluster_version();
         drop(self);
         let config = StoreConfig::small();
         let database = ReadOnlyDatabase::open(&path, &config, &block_cache(&config))?;
         let (id, progress, files) = (fastrand::u64(1..), database.progress, database.all_files()?);
         drop(database);
-        Backup::of_database(&path, Listing { id, source, progress, files })
+        Backup::of_database(&path, Listing { id, source, cluster_version, progress, files })
     }
 
     /// Deletes what an unfinished transfer has left. It fails if a transfer is running.
@@ -144,7 +145,9 @@ impl Store {
     /// Deletes what was kept for a rebuild. Call it only once the state has caught up with a leader.
     pub fn delete_leftovers(&self) -> Result<(), StoreError> {
         if !self.delete_damaged_if_replaced()? {
-            let aside = self.directory.move_aside(&self.directory.damaged(), write_format_file)?;
+            let aside = self
+                .directory
+                .move_aside(&self.directory.damaged(), format_like(self.directory.root()))?;
             tracing::warn!("the damaged state may hold more, and is kept in {}", aside.display());
         }
         self.delete_emptied_logs();
@@ -175,6 +178,7 @@ impl Store {
         let _writer = self.writer.lock();
         let is_accepted = self.may_be_replaced_by(&staged);
         if is_accepted {
+            raise_format_file(self.directory.root(), staged.listing.cluster_version)?;
             self.replace(self.directory.commit(&staged.files))?;
             self.delete_damaged_if_replaced()?;
             self.delete_emptied_logs();

@@ -179,7 +179,13 @@ fn a_listing_cannot_name_a_path_outside_its_directory() {
     let listing = |names: &[&str]| {
         let files =
             names.iter().map(|&name| FileInfo { name: name.into(), size: 1, crc: 2 }).collect();
-        Listing { id: 1, source: 2, progress: tidemark_kv::Progress::default(), files }
+        Listing {
+            id: 1,
+            source: 2,
+            cluster_version: tidemark_formats::ClusterVersion::OLDEST,
+            progress: tidemark_kv::Progress::default(),
+            files,
+        }
     };
     let decode = |bytes: &[u8]| Listing::decode(bytes, std::path::Path::new("a test")).ok();
     let good = listing(&["000012.sst", "000013.values", "MANIFEST-000005", "CURRENT"]);
@@ -228,7 +234,13 @@ fn a_file_that_is_received_is_first_synced_after_8_mib() {
     let dir = tempfile::tempdir().unwrap();
     let store = open(dir.path());
     let files = vec![FileInfo { name: "1.values".into(), size: 16 << 20, crc: 0 }];
-    let listing = Listing { id: 1, source: 1, progress: store.progress(), files };
+    let listing = Listing {
+        id: 1,
+        source: 1,
+        cluster_version: tidemark_formats::ClusterVersion::OLDEST,
+        progress: store.progress(),
+        files,
+    };
     let incoming = store.receive(listing).unwrap();
     std::os::unix::fs::symlink("/dev/null", dir.path().join("incoming/part")).unwrap();
 

@@ -114,6 +114,9 @@ impl World {
         if self.disks.apply_pending(machine, now, &self.plan, &mut self.rng) {
             self.history.note_possible_loss(machine, now);
         }
+        if self.plan.has_upgrades && self.needs_new_program(machine) {
+            self.heed_refusal(machine)?;
+        }
         self.machines[machine].incarnation += 1;
         self.set_uptime(machine);
         self.disks[machine].begin_boot();
@@ -250,6 +253,7 @@ impl World {
             join,
             has_data_set_aside: false,
             listen_ticks: LISTEN_TICKS,
+            newest_version: own.program,
             silence_max: as_duration(crate::faults::STANDSTILL),
             window: plan.window,
             retain_bytes: plan.retain_bytes,

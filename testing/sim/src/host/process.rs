@@ -453,6 +453,9 @@ impl World {
         for output in outputs.extract_if(.., is_for_log) {
             self.perform(process, output)?;
         }
+        if self.plan.has_upgrades {
+            self.check_versions(process)?;
+        }
         self.replica_checker().after_poll(process)?;
         for output in outputs {
             self.perform(process, output)?;
@@ -511,7 +514,11 @@ impl World {
             }
             Output::Restart => process.ended = Some(Stop::Clean),
             Output::Quit(why) => {
-                require!(process.is_misconfigured, NoCrash, "n{machine} asked to quit: {why}");
+                if why.ends_with("Start it with the new program") {
+                    self.heed_refusal(machine)?;
+                } else {
+                    require!(process.is_misconfigured, NoCrash, "n{machine} asked to quit: {why}");
+                }
                 note!("quits: {why}");
                 process.ended = Some(Stop::Clean);
             }

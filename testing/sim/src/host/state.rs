@@ -389,7 +389,9 @@ impl World {
             serving.applier.request_snapshot();
         }
         if is_snapshot_requested && self.disks[donor.0].snapshot.position().index >= at_least {
-            if !self.machines[machine].space.has_room_for_puts() {
+            let is_too_new = self.plan.has_upgrades
+                && self.state_version(donor.0) > process.core.replica().newest_version();
+            if is_too_new || !self.machines[machine].space.has_room_for_puts() {
                 return self.report(process, Input::CheckpointFailed);
             }
             // The core hears of this at once, since a later report could outlast its fetch.

@@ -37,5 +37,6 @@ mod slow_leader;
 mod staging;
 mod three_hops;
 mod undetectable;
+mod upgrades;
 mod watchers;
 mod witnesses;

@@ -1,6 +1,7 @@
 //! The first seeds of the soak, and the determinism that makes a seed worth reporting.
 
 use crate::coverage::CoverageMark;
+use crate::plan::SEEDS_WITH_UPGRADES;
 use crate::run::{simulate, simulate_traced};
 use crate::soak::Soak;
 
@@ -15,7 +16,12 @@ fn random_runs_keep_every_promise_and_reach_every_rare_branch() {
     for (mark, words) in CoverageMark::ALL {
         assert!(soak.coverage.count(*mark) > 0, "no run had any {words}");
     }
-    let missing = soak.coverage.variants.missing();
+    let first = SEEDS_WITH_UPGRADES.start;
+    let mut upgrades = Soak::run(first..first + 300, None, threads(), 1, |_| {});
+    assert!(upgrades.failures.is_empty(), "{:#?}", upgrades.failures);
+    upgrades.coverage.variants.merge(&soak.coverage.variants);
+    assert_eq!(soak.coverage.variants.missing(), ["Change::FinishUpgrade"]);
+    let missing = upgrades.coverage.variants.missing();
     assert!(missing.is_empty(), "no run exercised {missing:?}");
 }
 

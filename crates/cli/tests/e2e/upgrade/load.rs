@@ -7,10 +7,13 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use etcd_client::{EventType, GetOptions, KeyValue, Txn, TxnOp, WatchOptions};
+use etcd_client::{
+    Client, Compare, CompareOp, EventType, GetOptions, KeyValue, Txn, TxnOp, TxnOpResponse,
+    WatchOptions,
+};
 use tokio::task::JoinHandle;
 
 use crate::cluster::Cluster;
@@ -29,29 +32,50 @@ fn script(writer: usize, step: usize) -> [(String, Option<Vec<u8>>); 2] {
     [slot, (counter(writer), Some(step.to_string().into_bytes()))]
 }
 
+fn operations(writer: usize, step: usize) -> [TxnOp; 2] {
+    script(writer, step).map(|(key, value)| match value {
+        Some(value) => TxnOp::put(key, value, None),
+        None => TxnOp::delete(key, None),
+    })
+}
+
+/// Takes a step unless an earlier try has, and returns its revision. Every step before it must be there.
+async fn try_step(client: &mut Client, writer: usize, step: usize) -> Option<i64> {
+    let txn = Txn::new()
+        .when([Compare::version(counter(writer), CompareOp::Equal, step.try_into().unwrap())])
+        .and_then(operations(writer, step))
+        .or_else([TxnOp::get(counter(writer), None)]);
+    let response = client.txn(txn).await.ok()?;
+    let TxnOpResponse::Get(found) = &response.op_responses()[0] else {
+        return Some(response.header().unwrap().revision());
+    };
+    let steps = found.kvs().first().map_or(0, KeyValue::version);
+    assert_eq!(steps as usize, step + 1, "writer {writer} has lost a write, or made one twice");
+    Some(found.kvs()[0].mod_revision())
+}
+
 fn counter(writer: usize) -> String {
     format!("{PREFIX}{writer}/count")
 }
 
+#[derive(Default)]
 pub struct Load {
     writers: Vec<JoinHandle<Vec<i64>>>,
     acknowledged: Arc<AtomicUsize>,
+    is_over: Arc<AtomicBool>,
 }
 
 impl Load {
     /// Spreads the writers over the nodes. Each goes on until the outcome of a write is unknown.
     pub async fn start(cluster: &Cluster, writers: usize, pause: Duration) -> Self {
-        let mut load = Self { writers: Vec::new(), acknowledged: Arc::default() };
+        let mut load = Self::default();
         for (writer, node) in cluster.nodes.iter().cycle().take(writers).enumerate() {
             let (mut client, acknowledged) = (node.connect().await, load.acknowledged.clone());
             load.writers.push(tokio::spawn(async move {
                 let mut revisions = Vec::new();
                 loop {
-                    let ops = script(writer, revisions.len()).map(|(key, value)| match value {
-                        Some(value) => TxnOp::put(key, value, None),
-                        None => TxnOp::delete(key, None),
-                    });
-                    match client.txn(Txn::new().and_then(ops)).await {
+                    match client.txn(Txn::new().and_then(operations(writer, revisions.len()))).await
+                    {
                         Ok(response) => {
                             revisions.push(response.header().unwrap().revision());
                             acknowledged.fetch_add(1, Relaxed);
@@ -66,14 +90,41 @@ impl Load {
         load
     }
 
+    /// Like [`Self::start`], but each writer calls the nodes in turn, and tries a step until it knows its outcome.
+    pub async fn start_persistent(cluster: &Cluster, writers: usize) -> Self {
+        let (mut load, mut clients) = (Self::default(), Vec::new());
+        for node in &cluster.nodes {
+            clients.push(node.connect().await);
+        }
+        for writer in 0..writers {
+            clients.rotate_left(1);
+            let mut clients = clients.clone();
+            let (acknowledged, is_over) = (load.acknowledged.clone(), load.is_over.clone());
+            load.writers.push(tokio::spawn(async move {
+                let mut revisions = Vec::new();
+                while !is_over.load(Relaxed) {
+                    let step = revisions.len();
+                    while revisions.len() == step {
+                        revisions.extend(try_step(&mut clients[0], writer, step).await);
+                        clients.rotate_left(1);
+                    }
+                    acknowledged.fetch_add(1, Relaxed);
+                }
+                revisions
+            }));
+        }
+        load
+    }
+
     pub async fn await_more(&self, writes: usize) {
         let goal = self.acknowledged.load(Relaxed) + writes;
         let reached = async || (self.acknowledged.load(Relaxed) >= goal).then_some(()).ok_or(goal);
         eventually("the writes", reached).await;
     }
 
-    /// Call this once all nodes are gone.
+    /// Call this once all nodes are gone, unless the writers are persistent.
     pub async fn finish(self) -> Record {
+        self.is_over.store(true, Relaxed);
         let mut record = Record(Vec::new());
         for writer in self.writers {
             record.0.push(within_limit("a writer's end", writer).await.unwrap());
@@ -108,6 +159,10 @@ impl Shown {
 }
 
 impl Record {
+    pub fn writes(&self) -> usize {
+        self.0.iter().map(Vec::len).sum()
+    }
+
     pub fn save(&self, path: &Path) {
         fs::write(path, serde_json::to_vec(&self.0).unwrap()).unwrap();
     }

@@ -4,6 +4,7 @@
 //! scale, and stores new samples if it is asked to.
 
 mod load;
+mod rolling;
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};

@@ -10,4 +10,5 @@ pub(super) mod lease;
 pub(super) mod locks;
 pub(super) mod maintenance;
 pub(super) mod node;
+pub(super) mod upgrade;
 pub(super) mod vouch;

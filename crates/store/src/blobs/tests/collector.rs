@@ -342,7 +342,7 @@ fn a_file_that_a_view_kept_full_is_collected_in_the_same_run_once_the_view_is_go
             node.blobs.horizon().unpin(view);
         }
     });
-    assert_eq!(node.sizes(), []);
+    assert_eq!(node.sizes(), [0_u64; 0]);
 }
 
 #[test]
@@ -442,7 +442,7 @@ fn a_file_that_a_crash_has_cut_back_goes_once_its_blobs_are_replaced() {
     node.put(0..=20, 0);
     node.snapshot();
     node.collect(|_| {});
-    assert_eq!(node.sizes(), []);
+    assert_eq!(node.sizes(), [0_u64; 0]);
 }
 
 #[test]
@@ -464,7 +464,7 @@ fn correcting_an_estimate_forgets_no_blob_that_is_replaced_meanwhile() {
     });
     assert_eq!(rest, None);
     node.collect(|_| {});
-    assert_eq!(node.sizes(), []);
+    assert_eq!(node.sizes(), [0_u64; 0]);
 }
 
 #[test]
@@ -493,5 +493,5 @@ fn the_garbage_of_a_batch_counts_although_its_blobs_are_flushed_before_its_tombs
     });
     node.snapshot();
     node.collect(|_| {});
-    assert_eq!(node.sizes(), []);
+    assert_eq!(node.sizes(), [0_u64; 0]);
 }

@@ -975,7 +975,13 @@ fn a_receiver_whose_disk_stalls_goes_on_without_fetching_its_values_again() {
 fn a_listing_of_a_million_files_is_encoded_whole() {
     let file = |number| FileInfo { name: format!("{number}.values"), size: 64 << 20, crc: number };
     let files = (0..1_000_000).map(file).collect();
-    let listing = Listing { id: 1, source: 2, progress: Progress::default(), files };
+    let listing = Listing {
+        id: 1,
+        source: 2,
+        cluster_version: tidemark_formats::ClusterVersion::OLDEST,
+        progress: Progress::default(),
+        files,
+    };
     assert!(Listing::decode(&listing.encode(), Path::new("a test")) == Ok(listing));
 }
 

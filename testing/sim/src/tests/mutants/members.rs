@@ -2,7 +2,9 @@
 
 use tidemark_mutant::Mutant;
 
-use crate::tests::{doubt, membership, old_disks, reboots, recovery, rehearsals, staging};
+use crate::tests::{
+    doubt, membership, old_disks, reboots, recovery, rehearsals, staging, upgrades,
+};
 
 pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
     Some(match mutant {
@@ -35,6 +37,10 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::IgnoreClocks => recovery::no_cluster_is_made_from_a_seed_while_the_clocks_disagree,
         Mutant::InitFromPartialSeed => recovery::a_seed_that_has_lost_its_state_is_not_used,
         Mutant::IgnoreLaterMembers => recovery::a_node_that_missed_the_return_of_two_names_on_its_command_line_believes_them,
+        Mutant::FinishWithoutEveryMember => upgrades::an_upgrade_is_finished_only_once_every_member_answers_with_the_new_program,
+        Mutant::StoreLaterVersion => upgrades::members_that_go_back_after_the_leaders_check_stop_before_they_store_the_raise,
+        Mutant::AdoptLaterVersion => upgrades::an_old_program_that_has_missed_the_raise_stops_with_or_without_its_disk,
+        Mutant::KeepFailedRaise => upgrades::a_leader_whose_raise_was_overwritten_can_go_back,
         _ => return None,
     })
 }
