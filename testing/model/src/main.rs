@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use tidemark_model::{Search, copies, disks, recovery, restores};
+use tidemark_model::{Search, copies, disks, recovery, restores, skips, upgrades};
 
 fn main() -> ExitCode {
     let mut run = Run { filter: std::env::args().nth(1).unwrap_or_default(), has_failed: false };
@@ -19,6 +19,12 @@ fn main() -> ExitCode {
     }
     for scenario in copies::Scenario::ALL {
         run.expect_safe(&format!("copies: {scenario:?}"), || copies::search(scenario, None));
+    }
+    for scenario in [skips::Scenario::QUICK].into_iter().chain(skips::Scenario::LONG) {
+        run.expect_safe(&format!("skips: {scenario:?}"), || skips::search(scenario, None));
+    }
+    for scenario in [upgrades::Scenario::QUICK, upgrades::Scenario::LONG] {
+        run.expect_safe(&format!("upgrades: {scenario:?}"), || upgrades::search(scenario, None));
     }
     if run.has_failed { ExitCode::FAILURE } else { ExitCode::SUCCESS }
 }
