@@ -154,3 +154,9 @@ In 814257304 a witness discounts an index that lies within a reported loss, as i
 
 Two of the seeds 6,000 to 45,999 failed, and neither lost a write or gave a wrong answer. In 31721 an old copy [waits for a second outsider](../decisions/073-one-outsider-is-not-enough.md), which stays open.
 In 42025 the operator's request to vouch waited behind a client's writes on the same connection. The server gives such calls a connection of their own, and now the simulator does too.
+
+## With rolling upgrades
+
+| Seeds | What they have | Failed |
+|---|---|---|
+| 5,000,000 to 5,002,999 | Upgrades | None |
