@@ -214,6 +214,7 @@ These record measurements and test runs in the order in which they were made, th
 | [The outside check at `03aa6f9`](runs/outside-check-03aa6f9.md) | No random run broke a promise. Two cases failed, probably both through their set-ups, and one unit test has become weaker. |
 | [What the builds with one fsync missed](runs/misses-with-one-fsync.md) | Failover, bursts, hostile clients, overload and five VMs, before decision 68. |
 | [Kubernetes on five nodes](runs/kubernetes.md) | A real control plane through faults, beside etcd. |
+| [Leases, watches and Kubernetes at `d7a400b7`](runs/leases-watches-and-kubernetes-at-d7a400b.md) | 3 million leases and 100,000 watches meet their targets. The writes beside them have a p99 of 7 ms. |
 | [Changed tests for three hops, batches and memtables](runs/changed-tests-for-three-hops.md) | One timing had been relaxed to get a pass, and is restored. One test of overload is milder by design. |
 | [An attempt to break the store at `62d89a7`](runs/check-of-the-store-at-62d89a7b.md) | No wrong row, count or past read. Deletes filled a nearly full disk with their history. |
 | [An attempt to break three hops, batches, overload and watches](runs/attack-on-three-hops-and-batches.md) | No lost write or wrong answer. Two lesser bugs are fixed. Two fault runs on a starved machine refused writes. |
