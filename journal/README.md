@@ -2,7 +2,7 @@
 
 The journal is the project's history, and `docs/` describes its present. An entry is true of the commit
 that it names. It is not rewritten later, so older entries use words and file names that have changed
-since. The [glossary](../docs/glossary.md#older-words) translates them.
+since. [A list of words](words.md) translates them. Their links into `docs/` lead to the present page on that subject.
 
 [bugs/](bugs/README.md) has a file for each bug: how it showed, its cause, its fix and its test. [Thresholds and rare cases in operation](operating-details.md) has the detail that the manual leaves out.
 
@@ -160,6 +160,7 @@ the next number.
 | 185 | [Three rules that no model had seen](decisions/185-three-rules-and-the-models.md) | Skips have a model. Invitations were covered, and recalled batches are outside the models. |
 | 191 | [No compile flags](decisions/191-no-compile-flags.md) | RocksDB takes its checksums with our code, so an install from git is as fast as one from a path. |
 | 192 | [Moving from etcd](decisions/192-moving-from-etcd.md) | `tidemark import` is a client of both, and refuses to reuse revisions. |
+| 190 | [A short manual](decisions/190-a-short-manual.md) | The manual says what users see, comments say how it works, and old figures are in the journal. |
 
 ## Run logs
 
@@ -228,3 +229,7 @@ These record measurements and test runs in the order in which they were made, th
 | [Trying to break deletes, users, locks and JSON](runs/attacks-on-deletes-users-locks-and-json.md) | The bugs that were found, and what held. |
 | [The outside check at `0cb1d87`](runs/outside-check-0cb1d87.md) | No wrong answer, and no loss beyond `possible_loss`. It met two bugs, since fixed, one wrong case and two errors under load. |
 | [The outside check at `9d264df`](runs/outside-check-9d264df.md) | After those fixes: no wrong answer, no loss beyond `possible_loss`, and no new bug. One case's set-up did not work. |
+| [Tidemark, etcd and the floor at `84ff2b0`](runs/results-at-84ff2b0/README.md) | Latency against load, when a write waited for one fsync. |
+| [What was known about scale at `9d264df`](runs/scale-at-9d264df.md) | Sparse states up to 2 TB, real ones up to 10 GB, and the arithmetic of sizing a node. |
+| [What checks each promise](runs/what-checks-each-promise.md) | The test for each promise, and the gaps. |
+| [The model's searches](runs/model-searches.md) | The states that each visited, and the rules that no model covers. |

@@ -1,4 +1,4 @@
-# Fault runs on real processes, judged from outside: see docs/promises.md.
+# Fault runs on real processes, judged from outside: see docs/testing.md.
 # Each takes SEED, and leaves timelines and reports under out/.
 
 SEED ?= 0

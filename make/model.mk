@@ -1,4 +1,4 @@
-# The exhaustive model of the safety rules: see docs/model.md. `make test` runs its short searches.
+# The exhaustive model of the safety rules: see docs/testing.md. `make test` runs its short searches.
 .PHONY: model
 
 # Every search, the long ones too. ONLY selects those whose names contain it.

@@ -21,7 +21,7 @@ known-issues:
 
 lint-known-issues:
 	@for case in $$(cat testing/outside/lists/open); do \
-		grep -qF "\`$$case\`" README.md || { echo "The README's known issues do not describe $$case"; exit 1; }; \
+		grep -qF "\`$$case\`" KNOWN-ISSUES.md || { echo "KNOWN-ISSUES.md does not describe $$case"; exit 1; }; \
 	done
 
 lint check: lint-known-issues

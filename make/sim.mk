@@ -1,4 +1,4 @@
-# The deterministic simulator: see docs/simulator.md. `make test` runs the first 6,000 seeds.
+# The deterministic simulator: see docs/testing.md. `make test` runs the first 6,000 seeds.
 
 SIM_SEED ?= 0
 SIM_SEEDS ?= 100000

@@ -1,4 +1,4 @@
-# The store's seeded test against a model. See docs/simulator.md.
+# The store's seeded test against a model. See docs/testing.md.
 .PHONY: store-mutants store-soak
 
 STORE_SOAK_SEEDS ?= 1000

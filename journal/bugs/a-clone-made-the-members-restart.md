@@ -5,7 +5,7 @@
 **How it showed.** A block-level clone of a member's disk booted on another machine, and its network came up over 1 s after its node. Every member that heard it said that it had lost time, and started again,
 unconfirmed. A late message from before a member's rollback did the same to a node that had just rebooted. Nothing was lost, but the cluster had to elect a leader as after a power cut.
 
-**Cause.** [Rule 12](../../docs/doubt.md#12-a-machine-that-has-lost-time-counts-as-rebooted) takes a process with a higher open for the successor of the last one, which cannot be older than the last comparison of clocks.
+**Cause.** [Rule 12](../../docs/design.md#invariants) takes a process with a higher open for the successor of the last one, which cannot be older than the last comparison of clocks.
 The count of opens does not order the processes of two copies of a disk. Two earlier fixes remembered the highest open that had been compared or witnessed, and each missed a case.
 
 **Fix.** The age of a process counts only once it has echoed a status that was sent after the last comparison. A dead process cannot do that, and nor can a clone, because the members answer the original.

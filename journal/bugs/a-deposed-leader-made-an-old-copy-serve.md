@@ -8,7 +8,7 @@
 
 **Cause.** To catch up with any leader let a node serve from its own state.
 
-**Fix.** It must also be [confirmed](../../docs/doubt.md#11-no-quorum-rests-on-one-rebooted-disk), which a deposed leader cannot bring about.
+**Fix.** It must also be [confirmed](../../docs/design.md#invariants), which a deposed leader cannot bring about.
 
 **Test.** The scenario fails with the mutant `ReplayUnconfirmed`.
 

@@ -10,4 +10,4 @@
 
 **Tests.** `a_copy_says_when_only_its_check_remains` and `a_try_that_checks_what_has_arrived_gives_no_time_left`. We did not repeat the run at 2 TB.
 
-**Cost.** None. The check takes as long as before, and the disk needs [room for the log](../../docs/scale.md) of that time.
+**Cost.** None. The check takes as long as before, and the disk needs [room for the log](../runs/scale-at-9d264df.md) of that time.

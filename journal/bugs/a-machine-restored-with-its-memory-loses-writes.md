@@ -8,7 +8,7 @@ A restored leader was worse: it gave a second write the term and index of the fi
 
 **Cause.** Only a start made a node unconfirmed, and C never starts.
 
-**Fix.** [Rule 12](../../docs/doubt.md#12-a-machine-that-has-lost-time-counts-as-rebooted). A restored machine's monotonic clock is behind the other members' by the time that it has
+**Fix.** [Rule 12](../../docs/design.md#invariants). A restored machine's monotonic clock is behind the other members' by the time that it has
 lost, and a paused process's is not. A node that finds this removes its own uncommitted proposals, and starts again as after a reboot. Until it has had the chance to notice, the others ignore it.
 
 Two other signs lost. The time of day jumps only when NTP or the hypervisor sets it, which can be long after the election. To take every pause for a

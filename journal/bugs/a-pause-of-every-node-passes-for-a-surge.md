@@ -4,7 +4,7 @@
 although the cluster has several times that capacity. That was one pause of five on the same build: after the other four, none was refused. No release had this rule.
 
 **Cause** It is inferred, and shown only in the model of the test. The overdue tick ends a long period in which nothing arrived, so the node has kept up and forgets that period.
-The writes that waited in the sockets then arrive at several times the usual rate. If that lasts for 0.2 s, it is what [the manual](../../docs/etcd-api.md#overload) calls a surge.
+The writes that waited in the sockets then arrive at several times the usual rate. If that lasts for 0.2 s, it is what [the manual](../../docs/api.md#overload) calls a surge.
 
 **Fix** A surge's rate is judged over the period before the node fell behind as well. Four pauses on real processes then refused nothing, which is too few to show the gain.
 

@@ -9,6 +9,6 @@ This is open, and no fix is possible that keeps the promise of availability.
 **Cause.** C notices lost time only against an earlier comparison with B's clock. In one run that was a week old, and sound clocks can drift by 10 minutes in a week. In the other there was none, because C had rebooted and been adopted while B was away.
 
 **Why no rule helps.** B and C see exactly the same if nothing was restored or sold, and their clocks drifted, or C's machine booted five minutes later. They are then a majority that has not rebooted or has been adopted, and must serve.
-To close it, a member that returns after some minutes could not be allowed to complete a bare majority. An ordinary failure would then need an operator, to guard against a restore that the [documents advise against](../../docs/doubt.md#what-stays-undetectable).
+To close it, a member that returns after some minutes could not be allowed to complete a bare majority. An ordinary failure would then need an operator, to guard against a restore that the [documents advise against](../../docs/guarantees.md#what-nothing-can-detect).
 
 **Tests.** `five_minutes_are_seen_to_be_lost_against_a_member_that_was_away_for_a_week` and `a_restore_after_an_adoption_loses_no_write_beside_a_member_that_it_has_never_met` are expected to fail.

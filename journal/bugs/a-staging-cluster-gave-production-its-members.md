@@ -32,7 +32,7 @@ We kept the rule, because without it a staging cluster can capture that disk. `p
 ## What no rule can fix
 
 A staging cluster that has replaced all its copies, runs behind proxies, or has run at production's addresses in another network, shows no move. Its new member, or its copy of a voter that nobody can expose, says just what a real one would to a node that was away,
-and [that node must believe a real one](../../docs/doubt.md#8-an-old-copy-of-a-disk-is-replaced-like-an-empty-one). `a_node_without_a_leader_believes_no_staging_cluster_that_shows_no_move` is expected to fail.
+and [that node must believe a real one](../../docs/design.md#invariants). `a_node_without_a_leader_believes_no_staging_cluster_that_shows_no_move` is expected to fail.
 
 A cluster of one that is called by its own copy's cluster stops serving (`staging-of-one`, also expected to fail). It sees what it would if its disk had really been moved, and it had been started by mistake. To ignore the call would then sell slots twice.
 A relaxed sole voter believes no former member, whose word may be about entries that the cluster has since lost (`a_relaxed_sole_voter_that_boots_on_a_copy_believes_a_former_member`).

@@ -10,7 +10,7 @@
 
 In six runs, 29 to 36% of the writes timed out, and 59 to 65% were refused. In four runs that left out the first 15 s, 4 to 8% timed out.
 
-**Cause.** Around a change of leader, a node [sheds nothing for 3.6 s](../../docs/etcd-api.md#overload), and it counts that time in ticks. The leader ticked every 150 ms instead of every 25, so it
+**Cause.** Around a change of leader, a node [sheds nothing for 3.6 s](../../docs/api.md#overload), and it counts that time in ticks. The leader ticked every 150 ms instead of every 25, so it
 would have waited for 22 s. Its own clients' writes meanwhile kept the queues full. We did not find why some writes still time out later, when the admitted ones that we traced took under half a second.
 Our guess is that the leader lacks the CPU even to read and refuse them.
 

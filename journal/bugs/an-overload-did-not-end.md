@@ -9,7 +9,7 @@ A node that had lately been without a majority refused writes through the next c
 **Cause.** Writes that waited for a leader counted as a backlog. The limit then came from the throughput, which the limit itself kept low, and was lifted only
 when little was refused. Costly attempts took the room and never counted as served. The latency of an undisturbed write was a minimum, which `init` set to zero for good.
 
-**Fix.** [The new limit](../../docs/etcd-api.md#overload) falls only while even the fastest write is slow, and otherwise rises until it is lifted. Neither the refusals nor the
+**Fix.** [The new limit](../../docs/api.md#overload) falls only while even the fastest write is slow, and otherwise rises until it is lifted. Neither the refusals nor the
 throughput set it. It ends with the leader, unless that leader is giving way because it is slow. Only first attempts at ordinary writes count. The target allows for the
 latency at which the node last served its whole load, so a load that needs large batches is served again too.
 
@@ -33,7 +33,7 @@ under the old rule. At a capacity of 6,700 writes/s it crept to 184 ms, and to 4
 
 **Cause.** No latency above 400 ms was believed to be free of queues, so the target could not exceed 610 ms. On such disks no limit makes a write that fast.
 
-**Fix.** A latency that remains at the lowest limit is the node's [*floor*](../../docs/etcd-api.md#overload), and the target allows for it. With a floor of over 1 s, the limit doubles in each round trip that meets no queue.
+**Fix.** A latency that remains at the lowest limit is the node's [*floor*](../../docs/api.md#overload), and the target allows for it. With a floor of over 1 s, the limit doubles in each round trip that meets no queue.
 
 We tried four other rules. The first two were in the tree for a time.
 

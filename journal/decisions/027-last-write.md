@@ -17,7 +17,7 @@ simulator and the fault runner both steered around it. It is detectable, at a pr
   ends below its intent may have acknowledged that far, and its vote does not count for a shorter log, unless
   every voter is present.
 - **C, a hybrid.** Commit when a majority has the mark, or when one voter more has synced. An election can
-  then overrule one intent. [Rule 10](../../docs/doubt.md#the-rules) states it in full.
+  then overrule one intent. [Rule 10](../../docs/design.md#invariants) states it in full.
 
 Commit `bdee154` has all three, chosen by the environment variable `TIDEMARK_LAST_WRITE=A`, `B` or `C`.
 

@@ -8,7 +8,7 @@ was told that it was taken, and puts were applied twice.
 
 A forwarded write names a term, and its entry begins with a receipt that holds its id and its reply. The follower searches
 committed entries for its receipts. For writes that have none, it fences their ids at the present leader, searches as far as
-the cutoff that the leader names, and then sends them again. [architecture.md](../../docs/architecture.md) has the steps.
+the cutoff that the leader names, and then sends them again. [design.md](../../docs/design.md) has the steps.
 
 Only this design was built. The alternatives below were rejected by argument, and not by measurement.
 

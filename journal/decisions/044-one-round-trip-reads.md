@@ -8,7 +8,7 @@ for an fsync. A follower asked the leader first, which added a round trip.
 ## The design
 
 The read index is still the leader's commit index. The leader now asks the voters for their term at once. A follower asks
-the leader for the index and, at the same time, enough other voters. [The architecture](../../docs/architecture.md) lists
+the leader for the index and, at the same time, enough other voters. [The architecture](../../docs/design.md) lists
 the five rules that make this safe, each of which has a mutant. Early commits need no rule, because only the leader counts
 them. When anything does not fit, such as a membership that differs, the follower forwards the read to the leader.
 

@@ -15,7 +15,7 @@ A write was also acknowledged before it was applied. So a serializable read ofte
 
 The core keeps the rows of recent commits in memory, and lays them over the store for a read of single keys. The store gets a batch at
 each tick, or at once if a range or a costly write waits. It sorts the batch, and writes only the last change to each key.
-[The ledger's page](../../docs/ledger.md#recent-rows) has the rules.
+[The ledger's page](../../docs/design.md#one-write) has the rules.
 
 | The question | The answer |
 |---|---|

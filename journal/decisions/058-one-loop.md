@@ -35,7 +35,7 @@ Two measurements stood against a fixed place for a connection.
 - One thread serves about 35,000 calls a second on the AMD VM. With a single client thread, a cluster of one, or one whose clients all call one node,
   could no longer take 40,000 writes/s (`829a04ee`).
 
-So [the role and the rate of calls](../../docs/architecture.md#which-thread-serves-a-client) now choose the thread. The old rule measured how busy each
+So [the role and the rate of calls](../../docs/design.md#threads) now choose the thread. The old rule measured how busy each
 thread was. A node has no fewer threads than before, but a call at a follower under 16,000 calls a second no longer changes threads between its socket and the core.
 
 ## A panic that moving caused

@@ -23,7 +23,7 @@ simulator runs them all. The mutants `UnboundedShare` and `RepeatUnknownOutcome`
 
 A fixed limit cannot both absorb a burst and bound the latency, because the rate that a cluster can serve depends on its links, its disks and the size of
 the writes. So the limit is normally high, and falls only once a backlog has lasted. The node then admits what it has lately finished in 10 ms plus 1.5 times
-the latency of an undisturbed write. By Little's law, that is how long admitted writes then take. [The API's page](../../docs/etcd-api.md#overload) has the
+the latency of an undisturbed write. By Little's law, that is how long admitted writes then take. [The API's page](../../docs/api.md#overload) has the
 rule in full. It is policy: if it is wrong, writes are refused or slow, and no answer is wrong.
 
 ## The measurement

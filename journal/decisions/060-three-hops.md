@@ -6,7 +6,7 @@
 
 A write that arrived at a follower crossed the network four times: the forward, the append, the report that the entry is synced,
 and the leader's answer. With members 1 ms apart its median latency was about 6 ms, three times the floor's. The last hop tells
-the follower only what the third hop could have told it too, since [the entry holds the reply](../../docs/architecture.md#a-forwarded-write-takes-effect-once).
+the follower only what the third hop could have told it too, since [the entry holds the reply](../../docs/design.md#one-write).
 
 ## What we chose
 
@@ -71,7 +71,7 @@ requires that no empty append is sent while writes flow.
 
 ## How it was checked
 
-| The wrong rule | In the [simulator](../../docs/simulator.md#mutants) | In the model |
+| The wrong rule | In the [simulator](../../docs/testing.md#mutants) | In the model |
 |---|---|---|
 | A read goes by the leader's commit index | `ReadAtLeadersCommit`: random seeds, and a scenario with 3 to 7 voters | `ReadAtLeadersCommit` |
 | A restart lowers a voter's answer to a reader | `ForgetAnnouncements`: a scenario | `AnswerWithWhatIsHeld` |

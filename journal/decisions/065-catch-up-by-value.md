@@ -14,7 +14,7 @@ whatever the node had missed. [Decision 46](046-catch-up-at-scale.md) measured t
 
 ## The design
 
-[The ledger's page](../../docs/ledger.md#state-transfer) describes it. It rests on one invariant: *before a state is staged, each value that its
+[The ledger's page](../../docs/design.md#catching-up) describes it. It rests on one invariant: *before a state is staged, each value that its
 donor lists for those very rows has been found in a linked file, with the same id, length and checksum.* The hours of copying before that
 only fill a cache. So they need no rule about which donor gave what, or about what was collected meanwhile.
 

@@ -16,7 +16,7 @@ keeps every write and also serves from any three rebooted nodes.
 
 ## What we chose
 
-The third, which is [rule 11](../../docs/doubt.md#11-no-quorum-rests-on-one-rebooted-disk).
+The third, which is [rule 11](../../docs/design.md#invariants).
 
 - **The rebooted node confirms itself.** It already gets every voter's term in a status that proves to be later than its start. So
   the leader needs no extra round, and no record of when its campaign began.

@@ -9,7 +9,7 @@ Two known issues came from counting its times in ticks, and from keeping its ref
 
 ## What was built
 
-[The manual](../../docs/etcd-api.md#overload) has the rules. These are the reasons.
+[The manual](../../docs/api.md#overload) has the rules. These are the reasons.
 
 - **Writes beyond the fixed 3,072 wait, and are not refused.** Those that wait at their own node can still be refused later, so the first 0.2 s of a surge cost little.
   A change of leader needs no larger limit and no rule of its own: it only turns refusals back into waits. The limit itself stays, which spares a successor on a narrow link.

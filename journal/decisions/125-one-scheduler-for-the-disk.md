@@ -16,7 +16,7 @@ lay within 60 ms, in which five flushes of 5 MB ran at once.
 
 ## The design
 
-[The manual](../../docs/ledger.md#background-work) describes it. Each class has a queue of bytes that drains at its own rate. The rates follow the log's mean fsync, and the voters take turns.
+[The manual](../../docs/design.md#background-work) describes it. Each class has a queue of bytes that drains at its own rate. The rates follow the log's mean fsync, and the voters take turns.
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|

@@ -32,7 +32,7 @@ A table's newest revision saves reading only until a compaction has mixed new ro
 
 ## The design
 
-[The ledger's page](../../docs/ledger.md#state-transfer) describes it. It stores nothing new, and rests on one rule: a range is written only if it will add up to the donor's hash.
+[The ledger's page](../../docs/design.md#catching-up) describes it. It stores nothing new, and rests on one rule: a range is written only if it will add up to the donor's hash.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|

@@ -20,7 +20,7 @@ The first three together took the p99 on 20 cores to 94 ms in one run, in which 
 ## Reads
 
 Offered a million reads a second beside 20,000 writes, the cluster refused half of the writes, because the reads had filled the API's budget. With a limit on reads it refused none, and served no fewer reads.
-[The manual](../../docs/etcd-api.md#overload) has the rules.
+[The manual](../../docs/api.md#overload) has the rules.
 
 | Other way | Why not |
 |---|---|

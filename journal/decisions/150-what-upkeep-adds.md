@@ -44,7 +44,7 @@ The log arrived within 0.5 s wherever we looked. The rest is applying, which beg
 
 ## Yielding to commits
 
-[The manual](../../docs/ledger.md#background-work) describes it. [Decision 125](125-one-scheduler-for-the-disk.md) rejected commits because they also follow the network and the CPU. That is now the reason to watch them.
+[The manual](../../docs/design.md#background-work) describes it. [Decision 125](125-one-scheduler-for-the-disk.md) rejected commits because they also follow the network and the CPU. That is now the reason to watch them.
 **The price is a slower rebuild or backup wherever it would slow the clients.** It was half as fast above.
 
 | Question | Chosen | Not chosen, and why |

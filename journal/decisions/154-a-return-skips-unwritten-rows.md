@@ -16,7 +16,7 @@ Each figure is one run of `sparse-state --sizes 200GB --disks memory --cases ret
 | **List the written keys from the newer tables, and look up only those** | 5.3, 5.6 | Chosen |
 | Also leave the old `.slots` files unread | | The random transfers then installed a state with a bad slot. Not timed |
 
-[The ledger's page](../../docs/ledger.md#state-transfer) has the design. With 180 million rows and 40,000 blob files, a return took 10.8 s on a busy host.
+[The ledger's page](../../docs/design.md#catching-up) has the design. With 180 million rows and 40,000 blob files, a return took 10.8 s on a busy host.
 
 ## What is left
 

@@ -1,7 +1,7 @@
 # The benchmarks at `15d1cc7`
 
 These figures were taken before a write had to wait for the ack mark ([decision 27](../decisions/027-last-write.md)), and
-before [decision 34](../decisions/034-costly-requests.md). [results/](../../results/README.md) has the present ones.
+before [decision 34](../decisions/034-costly-requests.md). [A later page](results-at-84ff2b0/README.md) has newer ones.
 
 ## How fast it is
 

@@ -21,7 +21,7 @@ every node.
 | An interrupted `recover`, `restore`, `init` or `backup` can be run again | The cluster that results passes every check |
 | A backup holds every write that was acknowledged before it began | No such write is missing after a restore |
 | An early commit survives two damaged disks, with their mark blocks | The slot cannot be sold again |
-| An old or empty disk catches up, and no vote or entry changes | The fault runner, which also checks [its other promises](../../docs/promises.md), and the attack on disks below |
+| An old or empty disk catches up, and no vote or entry changes | The fault runner, which also checks [its other promises](what-checks-each-promise.md), and the attack on disks below |
 
 ## The fault runner
 
@@ -71,7 +71,7 @@ Two strict clusters and a relaxed one shared five machines, and the client had a
 |---|---|---|
 | At `6e889b7`, eight power cuts of all five. After each, the last write and its mark block were damaged on two strict nodes, which started first with a third. There were also three partitions, and an old and an empty disk while leaders were killed | 73,033 | Passed. The relaxed cluster lost 17 sales, and reported them |
 | Two recoveries in a row, with ten power cuts: during or after `recover`, during `init`, and before and after the return of the first cluster's majority | 44,655 | Passed. The old nodes halted, and stayed halted |
-| A majority is cut off for 40 s and not fenced, while the other two are recovered. The client reaches both sides | 58,944 | Both sides sold, [as documented](../../docs/doubt.md#what-stays-undetectable). The old side stopped within 0.4 s of the network's repair, and all that it had sold was within `possible_loss` |
+| A majority is cut off for 40 s and not fenced, while the other two are recovered. The client reaches both sides | 58,944 | Both sides sold, [as documented](../../docs/guarantees.md#what-nothing-can-detect). The old side stopped within 0.4 s of the network's repair, and all that it had sold was within `possible_loss` |
 
 ## Findings
 

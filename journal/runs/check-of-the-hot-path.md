@@ -25,11 +25,11 @@ replays the writes in that order, in its own model of etcd. Most writes are foll
 | A key with one good copy is served | The same live values are flipped on up to four nodes, and no call may fail with `DATA_LOSS` |
 | Every node has the same entry at an index, stays up, and heals within 2 minutes | `inspect --entries`, exits, panics and `/status` |
 | A greedy client slows only itself, and a call ends at its deadline | A raw HTTP/2 client floods some nodes, while another client's puts are timed |
-| No vote is forgotten, and a damaged, old or empty disk costs only time | The fault runner, which also checks [its other promises](../../docs/promises.md) |
+| No vote is forgotten, and a damaged, old or empty disk costs only time | The fault runner, which also checks [its other promises](what-checks-each-promise.md) |
 
 ## Can the checker fail?
 
-Eleven violations were planted in a real record, one at a time, and it named each. We also built servers with [a mutant](../../docs/simulator.md#mutants), and attacked each for 45 s.
+Eleven violations were planted in a real record, one at a time, and it named each. We also built servers with [a mutant](../../docs/testing.md#mutants), and attacked each for 45 s.
 
 | The mutant | What the checker found |
 |---|---|
@@ -108,7 +108,7 @@ The review of [the replaced tests](tests-that-were-wrong.md#tests-that-expected-
 The check was repeated at `34989172`, on virtual machines and with new seeds. No answer was wrong, and no write was lost beyond what relaxed mode allows.
 **The fault runner failed in two ways on machines with little or no idle CPU, and both are open.**
 
-We compared the list of promises with the README, [the promises](../../docs/promises.md) and [the ledger](../../docs/ledger.md). It lacked that a transfer or an incremental backup
+We compared the list of promises with the README, [the promises](what-checks-each-promise.md) and [the ledger](../../docs/design.md#the-state). It lacked that a transfer or an incremental backup
 gives every value although either end crashes, so that has a new attack. Finding 1 is now what the documents promise.
 
 | What ran | Seeds | Runs | Writes | Result |
@@ -120,7 +120,7 @@ gives every value although either end crashes, so that has a new attack. Finding
 | Four of the failed seeds on another machine, two at a time, to find the cause | From 850100 | 4 | 411,510 | Passed, which does not cancel the failures |
 
 The staged case of finding 4 passed. The three floods caused no error and no new term, and the slowest put took 399 ms. A call with a deadline of 100 ms was answered after 200 to 220 ms,
-which is a little later than the three ticks that [were promised](../../docs/etcd-api.md#deadlines-costly-calls-and-fairness).
+which is a little later than the three ticks that [were promised](../../docs/api.md#overload).
 
 **Power cuts during transfers.** A strict and a relaxed cluster shared five machines, twice. Each held about 250 MB, which clients kept overwriting and deleting, and the background rate was 10 MiB/s.
 We cut the power of one machine at a time, 35 times, while one node was rebuilt from an empty disk or an old state. That node restarted 23 times with a part of a transfer on its disk, and installed 10 states.

@@ -1,7 +1,7 @@
 # The fault checks, commit by commit
 
 These are the runs of the fault runner up to `15d1cc7`, the failed ones too. `tidemark-lab faults` is now `tidemark-faults run`.
-[The promises](../../docs/promises.md) says what is checked today.
+[The promises](what-checks-each-promise.md) says what is checked today.
 
 ## What is promised
 
@@ -244,7 +244,7 @@ broke "the cluster heals unaided", and **their last read of every key is incompl
 
 Two causes lie in how it was run. Replacing a machine delayed the later faults by 32 s, so a partition, a pause and a
 power cut fell in the time for healing and reading. And that time was too short for so many keys. The third lies in the
-server: **43 transfers ran at 23 to 71 MB/s**, far under the [budget's floor](../../docs/ledger.md#background-work) of 128 MiB/s.
+server: **43 transfers ran at 23 to 71 MB/s**, far under the [budget's floor](../../docs/design.md#background-work) of 128 MiB/s.
 Probably that is because a receiver flushes each 256 KiB before it takes the next: these disks manage 138 to 195 MB/s
 that way when idle, and over 1 GB/s with one flush at the end.
 

@@ -165,7 +165,7 @@ segments with its log.
 
 Of 1,899,859 writes, 1,753,322 were answered, 102,338 refused and 44,199 left unknown. **No answer was wrong, and
 all 1,221,386 keys were read back.** All five nodes ended ready at the same index, and none reported damage. This is
-the benchmark's [own check](../../docs/benchmarks.md#tidemark-bench): it knows of every key that it exists and checks
+the benchmark's [own check](../../docs/benchmarks.md#method): it knows of every key that it exists and checks
 its bytes, but remembers the revision of only the newest 262,144 of each kind.
 
 ## A third time

@@ -1,7 +1,7 @@
 # What the builds with one fsync missed
 
 These figures are from builds that acknowledged a write after one fsync, before [decision 68](../decisions/068-one-way-to-commit.md).
-[The manual](../../docs/benchmarks.md#scenarios) describes the scenarios and their targets.
+[The manual](../../docs/benchmarks.md#measuring-it-yourself) describes the scenarios and their targets.
 
 - Writes paused for 27 to 47 ms after the leader was killed, and for 308 to 317 ms after it fell silent. Both meet their targets, which [an earlier build missed](main-job-against-47201f2.md) for a kill.
 - The p99 of `harbor` was 3 to 4 times the floor's, because five logs share one disk's queue.

@@ -41,7 +41,7 @@ We read the cause from the code, and tried no fix. `open_view` reads the members
 
 In seed 814248160 the leader also keeps logging that it is "replacing that part" of its log, although it replaces nothing.
 
-These cases failed as expected. [The README](../../README.md#known-issues) describes each.
+These cases failed as expected. [The README](../../KNOWN-ISSUES.md) describes each.
 
 | Cases | What happens |
 |---|---|
@@ -87,7 +87,7 @@ The numbers are those of [the saved list](../../testing/outside/PROMISES.md). "H
 | **Broken, known** | D19 | `several-nodes-in-one-target`, `url-with-a-slash`. `record-go-*` and `etcdctl-by-url` held. |
 | **Broken, known** | D44 | Simulator seed 814257754. In `staging-volume-down-3`, two members are told that they were removed. |
 | **Given up** for B14 and B15 | D3 | Three rebooted nodes of five wait for a fourth, or for `recover --adopt`. |
-| Held here, but **broken by the README's word** | B9 (a bad entry in every last segment), D11, D12, D49 (a last copy that has only a CRC), D16, D60 (a full follower), D24, D29 (a starved node), D42 (all members must be upgraded together), D46, D68 (a removed member that lies), D53 (a foreign, damaged state), D57 (a successor that cannot be reached) | See its known issues, its costs, and [what no system could promise](../../README.md#what-tidemark-cannot-detect). |
+| Held here, but **broken by the README's word** | B9 (a bad entry in every last segment), D11, D12, D49 (a last copy that has only a CRC), D16, D60 (a full follower), D24, D29 (a starved node), D42 (all members must be upgraded together), D46, D68 (a removed member that lies), D53 (a foreign, damaged state), D57 (a successor that cannot be reached) | See its known issues, its costs, and [what no system could promise](../../docs/guarantees.md#what-nothing-can-detect). |
 | Held here, but limited by what no system could promise | B6, B13, D8, D10 | The recorder, the fault runner, `fork-erases-*` and `witness-*` |
 | Held | B2, B7, B8, D1, D2, D21 to D23, D25, D27, D31 to D34, D66 | The recorder and the fault runner |
 | Held | D5, D7, D15, D38, D41, D48, D52, D55, D58 | The same, and the cases of known bugs. The staging cases do not follow the documented rehearsal. |

@@ -34,7 +34,7 @@ The open case `witness-in-repeated-term-halts` shares that set-up. If it goes wr
 Two statuses misled, in runs that passed or rightly waited. In that seed, the learner says to start or reconnect a node that is up. In `throttled-catch-up`, on both builds, a follower that is catching up
 at a low `--background-rate` says to look for members whose logs hang.
 
-These cases failed as expected. [The README](../../README.md#known-issues) describes each.
+These cases failed as expected. [The README](../../KNOWN-ISSUES.md) describes each.
 
 | Cases | What happens | Builds |
 |---|---|---|
@@ -75,7 +75,7 @@ The numbers are those of [the saved list](../../testing/outside/PROMISES.md). "H
 | **Broken here** | D6, D17 | `wipe-after-all-others-moved`, `far-elections-160`. Also by design: after a power cut, the recorder needed `recover --adopt` four times on the first build, and three times on the second. |
 | **Broken here** | D8, D30 | `witness-in-repeated-term-halts`, `bulk-deletes-pass-memory-limit-busy` |
 | **Given up** for B14 and B15 | D3 | Three rebooted nodes of five wait for a fourth, or for `recover --adopt`. |
-| Held here, but **broken by the README's word** | D11, D12, D49 (a last copy that has only a CRC), D16, D60 (a full follower), D24, D29 (a starved node), D42 (all members must be upgraded together), D44 (a fault in a promotion), D46, D68 (a removed member that lies), D47 (a moved directory has a relaxed cluster's last writes), D57 (a successor that cannot be reached) | See its known issues, its costs, and [what no system could promise](../../README.md#what-tidemark-cannot-detect). The last also limits B4 to B6, B13 and D10. |
+| Held here, but **broken by the README's word** | D11, D12, D49 (a last copy that has only a CRC), D16, D60 (a full follower), D24, D29 (a starved node), D42 (all members must be upgraded together), D44 (a fault in a promotion), D46, D68 (a removed member that lies), D47 (a moved directory has a relaxed cluster's last writes), D57 (a successor that cannot be reached) | See its known issues, its costs, and [what no system could promise](../../docs/guarantees.md#what-nothing-can-detect). The last also limits B4 to B6, B13 and D10. |
 | Not judged | B12, B17, B18, D93 to D95 | They need a large state or a quiet machine. The README says that B17 is missed. |
 | Not judged | D28, D62, D77, D78 | No run timed a bystander of a greedy client, followed those steps, or ran the unit or the demo. |
 | Not judged | D79 to D90 | They are about the library, which was met only through the server. |

@@ -2,7 +2,7 @@
 
 Three sittings, each on a fresh 32-core machine with 78 GB of disk and about nine minutes to run in.
 Each scenario had a time limit, and several hit it. Nothing was run three times. The figures that
-stand are in [docs/scale.md](../../docs/scale.md).
+stand are in [scale-at-9d264df.md](scale-at-9d264df.md).
 
 ## First, at `1f0c24d`
 
@@ -104,7 +104,7 @@ was 5.4 KB here.
 **Then the host slowed,** and `transfer`, `large-state` and `catch-up` had medians of 4.5 to 8.7 ms where they had had 2.3 to 3.4.
 We first suspected the scrub, whose rate was the only change to the server. But the median was high from the first second,
 before the scrub starts; the sender, which runs none of the server's code, needed a third more CPU; and plain `harbor`, which had
-given 2.3 ms with the same program, now gave 3.5. Those runs stand in [docs/scale.md](../../docs/scale.md) as the worse ones. They show
+given 2.3 ms with the same program, now gave 3.5. Those runs stand in [scale-at-9d264df.md](scale-at-9d264df.md) as the worse ones. They show
 that five nodes on one disk have no margin for a transfer. `restart` was not run again.
 
 ## At `15d1cc7`

@@ -1,6 +1,6 @@
 # The large scenarios at `15d1cc7`
 
-[At scale](../../docs/scale.md) draws the conclusions from these runs.
+[At scale](scale-at-9d264df.md) draws the conclusions from these runs.
 
 Five strict nodes and the load on one 32-core Intel VM with one disk, which is harsher than production, at 40,000
 writes/s unless it says otherwise. **Restart and memory meet their aims, trimming does but for its worst seconds, and catch-up

@@ -1,6 +1,6 @@
 # Soaks of the simulator, and the seeds that catch each mutant
 
-The table uses the old names of the mutants. The [glossary](../../docs/glossary.md#older-words) translates them.
+The table uses the old names of the mutants. The [list of words](../words.md#older-words) translates them.
 
 At `4bf274c`, and again at `ad63a25`, seeds 0 to 99,999 broke no promise in 822 million steps. They had 8,987,494
 acknowledged writes, 967,853 power losses, 491,727 boots in doubt, 567,305 elections, 80,139
@@ -10,7 +10,7 @@ the one failure that the same seeds found at `7972968`.
 
 ## Without each rule
 
-The rules are those of [doubt](../../docs/doubt.md) and of [the ledger](../../docs/ledger.md). "Seeds" is how many of the
+The rules are those of [doubt](../../docs/design.md#invariants) and of [the ledger](../../docs/design.md#the-state). "Seeds" is how many of the
 first seeds broke a promise without the rule, at an earlier commit. A *story* is a script that keeps
 every promise with the rule, and breaks one without; `make test` relies on it where seeds are rare.
 

@@ -17,7 +17,7 @@ We repeated the seeds that [had failed](check-of-the-hot-path.md#the-repeat-afte
 | The same, with two cores a cluster as in the first check | | 6 | 64 MiB | 3 to 5 ms | All passed, with 101 losses |
 
 **With churn, the small buffers are the cause.** A node then keeps 2 MiB or less of recent entries, which is less than 400 ms of that load. So it probably could not search its log for its forwarded writes, which is
-[a listed case](../../docs/etcd-api.md#writes-that-are-on-their-way-when-the-leader-is-lost) of `UNKNOWN`. The runner does not excuse it.
+[a listed case](../../docs/api.md#errors) of `UNKNOWN`. The runner does not excuse it.
 
 **On one core, more memory does not help, and this is [open](../bugs/a-starved-cluster-refuses-writes-through-a-change-of-leader.md).** Those clusters served under a fifth of their load, and changed their term every few seconds even between faults. A starved leader finds itself slow, and a node
 [keeps its limit on writes](../bugs/an-overload-did-not-end.md) while such a leader may be giving way. That is the only refusal that we found in the code for this case, but we did not trace it.

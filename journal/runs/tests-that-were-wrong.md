@@ -31,7 +31,7 @@ does not. Many were tightened again, and some are still weaker. Each verdict say
 the only disk that knew of a removal is lost, the others still count the removed voter, and may see no majority
 where there is one. They say so and wait for the operator, and no answer is wrong. But it is a limit of the
 system and not a mistake of the test, which now excuses it. It is rare: none of seeds 3,000 to 14,999 needed
-the excuse. [docs/doubt.md](../../docs/doubt.md) states it.
+the excuse. [design.md](../../docs/design.md#invariants) states it.
 
 The simulator's random constant was changed once, in 0745a80, while four seeds were failing. One is kept as a
 story. The other three were the wipe and the strays above.
@@ -734,7 +734,7 @@ Five expected failures were fixed without a change to what they require: `a_node
 
 **The case was wrong, and the new one is as strict about the fault that it names.** The second block is written only after the entry's fsync. Damage after that is no torn write, and the node must be in doubt. No limit, timing, workload or requirement changed.
 
-- **By running:** both cases passed at their first set-up, once armed and once disarmed. With kills 200 ms late, both missed the premise four times and ended in `ERROR`. Without the premise, four of five then waited, even if only one kill was late, as [`voice_of`](../../docs/doubt.md#11-no-quorum-rests-on-one-rebooted-disk) requires.
+- **By running:** both cases passed at their first set-up, once armed and once disarmed. With kills 200 ms late, both missed the premise four times and ended in `ERROR`. Without the premise, four of five then waited, even if only one kill was late, as [`voice_of`](../../docs/design.md#invariants) requires.
 - **By reading:** the premise counts blocks and does not read them, so a first block that claims too much still meets the old requirements. An acknowledged claim ends the case before the premise. A syncer that always wrote both blocks before the fsync would end in `ERROR`.
 - **Milder in one thing:** a syncer that did so only at times would look like a late kill, and the case would be set up again. `sync_entries` has no such path.
 

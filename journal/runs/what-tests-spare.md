@@ -48,7 +48,7 @@ ahead. It now waits as soon as half of the marks exceed the winner's log.
 | Where | What it spares | Why |
 |---|---|---|
 | Simulator | A mistaken `init` is left out while no founder has a sound disk, and a majority is not harmed before the first commit | `init` may then rightly create a new cluster |
-| Simulator, fault runner | A rollback in place that no majority witnessed, if it is not the only one, or too few other disks are sound. The simulator empties that disk instead. The runner rolls back one node at a time, to a copy at least a second old | [Nothing reveals it](../../docs/doubt.md#what-stays-undetectable) |
+| Simulator, fault runner | A rollback in place that no majority witnessed, if it is not the only one, or too few other disks are sound. The simulator empties that disk instead. The runner rolls back one node at a time, to a copy at least a second old | [Nothing reveals it](../../docs/guarantees.md#what-nothing-can-detect) |
 | Simulator | A run ends if a majority's states have gone wrong alike | They outvote the truth |
 | Simulator | One copy of the vote is damaged only after a complete start | Otherwise the other copy may be half written, which is the separate fault of losing both |
 | Simulator, fault runner | Relaxed clusters: a majority loses power, or has failing disks, only where the checker expects a loss | The mode does not promise more |

@@ -3,7 +3,7 @@
 //!
 //! The replica does no I/O and reads no clock. Its host calls [`boot()`] and [`Replica::new`], and from
 //! then on calls `handle_*` and [`Replica::tick`], then [`Replica::poll`], and carries out the
-//! [`Action`]s in order. `docs/doubt.md` describes the rules as a whole.
+//! [`Action`]s in order. `docs/design.md` gives the invariants that the rules keep.
 //!
 //! # The host's duties
 //!

@@ -15,6 +15,47 @@
 //! - [`workers`] does whatever may wait for the disk: applying, reading and scrubbing.
 //! - [`observe`] produces the status and the metrics.
 //! - [`recover`] and [`formats`] work on the directory of a stopped node.
+//!
+//! # Threads
+//!
+//! Writes pass through the first six kinds. The numbers are for the default `--memory-limit`. The threads that read
+//! start when they are needed, and end after 5 s without a job.
+//!
+//! | Name | How many | What it does |
+//! |---|---|---|
+//! | `driver` | 1 | Runs the core, reads the peers' sockets, and writes to them after a small round. On a lightly loaded follower it serves the clients' connections too. |
+//! | `clients-0` to `clients-3` | One for two cores, from 1 to 4 | Serve the clients' connections of a leader or a busy follower. They sleep otherwise. All but the first start when they are first needed. |
+//! | `receiver` | 0 or 1 | Reads, checks and decodes the members' messages in the driver's place, while the node leads 80,000 writes a second or more and has six cores. |
+//! | `sender` | 1 | Dials the peers, and writes to them after a large round, when a socket has room again, or while `receiver` is in use. |
+//! | `prefetch` | up to 36 | Read the rows on which a write depends, on the leader. While reads hit the cache, one thread does them all. |
+//! | `log-writer` | 1 | Writes entries. In strict mode it also syncs them and the ack mark. |
+//! | `log-syncer` | 1 | Syncs the log while the writer goes on writing, which is in relaxed mode and under a backlog. A strict write then waits for it. |
+//! | `peer-acceptor` | 0 or 1 | Once a node has led others, holds its peer port and the followers' lifelines. |
+//! | `peer-listener` | 1 | Accepts peers and does their handshakes, so that a flood of connections does not reach the driver. |
+//! | `api` | 1 | Accepts clients and does their TLS handshakes. Serves the methods outside `KV`, validates large transactions that name ranges or many keys, and keeps the connections' timers. |
+//! | `api-readers` | 1 | Serves every watch, backup and range of over 32 MiB. Other threads read the files for it. |
+//! | `gateway` | 0 or 1 | Serves HTTP/1.1 on the client port, and translates JSON to gRPC calls. It starts with the first such request. |
+//! | `watch-reads` | Up to 3 | Read for watchers: one the log's end, one its older entries, and one previous values. |
+//! | `probes` | 1 | Serves `/metrics`, `/livez`, `/readyz` and `/status`. |
+//! | `read`, `read-short` | up to 32 each | Serve reads of single keys that the recent rows lack, and short ranges. |
+//! | `read-long` | up to 4 | Serve costly reads. |
+//! | `draft`, `finish-draft` | up to 4 each | Evaluate costly writes, and encode their replies. |
+//! | `read-standby` | 1 | Does the jobs of a pool that the system refuses its first thread. |
+//! | `apply` | 1 | Applies batches of committed entries, starts snapshots, and installs a peer's checkpoint. |
+//! | `state-tables` | 0 or 1 | Takes each snapshot: waits for the log and the values, and has RocksDB write the memtable as a table. |
+//! | `state-warmer` | 0 or 1 | Reads the tables' filters and indexes into the page cache. |
+//! | `state-counter` | 0 or 1 | Splits the buckets by which keys are counted. |
+//! | `log-allocator`, `log-watchdog` | 1 each | Prepare and delete segments, and report a stalled disk. |
+//! | `state-blobs`, `state-collector` | 1 each | Write blob files, collect their garbage, and repair them. |
+//! | `state-compactor` | 0 or 1 | Compacts expired undo records, and tombstones while space is short. RocksDB has threads of its own as well. |
+//! | `state-deleter` | 1 | Deletes files slowly. |
+//! | `scrub` | 0 or 1 | Rereads the log and the state to find corruption. |
+//! | `disk-space` | 1 | Measures free space, and raises the `NOSPACE` alarm. |
+//! | `tidemark` (main) | 1 | Handles start-up, shutdown, signals, state transfers and the reloading of certificates. Returns freed memory to the system when the node is idle or near its limit. |
+//! | `background` | one for each piece of work | Does the main thread's blocking work, such as reading old entries for a follower. Checks passwords, at the lowest priority. |
+//! | `transfer` | up to 41, during a transfer | Each waits for one request to a donor, or checks rows. |
+//! | `messages` | 1 | Writes log lines, and drops them if it falls behind. An exit waits for it for at most 5 s. |
+//! | `close` | 1, at exit | Closes the log and the state, so that a hung disk cannot prevent the exit. |
 
 pub mod api;
 mod blocking;

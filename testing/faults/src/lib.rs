@@ -7,7 +7,7 @@
 //! - [`fleet`] does so for many clusters at once, on one machine or on many.
 //! - A [`run`] observes one cluster. Its [`load`] records a [`history`] of every request and
 //!   answer.
-//! - [`check`] compares that history with the promises in `docs/promises.md`.
+//! - [`check`] compares that history with the promises in `docs/guarantees.md`.
 
 pub mod check;
 pub mod fleet;
@@ -15,8 +15,3 @@ pub mod history;
 pub mod load;
 pub mod run;
 pub mod runner;
-
-/// Makes `cargo test` compile the example in the repository's README.
-#[cfg(doctest)]
-#[doc = include_str!("../../../README.md")]
-struct Readme;

@@ -60,7 +60,7 @@ case("hung-leader-control-no-lag", count=3, lags=False)(hung_leader)
 
 @case("readd-at-new-address")
 def readd(rig):
-    """docs/etcd-api.md says that to change a member's address, one removes the member and adds it. That is done as
+    """docs/api.md says that to change a member's address, one removes the member and adds it. That is done as
     docs/operating.md says, under the same name. It must become a voter (D44). Disarmed, it gets a new name."""
     nodes = rig.cluster(3)
     sold, (a, b, old) = sell(nodes[0]), nodes

@@ -2,7 +2,8 @@
 //!
 //! It runs the server's own core and log in one thread, on a virtual clock, network and file system.
 //! A seed fixes the cluster, its load and its faults, so any failure replays exactly.
-//! `docs/simulator.md` says what is checked and what is left out.
+//! The ack window, the segments and every cache are tiny, so that rare paths become common. Each seed draws only
+//! a few kinds of fault, and its number selects the features that its clients use (see `plan`).
 //!
 //! | Module | What it does |
 //! |---|---|
@@ -15,6 +16,17 @@
 //! | `checks`, `cluster`, `violation` | Hold the cluster to its promises |
 //! | `coverage`, `variants`, `trace` | Count and describe what a run did |
 //! | `tests` | Scenarios, which are scripted runs, and the search for each mutant |
+//!
+//! # What it leaves out
+//!
+//! - The state is held in memory. There are no blob files, threads, sockets or gRPC, and nothing is timed.
+//! - Random runs avoid the faults that nothing can detect, and count how often. Their operator's clock is right,
+//!   and an old node that could not reach its successor stays off. `restore` is not run.
+//! - Only scenarios restore a machine with its memory, or start a clone. No disk lies about an fsync, but a
+//!   rollback has the same effect.
+//! - A state that silently differs has a wrong hash, but the right keys. No majority goes wrong in the same way.
+//! - While any disk is full, random runs excuse every put that is refused for lack of room, because the other voters
+//!   may be silent. Only scenarios require that a majority with room takes puts.
 
 mod agenda;
 mod checks;

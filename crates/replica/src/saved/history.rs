@@ -134,6 +134,9 @@ impl Openings {
     }
 
     /// Whether both know who opened `term`, and disagree.
+    ///
+    /// A majority is rolled back, and leads D's term a second time. D would find its position in their record.
+    /// Only the random number in that term's first entry tells the two apart.
     pub fn differ_in(&self, other: &Self, term: Term) -> bool {
         mutant!(TrustRepeatedTerm => return false);
         let hash = |it: &Self| it.0.iter().find(|(known, _)| *known == term).map(|it| it.1);

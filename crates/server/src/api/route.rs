@@ -75,7 +75,7 @@ pub(super) fn not_served(path: &str) -> Failure {
         ("Cluster", "MemberUpdate") => "MemberUpdate is not served: remove the member and add it",
         ("Maintenance", "Snapshot") => "Snapshot is not served: use `tidemark backup`",
         ("Maintenance", "Hash") => "Hash is not served: use HashKV",
-        _ => "this method is not served: see docs/etcd-api.md",
+        _ => "this method is not served: see docs/api.md",
     };
     Failure::NotServed(why.to_owned())
 }

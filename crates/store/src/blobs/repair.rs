@@ -312,6 +312,9 @@ impl Repair<'_> {
     }
 
     /// The bytes that a rewrite copies for these `slots`, after an ordinary read of them has failed.
+    ///
+    /// A lost value is on record before its new file is. After a power cut, a backup could otherwise lack a value
+    /// without saying so.
     pub fn bytes_to_copy(&self, file: &BlobFile, slots: &[Slot]) -> Result<Vec<Bytes>, StoreError> {
         let (relisted, number) = (&self.catalog.damage().relisted, file.record().number);
         let is_unread = relisted.lock().get(&number).is_some_and(|it| it.has_unreadable_part);

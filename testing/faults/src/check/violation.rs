@@ -7,7 +7,7 @@ use crate::history::{Key, Operation, Time};
 /// One lost batch breaks a promise thousands of times, and the first few are evidence enough.
 const KEPT_PER_PROMISE: usize = 4;
 
-/// What the documents promise. `docs/promises.md` has the full wording.
+/// What the documents promise. `docs/guarantees.md` has the full wording.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Promise {
     /// An acknowledged write stays, and every later answer shows it.

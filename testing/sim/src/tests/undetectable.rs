@@ -1,6 +1,11 @@
 //! What Tidemark cannot detect. Each test requires that it does, and is expected to fail.
 //!
 //! Its comment gives a correct run in which the nodes that act see exactly the same.
+//!
+//! Three more such tests are beside the code that they share:
+//! `a_relaxed_sole_voter_that_boots_on_a_copy_believes_a_former_member`,
+//! `a_witness_notices_a_fork_within_its_term_that_the_others_have_trimmed` and
+//! `five_minutes_are_seen_to_be_lost_against_a_member_that_was_away_for_a_week`.
 
 use bytes::BytesMut;
 use tidemark_core::Operation;

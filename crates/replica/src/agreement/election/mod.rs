@@ -422,6 +422,9 @@ impl Election {
     }
 
     /// `granted` is the doubt with which that voter has granted its vote, if it has.
+    ///
+    /// A disk that is empty, a copy, or in doubt beyond the candidate's log is not the one voter more that a rebooted
+    /// voter needs. A and B commit entry 10. A is damaged, and B is rolled back and would elect a leader with C.
     fn voice_of(cx: &Context, voter: &Member, granted: Option<Doubt>) -> Voice {
         match granted {
             Some(doubt) => Voice::of(doubt.is_confirmed()),

@@ -1,27 +1,6 @@
-# The promises, and what checks each
+# What checks each promise, at `9d264df`
 
-This page lists what Tidemark promises, and the test that would fail if it broke its word. [The known issues](../README.md#known-issues) say where a promise is still broken.
-[The journal](../journal/runs/fault-checks.md) records the runs of those checks, the failed ones too.
-
-## The fault runner
-
-`tidemark-faults run` starts five real processes, puts them under load, and plays *scenarios* of faults on them. It records
-what every client sent and received, and checks that history against the promises. It uses only what a client or an
-operator can: the etcd API, `/status`, signals, the files, and the `tidemark` commands.
-
-    make faults         # every scenario in both modes, four times each
-    make faults-peak    # every scenario in both modes at 40,000 writes/s
-    make faults-churn   # the same at 1,000 writes/s, with large values that are soon replaced
-    make fleet          # 200 clusters on one machine
-
-`make test` plays every scenario once in each mode, apart from `old-majority-wakes` and `tables-rot-everywhere`. Those two are played only when they are named, as `make faults` does. A failure prints the command that repeats it, and leaves
-`timeline.txt`, `evidence.txt` and the nodes' output under `out/`. The seed fixes the requests and the faults, but not how the
-kernel schedules the processes, so a rare failure may take several runs to show again. Run it in the foreground or under
-`setsid`, because a paused node gets SIGHUP when its shell exits.
-
-Each node's disk is a `FaultDisk` that is mounted with FUSE, so a power cut takes unsynced bytes and file names from RocksDB
-as well as from the log. Where FUSE cannot be mounted, the runner says so and uses plain directories, in which a power cut
-is only a reboot. `make test` then ends with a warning that lists what did not run, and `make test REQUIRE_FUSE=1` fails.
+This survey names the test that would fail if a promise were broken, and what no test covers. [Testing](../../docs/testing.md) describes the tools.
 
 ## Promises that the fault runner checks
 
@@ -43,11 +22,11 @@ Every check applies to every scenario. The table names the scenarios that press 
 | Empty disks create no second cluster. | `no-disk-mounted`, `sole-founder-replaced` | No write is lost, and no slot is sold twice. |
 | Corrupt data is never served, and a lost state is rebuilt. | `rot`, `most-states-lost` | Every byte of every value is compared. |
 | Bad values on every node at once cost no key. An unreadable sector stops no node. | `rot-everywhere` | Every node gives every key, stays up, and ends with sound files. |
-| A flipped bit in a table of every node costs only time, within [the limits of mending](ledger.md#mending-a-state-when-every-members-is-damaged). | `tables-rot-everywhere` | Every node ends with sound tables, and every check applies. |
+| A flipped bit in a table of every node costs only time, within [the limits of mending](../../docs/design.md#repair). | `tables-rot-everywhere` | Every node ends with sound tables, and every check applies. |
 | A full, failing or hung disk costs only its own node. A failing disk needs a restart, and the others need none. | `bad-disk`, `all-disks-bad` | The other nodes serve within 30 s. |
 | A leader whose state hangs says so, and hands over. | `hung-state` | Its clients are served. |
 | A crash is safe at any moment. | The `strike-` scenarios, which stop a disk at a chosen file operation | Every check applies. |
-| The cluster heals unaided, apart from [the waits that are listed](doubt.md#where-it-waits-although-it-need-not). | All | Within 2 minutes every node is a voter, is out of doubt, has caught up, and acknowledges a write. With 5.9 GB of state this [once took 128 s](../journal/runs/fault-checks.md#earlier-checks), and the fix has not been run at that size. |
+| The cluster heals unaided, apart from [the waits that are listed](../../docs/guarantees.md#what-safety-costs). | All | Within 2 minutes every node is a voter, is out of doubt, has caught up, and acknowledges a write. With 5.9 GB of state this [once took 128 s](fault-checks.md#earlier-checks), and the fix has not been run at that size. |
 | Members can be changed, and `recover` does what it says. | `remove-and-add`, `remove-and-add-back`, `accept-loss`, `adopt`, `stale-recovery` | The cluster waits for the operator. `init` refuses while a member holds other data, and the new cluster loses nothing that the seed held. |
 | An old majority that returns or wakes after a recovery serves nothing. | `old-majority-returns`, `old-majority-wakes` | Its nodes halt, and no slot is sold twice. |
 | A watch shows every write, once and in order. | All | One watch moves to the next node every 1.5 s, and its events must agree with the writes. |
@@ -64,8 +43,8 @@ Every check applies to every scenario. The table names the scenarios that press 
 | A cluster heals if each member has a bad block in its tables, and some other member can read the keys around it. | `crates/cli/tests/e2e/repair.rs`, `crates/store/src/tests/mend.rs` |
 | With the log and the state on different file systems, values are copied, and a power cut loses nothing. | `crates/store/src/tests/blobs.rs`, `crates/cli/tests/e2e/last_write.rs` |
 | A backup holds every write that was acknowledged before it began. A restored cluster has a new id and only new revisions. | `crates/cli/tests/e2e/backup.rs` |
-| Writes resume within 0.7 s of a leader's silence. | `testing/sim/src/tests/failover.rs`, on a virtual clock. The [benchmark](benchmarks.md#scenarios) `leader-silent` times real processes. |
-| When the leader is lost, a write through another node succeeds and takes effect once, [with a few exceptions](etcd-api.md#writes-that-are-on-their-way-when-the-leader-is-lost). | `testing/sim/src/tests/outcomes.rs`, and on real processes `crates/cli/tests/e2e/leader_loss.rs` and the fault scenario `leader-loss` |
+| Writes resume within 0.7 s of a leader's silence. | `testing/sim/src/tests/failover.rs`, on a virtual clock. The [benchmark](../../docs/benchmarks.md#measuring-it-yourself) `leader-silent` times real processes. |
+| When the leader is lost, a write through another node succeeds and takes effect once, [with a few exceptions](../../docs/api.md#errors). | `testing/sim/src/tests/outcomes.rs`, and on real processes `crates/cli/tests/e2e/leader_loss.rs` and the fault scenario `leader-loss` |
 | `recover` keeps all that a damaged disk can give, names the rest, and sets aside what it gives up. It gives up entries only with `--after`, and rows only with `--missing-spans`. Every node of the new cluster reports the loss. | `crates/cli/tests/e2e/recover.rs` and `last_copy.rs`, `crates/store/src/tests/readable.rs` |
 | After a recovery, no revision names two writes. A kept write that was not known to have committed gets a new revision within `possible_loss`, even if it was acknowledged. | `crates/cli/tests/e2e/recover.rs`, `crates/store/src/tests/store.rs` |
 | `backup --local` keeps all that a damaged node can give of what it knows to be committed. It names the rest, and so do `verify` and `restore`. | `crates/cli/tests/e2e/last_copy.rs` |
@@ -82,14 +61,14 @@ Every check applies to every scenario. The table names the scenarios that press 
 | A range with a scan limit gives the whole answer or none. | `crates/kv/src/tests/limits.rs` |
 | A linearizable read at any node waits for no fsync, and the follower of a deposed leader serves none. | `testing/sim/src/tests/reads.rs`, in the simulator |
 | One disk that is rolled back loses no write, even if nobody witnessed it. | `testing/sim/src/tests/reboots.rs`, and the simulator's random runs |
-| A disk that is known to have lost entries completes no quorum for a rolled-back one. After a power cut, five nodes heal unaided with one such disk. Three [may wait](doubt.md#where-it-waits-although-it-need-not), say why, and serve once the two sound ones are adopted. | `testing/sim/src/tests/reboots.rs` |
+| A disk that is known to have lost entries completes no quorum for a rolled-back one. After a power cut, five nodes heal unaided with one such disk. Three [may wait](../../docs/guarantees.md#what-safety-costs), say why, and serve once the two sound ones are adopted. | `testing/sim/src/tests/reboots.rs` |
 | An acknowledged write that is damaged is never taken for a torn one, even if every copy is damaged. | `testing/sim/src/tests/last_write.rs`, in the simulator |
 | A page that skips its count has the same keys and the same `more`, and its `count` is exact or -1. | `crates/kv/src/tests/pages.rs`, `crates/cli/tests/e2e/paging.rs` |
 | A range reads neighbouring values together, and checks each. | `crates/store/src/tests/blobs.rs` |
 | The scrub reaches every file, although restarts cut its passes short. | `crates/store/src/tests/corruption.rs` |
 | The scrub reads the state at `--scrub-rate`, and the log at half that. By default it reads 2 TB in 12 hours. | `crates/server/src/workers/scrub/tests.rs`, on a virtual clock |
 | A leader whose disk hangs gives way, even if its first choice has hung too, or a follower needs entries that it cannot read. | `testing/sim/src/tests/regressions.rs`, `health.rs` |
-| A leader with a slow link or too little CPU gives way. The target is 4 s, which real processes met in [13 runs of 16](../journal/decisions/055-slow-leader-trials.md). A network that is slow for everyone causes no election, and a change of leader that did not help is not repeated for five minutes, unless writes time out. | `testing/sim/src/tests/slow_leader.rs`, on a virtual clock; `crates/cli/tests/e2e/slow_leader.rs`; the benchmark `slow-leader` |
+| A leader with a slow link or too little CPU gives way. The target is 4 s, which real processes met in [13 runs of 16](../decisions/055-slow-leader-trials.md). A network that is slow for everyone causes no election, and a change of leader that did not help is not repeated for five minutes, unless writes time out. | `testing/sim/src/tests/slow_leader.rs`, on a virtual clock; `crates/cli/tests/e2e/slow_leader.rs`; the benchmark `slow-leader` |
 | A follower outside the quickest majority still gets every entry. | The end of every simulator run |
 | A transfer resumes, never mixes two donors' tables, and installs nothing corrupt. | `crates/store/src/tests/` |
 | A transfer outlasts a stall of either disk, but gives up on a hung one. If the first donor stalls for 20 s, another member takes over. Then, or if the receiver stalls for over a minute, it needs a new checkpoint, and keeps the values that it has. | `crates/server/src/peer/state_call.rs`, `crates/cli/tests/e2e/hung_state.rs`, `crates/store/src/tests/transfer/faults.rs` |
@@ -98,7 +77,7 @@ Every check applies to every scenario. The table names the scenarios that press 
 | A recovered cluster's transfers are throttled only once it takes writes. | `crates/cli/tests/e2e/recover.rs` |
 | Peer messages stay whole and in order, whichever thread writes them. | `crates/server/src/peer/outbound/tests.rs` |
 | A node keeps freed memory unless it is idle or near `--memory-limit`, or that limit is under 512 MiB. | `crates/cli/src/machine.rs`. For the small limit, only the outside case `bulk-deletes-pass-memory-limit-busy` shows the effect |
-| `--memory-limit` holds under overload. | The [benchmark](benchmarks.md#scenarios) `memory`, in which a miss fails nothing |
+| `--memory-limit` holds under overload. | The [benchmark](../../docs/benchmarks.md#measuring-it-yourself) `memory`, in which a miss fails nothing |
 | A costly request deposes no leader, holds up no other write, and ends with its caller or its deadline. One connection cannot fill a node's memory. | `crates/cli/tests/e2e/costly.rs` |
 | A write that is evaluated away from the sequencer gets the serial answer. | `crates/kv/src/tests/drafts.rs` |
 | A cancelled call is not counted as malformed. | `crates/cli/tests/e2e/bad_input.rs` |
@@ -113,15 +92,15 @@ Every check applies to every scenario. The table names the scenarios that press 
 
 ## The outside check
 
-[`testing/outside`](../testing/outside/README.md) shares no code with the server. Its recorder sends every kind of request while nodes fail, and checks the record against
-[a saved list of promises](../testing/outside/PROMISES.md). It also has a case for each bug that was found from outside. `make outside` runs it.
+[`testing/outside`](../../testing/outside/README.md) shares no code with the server. Its recorder sends every kind of request while nodes fail, and checks the record against
+[a saved list of promises](../../testing/outside/PROMISES.md). It also has a case for each bug that was found from outside. `make outside` runs it.
 
 ## Can the checks fail?
 
 - The checker's unit tests plant each kind of violation beside a similar history that is correct.
 - `--disks lying` answers fsyncs without doing them, so any server acknowledges too early. `make test` requires the runner
   to find the lost writes.
-- Servers that were built with a rule taken out [were caught](../journal/runs/faults-bugs-found.md#servers-that-were-broken-on-purpose).
+- Servers that were built with a rule taken out [were caught](faults-bugs-found.md#servers-that-were-broken-on-purpose).
 - `--system etcd --disks plain` passes, so the checker does not blame a sound server for being different.
 
 ## Many clusters, and separate machines
@@ -131,16 +110,16 @@ gives many crashes, and says nothing about scale.
 
 `tidemark-faults fleet --hosts …` is started on each of several machines. It kills and pauses nodes on a seeded schedule, and
 leaves a folder for `fleet --merge` to check. Power cuts and partitions must come from outside.
-[It has run](../journal/runs/fault-checks.md#on-separate-machines) on 20 machines, and on 100 only with an earlier storage
+[It has run](fault-checks.md#on-separate-machines) on 20 machines, and on 100 only with an earlier storage
 format. A run on 1,000 was planned, but the machines could not be had.
 
 ## What is not covered
 
-Where this names the load or the checker, it means the fault runner's. [The outside check](#the-outside-check) closes some of those gaps. The journal also has a survey of [where the tests spare the system](../journal/runs/what-tests-spare.md).
+Where this names the load or the checker, it means the fault runner's. [The outside check](#the-outside-check) closes some of those gaps. The journal also has a survey of [where the tests spare the system](what-tests-spare.md).
 
 **Faults**
 
-- The scenarios avoid [what stays undetectable](doubt.md#what-stays-undetectable). Each such case has an expected failure, nearly always in the simulator.
+- The scenarios avoid [what stays undetectable](../../docs/guarantees.md#what-nothing-can-detect). Each such case has an expected failure, nearly always in the simulator.
 - Nothing runs on real hardware, so a drive's own cache, bugs in a file system, and memory errors are untested.
 - The runner does not cover TLS, faults during a backup or a restore, or two replicas whose hashes differ. It has no runs
   with a steady membership of one or three nodes.
@@ -172,12 +151,12 @@ Where this names the load or the checker, it means the fault runner's. [The outs
 
 - Nodes run with segments of 2 or 4 MiB, so that they trim and transfer within seconds. No state has grown beyond 7 GB.
   Values average 450 B, and not 1.7 KB, unless `--sizes harbor` is given.
-- Latency and the time to open a large log are [benchmarks](benchmarks.md), in which a miss fails nothing. Only a benchmark
+- Latency and the time to open a large log are [benchmarks](../../docs/benchmarks.md), in which a miss fails nothing. Only a benchmark
   times how soon writes resume after a silent leader while admission control is full.
 - The time limits tell "slow" from "never" only while a state is a few GB. The summary of healing times leaves out those
   within a scenario, although they have the same limit.
 - A run that offers 40,000 writes/s acknowledges half of that or less, because much of it is spent without a majority. So
-  it does not prove catching up at full rate, which [misses the latency budget](scale.md).
+  it does not prove catching up at full rate, which [misses the latency budget](scale-at-9d264df.md).
 - The scenarios require a transfer to finish, but not to resume. They do not check `--memory-limit`.
 - No test measures the scrub's rate in a running node. A log that grows faster than half of `--scrub-rate` is trimmed before
   all of it has been scrubbed.
@@ -185,7 +164,7 @@ Where this names the load or the checker, it means the fault runner's. [The outs
   calls a second. Workers poll from 20,000 writes/s on, and `receiver` takes over at 80,000. No fault scenario is made to cross those thresholds, though unit tests do.
 - Only unit tests and benchmarks shed a flood of reads.
 - The collector's bounds are checked only on scale models. Nothing checks that background I/O reaches its rate, which
-  [transfers have missed](../journal/runs/fault-checks.md#on-separate-machines).
+  [transfers have missed](fault-checks.md#on-separate-machines).
 - Nothing checks that long ranges never hold up short ones, or what returning memory near the limit costs in latency.
 - The throttling of a restored cluster is untested. In a recovered one it resumes with the third voter, so the last two may
   copy a large state slowly.

@@ -1,23 +1,10 @@
-# The model
+# The model's searches, at `9d264df`
 
-The [simulator](simulator.md) runs the server's own code on random histories. The four models in
-`testing/model` complement it. They restate [some](#what-the-models-do-not-cover) of the [safety rules](doubt.md) in a form that is small enough
-to search, and [Stateright](https://www.stateright.rs) visits every state that a small cluster can
-reach under those rules. They cover Raft on damaged disks, copies of disks, recovery, and machines that go back in time.
-
-    cargo test --release -p tidemark-model    # the short searches, in about 50 s on two cores
-    make model                                # the long searches too
-
-Each search has a budget of writes, faults and operator's commands, which is in its model's
-`scenario.rs`. It tries every order of those events, with any amount of replication and any partition
-between them. A *mutant* replaces one rule by a wrong one, and a search must catch every mutant.
-
-The models check the design, not the code. The rules are written a second time, and only a reader can
-tell that the two agree. The state machine, snapshots, trimming, the rounds of reads and timers are left to the simulator.
+These are the searches of [the model](../../docs/testing.md#the-model), the states that each visited, and what they left out.
 
 ## What the models do not cover
 
-The numbers are those of [the rules](doubt.md). Whatever is in the last column has only the simulator and the other tests.
+The numbers are those of [the rules](../words.md#numbered-rules). Whatever is in the last column has only the simulator and the other tests.
 
 | Rule | In a model | In no model |
 |---|---|---|
@@ -152,7 +139,7 @@ any moment, whether or not that is wise. A seed may come from any disk or backup
 
 ### What is left to the operator
 
-These are limits of the design. The [runbook](runbook.md#after-a-disaster) tells the operator about the first two.
+These are limits of the design. The [runbook](../../docs/runbook.md#after-a-disaster) tells the operator about the first two.
 
 - **The operator stops the old nodes that cannot reach the new cluster.** No rule can stop them. They may go on
   selling slots under the old id, and so may an old node that is already running, until it next dials. The searches
