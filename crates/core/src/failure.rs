@@ -31,7 +31,7 @@ pub enum Failure {
     Unavailable(String),
     /// The write may be in a log, and so may be committed now or later. The text says why we
     /// cannot tell.
-    #[error("tidemark: {0}; outcome unknown. Read before you write again")]
+    #[error("tidemark: {0}; outcome unknown. Resend it only if it is safe to repeat")]
     OutcomeUnknown(String),
     /// A change to the cluster that is unsafe or makes no sense, with the reason.
     #[error("tidemark: {0}; not applied")]
