@@ -167,9 +167,8 @@ pub(crate) fn merge_from<'a>(memtables: &'a [MemtableView], first: &[u8]) -> Mer
     let mut merge = Merge::default();
     for (number, memtable) in (0..).zip(memtables) {
         let arena = memtable.arena.bytes();
-        for run in &*memtable.runs {
-            let start = run.partition_point(|offset| Version::at(arena, *offset).key < first);
-            merge.add(arena, &run[start..], generation_of(number));
+        for rest in runs::seek(&memtable.runs, arena, first) {
+            merge.add(arena, rest, generation_of(number));
         }
     }
     merge

@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
+use super::arena::prefetch;
 use super::merge::Merge;
-use super::record::Offset;
+use super::record::{Offset, Version};
 
 /// This many runs of one level are merged. A run's level is the logarithm of its length to this base.
 const FAN_IN: usize = 8;
@@ -51,6 +52,32 @@ impl Runs {
         }
         self.levels[number].runs.push(Arc::new(run));
     }
+}
+
+/// What each of `runs` has from the key `first` on.
+///
+/// Nearly every step of a binary search misses the processor's cache. So the searches take their steps
+/// together, and wait for memory once in each.
+pub(super) fn seek<'a>(
+    runs: &'a [Run],
+    arena: &[u8],
+    first: &[u8],
+) -> impl Iterator<Item = &'a [Offset]> + use<'a> {
+    let mut searches: Vec<_> = runs.iter().map(|run| (&run[..], 0..run.len())).collect();
+    while searches.iter().any(|(_, open)| !open.is_empty()) {
+        for (run, open) in searches.iter().filter(|(_, open)| !open.is_empty()) {
+            prefetch(arena, run[open.start.midpoint(open.end)] as usize);
+        }
+        for (run, open) in searches.iter_mut().filter(|(_, open)| open.start < open.end) {
+            let middle = open.start.midpoint(open.end);
+            if Version::at(arena, run[middle]).key < first {
+                open.start = middle + 1;
+            } else {
+                open.end = middle;
+            }
+        }
+    }
+    searches.into_iter().map(|(run, open)| &run[open.start..])
 }
 
 impl Level {
