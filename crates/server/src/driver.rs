@@ -268,8 +268,8 @@ impl Driver {
         self.catch_up.transfer.ask_what_is_missed(leader.map(|leader| leader.disk));
         self.links.connect_to(self.core.replica().addresses());
         self.answers.tick(self.core.replica().is_leader(), now);
-        if self.core.write_room().is_some() {
-            self.polling.note_shedding(now);
+        if self.core.write_room().is_some() || self.answers.is_in_rush(now) {
+            self.polling.note_heavy_load(now);
         }
         self.polling.tick(now);
         self.log.set_poll_time(polling::workers::poll_time().unwrap_or_default());

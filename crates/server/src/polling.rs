@@ -66,9 +66,9 @@ impl Polling {
         self.work += work;
     }
 
-    /// Has the workers pause, since the node is limiting writes for lack of capacity.
-    pub fn note_shedding(&mut self, now: Instant) {
-        self.workers.note_shedding(now);
+    /// Has the workers pause, since the node sheds writes or has a rush of calls.
+    pub fn note_heavy_load(&mut self, now: Instant) {
+        self.workers.note_heavy_load(now);
     }
 
     pub fn tick(&mut self, now: Instant) {

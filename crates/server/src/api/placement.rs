@@ -11,6 +11,9 @@
 //!
 //! While [client threads poll](crate::polling::workers), a hand-off costs next to nothing. A follower then uses
 //! one too, so that its driver answers the other members without waiting for its clients' turns.
+//!
+//! A node that has had a *rush* of calls keeps two threads for a while, ready for the next. It then needs its cores
+//! for work, so its workers do not poll. See journal/decisions/179-a-rush-of-calls.md.
 
 use std::future::poll_fn;
 use std::io;
@@ -42,6 +45,9 @@ const FURTHER_CALL_WEIGHT: f64 = 0.4;
 const AWAKE_CALLS_PER_SECOND: f64 = 3_000.0;
 /// Connections that take this share of a thread's time count as that many calls.
 const BUSY_SHARE_PER_THREAD: f64 = 0.6;
+/// So many calls a second are a rush, which is remembered for so long.
+const RUSH_CALLS_PER_SECOND: f64 = 22_000.0;
+const RUSH_MEMORY: Duration = Duration::from_millis(1500);
 
 /// What the driver and the connections both need to know.
 struct Shared {
@@ -84,11 +90,12 @@ struct Demand {
     shared: Arc<Shared>,
     calls: usize,
     peak: RecentPeak,
+    rush_ends: Instant,
 }
 
 impl Demand {
     fn new(now: Instant) -> Self {
-        Self { shared: Shared::new(now), calls: 0, peak: RecentPeak::default() }
+        Self { shared: Shared::new(now), calls: 0, peak: RecentPeak::default(), rush_ends: now }
     }
 
     /// How many client threads should be in use.
@@ -99,11 +106,15 @@ impl Demand {
             let busy = Duration::from_nanos(self.shared.busy_nanos.swap(0, Relaxed));
             let as_calls = busy.as_secs_f64() / BUSY_SHARE_PER_THREAD * CALLS_PER_SECOND_PER_THREAD;
             let calls = std::mem::take(&mut self.calls) as f64;
+            if calls >= RUSH_CALLS_PER_SECOND * elapsed.as_secs_f64() {
+                self.rush_ends = now + RUSH_MEMORY;
+            }
             let first = calls.min(CALLS_PER_SECOND_PER_THREAD * elapsed.as_secs_f64());
             self.peak.add(as_calls.max(first + FURTHER_CALL_WEIGHT * (calls - first)), elapsed);
             *since = now;
         }
         let spare = (self.peak.per_second() / CALLS_PER_SECOND_PER_THREAD) as usize;
+        let spare = spare.max((now < self.rush_ends).into());
         if spare == 0 && !is_leader { 0 } else { spare + 1 }
     }
 }
@@ -158,6 +169,10 @@ impl Answers {
             started.push(thread);
         }
         Ok(())
+    }
+
+    pub fn is_in_rush(&self, now: Instant) -> bool {
+        now < self.demand.rush_ends
     }
 
     pub fn gates(&self) -> &Gates {
@@ -248,6 +263,16 @@ mod tests {
         assert_eq!([offer(10_000, false, 20), offer(10_000, true, 20)], [0, 1]);
         assert_eq!(offer(50_000, false, 1), 2);
         assert_eq!([offer(10_000, false, 20), offer(10_000, false, 20)], [2, 0]);
+    }
+
+    #[test]
+    fn a_burst_in_each_second_finds_two_threads_ready() {
+        let start = Instant::now();
+        let mut demand = Demand::new(start);
+        for period in 1..100 {
+            demand.calls = if period % 20 == 1 { 1500 } else { 500 };
+            assert_eq!(demand.threads(false, start + period * Duration::from_millis(50)), 2);
+        }
     }
 
     #[test]

@@ -128,8 +128,8 @@ impl Policy {
     }
 
     /// A node that sheds has a standing queue, so a quicker hand-off gains nothing, and it may need every core.
-    /// See journal/decisions/144-no-polling-while-shedding.md.
-    pub fn note_shedding(&mut self, now: Instant) {
+    /// See journal/decisions/144-no-polling-while-shedding.md. The same holds in a [rush](crate::api::placement).
+    pub fn note_heavy_load(&mut self, now: Instant) {
         self.paused_until = self.paused_until.max(now + PAUSE_MIN);
     }
 
@@ -192,7 +192,7 @@ mod tests {
         let polls = |period: &u32| {
             let now = start + PERIOD * *period;
             if (2..=40).contains(period) {
-                policy.note_shedding(now);
+                policy.note_heavy_load(now);
             }
             policy.should_poll(4000, 0.0, PERIOD, now)
         };
