@@ -1,11 +1,10 @@
 //! A call is one request of a client, from its arrival at the core to its answer.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidemark_kv::{
-    Cancellation, DraftReply, EncodedResponse, Record, Records, Refusal, Request, Response,
+    Cancellation, DraftReply, EncodedResponse, Record, Records, Request, Response, Source,
 };
 use tidemark_log::{Index, Term};
 use tidemark_replica::{Change, DiskId, ELECTION_TICKS, InitRequest, Membership, Name, ProcessTag};
@@ -47,11 +46,11 @@ impl Operation {
         matches!(self, Self::Kv(request) if request.is_read_only())
     }
 
-    /// The request of a `Kv` operation, or of a `Record`, which is decoded for this.
-    pub fn decode(&self) -> Result<Cow<'_, Request>, Refusal> {
+    /// Where the request of a `Kv` operation or a `Record` lies.
+    pub(crate) fn source(&self) -> Source<'_> {
         match self {
-            Self::Kv(request) => Ok(Cow::Borrowed(request)),
-            Self::Record(record) => record.clone().decode().map(Cow::Owned),
+            Self::Kv(request) => Source::Request(request),
+            Self::Record(record) => Source::Record(record.in_place()),
             _ => unreachable!("only KV calls are evaluated"),
         }
     }

@@ -1,7 +1,5 @@
 //! How requests find a lease's rows, and the keys that are attached to it.
 
-use bytes::Bytes;
-
 use crate::clears::Clears;
 use crate::effect::Effect;
 use crate::keys::{Row, ValueId};
@@ -12,9 +10,13 @@ use crate::table::{Table, attachment_key};
 ///
 /// A put makes this even if the key is attached already. A revocation names only the attachments of its
 /// lease, and would not otherwise notice that the key has changed since it was read.
-pub(crate) fn attach(key: &[u8], lease: i64, id: ValueId) -> Option<Effect> {
-    let set =
-        || Effect::set(Table::Attachments, attachment_key(lease, key).into(), Bytes::new(), id);
+pub(crate) fn attach<'a>(
+    key: &[u8],
+    lease: i64,
+    id: ValueId,
+    copy: impl Fn(&[u8]) -> &'a [u8],
+) -> Option<Effect<&'a [u8]>> {
+    let set = || Effect::set(Table::Attachments, copy(&attachment_key(lease, key)), &[], id);
     (lease != 0).then(set)
 }
 

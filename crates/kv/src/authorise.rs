@@ -1,8 +1,7 @@
 //! Says which rights a request needs, and checks them against a [`Policy`].
 
+use bumpalo::Bump;
 use bytes::Bytes;
-use tidemark_etcd::pb::request_op::Request as Op;
-use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
 use tidemark_log::{Entry, Index};
 use tidemark_mutant::mutant;
 
@@ -13,7 +12,7 @@ use crate::commands::Right;
 use crate::commands::users::CheckRoot;
 use crate::key_set::End;
 use crate::keys::scan_while;
-use crate::txn::ops;
+use crate::request_ref::{Body, Op, Put, Range, RequestRef, Txn};
 use crate::{Command, Effects, Keys, Meta, Refusal, Request, Row, Span, Table, Visitor, kind};
 
 /// A user may have a thousand permissions, and a lease with one key must not take a scan for each.
@@ -32,7 +31,7 @@ pub(crate) enum Verdict {
 
 impl Verdict {
     /// Judges a request. It reads `attachments` only if the request names a lease.
-    pub fn of(request: &Request, policy: &Policy, attachments: &impl Keys) -> Self {
+    pub fn of(request: &RequestRef<'_>, policy: &Policy, attachments: &impl Keys) -> Self {
         judge(request, policy, attachments).unwrap_or_else(Self::Refused)
     }
 
@@ -69,13 +68,13 @@ impl CheckRoot {
     /// What it would answer under this policy.
     pub fn under(&self, policy: &Policy, principal: &Principal) -> Result<(), Refusal> {
         let request = Request::Command(Command::CheckRoot(self.clone())).by(principal.clone());
-        Verdict::of(&request, policy, &Verdict::Allowed).check()
+        Verdict::of(&RequestRef::of(&request, &Bump::new()), policy, &Verdict::Allowed).check()
     }
 }
 
-fn judge(request: &Request, policy: &Policy, keys: &impl Keys) -> Result<Verdict, Refusal> {
-    let principal = request.principal();
-    let right = if let Request::Command(it) = request.body() { Some(it.right()) } else { None };
+fn judge(request: &RequestRef<'_>, policy: &Policy, keys: &impl Keys) -> Result<Verdict, Refusal> {
+    let principal = &request.principal;
+    let right = if let Body::Command(it) = request.body { Some(it.right()) } else { None };
     match right {
         Some(Right::Anyone) => return Ok(Verdict::Allowed),
         // Otherwise any application could make itself root, and then remove members.
@@ -103,9 +102,9 @@ fn judge(request: &Request, policy: &Policy, keys: &impl Keys) -> Result<Verdict
 ///
 /// A node is cut off, and the others revoke a permission. If that node served a serializable read, the
 /// user would go on reading there after the revocation was acknowledged.
-fn check_is_current(request: &Request) -> Result<(), Refusal> {
+fn check_is_current(request: &RequestRef<'_>) -> Result<(), Refusal> {
     mutant!(TrustStalePolicy => return Ok(()));
-    let may_be_stale = request.principal().name().is_some() && request.is_serializable();
+    let may_be_stale = request.principal.name().is_some() && request.is_serializable;
     if may_be_stale { Err(Refusal::UsersJustEnabled) } else { Ok(()) }
 }
 
@@ -160,44 +159,38 @@ struct Check<'a> {
 }
 
 impl Check<'_> {
-    fn request(&mut self, request: &Request) -> Result<(), Refusal> {
-        let is_allowed = match request.body() {
-            Request::Range(range) | Request::Page(range) => self.range(range),
-            Request::Put(put) => self.put(put),
-            Request::DeleteRange(delete) => self.delete(delete),
-            Request::Txn(txn) => self.txn(txn),
-            Request::Command(command) => match command.right() {
+    fn request(&mut self, request: &RequestRef<'_>) -> Result<(), Refusal> {
+        let is_allowed = match &request.body {
+            Body::Op(Op::Txn(txn)) => self.txn(txn),
+            Body::Op(op) => self.op(op),
+            Body::Page(range) => self.range(range),
+            Body::Command(command) => match command.right() {
                 Right::Anyone | Right::User => self.holder.is_user(),
                 Right::KeysOfLeases(used) => {
                     self.leases.extend(command.leases().into_iter().map(|lease| (lease, used)));
                     self.holder.is_user()
                 }
                 _ if !self.holder.is_user() => return Err(Refusal::UserNotFound),
-                Right::OwnUser(name) => request.principal().name() == Some(name.as_bytes()),
+                Right::OwnUser(name) => request.principal.name() == Some(name.as_bytes()),
                 Right::OwnRole(role) => self.holder.has_role(role),
                 Right::Root | Right::Operator => false,
             },
-            Request::By(..) => false,
         };
         if is_allowed { Ok(()) } else { Err(Refusal::PermissionDenied) }
     }
 
-    fn range(&self, range: &RangeRequest) -> bool {
-        self.holder.may(Use::Read, Span::new(&range.key, &range.range_end))
+    fn range(&self, range: &Range<&[u8]>) -> bool {
+        self.holder.may(Use::Read, range.span())
     }
 
     /// Whoever attaches a key to a lease must be able to revoke that. Otherwise a stranger's key would take
     /// that right from the lease's holder.
-    fn put(&mut self, put: &PutRequest) -> bool {
+    fn put(&mut self, put: &Put<'_>) -> bool {
         let lease = Named::alone(put.lease);
         if put.lease != 0 && self.leases.last().is_none_or(|(last, _)| *last != lease) {
             self.leases.push((lease, Use::Write));
         }
-        self.replace(Span::Key(&put.key), put.prev_kv)
-    }
-
-    fn delete(&self, delete: &DeleteRangeRequest) -> bool {
-        self.replace(Span::new(&delete.key, &delete.range_end), delete.prev_kv)
+        self.replace(Span::Key(put.key), put.prev_kv)
     }
 
     /// A write that returns what it replaces is a read too.
@@ -207,21 +200,24 @@ impl Check<'_> {
     }
 
     /// Both branches count, at every depth. A compare is a read, since a few of them reveal any value.
-    fn txn(&mut self, txn: &TxnRequest) -> bool {
+    fn txn(&mut self, txn: &Txn<'_>) -> bool {
         let may_compare = txn.compare.iter().all(|compare| {
             mutant!(CompareNeedsNoRight => return true);
-            self.holder.may(Use::Read, Span::new(&compare.key, &compare.range_end))
+            self.holder.may(Use::Read, compare.span())
         });
-        may_compare
-            && ops(&txn.success).chain(ops(&txn.failure)).all(|op| match op {
-                Op::RequestRange(range) => self.range(range),
-                Op::RequestPut(put) => self.put(put),
-                Op::RequestDeleteRange(delete) => self.delete(delete),
-                Op::RequestTxn(inner) => {
-                    mutant!(NestedTxnNeedsNoRight => return true);
-                    self.txn(inner)
-                }
-            })
+        may_compare && txn.ops().all(|op| self.op(op))
+    }
+
+    fn op(&mut self, op: &Op<'_>) -> bool {
+        match op {
+            Op::Range(range) => self.range(range),
+            Op::Put(put) => self.put(put),
+            Op::Delete(delete) => self.replace(delete.span(), delete.prev_kv),
+            Op::Txn(inner) => {
+                mutant!(NestedTxnNeedsNoRight => return true);
+                self.txn(inner)
+            }
+        }
     }
 }
 
@@ -278,7 +274,7 @@ impl SequencedPolicy {
     /// over its verdict. It is refused as stale if it is now allowed what was not read for it.
     pub fn confirm(
         &self,
-        request: &Request,
+        request: &RequestRef<'_>,
         Judged { verdict, policy, at }: Judged<'_>,
         attachments: &impl Keys,
     ) -> Result<(), Refusal> {

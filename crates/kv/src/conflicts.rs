@@ -13,8 +13,9 @@ use crate::chunks::SHARED_BYTES_MAX;
 use crate::key_set::{Footprint, KeyRanges};
 use crate::layer::{Latest, Layer};
 use crate::prefetch::Needs;
+use crate::request_ref::RequestRef;
 use crate::survey::{Drift, Survey};
-use crate::{Effect, Previous, Request, Span, Table};
+use crate::{Effect, Previous, Span, Table};
 
 /// Beyond either of these bounds, only the fact of a conflict is kept, and not the changes.
 const KEYS_MAX: usize = 1024;
@@ -32,7 +33,7 @@ pub(crate) struct Conflicts {
 
 impl Conflicts {
     /// Starts to record the entries that follow `after`.
-    pub fn new(request: &Request, after: Index) -> Self {
+    pub fn new(request: &RequestRef<'_>, after: Index) -> Self {
         let (beside, questions) = Needs::with_survey(request);
         Self {
             all: Recorded::new(&Needs::of(request), request, after),
@@ -106,9 +107,9 @@ struct Recorded {
 }
 
 impl Recorded {
-    fn new(needs: &Needs<'_>, request: &Request, after: Index) -> Self {
+    fn new(needs: &Needs<'_>, request: &RequestRef<'_>, after: Index) -> Self {
         let (mut named, mut single_keys) = (BTreeMap::<_, KeyRanges>::new(), KeyRanges::default());
-        let is_users = request.principal().name().is_some();
+        let is_users = request.principal.name().is_some();
         for (table, span) in needs.spans().chain(needs.attachments().filter(|_| is_users)) {
             named.entry(table).or_default().insert(span);
             if let (Table::Keys, Span::Key(_)) = (table, span) {

@@ -9,23 +9,20 @@
 //! A write that deletes or compares many keys is evaluated with a [`Survey`] in place of their rows. That can be brought up
 //! to date, however many of them change.
 
+use bumpalo::Bump;
 use bytes::Bytes;
-use tidemark_etcd::pb::request_op::Request as Op;
-use tidemark_etcd::pb::{RequestOp, TxnRequest};
 use tidemark_log::Index;
 
 use crate::auth::Policy;
 use crate::authorise::{Judged, Verdict};
 use crate::entry::Encoder;
-use crate::evaluate::{evaluate, evaluate_surveyed};
+use crate::evaluate::{Evaluated, evaluate, evaluate_surveyed};
 use crate::key_set::Footprint;
 use crate::metered::Metered;
 use crate::prefetch::{Needs, Rows, fetch_rows};
+use crate::request_ref::RequestRef;
 use crate::survey::Survey;
-use crate::txn::lowest_named_revision;
-use crate::{
-    Context, Cost, DraftReply, Effect, Meter, Refusal, Request, Response, View, Visible, revision,
-};
+use crate::{Context, Cost, DraftReply, Effect, Meter, Refusal, Request, View, Visible, revision};
 
 /// Ranges that would fill this share of an entry are not short. They are hidden if that saves a contended draft.
 const SHORT_SHARE: usize = 8;
@@ -68,18 +65,9 @@ impl Draft {
         meter: &Meter<'_>,
     ) -> Self {
         let at = view.applied().index;
-        let named_revision = match request.body() {
-            Request::Txn(txn) => lowest_named_revision(txn, revision(at)),
-            Request::Range(range) | Request::Page(range) => {
-                let request = Some(Op::RequestRange(range.clone()));
-                let txn = TxnRequest { success: vec![RequestOp { request }], ..Default::default() };
-                lowest_named_revision(&txn, revision(at))
-            }
-            Request::Command(command) => {
-                command.named_revision().filter(|&named| named >= revision(at))
-            }
-            Request::Put(_) | Request::DeleteRange(_) | Request::By(..) => None,
-        };
+        let arena = Bump::new();
+        let request = &RequestRef::of(request, &arena);
+        let named_revision = request.lowest_named_revision(revision(at));
         let (verdict, policy) = (Verdict::of(request, view.policy(), view), view.policy().clone());
         let allowed = verdict.check();
         let draft = |outcome, rows, surveyed| Self {
@@ -94,8 +82,11 @@ impl Draft {
         if let Err(refusal) = allowed {
             return draft(Err(refusal), None, None);
         }
-        let encode = |(response, effects): (Response, Vec<Effect>)| {
-            Ok((DraftEffects::new(&effects, at, entry_bytes_max)?, DraftReply::new(response, at)))
+        let encode = |Evaluated { answer, effects, .. }: Evaluated<'_>| {
+            Ok((
+                DraftEffects::new(effects, at, entry_bytes_max)?,
+                DraftReply::new(answer.into_response(), at),
+            ))
         };
         // A prefetch would read all of a lease's keys, and the evaluation stops at those that fit an entry.
         if request.follows_attachments() {
@@ -149,7 +140,11 @@ pub(crate) struct DraftEffects {
 }
 
 impl DraftEffects {
-    pub fn new(effects: &[Effect], at: Index, entry_bytes_max: usize) -> Result<Self, Refusal> {
+    pub fn new(
+        effects: &[Effect<&[u8]>],
+        at: Index,
+        entry_bytes_max: usize,
+    ) -> Result<Self, Refusal> {
         let payload = Encoder::new(effects, at + 1, entry_bytes_max)?.to_bytes();
         Ok(Self { payload, keys: Footprint::of(effects) })
     }

@@ -34,19 +34,31 @@ impl<B: AsRef<[u8]>> Effect<B> {
     pub fn is_sweep(&self) -> bool {
         self.content.is_none() && self.previous.as_ref().is_some_and(Previous::was_hidden)
     }
-}
 
-impl Effect {
     /// Sets a row of another table than [`Table::Keys`]. `id` is this effect's place in the log.
-    pub fn set(table: Table, key: Bytes, value: Bytes, id: ValueId) -> Self {
-        let meta = Meta::of_value(id, value.len());
+    pub fn set(table: Table, key: B, value: B, id: ValueId) -> Self {
+        let meta = Meta::of_value(id, value.as_ref().len());
         Self { content: Some((meta, value)), ..Self::remove(table, key) }
     }
 
     /// Removes a row of another table than [`Table::Keys`], whether or not it exists.
-    pub fn remove(table: Table, key: Bytes) -> Self {
+    pub fn remove(table: Table, key: B) -> Self {
         assert_ne!(table, Table::Keys, "a change to a key must name the row that it replaces");
         Self { table, key, content: None, previous: None }
+    }
+}
+
+impl Effect {
+    /// The same effect, with each key and value as `copy` makes it.
+    pub(crate) fn copied<B>(&self, copy: impl Fn(&[u8]) -> B) -> Effect<B> {
+        let previous = self.previous.as_ref().map(|previous| match *previous {
+            Previous::Whole { meta, ref short_value, hidden_at } => {
+                Previous::Whole { meta, short_value: copy(short_value), hidden_at }
+            }
+            Previous::Abridged(id, len) => Previous::Abridged(id, len),
+        });
+        let content = self.content.as_ref().map(|(meta, value)| (*meta, copy(value)));
+        Effect { table: self.table, key: copy(&self.key), content, previous }
     }
 
     /// Its event and the row that this replaces, if clients see a change. `index` is that of its entry.
@@ -69,14 +81,27 @@ impl Effect {
 /// Every deletion goes through here. If an attachment stayed behind, the end of that lease would
 /// delete a later booking of the same key.
 pub fn remove_key(row: Row<'_>, hidden_at: Option<Index>) -> impl Iterator<Item = Effect> + use<> {
-    let (key, previous) = (Bytes::copy_from_slice(row.key), Some(Previous::of(row, hidden_at)));
+    remove_key_with(row, hidden_at, Bytes::copy_from_slice)
+}
+
+/// Like [`remove_key`], with each key and value as `copy` makes it.
+pub(crate) fn remove_key_with<B: AsRef<[u8]>, F: Fn(&[u8]) -> B>(
+    row: Row<'_>,
+    hidden_at: Option<Index>,
+    copy: F,
+) -> impl Iterator<Item = Effect<B>> + use<B, F> {
+    let (key, previous) = (copy(row.key), Some(Previous::of(row, hidden_at, &copy)));
     let deletion = Effect { table: Table::Keys, key, content: None, previous };
-    std::iter::once(deletion).chain(detach(row.key, row.meta))
+    std::iter::once(deletion).chain(detach(row.key, row.meta, copy))
 }
 
 /// The effect that detaches a key from its lease, if it has one.
-pub(crate) fn detach(key: &[u8], Meta { lease, .. }: Meta) -> Option<Effect> {
-    (lease != 0).then(|| Effect::remove(Table::Attachments, attachment_key(lease, key).into()))
+pub(crate) fn detach<B: AsRef<[u8]>>(
+    key: &[u8],
+    Meta { lease, .. }: Meta,
+    copy: impl Fn(&[u8]) -> B,
+) -> Option<Effect<B>> {
+    (lease != 0).then(|| Effect::remove(Table::Attachments, copy(&attachment_key(lease, key))))
 }
 
 /// What an effect says about the row that it replaces, so that nobody has to read that row.
@@ -96,12 +121,16 @@ pub enum Previous<B = Bytes> {
     Abridged(ValueId, usize),
 }
 
-impl Previous {
+impl<B> Previous<B> {
     /// As much as `row` shows.
-    pub fn of(Row { meta, value, .. }: Row<'_>, hidden_at: Option<Index>) -> Self {
+    pub(crate) fn of(
+        Row { meta, value, .. }: Row<'_>,
+        hidden_at: Option<Index>,
+        copy: impl Fn(&[u8]) -> B,
+    ) -> Self {
         let short_value = match value {
-            _ if is_long(meta.value_len) => Bytes::new(),
-            Some(value) => Bytes::copy_from_slice(value),
+            _ if is_long(meta.value_len) => copy(&[]),
+            Some(value) => copy(value),
             None => {
                 assert!(hidden_at.is_none(), "a hidden row is fetched with its short value");
                 return Self::Abridged(meta.value_id(), meta.value_len);
@@ -117,9 +146,7 @@ impl Previous {
             Self::Abridged(id, len) => (id, len),
         }
     }
-}
 
-impl<B> Previous<B> {
     /// Whether clients have already been shown the row as deleted.
     pub fn was_hidden(&self) -> bool {
         matches!(self, Self::Whole { hidden_at: Some(_), .. })

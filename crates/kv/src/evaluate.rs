@@ -4,33 +4,32 @@
 //! and the simulator all run it. It changes nothing, so a request that is refused at any point has
 //! written nothing.
 
+use bumpalo::Bump;
+use bumpalo::collections::Vec as ArenaVec;
+use bytes::Bytes;
 use prost::Message;
-use tidemark_etcd::pb::request_op::Request as Op;
-use tidemark_etcd::pb::response_op::Response as OpResponse;
-use tidemark_etcd::pb::{
-    Compare, DeleteRangeRequest, DeleteRangeResponse, PutRequest, PutResponse, RangeRequest,
-    RangeResponse, RequestOp, ResponseHeader, ResponseOp, TxnRequest, TxnResponse,
-};
+use tidemark_etcd::pb::{DeleteRangeResponse, PutResponse, RangeResponse, ResponseHeader};
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
+use crate::answer::Answer;
 use crate::attachments::attach;
 use crate::authorise::Verdict;
 use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
 use crate::clears::NAME_PREFIX;
 use crate::commands::Rows;
 use crate::commands::compact::compacted;
-use crate::effect::detach;
-use crate::layer::{Changes, Layer, Layered};
+use crate::effect::{detach, remove_key_with};
+use crate::layer::{Changes, Layered};
 use crate::metered::Metered;
+use crate::own_effects::OwnEffects;
 use crate::past::PastRanges;
 use crate::range::{self, Count};
+use crate::request_ref::{Body, Compare, Delete, Op, Put, Range, RequestRef, Txn};
 use crate::survey::Survey;
-use crate::txn::ops;
 use crate::{
-    Clear, Clears, Context, Cost, Effect, EncodedResponse, Keys, Meta, Meter, Previous, Refusal,
-    Request, Response, Row, Span, Table, ValueId, View, Visible, compare, lease, remove_key,
-    revision,
+    Clear, Clears, Command, Context, Cost, Effect, EncodedResponse, Keys, Meta, Meter, Previous,
+    Refusal, Request, Response, Row, Span, Table, ValueId, View, Visible, compare, lease, revision,
 };
 
 /// A large delete is refused while so many clears are open. Every lookup of a row goes through them.
@@ -51,71 +50,75 @@ pub fn read_within(
     meter: &Meter<'_>,
 ) -> Result<Response, Refusal> {
     assert!(request.is_read_only(), "only the leader's sequencer may evaluate a write");
+    let arena = Bump::new();
+    let request = &RequestRef::of(request, &arena);
     Verdict::of(request, view.policy(), view).check()?;
     evaluate(view, view, view.applied().index, request, context, meter)
-        .map(|(response, _)| response)
+        .map(|it| it.answer.into_response())
 }
 
 /// Evaluates `request` against `keys`, the state at `at`. Its effects belong to the next index.
-pub(crate) fn evaluate(
+pub(crate) fn evaluate<'r>(
     keys: &impl Keys,
     past: &dyn PastRanges,
     at: Index,
-    request: &Request,
+    request: &RequestRef<'r>,
     context: Context,
     meter: &Meter<'_>,
-) -> Result<(Response, Vec<Effect>), Refusal> {
+) -> Result<Evaluated<'r>, Refusal> {
     evaluate_surveyed((keys, None), past, at, request, context, meter)
 }
 
 /// Like [`evaluate`]. Given a `survey` of the same state, it takes the compares of ranges from that, and hides the
 /// ranges that it deletes.
-pub(crate) fn evaluate_surveyed(
+pub(crate) fn evaluate_surveyed<'r>(
     (keys, survey): (&impl Keys, Option<Survey>),
     past: &dyn PastRanges,
     at: Index,
-    request: &Request,
+    request: &RequestRef<'r>,
     context: Context,
     meter: &Meter<'_>,
-) -> Result<(Response, Vec<Effect>), Refusal> {
+) -> Result<Evaluated<'r>, Refusal> {
     let mut evaluation = Evaluation {
         before: Metered { keys, meter },
         past,
         at,
-        effects: Vec::new(),
-        own: Layer::default(),
-        own_effects: 0,
+        arena: request.arena,
+        effects: OwnEffects::new(request.arena),
         hiding: survey
             .map(|survey| Box::new(Hiding { survey, followed: 0, clears: keys.clears().clone() })),
         budget: ByteBudget::new(RESPONSE_BYTES_MAX),
     };
-    let response = match request.body() {
-        Request::By(..) => return Err(Refusal::Malformed),
-        Request::Range(range) => Response::Range(evaluation.range(range, Count::Exact)?),
-        Request::Page(range) => Response::Range(evaluation.range(range, Count::Skip)?),
-        Request::Put(put) => Response::Put(evaluation.put(put)?),
-        Request::DeleteRange(delete) => Response::DeleteRange(evaluation.delete(delete)?),
-        Request::Txn(txn) => Response::Txn(evaluation.txn(txn)?),
-        Request::Command(command) => {
-            let mut rows =
-                Rows { before: &evaluation.before, at, context, effects: &mut evaluation.effects };
-            let body = vec![command.evaluate(&mut rows)?];
-            Response::Command(EncodedResponse { revision: evaluation.header().revision, body })
-        }
+    let answer = match &request.body {
+        Body::Op(Op::Txn(txn)) => evaluation.txn(txn)?,
+        Body::Op(op) => evaluation.run(op, &mut [].iter())?,
+        Body::Page(range) => Answer::Range(evaluation.range(range, Count::Skip)?),
+        Body::Command(command) => evaluation.command(command, context)?,
     };
-    Ok((response, evaluation.effects))
+    let revision = evaluation.header().revision;
+    Ok(Evaluated { answer, revision, effects: evaluation.effects.list.into_bump_slice() })
 }
 
-struct Evaluation<'a, K> {
+/// What a request answers and changes. It borrows from the request and its arena.
+pub(crate) struct Evaluated<'r> {
+    pub answer: Answer<'r>,
+    /// That of the answer's outer header.
+    pub revision: i64,
+    pub effects: &'r [Effect<&'r [u8]>],
+}
+
+/// Copies bytes that would not outlast the evaluation.
+fn copy_to<'r>(arena: &'r Bump) -> impl Fn(&[u8]) -> &'r [u8] + Copy {
+    |bytes| arena.alloc_slice_copy(bytes)
+}
+
+struct Evaluation<'a, 'r, K> {
     /// The keys before this request.
     before: Metered<'a, &'a K>,
     past: &'a dyn PastRanges,
     at: Index,
-    effects: Vec<Effect>,
-    /// The first `own_effects` effects, by key. Most requests never read after they write, so it
-    /// is filled only when one does.
-    own: Layer,
-    own_effects: usize,
+    arena: &'r Bump,
+    effects: OwnEffects<'r>,
     hiding: Option<Box<Hiding>>,
     budget: ByteBudget,
 }
@@ -129,44 +132,40 @@ struct Hiding {
     clears: Clears,
 }
 
-impl<K: Keys> Evaluation<'_, K> {
+impl<'r, K: Keys> Evaluation<'_, 'r, K> {
     fn next_index(&self) -> Index {
         Index(self.at.0 + 1)
     }
 
     /// The header for an operation at this point. Its revision rises with the request's first effect.
     fn header(&self) -> ResponseHeader {
-        let index = if self.effects.is_empty() { self.at } else { self.next_index() };
+        let index = if self.effects.list.is_empty() { self.at } else { self.next_index() };
         ResponseHeader { revision: revision(index), ..ResponseHeader::default() }
     }
 
-    /// The keys as the operations so far have left them.
-    fn now(&mut self) -> (Visible<'_, Metered<'_, Layered<'_, K>>>, &mut ByteBudget) {
-        let index = self.next_index();
-        for effect in &self.effects[self.own_effects..] {
-            self.own.add(index, effect.clone());
-        }
-        self.own_effects = self.effects.len();
-        let keys = Layered { above: &self.own, below: self.before.keys };
+    /// The keys in `span` as the operations so far have left them.
+    fn now(&mut self, span: Span<'_>) -> (Now<'_, 'r, K>, &mut ByteBudget) {
+        self.effects.index_for(span);
+        let keys = Layered { above: &self.effects, below: self.before.keys };
         let clears = self.hiding.as_ref().map_or(self.before.clears(), |it| &it.clears);
         (Visible { keys: Metered { keys, meter: self.before.meter }, clears }, &mut self.budget)
     }
 
-    fn range(&mut self, request: &RangeRequest, count: Count) -> Result<RangeResponse, Refusal> {
+    fn range(&mut self, request: &Range<&[u8]>, count: Count) -> Result<RangeResponse, Refusal> {
         self.check_revision(request)?;
-        let response = if (1..revision(self.at)).contains(&request.revision) {
+        let response = if (1..revision(self.at)).contains(&request.options.revision) {
             self.past.past_range(request, count, &mut self.budget, self.before.meter)?
-        } else if request.revision > 0 {
+        } else if request.options.revision > 0 {
             range::answer(&Visible::of(&self.before), request, count, &mut self.budget)?
         } else {
-            let (keys, budget) = self.now();
+            let (keys, budget) = self.now(request.span());
             range::answer(&keys, request, count, budget)?
         };
         Ok(RangeResponse { header: Some(self.header()), ..response })
     }
 
-    fn check_revision(&self, request: &RangeRequest) -> Result<(), Refusal> {
-        match request.revision {
+    fn check_revision(&self, request: &Range<&[u8]>) -> Result<(), Refusal> {
+        match request.options.revision {
             asked if asked > revision(self.at) => Err(Refusal::FutureRevision),
             asked if asked > 0 && asked < revision(self.at) => self.check_not_compacted(asked),
             _ => Ok(()),
@@ -179,12 +178,14 @@ impl<K: Keys> Evaluation<'_, K> {
         if Some(asked) < compacted(&self.before)? { Err(Refusal::PastRevision) } else { Ok(()) }
     }
 
-    fn put(&mut self, request: &PutRequest) -> Result<PutResponse, Refusal> {
+    fn put(&mut self, request: &Put<'r>) -> Result<PutResponse, Refusal> {
         lease::check_open(&self.before, request.lease)?;
         let mod_revision = revision(self.next_index());
-        let (key, ordinal) = (&request.key, self.effects.len() as u32);
-        let (keys, budget) = self.now();
-        let describe = |row: Row<'_>| (row.meta, Previous::of(row, row.hidden_at(keys.clears)));
+        let (key, ordinal) = (request.key, self.effects.list.len() as u32);
+        let copy = copy_to(self.arena);
+        let (keys, budget) = self.now(Span::Key(key));
+        let describe =
+            |row: Row<'_>| (row.meta, Previous::of(row, row.hidden_at(keys.clears), copy));
         let (replaced, previous) = find(&keys.keys, key, describe)?.unzip();
         // A hidden row is replaced like any other, but its key begins anew.
         let old = replaced.filter(|_| !previous.as_ref().is_some_and(Previous::was_hidden));
@@ -194,11 +195,11 @@ impl<K: Keys> Evaluation<'_, K> {
         let mut prev_kv = None;
         if let Some(old) = old.filter(|_| request.prev_kv) {
             budget.take(ROW_OVERHEAD_BYTES + key.len() + old.value_len)?;
-            prev_kv = Some(old.key_value(key.clone(), keys.value(key, old)?));
+            prev_kv = Some(old.key_value(Bytes::copy_from_slice(key), keys.value(key, old)?));
         }
         let value = match old.filter(|_| request.ignore_value) {
-            Some(old) => keys.value(key, old)?,
-            None => request.value.clone(),
+            Some(old) => copy(&keys.value(key, old)?),
+            None => request.value,
         };
         let meta = Meta {
             create_revision: old.map_or(mod_revision, |old| old.create_revision),
@@ -210,24 +211,25 @@ impl<K: Keys> Evaluation<'_, K> {
             lease: old.filter(|_| request.ignore_lease).map_or(request.lease, |old| old.lease),
         };
         let content = Some((meta, value));
-        self.effects.push(Effect { table: Table::Keys, key: key.clone(), content, previous });
+        self.effects.list.push(Effect { table: Table::Keys, key, content, previous });
         if let Some(old) = replaced.filter(|old| old.lease != meta.lease) {
-            self.effects.extend(detach(key, old));
+            self.effects.list.extend(detach(key, old, copy));
         }
-        let id = ValueId { index: self.next_index(), ordinal: self.effects.len() as u32 };
-        self.effects.extend(attach(key, meta.lease, id));
+        let id = ValueId { index: self.next_index(), ordinal: self.effects.list.len() as u32 };
+        self.effects.list.extend(attach(key, meta.lease, id, copy));
         Ok(PutResponse { header: Some(self.header()), prev_kv })
     }
 
-    fn delete(&mut self, request: &DeleteRangeRequest) -> Result<DeleteRangeResponse, Refusal> {
-        let span = Span::new(&request.key, &request.range_end);
+    fn delete(&mut self, request: &Delete<'_>) -> Result<DeleteRangeResponse, Refusal> {
+        let (span, copy) = (request.span(), copy_to(self.arena));
         let hides = self.hiding.is_some() && !request.range_end.is_empty();
-        let (mut effects, mut prev_kvs, mut deleted) = (Vec::new(), Vec::new(), 0);
-        let (keys, budget) = self.now();
+        let (mut effects, mut prev_kvs, mut deleted) =
+            (ArenaVec::new_in(self.arena), Vec::new(), 0);
+        let (keys, budget) = self.now(span);
         if request.prev_kv || !hides {
             keys.scan(Table::Keys, span, &mut |row| {
                 if !hides {
-                    effects.extend(remove_key(row, None));
+                    effects.extend(remove_key_with(row, None, copy));
                 }
                 deleted += 1;
                 if request.prev_kv {
@@ -237,7 +239,7 @@ impl<K: Keys> Evaluation<'_, K> {
                 Ok(())
             })?;
         }
-        self.effects.append(&mut effects);
+        self.effects.list.extend(effects);
         if hides {
             deleted = self.hide(request)?;
         }
@@ -245,31 +247,31 @@ impl<K: Keys> Evaluation<'_, K> {
     }
 
     /// Deletes a range by a [`Clear`], and returns the number of its keys.
-    fn hide(&mut self, request: &DeleteRangeRequest) -> Result<i64, Refusal> {
-        let span = Span::new(&request.key, &request.range_end);
+    fn hide(&mut self, request: &Delete<'_>) -> Result<i64, Refusal> {
+        let (span, copy) = (request.span(), copy_to(self.arena));
         let hiding = self.hiding.as_mut().expect("the range was surveyed");
-        self.effects[hiding.followed..].iter().for_each(|effect| hiding.survey.follow(effect));
+        self.effects.list[hiding.followed..].iter().for_each(|effect| hiding.survey.follow(effect));
         let deleted = hiding.survey.delete(span);
         // A clear hides only the rows of earlier entries.
         let (mut older, mut listed) = (deleted, Vec::new());
-        for (key, latest) in self.own.within(Table::Keys, span, self.before.meter)? {
-            if let Some((meta, value)) = &latest.content {
-                listed.extend(remove_key(Row::new(Table::Keys, key, *meta, value), None));
+        for (key, latest) in self.effects.within(Table::Keys, span, self.before.meter)? {
+            if let Some((meta, value)) = latest.0 {
+                listed.extend(remove_key_with(Row::new(Table::Keys, key, meta, value), None, copy));
                 older -= 1;
             }
         }
-        hiding.followed = self.effects.len() + usize::from(older > 0) + listed.len();
+        hiding.followed = self.effects.list.len() + usize::from(older > 0) + listed.len();
         if older > 0 {
             self.begin_clear(request)?;
         }
-        self.effects.append(&mut listed);
+        self.effects.list.extend(listed);
         Ok(deleted)
     }
 
-    fn begin_clear(&mut self, request: &DeleteRangeRequest) -> Result<(), Refusal> {
+    fn begin_clear(&mut self, request: &Delete<'_>) -> Result<(), Refusal> {
         let index = self.next_index();
         let hiding = self.hiding.as_mut().expect("the range was surveyed");
-        let (key, range_end) = (request.key.clone(), request.range_end.clone());
+        let [key, range_end] = [request.key, request.range_end].map(Bytes::copy_from_slice);
         let value = Clear { key, range_end, ..Clear::default() }.encode_to_vec();
         if value.len() > CLEAR_BYTES_MAX {
             return Err(Refusal::WriteTooLarge);
@@ -279,55 +281,56 @@ impl<K: Keys> Evaluation<'_, K> {
             return Err(if is_alone { Refusal::WriteTooLarge } else { Refusal::TooManyClears });
         }
         // Two drafts may be made after the same entry, but then only one is adopted unless their spans are apart.
-        let id = ValueId { index, ordinal: self.effects.len() as u32 };
-        let name = [NAME_PREFIX, &self.at.0.to_be_bytes(), &id.ordinal.to_be_bytes(), &request.key]
+        let id = ValueId { index, ordinal: self.effects.list.len() as u32 };
+        let name = [NAME_PREFIX, &self.at.0.to_be_bytes(), &id.ordinal.to_be_bytes(), request.key]
             .concat();
         hiding.clears.write(index, &name, Some(&value)).expect("it was just encoded");
-        self.effects.push(Effect::set(Table::Clears, name.into(), value.into(), id));
+        let copy = copy_to(self.arena);
+        self.effects.list.push(Effect::set(Table::Clears, copy(&name), copy(&value), id));
         Ok(())
     }
 
-    fn txn(&mut self, txn: &TxnRequest) -> Result<TxnResponse, Refusal> {
+    fn txn(&mut self, txn: &Txn<'r>) -> Result<Answer<'r>, Refusal> {
         let mut plan = Plan::default();
         let succeeded = self.plan(txn, &mut plan)?;
         if let Some(refusal) = plan.bad_put.or(plan.bad_range) {
             return Err(refusal);
         }
-        let response = self.branch(txn, succeeded, &mut plan.nested.into_iter())?;
-        Ok(TxnResponse { header: Some(self.header()), ..response })
+        let answers = self.branch(txn, succeeded, &mut plan.nested.iter())?;
+        Ok(Answer::Txn { header: self.header(), succeeded, answers })
     }
 
-    fn holds(&self, compare: &Compare) -> Result<bool, Refusal> {
+    fn holds(&self, compare: &Compare<&[u8]>) -> Result<bool, Refusal> {
         let verdict = self.hiding.as_ref().and_then(|it| it.survey.verdict(compare));
         verdict.unwrap_or_else(|| compare::holds(&Visible::of(&self.before), compare))
     }
 
     /// Chooses every branch before any operation runs: in etcd even a nested transaction's
     /// compares see the state before the outer one.
-    fn plan(&self, txn: &TxnRequest, plan: &mut Plan) -> Result<bool, Refusal> {
+    fn plan(&self, txn: &Txn<'_>, plan: &mut Plan) -> Result<bool, Refusal> {
         let mut succeeded = true;
-        for compare in &txn.compare {
+        for compare in txn.compare {
             succeeded = succeeded && self.holds(compare)?;
         }
-        for op in ops(taken(txn, succeeded)) {
+        for op in txn.branch(succeeded) {
             match op {
-                Op::RequestPut(put) => {
+                Op::Put(put) => {
                     let needs_key = put.ignore_value || put.ignore_lease;
-                    if needs_key && find(&Visible::of(&self.before), &put.key, |_| ())?.is_none() {
+                    if needs_key && find(&Visible::of(&self.before), put.key, |_| ())?.is_none() {
                         plan.bad_put.get_or_insert(Refusal::KeyNotFound);
                     } else if let Err(refusal) = lease::check_open(&self.before, put.lease) {
                         plan.bad_put.get_or_insert(refusal);
                     }
                 }
-                Op::RequestRange(range) => {
+                Op::Range(range) => {
                     plan.bad_range = plan.bad_range.or(self.check_revision(range).err());
                 }
-                Op::RequestTxn(inner) => {
+                Op::Txn(inner) => {
                     let slot = plan.nested.len();
                     plan.nested.push(false);
                     plan.nested[slot] = self.plan(inner, plan)?;
                 }
-                Op::RequestDeleteRange(_) => {}
+                Op::Delete(_) => {}
             }
         }
         Ok(succeeded)
@@ -335,33 +338,45 @@ impl<K: Keys> Evaluation<'_, K> {
 
     fn branch(
         &mut self,
-        txn: &TxnRequest,
+        txn: &Txn<'r>,
         succeeded: bool,
-        nested: &mut std::vec::IntoIter<bool>,
-    ) -> Result<TxnResponse, Refusal> {
-        let branch = taken(txn, succeeded);
+        nested: &mut Nested<'_>,
+    ) -> Result<ArenaVec<'r, Answer<'r>>, Refusal> {
+        let branch = txn.branch(succeeded);
         self.before.meter.charge(1, 0)?;
-        let mut responses = Vec::with_capacity(branch.len());
-        for op in ops(branch) {
-            let response = match op {
-                Op::RequestRange(range) => {
-                    OpResponse::ResponseRange(self.range(range, Count::Exact)?)
-                }
-                Op::RequestPut(put) => OpResponse::ResponsePut(self.put(put)?),
-                Op::RequestDeleteRange(delete) => {
-                    OpResponse::ResponseDeleteRange(self.delete(delete)?)
-                }
-                Op::RequestTxn(inner) => {
-                    let succeeded = nested.next().expect("every nested transaction was planned");
-                    OpResponse::ResponseTxn(self.branch(inner, succeeded, nested)?)
-                }
-            };
-            responses.push(ResponseOp { response: Some(response) });
+        let mut answers = ArenaVec::with_capacity_in(branch.len(), self.arena);
+        for op in branch {
+            answers.push(self.run(op, nested)?);
         }
-        // etcd leaves a nested transaction's header empty.
-        Ok(TxnResponse { header: Some(ResponseHeader::default()), succeeded, responses })
+        Ok(answers)
+    }
+
+    fn run(&mut self, op: &Op<'r>, nested: &mut Nested<'_>) -> Result<Answer<'r>, Refusal> {
+        match op {
+            Op::Range(range) => self.range(range, Count::Exact).map(Answer::Range),
+            Op::Put(put) => self.put(put).map(Answer::Put),
+            Op::Delete(delete) => self.delete(delete).map(Answer::Delete),
+            Op::Txn(inner) => {
+                let succeeded = *nested.next().expect("every nested transaction was planned");
+                let answers = self.branch(inner, succeeded, nested)?;
+                // etcd leaves a nested transaction's header empty.
+                Ok(Answer::Txn { header: ResponseHeader::default(), succeeded, answers })
+            }
+        }
+    }
+
+    fn command(&mut self, command: &Command, context: Context) -> Result<Answer<'r>, Refusal> {
+        let mut effects = Vec::new();
+        let mut rows = Rows { before: &self.before, at: self.at, context, effects: &mut effects };
+        let body = vec![command.evaluate(&mut rows)?];
+        self.effects.list.extend(effects.iter().map(|it| it.copied(copy_to(self.arena))));
+        Ok(Answer::Command(EncodedResponse { revision: self.header().revision, body }))
     }
 }
+
+type Now<'a, 'r, K> = Visible<'a, Metered<'a, Layered<'a, K, OwnEffects<'r>>>>;
+/// What is left of [`Plan::nested`].
+type Nested<'a> = std::slice::Iter<'a, bool>;
 
 /// What is known about a transaction before it runs. etcd reports a bad put before a bad range.
 #[derive(Default)]
@@ -370,10 +385,6 @@ struct Plan {
     nested: Vec<bool>,
     bad_put: Option<Refusal>,
     bad_range: Option<Refusal>,
-}
-
-fn taken(txn: &TxnRequest, succeeded: bool) -> &[RequestOp] {
-    if succeeded { &txn.success } else { &txn.failure }
 }
 
 /// What `take` makes of the row of `key`, if there is one.

@@ -102,10 +102,10 @@ pub(crate) struct Footprint {
 }
 
 impl Footprint {
-    pub fn of(effects: &[Effect]) -> Self {
+    pub fn of(effects: &[Effect<&[u8]>]) -> Self {
         let clears: Vec<_> = effects.iter().filter_map(Effect::begun_clear).collect();
         Self {
-            listed: SortedKeys::new(effects.iter().map(|effect| (effect.table, &effect.key[..]))),
+            listed: SortedKeys::new(effects.iter().map(|effect| (effect.table, effect.key))),
             hidden: clears.iter().map(Clear::span).collect(),
         }
     }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, HashMap};
 use bytes::Bytes;
 use tidemark_log::Index;
 
-use crate::{Clears, Cost, Effect, Keys, Meta, Meter, Refusal, Row, Span, Table, Visitor};
+use crate::{Clears, Cost, Keys, Meta, Meter, Refusal, Row, Span, Table, Visitor};
 
 /// Checking whether this many keys are in a span costs about as much as visiting one row.
 const CHECKS_PER_ROW: usize = 32;
@@ -24,9 +24,26 @@ pub(crate) struct Latest {
     pub content: Option<(Meta, Bytes)>,
 }
 
+impl Latest {
+    pub fn shown(&self) -> Shown<'_> {
+        Shown(self.content.as_ref().map(|(meta, value)| (*meta, &value[..])))
+    }
+
+    pub fn value(&self) -> Option<Bytes> {
+        self.content.as_ref().map(|(_, value)| value.clone())
+    }
+}
+
+/// What a changed row holds, unless it was deleted.
+#[derive(Clone, Copy)]
+pub(crate) struct Shown<'a>(pub Option<(Meta, &'a [u8])>);
+
 /// The latest change to each of some rows, as a read needs them.
 pub(crate) trait Changes {
-    fn latest(&self, table: Table, key: &[u8]) -> Option<&Latest>;
+    fn latest(&self, table: Table, key: &[u8]) -> Option<Shown<'_>>;
+
+    /// The value that the latest change has given to one of the clients' keys.
+    fn value(&self, key: &[u8]) -> Option<Bytes>;
 
     /// Whether it is quick to see that none of these keys has changed.
     fn surely_spares(&self, rows: &[(&[u8], Meta)]) -> bool;
@@ -37,7 +54,7 @@ pub(crate) trait Changes {
         table: Table,
         span: Span<'_>,
         meter: &Meter<'_>,
-    ) -> Result<impl Iterator<Item = (&Bytes, &Latest)>, Refusal>;
+    ) -> Result<impl Iterator<Item = (&[u8], Shown<'_>)>, Refusal>;
 }
 
 /// The latest change to each of some rows.
@@ -73,7 +90,8 @@ impl Layer {
     }
 
     /// Adds an effect of the entry at `index`.
-    pub fn add(&mut self, index: Index, Effect { table, key, content, .. }: Effect) {
+    #[cfg(test)]
+    pub fn add(&mut self, index: Index, crate::Effect { table, key, content, .. }: crate::Effect) {
         self.insert(table, key, Latest { index, content });
     }
 
@@ -128,8 +146,12 @@ impl Changes for Layer {
         self.keys.is_empty()
     }
 
-    fn latest(&self, table: Table, key: &[u8]) -> Option<&Latest> {
-        self.get(table, key).map(|(_, latest)| latest)
+    fn latest(&self, table: Table, key: &[u8]) -> Option<Shown<'_>> {
+        self.get(table, key).map(|(_, latest)| latest.shown())
+    }
+
+    fn value(&self, key: &[u8]) -> Option<Bytes> {
+        self.keys.get(key)?.value()
     }
 
     fn within(
@@ -137,7 +159,7 @@ impl Changes for Layer {
         table: Table,
         span: Span<'_>,
         meter: &Meter<'_>,
-    ) -> Result<impl Iterator<Item = (&Bytes, &Latest)>, Refusal> {
+    ) -> Result<impl Iterator<Item = (&[u8], Shown<'_>)>, Refusal> {
         let mut changes = Vec::new();
         if table == Table::Keys {
             meter.charge(self.keys.len() / CHECKS_PER_ROW, 0)?;
@@ -147,7 +169,7 @@ impl Changes for Layer {
         }
         meter.charge(changes.len(), 0)?;
         changes.sort_unstable_by_key(|&(key, _)| key);
-        Ok(changes.into_iter())
+        Ok(changes.into_iter().map(|(key, latest)| (&key[..], latest.shown())))
     }
 }
 
@@ -193,7 +215,7 @@ impl<K: Keys, C: Changes> Keys for Layered<'_, K, C> {
         let Some(mut count) = self.below.count_charging(span, meter)? else { return Ok(None) };
         for (key, latest) in self.above.within(Table::Keys, span, meter)? {
             meter.charge(1, 0)?;
-            count += u64::from(latest.content.is_some());
+            count += u64::from(latest.0.is_some());
             self.below.scan(Table::Keys, Span::Key(key), &mut |_| {
                 count -= 1;
                 Ok(())
@@ -207,14 +229,14 @@ impl<K: Keys, C: Changes> Keys for Layered<'_, K, C> {
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
-        self.changed_value(key).map_or_else(|| self.below.value(key, meta), Ok)
+        self.above.value(key).map_or_else(|| self.below.value(key, meta), Ok)
     }
 
     fn values(&self, rows: &[(&[u8], Meta)]) -> Result<Vec<Bytes>, Refusal> {
         if self.above.surely_spares(rows) {
             return self.below.values(rows);
         }
-        let changed: Vec<_> = rows.iter().map(|(key, _)| self.changed_value(key)).collect();
+        let changed: Vec<_> = rows.iter().map(|(key, _)| self.above.value(key)).collect();
         let unchanged = rows.iter().zip(&changed).filter(|(_, value)| value.is_none());
         let unchanged: Vec<_> = unchanged.map(|(row, _)| *row).collect();
         let mut read = self.below.values(&unchanged)?.into_iter();
@@ -222,15 +244,6 @@ impl<K: Keys, C: Changes> Keys for Layered<'_, K, C> {
     }
 }
 
-impl<K, C: Changes> Layered<'_, K, C> {
-    fn changed_value(&self, key: &[u8]) -> Option<Bytes> {
-        self.above.latest(Table::Keys, key)?.content.as_ref().map(|(_, value)| value.clone())
-    }
-}
-
-fn show(table: Table, key: &[u8], latest: &Latest, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
-    latest
-        .content
-        .as_ref()
-        .map_or(Ok(()), |(meta, value)| visit(Row::new(table, key, *meta, value)))
+fn show(table: Table, key: &[u8], row: Shown<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+    row.0.map_or(Ok(()), |(meta, value)| visit(Row::new(table, key, meta, value)))
 }

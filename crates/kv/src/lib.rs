@@ -20,6 +20,7 @@
 //! revision of a write is its log index, and earlier ones are read from the view's [`History`].
 //! Apart from that, the answers are those of etcd 3.4.
 
+mod answer;
 mod attachments;
 pub mod auth;
 mod authorise;
@@ -46,6 +47,7 @@ mod memory;
 mod meter;
 mod metered;
 mod overlay;
+mod own_effects;
 mod past;
 mod prefetch;
 mod progress;
@@ -55,6 +57,7 @@ mod recent;
 mod record;
 mod refusal;
 mod request;
+mod request_ref;
 mod response;
 mod sequencer;
 mod span;
@@ -93,9 +96,10 @@ pub use progress::{HASH_INTERVAL, Progress};
 pub use range::NOT_COUNTED;
 pub use receipt::{RECEIPT_REPLY_BYTES_MAX, Receipt};
 pub use recent::{Patch, RecentRows};
-pub use record::{Record, Records};
+pub use record::{Record, RecordRef, RecordStart, Records};
 pub use refusal::Refusal;
 pub use request::Request;
+pub use request_ref::Source;
 pub use response::{EncodedResponse, Response, ResponseRef};
 pub use sequencer::{DraftTicket, Outcome, ReadTicket, Sequencer, Turn};
 pub use span::Span;

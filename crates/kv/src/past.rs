@@ -14,7 +14,7 @@ use std::cmp::Ordering;
 
 use bytes::Bytes;
 use prost::Message;
-use tidemark_etcd::pb::{RangeRequest, RangeResponse};
+use tidemark_etcd::pb::RangeResponse;
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
@@ -22,6 +22,7 @@ use crate::budget::{ByteBudget, ROW_OVERHEAD_BYTES};
 use crate::commands::sweep::Ended;
 use crate::metered::Metered;
 use crate::range::{self, Count};
+use crate::request_ref::Range;
 use crate::visible::{Visible, count_around};
 use crate::{
     Clear, Clears, Cost, History, Keys, Meta, Meter, Previous, Refusal, Row, Span, Table, Undo,
@@ -39,7 +40,7 @@ const WINDOW_LEN_MAX: usize = if cfg!(test) { 3 } else { 128 };
 pub(crate) trait PastRanges {
     fn past_range(
         &self,
-        request: &RangeRequest,
+        request: &Range<&[u8]>,
         count: Count,
         budget: &mut ByteBudget,
         meter: &Meter<'_>,
@@ -49,12 +50,12 @@ pub(crate) trait PastRanges {
 impl<V: View> PastRanges for V {
     fn past_range(
         &self,
-        request: &RangeRequest,
+        request: &Range<&[u8]>,
         count: Count,
         budget: &mut ByteBudget,
         meter: &Meter<'_>,
     ) -> Result<RangeResponse, Refusal> {
-        let at = Index(request.revision.cast_unsigned());
+        let at = Index(request.options.revision.cast_unsigned());
         match at.cmp(&self.applied().index) {
             Ordering::Less => {
                 let keys = Past::new(self, at)?;
@@ -71,7 +72,7 @@ impl<V: View> PastRanges for V {
 
 /// The answers to the past ranges of a write. No entry can change those, so its prefetch finds them.
 #[derive(Debug, Default)]
-pub(crate) struct PastAnswers(pub Vec<(RangeRequest, Result<RangeResponse, Refusal>)>);
+pub(crate) struct PastAnswers(pub Vec<(Range<Bytes>, Result<RangeResponse, Refusal>)>);
 
 fn bytes_of(response: &RangeResponse) -> usize {
     response.kvs.len() * ROW_OVERHEAD_BYTES + response.encoded_len()
@@ -80,12 +81,16 @@ fn bytes_of(response: &RangeResponse) -> usize {
 impl PastRanges for PastAnswers {
     fn past_range(
         &self,
-        request: &RangeRequest,
+        request: &Range<&[u8]>,
         _: Count,
         budget: &mut ByteBudget,
         meter: &Meter<'_>,
     ) -> Result<RangeResponse, Refusal> {
-        let (_, answer) = self.0.iter().find(|(it, _)| it == request).ok_or(Refusal::Stale)?;
+        let (_, answer) = self
+            .0
+            .iter()
+            .find(|(it, _)| it.map(Bytes::as_ref) == *request)
+            .ok_or(Refusal::Stale)?;
         let response = answer.as_ref().map_err(|refusal| *refusal)?;
         meter.charge(response.kvs.len(), 0)?;
         budget.take(bytes_of(response))?;

@@ -3,11 +3,12 @@
 use std::cmp::Ordering;
 
 use bytes::Bytes;
+use tidemark_etcd::pb::RangeResponse;
 use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
-use tidemark_etcd::pb::{RangeRequest, RangeResponse};
 
 use crate::budget::{ByteBudget, ROW_OVERHEAD_BYTES};
-use crate::{Keys, Meta, Refusal, Row, Span, Table, scan_while};
+use crate::request_ref::{Range, RangeOptions};
+use crate::{Keys, Meta, Refusal, Row, Table, scan_while};
 
 /// The `count` of a response whose scan ended before its span did. No true count is negative, so a
 /// caller cannot take it for one.
@@ -26,15 +27,15 @@ pub(crate) enum Count {
     Skip,
 }
 
-/// The response to `request`, without its header. Large values are read only for the keys returned.
+/// The response to `range`, without its header. Large values are read only for the keys returned.
 pub(crate) fn answer(
     keys: &impl Keys,
-    request: &RangeRequest,
+    range: &Range<&[u8]>,
     wanted: Count,
     budget: &mut ByteBudget,
 ) -> Result<RangeResponse, Refusal> {
+    let (request, span) = (&range.options, range.span());
     let mut selection = Selection::new(request, budget.remaining());
-    let span = Span::new(&request.key, &request.range_end);
     let (mut visited, mut beyond_page, mut count) = (0, 0, None);
     scan_while(keys, (Table::Keys, span), |row| {
         visited += 1;
@@ -70,8 +71,8 @@ pub(crate) fn answer(
 }
 
 /// Whether answering `request` looks at values.
-pub(crate) fn reads_values(request: &RangeRequest) -> bool {
-    !request.count_only && (!request.keys_only || request.sort_target() == SortTarget::Value)
+pub(crate) fn reads_values(request: &RangeOptions) -> bool {
+    !request.count_only && (!request.keys_only || request.sort_target == SortTarget::Value)
 }
 
 /// A row that matches the request, and may be returned.
@@ -89,7 +90,7 @@ impl Hit {
 
 /// The best `limit` rows so far, and some that have not been compared with them yet.
 struct Selection<'a> {
-    request: &'a RangeRequest,
+    request: &'a RangeOptions,
     limit: usize,
     /// Rows that match after this many cannot be among the best.
     candidates_max: usize,
@@ -102,19 +103,13 @@ struct Selection<'a> {
 }
 
 impl<'a> Selection<'a> {
-    fn new(request: &'a RangeRequest, bytes_max: usize) -> Self {
+    fn new(request: &'a RangeOptions, bytes_max: usize) -> Self {
         let limit = if request.limit > 0 { request.limit as usize } else { usize::MAX };
-        let order = request.sort_order();
-        let in_order = request.sort_target() == SortTarget::Key && order != SortOrder::Descend;
-        let filters = [
-            request.min_mod_revision,
-            request.max_mod_revision,
-            request.min_create_revision,
-            request.max_create_revision,
-        ];
+        let order = request.sort_order;
+        let in_order = request.sort_target == SortTarget::Key && order != SortOrder::Descend;
         let candidates_max = if in_order {
             limit
-        } else if order == SortOrder::None && filters == [0; 4] {
+        } else if order == SortOrder::None && request.filters() == [0; 4] {
             // Given a sort target but no order, etcd sorts only one key more than the limit.
             limit.saturating_add(1)
         } else {
@@ -144,7 +139,7 @@ impl<'a> Selection<'a> {
         }
 
         let will_return = !request.keys_only && (self.in_order || request.limit <= 0);
-        let value = if request.sort_target() == SortTarget::Value {
+        let value = if request.sort_target == SortTarget::Value {
             Some(row.load(keys)?)
         } else {
             row.value.filter(|_| will_return).map(Bytes::copy_from_slice)
@@ -167,7 +162,7 @@ impl<'a> Selection<'a> {
         if self.in_order {
             return;
         }
-        let (target, order) = (self.request.sort_target(), self.request.sort_order());
+        let (target, order) = (self.request.sort_target, self.request.sort_order);
         self.hits.sort_by(|a, b| {
             if order == SortOrder::Descend {
                 ascending(target, b, a)

@@ -8,14 +8,16 @@
 //!
 //! A few single keys are looked up in a [hash table](ChangedRows). A wide request gets an [ordered index](Unstored).
 
+use bumpalo::Bump;
 use bytes::Bytes;
 use tidemark_log::{Entry, Index, Position};
 use tidemark_mutant::mutant;
 
 use crate::auth::Policy;
 use crate::changed_rows::{Change, ChangedRows, bytes_for, try_changes_in};
-use crate::layer::{Changes, Latest, Layer, Layered};
+use crate::layer::{Changes, Latest, Layer, Layered, Shown};
 use crate::prefetch::Needs;
+use crate::request_ref::RequestRef;
 use crate::unstored::{Runs, Unstored};
 use crate::{
     Clears, Cost, History, Keys, Meta, Meter, Refusal, Request, Span, Table, View, Visitor, kind,
@@ -150,7 +152,7 @@ impl RecentRows {
             return patch;
         }
         let mut is_complete = true;
-        for (table, span) in Needs::of(request).spans() {
+        for (table, span) in Needs::of(&RequestRef::of(request, &Bump::new())).spans() {
             match self.rows.latest(table, span.start()).map(|found| found.shared()) {
                 Some((key, latest)) => patch.rows.insert(table, key, latest),
                 None => is_complete = false,
@@ -238,8 +240,12 @@ impl Changes for Patch {
         self.rows.surely_spares(rows) && next.is_none_or(|(key, _)| key[..] > *high)
     }
 
-    fn latest(&self, table: Table, key: &[u8]) -> Option<&Latest> {
-        self.rows.latest(table, key).or_else(|| self.runs.latest(table, key))
+    fn latest(&self, table: Table, key: &[u8]) -> Option<Shown<'_>> {
+        self.rows.latest(table, key).or_else(|| self.runs.latest(table, key).map(Latest::shown))
+    }
+
+    fn value(&self, key: &[u8]) -> Option<Bytes> {
+        self.rows.value(key).or_else(|| self.runs.latest(Table::Keys, key)?.value())
     }
 
     fn within(
@@ -247,8 +253,9 @@ impl Changes for Patch {
         table: Table,
         span: Span<'_>,
         meter: &Meter<'_>,
-    ) -> Result<impl Iterator<Item = (&Bytes, &Latest)>, Refusal> {
-        Ok(self.rows.within(table, span, meter)?.chain(self.runs.within(table, span)))
+    ) -> Result<impl Iterator<Item = (&[u8], Shown<'_>)>, Refusal> {
+        let in_runs = self.runs.within(table, span).map(|(key, it)| (&key[..], it.shown()));
+        Ok(self.rows.within(table, span, meter)?.chain(in_runs))
     }
 }
 

@@ -1,5 +1,6 @@
 //! A client's request. Between nodes it is encoded as a tag byte followed by etcd's protobuf message.
 
+use bumpalo::Bump;
 use bytes::{Buf, BufMut, Bytes};
 use prost::Message;
 use tidemark_etcd::pb::request_op::Request as Op;
@@ -8,6 +9,7 @@ use tidemark_mutant::mutant;
 
 use crate::auth::Principal;
 use crate::commands::{Access, Command};
+use crate::request_ref::{Put, RequestRef};
 use crate::txn::ops;
 use crate::{Refusal, Span, validate};
 
@@ -17,10 +19,10 @@ pub(crate) const TAG_DELETE_RANGE: u8 = 3;
 pub(crate) const TAG_TXN: u8 = 4;
 const TAG_PAGE: u8 = 5;
 /// A principal follows, and then any other request.
-const TAG_BY: u8 = 15;
+pub(crate) const TAG_BY: u8 = 15;
 
 /// A transaction with more compares and operations than this is [wide](Request::is_wide).
-const NARROW_KEYS_MAX: usize = 8;
+pub(crate) const NARROW_KEYS_MAX: usize = 8;
 
 /// One call of etcd's `KV` service.
 #[derive(Clone, Debug, PartialEq)]
@@ -73,7 +75,7 @@ impl Request {
         match self {
             Self::By(_, request) => request.validate_parts(),
             Self::Range(range) | Self::Page(range) => validate::range(range),
-            Self::Put(put) => validate::put(put),
+            Self::Put(put) => validate::put(&Put::of(put)),
             Self::DeleteRange(delete) => validate::key(&delete.key),
             Self::Txn(txn) => validate::txn(txn),
             Self::Command(command) => command.validate(),
@@ -113,11 +115,6 @@ impl Request {
         matches!(self.body(), Self::Command(command) if command.access() == Access::UrgentWrite)
     }
 
-    /// Whether it needs keys that it does not name, because they are those of a lease.
-    pub(crate) fn follows_attachments(&self) -> bool {
-        matches!(self.body(), Self::Command(command) if command.leases().iter().any(|it| it.with_keys))
-    }
-
     /// Whether the client accepts an answer from this node's state, however old.
     ///
     /// A transaction of compares alone has nowhere to say so, and stays linearizable.
@@ -133,24 +130,11 @@ impl Request {
         }
     }
 
-    /// Shows `visit` each of its ranges that names a revision, in either branch.
-    pub(crate) fn each_past_range<'a>(&'a self, visit: &mut impl FnMut(&'a RangeRequest)) {
-        let mut visit = |range: &'a RangeRequest| {
-            if range.revision > 0 {
-                visit(range);
-            }
-        };
-        match self.body() {
-            Self::Range(range) | Self::Page(range) => visit(range),
-            Self::Txn(txn) => each_range(txn, &mut visit),
-            Self::Put(_) | Self::DeleteRange(_) | Self::Command(_) | Self::By(..) => {}
-        }
-    }
-
     /// The highest revision at which it reads, or 0 if it reads only the present.
     pub fn highest_revision(&self) -> i64 {
         let mut highest = 0;
-        self.each_past_range(&mut |range| highest = range.revision.max(highest));
+        RequestRef::of(self, &Bump::new())
+            .each_range(&mut |range| highest = range.options.revision.max(highest));
         highest
     }
 
@@ -164,7 +148,7 @@ impl Request {
             Self::Command(command) => {
                 let needs = command.needs();
                 needs.len() + command.leases().len() > NARROW_KEYS_MAX
-                    || self.follows_attachments()
+                    || command.follows_attachments()
                     || needs.iter().any(|(_, span)| !matches!(span, Span::Key(_)))
             }
             Self::DeleteRange(delete) => !delete.range_end.is_empty(),
@@ -244,16 +228,6 @@ pub(crate) fn encode_tagged(tag: u8, message: &impl Message, out: &mut impl BufM
 
 fn is_wide_range(range: &RangeRequest) -> bool {
     !range.range_end.is_empty() || range.revision > 0
-}
-
-fn each_range<'a>(txn: &'a TxnRequest, visit: &mut impl FnMut(&'a RangeRequest)) {
-    for op in ops(&txn.success).chain(ops(&txn.failure)) {
-        match op {
-            Op::RequestRange(range) => visit(range),
-            Op::RequestTxn(inner) => each_range(inner, visit),
-            Op::RequestPut(_) | Op::RequestDeleteRange(_) => {}
-        }
-    }
 }
 
 fn has_put(txn: &TxnRequest) -> bool {

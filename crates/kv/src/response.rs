@@ -58,9 +58,7 @@ impl Response {
             Self::Put(put) => put.encoded_len(),
             Self::DeleteRange(delete) => delete.encoded_len(),
             Self::Txn(txn) => txn.encoded_len(),
-            Self::Command(reply) => {
-                message::encoded_len(HEADER_FIELD, &reply.header()) + reply.body_len()
-            }
+            Self::Command(reply) => reply.encoded_len(),
         }
     }
 
@@ -140,7 +138,7 @@ impl ResponseRef<'_> {
 }
 
 /// The number of the header's field, in every response.
-const HEADER_FIELD: u32 = 1;
+pub(crate) const HEADER_FIELD: u32 = 1;
 
 impl EncodedResponse {
     /// Encodes a response, which takes time in proportion to its size.
@@ -188,6 +186,15 @@ impl EncodedResponse {
 
     fn encode_tagged(&self, tag: u8, out: &mut impl BufMut) {
         out.put_u8(tag);
+        self.encode(out);
+    }
+
+    pub(crate) fn encoded_len(&self) -> usize {
+        message::encoded_len(HEADER_FIELD, &self.header()) + self.body_len()
+    }
+
+    /// Appends etcd's message, with only the revision in its header.
+    pub(crate) fn encode(&self, out: &mut impl BufMut) {
         Self::encode_header(&self.header(), out);
         for piece in &self.body {
             out.put_slice(piece);

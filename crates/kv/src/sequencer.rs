@@ -23,10 +23,11 @@
 //! - Give a write's response only when that index is committed in this term, and any other
 //!   outcome only when `saw` is committed and leadership is confirmed.
 
-use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use bumpalo::Bump;
+use bumpalo::collections::Vec as ArenaVec;
 use bytes::Bytes;
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
@@ -38,14 +39,15 @@ use crate::conflicts::Conflicts;
 use crate::context::Context;
 use crate::draft::DraftEffects;
 use crate::entry::Encoder;
-use crate::evaluate::{evaluate, evaluate_surveyed};
+use crate::evaluate::{Evaluated, evaluate, evaluate_surveyed};
 use crate::key_set::Footprint;
 use crate::layer::Layered;
 use crate::overlay::Overlay;
 use crate::prefetch::{Lists, Needs, Prepared, Rows, have_one_length};
+use crate::request_ref::{RequestRef, recycled};
 use crate::{
-    Cost, Draft, DraftReply, Effect, Effects, Heading, Keys, Meter, Prefetched, Refusal, Request,
-    Response, ResponseRef, revision,
+    Cost, Draft, DraftReply, Effect, Effects, Heading, Keys, Meter, Prefetched, RecordStart,
+    Refusal, Request, Response, ResponseRef, Source, revision,
 };
 
 /// An entry that changes more keys than this is a bulk entry: there is no time to put them in the
@@ -159,6 +161,7 @@ pub struct Sequencer {
     drafts: Vec<(u64, Conflicts)>,
     drafts_begun: u64,
     chunks: Chunks,
+    arena: Bump,
     /// The body of the last response, at the end of a buffer that is kept for its memory.
     response: Vec<u8>,
 }
@@ -182,6 +185,7 @@ impl Sequencer {
             drafts: Vec::new(),
             drafts_begun: 0,
             chunks: Chunks::default(),
+            arena: Bump::new(),
             response: Vec::new(),
         }
     }
@@ -209,13 +213,13 @@ impl Sequencer {
         index: Index,
     ) -> Outcome {
         let turn = Turn { index, heading: Heading::default(), reply_bytes_max: usize::MAX };
-        let outcome = self.order(&ticket, &mut batch, 0, || Ok(Cow::Borrowed(request)), turn);
+        let outcome = self.order(&ticket, &mut batch, 0, |_| Source::Request(request), turn);
         let outcome = outcome.map(|it| it.to_encoded().decode(request).expect("it answers that"));
         self.abandon(ticket);
         outcome
     }
 
-    /// Decides the write at `number` in its batch. It asks for the `request` only if it needs that.
+    /// Decides the write at `number` in its batch. It asks for its `source` again only if it needs that.
     ///
     /// Batches may come in any order. One with a ticket of another sequencer is refused as stale.
     pub fn order<'a>(
@@ -223,9 +227,27 @@ impl Sequencer {
         ticket: &ReadTicket,
         batch: &mut Prefetched,
         number: usize,
-        request: impl Fn() -> Result<Cow<'a, Request>, Refusal>,
+        source: impl Fn(RecordStart) -> Source<'a>,
         turn: Turn,
     ) -> Outcome<ResponseRef<'_>> {
+        let (arena, start) = (std::mem::take(&mut self.arena), batch.starts[number]);
+        let outcome = self.decide(ticket, batch, number, || source(start).read(&arena), turn);
+        self.arena = recycled(arena);
+        outcome.map(|(revision, body_len)| ResponseRef {
+            revision,
+            body: &self.response[self.response.len() - body_len..],
+        })
+    }
+
+    /// The outcome has the response's revision and the length of its body.
+    fn decide<'a>(
+        &mut self,
+        ticket: &ReadTicket,
+        batch: &mut Prefetched,
+        number: usize,
+        request: impl Fn() -> Result<RequestRef<'a>, Refusal>,
+        turn: Turn,
+    ) -> Outcome<(i64, usize)> {
         assert!(turn.index > self.last_write, "an index is given to one write only");
         let (at, saw) = (batch.at, turn.index - 1);
         // A view outside these bounds means that the state was replaced, or that it has applied
@@ -242,30 +264,26 @@ impl Sequencer {
         if let Err(refusal) = self.confirm_rights(batch.judged(number), &request) {
             return Outcome::Refused { refusal, saw };
         }
-        let outcome = match &mut batch.prepared[number] {
+        match &mut batch.prepared[number] {
             Some(write) if self.may_take_as_it_is(&batch.lists, write, at, turn.index) => {
                 self.take_prepared(&batch.lists, write, at, turn)
             }
             _ => {
                 let rows = batch.rows[number].as_ref().map_err(|refusal| *refusal);
-                let outcome = rows.and_then(|rows| self.evaluate_here(rows, &*request()?, turn));
+                let outcome = rows.and_then(|rows| self.evaluate_here(rows, &request()?, turn));
                 if let Ok(Outcome::Write { effects, .. }) = &outcome {
                     self.policy.note(turn.index, effects, batch.judged(number));
                 }
                 outcome.unwrap_or_else(|refusal| Outcome::Refused { refusal, saw })
             }
-        };
-        outcome.map(|(revision, body_len)| ResponseRef {
-            revision,
-            body: &self.response[self.response.len() - body_len..],
-        })
+        }
     }
 
     /// Judges a write again, if the entries since its view could change its verdict.
     fn confirm_rights<'a>(
         &self,
         judged: Judged<'_>,
-        request: impl Fn() -> Result<Cow<'a, Request>, Refusal>,
+        request: impl Fn() -> Result<RequestRef<'a>, Refusal>,
     ) -> Result<(), Refusal> {
         let rests_on_rows = matches!(judged.verdict, Verdict::AllowedSoFar | Verdict::Blocked(_));
         if !rests_on_rows && !self.policy.has_changed_since(judged.at) {
@@ -283,7 +301,7 @@ impl Sequencer {
     /// A draft may take seconds, and must not outlive a revocation.
     fn confirm_drafts_rights(
         &self,
-        request: &Request,
+        request: &RequestRef<'_>,
         judged: Judged<'_>,
         conflicts: &Conflicts,
     ) -> Result<(), Refusal> {
@@ -304,7 +322,6 @@ impl Sequencer {
         fits && !lists.names(write).iter().any(|&row| self.overlay.rows().may_change_after(row, at))
     }
 
-    /// The outcome has the response's revision and the length of its body.
     fn take_prepared(
         &mut self,
         lists: &Lists,
@@ -331,22 +348,24 @@ impl Sequencer {
     fn evaluate_here(
         &mut self,
         rows: &Rows,
-        request: &Request,
+        request: &RequestRef<'_>,
         Turn { index, heading, reply_bytes_max }: Turn,
     ) -> Result<Outcome<(i64, usize)>, Refusal> {
-        let (response, effects) = {
+        let Evaluated { answer, revision, effects } = {
             let (keys, meter) =
                 (self.with_unapplied_entries(rows), Meter::new(Cost::SEQUENCER_MAX));
             evaluate(&keys, rows.past(), index - 1, request, self.context, &meter)?
         };
-        let (revision, bytes) = (response.revision(), response.encoded_len());
+        let bytes = answer.encoded_len();
         if bytes > reply_bytes_max {
             return Ok(Outcome::ReplyTooLarge { bytes });
         }
-        let encoded = ResponseRef { revision, body: response.encode_body(&mut self.response) };
+        self.response.clear();
+        let start = answer.encode(&mut self.response, &mut |_| {});
+        let encoded = ResponseRef { revision, body: &self.response[start..] };
         let (chunks, body_len) = (&mut self.chunks, encoded.body.len());
-        let payload = encode(chunks, (heading, encoded), &effects, index, self.entry_bytes_max)?;
-        Ok(self.conclude((revision, body_len), payload, index))
+        let payload = encode(chunks, (heading, encoded), effects, index, self.entry_bytes_max)?;
+        Ok(self.conclude((revision, body_len), payload, index, request.arena))
     }
 
     /// Rows that were read for another term's sequencer are never evaluated.
@@ -373,14 +392,17 @@ impl Sequencer {
     ///
     /// Those changes are not in the overlay. The view may lack them, and an older put in the
     /// overlay may hide them. Either way a compare would find a key that the entry has deleted.
-    fn touches_bulk_entry(&self, request: &Request) -> bool {
+    fn touches_bulk_entry(&self, request: &RequestRef<'_>) -> bool {
         self.bulk.iter().any(|(_, keys)| Needs::of(request).spans().any(|span| keys.overlaps(span)))
     }
 
     /// Admits a request that is too costly for [`Self::evaluate`].
     pub fn begin_draft(&mut self, request: &Request) -> DraftTicket {
         self.drafts_begun += 1;
-        self.drafts.push((self.drafts_begun, Conflicts::new(request, self.last_write)));
+        self.drafts.push((
+            self.drafts_begun,
+            Conflicts::new(&RequestRef::of(request, &Bump::new()), self.last_write),
+        ));
         DraftTicket {
             sequencer: self.id,
             number: self.drafts_begun,
@@ -405,6 +427,8 @@ impl Sequencer {
     ) -> Outcome<DraftReply> {
         assert!(next_index > self.last_write, "an index is given to one write only");
         let saw = Index(next_index.0 - 1);
+        let arena = Bump::new();
+        let request = &RequestRef::of(request, &arena);
         let usable = (ticket.after..=saw).contains(&draft.at)
             && ticket.context.version == self.context.version;
         let conflicts = self.end_draft(&ticket).filter(|_| usable).ok_or(Refusal::Stale);
@@ -470,7 +494,12 @@ impl Sequencer {
         index: Index,
     ) -> Outcome<DraftReply> {
         if keys.listed.len() <= OVERLAID_KEYS_MAX && !keys.hides_rows() {
-            return self.conclude(response, (keys.listed.len() > 0).then_some(payload), index);
+            return self.conclude(
+                response,
+                (keys.listed.len() > 0).then_some(payload),
+                index,
+                &Bump::new(),
+            );
         }
         for (_, conflicts) in &mut self.drafts {
             conflicts.record_bulk(index, &keys);
@@ -483,7 +512,7 @@ impl Sequencer {
 
     fn evaluate_again(
         &mut self,
-        request: &Request,
+        request: &RequestRef<'_>,
         draft: &Draft,
         conflicts: &Conflicts,
         index: Index,
@@ -504,22 +533,29 @@ impl Sequencer {
             attempt(rows, changes, Some(survey))
         };
         // A request that names too much is not helped by another attempt.
-        let (response, effects) = listed().or_else(surveyed).ok_or(match draft.outcome {
-            Err(Refusal::RangeTooLarge) => Refusal::RangeTooLarge,
-            _ => Refusal::Contended,
-        })??;
-        let bytes = response.encoded_len();
+        let Evaluated { answer, effects, .. } =
+            listed().or_else(surveyed).ok_or(match draft.outcome {
+                Err(Refusal::RangeTooLarge) => Refusal::RangeTooLarge,
+                _ => Refusal::Contended,
+            })??;
+        let bytes = answer.encoded_len();
         if bytes > reply_bytes_max {
             return Ok(Outcome::ReplyTooLarge { bytes });
         }
-        let effects = DraftEffects::new(&effects, saw, self.entry_bytes_max)?;
-        Ok(self.conclude_draft(DraftReply::new(response, saw), effects, index))
+        let effects = DraftEffects::new(effects, saw, self.entry_bytes_max)?;
+        Ok(self.conclude_draft(DraftReply::new(answer.into_response(), saw), effects, index))
     }
 
     /// Makes `payload`, if there is one, the entry at `index`.
-    fn conclude<R>(&mut self, response: R, payload: Option<Bytes>, index: Index) -> Outcome<R> {
+    fn conclude<R>(
+        &mut self,
+        response: R,
+        payload: Option<Bytes>,
+        index: Index,
+        arena: &Bump,
+    ) -> Outcome<R> {
         let Some(effects) = payload else { return Outcome::Read { response, saw: index - 1 } };
-        self.lay_over(index, &effects, &changes_in(&effects).collect::<Vec<_>>());
+        self.lay_over(index, &effects, &ArenaVec::from_iter_in(changes_in(&effects), arena));
         Outcome::Write { effects, response }
     }
 
@@ -579,7 +615,7 @@ impl Sequencer {
 fn encode(
     chunks: &mut Chunks,
     (heading, response): (Heading, ResponseRef<'_>),
-    effects: &[Effect],
+    effects: &[Effect<&[u8]>],
     index: Index,
     entry_bytes_max: usize,
 ) -> Result<Option<Bytes>, Refusal> {

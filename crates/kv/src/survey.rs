@@ -5,13 +5,13 @@
 //! later entry moves them. It keeps those steps as the *drift*, and adds them when the [draft](crate::Draft) comes back.
 
 use bytes::Bytes;
-use tidemark_etcd::pb::Compare;
 use tidemark_etcd::pb::compare::CompareTarget;
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
 use crate::compare::{accepts, accepts_row, holds_without_keys};
 use crate::key_set::KeyRanges;
+use crate::request_ref::Compare;
 use crate::{Effect, Keys, Previous, Refusal, Row, Span, Table, is_long, scan_while};
 
 /// What a row adds to the [weight](Survey::weight) besides its key. An entry of 2 MiB so lists up to about 3,700 short keys.
@@ -31,19 +31,20 @@ pub(crate) struct Questions {
     /// Whether each segment is in such a range. Its slot is its place here, and has the number of its keys.
     is_deleted: Vec<bool>,
     /// Each has two further slots, for its keys and for those that fail it.
-    compares: Vec<Compare>,
+    compares: Vec<Compare<Bytes>>,
 }
 
 impl Questions {
     /// Those about these deletes and compares of ranges, unless there are none.
-    pub fn new(deletes: &[Span<'_>], compares: &[&Compare]) -> Option<Self> {
+    pub fn new(deletes: &[Span<'_>], compares: &[Compare<&[u8]>]) -> Option<Self> {
         let bounds = deletes.iter().flat_map(|span| [Some(span.start()), span.end()]).flatten();
         let mut cuts: Vec<_> = bounds.map(Bytes::copy_from_slice).collect();
         cuts.sort_unstable();
         cuts.dedup();
         let deleted: KeyRanges = deletes.iter().copied().collect();
         let is_deleted = cuts.iter().map(|cut| deleted.contains(cut)).collect();
-        let compares: Vec<_> = compares.iter().copied().cloned().collect();
+        let compares: Vec<_> =
+            compares.iter().map(|it| it.map(|bytes| Bytes::copy_from_slice(bytes))).collect();
         (cuts.len() + compares.len() > 0).then_some(Self { cuts, is_deleted, compares })
     }
 
@@ -53,32 +54,32 @@ impl Questions {
     }
 
     /// Each compare, after the first of its slots.
-    fn compares(&self) -> impl Iterator<Item = (usize, &Compare)> {
-        (self.cuts.len()..).step_by(2).zip(&self.compares)
+    fn compares(&self) -> impl Iterator<Item = (usize, Compare<&[u8]>)> {
+        (self.cuts.len()..).step_by(2).zip(self.compares.iter().map(|it| it.map(Bytes::as_ref)))
     }
 
     /// The segment whose number of keys `effect` changes, if there is one, and by how much.
-    fn step_of_segment(&self, effect: &Effect) -> Option<(usize, i8)> {
+    fn step_of_segment(&self, effect: &Effect<impl AsRef<[u8]>>) -> Option<(usize, i8)> {
         let step = step_of_count(effect)?;
-        let slot = self.cuts.partition_point(|cut| *cut <= effect.key).checked_sub(1)?;
+        let slot = self.cuts.partition_point(|cut| **cut <= *effect.key.as_ref()).checked_sub(1)?;
         self.is_deleted[slot].then_some((slot, step))
     }
 }
 
 /// The row that `effect` replaces, if clients could see that.
-fn visible_previous(effect: &Effect) -> Option<&Previous> {
+fn visible_previous<B>(effect: &Effect<B>) -> Option<&Previous<B>> {
     effect.previous.as_ref().filter(|it| !it.was_hidden())
 }
 
 /// By how much `effect` changes the number of the clients' keys, if at all.
-fn step_of_count(effect: &Effect) -> Option<i8> {
+fn step_of_count<B>(effect: &Effect<B>) -> Option<i8> {
     let step = i8::from(effect.content.is_some()) - i8::from(visible_previous(effect).is_some());
     (effect.table == Table::Keys && step != 0).then_some(step)
 }
 
 /// By how much `effect` changes the number of keys that fail `compare`, unless it says too little about the old row.
-fn step_of_failures(compare: &Compare, effect: &Effect) -> Option<i8> {
-    let needs_value = compare.target() == CompareTarget::Value;
+fn step_of_failures(compare: &Compare<&[u8]>, effect: &Effect) -> Option<i8> {
+    let needs_value = compare.target == CompareTarget::Value;
     let failed = match visible_previous(effect) {
         None => false,
         Some(Previous::Whole { meta, .. }) if needs_value && is_long(meta.value_len) => {
@@ -115,12 +116,12 @@ impl Survey {
                 || count(keys, questions.segment(slot), |row| weigh(row, false) > weight_max);
             numbers.push(is_deleted.then(count).transpose()?.unwrap_or(0));
         }
-        for compare in &questions.compares {
-            let (span, mut rows, mut failures) = (span_of(compare), 0, 0);
+        for (_, compare) in questions.compares() {
+            let (span, mut rows, mut failures) = (compare.span(), 0, 0);
             let scanned = keys.scan(Table::Keys, span, &mut |row| {
-                weigh(row, compare.target() == CompareTarget::Value);
+                weigh(row, compare.target == CompareTarget::Value);
                 rows += 1;
-                failures += i64::from(!accepts_row(keys, compare, row)?);
+                failures += i64::from(!accepts_row(keys, &compare, row)?);
                 if failures < FAILURES_ENOUGH { Ok(()) } else { Err(Refusal::Contended) }
             });
             numbers.extend([rows, failures]);
@@ -130,9 +131,9 @@ impl Survey {
     }
 
     /// Whether `compare` holds, if it was surveyed.
-    pub fn verdict(&self, compare: &Compare) -> Option<Result<bool, Refusal>> {
+    pub fn verdict(&self, compare: &Compare<&[u8]>) -> Option<Result<bool, Refusal>> {
         let mut compares = self.questions.compares().zip(&self.unfinished);
-        let ((slot, _), unfinished) = compares.find(|((_, it), _)| *it == compare)?;
+        let ((slot, _), unfinished) = compares.find(|((_, it), _)| it == compare)?;
         Some(match (self.numbers[slot], self.numbers[slot + 1], *unfinished) {
             (_, 1.., _) => Ok(false),
             (.., Some(refusal)) => Err(refusal),
@@ -141,7 +142,7 @@ impl Survey {
     }
 
     /// Follows an effect of the request itself. All its compares come before those.
-    pub fn follow(&mut self, effect: &Effect) {
+    pub fn follow(&mut self, effect: &Effect<&[u8]>) {
         if let Some((slot, step)) = self.questions.step_of_segment(effect) {
             self.numbers[slot] += i64::from(step);
         }
@@ -154,10 +155,6 @@ impl Survey {
         let len = cuts[first..].partition_point(|cut| span.contains(cut));
         self.numbers[first..][..len].iter_mut().map(std::mem::take).sum()
     }
-}
-
-fn span_of(compare: &Compare) -> Span<'_> {
-    Span::new(&compare.key, &compare.range_end)
 }
 
 /// Counts rows one by one until they `are_many`, and then asks for their count.
@@ -212,9 +209,9 @@ impl Drift {
             return None;
         }
         for (slot, compare) in self.questions.compares() {
-            if span_of(compare).contains(&effect.key) {
+            if compare.span().contains(&effect.key) {
                 add(slot, step_of_count(effect).unwrap_or(0));
-                add(slot + 1, step_of_failures(compare, effect)?);
+                add(slot + 1, step_of_failures(&compare, effect)?);
             }
         }
         Some(())

@@ -6,10 +6,11 @@ use std::collections::BTreeSet;
 use tidemark_etcd::pb::compare::{CompareResult, CompareTarget};
 use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
 use tidemark_etcd::pb::request_op::Request as Op;
-use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest};
+use tidemark_etcd::pb::{DeleteRangeRequest, RangeRequest, RequestOp, TxnRequest};
 
 use crate::key_set::KeyRanges;
 use crate::refusal::KEY_BYTES_MAX;
+use crate::request_ref::Put;
 use crate::txn::ops;
 use crate::{Refusal, Span};
 
@@ -27,8 +28,8 @@ pub(crate) fn range(range: &RangeRequest) -> Result<(), Refusal> {
     Ok(())
 }
 
-pub(crate) fn put(put: &PutRequest) -> Result<(), Refusal> {
-    key(&put.key)?;
+pub(crate) fn put(put: &Put<'_>) -> Result<(), Refusal> {
+    key(put.key)?;
     if put.ignore_value && !put.value.is_empty() {
         return Err(Refusal::ValueProvided);
     }
@@ -68,7 +69,7 @@ fn operations(txn: &TxnRequest, allowance: usize) -> Result<(), Refusal> {
     }
     txn.success.iter().chain(&txn.failure).try_for_each(|op| match &op.request {
         Some(Op::RequestRange(inner)) => range(inner),
-        Some(Op::RequestPut(inner)) => put(inner),
+        Some(Op::RequestPut(inner)) => put(&Put::of(inner)),
         Some(Op::RequestDeleteRange(inner)) => key(&inner.key),
         Some(Op::RequestTxn(inner)) => operations(inner, left),
         None => Err(Refusal::KeyNotFound),

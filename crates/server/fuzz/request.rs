@@ -48,12 +48,12 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     else {
         panic!("the leader cannot read what the follower accepted");
     };
-    let operation = match operation {
-        Operation::Records(records) => Operation::Record(records.from(0).next().unwrap()),
-        operation => operation,
+    let forwarded = match operation {
+        Operation::Records(records) => records.from(0).next().unwrap().decode().expect("the leader can read what the follower accepted"),
+        Operation::Kv(request) => (*request).clone(),
+        other => panic!("{other:?} was not sent"),
     };
-    let forwarded = operation.decode().expect("the leader can read what the follower accepted");
-    assert_eq!(*forwarded, request);
+    assert_eq!(forwarded, request);
 
     let answer = evaluate(&forwarded);
     let sent = answer.clone().map(|it| Reply::from(EncodedResponse::new(&it))).map_err(Into::into);

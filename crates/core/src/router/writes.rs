@@ -1,6 +1,8 @@
 //! Moves a leader's writes from its queue through evaluation to a proposal, and answers them.
 
-use tidemark_kv::{Command, Context, Draft, Heading, LeaderTime, Prefetched, Request, Turn};
+use tidemark_kv::{
+    Command, Context, Draft, Heading, LeaderTime, Prefetched, Request, Source, Turn,
+};
 use tidemark_log::Index;
 use tidemark_replica::{ELECTION_TICKS, Replica, Sample};
 
@@ -71,7 +73,7 @@ impl Router {
                 .index_to_propose_at(replica, &call)
                 .map(|_| next_turn(replica, call.origin.forwarded_as(), call.allowance));
             let (decision, memory) =
-                self.writes.order(ordering, number, || call.operation.decode(), turn);
+                self.writes.order(ordering, number, |_| call.operation.source(), turn);
             let decision = decision.into_owned(memory);
             self.carry_out(replica, call, decision);
         }
@@ -88,7 +90,8 @@ impl Router {
         for number in 0..writes.records.count() {
             let id = writes.id_of(number);
             let turn = next_turn(replica, Some(id), writes.allowance);
-            match self.writes.order(ordering, number, || writes.request(number), Some(turn)) {
+            let source = |start| Source::Record(writes.records.at(start));
+            match self.writes.order(ordering, number, source, Some(turn)) {
                 (Decision::Propose(effects, reply), _)
                     if reply.body.len() <= SMALL_REPLY_BYTES_MAX =>
                 {

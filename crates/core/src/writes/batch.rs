@@ -4,10 +4,9 @@
 //! has forwarded together stay the bytes in which they arrived. Whenever something unusual happens to
 //! one of them, such as a change of leader, it becomes a [`Call`], and is treated like any other.
 
-use std::borrow::Cow;
 use std::ops::RangeInclusive;
 
-use tidemark_kv::{Cancellation, Record, Records, Refusal, Request};
+use tidemark_kv::{Cancellation, Record, Records};
 use tidemark_log::Term;
 use tidemark_replica::Name;
 
@@ -44,10 +43,6 @@ impl Forwarded {
         self.first_id + number as u64
     }
 
-    pub fn request(&self, number: usize) -> Result<Cow<'static, Request>, Refusal> {
-        self.record(number).decode().map(Cow::Owned)
-    }
-
     /// The write at `number` as a call of its own. The batch must not answer it too.
     pub fn call(&self, number: usize) -> Call {
         self.call_with(number, self.record(number))
@@ -73,7 +68,7 @@ impl Forwarded {
 #[derive(Debug)]
 pub(crate) enum Batch {
     /// Calls that have arrived one by one, and the size of their requests. A
-    /// [wide](Request::is_wide) one is alone.
+    /// [wide](tidemark_kv::Request::is_wide) one is alone.
     Calls(Vec<Call>, usize),
     Forwarded(Forwarded),
 }

@@ -1,9 +1,8 @@
 //! The work that another thread does for a batch of writes, before the sequencer orders them.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
-use tidemark_kv::{Cancellation, Cost, Meter, Prefetched, ReadTicket, Refusal, Request, View};
+use tidemark_kv::{Cancellation, Cost, Meter, Prefetched, ReadTicket, Source, View};
 
 use super::Batch;
 
@@ -29,22 +28,18 @@ impl Evaluation {
     pub fn prefetch(&mut self, view: &impl View, mut was_slow: impl FnMut() -> bool) -> Prefetched {
         let mut rows =
             self.spent.take().map_or_else(Prefetched::default, |it| *it).reused_for(view);
-        let mut add = |request: Result<Cow<'_, Request>, Refusal>, cancellation: &Cancellation| {
-            match request {
-                Ok(it) => rows.add(view, &it, &Meter::new(PREFETCH_COST_MAX).until(cancellation)),
-                Err(refusal) => rows.add_refused(refusal),
-            }
+        let mut add = |source: Source<'_>, cancellation: &Cancellation| {
+            rows.add(view, source, &Meter::new(PREFETCH_COST_MAX).until(cancellation));
             self.has_met_slow_read = was_slow();
             !self.has_met_slow_read
         };
         match &*self.batch {
             Batch::Calls(calls, _) => {
-                calls.iter().all(|call| add(call.operation.decode(), &call.cancellation))
+                calls.iter().all(|call| add(call.operation.source(), &call.cancellation))
             }
-            Batch::Forwarded(writes) => writes
-                .records
-                .from(0)
-                .all(|it| add(it.decode().map(Cow::Owned), &Cancellation::NEVER)),
+            Batch::Forwarded(writes) => {
+                writes.records.in_place().all(|it| add(Source::Record(it), &Cancellation::NEVER))
+            }
         };
         rows
     }
@@ -54,7 +49,7 @@ impl Evaluation {
         self.batch.count()
     }
 
-    /// Whether it is one [wide](Request::is_wide) write.
+    /// Whether it is one [wide](tidemark_kv::Request::is_wide) write.
     pub fn is_wide(&self) -> bool {
         self.batch.is_wide()
     }

@@ -19,11 +19,10 @@ mod queue;
 #[cfg(test)]
 mod tests;
 
-use std::borrow::Cow;
-
 use bytes::Bytes;
 use tidemark_kv::{
-    Context, Draft, Outcome, Prefetched, ReadTicket, Refusal, Request, ResponseRef, Sequencer, Turn,
+    Context, Draft, Outcome, Prefetched, ReadTicket, RecordStart, Refusal, ResponseRef, Sequencer,
+    Source, Turn,
 };
 use tidemark_log::{Index, Term};
 use tidemark_mutant::mutant;
@@ -355,7 +354,7 @@ impl Writes {
         &mut self,
         Ordering { ticket, rows }: &mut Ordering,
         number: usize,
-        request: impl Fn() -> Result<Cow<'a, Request>, Refusal>,
+        source: impl Fn(RecordStart) -> Source<'a>,
         turn: Option<Turn>,
     ) -> (Decision<ResponseRef<'_>>, &ReplyMemory) {
         let memory = &self.reply_memory;
@@ -365,7 +364,7 @@ impl Writes {
         let has_room = memory.has_room_for(PART_BYTES_MAX);
         let room = if has_room { PART_BYTES_MAX } else { SMALL_REPLY_BYTES_MAX };
         let turn = Turn { reply_bytes_max: turn.reply_bytes_max.min(room), ..turn };
-        (Decision::of(sequencer.order(ticket, rows, number, request, turn)), memory)
+        (Decision::of(sequencer.order(ticket, rows, number, source, turn)), memory)
     }
 
     pub fn end_ordering(&mut self, Ordering { ticket, rows }: Ordering) {

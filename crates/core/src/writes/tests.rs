@@ -34,7 +34,7 @@ fn decide_against(
     let [call] = batch.into_calls().try_into().unwrap();
     let turn = |index| Turn { index, heading: Heading::default(), reply_bytes_max: usize::MAX };
     let (decision, memory) =
-        writes.order(&mut ordering, 0, || call.operation.decode(), index.map(turn));
+        writes.order(&mut ordering, 0, |_| call.operation.source(), index.map(turn));
     let decision = decision.into_owned(memory);
     writes.end_ordering(ordering);
     decision

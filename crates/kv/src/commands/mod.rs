@@ -145,3 +145,10 @@ commands! {
     /// A read that only root may make.
     CheckRoot(users::CheckRoot) = 70,
 }
+
+impl Command {
+    /// Whether it needs keys that it does not name, because they are those of a lease.
+    pub(crate) fn follows_attachments(&self) -> bool {
+        self.leases().iter().any(|it| it.with_keys)
+    }
+}

@@ -94,7 +94,7 @@ pub(crate) fn without_link_and_receipt(payload: &[u8]) -> &[u8] {
 
 /// Takes a LEB128 number from the front of `bytes`.
 #[inline]
-pub(super) fn take_number<T: TryFrom<u64>>(bytes: &mut &[u8]) -> Option<T> {
+pub(crate) fn take_number<T: TryFrom<u64>>(bytes: &mut &[u8]) -> Option<T> {
     // Every node decodes every entry three times, and most numbers in it are small.
     if let [small @ ..0x80, rest @ ..] = *bytes {
         *bytes = rest;
@@ -104,7 +104,7 @@ pub(super) fn take_number<T: TryFrom<u64>>(bytes: &mut &[u8]) -> Option<T> {
 }
 
 /// Takes a length, and then so many bytes.
-pub(super) fn take_sized<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+pub(crate) fn take_sized<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     let len = take_number(bytes)?;
     bytes.split_off(..len)
 }

@@ -19,6 +19,8 @@
 //! A put's `mod_revision` is the entry's index, and an `index` or a `create_revision` of 0 stands for
 //! that too. So a list can be encoded before its place in the log is known.
 
+use std::ops::Deref;
+
 use bytes::{Buf, BufMut, Bytes};
 use prost::encoding::{encode_varint, encoded_len_varint};
 use tidemark_log::Index;
@@ -67,8 +69,8 @@ impl Form {
 }
 
 /// The effects of one entry, measured and known to fit.
-pub(crate) struct Encoder<'a> {
-    effects: &'a [Effect],
+pub(crate) struct Encoder<'a, B> {
+    effects: &'a [Effect<B>],
     /// The index that the effects take for their entry's.
     index: Index,
     form: Form,
@@ -76,9 +78,9 @@ pub(crate) struct Encoder<'a> {
     body_len: usize,
 }
 
-impl<'a> Encoder<'a> {
+impl<'a, B: Deref<Target = [u8]>> Encoder<'a, B> {
     /// Refuses effects that exceed `bytes_max` even in their shortest form.
-    pub fn new(effects: &'a [Effect], index: Index, bytes_max: usize) -> Result<Self, Refusal> {
+    pub fn new(effects: &'a [Effect<B>], index: Index, bytes_max: usize) -> Result<Self, Refusal> {
         let measure = |form| {
             let encoder = Self { effects, index, form, list_len: 0, body_len: 0 };
             let mut length = Length(0);
@@ -175,12 +177,15 @@ fn flag(flag: u8, is_set: bool) -> u8 {
 }
 
 impl<S: Sink> Writer<'_, S> {
-    fn effect(&mut self, Effect { table, key, content, previous }: &Effect) {
+    fn effect<B: Deref<Target = [u8]>>(
+        &mut self,
+        Effect { table, key, content, previous }: &Effect<B>,
+    ) {
         // Without `hidden_at`, a watcher would be told twice that the key was deleted.
         let has_row = previous.as_ref().is_some_and(|it| {
             matches!(it, Previous::Whole { .. }) && (self.form == Form::Whole || it.was_hidden())
         });
-        let of_content = |(meta, value): &(Meta, Bytes)| {
+        let of_content = |(meta, value): &(Meta, B)| {
             HAS_VALUE
                 | flag(VALUE_IN_BODY, self.form.has_in_body(value))
                 | flag(HAS_LEASE, meta.lease != 0)
@@ -206,7 +211,7 @@ impl<S: Sink> Writer<'_, S> {
         }
     }
 
-    fn previous(&mut self, previous: &Previous, has_row: bool) {
+    fn previous(&mut self, previous: &Previous<impl Deref<Target = [u8]>>, has_row: bool) {
         let (id, len) = previous.value();
         self.revision(revision(id.index));
         self.out.number(id.ordinal.into());

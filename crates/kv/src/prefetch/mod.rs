@@ -6,16 +6,18 @@
 //! If that is too much, or meets a damaged value, only the values that the request uses are read.
 
 mod prepared;
+mod rows;
 
 use std::cell::{OnceCell, RefCell};
 
+use bumpalo::Bump;
+use bumpalo::collections::Vec as ArenaVec;
 use bytes::Bytes;
 use tidemark_etcd::pb::compare::CompareTarget;
-use tidemark_etcd::pb::request_op::Request as Op;
-use tidemark_etcd::pb::{Compare, DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
 use tidemark_log::Index;
 
 pub(crate) use self::prepared::{Lists, Prepared, have_one_length};
+pub(crate) use self::rows::Rows;
 use crate::attachments::{Named, attached_key};
 use crate::auth::Policy;
 use crate::authorise::{Judged, Verdict};
@@ -26,9 +28,12 @@ use crate::evaluate::evaluate_surveyed;
 use crate::metered::Metered;
 use crate::past::{PastAnswers, PastRanges};
 use crate::range;
+use crate::request_ref::{Body, Compare, Delete, Op, Put, Range, RequestRef, Txn, recycled};
 use crate::survey::{Questions, Survey};
-use crate::txn::ops;
-use crate::{Clears, Cost, Keys, Meta, Meter, Refusal, Request, Row, Span, Table, View, Visitor};
+use crate::{
+    Clears, Cost, Keys, Meta, Meter, RecordStart, Refusal, Request, Row, Source, Span, Table, View,
+    Visitor,
+};
 
 /// Bounds the keys that one write may touch, and so the memory that its draft takes.
 const KEY_BYTES_MAX: usize = RESPONSE_BYTES_MAX / 2;
@@ -49,6 +54,11 @@ pub struct Prefetched {
     pub(crate) rows: Vec<Result<Rows, Refusal>>,
     pub(crate) prepared: Vec<Option<Prepared>>,
     pub(crate) lists: Lists,
+    /// Where each write begins, if it is a record.
+    pub(crate) starts: Vec<RecordStart>,
+    /// These two are kept for their memory.
+    spare_rows: Vec<Rows>,
+    arena: Bump,
     policy: Policy,
     /// Each verdict but [`Verdict::Allowed`], with the number of its write.
     verdicts: Vec<(usize, Verdict)>,
@@ -62,7 +72,8 @@ impl Prefetched {
     pub fn reused_for(mut self, view: &impl View) -> Self {
         self.at = view.applied().index;
         self.read_bytes = 0;
-        self.rows.clear();
+        self.spare_rows.extend(self.rows.drain(..).flatten().filter_map(Rows::recycled));
+        self.starts.clear();
         self.prepared.clear();
         self.lists.clear();
         self.policy = view.policy().clone();
@@ -74,21 +85,38 @@ impl Prefetched {
     /// lays out its entry, which leaves the sequencer little to do.
     ///
     /// If a read fails, the batch records that, and the sequencer refuses the write.
-    pub fn add(&mut self, view: &impl View, request: &Request, meter: &Meter<'_>) {
+    pub fn add(&mut self, view: &impl View, source: Source<'_>, meter: &Meter<'_>) {
         assert_eq!(view.applied().index, self.at, "the writes of a batch share one view");
-        if let Err(refusal) = self.authorise(view, request) {
-            return self.add_refused(refusal);
+        self.starts.push(if let Source::Record(it) = source {
+            it.start
+        } else {
+            RecordStart::default()
+        });
+        let arena = std::mem::take(&mut self.arena);
+        if let Err(refusal) = source.read(&arena).and_then(|it| self.try_add(view, &it, meter)) {
+            self.prepared.push(None);
+            self.rows.push(Err(refusal));
         }
-        let needs = Needs::of(request);
-        let rows = fetch_needed(view, request, (&needs, None), meter);
-        let prepare = |rows| self.lists.prepare(rows, self.at, request, &needs);
-        self.prepared.push(rows.as_ref().ok().and_then(prepare));
-        self.rows.push(rows);
+        self.arena = recycled(arena);
         self.read_bytes += meter.used().bytes;
     }
 
+    fn try_add(
+        &mut self,
+        view: &impl View,
+        request: &RequestRef<'_>,
+        meter: &Meter<'_>,
+    ) -> Result<(), Refusal> {
+        self.authorise(view, request)?;
+        let (needs, mut rows) = (Needs::of(request), self.spare_rows.pop().unwrap_or_default());
+        fetch_needed(&mut rows, view, request, (&needs, None), meter)?;
+        self.prepared.push(self.lists.prepare(&rows, self.at, request, &needs));
+        self.rows.push(Ok(rows));
+        Ok(())
+    }
+
     /// Judges the write that is added next.
-    fn authorise(&mut self, view: &impl View, request: &Request) -> Result<(), Refusal> {
+    fn authorise(&mut self, view: &impl View, request: &RequestRef<'_>) -> Result<(), Refusal> {
         let verdict = Verdict::of(request, &self.policy, view);
         let outcome = verdict.check();
         if verdict != Verdict::Allowed {
@@ -101,12 +129,6 @@ impl Prefetched {
         let verdict = self.verdicts.iter().find(|it| it.0 == number);
         let verdict = verdict.map_or(&Verdict::Allowed, |it| &it.1);
         Judged { verdict, policy: &self.policy, at: self.at }
-    }
-
-    /// Adds a write that the sequencer is to refuse, whatever the view shows.
-    pub fn add_refused(&mut self, refusal: Refusal) {
-        self.prepared.push(None);
-        self.rows.push(Err(refusal));
     }
 
     /// The number of its writes.
@@ -130,73 +152,79 @@ impl Prefetched {
 /// A batch of this one write.
 pub fn prefetch(view: &impl View, request: &Request) -> Prefetched {
     let mut batch = Prefetched::default().reused_for(view);
-    batch.add(view, request, &Meter::new(Cost::UNLIMITED));
+    batch.add(view, Source::Request(request), &Meter::new(Cost::UNLIMITED));
     batch
 }
 
 /// Like [`prefetch`], but prepares nothing, and so leaves all of the evaluation to the sequencer.
 #[cfg(any(test, feature = "test-util"))]
 pub(crate) fn prefetch_unprepared(view: &impl View, request: &Request) -> Prefetched {
-    let mut batch = Prefetched::default().reused_for(view);
+    let (mut batch, arena) = (Prefetched::default().reused_for(view), Bump::new());
+    let request = &RequestRef::of(request, &arena);
     let allowed = batch.authorise(view, request);
     let rows =
         vec![allowed.and_then(|()| fetch_rows(view, request, None, &Meter::new(Cost::UNLIMITED)))];
-    Prefetched { rows, prepared: vec![None], ..batch }
+    Prefetched { rows, prepared: vec![None], starts: vec![RecordStart::default()], ..batch }
 }
 
 /// Reads what `request` could need besides any `survey`, and ends as soon as `meter` refuses.
 pub(crate) fn fetch_rows(
     view: &impl View,
-    request: &Request,
+    request: &RequestRef<'_>,
     survey: Option<&Survey>,
     meter: &Meter<'_>,
 ) -> Result<Rows, Refusal> {
     let needs = if survey.is_some() { Needs::with_survey(request).0 } else { Needs::of(request) };
-    fetch_needed(view, request, (&needs, survey), meter)
+    let mut rows = Rows::default();
+    fetch_needed(&mut rows, view, request, (&needs, survey), meter).map(|()| rows)
 }
 
 fn fetch_needed(
+    rows: &mut Rows,
     view: &impl View,
-    request: &Request,
+    request: &RequestRef<'_>,
     (needs, survey): (&Needs<'_>, Option<&Survey>),
     meter: &Meter<'_>,
-) -> Result<Rows, Refusal> {
-    let (rows, values) = needs.fetch(&Metered { keys: view, meter })?;
-    let rows = match values {
+) -> Result<(), Refusal> {
+    let keys = Metered { keys: view, meter };
+    rows.clears = view.clears().clone();
+    match needs.fetch(&keys, rows)? {
         Values::All if request.follows_attachments() => {
-            with_attached_keys(rows, &Metered { keys: view, meter })?
+            add_attached_keys(rows, &keys, request.arena)?;
         }
-        Values::All => rows,
-        Values::Some => with_used_values(rows, view, request, survey, &meter.fresh())?,
-    };
-    Ok(Rows(rows.0, past_answers(view, request, meter)?, rows.2))
+        Values::All => {}
+        Values::Some => load_used_values(rows, view, request, survey, &meter.fresh())?,
+    }
+    if !request.is_plain_write {
+        rows.past = past_answers(view, request, meter)?;
+    }
+    Ok(())
 }
 
 /// Adds the row of each key whose attachment is in `rows`. A key that is attached after this read is
 /// in the overlay, together with its attachment.
-fn with_attached_keys(mut rows: Rows, view: &impl Keys) -> Result<Rows, Refusal> {
-    let mut needs = Needs::default();
-    for row in rows.0.iter().filter(|row| row.table == Table::Attachments) {
-        needs.replace_keys(Span::Key(attached_key(&row.key)), false);
-    }
-    let (keys, _) = needs.fetch(view)?;
-    rows.0.splice(..0, keys.0);
-    Ok(rows)
+fn add_attached_keys(rows: &mut Rows, view: &impl Keys, arena: &Bump) -> Result<(), Refusal> {
+    let mut needs = Needs::new(arena);
+    rows.scan(Table::Attachments, Span::From(&[]), &mut |row| {
+        needs.replace_keys(Span::Key(arena.alloc_slice_copy(attached_key(row.key))), false);
+        Ok(())
+    })?;
+    needs.fetch(view, rows).map(drop)
 }
 
 /// A refusal is kept as an answer, since its range may be in the branch that does not run.
 fn past_answers(
     view: &impl View,
-    request: &Request,
+    request: &RequestRef<'_>,
     meter: &Meter<'_>,
 ) -> Result<PastAnswers, Refusal> {
     let (mut ranges, mut budget) = (Vec::new(), ByteBudget::new(VALUE_BYTES_MAX));
-    request.each_past_range(&mut |range| ranges.push(range));
-    let answer = |range: &RangeRequest| {
+    request.each_range(&mut |range| ranges.extend((range.options.revision > 0).then_some(*range)));
+    let answer = |range: &Range<&[u8]>| {
         let answer = view.past_range(range, range::Count::Exact, &mut budget, meter);
-        Ok((range.clone(), unless_stopped(answer)?))
+        Ok((range.map(|it| Bytes::copy_from_slice(it)), unless_stopped(answer)?))
     };
-    ranges.into_iter().map(answer).collect::<Result<_, _>>().map(PastAnswers)
+    ranges.iter().map(answer).collect::<Result<_, _>>().map(PastAnswers)
 }
 
 /// Whether a prefetch has read every value that its request may look at.
@@ -210,20 +238,15 @@ enum Values {
 ///
 /// A swap overwrites a key whose value is lost, and would read it only if its compare failed. It must
 /// not be refused for that value. Nor must a write that reads the last of 20 MiB of values.
-fn with_used_values(
-    mut rows: Rows,
+fn load_used_values(
+    rows: &mut Rows,
     view: &impl View,
-    request: &Request,
+    request: &RequestRef<'_>,
     survey: Option<&Survey>,
     meter: &Meter<'_>,
-) -> Result<Rows, Refusal> {
-    // A failed read has waited for the peers, and is not repeated.
-    for row in &mut rows.0 {
-        if matches!(row.value.get(), Some(Ok(_))) && !row.shows_value {
-            row.value.take();
-        }
-    }
-    let loading = Loading { rows: &rows, view, budget: ByteBudget::new(VALUE_BYTES_MAX).into() };
+) -> Result<(), Refusal> {
+    rows.unload();
+    let loading = Loading { rows, view, budget: ByteBudget::new(VALUE_BYTES_MAX).into() };
     unless_stopped(evaluate_surveyed(
         (&loading, survey.cloned()),
         view,
@@ -232,7 +255,7 @@ fn with_used_values(
         Context::default(),
         meter,
     ))
-    .map(|_| rows)
+    .map(drop)
 }
 
 /// Separates a meter's refusal, which ends the prefetch, from one that is left to the sequencer.
@@ -264,7 +287,7 @@ impl<V: Keys> Keys for Loading<'_, V> {
             self.budget.borrow_mut().take(meta.value_len)?;
             self.view.value(key, meta)
         };
-        self.rows.find(key)?.value.get_or_init(load).clone()
+        self.rows.value_or(key, |loaded| loaded.get_or_init(load).clone())
     }
 }
 
@@ -278,35 +301,37 @@ struct Use {
 }
 
 /// The spans that a request names. The rows of other tables than [`Table::Keys`] are always read whole.
-#[derive(Default)]
 pub(crate) struct Needs<'a> {
-    spans: Vec<(Table, Span<'a>, Use)>,
+    spans: ArenaVec<'a, (Table, Span<'a>, Use)>,
     leases: Vec<Named>,
     /// The ranges that are deleted and the compares of ranges, if a [`Survey`] stands in for their rows.
-    surveyed: Option<(Vec<Span<'a>>, Vec<&'a Compare>)>,
+    surveyed: Option<Surveyed<'a>>,
 }
 
+type Surveyed<'a> = (Vec<Span<'a>>, Vec<Compare<&'a [u8]>>);
+
 impl<'a> Needs<'a> {
-    pub fn of(request: &'a Request) -> Self {
-        Self::gather(Self::default(), request)
+    fn new(arena: &'a Bump) -> Self {
+        Self { spans: ArenaVec::new_in(arena), leases: Vec::new(), surveyed: None }
+    }
+
+    pub fn of(request: &RequestRef<'a>) -> Self {
+        Self::gather(Self::new(request.arena), request)
     }
 
     /// What the request needs besides a survey, and what that must find out, if anything.
-    pub fn with_survey(request: &'a Request) -> (Self, Option<Questions>) {
+    pub fn with_survey(request: &RequestRef<'a>) -> (Self, Option<Questions>) {
         let surveyed = Some((Vec::new(), Vec::new()));
-        let mut needs = Self::gather(Self { surveyed, ..Self::default() }, request);
+        let mut needs = Self::gather(Self { surveyed, ..Self::new(request.arena) }, request);
         let (deletes, compares) = needs.surveyed.take().unwrap_or_default();
         (needs, Questions::new(&deletes, &compares))
     }
 
-    fn gather(mut needs: Self, request: &'a Request) -> Self {
-        match request {
-            Request::By(_, request) => return Self::gather(needs, request),
-            Request::Range(range) | Request::Page(range) => needs.range(range),
-            Request::Put(put) => needs.put(put),
-            Request::DeleteRange(delete) => needs.delete(delete),
-            Request::Txn(txn) => needs.txn(txn),
-            Request::Command(command) => {
+    fn gather(mut needs: Self, request: &RequestRef<'a>) -> Self {
+        match &request.body {
+            Body::Op(op) => needs.op(op),
+            Body::Page(range) => needs.range(range),
+            &Body::Command(command) => {
                 for (table, span) in command.needs() {
                     needs.add(table, span, Use { reads_value: false, replaces: true });
                 }
@@ -356,22 +381,22 @@ impl<'a> Needs<'a> {
         self.add(Table::Keys, span, Use { reads_value, replaces: true });
     }
 
-    fn range(&mut self, range: &'a RangeRequest) {
-        self.read_keys(Span::new(&range.key, &range.range_end), range::reads_values(range));
-        if range.revision > 0 {
+    fn range(&mut self, range: &Range<&'a [u8]>) {
+        self.read_keys(range.span(), range::reads_values(&range.options));
+        if range.options.revision > 0 {
             self.add(Table::Settings, Span::Key(compact::COMPACTED_KEY), Use::default());
         }
     }
 
-    fn put(&mut self, put: &'a PutRequest) {
-        self.replace_keys(Span::Key(&put.key), put.prev_kv || put.ignore_value);
+    fn put(&mut self, put: &Put<'a>) {
+        self.replace_keys(Span::Key(put.key), put.prev_kv || put.ignore_value);
         if put.lease != 0 && self.leases.last() != Some(&Named::alone(put.lease)) {
             self.leases.push(Named::alone(put.lease));
         }
     }
 
-    fn delete(&mut self, delete: &'a DeleteRangeRequest) {
-        let span = Span::new(&delete.key, &delete.range_end);
+    fn delete(&mut self, delete: &Delete<'a>) {
+        let span = delete.span();
         match &mut self.surveyed {
             Some((deletes, _)) if !delete.range_end.is_empty() => {
                 deletes.push(span);
@@ -383,26 +408,28 @@ impl<'a> Needs<'a> {
         }
     }
 
-    fn txn(&mut self, txn: &'a TxnRequest) {
-        for compare in &txn.compare {
-            let span = Span::new(&compare.key, &compare.range_end);
+    fn txn(&mut self, txn: &Txn<'a>) {
+        for compare in txn.compare {
+            let span = compare.span();
             match &mut self.surveyed {
-                Some((_, compares)) if !compare.range_end.is_empty() => compares.push(compare),
-                _ => self.read_keys(span, compare.target() == CompareTarget::Value),
+                Some((_, compares)) if !compare.range_end.is_empty() => compares.push(*compare),
+                _ => self.read_keys(span, compare.target == CompareTarget::Value),
             }
         }
-        for op in ops(&txn.success).chain(ops(&txn.failure)) {
-            match op {
-                Op::RequestRange(range) => self.range(range),
-                Op::RequestPut(put) => self.put(put),
-                Op::RequestDeleteRange(delete) => self.delete(delete),
-                Op::RequestTxn(inner) => self.txn(inner),
-            }
+        txn.ops().for_each(|op| self.op(op));
+    }
+
+    fn op(&mut self, op: &Op<'a>) {
+        match op {
+            Op::Range(range) => self.range(range),
+            Op::Put(put) => self.put(put),
+            Op::Delete(delete) => self.delete(delete),
+            Op::Txn(txn) => self.txn(txn),
         }
     }
 
-    fn fetch(&self, view: &impl Keys) -> Result<(Rows, Values), Refusal> {
-        let (mut rows, mut values) = (Vec::new(), Values::All);
+    fn fetch(&self, view: &impl Keys, rows: &mut Rows) -> Result<Values, Refusal> {
+        let mut values = Values::All;
         let (mut key_budget, mut value_budget) =
             (ByteBudget::new(KEY_BYTES_MAX), ByteBudget::new(VALUE_BYTES_MAX));
         let mut previous_budget = ByteBudget::new(PREVIOUS_BYTES_MAX);
@@ -414,11 +441,14 @@ impl<'a> Needs<'a> {
                     return Ok(());
                 }
                 key_budget.take(ROW_OVERHEAD_BYTES + row.key.len())?;
-                let mut value = OnceCell::new();
                 if table != Table::Keys {
                     key_budget.take(row.meta.value_len)?;
-                    value = Ok(row.load(view)?).into();
-                } else if used.reads_value && !is_hidden && values == Values::All {
+                    assert!(row.value.is_some(), "only a key has its value elsewhere");
+                    rows.push(table, row, OnceCell::new());
+                    return Ok(());
+                }
+                let mut value = OnceCell::new();
+                if used.reads_value && !is_hidden && values == Values::All {
                     if value_budget.take(row.meta.value_len).is_ok() {
                         value = unless_stopped(row.load(view))?.into();
                     }
@@ -430,85 +460,11 @@ impl<'a> Needs<'a> {
                     let bytes = row.key.len() + short.len();
                     is_hidden || (used.replaces && previous_budget.take(bytes).is_ok())
                 };
-                let kept = row.value.filter(is_kept);
-                if let Some(short) = kept {
-                    value.get_or_init(|| Ok(Bytes::copy_from_slice(short)));
-                }
-                let key = row.key.into();
-                let shows_value = table != Table::Keys || kept.is_some();
-                rows.push(Fetched { table, key, meta: row.meta, value, shows_value });
+                rows.push(table, Row { value: row.value.filter(is_kept), ..row }, value);
                 Ok(())
             })?;
         }
-        // Of two copies of a row, the one with its value sorts first and stays.
-        let lacks_value = |row: &Fetched| (!row.shows_value, row.value.get().is_none());
-        rows.sort_unstable_by(|a, b| (a.name(), lacks_value(a)).cmp(&(b.name(), lacks_value(b))));
-        rows.dedup_by(|later, first| later.name() == first.name());
-        Ok((Rows(rows, PastAnswers::default(), view.clears().clone()), values))
-    }
-}
-
-#[derive(Debug)]
-struct Fetched {
-    table: Table,
-    key: Box<[u8]>,
-    meta: Meta,
-    /// The value or the reason why it cannot be had, if it has been read.
-    value: OnceCell<Result<Bytes, Refusal>>,
-    /// Whether a scan gives the value with the row. Whoever uses such a value copies it, so a delete of
-    /// 130,000 keys would take 30 MB more if all did.
-    shows_value: bool,
-}
-
-impl Fetched {
-    fn name(&self) -> (Table, &[u8]) {
-        (self.table, &self.key)
-    }
-
-    fn shown(&self) -> Row<'_> {
-        match self.value.get() {
-            Some(Ok(value)) if self.shows_value => {
-                Row::new(self.table, &self.key, self.meta, value)
-            }
-            _ => Row { key: &self.key, meta: self.meta, value: None },
-        }
-    }
-}
-
-/// Every row of every span that the request names, in the order of their tables and keys, the
-/// answers to its past ranges, and the view's clears.
-#[derive(Debug)]
-pub(crate) struct Rows(Vec<Fetched>, PastAnswers, Clears);
-
-impl Rows {
-    pub fn past(&self) -> &PastAnswers {
-        &self.1
-    }
-
-    fn from(&self, table: Table, key: &[u8]) -> &[Fetched] {
-        &self.0[self.0.partition_point(|row| row.name() < (table, key))..]
-    }
-
-    fn find(&self, key: &[u8]) -> Result<&Fetched, Refusal> {
-        let first = self.from(Table::Keys, key).first();
-        first.filter(|row| row.name() == (Table::Keys, key)).ok_or(Refusal::Stale)
-    }
-}
-
-impl Keys for Rows {
-    fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
-        self.from(table, span.start())
-            .iter()
-            .take_while(|row| row.table == table && span.contains(&row.key))
-            .try_for_each(|row| visit(row.shown()))
-    }
-
-    fn clears(&self) -> &Clears {
-        &self.2
-    }
-
-    /// A value that was left out is used only if other writes have changed the request's course.
-    fn value(&self, key: &[u8], _: Meta) -> Result<Bytes, Refusal> {
-        self.find(key)?.value.get().ok_or(Refusal::Contended)?.clone()
+        rows.sort();
+        Ok(values)
     }
 }

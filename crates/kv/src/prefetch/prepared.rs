@@ -1,4 +1,4 @@
-//! Evaluates a [plain write](Request::is_plain_write) on the thread that has prefetched its rows.
+//! Evaluates a [plain write](crate::Request::is_plain_write) on the thread that has prefetched its rows.
 //!
 //! Few writes name a key that an unapplied entry changes. For the others the prefetched rows are the
 //! truth, so the entry and the response can be encoded before the sequencer sees them. The sequencer then
@@ -13,13 +13,13 @@ use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
 use tidemark_log::Index;
 
 use super::{Needs, Rows};
+use crate::answer::Answer;
 use crate::changed_rows::{Change, ChangedRows, RowHash, changes_in};
 use crate::chunks::{Chunks, SHARED_BYTES_MAX};
-use crate::draft_reply::shift;
 use crate::entry::Encoder;
-use crate::evaluate::evaluate;
-use crate::txn::lowest_named_revision;
-use crate::{Context, Cost, Heading, Meter, Request, Response, ResponseRef, revision};
+use crate::evaluate::{Evaluated, evaluate};
+use crate::request_ref::RequestRef;
+use crate::{Context, Cost, Heading, Meter, ResponseRef, revision};
 
 /// A longer response is left to the sequencer, which knows whether there is room for it.
 const BODY_BYTES_MAX: usize = 16 << 10;
@@ -33,10 +33,8 @@ pub(crate) struct Lists {
     changes: Vec<Change>,
     /// Each response's body, and then its write's effects unless those are long.
     bytes: Vec<u8>,
-    /// Where each body has a revision that moves with the write's index.
+    /// Where `bytes` has a revision that moves with its write's index.
     revisions: Vec<usize>,
-    /// Where responses are encoded. They are kept for their memory.
-    buffers: [Vec<u8>; 2],
 }
 
 /// A write's outcome, provided that no row which it names has changed since its view. Each range is a
@@ -63,7 +61,7 @@ impl Prepared {
 impl Lists {
     /// About the memory that they hold.
     pub fn bytes(&self) -> usize {
-        self.bytes.capacity() + self.buffers.iter().map(Vec::capacity).sum::<usize>()
+        self.bytes.capacity()
     }
 
     pub fn clear(&mut self) {
@@ -79,19 +77,19 @@ impl Lists {
         &mut self,
         rows: &Rows,
         at: Index,
-        request: &Request,
+        request: &RequestRef<'_>,
         needs: &Needs<'_>,
     ) -> Option<Prepared> {
-        let names_later_revision = matches!(request.body(), Request::Txn(txn) if lowest_named_revision(txn, revision(at)).is_some());
-        if !request.is_plain_write() || names_later_revision {
+        if !request.is_plain_write || request.lowest_named_revision(revision(at)).is_some() {
             return None;
         }
         // Only a command looks at the context.
         let (context, meter) = (Context::default(), Meter::new(Cost::SEQUENCER_MAX));
-        let (response, effects) = evaluate(rows, rows.past(), at, request, context, &meter).ok()?;
-        let encoder = Encoder::new(&effects, at + 1, usize::MAX).ok()?;
-        let (first_revision, revision) = (self.revisions.len(), response.revision());
-        let body = self.add_body(response, at)?;
+        let Evaluated { answer, revision, effects } =
+            evaluate(rows, rows.past(), at, request, context, &meter).ok()?;
+        let encoder = Encoder::new(effects, at + 1, usize::MAX).ok()?;
+        let first_revision = self.revisions.len();
+        let body = self.add_body(&answer, at)?;
 
         let (first_name, first_change) = (self.names.len(), self.changes.len());
         self.names.extend(needs.spans().map(|(table, span)| RowHash::of(table, span.start())));
@@ -120,25 +118,15 @@ impl Lists {
         })
     }
 
-    /// Adds the body of a response that was evaluated after `at`, and finds the revisions in it that
-    /// move. They are where it differs from the response one entry later.
-    fn add_body(&mut self, mut response: Response, at: Index) -> Option<Range<usize>> {
-        if !have_one_length(at, at + 2) || response.encoded_len() > BODY_BYTES_MAX {
+    /// Adds the body of an answer that was evaluated after `at`, unless it has revisions that move outside its headers.
+    fn add_body(&mut self, answer: &Answer<'_>, at: Index) -> Option<Range<usize>> {
+        if !have_one_length(at, at + 2)
+            || answer.encoded_len() > BODY_BYTES_MAX
+            || answer.shows_row_after(revision(at))
+        {
             return None;
         }
-        let [now, later] = &mut self.buffers;
-        let (start, body) = (self.bytes.len(), response.encode_body(now));
-        self.bytes.extend_from_slice(body);
-        if !body.is_empty() {
-            shift(&mut response, at, at + 1);
-            let later = response.encode_body(later);
-            assert_eq!(body.len(), later.len(), "the revisions have one length");
-            let (mut offset, revision_len) = (0, encoded_len_varint(at.0));
-            while let Some(same) = first_difference(&body[offset..], &later[offset..]) {
-                self.revisions.push(offset + same);
-                offset += same + revision_len;
-            }
-        }
+        let start = answer.encode(&mut self.bytes, &mut |offset| self.revisions.push(offset));
         Some(start..self.bytes.len())
     }
 
@@ -178,7 +166,8 @@ impl Lists {
     pub fn copy_body(&self, write: &Prepared, distance: u64, out: &mut Vec<u8>) {
         out.clear();
         out.extend_from_slice(&self.bytes[write.body.clone()]);
-        for &offset in &self.revisions[write.revisions.clone()] {
+        for offset in self.revisions[write.revisions.clone()].iter().map(|it| it - write.body.start)
+        {
             let prepared = decode_varint(&mut &out[offset..]).expect("it was encoded here");
             encode_varint(prepared + distance, &mut &mut out[offset..]);
         }
@@ -215,11 +204,4 @@ impl Lists {
 /// Whether the revisions from `low` to `high` all take the same number of bytes in a response.
 pub(crate) fn have_one_length(low: Index, high: Index) -> bool {
     low.0 > 0 && encoded_len_varint(low.0) == encoded_len_varint(high.0)
-}
-
-fn first_difference(a: &[u8], b: &[u8]) -> Option<usize> {
-    // Most of a long body is one value, and whole blocks are compared much faster than bytes.
-    let blocks = a.as_chunks::<16>().0.iter().zip(b.as_chunks::<16>().0);
-    let same = 16 * blocks.take_while(|(a, b)| a == b).count();
-    a[same..].iter().zip(&b[same..]).position(|(a, b)| a != b).map(|at| same + at)
 }

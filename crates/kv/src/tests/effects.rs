@@ -1,7 +1,5 @@
 //! What a write's entry holds besides the new value: previous rows, leases and other tables.
 
-use std::borrow::Cow;
-
 use bytes::Bytes;
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{Compare, DeleteRangeRequest, PutRequest, RequestOp, TxnRequest};
@@ -10,8 +8,8 @@ use tidemark_log::Index;
 use crate::layer::{Layer, Layered};
 use crate::testing::{ENTRY_BYTES_MAX, Requests, Serial, contents, put};
 use crate::{
-    Effect, Effects, Heading, Keys, Meta, Outcome, Previous, Request, Response, Sequencer, Span,
-    Table, ValueId, View, attachment_key, link, prefetch, revision,
+    Effect, Effects, Heading, Keys, Meta, Outcome, Previous, Request, Response, Sequencer, Source,
+    Span, Table, ValueId, View, attachment_key, link, prefetch, revision,
 };
 
 fn last_effects(model: &Serial) -> Vec<Effect> {
@@ -95,7 +93,7 @@ fn a_payload_that_the_sequencer_has_linked_is_not_copied_again() {
     let (ticket, mut batch) = (sequencer.begin(), prefetch(&model.state, &request));
     let heading = Heading { link: Some(5), forwarded_as: Some(6) };
     let turn = crate::Turn { index: Index(1), heading, reply_bytes_max: usize::MAX };
-    let outcome = sequencer.order(&ticket, &mut batch, 0, || Ok(Cow::Borrowed(&request)), turn);
+    let outcome = sequencer.order(&ticket, &mut batch, 0, |_| Source::Request(&request), turn);
     let Outcome::Write { effects, .. } = outcome else { panic!("{outcome:?}") };
     assert_eq!(link::join(Some(5), effects.clone()).as_ptr(), effects.as_ptr());
 }

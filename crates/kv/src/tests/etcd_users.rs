@@ -11,6 +11,7 @@ use tidemark_etcd::{CallError, Client, method, pb};
 use super::etcd::{Etcd, could_crash_etcd};
 use crate::auth::{Principal, ROOT};
 use crate::prefetch::Needs;
+use crate::request_ref::RequestRef;
 use crate::testing::{Requests, Serial};
 use crate::txn::ops;
 use crate::users::{Action, Change, GetRole, GetUser, ListNames};
@@ -127,7 +128,9 @@ fn is_checked_by_etcd(request: &Request) -> bool {
     let is_unchecked = |op: &Op| {
         matches!(op, Op::RequestTxn(_) | Op::RequestPut(pb::PutRequest { prev_kv: true, .. }))
     };
-    !Needs::of(request).spans().any(|(_, span)| matches!(span, Span::From(_)))
+    !Needs::of(&RequestRef::of(request, &bumpalo::Bump::new()))
+        .spans()
+        .any(|(_, span)| matches!(span, Span::From(_)))
         && !matches!(request, Request::Txn(txn) if ops(&txn.success).chain(ops(&txn.failure)).any(is_unchecked))
 }
 
@@ -176,7 +179,7 @@ async fn users_are_managed_and_refused_as_in_etcd() {
             let is_empty = |(_, span)| matches!(span, Span::Between(start, end) if start == end);
             if request.validate().is_err()
                 || could_crash_etcd(&request)
-                || Needs::of(&request).spans().any(is_empty)
+                || Needs::of(&RequestRef::of(&request, &bumpalo::Bump::new())).spans().any(is_empty)
             {
                 continue;
             }
@@ -186,7 +189,10 @@ async fn users_are_managed_and_refused_as_in_etcd() {
             };
             let expected = denial(theirs(Etcd::call_on(client, &request).await));
             let got = denial(ours(model.run(&request.clone().by(principal.clone()))));
-            let names_nothing = Needs::of(&request).spans().next().is_none();
+            let names_nothing = Needs::of(&RequestRef::of(&request, &bumpalo::Bump::new()))
+                .spans()
+                .next()
+                .is_none();
             if expected.is_some() || (is_checked_by_etcd(&request) && !names_nothing) {
                 assert_eq!(got, expected, "{principal:?}: {request:?}");
                 verdicts[usize::from(got.is_some())] += 1;

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 
+use crate::request_ref::RequestRef;
 use crate::testing::{ENTRY_BYTES_MAX, Requests, Serial, put};
 use crate::{
     MemoryState, Outcome, Prefetched, ReadTicket, Refusal, Request, Sequencer, View, kind,
@@ -47,7 +48,9 @@ impl Leader {
         let (before, index) = (self.model.state.applied().index, self.model.next_index());
         let (unapplied, mut names_unapplied) =
             (revision(prefetched.at) + 1..revision(before), false);
-        next.request.each_past_range(&mut |it| names_unapplied |= unapplied.contains(&it.revision));
+        RequestRef::of(&next.request, &bumpalo::Bump::new()).each_range(&mut |it| {
+            names_unapplied |= it.options.revision > 0 && unapplied.contains(&it.options.revision);
+        });
         match self.sequencer.evaluate(next.ticket, &next.request, prefetched, index) {
             Outcome::Refused { refusal: Refusal::Stale, .. } => next.term < self.term,
             Outcome::Refused { refusal: Refusal::Contended, .. } => names_unapplied,

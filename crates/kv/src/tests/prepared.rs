@@ -1,14 +1,12 @@
 //! A prepared write against the same write as the sequencer evaluates it.
 
-use std::borrow::Cow;
-
 use tidemark_etcd::pb::PutRequest;
 use tidemark_log::Index;
 
 use crate::prefetch::prefetch_unprepared;
 use crate::testing::{ENTRY_BYTES_MAX, Requests, Serial, put};
 use crate::{
-    Cost, Heading, MemoryState, Meter, Outcome, Prefetched, Request, Sequencer, Turn, View,
+    Cost, Heading, MemoryState, Meter, Outcome, Prefetched, Request, Sequencer, Source, Turn, View,
     prefetch, revision,
 };
 
@@ -40,7 +38,7 @@ fn preparing_a_write_changes_no_byte_of_its_entry_or_its_answer() {
                 };
                 prepared += usize::from(batch.prepared[0].is_some());
                 let turn = Turn { index, heading, reply_bytes_max: room };
-                let request = || Ok(Cow::Borrowed(&request));
+                let request = |_| Source::Request(&request);
                 format!("{:?}", sequencer.order(&ticket, &mut batch, 0, request, turn))
             });
             assert_eq!(with, without, "seed {seed}: {request:?}");
@@ -70,14 +68,14 @@ fn the_writes_of_a_batch_have_the_outcomes_that_they_would_have_one_by_one() {
             let writes: Vec<_> = drawn.filter(is_wanted).take(count).collect();
             batch = batch.reused_for(&state);
             for write in &writes {
-                batch.add(&state, write, &Meter::new(Cost::UNLIMITED));
+                batch.add(&state, Source::Request(write), &Meter::new(Cost::UNLIMITED));
             }
             prepared += batch.prepared.iter().flatten().count();
             for (number, write) in writes.iter().enumerate() {
                 let (index, heading) = (model.next_index(), Heading::default());
                 let turn = Turn { index, heading, reply_bytes_max: usize::MAX };
                 let outcome =
-                    sequencer.order(&ticket, &mut batch, number, || Ok(Cow::Borrowed(write)), turn);
+                    sequencer.order(&ticket, &mut batch, number, |_| Source::Request(write), turn);
                 let (answer, payload) = match outcome {
                     Outcome::Write { effects, response } => (Ok(response), Some(effects)),
                     Outcome::Read { response, .. } => (Ok(response), None),
@@ -122,7 +120,7 @@ fn an_entry_of_any_length_is_the_same_with_every_heading_whether_or_not_it_is_pr
             assert!(batches[0].prepared[0].is_some());
             let [with, without] = batches.map(|mut batch| {
                 let mut sequencer = Sequencer::new(Index(1), usize::MAX);
-                let (ticket, request) = (sequencer.begin(), || Ok(Cow::Borrowed(&request)));
+                let (ticket, request) = (sequencer.begin(), |_| Source::Request(&request));
                 format!("{:?}", sequencer.order(&ticket, &mut batch, 0, request, turn))
             });
             assert!(with == without && with.starts_with("Write"), "{bytes} bytes");

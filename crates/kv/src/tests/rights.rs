@@ -9,6 +9,7 @@ use crate::attachments::Named;
 use crate::auth::{Principal, ROOT, Token};
 use crate::authorise::Verdict;
 use crate::lease::Revoke;
+use crate::request_ref::RequestRef;
 use crate::testing::{ENTRY_BYTES_MAX, Serial, put};
 use crate::users::{Action, Change};
 use crate::{
@@ -147,7 +148,14 @@ fn the_keys_that_a_user_may_attach_are_not_scanned_for_its_rights() {
     for (key, scans) in [("A", 1), ("a7", 0), ("b", 1)] {
         let attachment = [Named::alone(1).attachments().start(), key.as_bytes()].concat();
         let emptied = Emptied(attachment, Cell::new(0));
-        assert_eq!(Verdict::of(&request, model.state.policy(), &emptied), Verdict::AllowedSoFar);
+        assert_eq!(
+            Verdict::of(
+                &RequestRef::of(&request, &bumpalo::Bump::new()),
+                model.state.policy(),
+                &emptied
+            ),
+            Verdict::AllowedSoFar
+        );
         assert_eq!(emptied.1.get(), scans, "{key}");
     }
 }

@@ -161,7 +161,7 @@ impl Peer {
             };
             assert_eq!(id, self.next as u64);
             assert!(
-                *operation.decode().unwrap() == put(id, sent[self.next]),
+                matches!(operation, Operation::Kv(it) if *it == put(id, sent[self.next])),
                 "message {id} was changed"
             );
             self.next += 1;

@@ -5,12 +5,20 @@
 //! record  = length may_put request      `length` is that of the request, in 4 bytes
 //! ```
 //!
-//! The thread that receives a call validates it and lays it out. No driver ever reads the request in it:
-//! a follower's joins the records of one round, and the leader's queues them as they arrive. The thread
-//! that prefetches their rows decodes each, and frees it while it is in that thread's own cache.
+//! The thread that receives a call validates it and lays it out. A follower's driver joins the records of one
+//! round, and the leader's queues them as they arrive. A record is evaluated where it lies, and its keys and values
+//! are copied from there into its entry.
 
-use bytes::{Buf, BufMut, Bytes};
+mod parse;
 
+use std::borrow::Cow;
+
+use bumpalo::Bump;
+use bytes::{BufMut, Bytes};
+
+use crate::auth::Principal;
+use crate::request::TAG_BY;
+use crate::request_ref::{Body, RequestRef};
 use crate::{Refusal, Request};
 
 const PREFIX_BYTES: usize = size_of::<u32>() + 1;
@@ -51,14 +59,51 @@ impl Record {
     }
 
     /// The request, unless it is invalid or is not what its sender said.
-    pub fn decode(self) -> Result<Request, Refusal> {
-        let Self { mut bytes, may_put } = self;
-        bytes.advance(PREFIX_BYTES);
-        let request = Request::decode(bytes)?;
-        let is_as_said = request.validate_parts().is_ok()
-            && request.is_plain_write()
-            && request.may_put() == may_put;
-        if is_as_said { Ok(request) } else { Err(Refusal::Malformed) }
+    pub fn decode(&self) -> Result<Request, Refusal> {
+        self.in_place().read(&Bump::new())?;
+        Request::decode(self.bytes.slice(PREFIX_BYTES..))
+    }
+
+    /// Lends it.
+    pub fn in_place(&self) -> RecordRef<'_> {
+        RecordRef { buffer: &self.bytes, start: RecordStart::default() }
+    }
+}
+
+/// Where a record begins among its [`Records`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RecordStart(usize);
+
+/// A record in a buffer that is only borrowed.
+#[derive(Clone, Copy, Debug)]
+pub struct RecordRef<'a> {
+    buffer: &'a Bytes,
+    pub(crate) start: RecordStart,
+}
+
+impl<'a> RecordRef<'a> {
+    /// The request, unless it is invalid or is not what its sender said.
+    pub(crate) fn read(self, arena: &'a Bump) -> Result<RequestRef<'a>, Refusal> {
+        self.try_read(arena).ok_or(Refusal::Malformed)
+    }
+
+    fn try_read(self, arena: &'a Bump) -> Option<RequestRef<'a>> {
+        let (record, said_may_put) = take_record(&mut &self.buffer[self.start.0..])?;
+        let (principal, tagged) = match &record[PREFIX_BYTES..] {
+            [TAG_BY, rest @ ..] => {
+                let mut left = self.buffer.slice_ref(rest);
+                (Cow::Owned(Principal::decode(&mut left)?), &rest[rest.len() - left.len()..])
+            }
+            tagged => (Cow::Owned(Principal::anonymous()), tagged),
+        };
+        let (op, _) = parse::plain_write(tagged, arena).filter(|it| it.1 == said_may_put)?;
+        Some(RequestRef {
+            arena,
+            principal,
+            body: Body::Op(op),
+            is_plain_write: true,
+            is_serializable: false,
+        })
     }
 }
 
@@ -112,6 +157,18 @@ impl Records {
         self.slices().skip(first).map(shared)
     }
 
+    /// Lends each record in turn.
+    pub fn in_place(&self) -> impl Iterator<Item = RecordRef<'_>> {
+        self.slices().scan(0, |start, (bytes, _)| {
+            Some(self.at(RecordStart(std::mem::replace(start, *start + bytes.len()))))
+        })
+    }
+
+    /// Lends one of those again, without a look at the ones before it.
+    pub fn at(&self, start: RecordStart) -> RecordRef<'_> {
+        RecordRef { buffer: &self.bytes, start }
+    }
+
     /// Removes the first `count` records, and returns them.
     #[must_use]
     pub fn split_front(&mut self, count: usize) -> Self {
@@ -146,6 +203,30 @@ mod tests {
         {
             assert_eq!(decoded(request, may_put), Err(Refusal::Malformed));
         }
+    }
+
+    /// Every other request has one of its bytes changed.
+    #[test]
+    fn a_record_that_is_read_in_place_means_what_prost_decodes() {
+        let (mut requests, mut accepted) = (crate::testing::Requests::new(1), [0; 2]);
+        for round in 0..200_000 {
+            let (mut bytes, arena) = (Vec::new(), Bump::new());
+            requests.next(20).encode(&mut bytes);
+            let (at, is_changed) = (requests.rng.usize(..bytes.len()), round % 2 == 1);
+            bytes[at] ^= u8::from(is_changed) << requests.rng.u8(..8);
+            let request = Request::decode(bytes.clone().into()).ok();
+            let request = request.filter(|it| it.validate_parts().is_ok() && it.is_plain_write());
+            for may_put in [false, true] {
+                let record = Record::new(bytes.len(), may_put, |out| out.extend(&bytes));
+                let read = record.in_place().read(&arena).ok().map(|it| it.body);
+                let expected = request.as_ref().filter(|it| it.may_put() == may_put);
+                if read.is_some() || !is_changed {
+                    assert_eq!(read, expected.map(|it| RequestRef::of(it, &arena).body));
+                }
+                accepted[round % 2] += usize::from(read.is_some());
+            }
+        }
+        assert!(accepted.iter().all(|&count| count > 5000), "{accepted:?}");
     }
 
     #[test]
