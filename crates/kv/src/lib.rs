@@ -96,7 +96,7 @@ pub use progress::{HASH_INTERVAL, Progress};
 pub use range::NOT_COUNTED;
 pub use receipt::{RECEIPT_REPLY_BYTES_MAX, Receipt};
 pub use recent::{Patch, RecentRows};
-pub use record::{Record, RecordRef, RecordStart, Records};
+pub use record::{Record, RecordRef, RecordStart, Records, WriteMethod};
 pub use refusal::Refusal;
 pub use request::Request;
 pub use request_ref::Source;

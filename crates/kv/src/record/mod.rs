@@ -17,7 +17,7 @@ use bumpalo::Bump;
 use bytes::{BufMut, Bytes};
 
 use crate::auth::Principal;
-use crate::request::TAG_BY;
+use crate::request::{TAG_BY, TAG_DELETE_RANGE, TAG_PUT, TAG_TXN};
 use crate::request_ref::{Body, RequestRef};
 use crate::{Refusal, Request};
 
@@ -30,7 +30,40 @@ pub struct Record {
     may_put: bool,
 }
 
+/// The methods whose calls can be plain writes.
+#[derive(Clone, Copy, Debug)]
+#[repr(u8)]
+#[expect(missing_docs, reason = "the variants are etcd's methods")]
+pub enum WriteMethod {
+    Put = TAG_PUT,
+    DeleteRange = TAG_DELETE_RANGE,
+    Txn = TAG_TXN,
+}
+
 impl Record {
+    /// Lays out a client's message without decoding it, and returns the first key in it too.
+    ///
+    /// It takes only what is surely a valid plain write. Any other message must be decoded and validated, which
+    /// also finds the error that etcd would give.
+    pub fn of_message<'a>(
+        principal: &Principal,
+        method: WriteMethod,
+        message: &'a [u8],
+    ) -> Option<(Self, &'a [u8])> {
+        let (first_key, may_put) = parse::check(method as u8, message)?;
+        let principal = Some(principal).filter(|it| **it != Principal::anonymous());
+        let len = principal.map_or(0, |it| 1 + it.encoded_len()) + 1 + message.len();
+        let encode = |out: &mut Vec<u8>| {
+            if let Some(principal) = principal {
+                out.put_u8(TAG_BY);
+                principal.encode(out);
+            }
+            out.put_u8(method as u8);
+            out.put_slice(message);
+        };
+        Some((Self::new(len, may_put, encode), first_key))
+    }
+
     /// Lays out a validated request, if it is a plain write.
     pub fn of(request: &Request) -> Option<Self> {
         request
@@ -40,7 +73,8 @@ impl Record {
 
     /// A record whose request is the `len` bytes that `encode` appends, whatever they mean.
     pub fn new(len: usize, may_put: bool, encode: impl FnOnce(&mut Vec<u8>)) -> Self {
-        let mut bytes = Vec::with_capacity(PREFIX_BYTES + len);
+        // With a byte to spare, `Bytes` allocates its count here, and not at its first clone, on the driver.
+        let mut bytes = Vec::with_capacity(PREFIX_BYTES + len + 1);
         bytes.put_u32_le(len as u32);
         bytes.put_u8(may_put.into());
         encode(&mut bytes);
@@ -227,6 +261,31 @@ mod tests {
             }
         }
         assert!(accepted.iter().all(|&count| count > 5000), "{accepted:?}");
+    }
+
+    /// Every other message has one of its bytes changed.
+    #[test]
+    fn a_message_becomes_a_record_undecoded_only_if_it_is_a_valid_plain_write() {
+        let (mut requests, mut accepted) = (crate::testing::Requests::new(2), 0);
+        let principals =
+            [Principal::anonymous(), Principal::operator(), Principal::named("app".into())];
+        for (round, principal) in principals.iter().cycle().enumerate().take(200_000) {
+            let mut bytes = Vec::new();
+            requests.next(20).encode(&mut bytes);
+            let at = requests.rng.usize(..bytes.len());
+            bytes[at] ^= u8::from(round % 2 == 1) << requests.rng.u8(..8);
+            let methods = [WriteMethod::Put, WriteMethod::DeleteRange, WriteMethod::Txn];
+            if let Some(method) = methods.into_iter().find(|&it| it as u8 == bytes[0])
+                && let Some((record, _)) = Record::of_message(principal, method, &bytes[1..])
+            {
+                let request = Request::decode(bytes.into()).unwrap().by(principal.clone());
+                assert!(request.validate().is_ok() && request.is_plain_write(), "{request:?}");
+                assert_eq!(record.may_put(), request.may_put());
+                assert_eq!(record.decode(), Ok(request));
+                accepted += 1;
+            }
+        }
+        assert!(accepted > 10_000, "{accepted}");
     }
 
     #[test]

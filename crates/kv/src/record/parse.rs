@@ -25,6 +25,33 @@ pub(super) fn plain_write<'a>(tagged: &'a [u8], arena: &'a Bump) -> Option<(Op<'
     (may_put || has(|op| matches!(op, Op::Delete(_)))).then_some((op, may_put))
 }
 
+/// The first key of a plain write in which no branch writes a key twice, and whether it may put.
+pub(super) fn check(tag: u8, message: &[u8]) -> Option<(&[u8], bool)> {
+    let (mut first_key, mut may_put) = (None, false);
+    let (mut written, mut count) = ([(&message[..0], false); NARROW_KEYS_MAX], 0);
+    let mut visit = |part| {
+        may_put |= matches!(part, Part::Op(Op::Put(_), _));
+        first_key.get_or_insert(match part {
+            Part::Op(Op::Put(Put { key, .. }) | Op::Delete(Delete { key, .. }), branch)
+                if !written[..count].contains(&(key, branch)) =>
+            {
+                written[count] = (key, branch);
+                count += 1;
+                key
+            }
+            Part::Compare(Compare { key, .. }) | Part::Op(Op::Range(Range { key, .. }), _) => key,
+            Part::Op(..) => return None,
+        });
+        Some(())
+    };
+    if tag == TAG_TXN {
+        each_part(message, visit)
+    } else {
+        visit(Part::Op(leaf(tag, message)?, true))
+    }?;
+    first_key.filter(|_| count > 0).map(|key| (key, may_put))
+}
+
 #[derive(Clone, Copy)]
 enum Field<'a> {
     Number(i64),
@@ -56,26 +83,43 @@ fn leaf(tag: u8, message: &[u8]) -> Option<Op<'_>> {
     }
 }
 
-fn txn<'a>(mut rest: &'a [u8], arena: &'a Bump) -> Option<Txn<'a>> {
+enum Part<'a> {
+    Compare(Compare<&'a [u8]>),
+    /// An operation, and whether it is in the branch for success.
+    Op(Op<'a>, bool),
+}
+
+/// Shows `visit` each part of a transaction, until that fails.
+fn each_part<'a>(mut rest: &'a [u8], mut visit: impl FnMut(Part<'a>) -> Option<()>) -> Option<()> {
     let op = |mut op| match take_field(&mut op)? {
         (tag, Bytes(message)) if op.is_empty() => leaf(tag, message),
         _ => None,
     };
-    let mut compares = ArenaVec::new_in(arena);
-    let [mut success, mut failure] = [(); 2].map(|()| ArenaVec::new_in(arena));
     for _ in 0..NARROW_KEYS_MAX {
-        match take_field(&mut rest)? {
-            (1, Bytes(part)) => compares.push(compare(part)?),
-            (2, Bytes(part)) => success.push(op(part)?),
-            (3, Bytes(part)) => failure.push(op(part)?),
+        visit(match take_field(&mut rest)? {
+            (1, Bytes(part)) => Part::Compare(compare(part)?),
+            (branch @ (2 | 3), Bytes(part)) => Part::Op(op(part)?, branch == 2),
             _ => return None,
-        }
+        })?;
         if rest.is_empty() {
-            let [success, failure] = [success, failure].map(ArenaVec::into_bump_slice);
-            return Some(Txn { compare: compares.into_bump_slice(), success, failure });
+            return Some(());
         }
     }
     None
+}
+
+fn txn<'a>(message: &'a [u8], arena: &'a Bump) -> Option<Txn<'a>> {
+    let mut compares = ArenaVec::new_in(arena);
+    let mut branches = [(); 2].map(|()| ArenaVec::new_in(arena));
+    each_part(message, |part| {
+        match part {
+            Part::Compare(compare) => compares.push(compare),
+            Part::Op(op, is_success) => branches[usize::from(is_success)].push(op),
+        }
+        Some(())
+    })?;
+    let [failure, success] = branches.map(ArenaVec::into_bump_slice);
+    Some(Txn { compare: compares.into_bump_slice(), success, failure })
 }
 
 fn compare(mut rest: &[u8]) -> Option<Compare<&[u8]>> {

@@ -4,7 +4,7 @@ use std::task::{Context, Waker};
 use std::time::Instant;
 
 use tidemark_core::{Answer, Client, Failure, Reply};
-use tidemark_kv::{EncodedResponse, Refusal, Request};
+use tidemark_kv::{EncodedResponse, Refusal};
 use tokio::sync::oneshot;
 
 use super::audit::Witness;
@@ -45,11 +45,10 @@ impl Caller {
     pub(super) fn of(
         mut call: Call,
         connection: u64,
-        request: &Request,
+        (subject, is_write): (Subject, bool),
         fallback: Option<Fallback>,
         witness: Option<Witness>,
     ) -> Self {
-        let is_write = !request.is_read_only();
         if is_write {
             call.note_may_take_effect();
         }
@@ -58,7 +57,7 @@ impl Caller {
             responder,
             connection,
             is_write,
-            subject: Subject::of(request),
+            subject,
             began: Instant::now(),
             reserved: None,
             fallback,

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_core::status::Status;
-use tidemark_core::{Allowance, NewCall};
+use tidemark_core::{Allowance, NewCall, Operation};
 use tidemark_etcd::pb;
-use tidemark_kv::Request;
 use tidemark_kv::auth::Principal;
+use tidemark_kv::{Record, Request};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
@@ -24,6 +24,7 @@ use crate::api::backend::Backend;
 use crate::config::Config;
 use crate::observe::lease_count::LeaseCount;
 use crate::observe::metrics::Metrics;
+use crate::observe::slow_log::Subject;
 
 /// The calls of two slow backups are served at a time, if there is memory for them.
 const BACKUP_CALLS_MAX: usize = 2 * tidemark_store::REQUESTS_MAX;
@@ -113,14 +114,37 @@ impl Service {
         if let Err(why) = request.validate() {
             return call.fail(&why.into(), &self.metrics);
         }
-        let timeout_ticks = timeout.unwrap_or(self.call_timeout).div_duration_f64(self.tick) as u64;
         let fallback = self.long_ranges.fallback(&request, call.requester());
         let witness = audit::witness(call.requester(), &request, &self.aside);
         let connection = call.requester().connection();
+        let about = (Subject::of(&request), !request.is_read_only());
+        let client = Caller::of(call, connection, about, fallback, witness);
+        self.post(client, self.backend.operation(principal, request), timeout);
+    }
+
+    /// Like [`Self::submit`], for a plain write that has not been decoded.
+    pub(super) fn submit_record(
+        &self,
+        call: Call,
+        record: Record,
+        first_key: &[u8],
+        timeout: Option<Duration>,
+    ) {
+        let (connection, about) =
+            (call.requester().connection(), (Subject::new(first_key, &[]), true));
+        self.post(
+            Caller::of(call, connection, about, None, None),
+            Operation::Record(record),
+            timeout,
+        );
+    }
+
+    fn post(&self, client: Caller, operation: Operation, timeout: Option<Duration>) {
+        let timeout_ticks = timeout.unwrap_or(self.call_timeout).div_duration_f64(self.tick) as u64;
         self.backend.calls.post(NewCall {
-            client: Caller::of(call, connection, &request, fallback, witness),
-            connection,
-            operation: self.backend.operation(principal, request),
+            connection: client.connection(),
+            client,
+            operation,
             allowance: Allowance { costly: false, reply_bytes: self.unreserved_reply_bytes },
             timeout_ticks: timeout_ticks.saturating_add(1),
         });

@@ -55,7 +55,7 @@ impl Subject {
         }
     }
 
-    fn new(whole: &[u8], range_end: &[u8]) -> Self {
+    pub fn new(whole: &[u8], range_end: &[u8]) -> Self {
         let (mut key, kept) = ([0; KEY_BYTES_MAX], whole.len().min(KEY_BYTES_MAX));
         key[..kept].copy_from_slice(&whole[..kept]);
         Self {

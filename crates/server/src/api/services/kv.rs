@@ -11,7 +11,7 @@ use http::request::Parts;
 use tidemark_core::Failure;
 use tidemark_etcd::method;
 use tidemark_etcd::pb::LeaseGrantRequest;
-use tidemark_kv::{Command, Request};
+use tidemark_kv::{Command, Record, Request, WriteMethod};
 
 use crate::api::call::{Call, FRAME_BYTES_MAX};
 use crate::api::decode;
@@ -32,7 +32,7 @@ type Decode = fn(Bytes) -> Result<Request, Failure>;
 /// A method of the `KV` service.
 pub(in crate::api) struct Kv {
     decode: Decode,
-    writes: fn(&[u8]) -> bool,
+    write: Option<WriteMethod>,
     is_command: bool,
     timeout: Option<Duration>,
 }
@@ -56,14 +56,15 @@ pub(in crate::api) fn method(head: &Parts) -> Result<Option<Kv>, Failure> {
         }
         _ => return Ok(None),
     };
-    let writes = match head.uri.path() {
-        method::PUT | method::DELETE_RANGE => |_: &[u8]| true,
-        method::TXN => decode::txn_writes,
-        _ => |_: &[u8]| false,
+    let write = match head.uri.path() {
+        method::PUT => Some(WriteMethod::Put),
+        method::DELETE_RANGE => Some(WriteMethod::DeleteRange),
+        method::TXN => Some(WriteMethod::Txn),
+        _ => None,
     };
     Ok(Some(Kv {
         decode,
-        writes,
+        write,
         is_command: !matches!(
             head.uri.path(),
             method::PUT | method::TXN | method::RANGE | method::DELETE_RANGE
@@ -116,19 +117,17 @@ pub(in crate::api) fn parse_timeout(header: &HeaderValue) -> Option<Duration> {
 }
 
 impl Kv {
-    /// Decodes a request so that it will not keep h2's read buffer alive, for which nothing is charged. A plain
-    /// write needs no copy for that, since it is about to be laid out as a record.
+    /// Decodes a request so that it will not keep h2's read buffer alive, for which nothing is charged.
     fn decode_to_keep(&self, bytes: Bytes) -> Result<Request, Failure> {
-        if bytes.len() > FRAME_BYTES_MAX {
-            return (self.decode)(bytes);
-        }
-        if (self.writes)(&bytes) {
-            let request = (self.decode)(bytes.clone())?;
-            if request.is_plain_write() {
-                return Ok(request);
-            }
-        }
-        (self.decode)(Bytes::copy_from_slice(&bytes))
+        (self.decode)(if bytes.len() > FRAME_BYTES_MAX {
+            bytes
+        } else {
+            Bytes::copy_from_slice(&bytes)
+        })
+    }
+
+    fn writes(&self, request: &[u8]) -> bool {
+        self.write.is_some_and(|it| !matches!(it, WriteMethod::Txn) || decode::txn_writes(request))
     }
 
     /// The gate that a request must pass, while the node sheds any calls. Commands are left to the core.
@@ -136,7 +135,7 @@ impl Kv {
         if self.is_command || (gates.writes.is_open() && gates.reads.is_open()) {
             return None;
         }
-        Some(if (self.writes)(request) { &gates.writes } else { &gates.reads })
+        Some(if self.writes(request) { &gates.writes } else { &gates.reads })
     }
 
     /// Takes a call whose request has arrived, or has failed to.
@@ -150,6 +149,12 @@ impl Kv {
             request.as_ref().ok().and_then(|it| self.gate_for(it, &service.backend.status.gates));
         if gate.is_some_and(|gate| !gate.admits(call.other_calls())) {
             return call.fail(&Failure::Overloaded, &service.metrics);
+        }
+        if let (Some(method), Ok(message)) = (self.write, &request)
+            && let Some((record, first_key)) =
+                Record::of_message(call.requester().principal(), method, message)
+        {
+            return service.submit_record(call, record, first_key, self.timeout);
         }
         let is_large = request.as_ref().is_ok_and(|bytes| bytes.len() > QUICK_TXN_BYTES_MAX);
         match request.and_then(|bytes| self.decode_to_keep(bytes)) {
