@@ -114,7 +114,7 @@ pub enum Input<'a, C> {
     CheckpointExpected(Index),
 
     /// The result of `Output::Prefetch`.
-    Prefetched(Evaluation, Prefetched),
+    Prefetched(Evaluation, Box<Prefetched>),
     /// The result of `Output::Draft`.
     Drafted(Drafting, Box<Draft>),
     /// The result of `Output::Read` or `Output::Encode`.

@@ -38,7 +38,7 @@ impl Router {
         &mut self,
         replica: &mut Replica,
         writes: Evaluation,
-        rows: Prefetched,
+        rows: Box<Prefetched>,
     ) {
         self.follow_term(replica);
         let prefetched = rows.count();

@@ -25,9 +25,13 @@ impl Evaluation {
     ///
     /// After each write it stops if `was_slow`: the reads are going to the disk, and should
     /// not wait for each other. The core then hands out the remaining writes one by one.
-    pub fn prefetch(&mut self, view: &impl View, mut was_slow: impl FnMut() -> bool) -> Prefetched {
-        let mut rows =
-            self.spent.take().map_or_else(Prefetched::default, |it| *it).reused_for(view);
+    pub fn prefetch(
+        &mut self,
+        view: &impl View,
+        mut was_slow: impl FnMut() -> bool,
+    ) -> Box<Prefetched> {
+        let mut rows = self.spent.take().unwrap_or_default();
+        rows.begin(view);
         let mut add = |source: Source<'_>, cancellation: &Cancellation| {
             rows.add(view, source, &Meter::new(PREFETCH_COST_MAX).until(cancellation));
             self.has_met_slow_read = was_slow();

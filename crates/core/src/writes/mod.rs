@@ -83,7 +83,7 @@ pub struct Limits {
 /// A batch that has come back from its prefetch, until it is given to [`Writes::end_ordering`].
 pub(crate) struct Ordering {
     ticket: ReadTicket,
-    rows: Prefetched,
+    rows: Box<Prefetched>,
 }
 
 /// What to do with a write that has come back from another thread.
@@ -163,7 +163,8 @@ pub(crate) struct Writes {
     /// The writes that have been prefetched without a slow read, halved at each that was slow.
     quick_prefetches: usize,
     /// The results of earlier prefetches, which are kept for their memory.
-    spent: Vec<Prefetched>,
+    #[expect(clippy::vec_box, reason = "each travels between threads in its box")]
+    spent: Vec<Box<Prefetched>>,
     drafts: Drafts,
     reply_memory: ReplyMemory,
 }
@@ -298,7 +299,7 @@ impl Writes {
         let batch = self.urgent.pop(writes_max).or_else(|| self.queue.pop(room.min(writes_max)))?;
         self.prefetching += batch.count();
         self.prefetching_bytes += batch.bytes();
-        let (ticket, spent) = (sequencer.begin(), self.spent.pop().map(Box::new));
+        let (ticket, spent) = (sequencer.begin(), self.spent.pop());
         Some(Evaluation { batch: self.loans.lend(batch), ticket, spent, has_met_slow_read: false })
     }
 
@@ -321,7 +322,7 @@ impl Writes {
     pub fn begin_ordering(
         &mut self,
         writes: Evaluation,
-        rows: Prefetched,
+        rows: Box<Prefetched>,
     ) -> Option<(Batch, Ordering)> {
         // A wide write is slow without the disk, and is alone anyway.
         self.quick_prefetches = if writes.has_met_slow_read && !writes.is_wide() {

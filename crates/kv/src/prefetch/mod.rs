@@ -68,8 +68,7 @@ pub struct Prefetched {
 
 impl Prefetched {
     /// Begins a batch in the memory of this one. Take `view` after [`Sequencer::begin`](crate::Sequencer::begin).
-    #[must_use]
-    pub fn reused_for(mut self, view: &impl View) -> Self {
+    pub fn begin(&mut self, view: &impl View) {
         self.at = view.applied().index;
         self.read_bytes = 0;
         self.spare_rows.extend(self.rows.drain(..).flatten().filter_map(Rows::recycled));
@@ -78,7 +77,6 @@ impl Prefetched {
         self.lists.clear();
         self.policy = view.policy().clone();
         self.verdicts.clear();
-        self
     }
 
     /// Adds a write, and reads what it could need unless `meter` refuses. If it is a plain write, this also
@@ -136,7 +134,7 @@ impl Prefetched {
         self.prepared.len()
     }
 
-    /// Whether it now holds so little that it may be kept for [`Self::reused_for`]. No bound counts it there.
+    /// Whether it now holds so little that it may be kept for [`Self::begin`]. No bound counts it there.
     pub fn is_worth_reusing(&self) -> bool {
         let payloads: usize = self.prepared.iter().flatten().map(Prepared::own_bytes).sum();
         self.read_bytes + self.lists.bytes() + payloads
@@ -151,7 +149,8 @@ impl Prefetched {
 
 /// A batch of this one write.
 pub fn prefetch(view: &impl View, request: &Request) -> Prefetched {
-    let mut batch = Prefetched::default().reused_for(view);
+    let mut batch = Prefetched::default();
+    batch.begin(view);
     batch.add(view, Source::Request(request), &Meter::new(Cost::UNLIMITED));
     batch
 }
@@ -159,7 +158,8 @@ pub fn prefetch(view: &impl View, request: &Request) -> Prefetched {
 /// Like [`prefetch`], but prepares nothing, and so leaves all of the evaluation to the sequencer.
 #[cfg(any(test, feature = "test-util"))]
 pub(crate) fn prefetch_unprepared(view: &impl View, request: &Request) -> Prefetched {
-    let (mut batch, arena) = (Prefetched::default().reused_for(view), Bump::new());
+    let (mut batch, arena) = (Prefetched::default(), Bump::new());
+    batch.begin(view);
     let request = &RequestRef::of(request, &arena);
     let allowed = batch.authorise(view, request);
     let rows =

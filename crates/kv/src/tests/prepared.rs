@@ -66,7 +66,7 @@ fn the_writes_of_a_batch_have_the_outcomes_that_they_would_have_one_by_one() {
             // The sequencer may refuse a range of a past revision as contended.
             let is_wanted = |it: &Request| it.validate().is_ok() && it.highest_revision() == 0;
             let writes: Vec<_> = drawn.filter(is_wanted).take(count).collect();
-            batch = batch.reused_for(&state);
+            batch.begin(&state);
             for write in &writes {
                 batch.add(&state, Source::Request(write), &Meter::new(Cost::UNLIMITED));
             }

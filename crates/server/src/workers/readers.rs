@@ -36,7 +36,7 @@ const UNTAKEN_WAIT_MAX: Duration = Duration::from_secs(1);
 /// The results that reader threads hand to the driver.
 pub(crate) enum ReaderEvent {
     /// Writes whose rows have been read, and the time when the first of them was submitted.
-    Prefetched(Instant, Vec<(Evaluation, Prefetched)>),
+    Prefetched(Instant, Vec<(Evaluation, Box<Prefetched>)>),
     /// Answers are ready to be sent.
     Served(Vec<(Origin, Answer)>),
     /// A costly write has been evaluated.
@@ -179,7 +179,7 @@ struct Prefetcher {
 
 impl Work for Prefetcher {
     type Job = Evaluation;
-    type Output = (Evaluation, Prefetched);
+    type Output = (Evaluation, Box<Prefetched>);
     /// A job is a batch already. Under load another is nearly always waiting, and would hold this one up.
     const OUTPUTS_MAX: usize = 1;
     const POLLS: bool = true;
