@@ -12,7 +12,8 @@ use crate::commands::Right;
 use crate::commands::users::CheckRoot;
 use crate::key_set::End;
 use crate::keys::scan_while;
-use crate::request_ref::{Body, Op, Put, Range, RequestRef, Txn};
+use crate::op::{Op, Put, Range, Txn};
+use crate::request_ref::{Body, RequestRef};
 use crate::{Command, Effects, Keys, Meta, Refusal, Request, Row, Span, Table, Visitor, kind};
 
 /// A user may have a thousand permissions, and a lease with one key must not take a scan for each.

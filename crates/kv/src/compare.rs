@@ -2,7 +2,7 @@
 
 use tidemark_etcd::pb::compare::{CompareResult, CompareTarget};
 
-use crate::request_ref::Compare;
+use crate::op::Compare;
 use crate::{Keys, Meta, Refusal, Row, Table};
 
 /// Whether `compare` holds for every key of its span.

@@ -22,10 +22,11 @@ use crate::commands::compact::compacted;
 use crate::effect::{detach, remove_key_with};
 use crate::layer::{Changes, Layered};
 use crate::metered::Metered;
+use crate::op::{Compare, Delete, Op, Put, Range, Txn};
 use crate::own_effects::OwnEffects;
 use crate::past::PastRanges;
 use crate::range::{self, Count};
-use crate::request_ref::{Body, Compare, Delete, Op, Put, Range, RequestRef, Txn};
+use crate::request_ref::{Body, RequestRef};
 use crate::survey::Survey;
 use crate::{
     Clear, Clears, Command, Context, Cost, Effect, EncodedResponse, Keys, Meta, Meter, Previous,

@@ -21,8 +21,8 @@ use tidemark_mutant::mutant;
 use crate::budget::{ByteBudget, ROW_OVERHEAD_BYTES};
 use crate::commands::sweep::Ended;
 use crate::metered::Metered;
+use crate::op::Range;
 use crate::range::{self, Count};
-use crate::request_ref::Range;
 use crate::visible::{Visible, count_around};
 use crate::{
     Clear, Clears, Cost, History, Keys, Meta, Meter, Previous, Refusal, Row, Span, Table, Undo,

@@ -7,7 +7,7 @@ use tidemark_etcd::pb::RangeResponse;
 use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
 
 use crate::budget::{ByteBudget, ROW_OVERHEAD_BYTES};
-use crate::request_ref::{Range, RangeOptions};
+use crate::op::{Range, RangeOptions};
 use crate::{Keys, Meta, Refusal, Row, Table, scan_while};
 
 /// The `count` of a response whose scan ended before its span did. No true count is negative, so a

@@ -1,6 +1,5 @@
 //! A client's request. Between nodes it is encoded as a tag byte followed by etcd's protobuf message.
 
-use bumpalo::Bump;
 use bytes::{Buf, BufMut, Bytes};
 use prost::Message;
 use tidemark_etcd::pb::request_op::Request as Op;
@@ -9,7 +8,7 @@ use tidemark_mutant::mutant;
 
 use crate::auth::Principal;
 use crate::commands::{Access, Command};
-use crate::request_ref::{Put, RequestRef};
+use crate::op::Put;
 use crate::txn::ops;
 use crate::{Refusal, Span, validate};
 
@@ -128,14 +127,6 @@ impl Request {
                 only_reads(txn, |range| range.serializable) && !only_reads(txn, |_| false)
             }
         }
-    }
-
-    /// The highest revision at which it reads, or 0 if it reads only the present.
-    pub fn highest_revision(&self) -> i64 {
-        let mut highest = 0;
-        RequestRef::of(self, &Bump::new())
-            .each_range(&mut |range| highest = range.options.revision.max(highest));
-        highest
     }
 
     /// Whether it names a range, a revision, or many keys. Only such a request can read for long, or

@@ -11,7 +11,7 @@ use tidemark_mutant::mutant;
 
 use crate::compare::{accepts, accepts_row, holds_without_keys};
 use crate::key_set::KeyRanges;
-use crate::request_ref::Compare;
+use crate::op::Compare;
 use crate::{Effect, Keys, Previous, Refusal, Row, Span, Table, is_long, scan_while};
 
 /// What a row adds to the [weight](Survey::weight) besides its key. An entry of 2 MiB so lists up to about 3,700 short keys.

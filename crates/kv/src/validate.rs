@@ -9,8 +9,8 @@ use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{DeleteRangeRequest, RangeRequest, RequestOp, TxnRequest};
 
 use crate::key_set::KeyRanges;
+use crate::op::Put;
 use crate::refusal::KEY_BYTES_MAX;
-use crate::request_ref::Put;
 use crate::txn::ops;
 use crate::{Refusal, Span};
 

@@ -26,9 +26,10 @@ use crate::commands::compact;
 use crate::context::Context;
 use crate::evaluate::evaluate_surveyed;
 use crate::metered::Metered;
+use crate::op::{Compare, Delete, Op, Put, Range, Txn};
 use crate::past::{PastAnswers, PastRanges};
 use crate::range;
-use crate::request_ref::{Body, Compare, Delete, Op, Put, Range, RequestRef, Txn, recycled};
+use crate::request_ref::{Body, RequestRef, recycled};
 use crate::survey::{Questions, Survey};
 use crate::{
     Clears, Cost, Keys, Meta, Meter, RecordStart, Refusal, Request, Row, Source, Span, Table, View,

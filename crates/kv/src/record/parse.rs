@@ -9,8 +9,8 @@ use tidemark_etcd::pb::compare::CompareTarget;
 
 use self::Field::{Bytes, Number};
 use crate::entry::frame::{take_number, take_sized};
+use crate::op::{Compare, Delete, Op, Put, Range, Txn};
 use crate::request::{NARROW_KEYS_MAX, TAG_DELETE_RANGE, TAG_PUT, TAG_RANGE, TAG_TXN};
-use crate::request_ref::{Compare, Delete, Op, Put, Range, Txn};
 use crate::validate;
 
 /// The write in a tag and its message, and whether it may put.
