@@ -156,6 +156,7 @@ the next number.
 | 165 | [Locks, elections and `HashKV` add nothing to the state](decisions/165-locks-and-hashes-need-no-state.md) | Locks are transactions on etcd's layout of keys, and a hash reads the node's own state. |
 | 166 | [Metrics that a write does not pay for](decisions/166-metrics-that-a-write-does-not-pay-for.md) | A write makes no more atomic additions than before. |
 | 177 | [Logins take turns, and the least suspect goes first](decisions/177-a-queue-for-logins.md) | A flood of wrong passwords waits behind everybody else, and takes a twentieth of a core. |
+| 181 | [A record is evaluated in place](decisions/181-a-record-is-evaluated-in-place.md) | A plain write is never decoded into owned messages, and its evaluation uses an arena. |
 | 184 | [An old program refuses one membership](decisions/184-rolling-upgrades.md) | Upgrades roll, and can go back until the operator finishes them. |
 | 185 | [Three rules that no model had seen](decisions/185-three-rules-and-the-models.md) | Skips have a model. Invitations were covered, and recalled batches are outside the models. |
 | 191 | [No compile flags](decisions/191-no-compile-flags.md) | RocksDB takes its checksums with our code, so an install from git is as fast as one from a path. |
