@@ -161,6 +161,7 @@ impl Driver {
             if let Break(ended) = self.run_round(ticked, &mut events) {
                 return ended;
             }
+            self.polling.end_round();
             // Let the sockets write what this round queued, and read what has arrived.
             if !(inbox.is_empty() && self.new_calls.is_empty()) {
                 tokio::task::yield_now().await;
@@ -271,6 +272,7 @@ impl Driver {
         if self.core.write_room().is_some() || self.answers.is_in_rush(now) {
             self.polling.note_heavy_load(now);
         }
+        self.polling.set_behind(!replica.is_leader() && replica.is_far_behind());
         self.polling.tick(now);
         self.log.set_poll_time(polling::workers::poll_time().unwrap_or_default());
         self.receiver.tick(replica.is_leader(), replica.committed().index, now);

@@ -30,6 +30,7 @@ const CROWDED_PAUSE: Duration = Duration::from_secs(1);
 /// Decides whether the driver polls, and does so.
 pub(crate) struct Polling {
     has_cores: bool,
+    is_behind: bool,
     workers: workers::Policy,
     is_on: bool,
     /// When the present period began.
@@ -52,6 +53,7 @@ impl Polling {
         Self {
             has_cores: cores >= CORES_MIN,
             workers: workers::Policy::new(cores, now),
+            is_behind: false,
             is_on: false,
             since: now,
             work: 0,
@@ -71,6 +73,18 @@ impl Polling {
         self.workers.note_heavy_load(now);
     }
 
+    /// No commit waits for a quick answer from a follower that is far behind, so none of its threads polls.
+    pub fn set_behind(&mut self, is_behind: bool) {
+        self.is_behind = is_behind;
+    }
+
+    /// A driver that catches up may go from round to round for a second, like any background work.
+    pub fn end_round(&self) {
+        if self.is_behind {
+            tidemark_task::give_way();
+        }
+    }
+
     pub fn tick(&mut self, now: Instant) {
         let period = now.saturating_duration_since(self.since);
         if period < PERIOD {
@@ -80,9 +94,11 @@ impl Polling {
         if self.yielded > period.mul_f64(CROWDED_SHARE) && !self.workers.is_on() {
             self.paused_until = now + CROWDED_PAUSE;
         }
-        self.workers.tick(self.work, period, now);
+        self.workers.tick(if self.is_behind { 0 } else { self.work }, period, now);
         let is_busy = self.work as f64 >= BUSY_PER_SECOND * period.as_secs_f64();
-        self.is_on = self.has_cores && is_busy && now >= self.paused_until;
+        let has_cores_to_spare = self.has_cores && now >= self.paused_until;
+        tidemark_task::set_giving_way(is_busy && has_cores_to_spare);
+        self.is_on = is_busy && has_cores_to_spare && !self.is_behind;
         (self.since, self.work, self.yielded) = (now, 0, Duration::ZERO);
     }
 
@@ -150,6 +166,19 @@ mod tests {
         assert_eq!(polls(8, &periods), [true; 12], "not while its workers poll");
         let polls = polls(6, &periods);
         assert!(polls[0] && !polls[1..11].contains(&true) && polls[11]);
+    }
+
+    #[test]
+    fn a_follower_polls_again_once_it_has_caught_up() {
+        let mut now = Instant::now();
+        let mut polling = Polling::new(CORES_MIN, now);
+        for is_behind in [false, true, false] {
+            polling.set_behind(is_behind);
+            polling.count(4000);
+            now += PERIOD;
+            polling.tick(now);
+            assert_eq!(polling.is_on(), !is_behind);
+        }
     }
 
     #[tokio::test]

@@ -48,6 +48,7 @@ pub(crate) fn take_step(
     let mut rows = view.cursor(place.as_deref().unwrap_or(FIRST), END, Purpose::Background);
     rows.next()?;
     while let Some((key, row)) = rows.record() {
+        tidemark_task::give_way_sometimes();
         match add_hash(rocks, blobs, key, row) {
             Ok(()) | Err(StoreError::ValueLost { .. }) => rows.next()?,
             Err(error) => return Err(error),

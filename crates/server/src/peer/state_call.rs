@@ -173,7 +173,14 @@ impl StateServer {
 
     async fn answer(&self, request: StateRequest, purpose: Purpose) -> io::Result<Bytes> {
         let store = self.store.clone();
-        let reply = blocking::run(move || framed(&store.answer(&request).encode())).await?;
+        let reply = blocking::run(move || {
+            let reply = store.answer(&request);
+            tidemark_task::give_way();
+            let body = reply.encode();
+            tidemark_task::give_way();
+            framed(&body)
+        })
+        .await?;
         if purpose == Purpose::Transfer {
             self.scheduler.take_async(Class::Member, reply.len(), tokio::time::sleep).await;
         } else {

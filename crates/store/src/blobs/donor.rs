@@ -177,6 +177,7 @@ impl<T: BlobTombstones> Donor<'_, T> {
         }
 
         let is_wanted = |slot: &Slot| {
+            tidemark_task::give_way_sometimes();
             let tombstone = tombstones.binary_search_by_key(&slot.id, |(id, _)| *id);
             ids.contains(&slot.id) && !tombstone.is_ok_and(|at| tombstones[at].1 <= horizon)
         };

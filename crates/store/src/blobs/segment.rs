@@ -62,6 +62,7 @@ fn link_and_verify(
     let verify = |part: SegmentPart<'_>| {
         let (SegmentPart::Framing(bytes) | SegmentPart::Payload { bytes, .. }) = part;
         digest.update(bytes);
+        tidemark_task::give_way_sometimes();
         let SegmentPart::Payload { index, offset, .. } = part else { return Ok(()) };
         while let Some(blob) = expected.next_if(|blob| blob.id.index == index) {
             if !bytes.get(blob.offset as usize..).is_some_and(|it| it.starts_with(&blob.bytes)) {

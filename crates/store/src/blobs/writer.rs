@@ -71,6 +71,7 @@ impl<'a> BlobWriter<'a> {
 
     /// Adds a blob that is in the `.values` file already, because that is a segment of the log.
     pub fn add_slot(&mut self, slot: Slot) -> Result<(), StoreError> {
+        tidemark_task::give_way_sometimes();
         self.value_bytes += u64::from(slot.len);
         slot.encode(&mut self.slots.buffer);
         self.slots.write_pieces()

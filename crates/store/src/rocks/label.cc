@@ -7,6 +7,8 @@
 #include "rocksdb/options.h"
 #include "rocksdb/table_properties.h"
 
+extern "C" void tidemark_note_table_key();
+
 namespace {
 
 using rocksdb::Slice;
@@ -68,6 +70,7 @@ class Copier final : public rocksdb::TablePropertiesCollector {
 
   Status AddUserKey(const Slice& key, const Slice& value, rocksdb::EntryType type,
                     rocksdb::SequenceNumber sequence, uint64_t) override {
+    tidemark_note_table_key();
     if (key.compare(copied_.first) < 0 || key.compare(copied_.end) >= 0) return Status::OK();
     is_whole_ &= type == rocksdb::kEntryPut || type == rocksdb::kEntryDelete;
     is_whole_ &= block_.size() + key.size() + value.size() <= copied_.bytes_max;

@@ -45,6 +45,12 @@ unsafe extern "C" {
     fn tidemark_label_drop(label: *mut c_void);
 }
 
+/// Is called for each key that a flush or a compaction writes.
+#[unsafe(no_mangle)]
+extern "C" fn tidemark_note_table_key() {
+    tidemark_task::give_way_sometimes();
+}
+
 /// Copies the clears of every table that is written with these `options`.
 pub(super) fn copy_clears(options: &mut Options) {
     let std::ops::Range { start, end } = clear_keys();

@@ -258,6 +258,7 @@ impl Batch {
     pub fn writes(&mut self, writes: &[(Index, Write)]) {
         for (index, write) in writes {
             self.write(*index, write);
+            tidemark_task::give_way_sometimes();
         }
     }
 

@@ -226,6 +226,7 @@ impl<'a> Session<'a> {
             return Err(unexpected());
         };
         for ((slot, value), holding) in wanted.into_iter().zip(holdings) {
+            tidemark_task::give_way_sometimes();
             mutant!(BelieveAnyDonor => if let Holding::Intact(_) = holding { *value = holding.clone() });
             match holding {
                 Holding::Intact(ref bytes) if slot.matches(bytes) => *value = holding,

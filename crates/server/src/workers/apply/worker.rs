@@ -127,6 +127,7 @@ impl<R: FnMut(Report)> Worker<R> {
             (self.report)(report(error));
         }
         self.step_lane.set_busy(false);
+        tidemark_task::give_way();
         self.snapshot_lane.set_busy(self.is_snapshot_running() && !self.halted);
         !stop
     }
