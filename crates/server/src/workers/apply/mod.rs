@@ -14,6 +14,7 @@
 //! - It must open or shut the snapshot barrier before it stops the applier, which takes a last
 //!   snapshot.
 
+mod backlog;
 #[cfg(test)]
 mod tests;
 mod worker;

@@ -7,17 +7,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidemark_core::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
+use tidemark_kv::Progress;
 use tidemark_log::{Entry, Error, Index, Reader};
 use tidemark_replica::Stall;
 use tidemark_scheduler::{Class, Scheduler, Turn};
 use tidemark_store::{StagedCheckpoint, Store, StoreError, StoreStats};
 
+use super::backlog::Backlog;
 use super::{ApplyConfig, Command, Queue, Report, SharedQueue, memory_bytes};
 
 /// The size of one write to RocksDB. The core's batches are usually smaller.
-const BATCH_BYTES_MAX: usize = 4 << 20;
-/// A read of the log is bounded by count too, because entries without a payload add no bytes.
-const BATCH_ENTRIES_MAX: u64 = 8192;
+pub(super) const BATCH_BYTES_MAX: usize = 4 << 20;
 /// How often the store is polled while it has work, and while it has none.
 const POLL_BUSY: Duration = Duration::from_millis(10);
 const POLL_IDLE: Duration = Duration::from_millis(250);
@@ -41,6 +41,7 @@ pub(super) struct Worker<R> {
     shared: Arc<SharedQueue>,
     store: Arc<Store>,
     log: Reader,
+    backlog: Backlog,
     scheduler: Scheduler,
     config: ApplyConfig,
     report: R,
@@ -79,6 +80,7 @@ impl<R: FnMut(Report)> Worker<R> {
         Self {
             shared,
             store,
+            backlog: Backlog::new(log.clone(), config.queue_bytes_max),
             log,
             scheduler,
             config,
@@ -184,8 +186,7 @@ impl<R: FnMut(Report)> Worker<R> {
 
     /// Applies entries that are not in the queue, by reading them from the log.
     fn read(&mut self, through: Index) -> Result<(), StoreError> {
-        let through = through.min(self.applied + BATCH_ENTRIES_MAX);
-        let wait = match self.log.entries(self.applied + 1, through, BATCH_BYTES_MAX) {
+        let wait = match self.backlog.batch_after(self.applied, through) {
             Ok(entries) => {
                 // Only half counts: applying must gain on a log that arrives at the full budget.
                 let bytes: usize = entries.iter().map(memory_bytes).sum();
@@ -194,7 +195,10 @@ impl<R: FnMut(Report)> Worker<R> {
                 if self.stats.pressure > 0.0 {
                     self.step_lane.allow_wait_for_snapshot();
                 }
-                return self.apply(&entries);
+                let milestones =
+                    self.backlog.reading_on(&entries, through, || self.store.apply(&entries))?;
+                self.note_applied(&entries, milestones);
+                return Ok(());
             }
             Err(Error::NotThere { .. }) => RETRY_UNWRITTEN,
             Err(Error::PrefixTruncated { base, .. }) => self.report_blocked(base.index, false),
@@ -214,14 +218,17 @@ impl<R: FnMut(Report)> Worker<R> {
     }
 
     fn apply(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
-        for milestone in self.store.apply(entries)? {
+        self.store.apply(entries).map(|milestones| self.note_applied(entries, milestones))
+    }
+
+    fn note_applied(&mut self, entries: &[Entry], milestones: Vec<Progress>) {
+        for milestone in milestones {
             (self.report)(Report::Hash(milestone));
         }
         self.report_applied();
         self.poll_at = self.poll_at.min(Instant::now() + POLL_BUSY);
 
         self.bytes_since_snapshot += entries.iter().map(memory_bytes).sum::<usize>();
-        Ok(())
     }
 
     fn report_applied(&mut self) {
