@@ -33,6 +33,7 @@ pub(crate) fn scan(
             return Ok(key.to_vec());
         }
         records.next();
+        tidemark_task::give_way_sometimes();
     }
     // A damaged block ends the iteration just as the last record does.
     records.status().at(db.path()).map(|()| keys.end.clone())
@@ -76,7 +77,6 @@ pub(crate) fn blob_of((Row { meta, value, .. }, check): (Row<'_>, u64)) -> Optio
 pub(crate) fn tally_rows(db: &DB, empty: &Tally) -> Result<Tally, StoreError> {
     let add_rows = |tally: &mut Tally, keys: &KeyRange| {
         let add_row = |key: &[u8], value: &[u8]| {
-            tidemark_task::give_way_sometimes();
             tally.extend(blob_of(decode_row_and_check(key, value).ok_or_else(|| corrupt(db))?));
             Ok(ControlFlow::Continue(()))
         };

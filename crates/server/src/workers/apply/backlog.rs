@@ -12,7 +12,7 @@ use super::worker::BATCH_BYTES_MAX;
 /// A read of the log is bounded by count too, because entries without a payload add no bytes.
 const BATCH_ENTRIES_MAX: u64 = 8192;
 /// A node whose queue holds fewer batches than this has no memory for reading ahead.
-const QUEUED_BATCHES_MIN: usize = 8;
+const QUEUED_BATCHES_MIN: usize = 4;
 
 pub(super) struct Backlog {
     log: Reader,

@@ -27,6 +27,7 @@ pub(crate) fn split_step(
     let last_count = loop {
         let Some((record_key, row)) = rows.next()? else { break Some(count) };
         let key = &record_key[1..];
+        tidemark_task::give_way_sometimes();
         bytes += record_key.len() + row.len();
         if count == keys_max {
             // The shortest key that lies after the one row, and not after the other.
