@@ -45,7 +45,7 @@ unsafe extern "C" {
     fn tidemark_label_drop(label: *mut c_void);
 }
 
-/// Is called for each key that a flush or a compaction writes.
+/// The copier calls this for each key that a flush or a compaction writes. RocksDB has no other hook that runs so often.
 #[unsafe(no_mangle)]
 extern "C" fn tidemark_note_table_key() {
     tidemark_task::give_way_sometimes();
