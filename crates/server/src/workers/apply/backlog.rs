@@ -7,8 +7,8 @@ use std::thread;
 
 use tidemark_log::{Entry, Error, Index, Reader};
 
-use super::worker::BATCH_BYTES_MAX;
-
+/// The size of one write to RocksDB. The core's batches are usually smaller.
+pub(super) const BATCH_BYTES_MAX: usize = 4 << 20;
 /// A read of the log is bounded by count too, because entries without a payload add no bytes.
 const BATCH_ENTRIES_MAX: u64 = 8192;
 /// A node whose queue holds fewer batches than this has no memory for reading ahead.

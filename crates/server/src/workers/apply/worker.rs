@@ -13,11 +13,9 @@ use tidemark_replica::Stall;
 use tidemark_scheduler::{Class, Scheduler, Turn};
 use tidemark_store::{StagedCheckpoint, Store, StoreError, StoreStats};
 
-use super::backlog::Backlog;
+use super::backlog::{BATCH_BYTES_MAX, Backlog};
 use super::{ApplyConfig, Command, Queue, Report, SharedQueue, memory_bytes};
 
-/// The size of one write to RocksDB. The core's batches are usually smaller.
-pub(super) const BATCH_BYTES_MAX: usize = 4 << 20;
 /// How often the store is polled while it has work, and while it has none.
 const POLL_BUSY: Duration = Duration::from_millis(10);
 const POLL_IDLE: Duration = Duration::from_millis(250);
