@@ -15,7 +15,7 @@ Tidemark serves etcd's clients, but there was no tested way to bring their data 
 - **Lower revisions.** A new cluster counts from 1. A fencing token would go backwards, and a stored `mod_revision` could match another write. A cluster from a seed counts from the time of day in microseconds,
   and answers etcd's revisions with "compacted". So the operator makes one from an empty seed, or gives `--reuse-revisions`. That cluster reports a possible loss which is none.
 - **Open access.** If etcd has users on, the cluster must have them on too.
-- **A cluster that has keys,** and **a source that changes.** A second pass compares both sides. It cannot see a write that etcd takes after that pass has begun.
+- **A cluster that has keys,** and **a source that changes.** A second pass compares both sides. [A watch](../bugs/an-import-missed-late-writes-and-kept-stale-rights.md) then finds the writes that etcd has taken since that pass began.
 
 Leases are granted last, so that they do not expire during the copy. Their keys are held in memory until then.
 

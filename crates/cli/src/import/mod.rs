@@ -2,6 +2,7 @@
 //!
 //! It is an ordinary client of both, and changes nothing in etcd. See journal/decisions/192-moving-from-etcd.md.
 
+mod late_writes;
 mod pages;
 mod users;
 mod writes;
@@ -101,6 +102,7 @@ async fn copy_keys(etcd: &Client, cluster: &Client, revision: i64) -> anyhow::Re
     copy_unleased(etcd, cluster).await?;
     let (unleased, by_lease) = compare(etcd, cluster, revision).await?;
     let (leases, leased) = copy_leases(etcd, cluster, by_lease).await?;
+    late_writes::ensure_none(etcd, revision).await?;
     outln!("Imported {} keys and {leases} leases.", unleased + leased);
     Ok(())
 }
@@ -132,10 +134,6 @@ async fn compare(
     let mut progress = Progress::start("Comparing", None);
     let (mut theirs, mut ours) = (Keys::of(etcd), Keys::of(cluster));
     let (mut unleased, mut by_lease) = (0, ByLease::new());
-    let changed = |key: &[u8]| {
-        let key = key.escape_ascii();
-        format!("the key \"{key}\" has changed during the import: stop the clients of both sides")
-    };
     while let Some(row) = theirs.next().await? {
         progress.advance(bytes_of(&row));
         ensure!(row.mod_revision <= revision, changed(&row.key));
@@ -199,6 +197,11 @@ async fn copy_lease(
     }
     batch.write(cluster).await?;
     Ok(Some(count))
+}
+
+fn changed(key: &[u8]) -> String {
+    let key = key.escape_ascii();
+    format!("the key \"{key}\" has changed during the import: stop the clients of both sides")
 }
 
 fn bytes_of(row: &KeyValue) -> usize {

@@ -11,7 +11,7 @@ const PAGE_BYTES: usize = 16 << 20;
 const PAGE_KEYS_MAX: usize = 32_768;
 const FIRST_PAGE_KEYS: usize = 16;
 /// As a key, this is the first. As the end of a range, it means that there is no end.
-const ZERO: Bytes = Bytes::from_static(b"\0");
+pub const ZERO: Bytes = Bytes::from_static(b"\0");
 
 pub struct Glance {
     pub revision: i64,

@@ -1,13 +1,16 @@
-//! Copies etcd's roles and users. Repeating that does no harm.
+//! Copies etcd's roles and users. A repeat also takes away the rights that they have since lost in etcd.
 
 use std::io::Read;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use prost::Message;
 use tidemark_etcd::{CallError, Client, method, pb};
 use tidemark_task::outln;
 
 use super::writes::{exists_already, write};
+
+/// The user and the role of this name always keep their rights.
+const ROOT: &str = "root";
 
 pub async fn copy(etcd: &Client, cluster: &Client) -> anyhow::Result<()> {
     let users: pb::AuthUserListResponse = etcd.call(method::USER_LIST, &()).await?;
@@ -19,10 +22,18 @@ pub async fn copy(etcd: &Client, cluster: &Client) -> anyhow::Result<()> {
     );
     let roles: pb::AuthRoleListResponse = etcd.call(method::ROLE_LIST, &()).await?;
     for role in roles.roles {
-        copy_role(etcd, cluster, role).await?;
+        copy_role(etcd, cluster, role.clone())
+            .await
+            .with_context(|| format!("the role {role:?}"))?;
+    }
+    let earlier: pb::AuthUserListResponse = cluster.call(method::USER_LIST, &()).await?;
+    for name in earlier.users.iter().filter(|it| !users.users.contains(it)) {
+        outln!("The user {name:?} is not in etcd, and keeps its roles here.");
     }
     for user in users.users {
-        copy_user(etcd, cluster, user).await?;
+        copy_user(etcd, cluster, user.clone())
+            .await
+            .with_context(|| format!("the user {user:?}"))?;
     }
     Ok(())
 }
@@ -39,6 +50,12 @@ async fn copy_role(etcd: &Client, cluster: &Client, name: String) -> anyhow::Res
     let question = pb::AuthRoleGetRequest { role: name.clone() };
     let role: pb::AuthRoleGetResponse = etcd.call(method::ROLE_GET, &question).await?;
     add(cluster, method::ROLE_ADD, &pb::AuthRoleAddRequest { name: name.clone() }).await?;
+    let earlier: pb::AuthRoleGetResponse = cluster.call(method::ROLE_GET, &question).await?;
+    for stale in earlier.perm.into_iter().filter(|it| name != ROOT && !role.perm.contains(it)) {
+        let (role, key, range_end) = (name.clone(), stale.key, stale.range_end);
+        let revoke = pb::AuthRoleRevokePermissionRequest { role, key, range_end };
+        write(cluster, method::ROLE_REVOKE_PERMISSION, &revoke).await?;
+    }
     for perm in role.perm {
         let grant = pb::AuthRoleGrantPermissionRequest { name: name.clone(), perm: Some(perm) };
         write(cluster, method::ROLE_GRANT_PERMISSION, &grant).await?;
@@ -57,6 +74,11 @@ async fn copy_user(etcd: &Client, cluster: &Client, name: String) -> anyhow::Res
     let new = pb::AuthUserAddRequest { name: name.clone(), password, ..Default::default() };
     if add(cluster, method::USER_ADD, &new).await? {
         outln!("Added the user {name:?}, who needs a certificate or `etcdctl user passwd`.");
+    }
+    let earlier: pb::AuthUserGetResponse = cluster.call(method::USER_GET, &question).await?;
+    for role in earlier.roles.into_iter().filter(|it| name != ROOT && !user.roles.contains(it)) {
+        let revoke = pb::AuthUserRevokeRoleRequest { name: name.clone(), role };
+        write(cluster, method::USER_REVOKE_ROLE, &revoke).await?;
     }
     for role in user.roles {
         let grant = pb::AuthUserGrantRoleRequest { user: name.clone(), role };

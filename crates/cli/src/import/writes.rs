@@ -54,16 +54,20 @@ impl Batch {
     }
 }
 
-/// Grants a lease. One that an earlier import has left behind is renewed instead.
+/// Grants a lease. One that an earlier import has left behind is replaced, since it may have another TTL.
 pub async fn grant(cluster: &Client, id: i64, ttl: i64) -> anyhow::Result<()> {
-    match write(cluster, method::LEASE_GRANT, &pb::LeaseGrantRequest { ttl, id }).await {
+    let request = pb::LeaseGrantRequest { ttl, id };
+    let outcome = match write(cluster, method::LEASE_GRANT, &request).await {
         Err(error) if exists_already(&error) => {
-            let renewal = pb::LeaseKeepAliveRequest { id };
-            cluster.stream(method::LEASE_KEEP_ALIVE, &renewal).await?.next::<()>().await?;
-            Ok(())
+            match write(cluster, method::LEASE_REVOKE, &pb::LeaseRevokeRequest { id }).await {
+                Err(CallError::Status(it)) if it.code == Code::NotFound => {}
+                outcome => outcome.with_context(|| format!("cannot replace the lease {id:x}"))?,
+            }
+            write(cluster, method::LEASE_GRANT, &request).await
         }
-        outcome => outcome.with_context(|| format!("cannot grant the lease {id:x}")),
-    }
+        outcome => outcome,
+    };
+    outcome.with_context(|| format!("cannot grant the lease {id:x}"))
 }
 
 pub fn exists_already(error: &CallError) -> bool {

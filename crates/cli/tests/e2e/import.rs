@@ -80,7 +80,11 @@ async fn keys_and_leases_arrive_at_revisions_that_etcd_never_used() {
     assert_says(&etcd.import(at, "").await.unwrap_err(), "has keys already");
     // The leases stay, as they would after a failed import.
     delete_all_keys(at).await;
+    etcdctl(etcd.client.address(), "lease revoke 8").await.unwrap();
+    let longer = pb::LeaseGrantRequest { ttl: 7200, id: 8 };
+    etcd.client.call::<()>(method::LEASE_GRANT, &longer).await.unwrap();
     assert_says(&etcd.import(at, "").await.unwrap(), "Imported 303 keys and 2 leases.");
+    assert_says(&etcdctl(at, "lease timetolive 8").await.unwrap(), "granted with TTL(7200s)");
 }
 
 #[tokio::test]
