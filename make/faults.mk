@@ -29,14 +29,16 @@ upgrade-test:
 	base=$$(scripts/build-commit $(BASE)) && \
 	  OLD_BINARY=$$base cargo test --release --workspace --test e2e upgrade::
 
-# Rolls five nodes under load between this program and one with a made-up next version. It builds
-# our own crates a second time, but not RocksDB.
-.PHONY: rolling-upgrade-test
-rolling-upgrade-test:
+# The program with a made-up next version. This builds our own crates a second time, but not RocksDB.
+.PHONY: next-version rolling-upgrade-test
+next-version:
 	scripts/setup test
 	cargo build --release --workspace --locked --bin tidemark --features tidemark-formats/next-version
 	install -D target/release/tidemark target/next-version/tidemark
 	rm target/release/tidemark
+
+# Rolls five nodes under load between this program and that one.
+rolling-upgrade-test: next-version
 	NEXT_BINARY=$(CURDIR)/target/next-version/tidemark \
 	  cargo test --release --workspace --locked --test e2e upgrade::rolling -- --include-ignored --nocapture
 

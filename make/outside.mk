@@ -4,10 +4,10 @@
 OUTSIDE := testing/outside/run --binary target/release/tidemark --known-issues
 
 # Every case, with new seeds. It takes about 20 minutes on 32 cores, and 20 GB of memory.
-# The cases about upgrades begin with OLD_BINARY. Building that replaces target/release/tidemark, so it comes first.
+# The cases about upgrades need OLD_BINARY and NEXT_BINARY. Building those replaces target/release/tidemark, so they come first.
 outside: build
-	old=$${OLD_BINARY:-$$(scripts/build-commit e089171)} && $(MAKE) build && \
-		OLD_BINARY=$$old $(OUTSIDE) --out out/outside
+	old=$${OLD_BINARY:-$$(scripts/build-commit e089171)} && $(MAKE) next-version && $(MAKE) build && \
+		OLD_BINARY=$$old NEXT_BINARY=$(CURDIR)/target/next-version/tidemark $(OUTSIDE) --out out/outside
 
 # The case of every open bug, which must still fail. `make test` runs this once it has built the binary.
 known-issues:

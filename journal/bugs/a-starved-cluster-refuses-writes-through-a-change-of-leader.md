@@ -1,6 +1,6 @@
 # An overloaded, starved cluster refuses writes through a change of leader
 
-**This bug is fixed,** by the last idea below: see [decision 122](../decisions/122-overload-by-backlog.md). It lost no data and gave no wrong answer. It broke the promise that a write through another node succeeds when the leader is lost (D24 of [the list](../../testing/outside/PROMISES.md)).
+**This bug is fixed,** by the last idea below: see [decision 122](../decisions/122-overload-by-backlog.md). It lost no data and gave no wrong answer. It broke the promise that a write through another node succeeds when the leader is lost (D24 of [the list](../runs/promises-before-version-0.1.md)).
 
 **Found by** [a run at scale](../runs/starved-leader-loss-and-restart.md#the-loss-of-a-leader).
 

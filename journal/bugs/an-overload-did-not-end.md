@@ -71,7 +71,7 @@ On a shared machine with 32 cores, the four seeds kept every promise. We then pl
 | 500 | 0.3 s | All 26 losses of the leader passed. |
 | 5,000 | 1.3 to 2.1 s | **Seed 850302 failed,** with 476 writes. It served about 100 writes/s and reached term 82. Its nodes refused writes as overload, and also for lack of room while they had no leader. |
 
-That broke the promise that a write through another node succeeds when the leader is lost (D24 of [the list](../../testing/outside/PROMISES.md)). No answer was wrong.
+That broke the promise that a write through another node succeeds when the leader is lost (D24 of [the list](../runs/promises-before-version-0.1.md)). No answer was wrong.
 
 **Cause.** A node had room for 6,144 writes, however much memory it had, and refused the rest while it awaited a leader. A starved driver also [stopped hearing its leader](a-starved-node-heard-nothing.md).
 

@@ -1,6 +1,6 @@
 # The outside check at `0cb1d87d`
 
-Somebody who wrote none of the code ran every case once, with new seeds, and listed [what is newly promised](../../testing/outside/PROMISES.md#since-91c1c157).
+Somebody who wrote none of the code ran every case once, with new seeds, and listed [what is newly promised](promises-before-version-0.1.md#since-91c1c157).
 No recorded run lost an acknowledged write beyond a relaxed cluster's `possible_loss`, or gave a wrong answer. **The check met two bugs, which have since been fixed, and one case that was wrong.** The verdicts on causes are model-labelled.
 
 **This was not the last commit.** More than ten fixes followed it, and the whole check was [repeated on them](outside-check-9d264df.md).

@@ -34,7 +34,7 @@ The 22 outside cases about last copies and damaged values also passed on it. The
 
 ## The promises
 
-The numbers are those of [the saved list](../../testing/outside/PROMISES.md).
+The numbers are those of [the saved list](promises-before-version-0.1.md).
 
 | Verdict | Promises |
 |---|---|

@@ -46,7 +46,7 @@ At 450 and 600 ms they ended after 27 and 37 s, and came back once for 5 s. **Wi
 
 ## The promises
 
-The numbers are those of [the saved list](../../testing/outside/PROMISES.md). The cases of all the bugs that the earlier checks list now pass, except `etcdctl-by-url`.
+The numbers are those of [the saved list](promises-before-version-0.1.md). The cases of all the bugs that the earlier checks list now pass, except `etcdctl-by-url`.
 
 | Verdict | Promises |
 |---|---|

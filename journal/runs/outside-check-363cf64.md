@@ -45,7 +45,7 @@ Six runs were void through mistakes in new cases: two gave too small a segment s
 
 ## The promises
 
-The numbers are those of [the saved list](../../testing/outside/PROMISES.md). A verdict is for the first build unless it names the second.
+The numbers are those of [the saved list](promises-before-version-0.1.md). A verdict is for the first build unless it names the second.
 
 | Promise | Verdict | Evidence |
 |---|---|---|

@@ -1,7 +1,7 @@
 # The outside check at `62d89a7b`
 
 This checks decisions 105 to 134: three hops, batches, memtables and counts, returns by rows, the disk's scheduler, overload and watches. Somebody who wrote none of them
-[listed what they promise](../../testing/outside/PROMISES.md#since-6aff338), and ran every case. **It found two bugs, and both are fixed.** No recorded run lost an acknowledged write beyond a relaxed cluster's
+[listed what they promise](promises-before-version-0.1.md#since-6aff338), and ran every case. **It found two bugs, and both are fixed.** No recorded run lost an acknowledged write beyond a relaxed cluster's
 `possible_loss`, gave a wrong answer, or applied a refused write. The verdicts on causes are model-labelled.
 
     OLD_BINARY=build-of-e089171 testing/outside/run --binary build --known-issues --jobs 10

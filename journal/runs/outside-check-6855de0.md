@@ -28,7 +28,7 @@ in a group of its own, at a load average of about 100. They passed it 29, 30 and
 
 ## The promises
 
-The numbers are those of [the saved list](../../testing/outside/PROMISES.md).
+The numbers are those of [the saved list](promises-before-version-0.1.md).
 
 | Verdict | Promises |
 |---|---|

@@ -38,7 +38,7 @@ the code has changed too.
 
 ## The promises
 
-The verdicts on [the saved list](../../testing/outside/PROMISES.md) are those of the earlier check, and so is what was not covered, except for these:
+The verdicts on [the saved list](promises-before-version-0.1.md) are those of the earlier check, and so is what was not covered, except for these:
 
 | Promise | Now |
 |---|---|

@@ -60,7 +60,7 @@ These cover promises that no case judges. Each used real processes.
 
 ## The promises
 
-The numbers are those of [the saved list](../../testing/outside/PROMISES.md). "Held" speaks only of the runs above.
+The numbers are those of [the saved list](promises-before-version-0.1.md). "Held" speaks only of the runs above.
 
 | Verdict | Promises | Evidence |
 |---|---|---|

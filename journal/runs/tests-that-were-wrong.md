@@ -654,7 +654,7 @@ With these tightenings, seeds 0 to 19,999 were run once. Seed 17965 failed, and 
 | `a_default_segment_fits_twice_…` | It expects 4 MiB, and not 8, at a limit of 256 MiB | The default changed on purpose, and the size is still exact |
 | `a_full_node_that_cannot_catch_up_keeps_the_room_to_vote` | It waits until the full node is needed | The old test was wrong: its author saw it pass without the fix. It only gains a condition |
 | The tests of conversions, of a peer of another version, and of the watchers' events | Their helpers moved, or followed a type | As strict |
-| The outside check's `black_out` | Of three nodes, the two sound ones are adopted if the rolled-back disk was exposed and they do not serve within 30 s | **A weaker promise** than D17 of [the saved list](../../testing/outside/PROMISES.md), which says "unaided". The excuse is narrow: three nodes, an exposure in that episode, and a node must advise the command. It is also **milder by 30 s,** since the limit on healing begins after that wait |
+| The outside check's `black_out` | Of three nodes, the two sound ones are adopted if the rolled-back disk was exposed and they do not serve within 30 s | **A weaker promise** than D17 of [the saved list](promises-before-version-0.1.md), which says "unaided". The excuse is narrow: three nodes, an exposure in that episode, and a node must advise the command. It is also **milder by 30 s,** since the limit on healing begins after that wait |
 | `back-on-old-host-hung-witness` | It passes as soon as the moved node stays unconfirmed, and nothing is sold | The fix makes the rest unreachable. **It was milder,** since a node that never served passed. **Tightened:** all must serve once the log works again, which they did in a run |
 | `the_operator_vouches_for_one_start_in_the_same_boot` | An adoption now also needs the runtime directory's word, so each refusal is tried without that | It gains a case, but **was milder,** since that one cause now explains all three refusals. **Tightened:** a start must use the adoption up. The comparison of boot ids alone is no longer tested |
 | The tests in `occupants.rs`, `witness_returns_after` and the elections' `campaign` | More assertions, and changed helpers | Stricter, or as strict |

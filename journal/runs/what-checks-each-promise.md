@@ -93,7 +93,7 @@ Every check applies to every scenario. The table names the scenarios that press 
 ## The outside check
 
 [`testing/outside`](../../testing/outside/README.md) shares no code with the server. Its recorder sends every kind of request while nodes fail, and checks the record against
-[a saved list of promises](../../testing/outside/PROMISES.md). It also has a case for each bug that was found from outside. `make outside` runs it.
+[a saved list of promises](promises-before-version-0.1.md). It also has a case for each bug that was found from outside. `make outside` runs it.
 
 ## Can the checks fail?
 

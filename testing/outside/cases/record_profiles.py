@@ -113,10 +113,10 @@ def minority(rig):
 
 
 @case("record-full-rate")
-def full_rate(rig):
+def full_rate(rig, kind=Run):
     """As record-5-strict, with the default sizes of memory and segments, while 40,000 writes/s are offered. The cluster need not keep up.
     It needs 16 cores and 30 GB."""
-    run = Run(rig, 5, "strict", megabytes=1700, segment_size=None, log_retain="256MiB", background_rate=None)
+    run = kind(rig, 5, "strict", megabytes=1700, segment_size=None, log_retain="256MiB", background_rate=None)
     run.play(ALL_FAULTS, "--rate=40000 --keys=50000 --connections=50 --threads=3", between=lambda: time.sleep(3))
     totals = re.search(r"for (\d+) s\n +writes +(\d+)/s.*\n(?: +of (\d+),)?", run.benches[0][0].read_text())
     seconds, run.crossed["writes/s acknowledged"], writes = map(int, totals.groups(0)) if totals else (1, 0, 0)

@@ -37,8 +37,8 @@ def set_up(n):
 
 
 class Record:
-    def __init__(self, nodes, tokens):
-        self.nodes, self.tokens, self.over = nodes, tokens, threading.Event()
+    def __init__(self, clients, tokens):
+        self.clients, self.tokens, self.over = clients, tokens, threading.Event()
         # (user, whether it has its right, from, until): no change of that right was under way then.
         self.periods = []
         # (user, sent, answered, reply), (user, key), and the keys of the puts that were denied.
@@ -46,13 +46,13 @@ class Record:
         self.withheld = set()
 
     def as_root(self, method, request):
-        return call(random.choice(self.nodes).etcd, self.tokens["root"], method, request, 8)
+        return call(random.choice(self.clients), self.tokens["root"], method, request, 8)
 
-    def change_rights(self, user):
+    def change_rights(self, user, role):
         """Ends after an unknown outcome, which could still take effect at any time."""
         keys = [(2, f"{user}/"), (3, f"{user}0")]
-        grant = "Auth/RoleGrantPermission", encode((1, user), (2, encode((1, 2), *keys)))
-        revoke = "Auth/RoleRevokePermission", encode((1, user), *keys)
+        grant = "Auth/RoleGrantPermission", encode((1, role), (2, encode((1, 2), *keys)))
+        revoke = "Auth/RoleRevokePermission", encode((1, role), *keys)
         has_right = False
         while not self.over.is_set():
             reply = self.as_root(*(revoke if has_right else grant))
@@ -68,7 +68,7 @@ class Record:
                 self.periods.append((user, has_right, since, now()))
 
     def use(self, user, n):
-        client = Client(n.address)
+        client = Client(n.address, is_anonymous=True)
         for number in itertools.takewhile(lambda _: not self.over.wait(0.02), itertools.count()):
             key = f"{user}/{n}/{number}"
             put = "KV/Put", encode((1, key))
@@ -79,7 +79,7 @@ class Record:
                 self.denied_puts.append(key)
 
     def watch(self, user, n):
-        stub = Client(n.address).channel.stream_stream("/etcdserverpb.Watch/Watch")
+        stub = Client(n.address, is_anonymous=True).channel.stream_stream("/etcdserverpb.Watch/Watch")
         while not self.over.wait(0.1):
             (requests := queue.Queue()).put(encode((1, span(f"{user}/root/"))))
             try:
@@ -90,6 +90,22 @@ class Record:
             except grpc.RpcError:
                 pass
             requests.put(None)
+
+
+def judge(record, stored, seed):
+    """Returns how many calls it has judged without the right, and with it."""
+    judged = [0, 0]
+    for user, has_right, since, until_then in record.periods:
+        for who, sent, answered, reply in record.calls:
+            if who == user and since < sent and answered < until_then:
+                is_wrong = not reply and reply.code in DENIALS if has_right else bool(reply)
+                require(not is_wrong, f"seed {seed}: {user} got {reply or reply.text}, with has_right={has_right}")
+                judged[has_right] += 1
+    require(not any(reply for who, *_, reply in record.calls if who == "nobody"), f"seed {seed}: an anonymous call succeeded")
+    leaked = [key for key, was_shown in record.withheld if was_shown]
+    require(not leaked, f"seed {seed}: a watcher without the right was shown {leaked[:3]}")
+    require(not stored.keys() & record.denied_puts, f"seed {seed}: a put that was denied is stored")
+    return judged
 
 
 def harm(nodes, fault, rng):
@@ -117,10 +133,10 @@ def rights_under_faults(rig):
     Once a revocation is acknowledged no call may succeed and no event may come, and once a grant is no call may be denied."""
     seed = int(os.environ.get("RECORD_SEED") or random.randrange(1 << 30))
     nodes, rng = rig.cluster(5), random.Random(seed)
-    record = Record(nodes, set_up(nodes[0]))
+    record = Record([n.etcd for n in nodes], set_up(nodes[0]))
     for n in nodes:
         insist(call, n.etcd, record.tokens["root"], "KV/Range", span("any"))
-    threads = [background(record.change_rights, user) for user in USERS]
+    threads = [background(record.change_rights, user, user) for user in USERS]
     threads += [background(record.use, user, n) for user in [*USERS, "nobody"] for n in nodes]
     for user, n in itertools.product(USERS, nodes):
         background(record.watch, user, n)
@@ -132,17 +148,7 @@ def rights_under_faults(rig):
     for thread in threads:
         thread.join()
 
-    judged = [0, 0]
-    for user, has_right, since, until_then in record.periods:
-        for who, sent, answered, reply in record.calls:
-            if who == user and since < sent and answered < until_then:
-                is_wrong = not reply and reply.code in DENIALS if has_right else bool(reply)
-                require(not is_wrong, f"seed {seed}: {user} got {reply or reply.text}, with has_right={has_right}")
-                judged[has_right] += 1
-    require(not any(reply for who, *_, reply in record.calls if who == "nobody"), f"seed {seed}: an anonymous call succeeded")
-    leaked = [key for key, was_shown in record.withheld if was_shown]
-    require(not leaked, f"seed {seed}: a watcher without the right was shown {leaked[:3]}")
     stored = insist(record.as_root, "KV/Range", encode((1, "\0"), (2, "\0"))).rows()
-    require(not stored.keys() & record.denied_puts, f"seed {seed}: a put that was denied is stored")
+    judged = judge(record, stored, seed)
     control(min(judged) > 200 and record.events, f"too little was judged: {judged}")
     return f"seed {seed}: {len(record.periods)} changes, {judged[0]} calls without the right and {judged[1]} with it"
