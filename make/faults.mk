@@ -27,7 +27,8 @@ upgrade-test:
 	@test -n "$(BASE)" || { echo "Name a commit, as in: make upgrade-test BASE=main"; exit 1; }
 	scripts/setup test
 	base=$$(scripts/build-commit $(BASE)) && \
-	  OLD_BINARY=$$base cargo test --release --workspace --test e2e upgrade::
+	  OLD_BINARY=$$base cargo test --release --workspace --test e2e upgrade::a_cluster_that_ends
+	cargo test --release --workspace --test e2e -- upgrade::a_stored upgrade::features
 
 # The program with a made-up next version. This builds our own crates a second time, but not RocksDB.
 .PHONY: next-version rolling-upgrade-test

@@ -3,6 +3,7 @@
 //! The stored clusters are tested always. `make upgrade-test` also runs the old program itself, on a larger
 //! scale, and stores new samples if it is asked to.
 
+mod features;
 mod load;
 mod rolling;
 
@@ -61,15 +62,22 @@ impl Ending {
 #[tokio::test]
 async fn a_stored_cluster_serves_every_key_revision_and_event_and_its_backup_restores() {
     for ending in [Ending::Stopped, Ending::Killed] {
-        let (_lock, mut cluster) = plan_at_stored_addresses();
-        let mut tar = command("tar", "--extract --no-same-owner --preserve-permissions --file");
-        run(tar.arg(ending.archive("cluster-4")).current_dir(&cluster.dir), "").await.unwrap();
-        // Unpacking has made copies, and a copy does not vote until it is adopted.
-        for node in &cluster.nodes {
-            node.recover("--adopt").await.unwrap();
+        for name in ["cluster-4", "cluster-5"] {
+            let (_lock, mut cluster) = unpack(&ending.archive(name)).await;
+            assert_upgrades(&mut cluster, STORED).await;
         }
-        assert_upgrades(&mut cluster, STORED).await;
     }
+}
+
+async fn unpack(archive: &Path) -> (File, Cluster) {
+    let (lock, cluster) = plan_at_stored_addresses();
+    let mut tar = command("tar", "--extract --no-same-owner --preserve-permissions --file");
+    run(tar.arg(archive).current_dir(&cluster.dir), "").await.unwrap();
+    // Unpacking has made copies, and a copy does not vote until it is adopted.
+    for node in &cluster.nodes {
+        node.recover("--adopt").await.unwrap();
+    }
+    (lock, cluster)
 }
 
 /// Without `OLD_BINARY`, this build stands in for the old one on the small scale. That tests a full restart.
@@ -79,6 +87,9 @@ async fn a_cluster_that_ends_under_load_serves_every_key_revision_and_event_and_
     let old = std::env::var_os("OLD_BINARY").map(PathBuf::from);
     let scale = if old.is_some() { LIVE } else { STORED };
     let old = old.unwrap_or(crate::program::TIDEMARK.into());
+    if let Ok(name) = std::env::var("STORE_AS") {
+        Box::pin(features::write_sample(&old, &name)).await;
+    }
     for ending in [Ending::Stopped, Ending::Killed] {
         if let Ok(name) = std::env::var("STORE_AS") {
             let (_lock, mut cluster) = plan_at_stored_addresses();
