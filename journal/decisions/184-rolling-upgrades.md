@@ -53,7 +53,8 @@ The log then rewrites its vote and its list of segments first. Those carry its v
 | The model, with programs swapped at any time | No violation in 1.2 million states with two terms, or 18 million with three. It catches six mutants |
 | The simulator's scenarios, in both modes | They catch four mutants |
 | Its seeds from 5,000,000 on | [See the runs](../runs/sim-soaks.md#with-rolling-upgrades). The 7th and the 29th seed catch the two mutants of rule 2. None of 400 fails without the leader's check |
-| `make rolling-upgrade-test` | Its first run acknowledged 455,090 writes across 16 restarts, three replaced disks and a kill of all five nodes, and lost none |
+| `make rolling-upgrade-test` | Its first run acknowledged 455,090 writes across 16 restarts, three replaced disks and a kill of all five nodes, and lost none. So did 21 more, with 2.3 million writes |
+| The same, with a bug put into the second program | It caught each of three: new entries before the finish, listings of the program's own version, and a `FORMAT` that is never raised |
 
 The model at first missed the mutant of seeds. It had no restart with the same program, so every follower learned of the commit together with the first new write.
 
