@@ -63,7 +63,7 @@ pub async fn write_sample(program: &Path, name: &str) {
     client.compact(record[1], None).await.unwrap();
     for first in (0..DELETED).step_by(100) {
         let puts = (first..first + 100).map(|it| TxnOp::put(deleted_key(it), "booked", None));
-        client.txn(Txn::new().and_then(Vec::from_iter(puts))).await.unwrap();
+        client.txn(Txn::new().and_then(puts.collect::<Vec<_>>())).await.unwrap();
     }
     let delete = client.delete("voyage/", Some(DeleteOptions::new().with_prefix())).await.unwrap();
     record.push(delete.header().unwrap().revision());
