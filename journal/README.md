@@ -155,6 +155,7 @@ the next number.
 | 164 | [JSON is translated to gRPC calls](decisions/164-json-is-translated-to-grpc.md) | They cross a connection in memory, so no limit or right has a second copy. |
 | 165 | [Locks, elections and `HashKV` add nothing to the state](decisions/165-locks-and-hashes-need-no-state.md) | Locks are transactions on etcd's layout of keys, and a hash reads the node's own state. |
 | 166 | [Metrics that a write does not pay for](decisions/166-metrics-that-a-write-does-not-pay-for.md) | A write makes no more atomic additions than before. |
+| 169 | [A slow fsync waits for a core](decisions/169-what-a-slow-fsync-waits-for.md) | The log is unchanged. Overlapping flushes gain 0.3 ms at the median and nothing at p99. |
 | 173 | [Background work offers its core](decisions/173-upkeep-gives-way.md) | The tail during upkeep is waits for a core. Yielding to commits does gain, and two changes to old log do not. |
 | 174 | [The applier's backlog is read one batch ahead](decisions/174-reading-ahead-of-the-applier.md) | A slow return is one with an old snapshot. |
 | 177 | [Logins take turns, and the least suspect goes first](decisions/177-a-queue-for-logins.md) | A flood of wrong passwords waits behind everybody else, and takes a twentieth of a core. |

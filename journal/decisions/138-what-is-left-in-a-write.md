@@ -1,5 +1,7 @@
 # 138. What is left in a write once no thread sleeps
 
+[Decision 169](169-what-a-slow-fsync-waits-for.md) has since traced that tail to waits for a core, and timed overlapping flushes.
+
 ## The problem
 
 After [decision 137](137-no-thread-of-a-write-sleeps.md) the budget is still missed on network volumes, on a shared disk and between zones. These are writes of three hops in one quiet run each, on the same AMD VM.
