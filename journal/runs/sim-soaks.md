@@ -160,3 +160,10 @@ In 42025 the operator's request to vouch waited behind a client's writes on the 
 | Seeds | What they have | Failed |
 |---|---|---|
 | 5,000,000 to 5,002,999 | Upgrades | None |
+| 5,003,000 to 5,032,999 | Upgrades | None |
+| 1,000,000 to 1,019,999 | Late acknowledgements | 1005974, in which [a sound node halts](../bugs/a-term-that-only-a-state-knew-halted-a-sound-node.md). That stays open |
+| 4,020,000 to 4,021,499 | Large deletes and leases | None |
+| 4,140,000 to 4,141,499 | Users and leases | None |
+| 5,190,000 to 5,191,499 | Upgrades, leases, and checkpoints for empty disks | None |
+
+The first three rows ran on the replica of `e57e2416` or just before it, and the others on `36530340`. No seed lost a write or gave a wrong answer.
