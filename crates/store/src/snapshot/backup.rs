@@ -22,9 +22,9 @@ use crate::durable;
 use crate::error::{At, StoreError};
 use crate::loss::{KeySpan, LostValue, recorded_gaps};
 use crate::readable::ReadableState;
-use crate::rocks::Records;
 use crate::rocks::layout::row_key;
 use crate::rocks::options::block_cache;
+use crate::rocks::{ManifestRepair, Records};
 
 /// A copy of a state that no longer changes.
 #[derive(Debug)]
@@ -118,12 +118,14 @@ impl Backup {
         read_back: &ReadBack,
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<Vec<LostValue>, StoreError> {
-        self.verify_small_files()?;
-        let tables = self.listing.files.iter().filter(|info| is_table(&info.name));
+        let (tables, others): (Vec<_>, Vec<_>) = (self.listing.files.iter())
+            .filter(|info| !is_blob_file(&info.name))
+            .partition(|info| is_table(&info.name));
+        others.iter().try_for_each(|info| info.read_through(&self.path))?;
         let read = self.read_database(read_back, on_bytes);
         // The listing may have a table that the database lacks. After a failure, a bad table is the cause to name.
         let is_read = |table| read.as_ref().is_ok_and(|(_, files)| files.contains(table));
-        let mut unread = tables.filter(|table| !is_read(*table));
+        let mut unread = tables.into_iter().filter(|table| !is_read(*table));
         unread.try_for_each(|table| table.read_through(&self.path))?;
         read.map(|(lost_values, _)| lost_values)
     }
@@ -144,7 +146,8 @@ impl Backup {
     /// The latest membership entry that it has applied.
     pub fn membership(&self) -> Result<Option<Membership>, StoreError> {
         let config = StoreConfig::small();
-        ReadOnlyDatabase::open(&self.path, &config, &block_cache(&config))?.membership()
+        ReadOnlyDatabase::open(self.with_sound_manifest()?, &config, &block_cache(&config))?
+            .membership()
     }
 
     /// The spans of keys in which rows could not be read when it was made, or before.
@@ -160,20 +163,14 @@ impl Backup {
         Ok(rows.row(&(settings, bytes.into()))?.value == Some(&locked))
     }
 
-    /// Call this before RocksDB opens the backup, which may never end if the MANIFEST is damaged.
-    fn verify_small_files(&self) -> Result<(), StoreError> {
-        let is_small = |info: &&FileInfo| !is_blob_file(&info.name) && !is_table(&info.name);
-        self.listing
-            .files
-            .iter()
-            .filter(is_small)
-            .try_for_each(|info| info.read_through(&self.path))
+    fn rows(&self) -> Result<DB, StoreError> {
+        let config = StoreConfig::small();
+        open_rows(self.with_sound_manifest()?, &config, &block_cache(&config))
     }
 
-    fn rows(&self) -> Result<DB, StoreError> {
-        self.verify_small_files()?;
-        let config = StoreConfig::small();
-        open_rows(&self.path, &config, &block_cache(&config))
+    /// The path to give RocksDB, which spins for ever on some damaged MANIFESTs.
+    fn with_sound_manifest(&self) -> Result<&Path, StoreError> {
+        ManifestRepair::needed(&self.path).map(|_| self.path())
     }
 
     /// The values in it that were lost when it was made.

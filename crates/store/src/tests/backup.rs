@@ -371,3 +371,22 @@ fn a_file_that_is_changed_during_the_copy_fails_the_verification() {
     let backup = Store::back_up(&Rotting(&store, work), FetchPlan::default(), None, work).unwrap();
     assert!(backup.finish_verifying(&mut |_| {}).unwrap_err().is_damage());
 }
+
+/// This bit makes a record's type one that RocksDB reads again and again.
+#[test]
+fn a_flipped_bit_in_the_manifest_of_a_base_is_an_error_and_no_hang() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut model, store) = (Serial::default(), open(dir.path()));
+    model.run(&put("slot", "sold")).unwrap();
+    store.apply(&model.log).unwrap();
+    let backup = store.into_backup().unwrap();
+    let manifest = files_named(backup.path(), "MANIFEST").remove(0);
+    let mut bytes = fs::read(&manifest).unwrap();
+    assert!(backup.membership().is_ok());
+    for at in 0..bytes.len() {
+        bytes[at] ^= 4;
+        fs::write(&manifest, &bytes).unwrap();
+        assert!(backup.membership().is_err() && backup.missing_spans().is_err(), "{at}");
+        bytes[at] ^= 4;
+    }
+}
