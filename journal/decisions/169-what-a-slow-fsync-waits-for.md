@@ -52,7 +52,7 @@ On the shared disk it took 3.39 and 3.05, against 3.22 and 2.99. That disk itsel
 
 **Yielding won.** Y took 0.7 to 1.5 ms off the p99 in all eight runs on emulated disks. It needs no privilege and no recent kernel. LB gained nearly as much, less surely, and needs Linux 6.12.
 
-[Decision 173](173-upkeep-gives-way.md) reached the same design from the tail of upkeep, and its `give_way` is what ships. It covers more loops, and is on only while the workers poll.
+[Decision 173](173-upkeep-gives-way.md) reached the same design from the tail of upkeep, and its `give_way` is what ships. It covers more loops, and is on only while the driver has the load and the cores to poll.
 Y was always on, and bounded its own cost: after each yield, a job worked three times as long as that had taken. So these tables are of a close relative, and not of the product.
 
 **Overlapping flushes lost, so the log and its format are unchanged.** The prototype is for timing only: no open reads its marks, and it sends no flush to a disk's cache.
@@ -76,3 +76,12 @@ Most of those cores were 75 to 100% busy, and at most 0.4 s was stolen. Y had no
 |---|---|---|---|---|---|---|
 | Network | 8.1 | 4.5 | 5.9 | 5.3 | 5.4 | 7.0 |
 | Fast | 4.0 | 3.3 | 3.0 | 2.8 | 3.3 | 3.1 |
+
+## What ships, switched off and on
+
+The same switches ran on `6ff03fbe`, which has decision 173. A cell is p50 / p99 in ms. The last column gives the emulated disks' threads real-time priority, so **it changes the instrument,** and was not kept.
+
+| Machine and disks | Stolen, s | Without `give_way` | As it ships | With LB too | Real-time disks |
+|---|---|---|---|---|---|
+| 20 Intel cores, network | 0.1 | 2.27 / 3.8 | 2.23 / 3.3 | 2.21 / 3.3 | 2.32 / 3.8 |
+| 20 Intel cores, fast | 0.1 | 1.22 / 4.9 | 1.27 / 3.5 | 1.25 / 3.0 | 1.49 / 5.7 |
