@@ -1,4 +1,4 @@
-//! Hashes and checks passwords. Each takes about 50 ms of a core, at the lowest priority.
+//! Hashes and checks passwords. Each takes about 50 ms of a core, at a low priority.
 //!
 //! Logins are checked one at a time, with a rest after each, so that no flood of them slows the writes. The least
 //! suspect goes first, so that a flood waits behind everybody else. See journal/decisions/177-a-queue-for-logins.md.
@@ -32,7 +32,9 @@ const REST_MAX: Duration = Duration::from_secs(1);
 const CALM: Duration = Duration::from_secs(2);
 /// How many right passwords are remembered, and how many wrong ones are counted.
 const REMEMBERED_MAX: usize = 4096;
-const LOWEST_PRIORITY: i32 = 19;
+/// This gets a quarter of a core that another thread keeps busy. At 19 a login would take over 3 s there,
+/// which is longer than many clients wait.
+const NICE: i32 = 5;
 
 /// A password that a client has shown.
 #[derive(Clone)]
@@ -173,7 +175,7 @@ impl Right {
 async fn run<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Failure> {
     let done = blocking::run(move || {
         // On Linux this concerns only the calling thread, which ends with the work.
-        let _ = rustix::process::setpriority_process(None, LOWEST_PRIORITY);
+        let _ = rustix::process::setpriority_process(None, NICE);
         work()
     });
     done.await.map_err(|why| Failure::Unavailable(why.to_string()))
