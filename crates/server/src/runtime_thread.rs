@@ -17,6 +17,10 @@ pub(crate) struct RuntimeThread {
 
 impl RuntimeThread {
     pub fn start(name: &str) -> io::Result<Self> {
+        Self::start_with(name, Builder::new_current_thread())
+    }
+
+    fn start_with(name: &str, mut builder: Builder) -> io::Result<Self> {
         let (keep_running, dropped) = oneshot::channel();
         // The thread comes first. Were it refused, the caller would drop the runtime, which panics in a task.
         let thread = BackgroundTask::<Runtime>::spawn(name, move |queue| {
@@ -27,8 +31,7 @@ impl RuntimeThread {
         })?;
         // By default, a task that another thread wakes waits for up to 31 turns of a busy one. On the sender,
         // new entries would then wait behind megabytes of old log.
-        let runtime =
-            Builder::new_current_thread().global_queue_interval(2).enable_all().build()?;
+        let runtime = builder.global_queue_interval(2).enable_all().build()?;
         let handle = runtime.handle().clone();
         thread.send(runtime);
         Ok(Self { handle, _keep_running: keep_running, _thread: thread })
@@ -36,7 +39,14 @@ impl RuntimeThread {
 
     /// Like [`Self::start`], for a thread that every write passes through.
     pub fn start_urgent(name: &str) -> io::Result<Self> {
-        let thread = Self::start(name)?;
+        Self::start_urgent_with(name, || ())
+    }
+
+    /// Likewise, and it runs `when_idle` each time that it is about to wait for events.
+    pub fn start_urgent_with(name: &str, when_idle: fn()) -> io::Result<Self> {
+        let mut builder = Builder::new_current_thread();
+        builder.on_thread_park(when_idle);
+        let thread = Self::start_with(name, builder)?;
         thread.handle.spawn(async { tidemark_task::prefer_short_time_slices() });
         Ok(thread)
     }

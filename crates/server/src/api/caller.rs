@@ -70,6 +70,11 @@ impl Caller {
         if let Self::Stream(stream) = self { stream.connection } else { 0 }
     }
 
+    /// When the call arrived, if it is a client's.
+    pub(super) fn began_at(&self) -> Option<Instant> {
+        if let Self::Stream(stream) = self { Some(stream.began) } else { None }
+    }
+
     /// When the call arrived, if it is a client's write.
     pub fn write_began_at(&self) -> Option<Instant> {
         let Self::Stream(stream) = self else { return None };

@@ -13,8 +13,9 @@
 //! one too, so that its driver answers the other members without waiting for its clients' turns.
 //!
 //! A node that has had a *rush* of calls keeps two threads for a while, ready for the next. It then needs its cores
-//! for work, so its workers do not poll. See journal/decisions/179-a-rush-of-calls.md.
+//! for work, so its workers do not poll. See journal/decisions/178-a-rush-of-calls.md.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -48,6 +49,25 @@ const BUSY_SHARE_PER_THREAD: f64 = 0.6;
 /// So many calls a second are a rush, which is remembered for so long.
 const RUSH_CALLS_PER_SECOND: f64 = 22_000.0;
 const RUSH_MEMORY: Duration = Duration::from_millis(1500);
+/// See [`nap`]. The kernel adds up to 50 µs.
+const NAP: Duration = Duration::from_micros(80);
+/// A thread naps only while its calls take this long anyway. It would slow quicker ones by too large a share.
+const NAP_LATENCY_MIN: Duration = Duration::from_micros(600);
+
+thread_local!(static NAPS: Cell<bool> = const { Cell::new(false) });
+
+/// Lets work gather before a client thread waits for more. Otherwise each request and each batch of answers
+/// would wake it, at the waker's cost, and often on the waker's core.
+fn nap() {
+    if NAPS.get() {
+        std::thread::sleep(NAP);
+    }
+}
+
+/// A sole thread polls or has little to do, and three or more have no time to spare.
+fn should_nap(threads: usize, latency: Option<Duration>) -> bool {
+    threads == 2 && latency >= Some(NAP_LATENCY_MIN)
+}
 
 /// What the driver and the connections both need to know.
 struct Shared {
@@ -164,7 +184,7 @@ impl Answers {
     fn start_threads(&self, count: usize) -> io::Result<()> {
         let mut started = self.threads.0.lock();
         for number in started.len()..count {
-            let thread = RuntimeThread::start_urgent(&format!("clients-{number}"))?;
+            let thread = RuntimeThread::start_urgent_with(&format!("clients-{number}"), nap)?;
             self.demand.shared.threads[number].get_or_init(|| thread.handle().clone());
             started.push(thread);
         }
@@ -192,7 +212,10 @@ impl Answers {
         }
         for (number, batch) in batches.into_iter().enumerate().filter(|it| !it.1.is_empty()) {
             let (thread, sink) = (self.demand.shared.thread(number), self.sink.clone());
-            thread.spawn(async move { answer_all(&sink, batch.into_iter()) });
+            thread.spawn(async move {
+                NAPS.set(should_nap(in_use, batch[0].0.began_at().map(|began| began.elapsed())));
+                answer_all(&sink, batch.into_iter());
+            });
         }
     }
 }
