@@ -159,6 +159,7 @@ the next number.
 | 173 | [Background work offers its core](decisions/173-upkeep-gives-way.md) | The tail during upkeep is waits for a core. Yielding to commits does gain, and two changes to old log do not. |
 | 174 | [The applier's backlog is read one batch ahead](decisions/174-reading-ahead-of-the-applier.md) | A slow return is one with an old snapshot. |
 | 177 | [Logins take turns, and the least suspect goes first](decisions/177-a-queue-for-logins.md) | A flood of wrong passwords waits behind everybody else, and takes a twentieth of a core. |
+| 178 | [After a rush of calls, two client threads stay and nap](decisions/178-a-rush-of-calls.md) | Bursts and heavy reads gain on one machine, and still miss the budget on the other. Reno gains nothing over BBR. |
 | 181 | [A record is evaluated in place](decisions/181-a-record-is-evaluated-in-place.md) | A plain write is never decoded into owned messages, and its evaluation uses an arena. |
 | 184 | [An old program refuses one membership](decisions/184-rolling-upgrades.md) | Upgrades roll, and can go back until the operator finishes them. |
 | 185 | [Three rules that no model had seen](decisions/185-three-rules-and-the-models.md) | Skips have a model. Invitations were covered, and recalled batches are outside the models. |
