@@ -309,6 +309,10 @@ async fn one_surviving_old_node_does_not_capture_the_empty_disks_of_a_restore() 
     cluster.nodes[0].stop().await;
     cluster.nodes[0].restore(&backup).await.unwrap();
     cluster.nodes[0].start();
+    // Until it hears the seed, n2 refuses for another reason.
+    cluster.nodes[0].status().await;
+    let is_connected = |why: &String| !why.contains("No connection");
+    cluster.nodes[1].await_status("the seed", |it| it.waiting.iter().all(is_connected)).await;
     assert_says(&init(&cluster.nodes[1].client, "").await.unwrap_err(), "n5 already belongs");
 
     // The operator leaves it out, and forgets to stop it.
