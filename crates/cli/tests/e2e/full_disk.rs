@@ -172,19 +172,28 @@ async fn puts_fill_the_disks_and_deletes_empty_them(
     let Some(mut rig) = Rig::start(3, mebibytes).await else { return };
     let cluster = &mut rig.cluster;
     let mut first_bytes = 0;
-    // A refusal may pass, while the retained log is still being dropped.
-    loop {
+    // A refusal may pass, while the retained log is still being dropped or tables are being compacted.
+    let mut passed_while_read = 0;
+    let (listed, status, metrics) = loop {
         first_bytes += put_until_refused(cluster, keys_per_batch, value_bytes).await;
         tokio::time::sleep(Duration::from_secs(2)).await;
-        if cluster.nodes[0].status().await.puts_refused {
-            break;
+        let node = &cluster.nodes[0];
+        if !node.status().await.puts_refused {
+            continue;
         }
-    }
-    let at = &cluster.nodes[0].client;
-    assert_says(&etcdctl(at, "alarm list").await.unwrap(), "alarm:NOSPACE");
-    assert_says(&etcdctl(at, "endpoint status").await.unwrap(), "alarm:NOSPACE");
-    etcdctl(at, "alarm disarm").await.unwrap();
-    assert_says(&cluster.nodes[0].get("/metrics").await.unwrap().1, "tidemark_puts_refused 1");
+        let listed = etcdctl(&node.client, "alarm list").await.unwrap();
+        let status = etcdctl(&node.client, "endpoint status").await.unwrap();
+        etcdctl(&node.client, "alarm disarm").await.unwrap();
+        let (_, metrics) = node.get("/metrics").await.unwrap();
+        if node.status().await.puts_refused {
+            break (listed, status, metrics);
+        }
+        passed_while_read += 1;
+        assert!(passed_while_read < 3, "`alarm disarm` ends the refusal");
+    };
+    assert_says(&listed, "alarm:NOSPACE");
+    assert_says(&status, "alarm:NOSPACE");
+    assert_says(&metrics, "tidemark_puts_refused 1");
     cluster.assert_nothing_is_lost().await;
 
     delete_bulk(&cluster.nodes[1]).await;
