@@ -39,6 +39,9 @@ Longer naps could by themselves keep a client that waits for each answer above 0
 The searches of a memtable's runs now take their steps together. Their samples fell from 644 to 107, and those of whole scans from 2,418 to 1,368, in one profile each.
 The median write beside heavy reads went from 1.66 and 1.66 ms to 1.42 and 1.43.
 
+The finished build was run in turn with one from before these and other changes, on a disturbed Intel machine. Its p99s were 41 and 18 ms against 43 and 23 under bursts, and 34 and 5.1 against 73 and 8.5 beside heavy reads.
+The sender was late in all eight runs, so they show little.
+
 **On AMD, bursts, heavy reads and both high rates still miss their targets.** Under heavy reads the client threads take about 6 cores, the load 5, the drivers 4.5, the readers 2.3 and the emulated disks 2.
 Threads wait for about 9 cores' time while 7 cores are idle. A call takes a client thread 26 µs on Intel, against a least of about 10: a third is in `h2` and `http`, a fifth in the kernel, and the profile is flat.
 An HTTP/2 server of our own was [again](123-untuned-shapes.md) not built.
