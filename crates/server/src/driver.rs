@@ -161,7 +161,7 @@ impl Driver {
             if let Break(ended) = self.run_round(ticked, &mut events) {
                 return ended;
             }
-            self.polling.end_round();
+            self.polling.end_round(tidemark_task::give_way);
             // Let the sockets write what this round queued, and read what has arrived.
             if !(inbox.is_empty() && self.new_calls.is_empty()) {
                 tokio::task::yield_now().await;

@@ -79,9 +79,11 @@ impl Polling {
     }
 
     /// A driver that catches up may go from round to round for a second, like any background work.
-    pub fn end_round(&self) {
+    ///
+    /// As it does not poll, only its calls of `give_way` can show that the machine is crowded.
+    pub fn end_round(&mut self, give_way: fn()) {
         if self.is_behind {
-            tidemark_task::give_way();
+            self.yielded += workers::time_lost_by(give_way);
         }
     }
 
@@ -179,6 +181,16 @@ mod tests {
             polling.tick(now);
             assert_eq!(polling.is_on(), !is_behind);
         }
+    }
+
+    #[test]
+    fn a_follower_that_is_behind_stops_giving_way_on_a_crowded_machine() {
+        let now = Instant::now();
+        let mut polling = Polling::new(CORES_MIN, now);
+        polling.set_behind(true);
+        polling.end_round(|| std::thread::sleep(PERIOD / 2));
+        polling.tick(now + PERIOD);
+        assert_eq!(polling.paused_until, now + PERIOD + CROWDED_PAUSE);
     }
 
     #[tokio::test]

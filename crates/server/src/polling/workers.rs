@@ -68,8 +68,13 @@ pub(crate) fn poll_for(time: Duration, has_work: impl Fn() -> bool) {
 
 /// Offers the core to a thread that the kernel may have queued on it. Returns for how long one took it.
 pub(super) fn yield_core() -> Duration {
+    time_lost_by(std::thread::yield_now)
+}
+
+/// For how long other threads keep the core when `offer` offers it to them.
+pub(super) fn time_lost_by(offer: fn()) -> Duration {
     let began = Instant::now();
-    std::thread::yield_now();
+    offer();
     Some(began.elapsed()).filter(|time| *time > YIELD_TIME_MAX).unwrap_or_default()
 }
 
