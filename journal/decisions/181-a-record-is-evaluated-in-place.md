@@ -50,6 +50,24 @@ Five nodes on tmpfs had 20 cores of an Intel VM, whose other 12 were compiling. 
 
 Decision 142 had found 12% and 20% for the last two columns, in another profile. The driver polls, so below saturation its µs are only the inverse of the rate.
 
+## On the 32-core AMD VM
+
+Each cell is a fresh cluster on tmpfs for 3 s, in a shuffled order, with the seconds that the host stole in brackets. All answers were right, and no request failed.
+"Before" is `8dce173d`. Steps 1 and 2 were not timed apart here. Round 1 lost so much time that it says little.
+
+| Load | Build | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|---|
+| `small`, 250,000/s, no reads | Before | 18.7 / 165 (11.8) | 5.60 / 49.4 (0.7) | 3.47 / 8.1 (0.1) |
+| | Steps 1 and 2 | 12.7 / 60.9 (11.4) | 4.64 / 26.2 (1.5) | 2.90 / 7.5 (0.1) |
+| | With runs of own writes | 5.21 / 13.6 (5.0) | 3.92 / 52.0 (0.4) | 2.90 / 9.2 (0.1) |
+| `harbor`, 160,000/s | Before | 8.45 / 26.6 (2.2) | 5.31 / 13.1 (0.6) | 5.47 / 12.1 (0.2) |
+| | Steps 1 and 2 | 7.71 / 31.0 (4.4) | 4.64 / 15.0 (0.2) | 4.58 / 9.2 (0.1) |
+| `harbor`, 40,000/s | Before | 1.15 / 2.81 (0.6) | 1.04 / 2.40 (0.1) | 1.02 / 2.72 (0) |
+| | Steps 1 and 2 | 1.17 / 3.44 (1.9) | 0.94 / 2.56 (0) | 0.89 / 2.38 (0) |
+| | The floor | 0.51 / 1.21 | 0.45 / 1.12 | 0.45 / 1.04 |
+
+**In rounds 2 and 3 the median fell by 10 to 17% under every load. No gain in p99 or in CPU is shown.** The driver kept up, so these runs do not give its least time for a write.
+
 ## What was not kept
 
 | Part | Why |
