@@ -55,7 +55,7 @@ def rescue(rig):
         table = rng.choice(sorted(database(n).glob("*.sst"))[-rng.choice((1, 9)):])
         size = table.stat().st_size
         at = rng.choice((rng.randrange(size), rng.randrange(min(size, 20000)), size - 1 - rng.randrange(min(size, 20000))))
-        where = f"seed {seed}, copy {attempt}, byte {at} of {size} in {table.name}"
+        print(where := f"seed {seed}, copy {attempt}, byte {at} of {size} in {table.name}")
         if rig.armed:
             flip(table, at)
             attempt % 2 and sh("rm", "-r", n.dir / "log")
