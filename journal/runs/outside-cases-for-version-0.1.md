@@ -25,7 +25,7 @@ The second run kept the full rate in 21 of its 40 seconds. Its seed emptied no d
 | `finish-*`, `go-back-after-a-recovery`, `logins-beside-guesses` | 22 each | Passed |
 | `import-*` | 22 each, after the fix | Passed. Two failed before it |
 | `rescue-of-leases-and-a-large-delete` | 5 | Passed. On a build without [that fix](../bugs/a-rescue-ended-a-long-lease-early.md), one run of three found a shortened lease. It has not caught the old bug of large deletes, because it accepts that build's warning |
-| `interrupted-*` | 40 each | One failure, as below |
+| `interrupted-*` | 43 each | One failure, as below |
 
 `interrupted-restore` failed once, because its last kill came after the restore had finished. The next one then refused the directory, and said to start the node.
 The case now follows that advice, and makes all the same checks of the data. Two later runs took that path, and had every row. Nobody else has checked this change yet.
