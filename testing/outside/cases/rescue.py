@@ -48,7 +48,7 @@ def local_backup_of_damage(rig, damage):
     require(status == 0, f"no backup: {words}")
     survivor.stop()
     [copy] = rig.nodes(1)
-    require(rig.restore(copy, rig.root / "backup") and rig.complete(copy), lambda: f"the backup cannot be restored: {copy.says()}")
+    require(rig.restore_rescued(copy, rig.root / "backup") and rig.complete(copy), lambda: f"the backup cannot be restored: {copy.says()}")
     for key, value in map(ticket, (0, 9999)):
         require(insist(copy.etcd.get, key).rows() == {key: value}, f"the backup lacks {key}")
     return "the backup has the other rows"

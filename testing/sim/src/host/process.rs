@@ -514,7 +514,8 @@ impl World {
             }
             Output::Restart => process.ended = Some(Stop::Clean),
             Output::Quit(why) => {
-                if why.ends_with("Start it with the new program") {
+                let is_old = process.core.replica().newest_version() == crate::upgrades::OLD;
+                if is_old && why.ends_with("Start it with the new program") {
                     self.heed_refusal(machine)?;
                 } else {
                     require!(process.is_misconfigured, NoCrash, "n{machine} asked to quit: {why}");
