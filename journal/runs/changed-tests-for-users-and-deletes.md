@@ -1,7 +1,7 @@
 # Changed tests for users, large deletes and distant members
 
 This covers every existing test, check and outside case that changed between `91c1c157` and `e71b8d48`, as found in the diff. The verdicts are model-labelled, by a model that wrote none of those changes.
-They rest on reading. The tightened tests were run, but no second model has read them.
+They rest on reading. The tightened tests were run, and [a second model has read them](tests-that-were-wrong.md#seven-earlier-tightenings).
 
 ## Milder, and tightened
 

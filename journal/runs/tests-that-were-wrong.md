@@ -800,3 +800,50 @@ Now, if the error was a passing one, the cluster has served and the log lacks sa
 Somebody who did not write the change checked it, by reading only. The verdict is model-labelled: **the case was wrong, and the new one is as strict.**
 
 Its author ran it once as it is, and once with those 3 s, which reached the new path. Both passed. It has not been run against the mutant `CutOnlyCopies`.
+
+## Version 0.1, from `d7a400b7` on
+
+Somebody who wrote none of these changes read every change to an existing test, check or outside case, as found in the diff. The verdicts are model-labelled, and rest on reading unless they name a run.
+No seed changed, and no limit was raised.
+
+**Two were milder, and have been tightened.** Each tightening only narrows an excuse. Neither has had a second reader.
+
+| The test or check | What the change let through | Now |
+|---|---|---|
+| The outside check's `restore` | It accepted whatever missing spans a refusal named, in every case. So a sound backup that was refused for missing spans passed | Only the cases that rescue a bad table or slot accept them. Those and the other five that restore a damaged or local backup passed once |
+| The simulator's check of a node that quits | Once a raise had been proposed, any node could quit and ask for the new program, even one that ran it | Only the old program may |
+
+**These are still milder in one thing.**
+
+| The test | What changed | Verdict |
+|---|---|---|
+| `puts_fill_the_disks_and_deletes_empty_them` | If the alarm has ended while its displays were read, the disks are filled again, twice at most | The test was wrong, since freed space may end the alarm. The assertions are the same. A `disarm` that always ended the refusal still fails, but one that did so at times might not |
+| `relaxed-moved-holder` and `relaxed-last-holder-*` | If the power cut took nothing, the case is set up again, up to four times in all | That used to be an error at once. It comes before any check of a promise, and no `FAIL` is repeated |
+
+**These are as strict, or stricter.**
+
+| The test or check | Why |
+|---|---|
+| `a_rescue_says_so_whenever_it_brings_back_hidden_keys` | It required the bug. Of the two that replace it, one lets no key come back from the same bad blocks. The other requires a span for those that a lost table brings back |
+| `a_status_of_a_cluster_with_a_later_version_is_refused` | The rule moved from the codec to the replica. A scenario requires that the node stops, with its disk or without, and catches `AdoptLaterVersion` |
+| `a_local_backup_of_a_damaged_node_…` | It gives the consent that the backup named, and also requires a refusal without it |
+| `one_surviving_old_node_does_not_capture_the_empty_disks_of_a_restore` | It waits until the seed is heard. The refusal must be the same, and the old node has longer to do harm |
+| The simulator's first 6,000 seeds | They must still exercise every old variant. The new one has 300 seeds of its own |
+| The verdict on an open outside case | A broken set-up is now an error, and no longer skipped |
+| `rights-*`, `record-full-rate`, the rescues of leases, and the stored clusters | Their bodies moved into helpers, with every requirement. `rescue_each_block` damages the newest table, which was the only one |
+| Three examples in READMEs | They no longer run as doctests. `make package` runs each twice, from a new crate |
+| The main README's doctest, and `scripts/results --check` | They went with the example and the files that they checked |
+| The import's test, and `a_rescue_keeps_all_users_…` | They gained assertions |
+| The tests of kv, core, the peers, passwords and listings, the full disks' teardown, and the fuzz target | Only signatures, types, fields or clean-up changed. The fuzz target compiles |
+
+### Seven earlier tightenings
+
+[`36100b21`, `b1d057d9` and `b6fc3afe`](changed-tests-for-users-and-deletes.md) had had no second reader.
+
+| Tightening | At least as strict as what it replaced? |
+|---|---|
+| `check_refusal` | Yes. Only a denial or `UsersJustEnabled` may rest on an older state. One excuse is new: a serializable read may get the refusal that the operator would get now, if its node may not know that users are on. That is a right answer |
+| The simulator's watchers | Yes. The excuse has one more condition |
+| Members that are far apart | Yes. The delays of 14 and 24 ticks are the same, and 7 gained requirements. The test at 12 is new, and weak: it looks three times, and passes if no node ever serves but all give the advice |
+| Large deletes, the floors of the scheduler, and a lease that ends in parts | Yes, all three. Each keeps its old assertions and adds to them |
+| The transfer model's leaks | Yes, since the excuse applies to fewer nodes. It is still milder than before `5b0a7610` |
