@@ -806,12 +806,13 @@ Its author ran it once as it is, and once with those 3 s, which reached the new 
 Somebody who wrote none of these changes read every change to an existing test, check or outside case, as found in the diff. The verdicts are model-labelled, and rest on reading unless they name a run.
 No seed changed, and no limit was raised.
 
-**Two were milder, and have been tightened.** Each tightening only narrows an excuse. Neither has had a second reader.
+**Three were too mild, and have been tightened.** Each tightening only narrows an excuse or adds a condition. None has had a second reader.
 
 | The test or check | What the change let through | Now |
 |---|---|---|
 | The outside check's `restore` | It accepted whatever missing spans a refusal named, in every case. So a sound backup that was refused for missing spans passed | Only the cases that rescue a bad table or slot accept them. Those and the other five that restore a damaged or local backup passed once |
 | The simulator's check of a node that quits | Once a raise had been proposed, any node could quit and ask for the new program, even one that ran it | Only the old program may |
+| The new `interrupted-restore`, and `interrupted-recover` | A restore may be refused because the killed one had finished. That is sound, since all the data is still checked. But both passed even if no kill had interrupted anything | Some kill must leave files that differ from both the first and the last. In 20 runs of each, at least ten kills did |
 
 **These are still milder in one thing.**
 
