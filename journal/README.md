@@ -240,4 +240,5 @@ These record measurements and test runs in the order in which they were made, th
 | [What was known about scale at `9d264df`](runs/scale-at-9d264df.md) | Sparse states up to 2 TB, real ones up to 10 GB, and the arithmetic of sizing a node. |
 | [What checks each promise](runs/what-checks-each-promise.md) | The test for each promise, and the gaps. |
 | [The model's searches](runs/model-searches.md) | The states that each visited, and the rules that no model covers. |
+| [The log's figures, run by run](runs/the-logs-figures.md) | Every run behind the medians in the manual. |
 | [An attack on the changed write path](runs/attack-on-the-write-path.md) | Oddly encoded requests against an older build and etcd, old data, and clients that wait for each answer. |
