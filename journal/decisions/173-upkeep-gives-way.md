@@ -36,7 +36,22 @@ The catch-ups took either about 0.23 or 0.4 to 0.7, and every new design had mor
 
 **The budget of 5 ms is still missed.** With all four, the long waits that remain are nearly all behind another thread of a write, the load or an emulated disk. Five nodes on machines of their own would not share those cores, which we have not measured.
 
+**A mistake:** as first built, a member that was behind never noticed a crowded machine, since only polling measured that. It went on yielding, and starved on a busy host. `f457fda2` fixed it.
+
+## The whole scenario afterwards
+
+These are all the runs of `scenario whole-job --seconds 3 --disks fast`, in turn, on another such VM. A cell is p50 / p99 in ms. The star marks 2 s of stolen time, and no other phase had over 0.7 s.
+`9a202813` also has decision 174 and other changes since `f8ce968c`, so **this is no gain of one change by itself.**
+
+| Build | Until the return, with trimming and then two nodes down | While they return | Catch-up for each second away | Rebuild, MB/s |
+|---|---|---|---|---|
+| `f8ce968c`, before | 2.16 / 5.50, 2.13 / 5.38, 2.13 / 5.57 | 2.75 / 7.13, 2.50 / 6.17, 2.32 / 6.27 | 0.78, 0.22, 0.22 | 194, 131, 130 |
+| `9a202813` | 2.16 / 3.31, 2.14 / 3.17, 2.17 / 3.12 | 2.78 / 6.24\*, 2.50 / 4.96, 2.50 / 5.28 | 0.26\*, 0.22, 0.23 | 93\*, 135, 155 |
+| The same without `0c1dec87` and `681e44ab`, which react to a rush of calls | 2.08 / 3.18, 2.10 / 3.07, 2.06 / 3.10 | 2.83 / 7.97, 2.45 / 4.99, 2.29 / 4.70 | 0.27, 0.22, 0.23 | 123, 163, 119 |
+
+The last two rows differ by less than the noise. One lead is untried: each of the three nodes answers 16,700 calls a second here, just above the rate from which it has two client threads that do not poll.
+
 ## A backup's rate
 
 One run each of `scenario copy --size 1GB --disks fast` on the 20 cores gave 371 MB/s with the default `--background-rate` of 768 MiB, and 590 with 1 GiB. The rebuilds made 568 and 650.
-The default stays, since old log at 1 GiB/s would fill a leader's link of 10 Gbit/s.
+With `--size 2GB` and the default, one run gave 526 and 598. **So a backup still misses 560 MB/s.** The default stays, since old log at 1 GiB/s would fill a leader's link of 10 Gbit/s.

@@ -16,3 +16,5 @@ In a profile of three returns, the applier ran for 76% of the time. About 30% of
 | A longer queue | Not built. It spares only the reading of what was missed, and only after a short absence |
 
 On 20 Intel cores, three returns took 0.27, 0.47 and 0.24 s for each second away. With this and decision 173 they took 0.27, 0.38 and 0.24. The age of the snapshot differs by chance, so those runs alone show no gain.
+
+[On a quiet VM](173-upkeep-gives-way.md#the-whole-scenario-afterwards), none of six returns took over 0.27 with it, and one of three took 0.78 without. **It has not been timed by itself.**
