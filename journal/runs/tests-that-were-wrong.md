@@ -806,7 +806,7 @@ Its author ran it once as it is, and once with those 3 s, which reached the new 
 Somebody who wrote none of these changes read every change to an existing test, check or outside case, as found in the diff. The verdicts are model-labelled, and rest on reading unless they name a run.
 No seed changed, and no limit was raised.
 
-**Three were too mild, and have been tightened.** Each tightening only narrows an excuse or adds a condition. None has had a second reader.
+**Three were too mild, and have been tightened.** Each tightening only narrows an excuse or adds a condition. [A second reader](outside-check-e9cc2c4.md#changed-tests) agreed.
 
 | The test or check | What the change let through | Now |
 |---|---|---|
