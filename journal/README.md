@@ -217,6 +217,7 @@ These record measurements and test runs in the order in which they were made, th
 | [The main job at `03aa6f9`, against `6aff338` and PostgreSQL](runs/main-job-against-6aff338.md) | Each kind of disk, beside PostgreSQL and the floor. |
 | [The main job at `d6a16e4`, against `6aff338` and PostgreSQL](runs/main-job-at-d6a16e4.md) | The same, with the highest rates and the loss of a leader. |
 | [The main job at `9d264df`, against `6aff338` and PostgreSQL](runs/main-job-at-9d264df.md) | The same, with faults, deletes, and polling switched off. |
+| [The main job of version 0.1](runs/main-job-at-e9cc2c4.md) | Beside `6aff338`, the baseline, PostgreSQL and etcd, on quiet and busy hosts, with each miss's distance from the roofline. |
 | [The outside check at `03aa6f9`](runs/outside-check-03aa6f9.md) | No random run broke a promise. Two cases failed, probably both through their set-ups, and one unit test has become weaker. |
 | [What the builds with one fsync missed](runs/misses-with-one-fsync.md) | Failover, bursts, hostile clients, overload and five VMs, before decision 68. |
 | [Kubernetes on five nodes](runs/kubernetes.md) | A real control plane through faults, beside etcd. |

@@ -56,6 +56,42 @@ Each build ran its own `tidemark sweep --systems strict --rates 40000 --seconds 
 | `harbor` at 160,000/s, tmpfs | 77.8 / 239 (10), 8.64 / 42.2 (5.3), 5.25 / 15.2 | |
 | `small` at 250,000/s without reads, tmpfs | 26.2 / 205 (16), 8.32 / 78.3 (11), 3.20 / 6.56 | |
 
+## On a third VM, once each
+
+`tidemark sweep --seconds 3` ran on the shared disk, with 17 s stolen in all. The README's plot was drawn from these points by the same code.
+
+| Writes offered a second | `e9cc2c4` | etcd 3.4.23 | Floor |
+|---|---|---|---|
+| 1,000 | 2.11 / 4.42 | 2.56 / 6.88 | 0.75 / 1.37 |
+| 4,000 | 2.40 / 3.82 | 6.01 / 23.7 | 0.94 / 1.63 |
+| 10,000 | 2.14 / 4.45 | 18.7 / 83.5 | 0.94 / 1.56 |
+| 20,000 | 2.21 / 3.62 | It served 7,685 | 0.88 / 1.50 |
+| 40,000 | 3.10 / 5.95 | | 0.91 / 1.56 |
+| 80,000 | 5.86 / 13.8 | | 0.97 / 1.79 |
+
+| Scenario, on fast disks unless it says otherwise | Result |
+|---|---|
+| `backup`, after 5 s of load | 1.95 / 3.92 |
+| `overwrites` for 20 s | 2.25 / 4.61 (3.4). We did not keep its verdict on level space |
+| `retention`, without and with deletes | 2.48 / 6.17, and 2.72 / 6.53 |
+| `leader-loss` | A kill was not judged, since the sender was late (18), and paused for 27 ms. Silence paused for 301 ms (16). No write failed at another node |
+| `rolling-restart` | No request failed, and the longest pause was 14 ms (69) |
+| `--burst 3` | **3.69 / 109**, with only 0.5 s stolen |
+| `--reads 3 --scans 0.25` | 13.4 / 57.6 (13) |
+| `harbor` at 160,000/s, tmpfs | **It served 108,000/s, and 155,000 requests failed** (1.4) |
+| `small` at 250,000/s, tmpfs | 71.7 / 274, with 233,000/s served (18) |
+
+Stolen time does not explain the two bold results, and we did not find their cause. The runs next to them met a busy host.
+
+### The restart behind 50 GB of log
+
+`scenario restart --serve '--history-retention 1s'`, on the shared disk. We shortened the history to save space. Over 1% of the writes that filled the log at 100,000/s failed.
+
+| | Log, GB | Entries not in a snapshot | Voting after, s | Read by then, MB | Caught up within, s | Peak memory, MiB |
+|---|---|---|---|---|---|---|
+| The state is kept | 50.7 | 24,544 | 0.60 | 227 | 3.7 | 340 |
+| The state is gone | 51.3 | 27,624,497 | 0.45 | 141 | 124 | 925 |
+
 ## Each miss, and its distance from the roofline
 
 The limits are those of [decision 90](../decisions/090-the-roofline.md) and [decision 142](../decisions/142-what-is-left-of-flat-batches.md). The numbers in the third column are decisions.
