@@ -3,7 +3,7 @@
 
 OUTSIDE := testing/outside/run --binary target/release/tidemark --known-issues
 
-# Every case, with new seeds. It takes about 20 minutes on 32 cores, and 20 GB of memory.
+# Every case, with new seeds. It takes over 20 minutes on 32 cores, and 20 GB of memory.
 # The cases about upgrades need OLD_BINARY and NEXT_BINARY. Building those replaces target/release/tidemark, so they come first.
 outside: build
 	old=$${OLD_BINARY:-$$(scripts/build-commit e089171)} && $(MAKE) next-version && $(MAKE) build && \

@@ -28,10 +28,6 @@ pub(crate) enum Backfill {
     Finished,
 }
 
-pub(crate) fn is_recorded_as_finished(rocks: &Rocks) -> Result<bool, StoreError> {
-    Ok(rocks.view().get(BACKFILL_KEY)?.as_deref() == Some(END))
-}
-
 /// Goes on from its place until the `deadline`, and for at least one row.
 ///
 /// It stops at a value that a peer may yet supply, and passes over one that is lost.

@@ -26,7 +26,6 @@
 //! | `history` | How far back past revisions can be read |
 //! | `backfill` | Adding hashes to the rows that have none |
 //! | `warming` | Keeping the tables' filters and indexes cached |
-//! | `waypoint` | What the state had applied at earlier moments, so that a return can skip rows |
 //! | `rocks` | The rows: their encoding, RocksDB's options and the repair of its MANIFEST |
 //! | `memtable` | The records that have changed since the last snapshot |
 //! | `blobs` | Blob buffers, blob files, their garbage collection and their repair |
@@ -68,7 +67,6 @@ mod tests;
 mod varint;
 mod view;
 mod warming;
-mod waypoint;
 
 pub use blobs::{
     Answered, DamageReport, Holding, Peers, SlotList, ValueReply, ValueRequest, Waiter,

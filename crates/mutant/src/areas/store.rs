@@ -33,12 +33,6 @@ macro_rules! store {
             UpdateKeepsDeletedRows,
             /// An update takes old rows for the donor's without comparing their hashes.
             UpdateTrustsBase,
-            /// An update skips keys whose deletions a compaction has dropped.
-            SkipCompactedRows,
-            /// An update skips keys that only the receiver has written.
-            SkipOwnWrites,
-            /// An update skips the rows before a waypoint at which the two running hashes differ.
-            SkipRowsOfOtherHistory,
             /// An update keeps a blob file that has the ids and lengths of the rows' values, but other bytes.
             VouchWithoutChecks,
             /// A checkpoint replaces a state that has overtaken it.

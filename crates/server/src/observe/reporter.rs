@@ -18,8 +18,8 @@ use crate::workers::space::SpaceMonitor;
 const FIRST_WARNING_TICKS: u64 = 4 * ELECTION_TICKS;
 const WARNING_INTERVAL_TICKS: u64 = 100 * ELECTION_TICKS;
 
-const CHECKING: &str = ". The values have arrived, and this node is checking its rows, which takes \
-    up to 30 s for 100 million keys";
+const CHECKING: &str = ". The values have arrived, and this node is checking every row, which takes \
+    about 30 s for 100 million keys";
 
 /// Runs on the driver's thread. It never waits for the disk.
 pub(crate) struct StatusReporter {

@@ -282,20 +282,14 @@ impl BlobFile {
 
     /// Reads all of its slots, and verifies them.
     pub fn slots(&self) -> Result<Vec<Slot>, StoreError> {
-        let bytes = self.verified_slot_bytes()?;
-        let (mut slots, translated) = self.decode_slots(&bytes);
-        translated.at(&self.values_path)?;
-        slots.retain(|slot| slot.id.index <= self.record.last);
-        Ok(slots)
-    }
-
-    /// Reads its `.slots` file, against its checksum.
-    pub fn verified_slot_bytes(&self) -> Result<Vec<u8>, StoreError> {
         let bytes = self.disk.read(&self.slots_path).at(&self.slots_path)?;
         if crc32c(&bytes) != self.record.slots.crc {
             return Err(StoreError::damaged(&self.slots_path, "it fails its checksum"));
         }
-        Ok(bytes)
+        let (mut slots, translated) = self.decode_slots(&bytes);
+        translated.at(&self.values_path)?;
+        slots.retain(|slot| slot.id.index <= self.record.last);
+        Ok(slots)
     }
 
     /// Reads all of it once, against its checksum, and returns the slots whose values match.

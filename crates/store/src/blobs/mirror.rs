@@ -30,7 +30,7 @@ use tidemark_disk::Disk;
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
-use super::candidate::Candidate;
+use super::candidate::{Candidate, candidates};
 use super::catalog::BlobCatalog;
 use super::context::BlobContext;
 use super::damage::{Fate, KnownDamage};
@@ -125,7 +125,7 @@ impl Mirror {
 
     /// Looks for the files, here and in `held`, that may serve for the rows at `index`.
     pub fn survey<'a>(&'a self, held: Option<&'a BlobStore>, index: Index) -> Survey<'a> {
-        Survey::new(self.catalog(), held, index)
+        Survey { index, candidates: candidates(self.catalog(), held, index), rows: None }
     }
 
     /// Fills the directory `target` with the values of the rows of a [`Self::survey`], and with their list.
@@ -138,7 +138,7 @@ impl Mirror {
     pub fn complete(
         &self,
         source: &impl ValueSource,
-        (Survey { index, candidates, rows, .. }, target): (Survey<'_>, &Path),
+        (Survey { index, candidates, rows }, target): (Survey<'_>, &Path),
         held: Option<&BlobStore>,
         fits: &dyn Fn(u64) -> bool,
         note_garbage: &mut dyn FnMut(ValueId) -> Result<(), StoreError>,

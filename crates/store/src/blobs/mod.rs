@@ -83,7 +83,7 @@ pub(crate) use self::read_back::{ReadBack, WrittenFiles};
 pub(crate) use self::readable::ReadableBlobs;
 pub(crate) use self::search::Copies;
 pub(crate) use self::store::{BlobStore, recorded_damage};
-pub(crate) use self::survey::{RowSums, Skipped, Survey};
+pub(crate) use self::survey::Survey;
 pub(crate) use self::tally::Tally;
 pub(crate) use self::tombstones::BlobTombstones;
 pub(crate) use crate::slot::{NO_CHECK, Slot, SlotChecker};

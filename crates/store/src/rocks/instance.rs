@@ -11,7 +11,6 @@ use tidemark_kv::{Progress, ValueId};
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
-use super::bookmark::Bookmark;
 use super::counted::CountedView;
 use super::counts::{Counts, Tally, split_step};
 use super::events::{Listener, Signals};
@@ -54,7 +53,6 @@ pub(crate) struct Rocks {
     /// It is set after each flush, and cleared when the new snapshot's position is read.
     has_new_snapshot: AtomicBool,
     last_flush_time: Mutex<Duration>,
-    bookmark: Mutex<Bookmark>,
 }
 
 impl Rocks {
@@ -77,7 +75,6 @@ impl Rocks {
         let layers = Layers::new(Tables::of(&db), options.get_write_buffer_size());
         label.update_from(&layers.view());
         Ok(Self {
-            bookmark: Bookmark::now(&db).into(),
             db,
             path: path.to_owned(),
             signals,
@@ -282,8 +279,6 @@ impl Rocks {
         let replaced = layers.note_flushed(tables);
         drop(layers);
         drop(replaced);
-        let bookmark = Bookmark::now(&self.db);
-        *self.bookmark.lock() = bookmark;
         *self.last_flush_time.lock() = began.elapsed();
         self.has_new_snapshot.store(true, Ordering::Release);
         self.make_spare_memtable();
@@ -321,11 +316,6 @@ impl Rocks {
             return Ok(None);
         }
         self.snapshot_progress().map(Some).map_err(|error| self.fail(error))
-    }
-
-    /// A recent moment, before the flush of anything that is written from now on. This never waits for RocksDB.
-    pub fn bookmark(&self) -> Bookmark {
-        *self.bookmark.lock()
     }
 
     /// How long the last flush took, including its wait for the log and the blobs.

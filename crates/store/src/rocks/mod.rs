@@ -5,7 +5,6 @@
 //! Each batch includes the position of its last entry, and memtables are flushed in order. Whatever survives a
 //! crash is therefore the state at some index, and says which. We call that a *snapshot*.
 
-mod bookmark;
 mod counted;
 mod counts;
 mod events;
@@ -31,7 +30,6 @@ pub(crate) mod undo_record;
 mod view;
 mod write_hook;
 
-pub(crate) use self::bookmark::{Bookmark, LaterWrites};
 pub(crate) use self::counted::CountedView;
 pub(crate) use self::files::{TableFiles, check_tables, snapshot_progress, table_checksums};
 pub(crate) use self::instance::Rocks;

@@ -5,15 +5,13 @@
 //! that, and a [sketch](super::sketch) if the receiver asks for one.
 //!
 //! ```text
-//! request = checkpoint since wanted start_len end_len start end (waypoint (len key)*)?
+//! request = checkpoint since cells start_len end_len start end
 //! reply   = 0 unchanged_count hash end_len end (shared_len rest_len value_len rest value)*
 //!         | 1 cell*
 //! ```
 //!
-//! `wanted` is 0 for the changes, the highest number for the written keys, and otherwise the size of a sketch.
 //! A cell has 8 bytes, and other numbers are LEB128. Each key leaves out the bytes that it shares with the one before it.
 
-use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use rust_rocksdb::DB;
@@ -22,24 +20,16 @@ use tidemark_scheduler::{Class, Scheduler};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::sketch::sketch;
-use crate::error::{At, StoreError};
+use crate::error::StoreError;
+use crate::rocks::Record;
 use crate::rocks::layout::{decode_row_and_check, split_row_key};
 use crate::rocks::scan::{KeyRange, corrupt, scan};
-use crate::rocks::{LaterWrites, Record};
 use crate::varint::{numbers, put};
-use crate::waypoint::Waypoint;
 
 /// One reply covers at most this many records.
 pub(super) const RECORDS_MAX: usize = 64 << 10;
 /// It ends once its changed records are this large.
 const CHANGED_BYTES_MAX: usize = if cfg!(test) { 8 << 10 } else { 1 << 20 };
-
-/// A lookup is charged so much. Its key is mostly in a block that was just read, or in no table of its level.
-const LOOKUP_BYTES: usize = 256;
-/// A request may name this many bytes of keys and one key more, and the donor adds at most as many of its own.
-pub(super) const WRITTEN_BYTES_MAX: usize = if cfg!(test) { 1 << 10 } else { 8 << 10 };
-/// Earlier releases stored any key that fitted a client's request. This also covers the numbers around it.
-const KEY_BYTES_MAX: usize = 2 << 20;
 
 /// A range of a checkpoint's records.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,21 +39,8 @@ pub struct RowRequest {
     /// The index of the receiver's state. Rows of later revisions count as changed, and so do all other records.
     pub(super) since: Index,
     pub(super) keys: KeyRange,
-    pub(super) wanted: Wanted,
-}
-
-/// What is asked about a range.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum Wanted {
-    Changes,
-    /// A sketch of the unchanged rows, with this many cells.
-    Sketch(u64),
-    /// The [`Changes`] among the `keys` that the receiver has written since a `waypoint`, and those that the donor has.
-    /// A row that the donor has deleted counts as changed, to an empty value. The reply may cover nothing.
-    Written {
-        waypoint: Index,
-        keys: Vec<Vec<u8>>,
-    },
+    /// The size of the sketch of the unchanged rows that is wanted, or 0 for the [`Changes`].
+    pub(super) cells: u64,
 }
 
 /// The reply to a [`RowRequest`].
@@ -87,9 +64,6 @@ pub struct Changes {
 }
 
 impl RowRequest {
-    /// Both ends and the last named key may each be the longest of all keys. Lengths at most double the others.
-    pub(super) const BYTES_MAX: usize = 3 * KEY_BYTES_MAX + 2 * WRITTEN_BYTES_MAX;
-
     pub(crate) fn checkpoint(&self) -> u64 {
         self.checkpoint
     }
@@ -98,76 +72,8 @@ impl RowRequest {
         xxh3_64_with_seed(value, xxh3_64_with_seed(key, self.checkpoint))
     }
 
-    /// Answers from the records of the checkpoint, which is of the database `source`.
-    pub(super) fn answer(
-        &self,
-        db: &DB,
-        source: u64,
-        scheduler: &Scheduler,
-    ) -> Result<RowReply, StoreError> {
-        Ok(match self.wanted {
-            Wanted::Changes => RowReply::Changes(self.read(db, scheduler)?.0),
-            Wanted::Sketch(cells) => RowReply::Sketch(sketch(self.read(db, scheduler)?.1, cells)),
-            Wanted::Written { waypoint, ref keys } => {
-                let record = db.get(Waypoint::key_at(waypoint)).at(db.path())?.unwrap_or_default();
-                let waypoint = Waypoint::decode(&record, source).filter(|it| it.index == waypoint);
-                let waypoint =
-                    waypoint.ok_or_else(|| StoreError::donor("it has no such waypoint"))?;
-                RowReply::Changes(self.read_written(db, waypoint, keys, scheduler)?)
-            }
-        })
-    }
-
-    /// The part of the hash in `changes` that stands for the unchanged rows.
-    pub(super) fn unchanged_hash(&self, changes: &Changes) -> u64 {
-        let changed = changes.changed.iter().map(|(key, value)| self.hash(key, value));
-        changed
-            .chain([self.hash(&self.keys.start, &changes.end)])
-            .fold(changes.hash, u64::wrapping_sub)
-    }
-
-    fn read_written(
-        &self,
-        db: &DB,
-        waypoint: Waypoint,
-        named: &[Vec<u8>],
-        scheduler: &Scheduler,
-    ) -> Result<Changes, StoreError> {
-        let (own, end) =
-            LaterWrites::since(waypoint.bookmark, db)?.among(&self.keys, WRITTEN_BYTES_MAX);
-        let keys: BTreeSet<_> = own.iter().chain(named).filter(|key| **key < end).collect();
-        scheduler.take(Class::Member, keys.len() * LOOKUP_BYTES);
-        let (mut changes, mut changed_bytes) = (Changes { end, ..Changes::default() }, 0);
-        for key in keys {
-            if changed_bytes >= CHANGED_BYTES_MAX {
-                changes.end.clone_from(key);
-                break;
-            }
-            let value = db.get(key).at(db.path())?.unwrap_or_default();
-            let revision = if value.is_empty() {
-                None
-            } else {
-                Some(revision_of(key, &value).ok_or_else(|| corrupt(db))?)
-            };
-            // A bookmark is a little older than its waypoint, so it also gives keys of which the receiver knows nothing.
-            let is_compared = match revision {
-                None => own.binary_search(key).is_ok(),
-                Some(revision) => revision > waypoint.index || named.binary_search(key).is_ok(),
-            };
-            if is_compared {
-                changes.hash = changes.hash.wrapping_add(self.hash(key, &value));
-                if revision.is_none_or(|revision| revision > self.since) {
-                    changed_bytes += key.len() + value.len();
-                    changes.changed.push((key[..].into(), value.into()));
-                }
-            }
-        }
-        changes.hash = changes.hash.wrapping_add(self.hash(&self.keys.start, &changes.end));
-        Ok(changes)
-    }
-
-    /// Also returns the hashes of the unchanged rows.
-    fn read(&self, db: &DB, scheduler: &Scheduler) -> Result<(Changes, Vec<u64>), StoreError> {
+    /// Answers from the records of the checkpoint.
+    pub(super) fn answer(&self, db: &DB, scheduler: &Scheduler) -> Result<RowReply, StoreError> {
         let (mut changes, mut unchanged) = (Changes::default(), Vec::new());
         let (mut read_bytes, mut changed_bytes) = (0, 0);
         changes.end = scan(db, &self.keys, |key, value| {
@@ -190,58 +96,35 @@ impl RowRequest {
         changes.hash = changes.hash.wrapping_add(self.hash(&self.keys.start, &changes.end));
         changes.unchanged_count = unchanged.len() as u64;
         scheduler.take(Class::Member, read_bytes);
-        Ok((changes, unchanged))
+        Ok(match self.cells {
+            0 => RowReply::Changes(changes),
+            cells => RowReply::Sketch(sketch(unchanged, cells)),
+        })
     }
 
     fn is_unchanged(&self, key: &[u8], value: &[u8]) -> Option<bool> {
         if split_row_key(key).is_none() {
             return Some(false);
         }
-        Some(revision_of(key, value)? <= self.since)
+        Some(decode_row_and_check(key, value)?.0.meta.value_id().index <= self.since)
     }
 
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         let KeyRange { start, end } = &self.keys;
-        let wanted = match self.wanted {
-            Wanted::Changes => 0,
-            Wanted::Sketch(cells) => cells,
-            Wanted::Written { .. } => u64::MAX,
-        };
-        put(out, &[self.checkpoint, self.since.0, wanted, start.len() as u64, end.len() as u64]);
+        put(
+            out,
+            &[self.checkpoint, self.since.0, self.cells, start.len() as u64, end.len() as u64],
+        );
         out.extend_from_slice(start);
         out.extend_from_slice(end);
-        if let Wanted::Written { waypoint, keys } = &self.wanted {
-            put(out, &[waypoint.0]);
-            for key in keys {
-                put(out, &[key.len() as u64]);
-                out.extend_from_slice(key);
-            }
-        }
     }
 
     pub(super) fn decode(mut bytes: &[u8]) -> Option<Self> {
-        let [checkpoint, since, wanted, start_len, end_len] = numbers(&mut bytes)?;
-        let mut take = |len: u64| bytes.split_off(..len as usize).map(<[u8]>::to_vec);
-        let keys = take(start_len)?..take(end_len)?;
-        let wanted = match wanted {
-            0 => Wanted::Changes,
-            u64::MAX => {
-                let ([waypoint], mut keys) = (numbers(&mut bytes)?.map(Index), Vec::new());
-                while !bytes.is_empty() {
-                    let [len] = numbers(&mut bytes)?;
-                    keys.push(bytes.split_off(..len as usize)?.to_vec());
-                }
-                Wanted::Written { waypoint, keys }
-            }
-            cells => Wanted::Sketch(cells),
-        };
-        let is_sound = bytes.is_empty() && !keys.is_empty();
-        is_sound.then_some(Self { checkpoint, since: Index(since), keys, wanted })
+        let [checkpoint, since, cells, start_len, end_len] = numbers(&mut bytes)?;
+        let keys = bytes.split_off(..start_len as usize)?.to_vec()..bytes.to_vec();
+        let is_sound = bytes.len() as u64 == end_len && !keys.is_empty();
+        is_sound.then_some(Self { checkpoint, since: Index(since), keys, cells })
     }
-}
-
-fn revision_of(key: &[u8], value: &[u8]) -> Option<Index> {
-    Some(decode_row_and_check(key, value)?.0.meta.value_id().index)
 }
 
 impl RowReply {
@@ -266,11 +149,10 @@ impl RowReply {
 }
 
 impl Changes {
-    /// Whether it can be the answer to a request.
-    pub(super) fn fits(&self, RowRequest { keys, wanted, .. }: &RowRequest) -> bool {
+    /// Whether it can be the answer to a request for these `keys`.
+    pub(super) fn fits(&self, keys: &KeyRange) -> bool {
         let is_covered = |(key, _): &Record| (&keys.start[..]..&self.end[..]).contains(&&key[..]);
-        (keys.start <= self.end && self.end <= keys.end)
-            && (keys.start < self.end || matches!(wanted, Wanted::Written { .. }))
+        (keys.start < self.end && self.end <= keys.end)
             && self.changed.is_sorted_by(|one, next| one.0 < next.0)
             && self.changed.iter().all(is_covered)
     }

@@ -196,11 +196,8 @@ impl Checkpoints {
         scheduler: &Scheduler,
     ) -> Option<Result<RowReply, StoreError>> {
         self.note_used(request.checkpoint);
-        let all = self.all.lock();
-        let Checkpoint { listing, whole, .. } = all.get(&request.checkpoint)?;
-        let (rows, source) = (whole.as_ref()?.rows.clone(), listing.source);
-        drop(all);
-        Some(request.answer(&rows, source, scheduler))
+        let rows = self.all.lock().get(&request.checkpoint)?.whole.as_ref()?.rows.clone();
+        Some(request.answer(&rows, scheduler))
     }
 
     /// The file of a checkpoint that `error` speaks of.

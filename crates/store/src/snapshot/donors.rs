@@ -13,7 +13,7 @@ use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
 use super::call::{StateReply, StateRequest, Summary};
-use super::changes::{Changes, RowReply, RowRequest};
+use super::changes::{RowReply, RowRequest};
 use super::listing::Listing;
 use super::window::Window;
 use crate::blobs::{
@@ -109,13 +109,6 @@ impl<'a> Session<'a> {
     pub fn rows(&self, request: &RowRequest) -> Result<RowReply, StoreError> {
         match self.ask(&StateRequest::Rows(request.clone()))? {
             StateReply::Rows(reply) => Ok(reply),
-            _ => Err(unexpected()),
-        }
-    }
-
-    pub fn changes(&self, request: &RowRequest) -> Result<Changes, StoreError> {
-        match self.rows(request)? {
-            RowReply::Changes(changes) if changes.fits(request) => Ok(changes),
             _ => Err(unexpected()),
         }
     }

@@ -26,15 +26,13 @@ use super::call::Summary;
 use super::donors::{Donors, LiveValues, REQUESTS_MAX, Session};
 use super::incoming::{Incoming, StagedCheckpoint, StateReceiver};
 use super::listing::{Listing, is_of_blobs, is_table};
-use super::shortcut::Shortcut;
 use super::update::Update;
-use crate::blobs::{BlobContext, BlobStore, Mirror, Skipped, Survey, WrittenFiles};
-use crate::config::StoreConfig;
-use crate::database::{Database, DatabaseFactory, ReadOnlyDatabase, open_rows};
+use crate::blobs::{BlobContext, BlobStore, Mirror, Survey, WrittenFiles};
+use crate::database::{DatabaseFactory, ReadOnlyDatabase};
 use crate::durable;
 use crate::error::{At, StoreError};
 use crate::rocks::scan::replaced_blobs;
-use crate::rocks::{Rocks, link_snapshot, options, snapshot_progress};
+use crate::rocks::{Rocks, link_snapshot, options};
 
 /// Step 1 ends after a round that copies no more than this many full blob files.
 const LAST_ROUND_FILES_MAX: u64 = 8;
@@ -71,7 +69,7 @@ pub(crate) struct Held<'a> {
     /// The values of the old state, or of an earlier backup.
     pub values: Option<&'a BlobStore>,
     /// The rows of the old state, unless they are known to be damaged.
-    pub rows: Option<&'a Database>,
+    pub rows: Option<&'a Rocks>,
     /// That earlier backup, whose tables may be the donor's.
     pub backup: Option<&'a Backup>,
 }
@@ -214,10 +212,10 @@ impl Fetch<'_> {
     ///
     /// Tables arrive faster than rows can be written, and a later try keeps them. That counts if there are many,
     /// and most of their rows are new anyway.
-    fn base_for(&self, Summary { table_bytes, .. }: Summary) -> Option<&Database> {
+    fn base_for(&self, Summary { table_bytes, .. }: Summary) -> Option<&Rocks> {
         let few_bytes = UPDATED_TABLES_MAX * self.factory.context.config.table_file_bytes();
         self.held.rows.filter(|rows| {
-            let own_bytes = rows.rocks.property("rocksdb.live-sst-files-size");
+            let own_bytes = rows.property("rocksdb.live-sst-files-size");
             own_bytes > 0 && table_bytes <= few_bytes.max(4 * own_bytes)
         })
     }
@@ -225,7 +223,7 @@ impl Fetch<'_> {
     /// Steps 2 and 3 for a node that has old `rows`. Puts the database together in `target`, and lists it.
     fn update(
         &self,
-        rows: &Database,
+        rows: &Rocks,
         listing: &Listing,
         target: &Path,
     ) -> Result<Listing, StoreError> {
@@ -235,15 +233,6 @@ impl Fetch<'_> {
         session.donors.note_checking();
         let mut survey = self.mirror.survey(self.held.values, index);
         link_snapshot(rows.path(), target)?;
-        // A shortcut reads the old tables, which the update's own compactions may replace.
-        let unchanged = target.join("base");
-        link_snapshot(target, &unchanged)?;
-        let base = open_rows(&unchanged, &StoreConfig::small(), &self.factory.cache)?;
-        let since = snapshot_progress(&base, &unchanged)?.position.index;
-        let sound_through = survey.sound_through().min(since);
-        let shortcut =
-            Shortcut::find(session, &base, [rows.source, listing.source], sound_through)?;
-        drop(base);
         let options = options::write_options(config, &self.factory.cache).at(target)?;
         let rocks = Rocks::open(target, options, Box::new(|_| Ok(())))?;
         // A compaction would write second copies of the tables that the old state still has.
@@ -253,18 +242,14 @@ impl Fetch<'_> {
         let update = Update {
             session,
             rocks: &rocks,
-            indexes: since..index,
-            shortcut: shortcut.as_ref(),
+            indexes: rocks.snapshot_progress()?.position.index..index,
             config,
             require_room: &|bytes| self.require_room(bytes).map_err(too_little_room),
         };
-        let sums = update.run(&survey.tally())?;
-        fs::remove_dir_all(&unchanged).at(&unchanged)?;
-        let skipped =
-            Skipped { through: shortcut.map_or(Index(0), |it| it.waypoint), sound_through };
+        let referenced = update.run(&survey.tally())?;
         let replaced = |first, last| replaced_blobs(rocks.db(), first, last);
         let garbage = session.keeping_alive(|| {
-            survey.compare_with_rows(sums, skipped, &replaced)?;
+            survey.compare_with_rows(referenced, &replaced)?;
             self.complete_values(survey, 0, target)
         })?;
         drop(rocks);

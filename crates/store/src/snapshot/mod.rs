@@ -11,7 +11,6 @@
 //! | `fetch` | The steps of a transfer, and its need for room |
 //! | `donors`, `window`, `call` | The receiver's requests, how many are under way, and their encoding |
 //! | `update`, `changes`, `sketch` | Fetching only the rows that have changed, instead of the tables |
-//! | `shortcut` | Not even reading the rows that neither end has written meanwhile |
 //! | `incoming` | The receiver's directory, and what a later try keeps of it |
 //! | `checkpoint` | What a donor keeps for a receiver |
 //! | `mend` | What a node does instead if every member has a damaged table |
@@ -28,7 +27,6 @@ mod incoming;
 mod listing;
 mod mend;
 mod raw;
-mod shortcut;
 mod sketch;
 mod update;
 mod window;

@@ -16,7 +16,6 @@ use crate::renumbering::Renumbering;
 use crate::rocks::layout::{Batch, FLOOR_KEY, HAD_USERS_KEY, RENUMBERING_KEY, cluster_version_of};
 use crate::stats::StoreStats;
 use crate::view::StoreView;
-use crate::waypoint::Waypoint;
 
 impl Store {
     /// Applies the entries that follow the last one applied, all or none. It reads nothing.
@@ -190,7 +189,6 @@ impl Store {
             }
             blobs.add_entry(entry);
             progress.advance(writes);
-            Waypoint::add_if_due(batch, progress, &database.rocks, database.source);
             if progress.is_milestone() {
                 milestones.push(progress);
             }

@@ -37,7 +37,7 @@ impl Store {
         let damaged =
             list.and_then(|list| BlobStore::open_listed(&path, list, self.factory.context.clone()));
         let damaged = damaged.ok().filter(|it| it.flushed_through() > live.flushed_through());
-        let rows = Some(&*database).filter(|it| damaged.is_none() && it.rocks.check().is_ok());
+        let rows = Some(&database.rocks).filter(|it| damaged.is_none() && it.check().is_ok());
         let held = Held { values: Some(damaged.as_ref().unwrap_or(live)), rows, backup: None };
         snapshot::fetch(&self.receiver, (donors, Fetcher::Node(self)), plan, held, &self.factory)
     }
