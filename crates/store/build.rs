@@ -1,9 +1,8 @@
-//! Compiles the C++ that defines a rate limiter, a checksum, a table property, a memtable and the ends of blocks, and
-//! that reads a table's deletions. RocksDB's C API can do none of those.
+//! Compiles the C++ that defines a rate limiter, a checksum, a table property, a memtable and the ends of blocks.
+//! RocksDB's C API can do none of those.
 
 fn main() {
-    const SOURCES: [&str; 6] = [
-        "src/rocks/bookmark.cc",
+    const SOURCES: [&str; 5] = [
         "src/rocks/file_checksum.cc",
         "src/rocks/handover.cc",
         "src/rocks/label.cc",

@@ -6,7 +6,7 @@
 //! 'A'                nothing             users have been on at some time
 //! 'a'                index               the undo records up to this entry may be gone
 //! 'b' key index      an old row          an [undo record](super::undo_record)
-//! 'c' level turn     source index hash sequence table     a [waypoint](crate::waypoint)
+//! 'c' ...            anything            only version 0.1 writes or reads these
 //! 'd' index ordinal  index               a blob tombstone
 //! 'p'                term index hash     the progress, written with every batch
 //! 'm'                index payload       the latest membership entry
@@ -57,7 +57,6 @@ pub(crate) const FLOOR_KEY: &[u8] = b"q";
 pub(crate) const RENUMBERING_KEY: &[u8] = b"r";
 pub(crate) const FIRST_LOST_KEY: &[u8] = b"s";
 pub(crate) const GAPS_KEY: &[u8] = b"u";
-pub(crate) const WAYPOINT: u8 = b'c';
 pub(crate) const BACKFILL_KEY: &[u8] = b"z";
 /// The records from here on serve counts. They follow from the rows, and a state without them loses only speed.
 pub(crate) const LIST: u8 = b'{';

@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::sketch::sketch;
 use crate::error::StoreError;
 use crate::rocks::Record;
-use crate::rocks::layout::{decode_row_and_check, split_row_key};
+use crate::rocks::layout::{SHARED_KEYS, decode_row_and_check, split_row_key};
 use crate::rocks::scan::{KeyRange, corrupt, scan};
 use crate::varint::{numbers, put};
 
@@ -30,6 +30,8 @@ use crate::varint::{numbers, put};
 pub(super) const RECORDS_MAX: usize = 64 << 10;
 /// It ends once its changed records are this large.
 const CHANGED_BYTES_MAX: usize = if cfg!(test) { 8 << 10 } else { 1 << 20 };
+/// Earlier releases stored any key that fitted a client's request. This also covers the numbers around it.
+const KEY_BYTES_MAX: usize = 2 << 20;
 
 /// A range of a checkpoint's records.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,6 +66,9 @@ pub struct Changes {
 }
 
 impl RowRequest {
+    /// Both ends may be the longest of all keys.
+    pub(super) const BYTES_MAX: usize = 2 * KEY_BYTES_MAX;
+
     pub(crate) fn checkpoint(&self) -> u64 {
         self.checkpoint
     }
@@ -81,6 +86,9 @@ impl RowRequest {
                 || unchanged.len() + changes.changed.len() == RECORDS_MAX
             {
                 return Ok(ControlFlow::Break(()));
+            }
+            if !is_shown(key) {
+                return Ok(ControlFlow::Continue(()));
             }
             let hash = self.hash(key, value);
             changes.hash = changes.hash.wrapping_add(hash);
@@ -125,6 +133,14 @@ impl RowRequest {
         let is_sound = bytes.len() as u64 == end_len && !keys.is_empty();
         is_sound.then_some(Self { checkpoint, since: Index(since), keys, cells })
     }
+}
+
+/// A donor shows none of the records that are its own.
+///
+/// Version 0.1 has left records there that it calls waypoints. A receiver of that version which found one would
+/// compare only some of its rows, and could come back without acknowledged writes.
+fn is_shown(key: &[u8]) -> bool {
+    key >= &SHARED_KEYS.start[..]
 }
 
 impl RowReply {

@@ -69,8 +69,8 @@ impl Update<'_> {
         if self.indexes.start > self.indexes.end {
             return Err(StoreError::damaged(self.rocks.path(), "they are ahead of the donor's"));
         }
-        let parts =
-            split_at_tables(self.rocks.db(), SHARED_KEYS.start.into()..SHARED_KEYS.end.into())?;
+        let shared = SHARED_KEYS.start.into()..SHARED_KEYS.end.into();
+        let parts = split_at_tables(self.rocks.db(), shared, Vec::new())?;
         let update = |tally: &mut Tally, keys: &KeyRange| self.update_part(keys, tally);
         let tallies = fold_in_parallel(&parts, || empty.clone(), update)?;
         self.drop_caches()?;

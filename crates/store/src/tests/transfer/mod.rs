@@ -6,8 +6,8 @@
 mod crashes;
 mod faults;
 mod model;
+mod returns;
 mod safety;
-mod shortcuts;
 mod stories;
 mod updates;
 
