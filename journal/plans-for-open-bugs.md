@@ -1,0 +1,27 @@
+# Plans for open bugs
+
+These notes are model-labelled. They come from reading the code, and are untried unless they say otherwise. [KNOWN-ISSUES.md](../KNOWN-ISSUES.md) has the bugs.
+
+## Histories
+
+- **A follower goes back after a refusal.** Tried: after it passes on a refusal, a node asks the leader for its commit index, and reads linearizably until it has that. Both cases passed once. It has not been through the simulator or the model, and so is not in the code.
+- **`Status` goes back.** Tried, likewise: its header is never below an earlier one of the same process. The case passed once. It could still go back during a replay.
+- **A restarted follower goes back.** Tried, and failed: `has_replayed` waited for a quorum's statuses with no later term. It may have to compare with the term of its target instead. `has_heard_quorum_in_term` will not do, since that needs four of five.
+- **A restart ends a halt.** `reused-address-halts-all` requires exactly that, so it would have to run `recover --resume`.
+- **Old disks outvote a holder.** Merely deleting `OUTRANKED_TICKS_MAX` lets one hung disk stop the cluster after a power cut.
+- **A disk that was once alone.** In `trust::has_listened`, wait while the settings name a member that the disk has never known.
+- **A clone's volume.** In `is_exposed_by_outsider`, believe a witnessed start in both modes, and also after listening.
+
+## Tools
+
+- **Mixed clusters.** One check in `cli/src/endpoints.rs` can serve `backup`, `upgrade`, `vouch`, `import` and `status`. A seed reports the id 0, and can still win `backup --local`.
+- **Growing backups.** `Mirror::complete` has two ways to link a mostly dead file. `restore` copies every file whole, and needs its own fix.
+- **The order of a rescue.** `note_first_lost` runs before the tail is applied, so check the renumbering. `may_have_had_users` should lock unless it can prove that there were none.
+- **`import`** compares before it copies the leased keys, and so never covers them.
+
+## Clients
+
+- **Two holders of a lock.** Deleting only a key that the call created and wrote last does not fix `abandoned-call-frees-a-mutex`, since that call did both. A put for each win makes `Observe` send that leader twice.
+- **`hasleader`.** The watch hub follows the leader only while it has a stream, which a renewal lacks.
+- **`ignore_lease`.** Checking the resulting lease needs a second stage of prefetching, and that row in `Conflicts`.
+- **A large lease may never end,** because each `Close` rewrites the row that the draft of its end names.
