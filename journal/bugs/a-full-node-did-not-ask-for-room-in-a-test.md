@@ -4,9 +4,9 @@ This is open.
 
 **Found by** A run of `make test`, just after [the shortcut of returns](a-return-missed-changed-rows.md) was deleted.
 
-**How it showed** `a_full_node_keeps_the_only_sound_state` gave up waiting for its node to log `more bytes`. The nodes' logs were not kept.
+**How it showed** `a_full_node_keeps_the_only_sound_state` gave up waiting for its node to log `more bytes`. It then failed in 2 of 40 runs. In the logs that were read, the donor had met its damage and declined.
 
 **Cause** Not known. By reading, a node asks for room before it reaches any code of that change. The test flips a bit in each of the donors' tables, and assumes that nothing reads those before the node has a summary.
-But a summary takes a snapshot and reads its progress, and a snapshot can start a compaction. If both donors meet their damage that way, the node never learns how much room it needs. That is a guess.
+But a summary takes a snapshot and reads its progress, and a snapshot can start a compaction. If both donors meet their damage that way, the node never learns how much room it needs. Which read meets it is a guess.
 
-**Fix** None yet. The test is unchanged.
+**Fix** None yet. The test is unchanged. With one more write after the flips, it still failed in 2 of 120 runs. It was not tried on e78b4e9b.
