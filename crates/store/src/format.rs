@@ -148,7 +148,11 @@ mod tests {
     #[test]
     fn an_unknown_version_is_not_discarded_as_damage() {
         let dir = tempfile::tempdir().unwrap();
-        fs::write(dir.path().join(FORMAT_FILE), encode(STATE_WRITTEN + 1)).unwrap();
+        fs::write(
+            dir.path().join(FORMAT_FILE),
+            encode(STATE.written_at(ClusterVersion::NEWEST) + 1),
+        )
+        .unwrap();
         assert!(matches!(open(dir.path()), Err(StoreError::Format(_))));
         assert_eq!(durable::list(&RealDisk, dir.path()).unwrap().len(), 1);
     }
