@@ -21,7 +21,6 @@ These notes are model-labelled. They come from reading the code, and are untried
 
 ## Clients
 
-- **Two holders of a lock.** Deleting only a key that the call created and wrote last does not fix `abandoned-call-frees-a-mutex`, since that call did both. A put for each win makes `Observe` send that leader twice.
 - **`hasleader`.** The watch hub follows the leader only while it has a stream, which a renewal lacks.
 - **`ignore_lease`.** Checking the resulting lease needs a second stage of prefetching, and that row in `Conflicts`.
 - **A large lease may never end,** because each `Close` rewrites the row that the draft of its end names.

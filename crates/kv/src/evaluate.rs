@@ -19,6 +19,7 @@ use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
 use crate::clears::NAME_PREFIX;
 use crate::commands::Rows;
 use crate::commands::compact::compacted;
+use crate::contender::adoption;
 use crate::effect::{detach, remove_key_with};
 use crate::layer::{Changes, Layered};
 use crate::metered::Metered;
@@ -297,8 +298,19 @@ impl<'r, K: Keys> Evaluation<'_, 'r, K> {
         if let Some(refusal) = plan.bad_put.or(plan.bad_range) {
             return Err(refusal);
         }
+        if !succeeded
+            && let Some(put) = adoption(txn)
+            && self.lease_of(put.key)? == Some(put.lease)
+        {
+            self.put(&put)?;
+        }
         let answers = self.branch(txn, succeeded, &mut plan.nested.iter())?;
         Ok(Answer::Txn { header: self.header(), succeeded, answers })
+    }
+
+    /// The lease that a key had before this request, if the key existed.
+    fn lease_of(&self, key: &[u8]) -> Result<Option<i64>, Refusal> {
+        find(&Visible::of(&self.before), key, |row| row.meta.lease)
     }
 
     fn holds(&self, compare: &Compare<&[u8]>) -> Result<bool, Refusal> {
@@ -317,7 +329,7 @@ impl<'r, K: Keys> Evaluation<'_, 'r, K> {
             match op {
                 Op::Put(put) => {
                     let needs_key = put.ignore_value || put.ignore_lease;
-                    if needs_key && find(&Visible::of(&self.before), put.key, |_| ())?.is_none() {
+                    if needs_key && self.lease_of(put.key)?.is_none() {
                         plan.bad_put.get_or_insert(Refusal::KeyNotFound);
                     } else if let Err(refusal) = lease::check_open(&self.before, put.lease) {
                         plan.bad_put.get_or_insert(refusal);

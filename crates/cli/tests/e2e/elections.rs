@@ -1,6 +1,9 @@
 //! The `Lock` and `Election` services.
 
-use etcd_client::{Client, GetOptions, LockOptions, LockResponse};
+use etcd_client::{
+    Client, Compare, CompareOp, ConnectOptions, GetOptions, LockOptions, LockResponse, PutOptions,
+    Txn, TxnOp,
+};
 use futures_util::future::join_all;
 use serde_json::json;
 use tokio::task::JoinHandle;
@@ -161,4 +164,112 @@ async fn a_call_that_was_given_up_does_not_release_the_lock_that_another_with_it
         assert_eq!(client.delete(won.key(), None).await.unwrap().deleted(), 1);
         cluster.start_all().await;
     }
+}
+
+#[tokio::test]
+async fn a_call_that_outlasts_its_deadline_neither_takes_a_free_lock_nor_releases_a_held_one() {
+    let cluster = Cluster::start(3, STEADY).await;
+    let node = &cluster.nodes[cluster.follower().await];
+    let mut client = node.connect().await;
+    let lease = grant(&client).await;
+    let request = json!({"name": base64("berth"), "lease": lease});
+    // The first deadline passes before the write begins, and some of the others while it commits.
+    for micros in (0..12).map(|power| 1 << power) {
+        let hasty = Curl::new(&node.client, &format!("-H Grpc-Timeout:{micros}u"));
+        let has_won = hasty.post("lock/lock", &request).await.0 == 200;
+        assert!(!has_won || micros > 1);
+        await_versions(&client, has_won.into()).await;
+
+        let held = lock(&client, lease).await.unwrap().unwrap();
+        hasty.post("election/campaign", &request).await;
+        assert_eq!(client.delete(held.key(), None).await.unwrap().deleted(), 1);
+    }
+}
+
+#[tokio::test]
+async fn a_call_that_was_given_up_does_not_delete_the_key_that_a_mutex_has_adopted() {
+    let mut cluster = Cluster::start(3, STEADY).await;
+    let (leader, follower) = (cluster.leader().await, cluster.follower().await);
+    let mut client = cluster.nodes[leader].connect().await;
+    lock(&client, grant(&client).await).await.unwrap().unwrap();
+    let lease = grant(&client).await;
+    let given_up = lock(&cluster.nodes[follower].connect().await, lease);
+    await_versions(&client, 2).await;
+
+    let key = &format!("berth/{lease:x}")[..];
+    let recipe = Txn::new()
+        .when([Compare::create_revision(key, CompareOp::Equal, 0)])
+        .and_then([TxnOp::put(key, "", Some(PutOptions::new().with_lease(lease)))])
+        .or_else([TxnOp::get(key, None)]);
+    assert!(!client.txn(recipe).await.unwrap().succeeded());
+    cluster.nodes[follower].stop().await;
+    given_up.await.unwrap().unwrap_err();
+    assert_eq!(client.get(key, None).await.unwrap().count(), 1);
+}
+
+#[tokio::test]
+async fn a_campaign_publishes_its_own_value_although_its_key_was_overwritten_while_it_waited() {
+    let cluster = Cluster::start(1, "").await;
+    let mut client = cluster.nodes[0].connect().await;
+    let held = lock(&client, grant(&client).await).await.unwrap().unwrap();
+    let (lease, mut candidate) = (grant(&client).await, client.election_client());
+    let campaign = tokio::spawn(async move { candidate.campaign("berth", "new", lease).await });
+    await_versions(&client, 2).await;
+    let with_lease = Some(PutOptions::new().with_lease(lease));
+    client.put(format!("berth/{lease:x}"), "given up", with_lease).await.unwrap();
+    client.unlock(held.key()).await.unwrap();
+    within_limit("the campaign", campaign).await.unwrap().unwrap();
+    assert_eq!(client.leader("berth").await.unwrap().kv().unwrap().value(), b"new");
+}
+
+#[tokio::test]
+async fn a_waiter_whose_password_is_changed_leaves_the_queue() {
+    let cluster = Cluster::start(1, "").await;
+    let at = &cluster.nodes[0].client;
+    let mut client = cluster.nodes[0].connect().await;
+    client.role_add("root").await.unwrap();
+    for user in ["root", "ada"] {
+        client.user_add(user, "secret", None).await.unwrap();
+        client.user_grant_role(user, "root").await.unwrap();
+    }
+    client.auth_enable().await.unwrap();
+    let log_in = async |user| {
+        let options = ConnectOptions::new().with_user(user, "secret");
+        Client::connect([at], Some(options)).await.unwrap()
+    };
+    let (mut root, ada) = (log_in("root").await, log_in("ada").await);
+    let held = lock(&root, grant(&root).await).await.unwrap().unwrap();
+    let waiter = lock(&ada, grant(&ada).await);
+    await_versions(&root, 2).await;
+    root.user_change_password("ada", "new").await.unwrap();
+    root.unlock(held.key()).await.unwrap();
+    waiter.await.unwrap().unwrap_err();
+    await_versions(&root, 0).await;
+}
+
+/// The lease ends in about 40 entries. Only the last deletes the waiter's key.
+#[tokio::test]
+async fn a_waiter_does_not_win_while_its_lease_is_losing_its_keys() {
+    let cluster = Cluster::start(1, "").await;
+    let mut client = cluster.nodes[0].connect().await;
+    let (lease, other) = (grant(&client).await, grant(&client).await);
+    for number in 0..2200 {
+        let key = format!("a/{number:016000}");
+        client.put(key, "", Some(PutOptions::new().with_lease(lease))).await.unwrap();
+    }
+    let held = lock(&client, other).await.unwrap().unwrap();
+    let waiter = lock(&client, lease);
+    await_versions(&client, 2).await;
+    let (mut keeper, mut renewals) = client.lease_keep_alive(lease).await.unwrap();
+    let mut leases = client.lease_client();
+    let unlock_after_the_end = async {
+        loop {
+            keeper.keep_alive().await.unwrap();
+            if renewals.message().await.unwrap().unwrap().ttl() == 0 {
+                break client.unlock(held.key()).await.unwrap();
+            }
+        }
+    };
+    _ = tokio::join!(leases.revoke(lease), within_limit("the end", unlock_after_the_end));
+    assert_says(&waiter.await.unwrap().unwrap_err().to_string(), "mutex: session is expired");
 }

@@ -29,9 +29,8 @@ pub(super) async fn proclaim(
     request: ProclaimRequest,
 ) -> Result<ProclaimResponse, Failure> {
     let place = request.leader.ok_or(LockError::MissingLeaderKey)?;
-    let reply = session
-        .txn(if_then(is_queued(&place), vec![queue::put(&place, Some(request.value))]))
-        .await?;
+    let reply =
+        session.txn(if_then(is_queued(&place), vec![queue::put(&place, request.value)])).await?;
     if reply.succeeded {
         Ok(ProclaimResponse { header: reply.header })
     } else {

@@ -1,16 +1,18 @@
 //! The queue behind a lock or an election. Each contender has the key `NAME/LEASE`, and the oldest key wins.
 //!
-//! A call that gives up deletes its key. But calls with one lease share a key: a client times out at node A, asks
-//! again at B, and gets the lock. If A then deleted the key, the next contender would get the lock too. So a call
-//! deletes the key only if it was the last to write it, and has been the last to write it when it wins.
+//! Calls with one lease share a key: a client times out at node A, asks again at B, and gets the lock. If A then
+//! deleted the key, the next contender would get the lock too. Three rules prevent that:
+//!
+//! - A call wins only if it was the last to write the key. A client's own mutex writes it too: see [`contender_key`].
+//! - A call that gives up deletes the key only if it was the last to write it: see [`withdrawal`].
+//! - A call overwrites only a row that it has seen while its client was still there: see [`write`].
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_core::{Failure, LockError};
-use tidemark_etcd::Code;
 use tidemark_etcd::election::LeaderKey;
-use tidemark_etcd::pb::compare::{CompareTarget, TargetUnion};
+use tidemark_etcd::pb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::response_op::Response;
@@ -18,9 +20,9 @@ use tidemark_etcd::pb::watch_create_request::FilterType;
 use tidemark_etcd::pb::{
     self, Compare, KeyValue, RangeRequest, RequestOp, ResponseHeader, TxnRequest, TxnResponse,
 };
-use tidemark_kv::Request;
+use tidemark_kv::{Command, Refusal, Request, contender_key};
 
-use super::session::Session;
+use super::session::{Session, Undo};
 use crate::api::services::kv::grant;
 
 /// As in etcd, a contender that names no lease gets one with this TTL, which nobody renews.
@@ -40,40 +42,83 @@ pub(super) async fn acquire(
         let request = grant(pb::LeaseGrantRequest { ttl: DEFAULT_TTL_SECONDS, id: 0 });
         lease = session.call::<pb::LeaseGrantResponse>(Request::Command(request)).await?.0.id;
     }
-    let key = Bytes::from(
-        [
-            &name,
-            format!("/{}{:x}", if lease < 0 { "-" } else { "" }, lease.unsigned_abs()).as_bytes(),
-        ]
-        .concat(),
-    );
-    let mut place = LeaderKey { name, key, rev: 0, lease };
-    let join = vec![put(&place, Some(value)), get(&place), range(keys_only(oldest(&place.name)))];
-    let joined = session.txn(TxnRequest { success: join, ..Default::default() }).await?;
-    place.rev = row(&joined, 1).ok_or(LockError::SessionExpired)?.create_revision;
+    let mut place = LeaderKey { key: contender_key(&name, lease).into(), name, rev: 0, lease };
+    let mut seen_at = 0;
+    let joined = loop {
+        match write(session, &mut place, &value, seen_at).await? {
+            reply if reply.succeeded => break reply,
+            reply => seen_at = row(&reply, 0).map_or(0, |own| own.mod_revision),
+        }
+    };
     if row(&joined, 2).is_some_and(|oldest| oldest.key == place.key) {
         return Ok((place, joined.header));
     }
-    let written_at = revision(&joined);
-    let why = match wait(session, &place, written_at).await {
-        Ok(header) => return Ok((place, header)),
-        Err(why) => why,
-    };
-    let is_ours = equals(&place.key, CompareTarget::Mod, TargetUnion::ModRevision(written_at));
-    match insist(session, if_then(is_ours, vec![delete(place.key)])).await {
-        // On `UNAUTHENTICATED` a client logs in and calls again, and so keeps its place.
-        Err(_) if why.code() != Code::Unauthenticated => Err(Failure::OutcomeUnknown(
-            "the wait failed, and its key may stay in the queue for as long as its lease"
-                .to_owned(),
-        )),
-        _ => Err(why),
+    match wait(session, &mut place, &value, revision(&joined)).await {
+        Ok(header) => Ok((place, header)),
+        Err(Failure::Refused(Refusal::LeaseNotFound)) => Err(LockError::SessionExpired.into()),
+        Err(why) => Err(why),
     }
 }
 
+/// Puts the contender's key if its `mod_revision` is `seen_at`, and then reads it and the oldest key. Otherwise this
+/// only reads the contender's key.
+///
+/// A `Campaign` is held up at node A, and its client calls B with another value. If A's put were not conditional, it
+/// could land after B's, and the election would publish the value that was given up.
+async fn write(
+    session: &mut Session,
+    place: &mut LeaderKey,
+    value: &Bytes,
+    seen_at: i64,
+) -> Result<TxnResponse, Failure> {
+    session.check_wanted()?;
+    let oldest = range(keys_only(oldest(&place.name)));
+    let txn = TxnRequest {
+        compare: vec![is_written_at(place, seen_at)],
+        success: vec![put(place, value.clone()), get(place), oldest],
+        failure: vec![get(place)],
+    };
+    let has_joined = place.rev != 0;
+    let reply = if has_joined { insist(session, txn).await? } else { session.txn(txn).await? };
+    if reply.succeeded {
+        place.rev = row(&reply, 1).ok_or(LockError::SessionExpired)?.create_revision;
+        session.undo_on_failure(withdrawal(place, revision(&reply)));
+    }
+    Ok(reply)
+}
+
+/// The transaction that takes a call out of the queue, unless another has written the key since.
+///
+/// A client holds a lock, asks for it again, and gives up. That call wrote the key last, but must not release the lock.
+/// So only the call that created a key deletes it at the head of the queue.
+fn withdrawal(place: &LeaderKey, written_at: i64) -> Undo {
+    let is_ours = is_written_at(place, written_at);
+    let delete_if_ours = if_then(is_ours.clone(), vec![delete(place.key.clone())]);
+    if written_at == place.rev {
+        return Undo { txn: delete_if_ours, has_worked: |_| true };
+    }
+    let RangeRequest { key, range_end, .. } = oldest(&place.name);
+    let is_oldest = Compare {
+        range_end,
+        result: CompareResult::Greater.into(),
+        ..equals(&key, CompareTarget::Create, TargetUnion::CreateRevision(place.rev - 1))
+    };
+    let txn = TxnRequest {
+        compare: vec![is_ours, is_oldest],
+        success: Vec::new(),
+        failure: vec![RequestOp { request: Some(Op::RequestTxn(delete_if_ours)) }],
+    };
+    Undo { txn, has_worked: |reply| !reply.succeeded }
+}
+
 /// Each contender watches only the one before it, so a release wakes one call.
+///
+/// A win is a [`write`], which is refused if the lease has ended. It is left out if reads prove that it would change
+/// nothing, because observers would be shown the winner twice.
 async fn wait(
     session: &mut Session,
-    place: &LeaderKey,
+    place: &mut LeaderKey,
+    value: &Bytes,
     written_at: i64,
 ) -> Result<Option<ResponseHeader>, Failure> {
     let previous = RangeRequest {
@@ -81,29 +126,34 @@ async fn wait(
         max_create_revision: place.rev - 1,
         ..keys_only(oldest(&place.name))
     };
-    let while_queued = |ops| if_then(is_queued(place), ops);
     loop {
-        let seen = insist(session, while_queued(vec![get(place), range(previous.clone())])).await?;
-        let own = row(&seen, 0).ok_or(LockError::SessionExpired)?;
-        let Some(previous) = row(&seen, 1) else {
-            if own.mod_revision == written_at {
-                return Ok(seen.header);
-            }
-            let written = insist(session, while_queued(vec![put(place, None)])).await?;
-            return if written.succeeded {
-                Ok(written.header)
-            } else {
-                Err(LockError::SessionExpired.into())
+        let look = if_then(is_queued(place), vec![get(place), range(previous.clone())]);
+        let seen = insist(session, look).await?;
+        let seen_at = row(&seen, 0).ok_or(LockError::SessionExpired)?.mod_revision;
+        if let Some(previous) = row(&seen, 1) {
+            let deletion = pb::WatchCreateRequest {
+                key: previous.key.clone(),
+                start_revision: revision(&seen) + 1,
+                filters: vec![FilterType::Noput.into()],
+                ..Default::default()
             };
-        };
-        let deletion = pb::WatchCreateRequest {
-            key: previous.key.clone(),
-            start_revision: revision(&seen) + 1,
-            filters: vec![FilterType::Noput.into()],
-            ..Default::default()
-        };
-        session.first_event(deletion).await?;
+            session.first_event(deletion).await?;
+        } else if seen_at == written_at && has_time_left(session, place.lease).await {
+            return Ok(seen.header);
+        } else {
+            let written = write(session, place, value, seen_at).await?;
+            if written.succeeded {
+                return Ok(written.header);
+            }
+        }
     }
+}
+
+/// Whether a lease has certainly not ended. Its key does not prove that: a large lease loses its keys after its end.
+async fn has_time_left(session: &Session, id: i64) -> bool {
+    let read = Command::TimeToLive(pb::LeaseTimeToLiveRequest { id, keys: false });
+    let reply = session.call::<pb::LeaseTimeToLiveResponse>(Request::Command(read)).await;
+    reply.is_ok_and(|(it, _)| it.ttl > 0)
 }
 
 /// Makes a transaction, and again for a while if it is refused as overload.
@@ -138,6 +188,10 @@ pub(super) fn is_queued(place: &LeaderKey) -> Compare {
     equals(&place.key, CompareTarget::Create, TargetUnion::CreateRevision(place.rev))
 }
 
+fn is_written_at(place: &LeaderKey, revision: i64) -> Compare {
+    equals(&place.key, CompareTarget::Mod, TargetUnion::ModRevision(revision))
+}
+
 fn equals(key: &Bytes, target: CompareTarget, value: TargetUnion) -> Compare {
     Compare {
         key: key.clone(),
@@ -151,16 +205,9 @@ pub(super) fn if_then(condition: Compare, success: Vec<RequestOp>) -> TxnRequest
     TxnRequest { compare: vec![condition], success, failure: Vec::new() }
 }
 
-/// Without a value, the key keeps the one that it has.
-pub(super) fn put(place: &LeaderKey, value: Option<Bytes>) -> RequestOp {
-    let (key, lease, ignore_value) = (place.key.clone(), place.lease, value.is_none());
-    let put = pb::PutRequest {
-        key,
-        lease,
-        ignore_value,
-        value: value.unwrap_or_default(),
-        ..Default::default()
-    };
+pub(super) fn put(place: &LeaderKey, value: Bytes) -> RequestOp {
+    let put =
+        pb::PutRequest { key: place.key.clone(), lease: place.lease, value, ..Default::default() };
     RequestOp { request: Some(Op::RequestPut(put)) }
 }
 

@@ -2,17 +2,21 @@
 
 use std::future::pending;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use http::request::Parts;
 use prost::Message;
 use tidemark_core::{Failure, LockError};
-use tidemark_etcd::{grpc, pb};
+use tidemark_etcd::grpc;
+use tidemark_etcd::pb::{self, TxnRequest, TxnResponse};
 use tidemark_kv::Request;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::api::backend::Backend;
 use crate::api::call::{Replies, shutting_down};
 use crate::api::caller::{encoded, mismatched_reply};
 use crate::api::decode;
@@ -23,6 +27,8 @@ use crate::api::services::kv::parse_timeout;
 
 /// What a call's task takes while it waits.
 const SESSION_BYTES: usize = 3 << 10;
+/// The pause after an [`Undo`] that was not answered.
+const UNDO_PAUSE: Duration = Duration::from_millis(500);
 
 type Serve<Q, A> = for<'a> fn(&'a mut Session, Q) -> BoxFuture<'a, Result<A, Failure>>;
 
@@ -42,13 +48,13 @@ pub(super) fn handler<Q: Message + Default + 'static, A: Message + 'static>(
         let Some((_, mut replies)) = call.into_stream() else { return };
         replies.charge.overdraw(SESSION_BYTES);
         let (thread, stopping) = (service.readers.clone(), service.stopping.subscribe());
-        let mut session = Session { service, requester, replies, stopping, deadline };
+        let mut session = Session { service, requester, replies, stopping, deadline, undo: None };
         thread.spawn(async move {
             let outcome = match serve(&mut session, request).await {
                 Ok(reply) => session.send(&reply).await,
                 Err(why) => Err(why),
             };
-            session.replies.end(&outcome);
+            session.end(outcome).await;
         });
     })
     .for_anyone()
@@ -60,6 +66,23 @@ pub(super) struct Session {
     replies: Replies,
     stopping: watch::Receiver<bool>,
     deadline: Option<Instant>,
+    undo: Option<Undo>,
+}
+
+/// A transaction that takes back what a call has written. It must be safe to make at any later time, and again.
+pub(super) struct Undo {
+    pub txn: TxnRequest,
+    pub has_worked: fn(&TxnResponse) -> bool,
+}
+
+async fn call_as<A: Message + Default>(
+    backend: &Backend,
+    requester: &Requester,
+    request: Request,
+) -> Result<(A, pb::ResponseHeader), Failure> {
+    let reply = encoded(backend.call_for(requester, request).await?)?;
+    let body = A::decode(Bytes::from(reply.body.concat())).map_err(|_| mismatched_reply())?;
+    Ok((body, backend.status.header(reply.revision)))
 }
 
 impl Session {
@@ -68,21 +91,59 @@ impl Session {
         &self,
         request: Request,
     ) -> Result<(A, pb::ResponseHeader), Failure> {
-        let backend = &self.service.backend;
-        let reply = encoded(backend.call_for(&self.requester, request).await?)?;
-        let body = A::decode(Bytes::from(reply.body.concat())).map_err(|_| mismatched_reply())?;
-        Ok((body, backend.status.header(reply.revision)))
+        call_as(&self.service.backend, &self.requester, request).await
     }
 
-    pub async fn txn(&self, txn: pb::TxnRequest) -> Result<pb::TxnResponse, Failure> {
+    pub async fn txn(&self, txn: TxnRequest) -> Result<TxnResponse, Failure> {
         let (reply, header) = self.call(Request::Txn(txn)).await?;
-        Ok(pb::TxnResponse { header: Some(header), ..reply })
+        Ok(TxnResponse { header: Some(header), ..reply })
+    }
+
+    /// Sets what is done if the call fails from now on, or its reply comes too late.
+    pub fn undo_on_failure(&mut self, undo: Undo) {
+        self.undo = Some(undo);
+    }
+
+    /// Fails if the client has left, or its deadline has passed.
+    pub fn check_wanted(&mut self) -> Result<(), Failure> {
+        if self.replies.abandoned().now_or_never().is_some() {
+            return Err(Failure::Abandoned);
+        }
+        if self.deadline.is_some_and(|it| it <= Instant::now()) {
+            return Err(LockError::DeadlineExceeded.into());
+        }
+        Ok(())
     }
 
     /// Sends a reply once the client has read enough of the earlier ones.
+    ///
+    /// A client that has given up must not win, or nobody would release the lock until its lease ended.
     pub async fn send(&mut self, reply: &impl Message) -> Result<(), Failure> {
         let batch_permit = self.replies.batch_permit().await;
+        if self.undo.is_some() {
+            self.check_wanted()?;
+        }
         self.replies.send_batch(grpc::encode(reply), batch_permit)
+    }
+
+    /// Ends the call, and undoes one that has failed. The node does that in its own name, since the client may have lost
+    /// its right. If it cannot at once, it says so and goes on trying.
+    async fn end(self, outcome: Result<(), Failure>) {
+        let Self { service, requester, replies, stopping, undo, .. } = self;
+        let Some(undo) = undo.filter(|_| outcome.is_err()) else { return replies.end(&outcome) };
+        let node = requester.as_principal(Backend::itself().principal().clone());
+        let attempt = || call_as(&service.backend, &node, Request::Txn(undo.txn.clone()));
+        let mut answer = attempt().await;
+        if answer.as_ref().is_ok_and(|(reply, _)| (undo.has_worked)(reply)) {
+            return replies.end(&outcome);
+        }
+        let _charge = replies.account.overdraw(SESSION_BYTES + undo.txn.encoded_len());
+        let why = "the wait failed, and its key may stay in the queue for as long as its lease";
+        replies.end(&Err(Failure::OutcomeUnknown(why.to_owned())));
+        while answer.is_err() && !*stopping.borrow() {
+            sleep(UNDO_PAUSE).await;
+            answer = attempt().await;
+        }
     }
 
     /// Waits for the first event of a watch, and returns its revision, or `None` if that is not known.
@@ -98,7 +159,6 @@ impl Session {
             sleep_until(deadline).await;
         };
         tokio::select! {
-            // A client that has left must not win, or the lock would be held until its lease ended.
             biased;
             () = self.replies.abandoned() => Err(Failure::Abandoned),
             _ = self.stopping.wait_for(|stopping| *stopping) => Err(shutting_down()),
