@@ -801,6 +801,12 @@ Somebody who did not write the change checked it, by reading only. The verdict i
 
 Its author ran it once as it is, and once with those 3 s, which reached the new path. Both passed. It has not been run against the mutant `CutOnlyCopies`.
 
+## The log and its adapters, after version 0.1
+
+| Test | What changed, and why | Checked by someone else |
+|---|---|---|
+| `an_append_waits_for_room_and_a_later_prefix_truncation_provides_it`, `a_prefix_truncation_never_overtakes_a_save` | The first required the overtaking that lost entries. Both now set `truncations_may_overtake`, and keep their assertions | Not yet |
+
 ## Version 0.1, from `d7a400b7` on
 
 Somebody who wrote none of these changes read every change to an existing test, check or outside case, as found in the diff. The verdicts are model-labelled, and rest on reading unless they name a run.

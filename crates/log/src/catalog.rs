@@ -137,7 +137,7 @@ impl Catalog {
         self.removable_by(latest).min(self.removable_by(self.synced_prefix_truncation))
     }
 
-    fn removable_by(&self, (through, retain_bytes): (Index, u64)) -> usize {
+    pub fn removable_by(&self, (through, retain_bytes): (Index, u64)) -> usize {
         let mut count = self.sealed.partition_point(|segment| segment.last <= through);
         let mut retained = 0;
         while count > 0 && retained < retain_bytes {

@@ -72,8 +72,15 @@ pub struct Config {
     /// How many sealed segments are left in the page cache for readers. Default: 2.
     pub cached_segments_max: usize,
     /// How long a write waits for room on a full disk before the log stops with [`Error::Full`].
-    /// The log goes on truncating its prefix meanwhile. Default: 10 s.
+    /// Prefix truncations that were submitted before it take effect meanwhile. Default: 10 s.
     pub full_disk_wait: Duration,
+    // Off by default, because a crash can then keep the truncation and lose the append. It lets a
+    // log go on that would otherwise stop, and make its room only after the next open. Turn it on in
+    // a host that truncates nothing but what a durable snapshot covers. See
+    // journal/bugs/a-trim-overtook-an-append-on-a-full-disk.md.
+    /// Whether an append that meets a full disk may take its room from a prefix truncation that was
+    /// submitted after it. Default: false.
+    pub truncations_may_overtake: bool,
     /// How long operations may wait without any becoming durable, before the log gives a
     /// [`Notice::Stalled`](crate::Notice::Stalled). Default: 1 s.
     pub stall_threshold: Duration,
@@ -107,6 +114,7 @@ impl Config {
             recycled_segments_max: 8,
             cached_segments_max: 2,
             full_disk_wait: Duration::from_secs(10),
+            truncations_may_overtake: false,
             stall_threshold: Duration::from_secs(1),
             spent_dir: None,
         }

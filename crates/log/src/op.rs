@@ -27,8 +27,7 @@ impl Meta {
     }
 }
 
-/// A change to the log. Changes take effect in the order in which they were submitted, with one
-/// exception for a [prefix truncation](Self::TruncatePrefix) on a full disk.
+/// A change to the log. Changes take effect in the order in which they were submitted.
 ///
 /// `TruncateSuffix`, `Reset` and `Save` are atomic, and are called *barriers*: each is durable,
 /// with everything before it, before anything after it is written.
@@ -50,9 +49,8 @@ pub enum Op {
     /// [`Notice::PrefixTruncated`] says what was removed. The request is cheap when nothing can be
     /// removed.
     ///
-    /// Nothing is removed before the earlier appends are synced, unless one of them meets a full
-    /// disk and needs the room. A host that relies on an entry to replace the removed ones must
-    /// therefore wait until that entry is durable, or put a [`Save`](Self::Save) between the two.
+    /// Nothing is removed before the earlier appends are synced, unless the host has set
+    /// [`truncations_may_overtake`](crate::Config::truncations_may_overtake).
     TruncatePrefix {
         /// The last entry that may be removed.
         through: Index,

@@ -89,6 +89,8 @@ impl Config {
 
     pub(crate) fn for_log(&self) -> tidemark_log::Config {
         let mut config = tidemark_log::Config::new(self.log_dir(), &self.runtime_dir);
+        // A node truncates only what its state has durably.
+        config.truncations_may_overtake = true;
         config.supersedes_copies = is_default_runtime_dir(&self.data_dir, &self.runtime_dir);
         config.mode = self.durability.into();
         config.segment_size = self.segment_bytes;

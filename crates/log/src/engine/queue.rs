@@ -90,13 +90,20 @@ impl Queue {
         Ok(self.last_ticket)
     }
 
-    /// The next batch: one barrier alone, or else operations up to one or to `bytes_max`.
-    pub fn take(&mut self, bytes_max: u64, batch: &mut Vec<Queued>) {
+    /// The next batch: one barrier alone, or else operations up to one or to `bytes_max`, or
+    /// through the first that `ends_batch`.
+    pub fn take(
+        &mut self,
+        bytes_max: u64,
+        ends_batch: impl Fn(&Queued) -> bool,
+        batch: &mut Vec<Queued>,
+    ) {
         if self.ops.front().is_some_and(Queued::is_barrier) {
             return batch.extend(self.ops.pop_front());
         }
         let mut bytes = 0;
         while bytes < bytes_max
+            && !batch.last().is_some_and(&ends_batch)
             && self.ops.front().is_some_and(|next| !next.is_barrier())
             && let Some(next) = self.ops.pop_front()
         {

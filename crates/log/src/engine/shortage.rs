@@ -37,7 +37,8 @@ impl ShortagePolicy {
 /// Whether prefix truncations that are queued or not yet synced may be carried out to make room.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum QueuedPrefixTruncations {
-    /// The writer is appending, and could never go on if the truncation waited for it.
+    /// The writer is appending, so they may if the host has allowed it. Otherwise the entry that
+    /// waits may be the one that replaces the truncated ones, and a kill would leave neither.
     MayOvertake,
     /// The writer is saving, cutting or resetting. A later prefix truncation may depend on it: the
     /// record being saved can name the snapshot that replaces the truncated entries.
@@ -80,7 +81,9 @@ impl Engine {
     /// Returns whether any space was freed.
     fn make_room(&self, truncations: QueuedPrefixTruncations) -> Result<bool> {
         let queued_request = self.queue.lock().prefix_truncation_before_any_barrier();
-        if truncations == QueuedPrefixTruncations::MayOvertake {
+        if truncations == QueuedPrefixTruncations::MayOvertake
+            && self.config.truncations_may_overtake
+        {
             let mut catalog = self.catalog.lock();
             catalog.prefix_truncation = queued_request.or(catalog.prefix_truncation);
             if let Some(request) = catalog.prefix_truncation {

@@ -49,7 +49,8 @@ impl Writer {
     pub fn step(&mut self, engine: &Engine) -> Result<()> {
         self.release();
         let mut taken = std::mem::take(&mut self.taken);
-        engine.queue.lock().take(engine.config.batch_bytes_max, &mut taken);
+        let ends_batch = |queued: &Queued| frees_space_once_synced(engine, queued);
+        engine.queue.lock().take(engine.config.batch_bytes_max, ends_batch, &mut taken);
         let Some(Queued { op, ticket, .. }) = taken.last() else { return Ok(()) };
         match op {
             Op::TruncateSuffix { from } => {
@@ -135,6 +136,7 @@ impl Writer {
         batch.is_in_new_blocks = self.tail.as_ref().is_some_and(Tail::is_in_unwritten_blocks);
         batch.prefix_truncation = truncation.or(batch.prefix_truncation);
         if is_urgent
+            || ops.last().is_some_and(|last| frees_space_once_synced(engine, last))
             || config.mode == Mode::Strict
             || batch.entries == 0
             || batch.entries >= config.unsynced_entries_max / 2
@@ -284,4 +286,11 @@ impl Writer {
         self.meta_files.save(&record)?;
         engine.runtime.lock().set_meta_saves(self.meta_files.saves)
     }
+}
+
+/// Whether this is a prefix truncation that removes a segment once all before it is synced. It must
+/// not share that sync with a later append, which on a full disk waits for the space.
+fn frees_space_once_synced(engine: &Engine, queued: &Queued) -> bool {
+    let removes = |request| engine.catalog.lock().removable_by(request) > 0;
+    !engine.config.truncations_may_overtake && queued.prefix_truncation().is_some_and(removes)
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidemark_disk::OpenMode;
 use tidemark_log::{
-    Config, Disk, Entry, Error, Index, Log, Notice, Op, RealDisk, Step, Term, Ticket,
+    Config, Disk, Entry, Error, Index, Log, Mode, Notice, Op, RealDisk, Step, Term, Ticket,
 };
 
 use crate::rig::{Rig, apply, assert_holds, entries, entry, fill, vote};
@@ -118,7 +118,8 @@ fn a_vote_a_suffix_truncation_and_a_close_need_no_room() {
 
 #[test]
 fn an_append_waits_for_room_and_a_later_prefix_truncation_provides_it() {
-    let rig = Rig::killed_at(600);
+    let mut rig = Rig::killed_at(600);
+    rig.config.truncations_may_overtake = true;
     delete_spares(&rig);
     rig.disk.set_capacity(Some(rig.disk.used_bytes()));
     let (log, notices) = start(&rig);
@@ -129,9 +130,42 @@ fn an_append_waits_for_room_and_a_later_prefix_truncation_provides_it() {
     assert_holds(&log.reader(), 551..=700);
 }
 
+/// The new entries may be what replaces the old ones.
+#[test]
+fn a_prefix_truncation_does_not_overtake_an_append_that_meets_a_full_disk() {
+    let rig = Rig::killed_at(600);
+    delete_spares(&rig);
+    rig.disk.set_capacity(Some(rig.disk.used_bytes()));
+    let mut log = rig.open();
+    log.submit(Op::Append(entries(601..=700))).unwrap();
+    log.submit(truncate_prefix(600)).unwrap();
+    log.step(Step::Write);
+    rig.disk.power_loss();
+    assert_holds(&rig.open().reader(), 1..=600);
+}
+
+#[test]
+fn a_prefix_truncation_makes_room_for_an_append_that_is_queued_behind_it() {
+    for mode in [Mode::Strict, Mode::Relaxed] {
+        let mut rig = Rig::killed_at(600);
+        rig.config.mode = mode;
+        let mut log = rig.open();
+        log.run_until_idle();
+        rig.disk.set_capacity(Some(rig.disk.used_bytes()));
+        log.submit(Op::Append(entries(601..=601))).unwrap();
+        log.submit(truncate_prefix(550)).unwrap();
+        log.submit(Op::Append(entries(602..=900))).unwrap();
+        for step in [Step::Write, Step::Sync, Step::Write] {
+            log.step(step);
+        }
+        assert_holds(&log.reader(), 551..=900);
+    }
+}
+
 #[test]
 fn a_prefix_truncation_never_overtakes_a_save() {
     let mut rig = Rig::killed_at(600);
+    rig.config.truncations_may_overtake = true;
     delete_spares(&rig);
     rig.config.full_disk_wait = Duration::from_millis(200);
     rig.disk.set_capacity(Some(rig.disk.used_bytes()));
