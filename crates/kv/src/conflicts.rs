@@ -15,7 +15,7 @@ use crate::layer::{Latest, Layer};
 use crate::prefetch::Needs;
 use crate::request_ref::RequestRef;
 use crate::survey::{Drift, Survey};
-use crate::{Effect, Previous, Span, Table};
+use crate::{Effect, Previous, Span, Table, lease};
 
 /// Beyond either of these bounds, only the fact of a conflict is kept, and not the changes.
 const KEYS_MAX: usize = 1024;
@@ -96,6 +96,8 @@ struct Recorded {
     named: BTreeMap<Table, KeyRanges>,
     /// Those of the clients' keys that are named singly. A sweep changes nothing that a range shows.
     single_keys: KeyRanges,
+    /// Whether the request keeps the lease of some key, so that the closing of any lease may concern it.
+    keeps_leases: bool,
     /// The last entry that changed a named key, or may have.
     last: Index,
     /// The latest change to each named key, of the entries after `forgotten_through`.
@@ -117,14 +119,24 @@ impl Recorded {
             }
         }
         let changes = Layer::default();
-        Self { named, single_keys, last: after, changes, bytes: 0, forgotten_through: after }
+        Self {
+            named,
+            single_keys,
+            keeps_leases: needs.keeps_leases(),
+            last: after,
+            changes,
+            bytes: 0,
+            forgotten_through: after,
+        }
     }
 
     /// Returns whether the effect concerns these rows.
     fn record(&mut self, index: Index, entry: &Bytes, effect: &Effect) -> bool {
         let named =
             if effect.is_sweep() { Some(&self.single_keys) } else { self.named.get(&effect.table) };
-        if !named.is_some_and(|named| named.contains(&effect.key)) {
+        let is_concerned = named.is_some_and(|named| named.contains(&effect.key))
+            || (self.keeps_leases && lease::is_closing(effect));
+        if !is_concerned {
             return false;
         }
         if self.last != index {

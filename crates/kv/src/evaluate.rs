@@ -212,6 +212,9 @@ impl<'r, K: Keys> Evaluation<'_, 'r, K> {
             value_len: value.len(),
             lease: old.filter(|_| request.ignore_lease).map_or(request.lease, |old| old.lease),
         };
+        if request.ignore_lease {
+            lease::check_not_closed(&self.before, meta.lease)?;
+        }
         let content = Some((meta, value));
         self.effects.list.push(Effect { table: Table::Keys, key, content, previous });
         if let Some(old) = replaced.filter(|old| old.lease != meta.lease) {

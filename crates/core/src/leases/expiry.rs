@@ -56,7 +56,15 @@ struct Work {
     batch_len: usize,
     /// The closed leases whose keys are to be deleted. One at a time is, so that no round waits for them.
     closed: BTreeSet<i64>,
-    is_revoking: bool,
+    step: Option<Step>,
+}
+
+/// A request under way that deletes some keys of a closed lease.
+struct Step {
+    id: i64,
+    /// The lease's deadline, if that has passed meanwhile. Moving it rewrites the lease's row, and so waits for the step.
+    /// Otherwise a lease whose steps each take over a second, as on a cold disk, would never end.
+    overdue: Option<Deadline>,
 }
 
 /// Whether any lease exists, as far as the last round saw.
@@ -147,10 +155,10 @@ impl Work {
             self.round.open = 1;
             return Some(Command::FindDue(FindDue { swept: self.swept }));
         }
-        if !self.is_revoking
+        if self.step.is_none()
             && let Some(id) = self.closed.pop_first()
         {
-            self.is_revoking = true;
+            self.step = Some(Step { id, overdue: None });
             return Some(Command::Revoke(Revoke { id, is_closed: true }));
         }
         self.next_batch().inspect(|_| self.round.open += 1)
@@ -181,7 +189,9 @@ impl Work {
             }
             // A closed lease keeps a deadline, so a later round comes back to it after a failure.
             Command::Revoke(Revoke { id, .. }) => {
-                self.is_revoking = false;
+                if let Some(deadline) = self.step.take().and_then(|step| step.overdue) {
+                    return self.round.to_close.push(deadline);
+                }
                 self.closed.extend(body::<Revoked>(answer).filter(|it| it.has_more).map(|_| id));
                 return;
             }
@@ -203,7 +213,15 @@ impl Work {
         self.round.open -= 1;
     }
 
-    fn begin_round(&mut self, due: Due, revision: Index) {
+    fn begin_round(&mut self, mut due: Due, revision: Index) {
+        if let Some(step) = &mut self.step
+            && let Some(place) = due.deadlines.iter().position(|it| it.id == step.id)
+        {
+            due.swept = step.overdue.insert(due.deadlines.remove(place)).at;
+            if due.deadlines.is_empty() {
+                due.next_in = Some(u64::MAX);
+            }
+        }
         self.leases = if due.next_in.is_some() { Leases::Some } else { Leases::NoneAt(revision) };
         if let (Some(advance_at), Some(next_in)) = (&mut self.advance_at, due.next_in) {
             *advance_at = self.advanced_at + next_in.saturating_add(1).min(ADVANCE_MILLIS_MAX);
@@ -233,5 +251,32 @@ impl Round {
     fn note_failure(&mut self) {
         mutant!(SweepPastFailure => return);
         self.swept = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_closed_leases_row_is_left_alone_while_its_keys_are_being_deleted() {
+        let (large, other) = (Deadline { at: 5, id: 1 }, Deadline { at: 6, id: 2 });
+        let mut work = Work {
+            closed: [large.id].into(),
+            batch_len: BATCH_MAX,
+            deadlines_left_in_tick: BATCH_MAX,
+            ..Work::default()
+        };
+        let step = work.next_command().unwrap();
+        work.begin_round(
+            Due { deadlines: vec![large, other], swept: 9, next_in: Some(0) },
+            Index(1),
+        );
+        assert_eq!(work.next_command(), Some(Command::Expire(Expire { deadlines: vec![other] })));
+        assert_eq!((work.next_command(), work.round.swept), (None, Some(large.at)));
+
+        work.handle_answer(&step, &Err(Failure::Overloaded));
+        let close = Close { id: large.id, if_due_at: Some(large.at) };
+        assert_eq!(work.next_command(), Some(Command::Close(close)));
     }
 }

@@ -189,7 +189,11 @@ fn fetch_needed(
 ) -> Result<(), Refusal> {
     let keys = Metered { keys: view, meter };
     rows.clears = view.clears().clone();
-    match needs.fetch(&keys, rows)? {
+    let values = needs.fetch(&keys, rows)?;
+    if needs.keeps_leases() {
+        needs.of_kept_leases(rows).fetch(&keys, rows)?;
+    }
+    match values {
         Values::All if request.follows_attachments() => {
             add_attached_keys(rows, &keys, request.arena)?;
         }
@@ -305,6 +309,8 @@ struct Use {
 pub(crate) struct Needs<'a> {
     spans: ArenaVec<'a, (Table, Span<'a>, Use)>,
     leases: Vec<Named>,
+    /// The keys that are put with whatever lease they have.
+    keeping_leases: Vec<&'a [u8]>,
     /// The ranges that are deleted and the compares of ranges, if a [`Survey`] stands in for their rows.
     surveyed: Option<Surveyed<'a>>,
 }
@@ -313,7 +319,12 @@ type Surveyed<'a> = (Vec<Span<'a>>, Vec<Compare<&'a [u8]>>);
 
 impl<'a> Needs<'a> {
     fn new(arena: &'a Bump) -> Self {
-        Self { spans: ArenaVec::new_in(arena), leases: Vec::new(), surveyed: None }
+        Self {
+            spans: ArenaVec::new_in(arena),
+            leases: Vec::new(),
+            keeping_leases: Vec::new(),
+            surveyed: None,
+        }
     }
 
     pub fn of(request: &RequestRef<'a>) -> Self {
@@ -350,6 +361,17 @@ impl<'a> Needs<'a> {
     /// The attachments of the leases that it names, on which its rights may depend.
     pub fn attachments(&self) -> impl Iterator<Item = (Table, Span<'_>)> {
         self.leases.iter().map(|lease| (Table::Attachments, lease.attachments()))
+    }
+
+    /// Whether it also needs leases that it does not name, and that only its keys' rows do.
+    pub fn keeps_leases(&self) -> bool {
+        !self.keeping_leases.is_empty()
+    }
+
+    /// Those leases, once the rows of its keys have been read.
+    fn of_kept_leases(&self, rows: &Rows) -> Self {
+        let ids = self.keeping_leases.iter().filter_map(|key| rows.lease_of(key));
+        Self { leases: ids.map(Named::alone).collect(), ..Self::new(self.spans.bump()) }
     }
 
     fn uses(&self) -> impl Iterator<Item = (Table, Span<'_>, Use)> {
@@ -391,6 +413,7 @@ impl<'a> Needs<'a> {
 
     fn put(&mut self, put: &Put<'a>) {
         self.replace_keys(Span::Key(put.key), put.prev_kv || put.ignore_value);
+        self.keeping_leases.extend(put.ignore_lease.then_some(put.key));
         if put.lease != 0 && self.leases.last() != Some(&Named::alone(put.lease)) {
             self.leases.push(Named::alone(put.lease));
         }

@@ -92,7 +92,9 @@ impl Lists {
         let body = self.add_body(&answer, at)?;
 
         let (first_name, first_change) = (self.names.len(), self.changes.len());
-        self.names.extend(needs.spans().map(|(table, span)| RowHash::of(table, span.start())));
+        let kept = needs.of_kept_leases(rows);
+        let spans = needs.spans().chain(kept.spans());
+        self.names.extend(spans.map(|(table, span)| RowHash::of(table, span.start())));
         let effects_len = if effects.is_empty() { 0 } else { encoder.encoded_len() };
         let mut long_payload = Vec::new();
         if effects_len > 0 {

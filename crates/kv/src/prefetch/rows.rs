@@ -100,6 +100,11 @@ impl Rows {
         }
     }
 
+    /// The lease of a key, if it has one.
+    pub(super) fn lease_of(&self, key: &[u8]) -> Option<i64> {
+        self.within(Table::Keys, Span::Key(key)).map(|row| row.meta.lease).find(|&id| id != 0)
+    }
+
     fn within(&self, table: Table, span: Span<'_>) -> impl Iterator<Item = &Fetched> {
         let first = self.list.partition_point(|it| it.name(&self.bytes) < (table, span.start()));
         let is_within =

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidemark_etcd::pb::{DeleteRangeRequest, LeaseGrantRequest, PutRequest};
 use tidemark_log::{Index, Term};
 
-use crate::lease::{AdvanceClock, Close, Revoke, Revoked};
+use crate::lease::{AdvanceClock, Close, Deadline, Expire, Revoke, Revoked};
 use crate::testing::{ENTRY_BYTES_MAX, Serial, contents};
 use crate::{
     Command, Context, Cost, Draft, Effects, LeaderTime, MemoryState, Meter, Outcome, Refusal,
@@ -100,13 +100,16 @@ fn a_lease_whose_keys_exceed_an_entry_is_closed_and_then_ends_in_parts() {
         }
         assert_eq!(model.run(&revoke(7, false)), Err(Refusal::WriteTooLarge));
         model.run(&Request::Command(Command::Close(Close { id: 7, if_due_at: None }))).unwrap();
-        for has_more in [true, true, false] {
+        let mut has_more = true;
+        while has_more {
             assert_eq!(model.run(&hold("late", 7)), Err(Refusal::LeaseNotFound));
             assert_eq!(model.run(&grant(7)), Err(Refusal::LeaseExists));
             let before = contents(&model.state).unwrap().len();
             let Ok(Response::Command(reply)) = model.run(&revoke(7, true)) else { panic!() };
             let deleted = (before - contents(&model.state).unwrap().len()).try_into().unwrap();
+            has_more = !contents(&model.state).unwrap().is_empty();
             assert_eq!(reply.decode_body(), Some(Revoked { has_more, deleted }));
+            assert!(!has_more || (keys / 4..keys / 2).contains(&deleted), "{deleted} of {keys}");
         }
         assert_eq!(contents(&model.state).unwrap(), []);
 
@@ -138,4 +141,76 @@ fn the_rows_of_leases_keep_their_bytes() {
         (Table::Leases, b"\0\0\0\0\0\0\0\x07", &[8, 60, 16, 9, 24, 227, 214, 3]),
     ];
     assert_eq!(rows, expected.map(|(table, key, value)| (table, key.into(), value.into())));
+}
+
+fn close(id: i64) -> Request {
+    Request::Command(Command::Close(Close { id, if_due_at: None }))
+}
+
+#[test]
+fn a_key_of_a_closed_lease_cannot_be_updated_even_by_a_put_that_was_read_before_the_closing() {
+    let update =
+        Request::Put(PutRequest { key: "a".into(), ignore_lease: true, ..PutRequest::default() });
+    let mut model = Serial::default();
+    for request in [grant(7), hold("a", 7), update.clone()] {
+        model.run(&request).unwrap();
+    }
+    let (view, index) = (&model.state, model.next_index());
+    let mut sequencer = Sequencer::new(view.applied().index, ENTRY_BYTES_MAX);
+    let drafted = sequencer.begin_draft(&update);
+    let meter = Meter::new(Cost::UNLIMITED);
+    let mut draft = Draft::new(view, &update, drafted.context(), ENTRY_BYTES_MAX, &meter);
+    let mut order = |request: &Request, index| {
+        let ticket = sequencer.begin();
+        effects_of(sequencer.evaluate(ticket, request, prefetch(view, request), index))
+    };
+    order(&close(7), index).unwrap();
+    assert_eq!(order(&update, index + 1), Err(Refusal::LeaseNotFound));
+    let adopted = sequencer.adopt(drafted, &update, &mut draft, index + 1, usize::MAX);
+    assert_eq!(effects_of(adopted), Err(Refusal::LeaseNotFound));
+
+    model.run(&close(7)).unwrap();
+    assert_eq!(model.run(&update), Err(Refusal::LeaseNotFound));
+}
+
+#[test]
+fn leases_end_together_only_if_one_transaction_could_delete_their_keys() {
+    for (sizes, is_taken) in [(&[64, 64][..], true), (&[64, 65], false), (&[200], true)] {
+        let (mut model, mut deadlines) = (Serial::default(), Vec::new());
+        for (id, &keys) in (1..).zip(sizes) {
+            let holds = (0..keys).map(|number| hold(format!("{id}/{number}"), id));
+            for request in [grant(id)].into_iter().chain(holds).chain([close(id)]) {
+                model.run(&request).unwrap();
+            }
+            deadlines.push(Deadline { at: 1000, id });
+        }
+        let expire = Request::Command(Command::Expire(Expire { deadlines }));
+        let mut sequencer = Sequencer::new(model.state.applied().index, ENTRY_BYTES_MAX);
+        let (ticket, rows) = (sequencer.begin(), prefetch(&model.state, &expire));
+        let outcome = effects_of(sequencer.evaluate(ticket, &expire, rows, model.next_index()));
+        let deleted =
+            outcome.map(|it| Effects::new(model.next_index(), it.unwrap()).on_keys().count());
+        assert_eq!(
+            deleted,
+            if is_taken { Ok(sizes.iter().sum()) } else { Err(Refusal::TooCostly) }
+        );
+    }
+}
+
+#[test]
+fn a_step_that_leaves_keys_describes_the_rows_that_it_deletes() {
+    let mut model = Serial::default();
+    model.run(&grant(7)).unwrap();
+    for number in 0..30_000 {
+        let (key, value) = (number.to_string().into(), vec![0; 128].into());
+        model
+            .run(&Request::Put(PutRequest { key, value, lease: 7, ..PutRequest::default() }))
+            .unwrap();
+    }
+    model.run(&close(7)).unwrap();
+    model.run(&revoke(7, true)).unwrap();
+    let mut deletions = Effects::of(model.log.last().unwrap()).on_keys();
+    assert!(
+        deletions.all(|it| matches!(it.unwrap().previous, Some(crate::Previous::Whole { .. })))
+    );
 }

@@ -15,7 +15,7 @@ use crate::auth::Use;
 use crate::budget::ByteBudget;
 use crate::commands::{Access, Kind, Right, Rows};
 use crate::effect::{Effect, remove_key};
-use crate::keys::{Keys, scan_while};
+use crate::keys::{Keys, is_long, scan_while};
 use crate::refusal::Refusal;
 use crate::span::Span;
 use crate::table::Table;
@@ -24,31 +24,46 @@ use crate::table::Table;
 const DELETION_BYTES_MAX: usize = 1792 << 10;
 /// The most that a key's deletion and detachment take, besides the two copies of the key.
 const DELETION_OVERHEAD_BYTES: usize = 64;
+/// The most that it takes to describe a deleted row, besides its short value.
+const DESCRIPTION_BYTES: usize = 32;
 /// The leader looks at a closed lease after this long, in case its revocation has been given up.
 const CLOSED_MILLIS: u64 = 1000;
+/// Leases share an entry only if they have no more keys than this. `etcdctl make-mirror` copies each revision as one
+/// transaction, which may have no more operations.
+const SHARED_DELETIONS_MAX: usize = 128;
 /// The most deadlines in one answer to [`FindDue`].
 const DUE_MAX: usize = 4000;
 
 /// Deletes as many of a lease's keys as fit one entry. If that is all of them, it removes the lease too,
 /// and returns true.
+///
+/// Otherwise it leaves room to describe the deleted rows, without which they would lose their history, and
+/// watchers of `prev_kv` would be cancelled.
 fn remove(rows: &mut Rows<'_, impl Keys>, id: i64, lease: Lease) -> Result<bool, Refusal> {
     let (keys, named) = (rows.before, Named::with_keys(id));
     let mut budget = ByteBudget::new(DELETION_BYTES_MAX);
+    let (mut described_budget, mut described) = (ByteBudget::new(DELETION_BYTES_MAX), None);
     let is_whole = scan_while(keys, (Table::Attachments, named.attachments()), |attachment| {
         if is_of_hidden_key(attachment, keys.clears()) {
             return Ok(true);
         }
         let (key, effects_before) = (attached_key(attachment.key), rows.effects.len());
-        if budget.take(2 * key.len() + DELETION_OVERHEAD_BYTES).is_err() {
+        let mut bytes = 2 * key.len() + DELETION_OVERHEAD_BYTES;
+        if budget.take(bytes).is_err() {
             return Ok(false);
         }
         // After a rescue with gaps, an attachment may name a key that has another lease or none.
         keys.scan(Table::Keys, Span::Key(key), &mut |row| {
             if row.meta.lease == id {
                 rows.effects.extend(remove_key(row, None));
+                bytes += DESCRIPTION_BYTES
+                    + if is_long(row.meta.value_len) { 0 } else { row.meta.value_len };
             }
             Ok(())
         })?;
+        if described.is_none() && described_budget.take(bytes).is_err() {
+            described = Some(effects_before);
+        }
         if rows.effects.len() == effects_before {
             rows.effects
                 .push(Effect::remove(Table::Attachments, Bytes::copy_from_slice(attachment.key)));
@@ -58,8 +73,14 @@ fn remove(rows: &mut Rows<'_, impl Keys>, id: i64, lease: Lease) -> Result<bool,
     if is_whole {
         rows.remove(Table::Deadlines, deadline_key(lease.due_at, id));
         rows.remove(Table::Leases, lease_key(id));
+    } else if let Some(described) = described {
+        rows.effects.truncate(described);
     }
     Ok(is_whole)
+}
+
+fn deleted_keys(effects: &[Effect]) -> usize {
+    effects.iter().filter(|effect| effect.table == Table::Keys).count()
 }
 
 fn postpone(rows: &mut Rows<'_, impl Keys>, id: i64, lease: Lease, until: u64) {
@@ -160,8 +181,7 @@ impl Kind for Revoke {
         match remove(rows, self.id, lease)? {
             false if !lease.is_closed => Err(Refusal::WriteTooLarge),
             is_whole => {
-                let deleted =
-                    rows.effects.iter().map(|it| i64::from(it.table == Table::Keys)).sum();
+                let deleted = (deleted_keys(rows.effects) as u64).cast_signed();
                 Ok(Revoked { has_more: !is_whole, deleted })
             }
         }
@@ -240,10 +260,14 @@ impl Kind for Expire {
 
     fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<(), Refusal> {
         let clock = Clock::read(rows)?;
+        let mut deleted = 0;
         for deadline in &self.deadlines {
-            if let Some(lease) = deadline.judge(rows, &clock)?
-                && !remove(rows, deadline.id, lease)?
-            {
+            let Some(lease) = deadline.judge(rows, &clock)? else { continue };
+            let effects_before = rows.effects.len();
+            let is_whole = remove(rows, deadline.id, lease)?;
+            let own = deleted_keys(&rows.effects[effects_before..]);
+            deleted += own;
+            if !is_whole || deleted > own.max(SHARED_DELETIONS_MAX) {
                 return Err(Refusal::TooCostly);
             }
         }

@@ -9,7 +9,8 @@
 //! | `Settings` | `lease-clock` | The cluster's clock, by which all those times are told: see `clock` |
 //!
 //! A lease normally ends in one entry, which also deletes its keys. One that has too many for that is
-//! first *closed*. It can then be neither renewed nor given a key, and its row goes with its last key.
+//! first *closed*. It can then be neither renewed nor given a key, none of its keys can be updated,
+//! and its row goes with its last key.
 
 mod calls;
 mod clock;
@@ -21,4 +22,4 @@ pub use self::calls::{RENEWALS_MAX, Renew, Renewed};
 pub use self::clock::{AdvanceClock, GRACE_MILLIS};
 pub use self::ending::{Close, Closed, Deadline, Due, Expire, FindDue, Revoke, Revoked};
 pub use self::repair::{Age, Repair};
-pub(crate) use self::rows::check_open;
+pub(crate) use self::rows::{check_not_closed, check_open, is_closing};

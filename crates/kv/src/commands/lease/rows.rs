@@ -6,6 +6,7 @@ use tidemark_mutant::mutant;
 
 use super::clock::{Clock, GRACE_MILLIS};
 use crate::commands::Rows;
+use crate::effect::Effect;
 use crate::keys::Keys;
 use crate::refusal::Refusal;
 use crate::table::Table;
@@ -66,4 +67,22 @@ pub(crate) fn check_open(keys: &impl Keys, id: i64) -> Result<(), Refusal> {
         return Err(Refusal::LeaseNotFound);
     }
     Ok(())
+}
+
+/// Refuses a put that keeps the lease of its key, if that lease is closed.
+///
+/// Each such put would spoil the draft that deletes the lease's keys, so that a busy key kept all of them alive.
+///
+/// A lease that `keys` lacks is open. The key was attached to it after `keys` was read, and its closing would show.
+pub(crate) fn check_not_closed(keys: &impl Keys, id: i64) -> Result<(), Refusal> {
+    if id != 0 && Lease::find(keys, id)?.is_some_and(|lease| lease.is_closed) {
+        return Err(Refusal::LeaseNotFound);
+    }
+    Ok(())
+}
+
+/// Whether an effect writes the row of a closed lease.
+pub(crate) fn is_closing(effect: &Effect) -> bool {
+    let row = effect.content.as_ref().filter(|_| effect.table == Table::Leases);
+    row.is_some_and(|(_, value)| Lease::decode(&value[..]).is_ok_and(|lease| lease.is_closed))
 }

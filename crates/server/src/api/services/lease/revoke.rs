@@ -38,17 +38,22 @@ async fn revoke(backend: &Backend, who: &Requester, id: i64) -> Result<i64, Fail
         })
     };
     match step(false).await {
-        Err(Failure::Refused(Refusal::WriteTooLarge | Refusal::Contended)) => {}
+        Err(Failure::Refused(Refusal::WriteTooLarge | Refusal::Contended)) => {
+            backend.command::<Closed>(who, Command::Close(Close { id, if_due_at: None })).await?;
+        }
+        // It was closed already.
+        Ok((Revoked { has_more: true, .. }, _)) => {}
         outcome => return outcome.map(|(_, revision)| revision),
     }
-    backend.command::<Closed>(who, Command::Close(Close { id, if_due_at: None })).await?;
-    let unfinished = |_| {
-        Failure::OutcomeUnknown("the lease has ended, and its keys are being deleted".to_owned())
-    };
     loop {
-        let (Revoked { has_more, .. }, revision) = step(true).await.map_err(unfinished)?;
-        if !has_more {
-            return Ok(revision);
+        match step(true).await {
+            Ok((Revoked { has_more: false, .. }, revision)) => return Ok(revision),
+            // The leader deletes the keys of a closed lease too, and its steps spoil these.
+            Ok(_) | Err(Failure::Refused(Refusal::Contended)) => {}
+            Err(_) => {
+                let why = "the lease has ended, and its keys are being deleted";
+                return Err(Failure::OutcomeUnknown(why.to_owned()));
+            }
         }
     }
 }
