@@ -296,3 +296,19 @@ async fn a_certificate_gives_the_same_rights_as_in_grpc() {
         assert_eq!(operator.post("cluster/member/remove", &json!({"ID": 1})).await.0, 404);
     }
 }
+
+#[tokio::test]
+async fn a_removed_member_hangs_up_on_calls_and_still_answers_probes() {
+    let cluster = Cluster::start(3, "--election-timeout 2s").await;
+    let removed = &cluster.nodes[cluster.follower().await];
+    let curl = Curl::new(&removed.client, "--http1.1");
+    let id = curl.call("maintenance/status", json!({})).await["header"]["member_id"].take();
+    let leader = Curl::new(&cluster.nodes[cluster.leader().await].client, "");
+    eventually("no answer", async || {
+        leader.post("cluster/member/remove", &json!({"ID": id})).await;
+        curl.request("/v3/kv/range", "-d {}", "").await.err().ok_or("it answers")
+    })
+    .await;
+    curl.request("/version", "", "").await.unwrap();
+    curl.call("maintenance/status", json!({})).await;
+}

@@ -14,17 +14,20 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use tidemark_core::Failure;
+use tidemark_etcd::method;
 use tokio::io::AsyncReadExt;
 use tokio::sync::watch;
 
 use super::bridge::Bridge;
 use super::exchange::Exchange;
 use super::response::{Part, Parts, json_head};
+use super::routes;
 use crate::api::call::Outgoing;
 use crate::api::dispatch::{Dispatcher, HEADER_BYTES_MAX};
 use crate::api::interruptions::Interruptions;
 use crate::moving::register_with_current_runtime;
 use crate::net::tls::Stream;
+use crate::observe::shared_status::SharedStatus;
 
 type Frames = BoxStream<'static, io::Result<Frame<Outgoing>>>;
 
@@ -63,6 +66,9 @@ async fn answer(
     request: Request<Incoming>,
 ) -> io::Result<Response<StreamBody<Frames>>> {
     let (head, body) = request.into_parts();
+    if is_deterred(head.uri.path(), &bridge.dispatcher.service.backend.status) {
+        return Err(io::ErrorKind::ConnectionRefused.into());
+    }
     let (head, frames) = match Exchange::admit(&bridge, head) {
         Ok(exchange) => {
             let body = body.into_data_stream().map_err(|_| Failure::Abandoned);
@@ -77,6 +83,14 @@ async fn answer(
         }
     };
     Ok(head.map(|()| StreamBody::new(frames)))
+}
+
+/// Whether to close the connection without an answer, because this node can do nothing for the call.
+///
+/// Patroni tries another member only when it gets no answer. If a removed member sent it errors, it would stay, and shut
+/// its database down.
+fn is_deterred(path: &str, status: &SharedStatus) -> bool {
+    status.deters_clients() && routes::grpc_path(path).is_some_and(|it| it != method::STATUS)
 }
 
 /// An error among these makes hyper close the connection without the last chunk.

@@ -1,5 +1,6 @@
 //! Translates the JSON in a request's body to gRPC messages.
 
+use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -120,7 +121,22 @@ impl<'a> Requests<'a> {
 fn parse(kind: &MessageDescriptor, text: &[u8]) -> serde_json::Result<DynamicMessage> {
     let mut json = serde_json::from_slice(text)?;
     drop_ignored(kind, &mut json);
+    if has_rounded_number(&json) {
+        return Err(serde_json::Error::io(io::Error::other(
+            "a large number must be written in plain digits",
+        )));
+    }
     DynamicMessage::deserialize(kind.clone(), json)
+}
+
+/// Whether a number has a fraction or an exponent, and is too large to be read exactly. As a lease's id, it would name another lease.
+fn has_rounded_number(json: &Value) -> bool {
+    const EXACT_BELOW: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+    match json {
+        Value::Array(items) => items.iter().any(has_rounded_number),
+        Value::Object(fields) => fields.values().any(has_rounded_number),
+        _ => json.is_f64() && json.as_f64().is_some_and(|it| it.abs() >= EXACT_BELOW),
+    }
 }
 
 /// Drops unknown fields, and the line breaks that the program `base64` writes after every 76 characters.
@@ -203,6 +219,17 @@ mod tests {
             }
             assert!(requests.next().await.unwrap().is_none());
         }
+    }
+
+    #[test]
+    fn a_number_is_read_exactly_or_refused() {
+        let kind = describe(method::LEASE_REVOKE).unwrap().input();
+        let read = |id: &str| {
+            let message = parse(&kind, format!(r#"{{"ID": {id}}}"#).as_bytes()).ok()?;
+            Some(message.transcode_to::<pb::LeaseRevokeRequest>().unwrap().id)
+        };
+        let ids = ["6e1", "7587862054215463001", "7.587862054215463e18", "-9007199254740993.0"];
+        assert_eq!(ids.map(read), [Some(60), Some(7_587_862_054_215_463_001), None, None]);
     }
 
     #[tokio::test]
