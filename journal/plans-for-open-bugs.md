@@ -21,6 +21,4 @@ These notes are model-labelled. They come from reading the code, and are untried
 
 ## Clients
 
-- **`hasleader`.** The watch hub follows the leader only while it has a stream, which a renewal lacks.
-- **`ignore_lease`.** Checking the resulting lease needs a second stage of prefetching, and that row in `Conflicts`.
-- **A large lease may never end,** because each `Close` rewrites the row that the draft of its end names.
+- **A lease that ends in parts, and kept values,** both need a revision that is larger than one log entry. A lease's keys form no range, so hiding them with one row would change every read, count and watch.

@@ -273,3 +273,47 @@ async fn a_waiter_does_not_win_while_its_lease_is_losing_its_keys() {
     _ = tokio::join!(leases.revoke(lease), within_limit("the end", unlock_after_the_end));
     assert_says(&waiter.await.unwrap().unwrap_err().to_string(), "mutex: session is expired");
 }
+
+/// The observer's node is frozen until all the changes have been made.
+#[tokio::test]
+async fn an_observer_skips_no_leader_after_a_large_delete() {
+    let cluster = Cluster::start(3, STEADY).await;
+    let follower = &cluster.nodes[cluster.follower().await];
+    let mut client = cluster.nodes[cluster.leader().await].connect().await;
+    for number in 0..140 {
+        client.put(format!("b{number:016000}"), "", None).await.unwrap();
+    }
+    let lease = grant(&client).await;
+    client.campaign("berth", "ada", lease).await.unwrap();
+    let mut observed = follower.connect().await.observe("berth").await.unwrap();
+    let mut next = async || {
+        let reply = within_limit("a leader", observed.message()).await.unwrap().unwrap();
+        reply.kv().unwrap().value_str().unwrap().to_owned()
+    };
+    assert_eq!(next().await, "ada");
+    follower.freeze();
+    client.delete("b", Some(etcd_client::DeleteOptions::new().with_prefix())).await.unwrap();
+    for value in ["ben", "cy"] {
+        client.campaign("berth", value, lease).await.unwrap();
+    }
+    follower.thaw();
+    assert_eq!(next().await, "ben");
+}
+
+#[tokio::test]
+async fn open_streams_that_require_a_leader_end_when_there_is_none() {
+    let mut cluster = Cluster::start(3, STEADY).await;
+    let options = ConnectOptions::new().with_require_leader(true);
+    let mut client = Client::connect([&cluster.nodes[0].client], Some(options)).await.unwrap();
+    let lease = eventually("a lease", async || client.lease_grant(600, None).await).await.id();
+    let (_keeper, mut renewals) = client.lease_keep_alive(lease).await.unwrap();
+    client.campaign("berth", "ada", lease).await.unwrap();
+    let mut observed = client.observe("berth").await.unwrap();
+    observed.message().await.unwrap();
+    cluster.nodes[1..].iter_mut().for_each(crate::node::Node::kill);
+    let ends =
+        async { [observed.message().await.unwrap_err(), renewals.message().await.unwrap_err()] };
+    for why in within_limit("the streams' ends", ends).await {
+        assert_says(&why.to_string(), "etcdserver: no leader");
+    }
+}

@@ -198,3 +198,49 @@ assert not ben.is_acquired()"
     );
     run(&mut command("/usr/bin/python3", ""), &script).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_second_revocation_is_answered_only_once_the_keys_are_gone() {
+    let cluster = Cluster::start(1, "").await;
+    let mut client = cluster.nodes[0].connect().await;
+    let id = hold(&mut client, 600, &"long/".repeat(2000), 3000).await;
+    let (mut keeper, mut renewals) = client.lease_keep_alive(id).await.unwrap();
+    let mut first = client.lease_client();
+    let second = async {
+        loop {
+            keeper.keep_alive().await.unwrap();
+            if renewals.message().await.unwrap().unwrap().ttl() == 0 {
+                break;
+            }
+        }
+        match client.lease_revoke(id).await {
+            Err(why) if why.to_string().contains("outcome unknown") => {}
+            _ => assert_eq!(count(&mut client, "long/").await, 0),
+        }
+    };
+    _ = tokio::join!(first.revoke(id), within_limit("the revocation", second));
+}
+
+#[tokio::test]
+async fn a_denied_renewal_does_not_end_the_stream_of_other_leases() {
+    let cluster = Cluster::start(1, "").await;
+    let at = &cluster.nodes[0].client;
+    let mut client = cluster.nodes[0].connect().await;
+    let (denied, own) =
+        (hold(&mut client, 600, "pay/", 1).await, hold(&mut client, 600, "", 0).await);
+    for line in ["user add root:secret", "user add ada:secret", "auth enable"] {
+        etcdctl(at, line).await.unwrap();
+    }
+    let (host, port) = at.rsplit_once(':').unwrap();
+    let script = format!(
+        "import etcd3, queue
+client, asked = etcd3.client('{host}', {port}, user='ada', password='secret'), queue.Queue()
+for lease in ({own}, {denied}, {own}):
+    asked.put(etcd3.etcdrpc.LeaseKeepAliveRequest(ID=lease))
+answers = client.leasestub.LeaseKeepAlive(iter(asked.get, None), metadata=client.metadata)
+assert [next(answers).ID for _ in range(2)] == [{own}, {own}]
+asked.put(None)
+assert 'permission denied' in answers.exception().details()"
+    );
+    run(&mut command("/usr/bin/python3", ""), &script).await.unwrap();
+}

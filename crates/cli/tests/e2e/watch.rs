@@ -306,18 +306,45 @@ async fn a_watch_from_now_is_refused_while_no_majority_can_say_when_now_is() {
 
 #[tokio::test]
 async fn a_watch_that_is_not_served_is_an_error_in_every_stock_client() {
-    const WHY: &str = "cannot be negative";
     let cluster = Cluster::start(1, "").await;
     let node = &cluster.nodes[0];
-    assert_says(&etcdctl(&node.client, "watch slot --rev=-1").await.unwrap_err(), WHY);
+    assert_says(&etcdctl(&node.client, "watch slot --rev=-1").await.unwrap_err(), "compacted");
 
     // Debian's Python, which is the one that has Debian's client.
     let (host, port) = node.client.split_once(':').unwrap();
-    let script =
-        format!("import etcd3; etcd3.client('{host}', {port}).watch('slot', start_revision=-1)");
-    assert_says(&run(&mut command("/usr/bin/python3", "-"), &script).await.unwrap_err(), WHY);
+    let script = format!(
+        "import etcd3; next(etcd3.client('{host}', {port}).watch('slot', start_revision=-1)[0])"
+    );
+    assert_says(
+        &run(&mut command("/usr/bin/python3", "-"), &script).await.unwrap_err(),
+        "RevisionCompacted",
+    );
 
     let mut stream = watch(node, "slot", WatchOptions::new()).await;
     stream.watch("slot", Some(WatchOptions::new().with_start_revision(-1))).await.unwrap();
-    assert_says(&stream.message().await.unwrap_err().to_string(), WHY);
+    assert!(stream.message().await.unwrap().unwrap().created());
+    assert_eq!(stream.message().await.unwrap().unwrap().compact_revision(), 1);
+    node.connect().await.put("slot", "sold", None).await.unwrap();
+    assert_eq!(stream.message().await.unwrap().unwrap().events().len(), 1);
+}
+
+#[tokio::test]
+async fn previous_values_of_any_size_are_sent_and_are_those_of_the_revision_before() {
+    use etcd_client::{DeleteOptions, Txn, TxnOp};
+    let cluster = Cluster::start(1, "").await;
+    let mut client = cluster.nodes[0].connect().await;
+    let value = |number| vec![number; 1 << 20];
+    for number in 0..34 {
+        client.put([b'a', number], value(number), None).await.unwrap();
+    }
+    let options = WatchOptions::new().with_prefix().with_prev_key();
+    let mut watches = client.watch_client().max_decoding_message_size(64 << 20);
+    let mut stream = watches.watch("a", Some(options)).await.unwrap();
+    stream.message().await.unwrap();
+    let delete = TxnOp::delete("a", Some(DeleteOptions::new().with_from_key()));
+    client.txn(Txn::new().and_then([TxnOp::put([b'a', 0], "brief", None), delete])).await.unwrap();
+
+    let response = within_limit("the events", stream.message()).await.unwrap().unwrap();
+    let previous = response.events().iter().map(|event| event.prev_kv().unwrap().value());
+    assert!(previous.eq([0].into_iter().chain(0..34).map(value)));
 }

@@ -45,6 +45,21 @@ pub(super) struct Piece {
 }
 
 impl Piece {
+    /// Takes about `bytes_max` of some listed events, counting the values that they replace.
+    pub fn of(events: &Events, from: &Place, bytes_max: usize) -> Self {
+        let mut piece = Self::default();
+        for ordinal in from.ordinal..events.len() {
+            if piece.bytes >= bytes_max {
+                piece.next = Some(Place { ordinal, key: Bytes::new() });
+                break;
+            }
+            let (event, replaced) = (events.get(ordinal), events.replaced(ordinal));
+            piece.bytes += event.encoded.len() + replaced.value_bytes();
+            piece.events.push(event, replaced);
+        }
+        piece
+    }
+
     /// Takes about `bytes_max` of the events that `entry` has in `watched`.
     pub fn read(
         (entry, from): (&Entry, &Place),
@@ -66,7 +81,8 @@ impl Piece {
         };
         // A clear finds none of the rows that its own transaction has replaced by then.
         let (mut replaced, mut cleared) = (BTreeSet::<Bytes>::new(), Vec::<Clear>::new());
-        let effects: Vec<_> = Effects::of(entry).collect::<Result<_, _>>().map_err(failed)?;
+        let effects: Vec<_> =
+            Effects::of(entry).for_watchers().collect::<Result<_, _>>().map_err(failed)?;
         let mut effects = effects.into_iter().enumerate().peekable();
         while let Some((ordinal, effect)) = effects.next() {
             let (wanted, mut has_room) = ((ordinal >= from.ordinal).then_some(watched), true);

@@ -13,13 +13,13 @@ use tidemark_log::{Config, Entry, FaultDisk, Log, Meta, Reader};
 use super::PreviousValues;
 use super::cleared::Options;
 use super::index::Scope;
-use super::turn::{Cleared, Response, Source, Turn};
+use super::turn::{Piecemeal, Response, Source, Turn};
 
 /// The messages of one response, and the number of batches that they took.
 fn sent(
     model: &Serial,
     log: &Reader,
-    cleared: Cleared,
+    cleared: Piecemeal,
     through: u64,
 ) -> (Vec<WatchResponse>, usize) {
     let source = Source::State(Box::new(cleared));
@@ -77,7 +77,7 @@ fn the_events_of_a_clear_are_one_response_however_many_pieces_they_take() {
             assert_eq!(listed(&twins.hiding, entry, &scope, options), expected);
             continue;
         }
-        let cleared = Cleared::new(entry.clone(), scope, options);
+        let cleared = Piecemeal::cleared(entry.clone(), scope, options);
         let (messages, batches) = sent(&twins.hiding, &log.reader(), cleared, entry.index.0);
         assert!(messages.len() <= 1 || options.fragment);
         assert!(messages.iter().rev().enumerate().all(|(number, it)| it.fragment == (number > 0)));

@@ -92,6 +92,25 @@ impl Events {
         self.replaced.iter().any(|(_, meta)| is_long(meta.value_len))
     }
 
+    /// Takes off the events of the last revision, if they replace values of over `bytes_max`, all of which can be found.
+    pub fn split_off_large(&mut self, bytes_max: usize) -> Option<Self> {
+        let last = self.summaries.last()?.revision;
+        let first = self.summaries.partition_point(|it| it.revision < last);
+        let replaced = || (first..self.len()).map(|number| self.replaced(number));
+        if replaced().map(Replaced::value_bytes).sum::<usize>() <= bytes_max
+            || replaced().any(|it| matches!(it, Replaced::Unknown))
+        {
+            return None;
+        }
+        let all = std::mem::take(self);
+        let mut large = Self::default();
+        for number in 0..all.len() {
+            let part = if number < first { &mut *self } else { &mut large };
+            part.push(all.get(number), all.replaced(number));
+        }
+        Some(large)
+    }
+
     /// Makes room for about this many bytes of keys and values.
     pub fn with_capacity(bytes: usize) -> Self {
         Self { bytes: Vec::with_capacity(bytes), ..Self::default() }

@@ -58,7 +58,7 @@ pub fn watched_by(request: &WatchCreateRequest) -> Span<'_> {
 fn floor_of(request: &WatchCreateRequest, header: ResponseHeader) -> u64 {
     match request.start_revision {
         0 => header.revision.cast_unsigned(),
-        start => start.cast_unsigned() - 1,
+        start => start.max(1).cast_unsigned() - 1,
     }
 }
 
@@ -274,9 +274,6 @@ impl Hub {
         header: ResponseHeader,
         charge: impl FnOnce(usize) -> Result<(), Failure>,
     ) -> Result<WatchResponse, Failure> {
-        if request.start_revision < 0 || request.watch_id < 0 {
-            return Err(Failure::Invalid("a watch's revision and id cannot be negative".into()));
-        }
         let floor = floor_of(request, header);
         let refuse = |hub: &Self, reason| Ok(hub.refusal(stream_id, header, floor, reason));
         let key = watched_by(request).start();
@@ -286,7 +283,7 @@ impl Hub {
         let stream = &mut self.streams[stream_id.0];
         let id = match request.watch_id {
             0 => stream.unused_id(),
-            id if stream.cursors.contains_key(&id) => {
+            id if id == NO_ID || stream.cursors.contains_key(&id) => {
                 return refuse(self, "mvcc: duplicate watch ID provided on the WatchStream");
             }
             id => id,
@@ -294,7 +291,11 @@ impl Hub {
         let bytes = WATCHER_BYTES + key.len() + request.range_end.len();
         charge(bytes)?;
         let has_filter = |wanted| request.filters().any(|filter| filter == wanted);
-        let is_held = request.start_revision != 0;
+        let phase = match request.start_revision {
+            ..0 => Phase::Compacted { first: 1 },
+            0 => Phase::Running,
+            1.. => Phase::Held { holding: self.holdings },
+        };
         let watcher = Watcher {
             stream: stream_id.0,
             id,
@@ -305,7 +306,7 @@ impl Hub {
                 fragment: request.fragment,
             },
             floor,
-            phase: if is_held { Phase::Held { holding: self.holdings } } else { Phase::Running },
+            phase,
             progress: if request.progress_notify { Progress::Quiet } else { Progress::Unwanted },
             is_queued: false,
             bytes,
@@ -314,13 +315,14 @@ impl Hub {
         let (key, range_end) =
             (Bytes::copy_from_slice(key), Bytes::copy_from_slice(&request.range_end));
         let cursor = self.passes.insert(Scope { key, range_end }, floor + 1, watcher);
-        if is_held {
-            self.held.insert((self.holdings, cursor));
-        } else {
-            self.passes.join(cursor);
+        match phase {
+            Phase::Held { holding } => _ = self.held.insert((holding, cursor)),
+            Phase::Running => self.passes.join(cursor),
+            Phase::Compacted { .. } => stream.enqueue(&mut self.passes.cursors[cursor].owner),
         }
         stream.add(cursor, &self.passes);
-        Ok(WatchResponse { created: true, ..response_at(header, id, not_beyond(header, floor)) })
+        // Even in the future, or a client that resumes after this header would get events from before its start.
+        Ok(WatchResponse { created: true, ..response_at(header, id, floor) })
     }
 
     /// Answers a request for a watcher that its client has no right to.

@@ -67,7 +67,7 @@ impl Wanted {
         let mut clears = Vec::new();
         for entry in &entries {
             let mut begun = Vec::new();
-            for effect in Effects::of(entry) {
+            for effect in Effects::of(entry).for_watchers() {
                 let effect = effect.map_err(unreadable)?;
                 begun.extend(effect.begun_clear());
                 if let Some((event, previous)) = effect.into_event(entry.index) {

@@ -12,7 +12,7 @@ use tidemark_mutant::mutant;
 use super::cleared::Options;
 use super::events::{Events, Replaced};
 use super::passes::Passes;
-use super::turn::{BATCH_BYTES, Cleared, Response, Source, Turn, compacted, response_at};
+use super::turn::{BATCH_BYTES, Piecemeal, Response, Source, Turn, compacted, response_at};
 use crate::failure::Failure;
 
 /// Stands for no watcher in a refusal, and for all of them in a report of progress.
@@ -23,6 +23,8 @@ const TURN_WORK: usize = 8192;
 const HEADER_BYTES: usize = 48;
 /// What a response counts for whose events have yet to be read from the state. It is sent in pieces.
 const CLEARED_BYTES: usize = 1 << 10;
+/// A revision is sent in pieces if the values that it replaces are larger than this.
+const PREVIOUS_BYTES_MAX: usize = 4 << 20;
 
 /// The header for a watcher that has been sent everything up to revision `sent`, and no more.
 ///
@@ -266,13 +268,14 @@ impl Taking {
     fn gather(&mut self, cursor: usize, passes: &mut Passes<Watcher>) {
         let Watcher { id, options, .. } = passes.cursors[cursor].owner;
         let (mut events, mut through) = (Events::default(), 0);
-        let mut cleared = None;
+        let mut pieces = None;
         while let Some((changes, mut revisions)) = passes.owed(cursor) {
             let scope = &passes.cursors[cursor].scope;
             let (first, last) = (*revisions.start(), *revisions.end());
             match changes.clearing(scope.span(), first).filter(|_| !options.no_delete) {
                 Some(entry) if entry.index.0 == first => {
-                    cleared = Some((first, Cleared::new(entry.clone(), scope.clone(), options)));
+                    pieces =
+                        Some((first, Piecemeal::cleared(entry.clone(), scope.clone(), options)));
                     passes.note_given(cursor, first);
                     break;
                 }
@@ -311,7 +314,15 @@ impl Taking {
                 break;
             }
         }
-        if events.len() == 0 && cleared.is_none() {
+        // A revision of that size fills the turn, so it is the last.
+        if pieces.is_none()
+            && let Some(large) = events.split_off_large(PREVIOUS_BYTES_MAX)
+        {
+            let revision = large.get(0).revision;
+            through = revision - 1;
+            pieces = Some((revision, Piecemeal::listed(large, options)));
+        }
+        if events.len() == 0 && pieces.is_none() {
             return;
         }
         let progress = &mut passes.cursors[cursor].owner.progress;
@@ -324,9 +335,9 @@ impl Taking {
         if events.len() > 0 {
             self.turn.responses.push_back(response(through, Source::Log(events)));
         }
-        if let Some((revision, cleared)) = cleared {
+        if let Some((revision, pieces)) = pieces {
             self.turn.bytes += CLEARED_BYTES;
-            self.turn.responses.push_back(response(revision, Source::State(Box::new(cleared))));
+            self.turn.responses.push_back(response(revision, Source::State(Box::new(pieces))));
         }
     }
 }

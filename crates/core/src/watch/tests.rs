@@ -440,8 +440,6 @@ fn a_watcher_that_etcd_would_serve_and_we_cannot_ends_its_stream() {
         let stream = hub.open();
         hub.create(stream, request, pb::ResponseHeader::default(), |_| charge)
     };
-    let negative = pb::WatchCreateRequest { start_revision: -1, ..plain.clone() };
-    assert!(matches!(create(&negative, Ok(())), Err(Failure::Invalid(_))));
     assert_eq!(create(&plain, Err(Failure::Overloaded)), Err(Failure::Overloaded));
 }
 
@@ -475,10 +473,24 @@ fn no_header_is_ahead_of_what_its_watcher_has_been_sent() {
         revision(&node.create(stream, &pb::WatchCreateRequest { watch_id, ..watch("", start) }))
     };
     let (past, compacted, now, future, duplicate) = ((1, 10), (2, 5), (3, 0), (4, 200), (3, 0));
-    assert_eq!([past, compacted, now, future, duplicate].map(create), [9, 4, 90, 90, 4]);
+    assert_eq!([past, compacted, now, future, duplicate].map(create), [9, 4, 90, 199, 4]);
     assert_eq!(revision(&node.hub.cancel(stream, 1, at(90)).unwrap()), 9);
 
     node.first = 8;
     let end = &node.drain(stream)[0];
     assert_eq!((end.compact_revision, revision(end)), (8, 4));
+}
+
+#[test]
+fn a_negative_revision_or_id_ends_no_other_watcher() {
+    let mut node = Node::new(one_slot_each, 10, 1 << 20);
+    let stream = node.hub.open();
+    for (watch_id, start_revision) in [(1, -1), (2, i64::MIN), (-1, 0), (-2, 0)] {
+        let request = pb::WatchCreateRequest { watch_id, start_revision, ..watch("slot/11", 0) };
+        assert_eq!(node.create(stream, &request).canceled, watch_id == -1);
+    }
+    node.commit(11);
+    let summary = |it: pb::WatchResponse| (it.watch_id, it.compact_revision, it.events.len());
+    let responses: Vec<_> = node.drain(stream).into_iter().map(summary).collect();
+    assert_eq!(responses, [(-2, 0, 1), (1, 1, 0), (2, 1, 0)]);
 }

@@ -4,7 +4,8 @@
 //! change for a creation. The watcher is told "compacted" instead, and lists the keys again.
 //!
 //! The events of a large delete are one response too, or a client that resumed after the first part would miss the others. Such
-//! a turn takes many batches: as fragments, or else as one message that is first measured and then sent.
+//! a turn takes many batches: as fragments, or else as one message that is first measured and then sent. So does one
+//! whose revision replaces more values than should be in memory at once.
 
 use std::collections::VecDeque;
 
@@ -13,7 +14,7 @@ use prost::Message;
 use prost::encoding::{WireType, encode_key, encode_varint, message};
 use tidemark_etcd::grpc;
 use tidemark_etcd::pb::{ResponseHeader, WatchResponse};
-use tidemark_kv::{MemoryState, Meta, RESPONSE_BYTES_MAX, View, is_long};
+use tidemark_kv::{MemoryState, Meta, View, is_long};
 use tidemark_log::{Entry, Index, Reader};
 
 use super::cleared::{Options, Piece, Place};
@@ -57,13 +58,21 @@ pub(super) struct Response {
 pub(super) enum Source {
     /// There is at least one. They have replaced rows only if the watcher wants those.
     Log(Events),
-    State(Box<Cleared>),
+    State(Box<Piecemeal>),
 }
 
-/// One watcher's events in an entry that begins a clear, and how far they have been sent.
-pub(super) struct Cleared {
-    entry: Entry,
-    scope: Scope,
+/// Where the pieces of one revision come from.
+enum Origin {
+    /// An entry that begins a clear, and the keys that are watched.
+    Clear(Entry, Scope),
+    /// Events that lack only their long previous values.
+    Listed(Events),
+}
+
+/// One watcher's events at one revision, which are sent in pieces, and how far they have been sent.
+pub(super) struct Piecemeal {
+    origin: Origin,
+    index: Index,
     options: Options,
     place: Place,
     /// The size of the events before `place`, until the message's length has been sent.
@@ -77,9 +86,17 @@ enum Sent {
     Wholly,
 }
 
-impl Cleared {
-    pub fn new(entry: Entry, scope: Scope, options: Options) -> Self {
-        Self { entry, scope, options, place: Place::default(), measured: Some(0) }
+impl Piecemeal {
+    pub fn cleared(entry: Entry, scope: Scope, options: Options) -> Self {
+        Self::new(entry.index, Origin::Clear(entry, scope), options)
+    }
+
+    pub fn listed(events: Events, options: Options) -> Self {
+        Self::new(Index(events.get(0).revision), Origin::Listed(events), options)
+    }
+
+    fn new(index: Index, origin: Origin, options: Options) -> Self {
+        Self { origin, index, options, place: Place::default(), measured: Some(0) }
     }
 
     /// Whether the client has a part of the response, so that nothing else can be sent before the rest.
@@ -94,8 +111,13 @@ impl Cleared {
         values: &PreviousValues<'_, impl View>,
         (body, frames): (&mut Body, &mut Vec<u8>),
     ) -> Result<Sent, Unserved> {
-        let wanted = (self.scope.span(), self.options);
-        let piece = Piece::read((&self.entry, &self.place), wanted, values.state, PIECE_BYTES)?;
+        let piece = match &self.origin {
+            Origin::Clear(entry, scope) => {
+                let wanted = (scope.span(), self.options);
+                Piece::read((entry, &self.place), wanted, values.state, PIECE_BYTES)?
+            }
+            Origin::Listed(events) => Piece::of(events, &self.place, PIECE_BYTES),
+        };
         let sent = if piece.next.is_some() { Sent::Partly } else { Sent::Wholly };
         let is_only_piece = self.place == Place::default() && sent == Sent::Wholly;
         let is_message = self.options.fragment || is_only_piece;
@@ -114,7 +136,7 @@ impl Cleared {
             }
             None => frames.extend_from_slice(&body.bytes),
             Some(bytes) if bytes + response.encoded_len() > MESSAGE_BYTES_MAX => {
-                return Err(Unserved::Before(self.entry.index + 1));
+                return Err(Unserved::Before(self.index + 1));
             }
             Some(bytes) if sent == Sent::Wholly => {
                 frames.push(0);
@@ -153,6 +175,19 @@ impl Turn {
     /// About how large it is once it is encoded.
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// The revision of its first event, or of a large delete that may have one.
+    pub fn first_revision(&self) -> Option<u64> {
+        self.responses.front().map(|response| match &response.source {
+            Source::Log(events) => events.get(0).revision,
+            Source::State(pieces) => pieces.index.0,
+        })
+    }
+
+    /// Whether it has nothing to send.
+    pub fn is_empty(&self) -> bool {
+        self.responses.is_empty() && self.reports.is_empty()
     }
 
     /// How many bytes of previous values it reads for old events, which the caller should throttle.
@@ -203,12 +238,12 @@ impl Turn {
                     filled
                 }
                 Source::State(_) if frames.len() >= BATCH_BYTES => break,
-                Source::State(cleared) => {
-                    match cleared.step(&at(*through), values(), (&mut body, &mut frames)) {
+                Source::State(pieces) => {
+                    match pieces.step(&at(*through), values(), (&mut body, &mut frames)) {
                         Ok(Sent::Wholly) => Ok(()),
                         Ok(Sent::Partly) => break,
-                        Err(Unserved::Before(_)) if cleared.has_begun() => {
-                            let why = "the keys of a large delete have left this node's history";
+                        Err(Unserved::Before(_)) if pieces.has_begun() => {
+                            let why = "the rows that a large write replaced have left this node's history";
                             return Err(Failure::Unavailable(why.into()));
                         }
                         Err(why) => Err((*through, why)),
@@ -255,24 +290,22 @@ impl Body {
     ) -> Result<(), (u64, Unserved)> {
         self.bytes.clear();
         self.ends.clear();
-        let (mut revision, mut whole, mut previous_bytes) = (0, 0, 0);
+        let (mut revision, mut whole) = (0, 0);
         for number in 0..events.len() {
             let (event, replaced) = (events.get(number), events.replaced(number));
             if event.revision != revision {
-                (revision, whole, previous_bytes) = (event.revision, number, 0);
+                (revision, whole) = (event.revision, number);
             }
-            previous_bytes += replaced.value_bytes();
             let row = |meta: Meta, value| meta.key_value(Bytes::copy_from_slice(event.key), value);
             let previous = match replaced {
                 Replaced::Nothing => Ok(None),
                 Replaced::Row(meta, value) if !is_long(meta.value_len) => {
                     Ok(Some(row(meta, Bytes::copy_from_slice(value))))
                 }
-                // The events of one revision are encoded together, so they must fit in memory.
-                Replaced::Row(meta, _) if previous_bytes <= RESPONSE_BYTES_MAX => {
+                Replaced::Row(meta, _) => {
                     long_value(meta, Index(revision)).map(|value| Some(row(meta, value)))
                 }
-                _ => Err(Unserved::Before(Index(revision + 1))),
+                Replaced::Unknown => Err(Unserved::Before(Index(revision + 1))),
             };
             match previous {
                 Ok(previous) => self.push(event.encoded, previous.as_ref()),

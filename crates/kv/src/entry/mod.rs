@@ -20,6 +20,8 @@ mod old;
 #[cfg(test)]
 mod tests;
 
+use std::cell::LazyCell;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -80,13 +82,36 @@ impl Effects {
         self.events_and_previous().map(|event| event.map(|(event, _)| event))
     }
 
-    /// Like [`Self::events`], each with the row that it replaces.
+    /// The effects, with the previous rows that a watcher is shown. As in etcd, a key that is put and then deleted
+    /// has the row of the revision before, and not the one that was put.
+    pub fn for_watchers(self) -> impl Iterator<Item = Result<Effect, UnreadableEffects>> {
+        let (index, all) = (self.next.index, self.clone());
+        let before = LazyCell::new(move || {
+            let mut before = BTreeMap::new();
+            for Effect { key, mut previous, .. } in all.on_keys().flatten() {
+                if let Some(Previous::Whole { hidden_at, .. }) = &mut previous {
+                    hidden_at.take_if(|it| *it == index);
+                }
+                before.entry(key).or_insert_with(|| previous.filter(|it| !it.was_hidden()));
+            }
+            before
+        });
+        self.map(move |effect| {
+            let mut effect = effect?;
+            if effect.previous.as_ref().is_some_and(|it| it.value().0.index == index) {
+                effect.previous.clone_from(&before[&effect.key]);
+            }
+            Ok(effect)
+        })
+    }
+
+    /// Like [`Self::events`], each with its key's row at the revision before.
     pub fn events_and_previous(
         self,
     ) -> impl Iterator<Item = Result<(Event, Option<Previous>), UnreadableEffects>> {
         let index = self.next.index;
         let event = move |effect: Effect| effect.into_event(index);
-        self.filter_map(move |effect| effect.map(event).transpose())
+        self.for_watchers().filter_map(move |effect| effect.map(event).transpose())
     }
 }
 

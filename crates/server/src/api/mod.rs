@@ -27,6 +27,7 @@ mod handler;
 mod hash;
 mod inbox;
 mod interruptions;
+mod leaderless;
 mod log_reads;
 mod long_range;
 pub mod own;

@@ -64,7 +64,9 @@ fn other(head: &Parts, needs_leader: bool) -> Handler {
         vouch::method,
     ];
     let found = services.iter().find_map(|method| method(path));
-    let found = found.or_else(|| lease::method(path, needs_leader)).or_else(|| locks::method(head));
+    let found = found
+        .or_else(|| lease::method(path, needs_leader))
+        .or_else(|| locks::method(head, needs_leader));
     found.unwrap_or_else(|| Handler::refusing(not_served(path)))
 }
 

@@ -8,10 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use prost::Message;
 use tidemark_core::Failure;
 use tidemark_core::watch::{Batch, Hub, PreviousValues, StreamId, Turn, Wanted};
-use tidemark_etcd::grpc::Deframer;
 use tidemark_etcd::pb;
 use tidemark_kv::{Command, Compacted, GetCompacted, Request};
 use tidemark_replica::{WatchLimit, WatchRefusal};
@@ -122,7 +120,7 @@ impl WatchHub {
     }
 
     /// Waits for the first event of a watch that has no client, and returns its revision, or `None` if that has been
-    /// compacted or takes a read to find out. Call this on the thread that runs the streams.
+    /// compacted. Call this on the thread that runs the streams.
     pub async fn first_event(
         &self,
         watch: &pb::WatchCreateRequest,
@@ -142,17 +140,9 @@ impl WatchHub {
                 why = self.failure(stream) => return Err(why),
                 () = self.turn_due(stream) => {}
             }
-            let Ok(batch) = self.with(|hub| hub.take_turn(stream, header))?.encode() else {
-                return Ok(None);
-            };
-            let mut frames = Deframer::new(usize::MAX);
-            frames.push(batch.frames.into());
-            if let Ok(Some(first)) = frames.pop() {
-                let response = pb::WatchResponse::decode(first).expect("the hub has encoded it");
-                return Ok(response
-                    .events
-                    .first()
-                    .and_then(|event| Some(event.kv.as_ref()?.mod_revision)));
+            let turn = self.with(|hub| hub.take_turn(stream, header))?;
+            if !turn.is_empty() {
+                return Ok(turn.first_revision().map(u64::cast_signed));
             }
         }
     }

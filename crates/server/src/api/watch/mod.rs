@@ -15,7 +15,6 @@ mod progress;
 mod requests;
 mod rights;
 
-use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,17 +25,15 @@ use tidemark_etcd::pb::watch_request::RequestUnion;
 use tidemark_etcd::{grpc, pb};
 use tidemark_kv::auth::Policy;
 use tokio::task::yield_now;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use self::progress::Confirmations;
 use self::requests::{Asked, Asking};
 use self::rights::Rights;
 use super::call::{BatchPermit, Call, Replies, Requests, shutting_down};
 use super::service::Service;
-use super::watch_hub::{self, WatchHub};
+use super::{leaderless, watch_hub};
 
-/// A client that asked for it is sent away when there has been no leader for this long.
-const LEADERLESS_TIME_MAX: Duration = Duration::from_secs(2);
 /// The pause when memory is short.
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
 
@@ -56,23 +53,12 @@ pub(super) fn start(service: &Arc<Service>, call: Call, needs_leader: bool) {
             biased;
             why = hub.failure(id) => Err(why),
             _ = stopping.wait_for(|stopping| *stopping) => Err(shutting_down()),
-            () = leaderless(hub), if needs_leader => Err(Failure::NoLeader),
+            why = leaderless::until_too_long(|| *hub.has_leader.borrow()), if needs_leader => Err(why),
             outcome = stream.run(requests, needs_leader) => outcome,
         };
         stream.replies.end(&outcome);
         hub.close(id).await;
     });
-}
-
-/// Waits until the node has had no leader for too long.
-async fn leaderless(hub: &WatchHub) {
-    let mut has_leader = hub.has_leader.subscribe();
-    while has_leader.wait_for(|it| !it).await.is_ok() {
-        if Box::pin(timeout(LEADERLESS_TIME_MAX, has_leader.wait_for(|it| *it))).await.is_err() {
-            return;
-        }
-    }
-    pending::<()>().await;
 }
 
 /// One call of `Watch`, which carries any number of watchers.

@@ -1,4 +1,7 @@
 //! One `LeaseKeepAlive` stream. Its renewals are answered in their order, each once it has committed.
+//!
+//! A failed renewal ends the stream, which is the only way to report it. But a denial does not end a stream that also
+//! renews other leases. etcd's Go client renews all its leases on one, and would meet the same denial on the next.
 
 use std::sync::Arc;
 
@@ -8,11 +11,12 @@ use futures_util::{FutureExt, StreamExt};
 use tidemark_core::Failure;
 use tidemark_etcd::grpc;
 use tidemark_etcd::pb::{LeaseKeepAliveRequest, LeaseKeepAliveResponse};
+use tidemark_kv::Refusal;
 
 use crate::api::call::{Call, Replies, Requests, shutting_down};
-use crate::api::decode;
 use crate::api::requester::Requester;
 use crate::api::service::Service;
+use crate::api::{audit, decode, leaderless};
 
 /// The memory that an open renewal takes.
 const RENEWAL_BYTES: usize = 256;
@@ -24,6 +28,7 @@ pub(super) async fn serve(service: Arc<Service>, call: Call, needs_leader: bool)
     let outcome = tokio::select! {
         outcome = renew_all(&service, &requester, requests, &mut replies) => outcome,
         _ = stopping.wait_for(|stopping| *stopping) => Err(shutting_down()),
+        why = leaderless::until_too_long(|| service.backend.status.has_leader()), if needs_leader => Err(why),
     };
     let lacks_leader = needs_leader && !service.backend.status.has_leader();
     replies.end(&outcome.map_err(|why| if lacks_leader { Failure::NoLeader } else { why }));
@@ -37,6 +42,7 @@ async fn renew_all(
 ) -> Result<(), Failure> {
     let mut open = FuturesOrdered::new();
     let (mut arriving, mut is_receiving) = (replies.account.urgent(), true);
+    let (mut first_id, mut is_shared, mut denial) = (None, false, Ok(()));
     while is_receiving || !open.is_empty() {
         let has_room = open.is_empty()
             || (open.len() < service.renewals.stream_share() && arriving.affords(RENEWAL_BYTES));
@@ -47,6 +53,7 @@ async fn renew_all(
                     continue;
                 };
                 let LeaseKeepAliveRequest { id } = decode::flat(request)?;
+                is_shared |= *first_id.get_or_insert(id) != id;
                 arriving = replies.account.urgent();
                 let charge = replies.account.overdraw(RENEWAL_BYTES);
                 open.push_back(service.renewals.renew(id, requester.principal()).map(move |it| (id, it, charge)));
@@ -54,15 +61,30 @@ async fn renew_all(
             Some(first) = open.next() => {
                 let (batch_permit, mut frames) = (replies.batch_permit().await, BytesMut::new());
                 let others = std::iter::from_fn(|| open.next().now_or_never().flatten());
+                let mut failure = Ok(());
                 for (id, renewed, _charge) in std::iter::once(first).chain(others) {
-                    let (ttl, revision) = renewed?;
+                    let (ttl, revision) = match renewed {
+                        Ok(renewed) => renewed,
+                        Err(why @ Failure::Refused(Refusal::PermissionDenied)) if is_shared => {
+                            audit::note_failure(requester, format_args!("LeaseKeepAlive {id:x}"), &why);
+                            denial = Err(why);
+                            continue;
+                        }
+                        Err(why) => {
+                            failure = Err(why);
+                            break;
+                        }
+                    };
                     service.metrics.lease_renewals.inc_by((ttl > 0).into());
                     let header = Some(service.backend.status.header(revision));
                     frames.put(grpc::encode(&LeaseKeepAliveResponse { header, id, ttl }));
                 }
-                replies.send_batch(frames.freeze(), batch_permit)?;
+                if !frames.is_empty() {
+                    replies.send_batch(frames.freeze(), batch_permit)?;
+                }
+                failure?;
             }
         }
     }
-    Ok(())
+    denial
 }

@@ -85,6 +85,17 @@ pub(super) async fn observe(session: &mut Session, request: LeaderRequest) -> Re
     }
 }
 
+/// Like [`observe`], for a client that wants to be told when this node has lost the cluster's leader.
+pub(super) async fn observe_with_leader(
+    session: &mut Session,
+    request: LeaderRequest,
+) -> Result<(), Failure> {
+    tokio::select! {
+        why = session.until_leaderless() => Err(why),
+        outcome = observe(session, request) => outcome,
+    }
+}
+
 /// The leader at a revision, or else now. The header names the revision that is shown.
 async fn leader_at(
     session: &Session,

@@ -14,7 +14,7 @@ use tidemark_etcd::{method, pb};
 use self::session::{Session, handler};
 use crate::api::handler::Handler;
 
-pub(in crate::api) fn method(head: &Parts) -> Option<Handler> {
+pub(in crate::api) fn method(head: &Parts, needs_leader: bool) -> Option<Handler> {
     Some(match head.uri.path() {
         method::LOCK => handler(head, |session, request| Box::pin(lock(session, request))),
         method::UNLOCK => handler(head, |session, request| Box::pin(unlock(session, request))),
@@ -27,6 +27,9 @@ pub(in crate::api) fn method(head: &Parts) -> Option<Handler> {
         method::LEADER => {
             handler(head, |session, request| Box::pin(election::leader(session, request)))
         }
+        method::OBSERVE if needs_leader => handler(head, |session, request| {
+            Box::pin(election::observe_with_leader(session, request))
+        }),
         method::OBSERVE => {
             handler(head, |session, request| Box::pin(election::observe(session, request)))
         }

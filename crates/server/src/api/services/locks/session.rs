@@ -19,11 +19,11 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::api::backend::Backend;
 use crate::api::call::{Replies, shutting_down};
 use crate::api::caller::{encoded, mismatched_reply};
-use crate::api::decode;
 use crate::api::handler::Handler;
 use crate::api::requester::Requester;
 use crate::api::service::Service;
 use crate::api::services::kv::parse_timeout;
+use crate::api::{decode, leaderless};
 
 /// What a call's task takes while it waits.
 const SESSION_BYTES: usize = 3 << 10;
@@ -97,6 +97,12 @@ impl Session {
     pub async fn txn(&self, txn: TxnRequest) -> Result<TxnResponse, Failure> {
         let (reply, header) = self.call(Request::Txn(txn)).await?;
         Ok(TxnResponse { header: Some(header), ..reply })
+    }
+
+    /// Waits until the node has had no leader for too long.
+    pub fn until_leaderless(&self) -> impl Future<Output = Failure> + use<> {
+        let status = Arc::clone(&self.service.backend.status);
+        leaderless::until_too_long(move || status.has_leader())
     }
 
     /// Sets what is done if the call fails from now on, or its reply comes too late.
