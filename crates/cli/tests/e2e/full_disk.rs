@@ -494,7 +494,10 @@ async fn a_node_with_room_only_for_what_it_missed_heals_and_supplies_what_both_d
 async fn a_full_node_keeps_the_only_sound_state() {
     let Some(rig) = &mut Rig::start_with(3, 512, "--scrub-rate 0").await else { return };
     let (behind, applied) = leave_behind(rig, (100, 110), Node::stop).await;
-    for donor in rig.cluster.nodes.iter().filter(|node| node.is_started()) {
+    rig.cluster.nodes[behind].start();
+    let asked_bytes = await_room_asked(&rig.cluster.nodes[behind], u64::MAX).await;
+    // Its first request made a donor flush, and perhaps compact. That would have found an earlier flip.
+    for donor in [1, 2].map(|step| &rig.cluster.nodes[(behind + step) % 3]) {
         for table in state_files(donor, "sst") {
             flip_a_bit(&table, 60);
         }
@@ -503,8 +506,6 @@ async fn a_full_node_keeps_the_only_sound_state() {
     let backup = rig.cluster.dir.path().join("backup");
     let donor = rig.cluster.nodes[(behind + 1) % 3].client.clone();
     let node = &mut rig.cluster.nodes[behind];
-    node.start();
-    let asked_bytes = await_room_asked(node, u64::MAX).await;
 
     // Nothing has read the donors' damage yet. The runbook's check stops an operator who would remove that state.
     let refusal = tidemark(&format!("backup --endpoints {donor} {}", backup.display())).await;
