@@ -206,6 +206,19 @@ tests:
           - { labels: '{alertname="TidemarkRefusesPuts"}', value: 1 }
           - { labels: '{alertname="TidemarkStateHasStalled"}', value: 1 }
 
+  - name: a comparison finds rows that differ
+    interval: 1m
+    input_series:
+      - { series: 'tidemark_differing_rows{job="tidemark",instance="a"}', values: "0x4 7x4" }
+    promql_expr_test:
+      - eval_time: 3m
+        expr: &row_alerts count by (alertname) (ALERTS{alertstate="firing",alertname=~".*Rows.*"})
+        exp_samples: []
+      - eval_time: 6m
+        expr: *row_alerts
+        exp_samples:
+          - { labels: '{alertname="TidemarkRowsDiffer"}', value: 1 }
+
   - name: a value is repaired within minutes, and later another is not
     interval: 1m
     input_series:

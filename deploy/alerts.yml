@@ -99,6 +99,11 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} has damaged values that it cannot repair. Run tidemark status."
+      - alert: TidemarkRowsDiffer
+        expr: tidemark_differing_rows > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} stores other rows than another member. Replace no disk, and run tidemark status."
       - alert: TidemarkFollowerFallsBehind
         expr: tidemark_follower_lag_entries > 1e6 and delta(tidemark_follower_lag_entries[10m]) > 0
         for: 10m

@@ -4,10 +4,11 @@
 OUTSIDE := testing/outside/run --binary target/release/tidemark --known-issues
 
 # Every case, with new seeds. It takes over 20 minutes on 32 cores, and 20 GB of memory.
-# The cases about upgrades need OLD_BINARY and NEXT_BINARY. Building those replaces target/release/tidemark, so they come first.
+# The cases about upgrades need OLD_BINARY, RELEASED_BINARY and NEXT_BINARY. Building those replaces target/release/tidemark, so they come first.
 outside: build
-	old=$${OLD_BINARY:-$$(scripts/build-commit e089171)} && $(MAKE) next-version && $(MAKE) build && \
-		OLD_BINARY=$$old NEXT_BINARY=$(CURDIR)/target/next-version/tidemark $(OUTSIDE) --out out/outside
+	old=$${OLD_BINARY:-$$(scripts/build-commit e089171)} && released=$${RELEASED_BINARY:-$$(scripts/build-commit e78b4e9b)} && \
+		$(MAKE) next-version && $(MAKE) build && \
+		OLD_BINARY=$$old RELEASED_BINARY=$$released NEXT_BINARY=$(CURDIR)/target/next-version/tidemark $(OUTSIDE) --out out/outside
 
 # The case of every open bug, which must still fail. `make test` runs this once it has built the binary.
 known-issues:

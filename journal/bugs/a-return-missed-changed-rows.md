@@ -16,4 +16,4 @@ The seeded test of returns now has short values, several levels, and compactions
 
 **Cost** Decision 154 measured 29 s without the shortcut and 5 s with it, at 118 million rows. That was not measured again.
 
-**Still open** The proof says that a state equals its donor's, and not that it is right. A donor that version 0.1 has damaged passes its rows on, and nothing compares the members' stored rows.
+**Still open** The proof says that a state equals its donor's, and not that it is right. A donor that version 0.1 has damaged passes its rows on until [a comparison](../decisions/193-comparing-stored-rows.md) has found the difference. A tester of returns judged the changed tests as strict as the old ones, and saw returns between the two versions pass four times each way.

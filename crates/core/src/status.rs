@@ -67,6 +67,10 @@ pub struct Status {
     pub missing_values: u64,
     /// Those among them that are damaged on every member.
     pub lost_values: u64,
+    /// Its rows, or ranges of them, that are known to differ from another member's. It refuses them.
+    pub differing_rows: u64,
+    /// When it last finished comparing its rows with each of these members', in seconds since 1970.
+    pub rows_compared_at: BTreeMap<String, u64>,
     /// The members of the latest membership that it knows to be committed.
     pub members: Vec<MemberStatus>,
     /// Its log may have lost acknowledged entries, and it has not caught up since.

@@ -119,6 +119,11 @@ pub enum Refusal {
     NameTooLong,
     #[error("tidemark: too many large deletes are still being swept; not applied. Try again later")]
     TooManyClears,
+    #[error(
+        "tidemark: the members store different rows for a key that this request reads; not applied. \
+         An operator must decide which are right: see `tidemark status`"
+    )]
+    RowsDiffer,
 }
 
 impl Refusal {
@@ -169,6 +174,7 @@ impl Refusal {
         Self::InvalidManagement,
         Self::NameTooLong,
         Self::TooManyClears,
+        Self::RowsDiffer,
     ];
 
     /// The number of the gRPC status code.
@@ -223,7 +229,7 @@ impl Refusal {
             | Self::PermissionNotGranted
             | Self::UpgradeUnfinished
             | Self::LeaseExists => FAILED_PRECONDITION,
-            Self::ValueLost => DATA_LOSS,
+            Self::ValueLost | Self::RowsDiffer => DATA_LOSS,
             Self::PermissionDenied | Self::NotAnOperator => PERMISSION_DENIED,
             Self::InvalidToken => UNAUTHENTICATED,
         }

@@ -94,7 +94,7 @@ impl Node {
         );
         let sources = StatusSources {
             store: store.clone(),
-            transfer: catch_up.transfer.clone(),
+            catch_up: catch_up.clone(),
             set_aside: SetAside::watch(config, background),
             space: space.clone(),
         };

@@ -23,6 +23,7 @@ use crate::blobs::{
 };
 use crate::checksum::{FileInfo, crc32c};
 use crate::config::StoreConfig;
+use crate::differences::Differences;
 use crate::directory::{Generation, StateDirectory};
 use crate::error::{At, StoreError};
 use crate::history::{Found, Retention};
@@ -32,6 +33,7 @@ use crate::parallel::both;
 use crate::rocks::layout::{self, Batch};
 use crate::rocks::undo::Expiry;
 use crate::rocks::{Purpose, Rocks, TableFiles, check_tables, options, scan, snapshot_progress};
+use crate::trail::Trail;
 use crate::warming;
 
 /// All tables are compacted once this share of their rows are RocksDB's tombstones.
@@ -57,6 +59,7 @@ pub(crate) struct DatabaseFactory {
     pub context: Arc<BlobContext>,
     pub cache: Cache,
     pub guard: SnapshotGuard,
+    pub differences: Arc<Differences>,
 }
 
 impl DatabaseFactory {
@@ -116,6 +119,8 @@ impl DatabaseFactory {
             warmed_at: Mutex::default(),
             compacted_through: 0.into(),
             holes: Mutex::default(),
+            trail: Mutex::default(),
+            differences: self.differences.clone(),
             holes_compacted_through: 0.into(),
             _lock: lock,
         })
@@ -222,6 +227,9 @@ pub(crate) struct Database {
     pub retention: Mutex<Retention>,
     /// Likewise.
     pub holes: Mutex<Holes>,
+    /// Likewise.
+    pub trail: Mutex<Trail>,
+    pub differences: Arc<Differences>,
     /// The holes that were swept up to this entry have been compacted.
     holes_compacted_through: AtomicU64,
     /// Whether it has been given the record that users are on, since it was opened.

@@ -2,6 +2,8 @@
 //!
 //! ```text
 //! FORMAT                      the version of this layout and of the files in it
+//! DIFFERENCES                 the rows that are known to differ from another member's
+//! COMPARED                    how far the server has come in looking for those
 //! db-<generation>-<source>/   a database. The one with the highest generation is the state
 //! new/                        an empty database that is being created
 //! incoming/                   a state that is being received

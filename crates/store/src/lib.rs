@@ -19,10 +19,11 @@
 //! |---|---|
 //! | `store` | The public interface, and which database is live |
 //! | `sparse` | Builds huge states for benchmarks. It is compiled only with the feature `sparse` |
-//! | `snapshot`, `scrub` | Copying the state to a peer or a backup; looking for corruption |
+//! | `snapshot`, `scrub`, `compare` | Copying the state to a peer or a backup; looking for corruption, and for rows that differ from a peer's |
 //! | `readable`, `loss` | Verifying a stopped state, and rescuing what can be read of it; naming the rest |
 //! | `view`, `stats`, `job`, `format` | Reads; measurements; background work; the version check |
 //! | `database` | One RocksDB together with its blobs |
+//! | `differences`, `trail` | The rows that are known to differ from a peer's; the recent running hashes |
 //! | `history` | How far back past revisions can be read |
 //! | `backfill` | Adding hashes to the rows that have none |
 //! | `warming` | Keeping the tables' filters and indexes cached |
@@ -37,9 +38,11 @@
 mod backfill;
 mod blobs;
 mod checksum;
+mod compare;
 mod config;
 mod database;
 mod deleter;
+mod differences;
 mod directory;
 mod durable;
 mod error;
@@ -64,6 +67,7 @@ mod stats;
 mod store;
 #[cfg(test)]
 mod tests;
+mod trail;
 mod varint;
 mod view;
 mod warming;
@@ -72,6 +76,7 @@ pub use blobs::{
     Answered, DamageReport, Holding, Peers, SlotList, ValueReply, ValueRequest, Waiter,
 };
 pub use checksum::{CheckedFile, FileInfo, PIECE_BYTES};
+pub use compare::{Compared, FIRST_ROW};
 pub use config::StoreConfig;
 pub use database::SnapshotGuard;
 pub use error::StoreError;

@@ -18,7 +18,7 @@ use crate::holes::Holes;
 use crate::renumbering::Renumbering;
 use crate::rocks::layout::{self, row_key, table_end};
 use crate::rocks::undo::Cursor;
-use crate::rocks::{CountedView, Purpose, Record, Step, Value};
+use crate::rocks::{CountedView, Purpose, Record, RecordView, Step, Value};
 
 /// Stepping over this many deletions and old versions costs about as much as visiting one row.
 const SKIPS_PER_ROW: usize = 4;
@@ -220,6 +220,18 @@ impl StoreView {
         &self.0.database
     }
 
+    pub(crate) fn records(&self) -> &RecordView {
+        &self.0.counted.records
+    }
+
+    /// The key of the first record in `span` that is known to differ from another member's.
+    fn first_difference(&self, table: Table, span: Span<'_>) -> Option<Vec<u8>> {
+        let differences = Some(&self.database().differences).filter(|it| it.count() > 0)?;
+        let first = differences.first_from(&row_key(table, span.start()))?;
+        let key = first.strip_prefix(&row_key(table, &[])[..])?;
+        span.contains(key).then_some(first)
+    }
+
     fn get(&self, key: &[u8]) -> Result<Option<Value<'_>>, StoreError> {
         self.0.counted.records.get(key).map_err(|error| self.database().rocks.fail_read(error))
     }
@@ -260,7 +272,9 @@ impl Keys for StoreView {
         visit: &mut Visitor<'_>,
     ) -> Result<(), Refusal> {
         self.check_opened_whole()?;
+        let difference = self.first_difference(table, span);
         let end = match span {
+            Span::Key(_) if difference.is_some() => return Err(Refusal::RowsDiffer),
             Span::Key(key) => {
                 let key = row_key(table, key);
                 let Some(bytes) = self.get(&key)? else { return Ok(()) };
@@ -269,6 +283,7 @@ impl Keys for StoreView {
             Span::Between(_, end) => row_key(table, end),
             Span::From(_) => table_end(table),
         };
+        let (end, outcome) = difference.map_or((end, Ok(())), |it| (it, Err(Refusal::RowsDiffer)));
         let first = row_key(table, span.start());
         let holes = self.0.holes.swept(self.database().holes_compacted_through(), Index(u64::MAX));
         let holes = holes.filter(|it| span.overlap(Span::Between(&it.start, &it.end)).is_some());
@@ -281,7 +296,7 @@ impl Keys for StoreView {
                     visit(self.row(key, bytes)?)?;
                 }
                 Step::Skipping(skips) => meter.charge(skips / SKIPS_PER_ROW, 0)?,
-                Step::End => return Ok(()),
+                Step::End => return outcome,
             }
         }
     }
@@ -361,6 +376,9 @@ impl History for StoreView {
         at: Index,
         meter: &Meter<'_>,
     ) -> Result<Option<u64>, Refusal> {
+        if self.first_difference(Table::Keys, span).is_some() {
+            return Err(Refusal::RowsDiffer);
+        }
         let holes = (&self.0.holes, self.database().holes_compacted_through());
         self.0
             .counted

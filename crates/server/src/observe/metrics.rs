@@ -299,6 +299,7 @@ impl Collector for StatusGauges {
             ("damaged_files", "Blob files that have yet to be repaired.", status.damaged_files),
             ("missing_values", "Damaged values that no peer has supplied.", status.missing_values),
             ("lost_values", "Values that are damaged on every member.", status.lost_values),
+            ("differing_rows", "Rows that differ from another member's.", status.differing_rows),
             ("term", "The highest durable term.", status.term),
             ("first_index", "The oldest entry in the log.", status.first_index),
             ("written_index", "The last entry in the page cache.", status.written_index),

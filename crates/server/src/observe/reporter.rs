@@ -11,7 +11,9 @@ use crate::config::{Config, Durability};
 use crate::observe::metrics::Metrics;
 use crate::observe::set_aside::SetAside;
 use crate::observe::shared_status::SharedStatus;
-use crate::peer::transfer::{OUTPACED, Transfer};
+use crate::peer::catch_up::CatchUp;
+use crate::peer::comparison;
+use crate::peer::transfer::OUTPACED;
 use crate::workers::space::SpaceMonitor;
 
 /// A wait is logged once it has outlasted an election, and then about every 30 seconds.
@@ -44,7 +46,7 @@ pub(crate) struct StatusReporter {
 /// The parts of a node, apart from the replica, that its status describes.
 pub(crate) struct StatusSources {
     pub store: Arc<Store>,
-    pub transfer: Arc<Transfer>,
+    pub catch_up: CatchUp,
     pub set_aside: SetAside,
     pub space: Arc<SpaceMonitor>,
 }
@@ -131,7 +133,7 @@ impl StatusReporter {
         status.state_unwritten_bytes = state.snapshot_space_bytes;
         status.collection_debt_bytes = state.collection_debt_bytes;
         status.state_id = self.sources.store.source();
-        let transfer = self.sources.transfer.progress();
+        let transfer = self.sources.catch_up.transfer.progress();
         status.fetched_bytes = transfer.received_bytes;
         status.transfer = transfer.fetching.map(|fetching| {
             let donor = replica.identity().membership.member(fetching.donor);
@@ -156,6 +158,14 @@ impl StatusReporter {
         status.missing_values = damage.missing_values;
         status.lost_values = damage.lost_values;
         status.warnings.extend(damage.warning());
+
+        status.differing_rows = self.sources.store.differing_rows();
+        status.warnings.extend(comparison::alarm(&self.sources.store));
+        for member in &replica.identity().membership.members {
+            let ended_at =
+                self.sources.catch_up.passes.lock().ended_at(status.state_id, member.disk);
+            status.rows_compared_at.extend(ended_at.map(|at| (member.name.to_string(), at)));
+        }
 
         let set_aside = self.sources.set_aside.latest();
         status.set_aside_bytes = set_aside.bytes();

@@ -16,6 +16,7 @@ use crate::blocking;
 use crate::config::Config;
 use crate::mailbox::Mailbox;
 use crate::peer::Handshake;
+use crate::peer::comparison::{Comparison, PASSES_FILE, Passes};
 use crate::peer::read_threads::ReadThreads;
 use crate::peer::state_call::StateServer;
 use crate::peer::transfer::Transfer;
@@ -58,6 +59,7 @@ pub(crate) struct CatchUp {
     pub scheduler: Scheduler,
     pub transfer: Arc<Transfer>,
     pub state_server: StateServer,
+    pub passes: Arc<parking_lot::Mutex<Passes>>,
     read_threads: Arc<ReadThreads>,
 }
 
@@ -83,7 +85,18 @@ impl CatchUp {
             mending.await;
             mended.post(CatchUpEvent::StateIsMended);
         });
+        let comparison = Comparison {
+            handshake: handshake.clone(),
+            store: store.clone(),
+            scheduler: scheduler.clone(),
+            scrub: config.for_scrub(),
+            passes: Arc::default(),
+            passes_file: config.state_dir().join(PASSES_FILE),
+        };
+        let passes = comparison.passes.clone();
+        runtime.spawn(comparison.run());
         Self {
+            passes,
             runtime: runtime.clone(),
             events,
             handshake: handshake.clone(),

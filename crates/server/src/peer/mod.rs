@@ -11,10 +11,12 @@
 //! `outbound` dials and `inbound` accepts. Both begin with a `handshake`, in which `roster` checks
 //! the peer's certificate and `occupants` checks that the peer is not a copy of a member.
 //! `receiver` says which thread reads. `catch_up` and `transfer` help a member that has fallen behind.
+//! `comparison` looks for rows that differ between members.
 //! `lifeline` and `acceptor` show a follower at once that its leader has been killed.
 
 mod acceptor;
 pub(crate) mod catch_up;
+pub(crate) mod comparison;
 mod frame;
 mod handshake;
 mod inbound;

@@ -174,7 +174,10 @@ impl StateServer {
     async fn answer(&self, request: StateRequest, purpose: Purpose) -> io::Result<Bytes> {
         let store = self.store.clone();
         let reply = blocking::run(move || {
-            let reply = store.answer(&request);
+            let reply = match store.check_rows_agree() {
+                Err(why) if purpose == Purpose::Transfer => StateReply::Declined(why.to_string()),
+                _ => store.answer(&request),
+            };
             tidemark_task::give_way();
             let body = reply.encode();
             tidemark_task::give_way();

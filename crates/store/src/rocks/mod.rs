@@ -38,4 +38,4 @@ pub(crate) use self::records::{Record, Records};
 pub(crate) use self::repair::ManifestRepair;
 pub(crate) use self::salvage::SalvagedRecords;
 pub(crate) use self::table::records_bytes_of;
-pub(crate) use self::view::{Purpose, Step, Value};
+pub(crate) use self::view::{Purpose, RecordView, Step, Value};

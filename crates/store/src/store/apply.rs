@@ -189,6 +189,7 @@ impl Store {
             }
             blobs.add_entry(entry);
             progress.advance(writes);
+            database.trail.lock().push(progress);
             if progress.is_milestone() {
                 milestones.push(progress);
             }

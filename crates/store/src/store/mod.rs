@@ -2,6 +2,7 @@
 
 mod answer;
 mod apply;
+mod compare;
 mod open;
 mod replace;
 

@@ -14,6 +14,7 @@ use crate::blobs::BlobContext;
 use crate::config::StoreConfig;
 use crate::database::{Database, DatabaseFactory, SnapshotGuard, create_empty};
 use crate::deleter::FileDeleter;
+use crate::differences::Differences;
 use crate::directory::{Generation, StateDirectory};
 use crate::error::{At, StoreError, read_from_disk};
 use crate::format::{
@@ -62,7 +63,8 @@ impl Store {
             committed: 0.into(),
             peers: OnceLock::new(),
         });
-        let factory = DatabaseFactory { context, cache, guard };
+        let differences = Arc::new(Differences::load(path)?);
+        let factory = DatabaseFactory { context, cache, guard, differences };
         let view = open_view(&factory, &live)?;
         raise_format_file(path, view.database().cluster_version())?;
         generations.iter().try_for_each(|replaced| directory.throw_away(&replaced.path))?;

@@ -31,6 +31,7 @@ impl Store {
         donors: &dyn Donors,
         plan: FetchPlan,
     ) -> Result<StagedCheckpoint, StoreError> {
+        self.check_rows_agree()?;
         let (database, path) = (self.database(), self.directory.damaged());
         let live = &*database.blobs;
         let list = BlobList::read(&**self.directory.disk(), &path);
@@ -54,6 +55,7 @@ impl Store {
         members: &dyn Donors,
         is_wanted: &dyn Fn() -> bool,
     ) -> Result<(), StoreError> {
+        self.check_rows_agree()?;
         let (view, target) = (self.view(), self.directory.new_database());
         // Only a failed state stands still, and a fetch may replace that at any moment.
         let is_current = || {
@@ -176,7 +178,7 @@ impl Store {
     /// Makes `staged` the state, unless that would go backwards. Returns whether it did.
     pub fn install(&self, staged: StagedCheckpoint) -> Result<bool, StoreError> {
         let _writer = self.writer.lock();
-        let is_accepted = self.may_be_replaced_by(&staged);
+        let is_accepted = self.may_be_replaced_by(&staged) && self.check_rows_agree().is_ok();
         if is_accepted {
             raise_format_file(self.directory.root(), staged.listing.cluster_version)?;
             self.replace(self.directory.commit(&staged.files))?;

@@ -5,6 +5,7 @@ mod backup;
 mod blobs;
 mod checkpoint;
 mod clears;
+mod compare;
 mod corruption;
 mod costs;
 mod counts;

@@ -49,6 +49,12 @@ pub struct Detail {
     /// The blob files that it knows to be damaged.
     #[serde(default)]
     pub damaged_files: u64,
+    /// Its rows that differ from another member's.
+    #[serde(default)]
+    pub differing_rows: u64,
+    /// The members with whose rows it has compared all of its own.
+    #[serde(default)]
+    pub rows_compared_at: std::collections::BTreeMap<String, u64>,
     /// The members that it knows of.
     pub members: Vec<Member>,
     /// A state transfer that it is receiving.
@@ -189,6 +195,10 @@ impl NodeReports {
                     timeline.note(format!("    {name} reports a possible loss of {loss:?}"));
                     self.losses.push(*loss);
                 }
+            }
+            if detail.differing_rows > 0 {
+                let description = format!("the rows of {name} differ from another member's");
+                self.violations.add(Promise::WritesStay, view.at, description);
             }
             if !detail.ready && detail.waiting.is_none() {
                 self.violations.add(Promise::SaysWhy, view.at, format!("{name} is not ready"));

@@ -17,7 +17,7 @@ use super::scenarios::{EXTRA_SCENARIOS, Needs, SCENARIOS, Scenario, bootstrap};
 use crate::check::Promise;
 use crate::history::Time;
 use crate::load::Sizes;
-use crate::run::{Report, RunSettings};
+use crate::run::{RECOVERY_LIMIT, Report, RunSettings};
 
 /// What the nodes keep their files on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -73,7 +73,7 @@ impl RunPlan {
         progress("reading every key", harness.run.load.progress().writes);
         harness.run.read_everything();
         if harness.run.violations.count() == 0 {
-            let inspected = inspect_all(&mut harness);
+            let inspected = inspect_all(&mut harness).and_then(|()| compare_rows(&mut harness));
             report_runner_failure(&mut harness, inspected);
         }
         for node in ALL {
@@ -222,6 +222,26 @@ fn inspect_all(harness: &mut Harness) -> Result<()> {
         harness.inspect_entries(node)?;
     }
     Ok(())
+}
+
+/// The stopped nodes forget their last comparison of rows, start, and make a whole one. The monitor reports any difference.
+fn compare_rows(harness: &mut Harness) -> Result<()> {
+    if !harness.is_tidemark() {
+        return Ok(());
+    }
+    for node in ALL {
+        std::fs::write(harness.data_dir(node).join("state/COMPARED"), "")?;
+    }
+    let since = harness.run.clock.now();
+    harness.start(&ALL)?;
+    let have_compared = harness.until(RECOVERY_LIMIT, |harness| {
+        harness.run.monitor.reports().views.iter().all(|view| {
+            let compared = view.detail.as_ref().map(|it| it.rows_compared_at.len());
+            view.at > since && compared == Some(NODES - 1)
+        })
+    })?;
+    ensure!(have_compared, "the members did not finish comparing their rows");
+    harness.kill(&ALL)
 }
 
 /// A run that ended early must fail either way: with its violation, or because the runner itself

@@ -42,7 +42,8 @@ pub(in crate::api) fn method(path: &str) -> Option<Handler> {
 fn status(service: &Service) -> pb::StatusResponse {
     let status = service.backend.status.latest();
     // These are etcd's words, which scripts look for.
-    let alarms = alarmed(&status).map(|id| format!("memberID:{id} alarm:NOSPACE "));
+    let alarms = alarms(&status)
+        .map(|it| format!("memberID:{} alarm:{} ", it.member_id, it.alarm().as_str_name()));
     let errors = status.waiting.iter().cloned().chain(alarms).collect();
     pb::StatusResponse {
         header: Some(header(&status)),
@@ -58,16 +59,22 @@ fn status(service: &Service) -> pb::StatusResponse {
     }
 }
 
-/// Lists the members whose disks are nearly full. An alarm ends by itself once there is room,
+/// The members whose disks are nearly full, and this one if its rows differ from another's.
+fn alarms(status: &tidemark_core::status::Status) -> impl Iterator<Item = pb::AlarmMember> {
+    let full = alarmed(status).map(|id| (id, pb::AlarmType::Nospace));
+    let corrupt = (status.differing_rows > 0).then_some((status.member_id, pb::AlarmType::Corrupt));
+    full.chain(corrupt).map(|(member_id, alarm)| pb::AlarmMember { member_id, alarm: alarm.into() })
+}
+
+/// Lists the alarms. An alarm ends when its cause does,
 /// and not before, so a request to disarm succeeds and disarms nothing.
 fn alarm(service: &Service, request: pb::AlarmRequest) -> Result<pb::AlarmResponse, Failure> {
     let status = service.backend.status.latest();
-    let alarm = |member_id| pb::AlarmMember { member_id, alarm: pb::AlarmType::Nospace.into() };
+    let is_wanted =
+        |it: &pb::AlarmMember| [pb::AlarmType::None, it.alarm()].contains(&request.alarm());
     let alarms = match request.action() {
-        AlarmAction::Get if request.alarm() != pb::AlarmType::Corrupt => {
-            alarmed(&status).map(alarm).collect()
-        }
-        AlarmAction::Get | AlarmAction::Deactivate => Vec::new(),
+        AlarmAction::Get => alarms(&status).filter(is_wanted).collect(),
+        AlarmAction::Deactivate => Vec::new(),
         AlarmAction::Activate => {
             return Err(Failure::NotServed("alarms cannot be raised".to_owned()));
         }

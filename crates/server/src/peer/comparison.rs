@@ -1,0 +1,208 @@
+//! Has the store [compare](Store::compare) its rows with those of every other member, page by page and for ever.
+//!
+//! Each node does so for itself, so none has to be believed about a difference. A member that does not answer
+//! holds up only the pass over its own rows. The first pass of a state is as fast as the scheduler allows.
+
+use std::collections::{BTreeMap, HashMap};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidemark_replica::DiskId;
+use tidemark_scheduler::{Class, Scheduler};
+use tidemark_store::{Compared, FIRST_ROW, Page, StateReply, StateRequest, Store, StoreView};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::handshake::{Handshake, Purpose};
+use super::state_call::{Link, SILENCE_MAX, framed};
+use crate::blocking;
+use crate::workers::scrub::ScrubConfig;
+
+/// The file in the state's directory that keeps [`Passes`]. Without it, they only begin again.
+pub(super) const PASSES_FILE: &str = "COMPARED";
+const SAVING_INTERVAL: Duration = Duration::from_mins(1);
+/// The least rate at which each member's rows are fetched, in bytes a second.
+const RATE_MIN: f64 = 128e3;
+/// A pass aims to take this share of the scrub's period, since the tables store the rows' keys in fewer bytes.
+const PERIOD_SHARE: f64 = 0.25;
+/// How often the members and the operator's decision are looked at.
+const POLL: Duration = Duration::from_secs(1);
+/// A member that gave no page is left alone for this long.
+const RETRY_PAUSE: Duration = Duration::from_secs(5);
+/// The first wait for one of the two states to catch up. It doubles each time.
+const FIRST_WAIT: Duration = Duration::from_millis(5);
+
+/// How far the comparisons of one state have come.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Passes {
+    state: u64,
+    /// By the ids of their disks.
+    members: BTreeMap<u64, Pass>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Pass {
+    /// Where the current pass goes on, once it has begun.
+    next: Option<Vec<u8>>,
+    /// When the last one ended, in seconds since 1970.
+    ended_at: Option<u64>,
+}
+
+impl Passes {
+    /// When all rows of that `state` had last been compared with that member's, in seconds since 1970.
+    pub fn ended_at(&self, state: u64, member: DiskId) -> Option<u64> {
+        self.members.get(&member.0).filter(|_| state == self.state)?.ended_at
+    }
+}
+
+pub(super) struct Comparison {
+    pub handshake: Handshake,
+    pub store: Arc<Store>,
+    pub scheduler: Scheduler,
+    /// Without a scrub, nothing is compared.
+    pub scrub: Option<ScrubConfig>,
+    pub passes: Arc<Mutex<Passes>>,
+    pub passes_file: PathBuf,
+}
+
+impl Comparison {
+    /// Keeps one task going for each member, and saves how far they have come.
+    pub async fn run(self) {
+        let this = Arc::new(self);
+        let path = this.passes_file.clone();
+        if let Ok(Ok(json)) = blocking::run(move || std::fs::read(path)).await {
+            *this.passes.lock() = serde_json::from_slice(&json).unwrap_or_default();
+        }
+        let (mut tasks, mut saved_at) = (HashMap::new(), Instant::now());
+        loop {
+            sleep(POLL).await;
+            let (is_released, state) = (this.is_released().await, this.store.source());
+            if is_released || this.passes.lock().state != state {
+                tasks.clear();
+                *this.passes.lock() = Passes { state, ..Passes::default() };
+            }
+            let Some(scrub) = this.scrub else { continue };
+            let own = this.handshake.disk;
+            let Some(members) = this.handshake.roster.borrow().value_partners(own) else {
+                tasks.clear();
+                continue;
+            };
+            tasks.retain(|member, _| members.contains(member));
+            this.passes.lock().members.retain(|disk, _| members.iter().any(|it| it.0.0 == *disk));
+            for member in members {
+                // A task ends when its set is dropped.
+                tasks.entry(member.clone()).or_insert_with(|| {
+                    let link = Link::new(member, Purpose::Values);
+                    tokio::task::JoinSet::from_iter([this.clone().follow(link, state, scrub)])
+                });
+            }
+            if saved_at.elapsed() >= SAVING_INTERVAL {
+                let (path, passes) = (this.passes_file.clone(), this.passes.lock().clone());
+                let _ =
+                    blocking::run(move || std::fs::write(path, serde_json::to_vec(&passes)?)).await;
+                saved_at = Instant::now();
+            }
+        }
+    }
+
+    /// Whether the operator has just decided that this node's rows are to be served.
+    async fn is_released(&self) -> bool {
+        if self.store.differing_rows() == 0 {
+            return false;
+        }
+        let store = self.store.clone();
+        let followed = blocking::run(move || store.follow_differences_file()).await;
+        let is_released = matches!(followed, Ok(Ok(true)));
+        if is_released {
+            tracing::warn!("the list of differing rows was deleted, so they are served again");
+        }
+        is_released
+    }
+
+    /// Makes one pass after another over a member's rows.
+    async fn follow(self: Arc<Self>, link: Link, state: u64, scrub: ScrubConfig) {
+        let mut pass = self.passes.lock().members.get(&link.disk.0).cloned().unwrap_or_default();
+        loop {
+            let (from, known) =
+                (pass.next.as_deref().unwrap_or(FIRST_ROW), self.store.differing_rows());
+            let step = timeout(3 * SILENCE_MAX, self.compare_page(&link, from)).await;
+            if known == 0
+                && let Some(alarm) = alarm(&self.store)
+            {
+                tracing::error!("{alarm}");
+            }
+            let Ok(Some((next, bytes))) = step else {
+                sleep(RETRY_PAUSE).await;
+                continue;
+            };
+            let period = ScrubConfig::default().pass_time_max.as_secs_f64() * PERIOD_SHARE;
+            let rate = RATE_MIN.max(self.store.stats().table_bytes as f64 / period);
+            let mut pause =
+                Duration::from_secs_f64(pass.ended_at.map_or(0.0, |_| bytes as f64 / rate));
+            if next.is_none() {
+                pass.ended_at =
+                    Some(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
+                pause += scrub.rest;
+            }
+            pass.next = next;
+            if self.store.source() != state {
+                return;
+            }
+            self.passes.lock().members.insert(link.disk.0, pass.clone());
+            let due = Instant::now() + pause;
+            self.scheduler.take_async(Class::Scrub, bytes, sleep).await;
+            sleep_until(due).await;
+        }
+    }
+
+    /// Returns where the pass goes on, unless it has ended, and the page's size. It returns nothing if no rows were compared.
+    async fn compare_page(&self, link: &Link, from: &[u8]) -> Option<(Option<Vec<u8>>, usize)> {
+        let (earlier, request) =
+            (self.store.view(), framed(&StateRequest::Page(from.to_vec().into()).encode()));
+        let (mut wait, mut kept) = (FIRST_WAIT, None);
+        loop {
+            sleep(wait).await;
+            wait *= 2;
+            let (page, bytes) = match kept.take() {
+                Some(kept) => kept,
+                None => match link.call(&self.handshake, &request).await.ok()? {
+                    (StateReply::Page(page), bytes) => (Arc::new(page), bytes),
+                    _ => return None,
+                },
+            };
+            match self.compare(link, earlier.clone(), from.to_vec(), page.clone()).await? {
+                Compared::Before(next) => return Some((Some(next), bytes)),
+                Compared::ToTheEnd => return Some((None, bytes)),
+                Compared::PageIsEarly if wait < RETRY_PAUSE => {}
+                Compared::PageIsLate if wait < RETRY_PAUSE => kept = Some((page, bytes)),
+                _ => return None,
+            }
+        }
+    }
+
+    /// A bad block is left to the scrub.
+    async fn compare(
+        &self,
+        link: &Link,
+        earlier: StoreView,
+        from: Vec<u8>,
+        page: Arc<Page>,
+    ) -> Option<Compared> {
+        let (store, name) = (self.store.clone(), link.name.to_string());
+        blocking::run(move || store.compare(&name, &earlier, &from, &page)).await.ok()?.ok()
+    }
+}
+
+/// What to tell the operator while rows are known to differ.
+pub(crate) fn alarm(store: &Store) -> Option<String> {
+    let (count, file) = (store.differing_rows(), store.differences_file().display());
+    (count > 0).then(|| {
+        format!(
+            "at least {count} of its stored rows differ from another member's, so it refuses them, and \
+             neither gives nor takes a state. {file} lists them. Replace no disk: the majority may be \
+             wrong. Follow \"The members' rows differ\" in the runbook"
+        )
+    })
+}

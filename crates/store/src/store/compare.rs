@@ -1,0 +1,56 @@
+//! Compares the state's rows with other members', and says which are known to differ.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use super::Store;
+use crate::compare::{Compared, Found, compare};
+use crate::error::StoreError;
+use crate::view::{Page, StoreView};
+
+impl Store {
+    /// Compares the `page` that `member` has sent of its records `from` a key. The caller took the `earlier` view
+    /// before it asked for that. Rows that differ are refused from now on. An error fails nothing.
+    pub fn compare(
+        &self,
+        member: &str,
+        earlier: &StoreView,
+        from: &[u8],
+        page: &Page,
+    ) -> Result<Compared, StoreError> {
+        let (later, mut found) = (self.view(), Found::new());
+        if !Arc::ptr_eq(earlier.database(), later.database()) {
+            return Ok(Compared::Unrelated);
+        }
+        let compared = compare([earlier, &later], from, page, &mut found);
+        if !found.is_empty() {
+            self.factory.differences.add(member, found)?;
+        }
+        compared
+    }
+
+    /// How many rows, or ranges of them, are known to differ from another member's. This never waits for the disk.
+    pub fn differing_rows(&self) -> u64 {
+        self.factory.differences.count()
+    }
+
+    /// The file that lists those rows.
+    pub fn differences_file(&self) -> &Path {
+        self.factory.differences.path()
+    }
+
+    /// Serves those rows again if the operator has deleted that file, and returns whether that has just happened.
+    pub fn follow_differences_file(&self) -> Result<bool, StoreError> {
+        self.factory.differences.follow_file()
+    }
+
+    /// A state whose rows differ from a member's is neither replaced nor given to another.
+    ///
+    /// Only C has a sale, which A and B have lost. If C fetched their state, nobody would have it.
+    pub fn check_rows_agree(&self) -> Result<(), StoreError> {
+        if self.differing_rows() == 0 {
+            return Ok(());
+        }
+        Err(StoreError::donor("the members' rows differ, and an operator has yet to decide"))
+    }
+}
