@@ -1,5 +1,6 @@
 //! The flags with which a tool reaches a running cluster. They are spelt as etcdctl's are.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::ensure;
@@ -51,6 +52,33 @@ impl Endpoints {
         ensure!(tls.is_some() || !is_https, "{endpoint} needs --cacert");
         Ok(Client::with_tls(&address.to_string(), tls).with_login(self.user.clone()))
     }
+}
+
+/// Refuses nodes that hold different ledgers. A seed has one of its own, and an empty disk has none.
+///
+/// A nightly job still lists a machine that now runs a rehearsal. Its revisions are far ahead of production's, so
+/// any choice of the best node would fall on it. Only the operator knows which ledger is meant.
+pub fn ensure_one_ledger<'a>(
+    nodes: impl IntoIterator<Item = (&'a Client, &'a Status)>,
+) -> anyhow::Result<()> {
+    let mut ledgers = BTreeMap::<_, BTreeSet<_>>::new();
+    for (client, status) in nodes {
+        let ledger = match status.cluster_id {
+            0 if status.seed => format!("the seed of process {}", status.process),
+            0 => continue,
+            id => format!("cluster {id:x}"),
+        };
+        ledgers.entry(ledger).or_default().insert(client.address());
+    }
+    let describe = |(ledger, at)| format!("{ledger} at {}", Vec::from_iter(at).join(", "));
+    let ledgers: Vec<_> = ledgers.into_iter().map(describe).collect();
+    ensure!(
+        ledgers.len() <= 1,
+        "nothing has been done: these nodes do not all belong to one cluster. There is {}. Give only \
+         one cluster's addresses in --endpoints",
+        ledgers.join(", and ")
+    );
+    Ok(())
 }
 
 /// Asks every node at once, so that a silent one costs one timeout and the answers are comparable.

@@ -27,7 +27,7 @@ pub struct Args {
 }
 
 /// One node's answer, or why there is none.
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 struct Row {
     endpoint: String,
     #[serde(flatten)]
@@ -45,10 +45,15 @@ impl Row {
         Self { endpoint: endpoint.to_owned(), status: answer.ok(), silent_member: None, error }
     }
 
-    fn is_for(&self, member: &MemberStatus) -> bool {
+    /// Whether its node may be of this cluster. A silent node or an empty disk may be of any.
+    fn may_be_of(&self, cluster_id: u64) -> bool {
+        self.status.as_ref().is_none_or(|it| [0, cluster_id].contains(&it.cluster_id))
+    }
+
+    fn is_for(&self, cluster_id: u64, member: &MemberStatus) -> bool {
         match &self.status {
-            Some(status) => status.name == member.name,
-            None => self.endpoint == member.client_address,
+            Some(status) if self.may_be_of(cluster_id) => status.name == member.name,
+            _ => self.endpoint == member.client_address,
         }
     }
 }
@@ -56,9 +61,18 @@ impl Row {
 /// Asks the listed endpoints, and then every member that they name and that is not among them.
 async fn survey(endpoints: &Endpoints, listed: &[Client]) -> Vec<Row> {
     let mut rows = ask(listed).await;
-    let members = members(&rows);
+    for cluster_id in cluster_ids(&rows) {
+        add_members(endpoints, cluster_id, &mut rows).await;
+    }
+    rows
+}
+
+async fn add_members(endpoints: &Endpoints, cluster_id: u64, rows: &mut Vec<Row>) {
+    let members = members(&rows_of(rows, cluster_id));
     let (mut unlisted, mut without_address) = (Vec::new(), Vec::new());
-    for member in members.iter().filter(|member| !rows.iter().any(|row| row.is_for(member))) {
+    for member in
+        members.iter().filter(|member| !rows.iter().any(|row| row.is_for(cluster_id, member)))
+    {
         if let Ok(client) = endpoints.client(&member.client_address) {
             unlisted.push(client);
         } else {
@@ -68,11 +82,22 @@ async fn survey(endpoints: &Endpoints, listed: &[Client]) -> Vec<Row> {
         }
     }
     rows.extend(ask(&unlisted).await);
-    for row in rows.iter_mut().filter(|row| row.status.is_none()) {
-        row.silent_member = members.iter().find(|it| row.is_for(it)).map(|it| it.name.clone());
+    for row in rows.iter_mut().filter(|row| row.status.is_none() && row.silent_member.is_none()) {
+        row.silent_member =
+            members.iter().find(|it| row.is_for(cluster_id, it)).map(|it| it.name.clone());
     }
     rows.extend(without_address);
-    rows
+}
+
+/// The clusters that the nodes belong to, or only 0 if they belong to none. Terms, indexes and names can be
+/// compared only within one.
+fn cluster_ids(rows: &[Row]) -> BTreeSet<u64> {
+    let ids: BTreeSet<_> = answers(rows).map(|it| it.cluster_id).filter(|id| *id != 0).collect();
+    if ids.is_empty() { [0].into() } else { ids }
+}
+
+fn rows_of(rows: &[Row], cluster_id: u64) -> Vec<Row> {
+    rows.iter().filter(|row| row.may_be_of(cluster_id)).cloned().collect()
 }
 
 async fn ask(clients: &[Client]) -> Vec<Row> {
@@ -99,6 +124,12 @@ fn has_leader(rows: &[Row]) -> bool {
     answers(rows).any(|status| status.leader.is_some())
 }
 
+/// A rehearsal's leader must not hide that production has none. A cluster that has halted needs none.
+fn has_each_cluster_a_leader(rows: &[Row]) -> bool {
+    let mut running = answers(rows).filter(|it| it.cluster_id != 0 && !it.halted);
+    has_leader(rows) && running.all(|it| has_leader(&rows_of(rows, it.cluster_id)))
+}
+
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let clients = args.endpoints.clients()?;
     let mut out = std::io::stdout();
@@ -115,7 +146,10 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
                 tidemark_task::outln!("{text}");
                 let answered = rows.iter().any(|row| row.status.is_some());
                 ensure!(answered, "no node answered: give client addresses in --endpoints");
-                ensure!(has_leader(&rows), "there is no leader, so the cluster takes no writes");
+                ensure!(
+                    has_each_cluster_a_leader(&rows),
+                    "there is no leader, so the cluster takes no writes"
+                );
                 return Ok(());
             }
             // A watch has no other work, so it ends with its reader.
@@ -187,8 +221,8 @@ fn longest_log(rows: &[Row]) -> Option<String> {
     Some(format!("Of the members' own disks that answer, {longest} has the longest log.{caveat}"))
 }
 
-/// Returns the sentences that follow the table: who leads, and what any node is waiting for.
-fn remarks(rows: &[Row]) -> Vec<String> {
+/// Says who leads the one cluster of these rows, and what it may have lost.
+fn remarks_on_cluster(rows: &[Row]) -> Vec<String> {
     let answers = || answers(rows);
     let leader = answers().filter(|status| status.role == Role::Leader).max_by_key(|it| it.term);
     let mut remarks = vec![match leader {
@@ -204,16 +238,30 @@ fn remarks(rows: &[Row]) -> Vec<String> {
         let each = unreachable.iter();
         remarks.extend(each.map(|(peer, why)| format!("{name}: no connection to {peer}: {why}")));
     }
-    let cluster_ids = || answers().map(|status| status.cluster_id).filter(|&id| id != 0);
-    if cluster_ids().min() != cluster_ids().max() {
-        remarks.push("These nodes do not all belong to one cluster.".to_owned());
-    }
     if !has_leader(rows) {
         remarks.extend(longest_log(rows));
     }
     let losses = answers().filter_map(|status| status.possible_loss.as_ref());
     for (first, last) in losses.flat_map(|it| &it.ranges).collect::<BTreeSet<_>>() {
         remarks.push(format!("Writes acknowledged with revisions {first} to {last} may be lost."));
+    }
+    remarks
+}
+
+/// Returns the sentences that follow the table: who leads, and what any node is waiting for.
+fn remarks(rows: &[Row]) -> Vec<String> {
+    let (ids, mut remarks) = (cluster_ids(rows), Vec::new());
+    if ids.len() > 1 {
+        remarks.push("These nodes do not all belong to one cluster.".to_owned());
+    }
+    for &id in &ids {
+        if ids.len() > 1 {
+            let own =
+                rows.iter().filter(|row| row.status.as_ref().is_some_and(|it| it.cluster_id == id));
+            let at: Vec<_> = own.map(|row| row.endpoint.as_str()).collect();
+            remarks.push(format!("Cluster {id:x}, at {}:", at.join(", ")));
+        }
+        remarks.extend(remarks_on_cluster(&rows_of(rows, id)));
     }
     for Row { endpoint, status, error, .. } in rows {
         let separator = if endpoint.is_empty() { "" } else { ": " };

@@ -10,7 +10,7 @@ use tidemark_replica::ClusterVersion;
 use tidemark_server::api::own::{Empty, FINISH_UPGRADE, FinishUpgradeReply};
 use tidemark_task::outln;
 
-use crate::endpoints::{Endpoints, statuses};
+use crate::endpoints::{Endpoints, ensure_one_ledger, statuses};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,11 +28,13 @@ enum Step {
 pub fn run(Args { step: Step::Finish, endpoints }: &Args) -> Result<()> {
     let clients = endpoints.clients()?;
     crate::block_on(async {
-        let answers = clients.iter().zip(statuses(&clients).await);
-        let (client, before) = (answers
-            .filter_map(|(client, status)| Some((client, status.ok()?))))
-        .max_by_key(|(_, status)| (status.ready, status.cluster_version))
-        .ok_or_else(|| anyhow!("no node answered: give client addresses in --endpoints"))?;
+        let answers = statuses(&clients).await;
+        let nodes = (clients.iter().zip(&answers))
+            .filter_map(|(client, status)| Some((client, status.as_ref().ok()?)));
+        ensure_one_ledger(nodes.clone())?;
+        let (client, before) = nodes
+            .max_by_key(|(_, status)| (status.ready, status.cluster_version))
+            .ok_or_else(|| anyhow!("no node answered: give client addresses in --endpoints"))?;
         if let Some(why) = &before.waiting {
             bail!(
                 "nothing has been changed: no node at --endpoints is ready. {}: {why}",

@@ -10,7 +10,7 @@ use tidemark_replica::ProcessTag;
 use tidemark_server::api::own::{Empty, VOUCH, VouchRequest};
 use tidemark_task::{errln, outln};
 
-use crate::endpoints::{Endpoints, statuses};
+use crate::endpoints::{Endpoints, ensure_one_ledger, statuses};
 
 /// A node's status may be older than its answer to the request, so it is read up to so many times.
 const LOOKS_MAX: usize = 40;
@@ -36,6 +36,7 @@ pub fn run(args: &Args) -> Result<()> {
             }
         }
         ensure!(!nodes.is_empty(), "no node answered: give client addresses in --endpoints");
+        ensure_one_ledger(nodes.iter().map(|(client, status)| (*client, status)))?;
         if args.processes.is_empty() {
             return list(nodes.iter().map(|(_, status)| status));
         }

@@ -12,7 +12,6 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
-use tidemark_core::status::Status;
 use tidemark_replica::Membership;
 use tidemark_server::DirectoryLock;
 use tidemark_server::recover::local_backup::rescue;
@@ -134,14 +133,15 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let source = base.as_ref().map(|it| it.listing().source);
     let answers = runtime.block_on(answers(&args.endpoints))?;
-    let &(ref client, Status { cluster_id: history, ref name, .. }) =
-        choose(&answers, args.local, source)?;
+    let (client, status) = choose(&answers, args.local, source)?;
+    let history = status.cluster_id;
+    errln!("copying from {} of cluster {history:x}, at {}", status.name, client.address());
     // In another cluster, the same id may name another value.
     let is_of_cluster = base.as_ref().and_then(cluster_of) == Some(history);
     if let Some(other) = base.take_if(|_| !is_of_cluster) {
         errln!("{} cannot be used: it is damaged, or of another cluster", other.path().display());
     }
-    let node = Node::new(&args.endpoints, client, name, args.local, runtime);
+    let node = Node::new(&args.endpoints, client, status, args.local, runtime);
     let plan = FetchPlan { history, takes_what_there_is: args.local, ..FetchPlan::default() };
     let taken = match Store::back_up(&node, plan, base.as_ref(), work) {
         Ok(taken) if !args.local || taken.listing().progress.position.index.0 > 0 => Ok(taken),

@@ -1,7 +1,7 @@
 //! Chooses the node that a backup is taken from, and gets each request to that node.
 //!
 //! An endpoint may be a balancer with several nodes behind it, whose own addresses are out of reach. So
-//! each request names its node, and is sent again if another one gets it.
+//! each request names its node and its cluster, and is sent again if another one gets it.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -16,7 +16,7 @@ use tidemark_store::{Donors, StateReply, StateRequest};
 use tidemark_task::errln;
 use tokio::runtime::Runtime;
 
-use crate::endpoints::{Endpoints, statuses};
+use crate::endpoints::{Endpoints, ensure_one_ledger, statuses};
 use crate::progress::Progress;
 
 /// How long the node may be silent. The longest wait is while it catches up and takes a snapshot.
@@ -35,7 +35,7 @@ pub struct Node<'a> {
     endpoints: &'a Endpoints,
     /// The connection over which the node was last reached.
     client: Mutex<Client>,
-    name: &'a str,
+    status: &'a Status,
     local: bool,
     runtime: Runtime,
     sent_bytes: AtomicU64,
@@ -47,14 +47,14 @@ impl<'a> Node<'a> {
     pub fn new(
         endpoints: &'a Endpoints,
         client: &Client,
-        name: &'a str,
+        status: &'a Status,
         local: bool,
         runtime: Runtime,
     ) -> Self {
         Self {
             endpoints,
             client: Mutex::new(client.clone()),
-            name,
+            status,
             local,
             runtime,
             sent_bytes: 0.into(),
@@ -86,7 +86,7 @@ impl<'a> Node<'a> {
             ensure!(
                 started.elapsed() < MISDIRECTED_TIME_MAX,
                 "that address no longer leads to {}. Run the command again",
-                self.name
+                self.status.name
             );
             // The balancer may choose a node only once for each connection.
             tokio::time::sleep(ROUND_PAUSE).await;
@@ -116,8 +116,9 @@ async fn call_until_admitted(
 
 impl Donors for Node<'_> {
     fn ask(&self, _donor: usize, request: &StateRequest) -> Result<StateReply, String> {
-        let node = Some(self.name.to_owned());
-        let request = BackupRequest { local: self.local, request: request.encode().into(), node };
+        let (node, cluster_id) = (Some(self.status.name.clone()), self.status.cluster_id);
+        let request =
+            BackupRequest { local: self.local, request: request.encode().into(), node, cluster_id };
         let reply = self.runtime.block_on(self.call(&request));
         self.has_failed_to_answer.fetch_or(reply.is_err(), Relaxed);
         let BackupReply { reply, .. } = reply.map_err(|why| why.to_string())?;
@@ -152,6 +153,7 @@ pub async fn answers(endpoints: &Endpoints) -> anyhow::Result<Vec<(Client, Statu
     for (address, why) in failures {
         errln!("{address}: {why}");
     }
+    ensure_one_ledger(answers.iter().map(|(client, status)| (client, status)))?;
     Ok(answers)
 }
 

@@ -18,7 +18,7 @@ use tidemark_task::outln;
 
 use self::pages::Keys;
 use self::writes::{Batch, Tasks};
-use crate::endpoints::Endpoints;
+use crate::endpoints::{Endpoints, ensure_one_ledger, statuses};
 use crate::progress::Progress;
 
 const TIMEOUT: Duration = Duration::from_mins(1);
@@ -87,8 +87,11 @@ impl Args {
 }
 
 async fn first_that_serves(endpoints: &Endpoints) -> anyhow::Result<(Client, pages::Glance)> {
-    let mut failures = Vec::new();
-    for client in endpoints.clients()? {
+    let (clients, mut failures) = (endpoints.clients()?, Vec::new());
+    let answers = statuses(&clients).await;
+    let nodes = clients.iter().zip(&answers);
+    ensure_one_ledger(nodes.filter_map(|(client, status)| Some((client, status.as_ref().ok()?))))?;
+    for client in clients {
         match pages::glance(&client).await {
             Ok(glance) => return Ok((client.with_timeout(TIMEOUT), glance)),
             Err(error) => failures.push(format!("{}: {error}", client.address())),

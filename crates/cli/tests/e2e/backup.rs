@@ -427,3 +427,33 @@ async fn only_the_owner_can_read_data_backups_and_restored_data() {
     cluster.start_all().await;
     assert_private(&data_dir);
 }
+
+#[tokio::test]
+async fn no_command_takes_a_rehearsal_among_its_endpoints_for_the_cluster() {
+    let mut production = Cluster::start(3, "").await;
+    let [monday, tuesday] = ["1", "2"].map(|name| production.dir.path().join(name));
+    back_up(&production, &monday).await.unwrap();
+    production.write(3, 10).await;
+    let mut rehearsal = Cluster::plan(1, "127.0.0.1", "");
+    rehearsal.nodes[0].restore(&monday).await.unwrap();
+    rehearsal.nodes[0].start();
+    rehearsal.nodes[0].await_status("a seed", |it| it.seed).await;
+    let both = format!("--endpoints {},{}", production.endpoints(), rehearsal.endpoints());
+    let assert_refused = async |command: &str| {
+        let refusal = tidemark(&format!("{command} {both}")).await.unwrap_err();
+        assert_says(&refusal, "do not all belong to one cluster");
+        refusal
+    };
+    let backup = format!("backup {}", tuesday.display());
+    let local = format!("{backup} --local");
+    assert_refused(&local).await;
+    rehearsal.start_new("--from-seed").await;
+    for command in [&*backup, &local, "upgrade finish", "vouch"] {
+        assert_refused(command).await;
+    }
+    assert!(!tuesday.exists());
+
+    production.nodes[..2].iter_mut().for_each(Node::kill);
+    production.nodes[2].await_status("no leader", |it| it.leader.is_none()).await;
+    assert_says(&assert_refused("status").await, "n3 has the longest log");
+}

@@ -27,11 +27,14 @@ const TURN_WAIT_MAX: Duration = Duration::from_secs(80);
 
 /// Accepts a call once few enough are running, and hands it to the thread that reads files.
 pub(super) async fn start(service: &Arc<Service>, mut call: Call) {
-    let BackupRequest { local, request, node } = match call.request().await.and_then(decode::flat) {
-        Ok(request) => request,
-        Err(why) => return call.fail(&why, &service.metrics),
-    };
-    if node.is_some_and(|name| name != service.backend.status.latest().name) {
+    let BackupRequest { local, request, node, cluster_id } =
+        match call.request().await.and_then(decode::flat) {
+            Ok(request) => request,
+            Err(why) => return call.fail(&why, &service.metrics),
+        };
+    let own = service.backend.status.latest();
+    let is_for_another_cluster = cluster_id != 0 && ![0, cluster_id].contains(&own.cluster_id);
+    if is_for_another_cluster || node.is_some_and(|name| name != own.name) {
         let Some((_, mut replies)) = call.into_stream() else { return };
         let outcome = replies.send(&BackupReply { is_misdirected: true, ..Default::default() });
         return replies.end(&outcome);

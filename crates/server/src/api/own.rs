@@ -75,6 +75,9 @@ pub struct BackupRequest {
     /// which does not have the checkpoint. Without a name, any node answers.
     #[prost(string, optional, tag = "5")]
     pub node: Option<String>,
+    /// That node's cluster, or 0 for any. A rehearsal's nodes have the names of production's.
+    #[prost(fixed64, tag = "6")]
+    pub cluster_id: u64,
 }
 
 /// The reply to a [`BackupRequest`].
