@@ -31,7 +31,7 @@ const MARKER: &str = "RESTORING";
 pub fn restore(
     backup: &Backup,
     config: &Config,
-    on_bytes: impl FnMut(usize),
+    on_bytes: impl FnMut(usize) + Send,
 ) -> Result<(), NodeError> {
     let created = config.data_dir.ancestors().take_while(|it| !it.exists()).count();
     let _lock = DirectoryLock::take(&config.data_dir)?;
@@ -105,28 +105,10 @@ fn refuse_if_in_the_way(backup: &Backup, config: &Config) -> Result<(), NodeErro
 fn install(
     backup: &Backup,
     state_dir: &Path,
-    mut on_bytes: impl FnMut(usize),
+    mut on_bytes: impl FnMut(usize) + Send,
 ) -> Result<Store, StoreError> {
     let store = Store::open(state_dir, StoreConfig::default(), Arc::new(|_| true))?;
-    let listing = backup.listing();
-    if store.progress().position.index >= listing.progress.position.index {
-        on_bytes(listing.bytes() as usize);
-        return Ok(store);
-    }
-    let incoming = store.receive(listing.clone())?;
-    for (number, info) in listing.files.iter().enumerate() {
-        if incoming.missing().binary_search(&number).is_err() {
-            on_bytes(info.size as usize);
-            continue;
-        }
-        let (mut from, mut to) = (backup.open(info)?, incoming.create(number)?);
-        while let Some(piece) = from.next_piece()? {
-            to.write(piece)?;
-            on_bytes(piece.len());
-        }
-        to.finish()?;
-    }
-    store.install(store.stage(incoming)?)?;
+    store.restore(backup, &mut on_bytes)?;
     Ok(store)
 }
 

@@ -184,7 +184,9 @@ impl Mirror {
             if live.is_empty() {
                 continue;
             }
-            let surplus = candidate.surplus_over(live);
+            let surplus = candidate
+                .surplus_over(live)
+                .filter(|_| !would_bloat_backup(held, &candidate, live));
             if let Some(garbage) = surplus.filter(|_| !candidate.would_keep_a_hole(live)) {
                 assembly.link(&candidate, live)?;
                 garbage.into_iter().try_for_each(&mut *note_garbage)?;
@@ -415,6 +417,14 @@ fn write_file(
         _ => catalog.remove_unlisted(number),
     }
     written
+}
+
+/// A backup writes the `live` values of a file again, from its base's own bytes, once most of that file is garbage.
+///
+/// Each day's files keep a few bookings among many values that the next day replaces. If each backup linked them
+/// all, it would grow by a day's writes every day.
+fn would_bloat_backup(held: Option<&BlobStore>, candidate: &Candidate<'_>, live: &[Slot]) -> bool {
+    held.is_some_and(|it| it.is_backup) && 2 * bytes_of(live) < candidate.file.record().value_bytes
 }
 
 fn bytes_of(slots: &[Slot]) -> u64 {

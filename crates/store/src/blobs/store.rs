@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_disk::RealDisk;
+use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
 use super::buffer::BlobBuffer;
@@ -29,6 +30,8 @@ use crate::slot::SlotChecker;
 /// The blobs of one database. It starts no thread: its owner calls [`Self::flush_due`] and
 /// [`Self::collect_garbage`] in the background.
 pub(crate) struct BlobStore {
+    /// Whether these are the values of a backup, whose garbage no collector frees.
+    pub(super) is_backup: bool,
     catalog: Arc<BlobCatalog>,
     flusher: BlobFlusher,
     horizon: Horizon,
@@ -79,7 +82,15 @@ impl BlobStore {
     /// Opens the blobs of a backup, which must not be changed.
     pub fn of_backup(path: &Path, context: Arc<BlobContext>) -> Result<Self, StoreError> {
         let disk = &**context.disk();
-        Ok(Self::new(path, BlobList::read(disk, path)?, KnownDamage::load(disk, path), context))
+        let mut store =
+            Self::new(path, BlobList::read(disk, path)?, KnownDamage::load(disk, path), context);
+        store.is_backup = true;
+        Ok(store)
+    }
+
+    /// Whether this value is known to have no intact copy here.
+    pub fn is_recorded_as_missing(&self, id: ValueId) -> bool {
+        self.catalog.damage().fate(id).is_some()
     }
 
     fn new(path: &Path, list: BlobList, damage: KnownDamage, context: Arc<BlobContext>) -> Self {
@@ -94,6 +105,7 @@ impl BlobStore {
             open_files,
             replaced_bytes: 0.into(),
             collecting: Mutex::default(),
+            is_backup: false,
         }
     }
 

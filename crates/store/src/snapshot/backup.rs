@@ -118,16 +118,20 @@ impl Backup {
         read_back: &ReadBack,
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<Vec<LostValue>, StoreError> {
-        let (tables, others): (Vec<_>, Vec<_>) = (self.listing.files.iter())
-            .filter(|info| !is_blob_file(&info.name))
-            .partition(|info| is_table(&info.name));
-        others.iter().try_for_each(|info| info.read_through(&self.path))?;
+        self.verify_small_files()?;
+        let tables = self.listing.files.iter().filter(|info| is_table(&info.name));
         let read = self.read_database(read_back, on_bytes);
         // The listing may have a table that the database lacks. After a failure, a bad table is the cause to name.
         let is_read = |table| read.as_ref().is_ok_and(|(_, files)| files.contains(table));
-        let mut unread = tables.into_iter().filter(|table| !is_read(*table));
+        let mut unread = tables.filter(|table| !is_read(*table));
         unread.try_for_each(|table| table.read_through(&self.path))?;
         read.map(|(lost_values, _)| lost_values)
+    }
+
+    /// Checks the files that are neither tables nor blob files.
+    pub(super) fn verify_small_files(&self) -> Result<(), StoreError> {
+        let is_small = |info: &&FileInfo| !is_blob_file(&info.name) && !is_table(&info.name);
+        self.listing.files.iter().filter(is_small).try_for_each(|it| it.read_through(&self.path))
     }
 
     /// Returns the values that are recorded as missing, and the files that it has read.
@@ -163,7 +167,7 @@ impl Backup {
         Ok(rows.row(&(settings, bytes.into()))?.value == Some(&locked))
     }
 
-    fn rows(&self) -> Result<DB, StoreError> {
+    pub(super) fn rows(&self) -> Result<DB, StoreError> {
         let config = StoreConfig::small();
         open_rows(self.with_sound_manifest()?, &config, &block_cache(&config))
     }

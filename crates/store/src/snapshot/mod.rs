@@ -16,6 +16,7 @@
 //! | `mend` | What a node does instead if every member has a damaged table |
 //! | `raw` | What a local backup does instead if its node is too damaged for a checkpoint |
 //! | `listing`, `backup` | A list of files, and a directory that has them all |
+//! | `restore` | Copying a backup in, without its garbage |
 
 mod backup;
 mod call;
@@ -27,6 +28,7 @@ mod incoming;
 mod listing;
 mod mend;
 mod raw;
+mod restore;
 mod sketch;
 mod update;
 mod window;
@@ -43,3 +45,4 @@ pub use self::incoming::{Incoming, IncomingFile, StagedCheckpoint};
 pub use self::listing::Listing;
 pub(crate) use self::mend::Mending;
 pub use self::raw::copy_raw_files;
+pub(crate) use self::restore::{BackupDonor, copy_files};

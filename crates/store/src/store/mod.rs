@@ -5,6 +5,7 @@ mod apply;
 mod compare;
 mod open;
 mod replace;
+mod restore;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use tidemark_kv::{ValueId, kind};
 use tidemark_log::Index;
 
-use super::checkpoint::{back_up, receive};
+use super::checkpoint::back_up;
 use super::{History, Serial, files, files_named, flip, open, put, remove_hashes_from_rows};
 use crate::checksum::crc32c;
 use crate::{
@@ -43,7 +43,7 @@ fn filled() -> (Serial, Store, TempDir) {
 fn assert_restores(backup: &Backup, model: &Serial) {
     let dir = tempfile::tempdir().unwrap();
     let store = open(dir.path());
-    assert_eq!(store.install(receive(backup, &store)), Ok(true));
+    store.restore(backup, &mut drop).unwrap();
     assert_eq!(model.assert_prefix(&store), model.log.len() as u64);
 }
 
@@ -389,4 +389,54 @@ fn a_flipped_bit_in_the_manifest_of_a_base_is_an_error_and_no_hang() {
         assert!(backup.membership().is_err() && backup.missing_spans().is_err(), "{at}");
         bytes[at] ^= 4;
     }
+}
+
+fn value_bytes_in(path: &Path) -> u64 {
+    files_named(path, ".values").iter().map(|it| it.metadata().unwrap().len()).sum()
+}
+
+/// Puts these keys again, and takes a backup that is based on `base`.
+fn next_backup(
+    (model, store): (&mut Serial, &Store),
+    keys: Range<u8>,
+    base: &Backup,
+) -> (Backup, TempDir) {
+    let (stored, work) = (model.log.len(), tempfile::tempdir().unwrap());
+    for number in keys {
+        model.run(&put(format!("key{number:03}"), vec![number; 1000])).unwrap();
+    }
+    store.apply(&model.log[stored..]).unwrap();
+    (Store::back_up(store, FetchPlan::default(), Some(base), work.path()).unwrap(), work)
+}
+
+#[test]
+fn a_chain_of_backups_holds_at_most_twice_the_live_values() {
+    let (mut model, store, _dir) = filled();
+    let mut last = back_up(&store);
+    for day in 1..20 {
+        last = next_backup((&mut model, &store), day..100, &last.0);
+        assert!(value_bytes_in(last.0.path()) <= 200_000, "on day {day}");
+    }
+    assert_eq!(last.0.verify(&mut drop), Ok(Vec::new()));
+    assert_restores(&last.0, &model);
+}
+
+#[test]
+fn a_restore_leaves_the_garbage_of_a_backup_out_and_refuses_a_damaged_value() {
+    let (mut model, store, _dir) = filled();
+    let (base, _work) = back_up(&store);
+    let (backup, _work) = next_backup((&mut model, &store), 0..10, &base);
+    assert!(value_bytes_in(backup.path()) >= 110_000);
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let restored = open(dirs[0].path());
+    restored.restore(&backup, &mut drop).unwrap();
+    assert_eq!(model.assert_prefix(&restored), model.log.len() as u64);
+    let [live, _] = ReadableState::databases_in(dirs[0].path()).unwrap();
+    assert_eq!(value_bytes_in(&live.unwrap()), 100_000);
+
+    for file in files_named(backup.path(), ".values") {
+        flip(&file, file.metadata().unwrap().len() - 1);
+    }
+    let refusal = open(dirs[1].path()).restore(&backup, &mut drop).unwrap_err();
+    assert!(refusal.is_damage(), "{refusal}");
 }
