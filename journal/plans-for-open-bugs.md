@@ -14,8 +14,6 @@ These notes are model-labelled. They come from reading the code, and are untried
 
 ## Tools
 
-- **Mixed clusters.** One check in `cli/src/endpoints.rs` can serve `backup`, `upgrade`, `vouch`, `import` and `status`. A seed reports the id 0, and can still win `backup --local`.
-- **Growing backups.** `Mirror::complete` has two ways to link a mostly dead file. `restore` copies every file whole, and needs its own fix.
 - **The order of a rescue.** `note_first_lost` runs before the tail is applied, so check the renumbering. `may_have_had_users` should lock unless it can prove that there were none.
 - **`import`** compares before it copies the leased keys, and so never covers them.
 
