@@ -4,9 +4,6 @@ These notes are model-labelled. They come from reading the code, and are untried
 
 ## Histories
 
-- **A follower goes back after a refusal.** Tried: after it passes on a refusal, a node asks the leader for its commit index, and reads linearizably until it has that. Both cases passed once. It has not been through the simulator or the model, and so is not in the code.
-- **`Status` goes back.** Tried, likewise: its header is never below an earlier one of the same process. The case passed once. It could still go back during a replay.
-- **A restarted follower goes back.** Tried, and failed: `has_replayed` waited for a quorum's statuses with no later term. It may have to compare with the term of its target instead. `has_heard_quorum_in_term` will not do, since that needs four of five.
 - **A restart ends a halt.** `reused-address-halts-all` requires exactly that, so it would have to run `recover --resume`.
 - **Old disks outvote a holder.** Merely deleting `OUTRANKED_TICKS_MAX` lets one hung disk stop the cluster after a power cut.
 - **A disk that was once alone.** In `trust::has_listened`, wait while the settings name a member that the disk has never known.

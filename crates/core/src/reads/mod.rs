@@ -15,6 +15,7 @@ mod apply_waits;
 mod confirmations;
 mod past_reads;
 mod requests;
+mod shown;
 
 use std::sync::Arc;
 
@@ -30,14 +31,15 @@ pub(crate) use self::apply_waits::{ApplyWaits, Overdue, is_worth_waiting_for};
 pub(crate) use self::confirmations::{Confirmations, Waiter};
 pub(crate) use self::past_reads::PastReads;
 pub(crate) use self::requests::{ReadIndexRequests, Resolution};
+pub(crate) use self::shown::ShownByPeers;
 use crate::call::{Allowance, Answer, Call, Operation, Origin, Reply};
 use crate::failure::Failure;
 use crate::reply_memory::{PART_BYTES_MAX, ReplyMemory, Reservation};
 
 /// How a read gets its answer.
 pub(crate) enum ReadPath {
-    /// It is serializable, and this node serves it without asking any other.
-    Local,
+    /// It is serializable, and this node serves it without asking any other, from a state at least this late.
+    Local(Index),
     /// This node leads, and serves it after confirming that.
     ConfirmLeadership,
     /// This node follows, and serves it after asking the leader and the voters.
@@ -46,7 +48,7 @@ pub(crate) enum ReadPath {
     Forward,
 }
 
-pub(crate) fn choose_path(replica: &Replica, read: &Call) -> ReadPath {
+pub(crate) fn choose_path(replica: &Replica, shown: &ShownByPeers, read: &Call) -> ReadPath {
     let is_following = replica.leader().is_some() && !replica.is_leader();
     let is_lagging = is_following && replica.is_far_behind();
     // Another member may have shown the client that revision, so only a majority can call it a future one.
@@ -54,8 +56,13 @@ pub(crate) fn choose_path(replica: &Replica, read: &Call) -> ReadPath {
     let is_known = named <= revision(replica.committed().index);
     // A member that lacks a revision asks followers too.
     let is_ours = matches!(read.origin, Origin::Client(_)) || named > 0;
-    if may_be_stale(read) && is_known && may_show_state(replica) && !is_lagging {
-        ReadPath::Local
+    if may_be_stale(read)
+        && is_known
+        && may_show_state(replica)
+        && !is_lagging
+        && let Some(bound) = shown.bound()
+    {
+        ReadPath::Local(local_read_index(replica, bound))
     } else if replica.is_leader() {
         ReadPath::ConfirmLeadership
     } else if is_following && !is_lagging && is_ours {
@@ -63,6 +70,17 @@ pub(crate) fn choose_path(replica: &Replica, read: &Call) -> ReadPath {
     } else {
         ReadPath::Forward
     }
+}
+
+/// A node never shows an older state than it has shown or acknowledged. Every answer that it has
+/// given came from its own committed entries or from the leader, so a serializable read waits for both.
+///
+/// A lagging follower passes a read to the leader, which shows a slot as sold at revision 50. The
+/// follower's next read, served from its own state at 40, would show the slot as free again.
+fn local_read_index(replica: &Replica, shown_by_peers: Index) -> Index {
+    mutant!(ForgetLeadersAnswers => return replica.committed().index);
+    mutant!(ReadStateAsItIs => return replica.applied());
+    shown_by_peers.max(replica.committed().index)
 }
 
 /// A serializable read that another node has forwarded is served as a linearizable one.

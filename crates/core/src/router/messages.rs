@@ -3,7 +3,7 @@
 use tidemark_kv::{Cancellation, Refusal};
 use tidemark_log::Position;
 use tidemark_mutant::mutant;
-use tidemark_replica::{DiskId, Name, Replica, Sample};
+use tidemark_replica::{DiskId, Name, ReadBounds, Replica, Sample};
 
 use super::{FORWARDS_EXPECTED_TICKS, Router};
 use crate::call::{Answer, Call, Operation, Origin, Reply};
@@ -102,20 +102,36 @@ impl Router {
                 self.outbox.send(from.clone(), PeerMessage::ReadIndexResponse { id, read_index });
             }
             PeerMessage::ReadIndexResponse { id, read_index } => {
-                if self.read_index_requests.note_response(from, id, read_index, self.now)
-                    && let Some(bounds) = read_index
-                {
-                    self.learn_commit(replica, bounds.committed);
-                }
+                self.take_read_index(replica, from, id, read_index);
             }
+        }
+    }
+
+    fn take_read_index(
+        &mut self,
+        replica: &mut Replica,
+        from: &Name,
+        id: u64,
+        read_index: Option<ReadBounds>,
+    ) {
+        if let Some(bounds) = read_index
+            && self.shown_by_peers.awaits(id)
+            && replica.leader().is_some_and(|leader| leader.name == *from)
+        {
+            self.shown_by_peers.cover_refusals(bounds.committed.position.index);
+            self.learn_commit(replica, bounds.committed);
+        }
+        if self.read_index_requests.note_response(from, id, read_index, self.now)
+            && let Some(bounds) = read_index
+        {
+            self.learn_commit(replica, bounds.committed);
         }
     }
 
     /// Passes on the answer to a forwarded call. Returns the committed position that it shows, if any.
     pub(super) fn take_answer(&mut self, from: &Name, id: u64, answer: Answer) -> Option<Position> {
         let (origin, answer, committed) = self.forwards.finish(from, id, answer)?;
-        let revision = answer.as_ref().ok().and_then(Reply::revision);
-        self.shown_by_leader = self.shown_by_leader.max(revision.unwrap_or_default());
+        self.shown_by_peers.note_answer(&answer);
         self.past_reads.note_answered_by(&origin, from);
         self.answer(origin, answer);
         committed

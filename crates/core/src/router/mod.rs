@@ -33,7 +33,7 @@ use crate::forwarding::{CostlyPeerCalls, Forwards, Outgoing, RequestIds};
 use crate::leases::Stopwatch;
 use crate::message::PeerMessage;
 use crate::outbox::Outbox;
-use crate::reads::{ApplyWaits, Confirmations, PastReads, ReadIndexRequests};
+use crate::reads::{ApplyWaits, Confirmations, PastReads, ReadIndexRequests, ShownByPeers};
 use crate::reply_memory::ReplyMemory;
 use crate::writes::{Fences, Limits, Proposals, Writes};
 
@@ -67,8 +67,7 @@ pub(crate) struct Router {
     past_reads: PastReads,
     /// Reads that were below some member's floor, each with the member to ask next.
     referrals: Vec<(Name, Call)>,
-    /// The highest revision that the leader's answers have shown to this node's clients.
-    shown_by_leader: Index,
+    shown_by_peers: ShownByPeers,
     forwards: Forwards,
     outgoing: Outgoing,
     request_ids: RequestIds,
@@ -98,7 +97,7 @@ impl Router {
             store_reads: ApplyWaits::new(),
             past_reads: PastReads::default(),
             referrals: Vec::new(),
-            shown_by_leader: Index(0),
+            shown_by_peers: ShownByPeers::default(),
             forwards: Forwards::new(),
             outgoing: Outgoing::default(),
             request_ids: RequestIds::new(seed),
@@ -225,6 +224,7 @@ impl Router {
         self.poll_writes(replica);
         self.poll_reads(replica);
         self.request_read_index(replica);
+        self.cover_refusals(replica);
         let is_leader = |member| admin::is_led_by(replica, member);
         let membership = &replica.identity().membership;
         for (origin, answer) in self.transfers.take_ended(is_leader, membership, self.now) {

@@ -2,7 +2,6 @@
 
 use tidemark_kv::{Patch, Refusal};
 use tidemark_log::Index;
-use tidemark_mutant::mutant;
 use tidemark_replica::{Name, Replica};
 
 use super::{Router, context_of, unavailable};
@@ -77,8 +76,8 @@ impl Router {
     }
 
     pub(super) fn route_read(&mut self, replica: &mut Replica, call: Call) {
-        match reads::choose_path(replica, &call) {
-            ReadPath::Local => self.await_state(self.local_read_index(replica), call),
+        match reads::choose_path(replica, &self.shown_by_peers, &call) {
+            ReadPath::Local(index) => self.await_state(index, call),
             ReadPath::ConfirmLeadership => {
                 match replica.round_for_read().filter(|_| replica.has_complete_state()) {
                     Some(round) => self.confirmations.push(round, Waiter::Read(call)),
@@ -90,15 +89,21 @@ impl Router {
         }
     }
 
-    /// A node never shows an older state than it has shown or acknowledged. Every answer that it has
-    /// given came from its own committed entries or from the leader, so a serializable read waits for both.
-    ///
-    /// A lagging follower passes a read to the leader, which shows a slot as sold at revision 50. The
-    /// follower's next read, served from its own state at 40, would show the slot as free again.
-    fn local_read_index(&self, replica: &Replica) -> Index {
-        mutant!(ForgetLeadersAnswers => return replica.committed().index);
-        mutant!(ReadStateAsItIs => return replica.applied());
-        self.shown_by_leader.max(replica.committed().index)
+    /// Finds out how late a state the refusals that this node has passed on may have shown. It does not
+    /// wait for a read to need that, since by then the leader may be out of reach.
+    pub(super) fn cover_refusals(&mut self, replica: &mut Replica) {
+        if !self.shown_by_peers.is_request_due(self.now) {
+            return;
+        }
+        if replica.may_evaluate() {
+            self.shown_by_peers.cover_refusals(replica.committed().index);
+        } else if let Some((leader, to)) = self.reachable_leader(replica)
+            && let Some(check) = replica.begin_term_check()
+        {
+            let (id, electorate) = (self.request_ids.next(), check.electorate());
+            self.shown_by_peers.mark_sent(id, self.now);
+            self.outbox.send(leader, PeerMessage::ReadIndexRequest { id, to, electorate });
+        }
     }
 
     /// Asks the leader for a read index, and the other voters whether it still leads.
@@ -154,7 +159,11 @@ impl Router {
         }
         let waits = [&mut self.recent_reads, &mut self.store_reads];
         let is_best_here = |read: &Call| {
-            replica.is_leader() || matches!(reads::choose_path(replica, read), ReadPath::Local)
+            replica.is_leader()
+                || matches!(
+                    reads::choose_path(replica, &self.shown_by_peers, read),
+                    ReadPath::Local(_)
+                )
         };
         let overdue = waits.map(|it| it.take_overdue(self.now, is_best_here));
         for overdue in overdue.into_iter().flatten() {

@@ -7,6 +7,8 @@ macro_rules! calls {
             ReadStateAsItIs,
             /// A serializable read does not wait for what the leader has shown to this node's clients.
             ForgetLeadersAnswers,
+            /// A serializable read ignores what the refusals of other nodes have shown.
+            ForgetRefusals,
             /// The leader serves a forwarded serializable read without asking a majority.
             ForwardedReadMayBeStale,
             /// A leader with a slow link or too little CPU goes on leading.

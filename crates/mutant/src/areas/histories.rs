@@ -53,6 +53,8 @@ macro_rules! histories {
             TrustRepeatedTerm,
             /// A rebooted node serves from its own state once it has caught up with any leader.
             ReplayUnconfirmed,
+            /// A restarted node shows its state without asking a quorum for a later term.
+            ReplayInAnyTerm,
             /// A node takes a peer's word that a position is committed, whichever entry it holds there.
             CommitByPosition,
             /// A node that finds a fork of its term gives up its own entries.

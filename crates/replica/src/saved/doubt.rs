@@ -191,6 +191,11 @@ impl CatchUpTarget {
         (term == self.term).then_some(self.position)
     }
 
+    /// The term of the leader that named it.
+    pub fn term(self) -> Term {
+        self.term
+    }
+
     /// The target's index, whatever the term is now.
     pub fn index(self) -> Index {
         self.position.index

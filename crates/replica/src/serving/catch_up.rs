@@ -15,6 +15,7 @@ use crate::node::action::Action;
 use crate::node::consensus::RaftRole;
 use crate::node::context::Context;
 use crate::protocol::health::Space;
+use crate::safety::quorum::{Voice, is_quorum};
 use crate::saved::doubt::CatchUpTarget;
 use crate::saved::membership::Member;
 
@@ -222,8 +223,10 @@ impl StateTracker {
         let is_first_start = cx.identity.opens == 1
             && cx.membership().position == Position::default()
             && cx.is_voter();
-        let has_caught_up = target.is_some_and(|it| self.applied >= it.index());
-        self.has_replayed |= is_first_start || (has_caught_up && has_followed_true_leader(cx));
+        let reached = target.filter(|it| self.applied >= it.index());
+        self.has_replayed = self.has_replayed
+            || is_first_start
+            || reached.is_some_and(|it| has_followed_true_leader(cx, it));
 
         // Until the log has carried out a truncation, a read could return an entry that was replaced.
         let committed = cx.raft.commit_index();
@@ -295,12 +298,21 @@ impl StateTracker {
     }
 }
 
-/// Until it is confirmed, a node may have caught up only with a deposed leader.
+/// A node that has started again may have caught up only with a deposed leader. So it must be confirmed, and
+/// a quorum must have said since this start that it has seen no later term than that leader's.
 ///
-/// C shows a sale of D's term, and boots on a snapshot from A's. A has been paused since, and lacks that sale.
-fn has_followed_true_leader(cx: &Context) -> bool {
+/// C shows a sale of D's term, and boots on a snapshot from A's. Or it passes that sale on while its log
+/// hangs, and is killed before it has saved D's term. A has been cut off since, and lacks the sale.
+fn has_followed_true_leader(cx: &Context, target: CatchUpTarget) -> bool {
     mutant!(ReplayUnconfirmed => return true);
-    cx.identity.doubt.is_confirmed()
+    mutant!(ReplayInAnyTerm => return cx.identity.doubt.is_confirmed());
+    let voice = |voter: &Member| match cx.peers.latest(voter) {
+        // This node saves a term before it votes in it.
+        _ if voter.disk == cx.disk() => Voice::Confirmed,
+        Some(status) if status.term <= target.term() => Voice::of(status.is_confirmed),
+        _ => Voice::Absent,
+    };
+    cx.identity.doubt.is_confirmed() && is_quorum(cx.membership().voters().map(voice))
 }
 
 /// The position up to which a majority has both state and log. A follower that restarts its log
@@ -355,6 +367,19 @@ mod tests {
         assert_eq!(state.droppable(&cx), Index(6));
         hear(&mut cx, 2, |status| status.progress.durable_commit = Index(10));
         assert_eq!(state.droppable(&cx), Index(8));
+    }
+
+    #[test]
+    fn a_restarted_node_has_replayed_only_once_a_majority_knows_no_later_term() {
+        let (mut cx, mut state) = (context(Mode::Strict, 5), StateTracker::new(Index(8)));
+        cx.identity.opens = 2;
+        let term = cx.raft.term();
+        let replayed = [(1, term), (2, at(9, 0).term), (3, term)].map(|(node, theirs)| {
+            hear(&mut cx, node, |status| status.term = theirs);
+            state.poll(&mut cx, Some(CatchUpTarget::new(term, at(1, 8))));
+            state.has_replayed()
+        });
+        assert_eq!(replayed, [false, false, true]);
     }
 
     #[test]

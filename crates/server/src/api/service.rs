@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_core::status::Status;
 use tidemark_core::{Allowance, NewCall, Operation};
 use tidemark_etcd::pb;
 use tidemark_kv::auth::Principal;
@@ -191,16 +190,6 @@ impl Service {
     }
 
     pub(super) fn header(&self) -> pb::ResponseHeader {
-        header(&self.backend.status.latest())
-    }
-}
-
-/// The header of a reply that shows this node's applied state.
-pub(super) fn header(status: &Status) -> pb::ResponseHeader {
-    pb::ResponseHeader {
-        cluster_id: status.cluster_id,
-        member_id: status.member_id,
-        revision: status.applied_index.cast_signed(),
-        raft_term: status.term,
+        self.backend.status.present_header(&self.backend.status.latest())
     }
 }

@@ -1,7 +1,7 @@
 //! The latest [`Status`], which the driver publishes and any thread may read.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 
 use parking_lot::Mutex;
 use tidemark_core::status::Status;
@@ -20,6 +20,8 @@ pub(crate) struct SharedStatus {
     cluster_id: AtomicU64,
     member_id: AtomicU64,
     term: AtomicU64,
+    /// The highest revision in any header so far.
+    shown: AtomicI64,
     has_leader: AtomicBool,
     has_replayed: AtomicBool,
     deters_clients: AtomicBool,
@@ -106,13 +108,35 @@ impl SharedStatus {
         self.status.lock().ready
     }
 
-    /// Returns the header for a reply that shows the ledger as of `revision`.
+    /// Returns the header for a reply that shows no keys. The status is up to a tick old, and a node
+    /// acknowledges a write before it applies it, so earlier headers count too.
+    pub fn present_header(&self, status: &Status) -> ResponseHeader {
+        self.header(status.applied_index.cast_signed().max(self.shown.load(Relaxed)))
+    }
+
+    /// Returns the header for a reply that shows the ledger as of `revision`, which must have committed.
     pub fn header(&self, revision: i64) -> ResponseHeader {
+        self.shown.fetch_max(revision, Relaxed);
         ResponseHeader {
             cluster_id: self.cluster_id.load(Relaxed),
             member_id: self.member_id.load(Relaxed),
             raft_term: self.term.load(Relaxed),
             revision,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_present_revision_is_below_no_earlier_header() {
+        let shared = SharedStatus::default();
+        let applied = |applied_index| Status { applied_index, ..Status::default() };
+        shared.header(7);
+        shared.header(6);
+        assert_eq!(shared.present_header(&applied(5)).revision, 7);
+        assert_eq!(shared.present_header(&applied(9)).revision, 9);
     }
 }

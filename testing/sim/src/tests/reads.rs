@@ -5,15 +5,18 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use tidemark_core::{Operation, PeerMessage, Reply};
+use tidemark_kv::Refusal;
 use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{MessageKind, Pledge, Replica};
 
+use super::doubt::catches;
 use super::scenario::{Scenario, breaks, heals, is_append, pledge};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
-use crate::faults::{Fault, Stop};
+use crate::faults::{Fault, STANDSTILL, Stop};
 use crate::latency::{Latency, LatencyProfile};
+use crate::machine::Io;
 use crate::network::{Packet, Uplink};
 use crate::plan::Plan;
 use crate::violation::{Checked, Promise, require};
@@ -231,6 +234,57 @@ fn while_writes_flow_a_commit_costs_no_message_of_its_own() {
             world.run_for(TICK / 100)?;
         }
         world.network.remove_filter();
+        Ok(())
+    });
+}
+
+#[test]
+pub fn a_follower_that_has_said_that_a_key_is_gone_does_not_show_it() {
+    let plan = Plan { keys: 1, ..Plan::plain(Strict, 3) };
+    catches(Mutant::ForgetRefusals, Promise::Linearizability, &plan, |world| {
+        let [leader, follower, _] = world.come_to_rest()?;
+        world.network.drop_if(move |_, to, message| to == follower && is_append(message));
+        let release = world.request(leader, RequestKind::Release);
+        assert!(world.answer_to(release)?.is_ok());
+        let released = world.history.last_committed().index;
+        let renewal = world.request(follower, RequestKind::Renew);
+        assert_eq!(world.answer_to(renewal)?.err(), Some(Refusal::KeyNotFound.into()));
+
+        let read = world.request(follower, RequestKind::LookLocally);
+        world.run_for(TICK)?;
+        world.network.remove_filter();
+        let shown = world.answer_to(read)?.ok().and_then(|reply| reply.revision());
+        require!(shown >= Some(released), Linearizability, "it shows {shown:?}, not {released}");
+        Ok(())
+    });
+}
+
+#[test]
+pub fn a_restarted_follower_of_a_deposed_leader_shows_what_it_has_acknowledged() {
+    catches(Mutant::ReplayInAnyTerm, Promise::Linearizability, &Plan::plain(Strict, 5), |world| {
+        let [deposed, follower, ..] = world.come_to_rest::<5>()?;
+        let (term, wakes_at) = (world.node(deposed).term(), world.now() + STANDSTILL);
+        world.isolate(&[deposed]);
+        world.inject(Fault::Pause { machine: deposed, lasts: STANDSTILL })?;
+        world.machines[follower].io.hang(Io::Log, wakes_at);
+        world.until("it follows another", |it| {
+            it.node(follower).term() > term && it.node(follower).leader().is_some()
+        })?;
+        world.write(follower, 3)?;
+        world.switch_off(&[follower])?;
+        world.run_for(wakes_at.saturating_sub(world.now()))?;
+
+        // The old leader hears only this follower, which gets nothing but statuses from the others.
+        world.network.drop_if(move |from, to, message| {
+            (to == deposed && from != follower)
+                || (to == follower && from != deposed && !is_status(message))
+        });
+        world.isolate_only(&[]);
+        world.restart(&[follower], Stop::Kill, &[])?;
+        for _ in 0..40 {
+            world.request(follower, RequestKind::ReadLocally);
+            world.run_for(TICK)?;
+        }
         Ok(())
     });
 }

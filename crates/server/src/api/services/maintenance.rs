@@ -13,7 +13,7 @@ use crate::api::handler::Handler;
 use crate::api::hash;
 use crate::api::own::Empty;
 use crate::api::requester::Requester;
-use crate::api::service::{Service, header};
+use crate::api::service::Service;
 
 /// Clients choose what to send by the server's version, so we give that of the API that we follow.
 ///
@@ -46,7 +46,7 @@ fn status(service: &Service) -> pb::StatusResponse {
         .map(|it| format!("memberID:{} alarm:{} ", it.member_id, it.alarm().as_str_name()));
     let errors = status.waiting.iter().cloned().chain(alarms).collect();
     pb::StatusResponse {
-        header: Some(header(&status)),
+        header: Some(service.backend.status.present_header(&status)),
         version: API_VERSION.to_owned(),
         db_size: (status.state_bytes + status.state_unwritten_bytes).cast_signed(),
         db_size_in_use: (status.state_bytes + status.state_unwritten_bytes).cast_signed(),
@@ -79,7 +79,7 @@ fn alarm(service: &Service, request: pb::AlarmRequest) -> Result<pb::AlarmRespon
             return Err(Failure::NotServed("alarms cannot be raised".to_owned()));
         }
     };
-    Ok(pb::AlarmResponse { header: Some(header(&status)), alarms })
+    Ok(pb::AlarmResponse { header: Some(service.backend.status.present_header(&status)), alarms })
 }
 
 async fn move_leader(

@@ -2,10 +2,13 @@
 
 use tidemark_mutant::Mutant;
 
-use crate::tests::{batches, new_disks, outcomes, overload, senders, slow_leader};
+use crate::tests::{batches, new_disks, outcomes, overload, reads, senders, slow_leader};
 
 pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
     Some(match mutant {
+        Mutant::ForgetRefusals => {
+            reads::a_follower_that_has_said_that_a_key_is_gone_does_not_show_it
+        }
         Mutant::AnswerRunEarly => {
             batches::a_batch_is_answered_only_once_its_last_entry_has_committed
         }

@@ -2,7 +2,7 @@
 
 use tidemark_mutant::Mutant;
 
-use crate::tests::{doubt, fetch, forks, old_disks, recovery, restores, witnesses};
+use crate::tests::{doubt, fetch, forks, old_disks, reads, recovery, restores, witnesses};
 
 pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
     Some(match mutant {
@@ -17,6 +17,8 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::GiveWayAtFork => restores::a_node_that_finds_a_fork_of_its_term_halts_and_keeps_its_entries,
         Mutant::TrustForgottenTerms => old_disks::a_witness_halts_beyond_the_terms_that_the_leader_remembers,
         Mutant::ReplayUnconfirmed => old_disks::an_old_copy_that_catches_up_with_a_deposed_leader_shows_no_older_state,
+        Mutant::ReplayInAnyTerm =>
+            reads::a_restarted_follower_of_a_deposed_leader_shows_what_it_has_acknowledged,
         Mutant::TrustRepeatedTerm => old_disks::a_witness_halts_although_the_others_have_repeated_its_term,
         Mutant::AppendWithoutComparing => witnesses::a_witness_with_an_empty_log_takes_no_entry_before_it_has_compared,
         Mutant::ForgetHashOfBase => witnesses::a_witness_with_an_empty_log_notices_a_fork_within_its_term,
