@@ -6,7 +6,7 @@
 
 **Cause** One entry ended up to 100 leases, whatever their keys.
 
-**Fix** Leases share an entry only up to 128 keys. A revision for each lease, as in etcd, would make a hundred times as many entries.
+**Fix** Leases share an entry only up to 128 keys and 1 MiB. The second bound is for a find of the tester of the API: 100 holds of 64 KB made one message of `prev_kv`s, which a client with gRPC's default limit could never read. A revision for each lease, as in etcd, would make a hundred times as many entries.
 
 **Test** `leases_end_together_only_if_one_transaction_could_delete_their_keys`.
 

@@ -317,3 +317,26 @@ async fn open_streams_that_require_a_leader_end_when_there_is_none() {
         assert_says(&why.to_string(), "etcdserver: no leader");
     }
 }
+
+#[tokio::test]
+async fn a_long_queue_that_keeps_changing_can_be_joined() {
+    let cluster = Cluster::start(1, "").await;
+    let client = cluster.nodes[0].connect().await;
+    for batch in 0..100 {
+        let puts = (0..100).map(|number| TxnOp::put(format!("berth/{batch}-{number}"), "", None));
+        client.kv_client().txn(Txn::new().and_then(puts.collect::<Vec<_>>())).await.unwrap();
+    }
+    let lease = grant(&client).await;
+    let change = async |_| loop {
+        _ = client.kv_client().put("berth/0-0", "", None).await;
+    };
+    let joined = eventually("its key", async || {
+        let own = client.kv_client().get(format!("berth/{lease:x}"), None).await;
+        own.is_ok_and(|it| it.count() == 1).then_some(()).ok_or("there is none")
+    });
+    tokio::select! {
+        _ = join_all((0..8).map(change)) => {}
+        refusal = lock(&client, lease) => panic!("{refusal:?}"),
+        () = joined => {}
+    }
+}

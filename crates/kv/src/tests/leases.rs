@@ -175,10 +175,19 @@ fn a_key_of_a_closed_lease_cannot_be_updated_even_by_a_put_that_was_read_before_
 
 #[test]
 fn leases_end_together_only_if_one_transaction_could_delete_their_keys() {
-    for (sizes, is_taken) in [(&[64, 64][..], true), (&[64, 65], false), (&[200], true)] {
+    for (sizes, value_len, is_taken) in [
+        (&[64, 64][..], 1, true),
+        (&[64, 65], 1, false),
+        (&[200], 1, true),
+        (&[9, 9], 64_000, false),
+        (&[18], 64_000, true),
+    ] {
         let (mut model, mut deadlines) = (Serial::default(), Vec::new());
         for (id, &keys) in (1..).zip(sizes) {
-            let holds = (0..keys).map(|number| hold(format!("{id}/{number}"), id));
+            let holds = (0..keys).map(|number| {
+                let (key, value) = (format!("{id}/{number}").into(), vec![0; value_len].into());
+                Request::Put(PutRequest { key, value, lease: id, ..PutRequest::default() })
+            });
             for request in [grant(id)].into_iter().chain(holds).chain([close(id)]) {
                 model.run(&request).unwrap();
             }
@@ -197,11 +206,10 @@ fn leases_end_together_only_if_one_transaction_could_delete_their_keys() {
     }
 }
 
-#[test]
-fn a_step_that_leaves_keys_describes_the_rows_that_it_deletes() {
+fn assert_first_step_describes_its_rows(keys: usize) {
     let mut model = Serial::default();
     model.run(&grant(7)).unwrap();
-    for number in 0..30_000 {
+    for number in 0..keys {
         let (key, value) = (number.to_string().into(), vec![0; 128].into());
         model
             .run(&Request::Put(PutRequest { key, value, lease: 7, ..PutRequest::default() }))
@@ -209,8 +217,20 @@ fn a_step_that_leaves_keys_describes_the_rows_that_it_deletes() {
     }
     model.run(&close(7)).unwrap();
     model.run(&revoke(7, true)).unwrap();
-    let mut deletions = Effects::of(model.log.last().unwrap()).on_keys();
-    assert!(
-        deletions.all(|it| matches!(it.unwrap().previous, Some(crate::Previous::Whole { .. })))
-    );
+    for deletion in Effects::of(model.log.last().unwrap()).on_keys() {
+        let previous = deletion.unwrap().previous;
+        assert!(matches!(previous, Some(crate::Previous::Whole { .. })), "a row is abridged");
+    }
+}
+
+#[test]
+fn a_step_that_leaves_keys_describes_the_rows_that_it_deletes() {
+    assert_first_step_describes_its_rows(30_000);
+}
+
+/// A known issue. These deletions fit one entry, but only without their rows.
+#[test]
+#[should_panic(expected = "a row is abridged")]
+fn the_last_step_of_a_lease_describes_the_rows_that_it_deletes() {
+    assert_first_step_describes_its_rows(15_000);
 }

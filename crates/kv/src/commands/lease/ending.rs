@@ -31,6 +31,9 @@ const CLOSED_MILLIS: u64 = 1000;
 /// Leases share an entry only if they have no more keys than this. `etcdctl make-mirror` copies each revision as one
 /// transaction, which may have no more operations.
 const SHARED_DELETIONS_MAX: usize = 128;
+/// Nor may their keys and values be larger than this. A watcher of `prev_kv` gets a revision as one message, and gRPC's
+/// clients take 4 MiB by default.
+const SHARED_BYTES_MAX: usize = 1 << 20;
 /// The most deadlines in one answer to [`FindDue`].
 const DUE_MAX: usize = 4000;
 
@@ -79,8 +82,9 @@ fn remove(rows: &mut Rows<'_, impl Keys>, id: i64, lease: Lease) -> Result<bool,
     Ok(is_whole)
 }
 
-fn deleted_keys(effects: &[Effect]) -> usize {
-    effects.iter().filter(|effect| effect.table == Table::Keys).count()
+/// The size of each key that `effects` delete, with its value.
+fn deleted_sizes(effects: &[Effect]) -> impl Iterator<Item = usize> {
+    effects.iter().filter_map(|it| Some(it.key.len() + it.previous.as_ref()?.value().1))
 }
 
 fn postpone(rows: &mut Rows<'_, impl Keys>, id: i64, lease: Lease, until: u64) {
@@ -181,7 +185,7 @@ impl Kind for Revoke {
         match remove(rows, self.id, lease)? {
             false if !lease.is_closed => Err(Refusal::WriteTooLarge),
             is_whole => {
-                let deleted = (deleted_keys(rows.effects) as u64).cast_signed();
+                let deleted = (deleted_sizes(rows.effects).count() as u64).cast_signed();
                 Ok(Revoked { has_more: !is_whole, deleted })
             }
         }
@@ -260,14 +264,18 @@ impl Kind for Expire {
 
     fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<(), Refusal> {
         let clock = Clock::read(rows)?;
-        let mut deleted = 0;
+        let (mut ended, mut deleted, mut bytes) = (0, 0, 0);
         for deadline in &self.deadlines {
             let Some(lease) = deadline.judge(rows, &clock)? else { continue };
             let effects_before = rows.effects.len();
             let is_whole = remove(rows, deadline.id, lease)?;
-            let own = deleted_keys(&rows.effects[effects_before..]);
-            deleted += own;
-            if !is_whole || deleted > own.max(SHARED_DELETIONS_MAX) {
+            ended += 1;
+            for size in deleted_sizes(&rows.effects[effects_before..]) {
+                deleted += 1;
+                bytes += size;
+            }
+            let may_share = deleted <= SHARED_DELETIONS_MAX && bytes <= SHARED_BYTES_MAX;
+            if !is_whole || (ended > 1 && !may_share) {
                 return Err(Refusal::TooCostly);
             }
         }

@@ -43,11 +43,14 @@ pub(super) async fn acquire(
         lease = session.call::<pb::LeaseGrantResponse>(Request::Command(request)).await?.0.id;
     }
     let mut place = LeaderKey { key: contender_key(&name, lease).into(), name, rev: 0, lease };
-    let mut seen_at = 0;
+    let (mut seen_at, mut head) = (0, Some(range(keys_only(oldest(&place.name)))));
     let joined = loop {
-        match write(session, &mut place, &value, seen_at).await? {
-            reply if reply.succeeded => break reply,
-            reply => seen_at = row(&reply, 0).map_or(0, |own| own.mod_revision),
+        match write(session, &mut place, &value, seen_at, head.clone()).await {
+            Ok(reply) if reply.succeeded => break reply,
+            Ok(reply) => seen_at = row(&reply, 0).map_or(0, |own| own.mod_revision),
+            // A write that reads a long queue conflicts with every other that joins it.
+            Err(Failure::Refused(Refusal::Contended)) if head.is_some() => head = None,
+            Err(why) => return Err(why),
         }
     };
     if row(&joined, 2).is_some_and(|oldest| oldest.key == place.key) {
@@ -60,8 +63,8 @@ pub(super) async fn acquire(
     }
 }
 
-/// Puts the contender's key if its `mod_revision` is `seen_at`, and then reads it and the oldest key. Otherwise this
-/// only reads the contender's key.
+/// Puts the contender's key if its `mod_revision` is `seen_at`, and then reads it and makes any `other` read. Otherwise
+/// this only reads the contender's key.
 ///
 /// A `Campaign` is held up at node A, and its client calls B with another value. If A's put were not conditional, it
 /// could land after B's, and the election would publish the value that was given up.
@@ -70,12 +73,12 @@ async fn write(
     place: &mut LeaderKey,
     value: &Bytes,
     seen_at: i64,
+    other: Option<RequestOp>,
 ) -> Result<TxnResponse, Failure> {
     session.check_wanted()?;
-    let oldest = range(keys_only(oldest(&place.name)));
     let txn = TxnRequest {
         compare: vec![is_written_at(place, seen_at)],
-        success: vec![put(place, value.clone()), get(place), oldest],
+        success: [put(place, value.clone()), get(place)].into_iter().chain(other).collect(),
         failure: vec![get(place)],
     };
     let has_joined = place.rev != 0;
@@ -141,7 +144,7 @@ async fn wait(
         } else if seen_at == written_at && has_time_left(session, place.lease).await {
             return Ok(seen.header);
         } else {
-            let written = write(session, place, value, seen_at).await?;
+            let written = write(session, place, value, seen_at, None).await?;
             if written.succeeded {
                 return Ok(written.header);
             }
