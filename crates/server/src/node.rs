@@ -14,6 +14,7 @@ use tokio::task::JoinHandle;
 use crate::api::backend::Backend;
 use crate::api::placement::{Answers, ClientThreads};
 use crate::api::probes::Probes;
+use crate::api::users::UsersMark;
 use crate::api::{ApiServer, ClientListener};
 use crate::config::{Config, Port};
 use crate::directory_lock::DirectoryLock;
@@ -65,8 +66,7 @@ impl Node {
         let scheduler = Scheduler::new(config.background_bytes_per_second);
         let (watchdog, status) = (Watchdog::default(), Arc::new(SharedStatus::default()));
         let (storage, store, core) = Storage::open(config, &inbox, &scheduler, &watchdog)?;
-        let replica = core.replica();
-        let Storage { log, applier, barrier, .. } = &storage;
+        let (replica, Storage { log, applier, barrier, .. }) = (core.replica(), &storage);
         let space = SpaceMonitor::start(config, log, &store, inbox.mailbox(Event::Space))?;
         let metrics = Arc::new(Metrics::new(Arc::downgrade(log), config.slow_request_time));
         metrics.corruptions.inc_by(storage.corruptions);
@@ -81,6 +81,7 @@ impl Node {
             log: log.reader(),
             store: store.clone(),
             scheduler: scheduler.clone(),
+            users_mark: UsersMark::read(&config.data_dir)?,
         };
         let roster = RosterPublisher::new(replica);
         let handshake = Handshake::new(config, replica.identity(), tls.clone(), roster.subscribe());

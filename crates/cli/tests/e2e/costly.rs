@@ -183,7 +183,7 @@ async fn a_connection_that_floods_a_node_leaves_room_for_another() {
     tokio::join!(flood, modest_write, thaw).1.unwrap();
 }
 
-async fn raw_connection(node: &Node) -> h2::client::SendRequest<bytes::Bytes> {
+pub async fn raw_connection(node: &Node) -> h2::client::SendRequest<bytes::Bytes> {
     let socket = TcpStream::connect(&node.client).await.unwrap();
     let (streams, connection) = h2::client::handshake(socket).await.unwrap();
     tokio::spawn(connection);

@@ -45,6 +45,7 @@ mod programs;
 mod receiver;
 mod recover;
 mod repair;
+mod rights;
 mod rollback;
 mod runbook;
 mod runtime_dir;

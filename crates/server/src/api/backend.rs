@@ -1,5 +1,6 @@
 //! Everything that the API server needs from the rest of the node.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,6 +9,7 @@ use tidemark_core::status::MemberStatus;
 use tidemark_core::{Allowance, Answer, Failure, NewCall, Operation, Reply};
 use tidemark_etcd::pb;
 use tidemark_kv::auth::Principal;
+use tidemark_kv::users::GetStatus;
 use tidemark_kv::{Command, Request};
 use tidemark_log::Reader;
 use tidemark_replica::{WatchLimit, WatchRefusal};
@@ -18,6 +20,7 @@ use tokio::sync::{oneshot, watch};
 use super::audit;
 use super::caller::{Caller, encoded, mismatched_reply};
 use super::requester::Requester;
+use super::users::{Users, UsersMark};
 use crate::mailbox::Mailbox;
 use crate::observe::shared_status::SharedStatus;
 
@@ -37,9 +40,32 @@ pub(crate) struct Backend {
     pub store: Arc<Store>,
     /// Limits backups, and watchers that read old entries.
     pub scheduler: Scheduler,
+    pub users_mark: UsersMark,
 }
 
 impl Backend {
+    /// Ask this, and not the store's policy, before serving anybody because users are off.
+    pub fn users(&self) -> Users {
+        let trails_leader = !self.status.has_replayed() && self.status.has_leader();
+        Users::judge(&self.store.policy(), &self.users_mark, trails_leader)
+    }
+
+    pub async fn maintain_users_mark(self: Arc<Self>, data_dir: PathBuf) {
+        self.users_mark.maintain(data_dir, || self.are_users_on()).await;
+    }
+
+    /// Only a node that has caught up may conclude from its own state that they are off.
+    async fn are_users_on(&self) -> Option<bool> {
+        let (is_ready, policy) = (self.status.is_ready(), self.store.policy());
+        if policy.is_readable() && (policy.is_on() || is_ready) {
+            return Some(policy.is_on());
+        }
+        let node = Self::itself().as_principal(Principal::operator().confirmed());
+        let read =
+            self.command::<pb::AuthStatusResponse>(&node, Command::GetAuthStatus(GetStatus {}));
+        Some(self.status.has_leader().then_some(read)?.await.ok()?.0.enabled)
+    }
+
     /// Changes the cluster, and returns its members once the change has taken effect.
     pub async fn admin(
         &self,
@@ -94,7 +120,7 @@ impl Backend {
 
     /// The form in which the driver takes a validated request of `principal`.
     pub fn operation(&self, mut principal: Principal, request: Request) -> Operation {
-        if principal.is_application() && request.is_serializable() && self.store.policy().is_on() {
+        if principal.is_application() && request.is_serializable() && self.users() != Users::Off {
             principal = principal.confirmed();
         }
         Operation::of(request.by(principal))

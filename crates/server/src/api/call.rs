@@ -68,8 +68,10 @@ impl Buf for Outgoing {
 /// A call that has been accepted and not yet answered.
 pub(super) struct Call {
     requests: Requests,
-    /// The first message, while the end of the request has yet to arrive.
+    /// The first message, until it is taken.
     first: Option<Bytes>,
+    /// Whether `first` is the whole request.
+    has_arrived: bool,
     responder: Responder,
 }
 
@@ -180,6 +182,7 @@ impl Call {
         Some(Self {
             requests,
             first: None,
+            has_arrived: false,
             responder: Responder { respond, requester, charge, method, stopwatch: None },
         })
     }
@@ -216,14 +219,24 @@ impl Call {
     ///
     /// Unless the call is detached, a request of up to [`FRAME_BYTES_MAX`] may be a part of h2's read buffer.
     pub(super) async fn request(&mut self) -> Result<Bytes, Failure> {
+        self.await_request().await?;
+        Ok(self.first.take().expect("a request is taken once"))
+    }
+
+    /// Waits until [`Self::request`] would not have to.
+    pub(super) async fn await_request(&mut self) -> Result<(), Failure> {
+        if self.has_arrived {
+            return Ok(());
+        }
         let charge = &mut self.responder.charge;
         if self.first.is_none() {
             self.first = self.requests.next(charge).await?;
         }
-        match (self.requests.next(charge).await?, self.first.take()) {
-            (None, Some(request)) => Ok(request),
-            _ => Err(Failure::Invalid("this method takes exactly one message".to_owned())),
+        if self.requests.next(charge).await?.is_some() || self.first.is_none() {
+            return Err(Failure::Invalid("this method takes exactly one message".to_owned()));
         }
+        self.has_arrived = true;
+        Ok(())
     }
 
     /// Call this before anything is done that the call's client must not cause twice.

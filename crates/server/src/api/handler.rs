@@ -6,6 +6,7 @@ use std::sync::Arc;
 use futures_util::future::BoxFuture;
 use prost::Message;
 use tidemark_core::Failure;
+use tokio::time::timeout;
 
 use super::audience::Audience;
 use super::call::Call;
@@ -102,11 +103,7 @@ impl Handler {
     pub(super) fn serve(self, service: &Arc<Service>, mut call: Call) {
         let moved = Arc::clone(service);
         service.aside.spawn(async move {
-            if let Err(why) = self
-                .audience
-                .admit(&moved.backend, &moved.users_mark, &call.requester().clone())
-                .await
-            {
+            if let Err(why) = admit(self.audience, &moved, &mut call).await {
                 return call.fail(&why, &moved.metrics);
             }
             if self.changes_cluster {
@@ -115,4 +112,16 @@ impl Handler {
             (self.serve)(moved, call).await;
         });
     }
+}
+
+/// A call that is not for everybody has one request, and is judged only once all of that has arrived.
+///
+/// Otherwise a client could open a call while it has the right, and choose the request after it has lost that.
+async fn admit(audience: Audience, service: &Service, call: &mut Call) -> Result<(), Failure> {
+    if audience == Audience::Anyone {
+        return Ok(());
+    }
+    let late = |_| Failure::Unavailable("the request did not arrive in time".to_owned());
+    timeout(service.call_timeout, call.await_request()).await.map_err(late)??;
+    audience.admit(&service.backend, &call.requester().clone()).await
 }

@@ -43,7 +43,7 @@ mod services;
 mod shared_read;
 mod socket;
 mod stopwatch;
-mod users_mark;
+pub(crate) mod users;
 pub mod watch;
 mod watch_hub;
 

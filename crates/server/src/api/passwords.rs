@@ -69,6 +69,12 @@ impl Passwords {
     }
 
     pub async fn hash(&self, password: String) -> Result<String, Failure> {
+        if password.is_empty() {
+            return Err(Failure::Invalid(
+                "a password cannot be empty: give one, or add the user with --no-password"
+                    .to_owned(),
+            ));
+        }
         if password.len() > PASSWORD_BYTES_MAX {
             return Err(Failure::Invalid(format!(
                 "a password may have at most {PASSWORD_BYTES_MAX} bytes"
@@ -161,7 +167,7 @@ impl Right {
         let verify = move || {
             let is_right = bcrypt::verify(&password, &hash)
                 .inspect_err(|_| drop(bcrypt::hash(&password, BCRYPT_COST)));
-            is_right.unwrap_or(false) && password.len() <= PASSWORD_BYTES_MAX
+            is_right.unwrap_or(false) && (1..=PASSWORD_BYTES_MAX).contains(&password.len())
         };
         let is_right = run(verify).await?;
         if self.0.len() >= REMEMBERED_MAX {
@@ -207,6 +213,14 @@ mod tests {
         );
         assert!(!verify("", "").await && !verify(&format!("{hash}{longest}"), "").await);
         assert!(passwords.hash(longest + "p").await.is_err());
+    }
+
+    #[tokio::test]
+    async fn an_empty_password_cannot_be_set() {
+        let passwords = Passwords::start(&Handle::current());
+        assert!(matches!(passwords.hash(String::new()).await, Err(Failure::Invalid(_))));
+        let set_earlier = bcrypt::hash("", 4).unwrap();
+        assert_eq!(passwords.verify(attempt("", &set_earlier, 1, 0)).await, Ok(false));
     }
 
     #[test]

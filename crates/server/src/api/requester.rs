@@ -14,7 +14,7 @@ use tidemark_etcd::grpc::TOKEN_KEY;
 use tidemark_kv::auth::{Principal, Token};
 
 const HOUR_SECONDS: u64 = 3600;
-/// A new connection accepts a token for at least this long after the login, and for at most an hour more.
+/// A token is accepted for at least this long after the login, and for at most an hour more.
 const TOKEN_HOURS: u64 = 24;
 /// A token with the longest name is shorter than this.
 const TOKEN_BYTES_MAX: usize = 2 << 10;
@@ -77,8 +77,15 @@ impl fmt::Display for Requester {
 /// What one connection has shown.
 pub(super) struct Credentials {
     without_token: Requester,
-    /// Its last token as it was sent, and what was made of that.
-    last: Mutex<Option<(Box<[u8]>, Requester)>>,
+    last: Mutex<Option<ShownToken>>,
+}
+
+/// A token as it was sent, and what was made of that.
+struct ShownToken {
+    text: Box<[u8]>,
+    requester: Requester,
+    /// When it must be read again, in seconds since 1970.
+    expiry: u64,
 }
 
 impl Credentials {
@@ -87,10 +94,11 @@ impl Credentials {
     }
 
     /// Who has made a call with this metadata.
-    ///
-    /// A token does not expire while a connection goes on showing it. etcd's do not while they are in
-    /// use, so some clients never log in again.
     pub fn requester(&self, headers: &HeaderMap) -> Requester {
+        self.requester_at(headers, now)
+    }
+
+    fn requester_at(&self, headers: &HeaderMap, clock: impl FnOnce() -> u64) -> Requester {
         let shown = headers.get(const { HeaderName::from_static(TOKEN_KEY) });
         let Some(shown) =
             shown.or_else(|| headers.get(AUTHORIZATION)).map(http::HeaderValue::as_bytes)
@@ -98,13 +106,15 @@ impl Credentials {
             return self.without_token.clone();
         };
         let shown = &shown[..shown.len().min(TOKEN_BYTES_MAX)];
-        let mut last = self.last.lock();
-        if let Some((_, requester)) = last.as_ref().filter(|(text, _)| **text == *shown) {
-            return requester.clone();
+        let (mut last, now) = (self.last.lock(), clock());
+        if let Some(last) = last.as_ref().filter(|it| *it.text == *shown && now < it.expiry) {
+            return last.requester.clone();
         }
-        let token = read_token(shown, now()).unwrap_or_default();
+        let token = read_token(shown, now).unwrap_or_default();
+        let expiry = Token::parse(&token).map_or(0, Token::expiry);
         let principal = self.without_token.principal().with_token(token.into());
-        last.insert((shown.into(), self.without_token.as_principal(principal))).1.clone()
+        let requester = self.without_token.as_principal(principal);
+        last.insert(ShownToken { text: shown.into(), requester, expiry }).requester.clone()
     }
 }
 
@@ -133,6 +143,16 @@ mod tests {
         let (before, text) = (now(), issue_token("app", "hash", 1).unwrap());
         assert!(read_token(text.as_bytes(), before + 24 * HOUR_SECONDS).is_some());
         assert!(read_token(text.as_bytes(), now() + 25 * HOUR_SECONDS).is_none());
+    }
+
+    #[test]
+    fn a_token_expires_on_a_connection_that_keeps_showing_it() {
+        let credentials = Credentials::new(Requester::new(Principal::anonymous(), 0, None));
+        let token = issue_token("app", "hash", 1).unwrap();
+        let headers = HeaderMap::from_iter([(AUTHORIZATION, token.parse().unwrap())]);
+        let after = |hours| credentials.requester_at(&headers, || now() + hours * HOUR_SECONDS);
+        assert_eq!(after(0).principal().name(), Some(&b"app"[..]));
+        assert_eq!(after(25).principal().name(), None);
     }
 
     #[test]

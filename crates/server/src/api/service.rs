@@ -17,7 +17,6 @@ use super::caller::Caller;
 use super::long_range::LongRanges;
 use super::passwords::Passwords;
 use super::renewals::Renewals;
-use super::users_mark::UsersMark;
 use super::watch_hub::WatchHub;
 use crate::api::backend::Backend;
 use crate::config::Config;
@@ -40,7 +39,6 @@ pub(super) struct Service {
     long_ranges: Arc<LongRanges>,
     pub(super) renewals: Renewals,
     pub(super) passwords: Passwords,
-    pub(super) users_mark: UsersMark,
     /// The turns of backups' calls. Their replies cannot be refused, so all of them must fit the budget.
     pub(super) backups: Arc<Semaphore>,
     /// One `HashKV` reads the state at a time.
@@ -50,7 +48,7 @@ pub(super) struct Service {
     /// Each connection and stream holds a receiver until it ends.
     pub(super) stopping: watch::Sender<bool>,
     /// The deadline of a call that names none.
-    call_timeout: Duration,
+    pub(super) call_timeout: Duration,
     pub(super) tick: Duration,
     /// The thread for every method that need not be quick, which keeps those off the driver's.
     pub(super) aside: Handle,
@@ -70,11 +68,11 @@ impl Service {
         let scheme = |tls: bool| if tls { "https" } else { "http" };
         let budget = Budget::new(config.memory_limit_bytes as usize / 8);
         let backup_calls = (budget.limit_bytes() / BACKUP_REPLY_BYTES_MAX).min(BACKUP_CALLS_MAX);
+        aside.spawn(Arc::clone(&backend).maintain_users_mark(config.data_dir.clone()));
         Self {
             budget,
             leases: LeaseCount::default(),
             passwords: Passwords::start(&aside),
-            users_mark: UsersMark::start(&config.data_dir, Arc::clone(&backend), &aside),
             renewals: Renewals::start(Arc::clone(&backend), &aside),
             watches: WatchHub::start(
                 Arc::clone(&backend),

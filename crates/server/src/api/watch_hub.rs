@@ -25,6 +25,7 @@ use super::call::shutting_down;
 use super::caller::encoded;
 use super::log_reads::LogReads;
 use super::policy_reads::PolicyReads;
+use super::users::Users;
 
 /// Under load, watchers get what came in this long in one response.
 const PAUSE: Duration = Duration::from_millis(1);
@@ -166,9 +167,9 @@ impl WatchHub {
         })
     }
 
-    /// Whether users are on, as far as the store has applied.
-    pub fn has_users(&self) -> bool {
-        self.backend.store.policy().is_on()
+    /// Whether users are on, or this node cannot tell.
+    pub fn may_have_users(&self) -> bool {
+        self.backend.users() != Users::Off
     }
 
     async fn perform(self: Arc<Self>, duty: Duty) {

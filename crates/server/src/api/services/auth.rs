@@ -131,7 +131,7 @@ async fn hash(
     if !hashed.is_empty() {
         return Err(Failure::Invalid("give `password`, and not `hashedPassword`".to_owned()));
     }
-    Audience::CurrentOperators.admit(&service.backend, &service.users_mark, who).await?;
+    Audience::CurrentOperators.admit(&service.backend, who).await?;
     service.passwords.hash(password).await
 }
 

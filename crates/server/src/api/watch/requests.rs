@@ -50,7 +50,7 @@ impl<'a> Asking<'a> {
     /// A follower is cut off while a slot is freed and sold again. If a watch began at what that node has
     /// applied, it would show the slot being freed, as if that had happened after the watch began.
     ///
-    /// While users are on, every new watch waits for that, so that it is judged by the present policy.
+    /// Unless users are known to be off, every new watch waits for that, so that it is judged by the present policy.
     pub async fn next(&mut self) -> Result<Asked, Failure> {
         if self.present.is_none() {
             self.failure.take().map_or(Ok(()), Err)?;
@@ -62,7 +62,7 @@ impl<'a> Asking<'a> {
                     break;
                 }
             }
-            let needs_majority = |(request, _): &_| matches!(request, RequestUnion::CreateRequest(it) if it.start_revision == 0 || self.hub.has_users());
+            let needs_majority = |(request, _): &_| matches!(request, RequestUnion::CreateRequest(it) if it.start_revision == 0 || self.hub.may_have_users());
             if self.arrived.iter().any(needs_majority) {
                 self.present = Some(Box::pin(self.hub.present_revision()));
             }

@@ -45,7 +45,7 @@ impl PeerCertificate {
 
     /// Whether a member's name is among its subject alternative names, or is its common name.
     pub fn carries_name(&self, name: &str) -> bool {
-        self.is_valid_for(name) || self.common_names.iter().any(|it| it == name.as_bytes())
+        self.is_valid_for(name) || self.common_name() == name.as_bytes()
     }
 
     /// Its common name, which may be empty. Of several it is the last, as in etcd.
@@ -66,5 +66,23 @@ pub(super) fn is_valid_for(certificate: &CertificateDer<'_>, host: &str) -> bool
     match (ParsedCertificate::try_from(certificate), ServerName::try_from(host)) {
         (Ok(parsed), Ok(host)) => rustls::client::verify_server_name(&parsed, &host).is_ok(),
         _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{CertificateParams, DnType, KeyPair};
+
+    use super::*;
+
+    #[test]
+    fn only_the_last_common_name_counts() {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, "tidemark-operator");
+        params.distinguished_name.push(DnType::CustomDnType(vec![2, 5, 4, 3]), "sales");
+        let signed = params.self_signed(&KeyPair::generate().unwrap()).unwrap();
+        let certificate = PeerCertificate::new(vec![signed.into()]).unwrap();
+        assert!(certificate.carries_name("sales"));
+        assert!(!certificate.carries_name("tidemark-operator"));
     }
 }

@@ -1,0 +1,50 @@
+//! Rights at the moments when a node's own policy is old, empty, or about to change.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_etcd::{Client, grpc, method, pb};
+
+use crate::cluster::Cluster;
+use crate::costly::raw_connection;
+use crate::node::Node;
+use crate::program::{assert_says, etcdctl};
+
+fn learner() -> pb::MemberAddRequest {
+    pb::MemberAddRequest { peer_urls: vec!["http://127.0.0.1:1".to_owned()], is_learner: true }
+}
+
+async fn turn_users_on(node: &Node) {
+    for arguments in ["user add root:secret", "auth enable"] {
+        etcdctl(&node.client, arguments).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_call_is_judged_once_its_request_has_arrived() {
+    let cluster = Cluster::start(1, "").await;
+    let node = &cluster.nodes[0];
+    let head = http::Request::post(format!("http://node{}", method::MEMBER_ADD))
+        .header("content-type", "application/grpc");
+    let mut streams = raw_connection(node).await.ready().await.unwrap();
+    let (response, mut body) = streams.send_request(head.body(()).unwrap(), false).unwrap();
+    turn_users_on(node).await;
+    let request: Bytes = grpc::encode(&learner());
+    body.send_data(request, true).unwrap();
+    assert_says(&format!("{:?}", response.await.unwrap().headers()), "empty");
+    assert_eq!(node.status().await.members.len(), 1);
+}
+
+/// For all that it can tell, the others have elected another leader and turned users on.
+#[tokio::test]
+async fn a_leader_without_a_majority_proposes_no_change_for_a_client_without_a_login() {
+    let mut cluster = Cluster::start(3, "--election-timeout 5s").await;
+    let leader = cluster.leader().await;
+    cluster.write(1, 1).await;
+    cluster.nodes.swap(0, leader);
+    cluster.nodes[1..].iter().for_each(Node::freeze);
+    let client = Client::new(&cluster.nodes[0].client).with_timeout(Duration::from_secs(3));
+    client.call::<()>(method::MEMBER_ADD, &learner()).await.unwrap_err();
+    let status = cluster.nodes[0].status().await;
+    assert_eq!(status.written_index, status.committed_index);
+}
