@@ -805,6 +805,7 @@ Its author ran it once as it is, and once with those 3 s, which reached the new 
 
 | Test | What changed, and why | Checked by someone else |
 |---|---|---|
+| The salvage's tests that flip a bit, the crash test, `openraft-wholly-salvaged-sole-voter` and the cases in `only_copies.py` | They required a correction without consent, which can invent an entry. They now ask for corrections, and keep their assertions | Not yet |
 | `an_append_waits_for_room_and_a_later_prefix_truncation_provides_it`, `a_prefix_truncation_never_overtakes_a_save` | The first required the overtaking that lost entries. Both now set `truncations_may_overtake`, and keep their assertions | Not yet |
 
 ## Version 0.1, from `d7a400b7` on

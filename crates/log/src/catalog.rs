@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crate::format::head::{Point, Points};
-use crate::format::list::{Kept, List, Segment, SegmentId};
+use crate::format::list::{Kept, List, LostEnd, Segment, SegmentId};
 use crate::spare::{SegmentFile, Spare};
 use crate::{Config, Error, Index, Position, Result, Stats, Terms};
 
@@ -25,6 +25,7 @@ pub(crate) struct Catalog {
     pub spares: VecDeque<Arc<Spare>>,
     /// The segments with entries that repairs have cut off.
     pub kept: Vec<Kept>,
+    pub lost_end: Option<LostEnd>,
     /// The latest request to truncate the prefix: through which entry, and how many bytes to
     /// retain.
     pub prefix_truncation: Option<(Index, u64)>,
@@ -59,6 +60,7 @@ impl Catalog {
             open: VecDeque::new(),
             spares: VecDeque::new(),
             kept: list.kept,
+            lost_end: list.lost_end,
             prefix_truncation: None,
             synced_prefix_truncation: (Index(0), 0),
             free_bytes: 0,
@@ -96,6 +98,7 @@ impl Catalog {
             sealed: self.sealed.iter().copied().collect(),
             open: open.chain(self.spares.iter().map(|spare| spare.file.id)).collect(),
             kept: self.kept.clone(),
+            lost_end: self.lost_end,
         }
     }
 
@@ -110,6 +113,7 @@ impl Catalog {
         let abandoned = abandoned.map(|kept| kept.id).collect();
         self.kept.iter_mut().for_each(|kept| kept.is_abandoned = true);
         self.kept.retain(Kept::is_needed);
+        self.lost_end = None;
         abandoned
     }
 

@@ -27,13 +27,20 @@ pub(crate) fn find_all(bytes: &mut [u8], file_offset: u64, salt: Salt) -> Vec<Re
         // A record follows the one before it directly or, after an fsync, at the next block.
         let next_block =
             ((file_offset + end as u64).next_multiple_of(BLOCK) - file_offset) as usize;
-        let expected = records.last().map(|last| last.position.index + 1);
+        let next = records.last().map(|last| last.position.index + 1);
+        let is_next = |index| next.is_none_or(|next| index == next);
+        let is_later = |index| next.is_none_or(|next| index >= next);
+        // Behind damage, only its stamp shows where a record begins.
+        let stamped_at = |bytes: &mut [u8], at| {
+            header_at(bytes, at, salt)?;
+            intact_at(bytes, at, salt).or_else(|| correct_at(bytes, at, salt, is_later))
+        };
         // A record at the next block comes next only if none begins before it.
         let found = intact_at(bytes, end, salt)
-            .or_else(|| correct_at(bytes, end, salt, expected))
-            .or_else(|| (end..=next_block).find_map(|at| intact_at(bytes, at, salt)))
-            .or_else(|| correct_at(bytes, next_block, salt, expected))
-            .or_else(|| (next_block..bytes.len()).find_map(|at| intact_at(bytes, at, salt)));
+            .or_else(|| correct_at(bytes, end, salt, is_next))
+            .or_else(|| (end..=next_block).find_map(|at| stamped_at(bytes, at)))
+            .or_else(|| correct_at(bytes, next_block, salt, is_next))
+            .or_else(|| (next_block..bytes.len()).find_map(|at| stamped_at(bytes, at)));
         let Some(record) = found else { return records };
         end = record.payload.end;
         records.push(record);
@@ -60,19 +67,23 @@ fn intact_at(bytes: &[u8], at: usize, salt: Salt) -> Option<Record> {
     record::is_intact(&bytes[at..at + len], salt).then_some(record)
 }
 
-/// The record at `at`, if flipping exactly one bit makes it intact and gives it the expected index.
+/// The record at `at`, if flipping exactly one bit makes it intact and gives it an expected index.
 ///
 /// CRC-32C tells one flipped bit from two with certainty. It mistakes heavier damage for one bit
 /// about once in 2^32 / (bits in the record) cases, so each correction is reported.
-fn correct_at(bytes: &mut [u8], at: usize, salt: Salt, expected: Option<Index>) -> Option<Record> {
+fn correct_at(
+    bytes: &mut [u8],
+    at: usize,
+    salt: Salt,
+    is_expected: impl Fn(Index) -> bool,
+) -> Option<Record> {
     bytes.get(at..at + record::HEADER)?;
     let payload_bit = header_at(bytes, at, salt).and_then(|header| {
         locate_flipped_bit(record::syndrome(&bytes[at..at + header.len], salt), header.len)
     });
     (0..record::HEADER * 8).chain(payload_bit).find_map(|bit| {
         bytes[at + bit / 8] ^= 1 << (bit % 8);
-        let record = intact_at(bytes, at, salt)
-            .filter(|record| expected.is_none_or(|index| record.position.index == index));
+        let record = intact_at(bytes, at, salt).filter(|record| is_expected(record.position.index));
         if record.is_none() {
             bytes[at + bit / 8] ^= 1 << (bit % 8);
         }
@@ -123,6 +134,16 @@ mod tests {
             assert_eq!(corrected, [0, 1, 2].map(|record| record == bit / 800), "bit {bit}");
             assert_eq!(bytes, original);
         }
+    }
+
+    #[test]
+    fn a_flipped_bit_is_corrected_just_behind_a_lost_record() {
+        let mut bytes = three_records();
+        bytes[100..200].fill(0xAA);
+        bytes[250] ^= 1;
+        let found = find_all(&mut bytes, 0, SALT);
+        let found: Vec<_> = found.iter().map(|it| (it.position.index.0, it.corrected)).collect();
+        assert_eq!(found, [(5, false), (7, true)]);
     }
 
     #[test]

@@ -8,7 +8,7 @@ from rig import *
 def salvageable(rig, n, rows):
     """The rows whose exact value tidemark-log-salvage recovers from the stopped node, and those whose bytes are in any file of it."""
     tool, to = os.path.join(os.path.dirname(rig.binary), "tidemark-log-salvage"), rig.root / f"salvage-{now()}"
-    print(subprocess.run([tool, n.dir / "log", "--to", to, "--fill-gaps"], capture_output=True, text=True, env=dict(TMPDIR=str(rig.root))))
+    print(subprocess.run([tool, n.dir / "log", "--to", to, "--fill-gaps", "--correct-bits"], capture_output=True, text=True, env=dict(TMPDIR=str(rig.root))))
     def within(root):
         data = b"".join(f.read_bytes().strip(b"\0") for f in root.rglob("*") if f.is_file() and f.name != "ballast")
         found = {m[1] for m in re.finditer(rb"<<(sale/\d+)>>", data) if data[m.start():m.start() + ROW] == rows[m[1].decode()]}
@@ -92,7 +92,7 @@ def cut_on_damaged_word(rig, mode, passing):
         return {m[1].decode() for it in data for m in re.finditer(rb"<<(sale/\d+)>>", it) if it[m.start():m.start() + ROW] == rows[m[1].decode()]}
     def salvaged(n):
         tool, to = os.path.join(os.path.dirname(rig.binary), "tidemark-log-salvage"), rig.root / "salvage"
-        print(n, subprocess.run([tool, n.dir / "log", "--to", to, "--fill-gaps"], capture_output=True, text=True, env=dict(TMPDIR=str(rig.root))))
+        print(n, subprocess.run([tool, n.dir / "log", "--to", to, "--fill-gaps", "--correct-bits"], capture_output=True, text=True, env=dict(TMPDIR=str(rig.root))))
         found = within(to)
         sh("rm", "-rf", to)
         return found

@@ -5,10 +5,11 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use tidemark_log::{Bytes, Config, Index, Position, RealDisk, Salvage, Term};
+use tidemark_log::{Bytes, Config, Disk, Index, Position, RealDisk, Salvage, Term};
 
 const USAGE: &str = "\
 usage: tidemark-log-salvage DIR [--to NEW_DIR] [--base TERM:INDEX] [--stop-at-gap | --fill-gaps]
+                            [--correct-bits]
 
 Reports what can be read from the damaged log in DIR, which it never changes. It is for a sole
 voter. A member with peers should catch up from them instead.
@@ -19,7 +20,9 @@ voter. A member with peers should catch up from them instead.
                       So 0:30 suits a snapshot that ends at openraft's entry 30, and keeps that.
   --stop-at-gap       End the new log before the first missing entry.
   --fill-gaps         Put an empty entry of kind 0 in place of each missing one. raft-rs takes it
-                      as a no-op. openraft cannot decode it.";
+                      as a no-op. openraft cannot decode it.
+  --correct-bits      Also take each damaged entry whose checksum fits once one bit is flipped.
+                      Heavier damage can look the same, so check those entries afterwards.";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum AtGap {
@@ -33,12 +36,13 @@ struct Args {
     to: Option<PathBuf>,
     base: Option<Position>,
     at_gap: AtGap,
+    corrects_bits: bool,
 }
 
 fn parse_args() -> Option<Args> {
     let mut words = std::env::args().skip(1);
     let dir = words.next().filter(|word| !word.starts_with('-'))?.into();
-    let mut args = Args { dir, to: None, base: None, at_gap: AtGap::Refuse };
+    let mut args = Args { dir, to: None, base: None, at_gap: AtGap::Refuse, corrects_bits: false };
     while let Some(word) = words.next() {
         match word.as_str() {
             "--to" => args.to = Some(words.next()?.into()),
@@ -50,6 +54,7 @@ fn parse_args() -> Option<Args> {
             }
             "--stop-at-gap" => args.at_gap = AtGap::Stop,
             "--fill-gaps" => args.at_gap = AtGap::Fill,
+            "--correct-bits" => args.corrects_bits = true,
             _ => return None,
         }
     }
@@ -68,6 +73,7 @@ fn main() -> ExitCode {
 
 fn run(args: Args) -> Result<(), Box<dyn Error>> {
     let salvage = Salvage::scan(Arc::new(RealDisk), &args.dir)?;
+    let salvage = if args.corrects_bits { salvage.with_corrections() } else { salvage };
     let base = args.base.or(salvage.base());
     let has_gap = report(&salvage, base);
     let Some(to) = args.to else { return Ok(()) };
@@ -77,8 +83,9 @@ fn run(args: Args) -> Result<(), Box<dyn Error>> {
     }
 
     // The new log is closed cleanly, so nothing needs its runtime directory afterwards.
-    let runtime_dir = std::env::temp_dir().join(format!("tidemark-salvage-{}", std::process::id()));
-    std::fs::create_dir(&runtime_dir)?;
+    let runtime_dir = std::env::temp_dir().join(format!("tidemark-salvage-{:x}", RealDisk.nonce()));
+    std::fs::create_dir(&runtime_dir)
+        .map_err(|cause| format!("cannot create {}: {cause}", runtime_dir.display()))?;
     let mut config = Config::new(&to, &runtime_dir);
     config.prepare_bytes_per_second = 0;
     config.segment_size = config.segment_size.max(salvage.segment_size_min());
@@ -102,8 +109,12 @@ fn report(salvage: &Salvage, base: Option<Position>) -> bool {
         println!("Entries {} to {} are readable.", range.start(), range.end());
         next = next.max(Some(*range.end() + 1));
     }
-    for index in salvage.corrected() {
-        println!("One flipped bit was corrected in entry {index}.");
+    for index in salvage.correctable() {
+        if salvage.corrected().contains(index) {
+            println!("One bit was corrected in entry {index}. It may be wrong all the same.");
+        } else {
+            println!("Entry {index} is damaged, perhaps in only one bit: see --correct-bits.");
+        }
     }
     for path in salvage.left_out() {
         println!("{} is left out: the log may have gone on without its entries.", path.display());
@@ -111,6 +122,8 @@ fn report(salvage: &Salvage, base: Option<Position>) -> bool {
     let mark = salvage.synced_mark();
     if next.unwrap_or(Index(1)) <= mark.index {
         println!("The end is missing: the log had reached {mark}.");
+    } else if salvage.is_end_unknown() {
+        println!("The end may be missing: damage hides how far the log had reached.");
     }
     has_gap
 }

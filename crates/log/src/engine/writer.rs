@@ -218,6 +218,7 @@ impl Writer {
             engine.stats.lock().unprepared_segments += 1;
         }
         let mut catalog = engine.catalog.lock();
+        catalog.lost_end = None;
         catalog.spares.pop_front();
         catalog.open.push_back(tail.open.clone());
         catalog.allocator_has_work = true;

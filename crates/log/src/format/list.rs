@@ -7,6 +7,7 @@
 //! count u32 | open segment (number u64 | salt u64) ...
 //! waits for the ack mark u8
 //! count u32 | kept segment (number u64 | salt u64 | last index u64 | 3 flags u8) ...
+//! after a repair of damage: mark before it 16 | is exact u8
 //! ```
 
 use std::collections::BTreeSet;
@@ -68,6 +69,15 @@ impl Kept {
     }
 }
 
+/// How far a log had reached before damage took its end. A repair lowers every mark, and a later
+/// salvage would otherwise report the shortened log as whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct LostEnd {
+    pub mark: Position,
+    /// If not, the log may have gone further.
+    pub is_exact: bool,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct List {
     /// Rises whenever the marks may fall: at every open, suffix truncation and reset.
@@ -89,12 +99,14 @@ pub(crate) struct List {
     pub open: Vec<SegmentId>,
     /// The segments with entries that repairs have cut off.
     pub kept: Vec<Kept>,
+    /// It is kept until the log goes on with other entries.
+    pub lost_end: Option<LostEnd>,
 }
 
 impl List {
     /// The most that a list with so many terms and segments can take when it is encoded.
     pub fn len_max(terms: usize, segments: usize) -> usize {
-        59 + 16 * terms + 28 * segments
+        76 + 16 * terms + 28 * segments
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -128,6 +140,10 @@ impl List {
             put_id(&mut body, kept.id);
             body.put_u64_le(kept.last.0);
             body.extend([kept.was_listed, kept.is_in_place, kept.is_abandoned].map(u8::from));
+        }
+        if let Some(end) = self.lost_end {
+            frame::put_position(&mut body, end.mark);
+            body.put_u8(end.is_exact.into());
         }
         let segments = self.sealed.len() + self.open.len() + self.kept.len();
         assert!(body.len() <= Self::len_max(self.terms.ends().len(), segments));
@@ -171,6 +187,7 @@ impl List {
         };
         let kept_count = fields.u32().unwrap_or(0);
         let kept = (0..kept_count).map(|_| take_kept(&mut fields)).collect::<Option<_>>()?;
+        let lost_end = fields.position().zip(fields.flag());
         let consistent = first == terms.last().index + 1 && mark.index >= terms.last().index;
         consistent.then_some(Self {
             epoch,
@@ -182,7 +199,15 @@ impl List {
             sealed,
             open,
             kept,
+            lost_end: lost_end.map(|(mark, is_exact)| LostEnd { mark, is_exact }),
         })
+    }
+
+    /// Adds a loss of the log's end to those that earlier repairs have recorded.
+    pub fn note_lost_end(&mut self, mark: Position, is_exact: bool) {
+        let end = self.lost_end.get_or_insert(LostEnd { mark, is_exact });
+        end.mark = end.mark.max(mark);
+        end.is_exact &= is_exact;
     }
 
     /// Names a segment from which a repair takes entries.

@@ -123,7 +123,7 @@ impl Found {
         let (mut meta_files, record) =
             MirroredFile::read(&disk, dir, files, Access::Recover, MetaRecord::decode)?;
         let record = record.ok_or_else(|| Error::MetaLost { dir: dir.clone() })?;
-        let survey = Survey::take_for_recovery(&disk, dir, &record)?;
+        let mut survey = Survey::take_for_recovery(&disk, dir, &record)?;
 
         let runtime = RuntimeCopy::read(&*disk, &config.runtime_dir, record.log_id);
         let remembered_saves = runtime.map_or(0, |copy| copy.meta_saves);
@@ -175,6 +175,7 @@ impl Found {
         let damaged = matches!(&verdict,
             Verdict::PossiblyLost { reason, .. } if *reason != verdict::Loss::CacheLost);
         let (meta, terms) = (record.meta.clone(), list.terms.clone());
+        survey.note_verdict(&verdict, Some(&record));
         let bad_blocks = survey.bad_blocks.iter().cloned().collect();
         let (record, trusted_nonce) = (Some(record), trusted.map(|copy| copy.nonce));
         let plan = RepairPlan {

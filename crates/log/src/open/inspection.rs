@@ -10,6 +10,7 @@ use super::verdict::{self, Evidence, Tail, Verdict};
 use crate::catalog::Catalog;
 use crate::cuts::Cuts;
 use crate::error::Context;
+use crate::format::list::LostEnd;
 use crate::format::meta::{self, MetaRecord};
 use crate::mirrored::{Access, MirroredFile};
 use crate::mutex::Mutex;
@@ -42,6 +43,7 @@ pub struct Inspection {
     pub segments: usize,
     /// Reads the entries.
     pub reader: Reader,
+    pub(crate) lost_end: Option<LostEnd>,
 }
 
 impl Inspection {
@@ -50,11 +52,11 @@ impl Inspection {
         let files = (layout::META, meta::MAGIC);
         let (meta_files, record) =
             MirroredFile::read(&disk, dir, files, Access::Inspect, MetaRecord::decode)?;
-        let survey = Survey::take(&disk, dir, record.as_ref(), Access::Inspect)?;
+        let mut survey = Survey::take(&disk, dir, record.as_ref(), Access::Inspect)?;
         let tail = survey.tail(dir);
         let term = record.as_ref().map(|record| record.meta.term).unwrap_or_default();
         let (exact_mark, intent) = (survey.exact_mark(), survey.unmet_intent(term));
-        let Survey { list, list_files, unreadable, tear, .. } = survey;
+        let (list, unreadable, tear) = (&survey.list, survey.unreadable.take(), survey.tear.take());
         let verdict = verdict::judge(Evidence {
             last: list.terms.last().index,
             exact_mark,
@@ -63,6 +65,8 @@ impl Inspection {
             mode: list.mode,
             tear,
         });
+        survey.note_verdict(&verdict, record.as_ref());
+        let Survey { list, list_files, .. } = survey;
         let damaged_cuts = Cuts::inspect(&disk, dir)?.damaged_copies();
         Ok(Self {
             meta: record.map(|record| record.meta),
@@ -72,6 +76,7 @@ impl Inspection {
             tail,
             verdict,
             synced_mark: list.mark,
+            lost_end: list.lost_end,
             intent,
             mode: list.mode,
             closed: list.closed,

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tidemark_disk::{Disk, File};
 
-use super::verdict::{Loss, Tail, higher};
+use super::verdict::{Loss, Tail, Verdict, higher};
 use crate::bad_blocks::BadBlocks;
 use crate::error::Context;
 use crate::format::head::{self, Marks, Point, Points};
@@ -102,6 +102,9 @@ impl Survey {
         for id in std::mem::take(&mut surveyor.survey.list.open) {
             surveyor.visit_open(id)?;
         }
+        if !surveyor.survey.indexes.is_empty() {
+            surveyor.survey.list.lost_end = None;
+        }
         // An ack mark beyond every intent shows that a segment is an old copy, with old blocks.
         let Self { intent, list, knows_every_intent, .. } = &surveyor.survey;
         surveyor.survey.marks_are_complete = *knows_every_intent && list.mark.index <= intent.index;
@@ -148,6 +151,17 @@ impl Survey {
         let unbounded = Position { term: term.max(last.term), index: Index(u64::MAX) };
         let intent = if self.knows_every_intent { self.intent } else { unbounded };
         (last.index < intent.index && self.list.mode == Mode::Strict).then_some(intent)
+    }
+
+    /// Records in the list how far the log had reached, if `verdict` says that damage has taken its end.
+    pub fn note_verdict(&mut self, verdict: &Verdict, meta: Option<&MetaRecord>) {
+        let Verdict::PossiblyLost { reason, exact_mark, synced_mark, .. } = verdict else { return };
+        let known = match reason {
+            Loss::CacheLost => return,
+            Loss::ListLost => meta.map_or(*synced_mark, |meta| meta.mark),
+            _ => *synced_mark,
+        };
+        self.list.note_lost_end(exact_mark.unwrap_or(known), exact_mark.is_some());
     }
 
     fn note_bad_blocks(&mut self, path: &Path, found: &BadBlocks) {

@@ -20,7 +20,8 @@ use crate::format::meta::{self, MetaRecord};
 use crate::format::{BLOCK, Salt, head, record};
 use crate::mirrored::{Access, MirroredFile};
 use crate::{
-    Config, Entry, Error, Index, Log, Meta, Position, Result, Terms, layout, record_search,
+    Config, Entry, Error, Index, Inspection, Log, Meta, Position, Result, Terms, layout,
+    record_search,
 };
 pub use kept_log::KeptLog;
 use runs::Run;
@@ -31,8 +32,8 @@ const APPEND_ENTRIES: usize = 4096;
 /// What could be read from a damaged log. The `tidemark-log-salvage` program is its command line.
 ///
 /// An open keeps only the entries before the first damage in the tail, and leaves the rest to the
-/// peers. A salvage reads every segment instead, corrects single flipped bits, and copies what it
-/// finds into a new log. It never changes the damaged one.
+/// peers. A salvage reads every segment instead, and copies the intact entries that it finds into
+/// a new log. It never changes the damaged one.
 ///
 /// **It is for a sole voter.** The new log opens as clean whatever is missing from its end, so a
 /// member with peers could vote for a leader that lacks a committed entry. Let such a member catch
@@ -46,9 +47,11 @@ pub struct Salvage {
     /// The terms of the sealed entries, if it does.
     listed_terms: Option<Terms>,
     synced_mark: Position,
+    is_end_unknown: bool,
     sources: Vec<Source>,
     runs: Vec<Run>,
-    corrected: Vec<Index>,
+    correctable: Vec<Index>,
+    takes_corrections: bool,
     left_out: Vec<PathBuf>,
     payload_bytes_max: usize,
 }
@@ -101,15 +104,17 @@ impl Salvage {
         for source in &mut sources {
             source.indexes = *source.indexes.start()..=last.min(*source.indexes.end());
         }
-        let (mut found, mut corrected) = (Vec::<Run>::new(), Vec::new());
+        let mut found = Vec::<Run>::new();
         let mut payload_bytes_max = 0;
         for (number, source) in sources.iter().enumerate() {
             for record in source.read(&*disk)?.1 {
                 let Position { term, index } = record.position;
                 payload_bytes_max = payload_bytes_max.max(record.payload.len());
-                corrected.extend(record.corrected.then_some(index));
                 match found.last_mut() {
-                    Some(run) if (run.source, run.term, run.last + 1) == (number, term, index) => {
+                    Some(run)
+                        if (run.source, run.term, run.last + 1) == (number, term, index)
+                            && run.is_corrected == record.corrected =>
+                    {
                         run.last = index;
                     }
                     _ => found.push(Run {
@@ -118,16 +123,19 @@ impl Salvage {
                         term,
                         salt: source.salt,
                         source: number,
+                        is_corrected: record.corrected,
                     }),
                 }
             }
         }
-        corrected.sort_unstable();
-        corrected.dedup();
-        let synced_mark = Log::inspect(disk.clone(), dir)?.synced_mark.max(record.mark);
+        let Inspection { synced_mark, lost_end, .. } = Log::inspect(disk.clone(), dir)?;
+        let lost_mark = lost_end.map(|end| end.mark).unwrap_or_default();
+        let synced_mark = synced_mark.max(record.mark).max(lost_mark);
         let listed_terms = list.map(|list| list.terms);
         let listed_base = listed_terms.as_ref().map(Terms::base);
         let runs = runs::after(listed_base.unwrap_or_default(), runs::choose(found));
+        let corrected = runs.iter().filter(|run| run.is_corrected);
+        let correctable = corrected.flat_map(|run| run.first.0..=run.last.0).map(Index).collect();
         let cut_off = dir.join(layout::CUT_OFF);
         let names = disk.list(&cut_off).unwrap_or_default();
         let mut left_out: Vec<PathBuf> = names.iter().map(|name| cut_off.join(name)).collect();
@@ -138,23 +146,46 @@ impl Salvage {
             listed_base,
             listed_terms,
             synced_mark,
+            is_end_unknown: lost_end.is_some_and(|end| !end.is_exact),
             sources,
             runs,
-            corrected,
+            correctable,
+            takes_corrections: false,
             left_out,
             payload_bytes_max,
         })
     }
 
+    // Off by default, because it can invent an entry. It saves one in which a single bit has flipped.
+    // Turn it on if the host can check each such entry, by a hash or against other records. See
+    // journal/bugs/the-salvage-invented-an-entry.md.
+    /// Also takes the [correctable](Self::correctable) entries. **Each of them may be wrong:** noise
+    /// in an entry of 256 KiB has the checksum of one flipped bit once in 2,000 times.
+    #[must_use]
+    pub fn with_corrections(self) -> Self {
+        Self { takes_corrections: true, ..self }
+    }
+
+    fn taken_runs(&self) -> impl Iterator<Item = &Run> {
+        self.runs.iter().filter(|run| self.takes_corrections || !run.is_corrected)
+    }
+
     /// The entries that were found, as ranges with gaps between them.
     pub fn ranges(&self) -> Vec<RangeInclusive<Index>> {
-        let joined = self.runs.chunk_by(|run, next| run.last + 1 == next.first);
+        let runs: Vec<_> = self.taken_runs().collect();
+        let joined = runs.chunk_by(|run, next| run.last + 1 == next.first);
         joined.map(|runs| runs[0].first..=runs[runs.len() - 1].last).collect()
     }
 
-    /// The entries in which one flipped bit was corrected.
+    /// The damaged entries whose checksum fits once one bit is flipped. They count as missing, except
+    /// [with corrections](Self::with_corrections).
+    pub fn correctable(&self) -> &[Index] {
+        &self.correctable
+    }
+
+    /// The entries in which one bit was corrected.
     pub fn corrected(&self) -> &[Index] {
-        &self.corrected
+        if self.takes_corrections { &self.correctable } else { &[] }
     }
 
     /// The files in `cut-off` that were not read, because the log has gone on without their entries
@@ -163,7 +194,13 @@ impl Salvage {
         &self.left_out
     }
 
-    /// The log had been synced at least this far, as far as its files still say.
+    /// Whether damage hides how far the log had reached, so that its end may be missing although the
+    /// [synced mark](Self::synced_mark) is reached.
+    pub fn is_end_unknown(&self) -> bool {
+        self.is_end_unknown
+    }
+
+    /// The log had reached at least this far, before any repairs since its last entry.
     pub fn synced_mark(&self) -> Position {
         self.synced_mark
     }
@@ -202,7 +239,7 @@ impl Salvage {
         log.reset(base)?;
         let mut last = base;
         let mut loaded: Option<(usize, Vec<Entry>)> = None;
-        'copying: for run in self.runs.iter().filter(|run| run.last > base.index) {
+        'copying: for run in self.taken_runs().filter(|run| run.last > base.index) {
             while last.index + 1 < run.first {
                 let Some((kind, payload)) = fill(last.index + 1) else { break 'copying };
                 last.index = last.index + 1;

@@ -15,6 +15,8 @@ pub(super) struct Run {
     pub salt: Salt,
     /// The number of the file among those that were scanned.
     pub source: usize,
+    /// Each of them has its checksum only once a bit is flipped.
+    pub is_corrected: bool,
 }
 
 impl Run {
@@ -81,6 +83,7 @@ mod tests {
             term: Term(term),
             salt: Salt(salt),
             source: 0,
+            is_corrected: false,
         };
         let chosen = choose(runs.iter().map(run).collect());
         chosen.iter().map(|run| (run.first.0, run.last.0, run.term.0)).collect()

@@ -151,7 +151,10 @@ impl Examiner {
         let disk = disk.fork();
         disk.record_forks(false);
         disk.crash();
-        Ok(Salvage::scan(Arc::new(disk), &self.config.dir).map_err(words)?.ranges())
+        Ok(Salvage::scan(Arc::new(disk), &self.config.dir)
+            .map_err(words)?
+            .with_corrections()
+            .ranges())
     }
 
     pub fn is_relaxed(&self) -> bool {

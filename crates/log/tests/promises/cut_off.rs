@@ -127,7 +127,7 @@ fn damage_last_entry(rig: &Rig) -> u64 {
 
 fn salvageable(rig: &Rig) -> Vec<(u64, u64)> {
     rig.disk.crash();
-    let ranges = Salvage::scan(rig.seam(), &rig.config.dir).unwrap().ranges();
+    let ranges = Salvage::scan(rig.seam(), &rig.config.dir).unwrap().with_corrections().ranges();
     ranges.iter().map(|range| (range.start().0, range.end().0)).collect()
 }
 

@@ -27,7 +27,7 @@ fn one_segment() -> Rig {
 
 /// The new log, after checking that it opens as clean with the old vote.
 fn salvaged(rig: &Rig, base: Option<Position>, fill: bool) -> (Salvage, Rig) {
-    let salvage = Salvage::scan(rig.seam(), &rig.config.dir).unwrap();
+    let salvage = Salvage::scan(rig.seam(), &rig.config.dir).unwrap().with_corrections();
     let mut new = Rig { disk: rig.disk.clone(), config: rig.config.clone() };
     new.config.dir = format!("/new-{fill}").into();
     let base = base.or(salvage.base()).unwrap();
@@ -50,6 +50,44 @@ fn one_flipped_bit_costs_no_entry_before_or_after_the_repair() {
         let (salvage, new) = salvaged(&rig, None, false);
         assert_eq!(salvage.corrected().len(), 1);
         assert_holds(&new.open().reader(), 1..=2000);
+    }
+}
+
+#[test]
+fn heavier_damage_with_the_checksum_of_one_flipped_bit_does_not_become_an_entry() {
+    let rig = Rig::new();
+    let large = |index| Entry { payload: vec![0; 1000].into(), ..entry(index) };
+    apply(&mut rig.open(), Op::Append((1..=3).map(large).collect()));
+    rig.disk.crash();
+    // The checksum's own polynomial, which changes no checksum, and one more bit.
+    let noise = [0xF1, 0x76, 0xEC, 0x05, 0x01, 0, 0, 0x10];
+    rig.disk.overwrite(&rig.inspect().tail.unwrap().path, FIRST_RECORD + 1500, &noise).unwrap();
+    let salvage = Salvage::scan(rig.seam(), &rig.config.dir).unwrap();
+    assert_eq!(salvage.correctable(), [Index(2)]);
+    assert_eq!(salvage.ranges(), [Index(1)..=Index(1), Index(3)..=Index(3)]);
+    let mut config = rig.config.clone();
+    config.dir = "/new".into();
+    assert_eq!(salvage.write_to(config, Position::default(), |_| None).unwrap().index, Index(1));
+}
+
+#[test]
+fn a_missing_end_is_reported_after_any_number_of_opens_until_the_log_goes_on() {
+    for is_deleted in [false, true] {
+        let rig = one_segment();
+        let tail = rig.inspect().tail.unwrap().path;
+        if is_deleted { rig.disk.delete(&tail) } else { rig.disk.truncate(&tail, 40_960) }.unwrap();
+        let misses_end = || {
+            rig.disk.power_loss();
+            let salvage = Salvage::scan(rig.seam(), &rig.config.dir).unwrap();
+            (salvage.synced_mark().index == Index(2000), salvage.is_end_unknown())
+        };
+        for opens in 0..4 {
+            assert_eq!(misses_end(), (true, is_deleted), "after {opens} opens");
+            apply(&mut rig.open(), Op::Save(vote(100)));
+        }
+        let next = rig.inspect().terms.last().index + 1;
+        apply(&mut rig.open(), Op::Append(vec![entry(next.0)]));
+        assert_eq!(misses_end(), (false, false));
     }
 }
 
@@ -111,7 +149,9 @@ fn the_program_salvages_real_files_and_refuses_to_guess_at_a_gap() {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidemark-log-salvage"));
         command.arg(at("log")).arg("--to").arg(at("new")).args(extra).output().unwrap()
     };
-    let refused = run(&[]);
+    let report = String::from_utf8(run(&[]).stdout).unwrap();
+    assert!(report.contains("Entries 1 to 1 are missing") && report.contains("--correct-bits"));
+    let refused = run(&["--correct-bits"]);
     let report = String::from_utf8_lossy(&refused.stdout);
     assert!(report.contains("are missing") && report.contains("corrected in entry 1."), "{report}");
     assert!(!refused.status.success() && !at("new").exists());
@@ -163,7 +203,7 @@ fn a_repair_keeps_the_entries_behind_a_zeroed_range() {
 }
 
 fn readable(rig: &Rig) -> Vec<RangeInclusive<Index>> {
-    Salvage::scan(rig.seam(), &rig.config.dir).unwrap().ranges()
+    Salvage::scan(rig.seam(), &rig.config.dir).unwrap().with_corrections().ranges()
 }
 
 /// Only the list knew the salt of those records, and the repair takes the segment out of the list.
@@ -349,7 +389,7 @@ fn one_flipped_bit_hides_no_entry_of_its_batch() {
     for at in (FIRST_RECORD + 100..tail.end_offset).step_by(328) {
         let rig = before.fork();
         rig.disk.flip_bit(&tail.path, at).unwrap();
-        let salvage = Salvage::scan(rig.seam(), &rig.config.dir).unwrap();
+        let salvage = Salvage::scan(rig.seam(), &rig.config.dir).unwrap().with_corrections();
         assert_eq!(salvage.ranges(), [Index(1)..=Index(30)], "a flip at {at}");
     }
 }

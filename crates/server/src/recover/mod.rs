@@ -158,7 +158,10 @@ impl Recovery {
             let salvages = Salvage::scan_emptied(&(Arc::new(RealDisk) as _), log_dir);
             remains.log_damage = remains.log_damage.take().or(unread);
             match salvages {
-                Ok(all) => remains.go_on_with_emptied(&emptied, &all, &mut on_bytes)?,
+                Ok(all) => {
+                    let all: Vec<_> = all.into_iter().map(Salvage::with_corrections).collect();
+                    remains.go_on_with_emptied(&emptied, &all, &mut on_bytes)?;
+                }
                 Err(why) => remains.log_damage = Some(why),
             }
         }
@@ -229,7 +232,8 @@ impl Recovery {
         if self.found.take_if(|found| !found.fresh).is_none() {
             return Ok(None);
         }
-        let salvage = Salvage::scan(Arc::new(RealDisk), &self.log.0.dir);
+        let salvage =
+            Salvage::scan(Arc::new(RealDisk), &self.log.0.dir).map(Salvage::with_corrections);
         self.found = Some(self.log.examine()?);
         Ok(Some(salvage))
     }
