@@ -165,6 +165,11 @@ pub fn choose(
     local: bool,
     source: Option<u64>,
 ) -> anyhow::Result<&(Client, Status)> {
+    ensure!(
+        local || answers.iter().all(|(_, status)| status.differing_rows == 0),
+        "the members' rows differ, so no one backup is known to hold every write: \
+         see `tidemark status`, and back up each member with --local"
+    );
     let usable = answers.iter().filter_map(|answer @ (_, status)| {
         let is_source = !local && Some(status.state_id) == source;
         let spare = !local && status.role != Role::Leader;
@@ -178,4 +183,19 @@ pub fn choose(
         "no node is ready: see `tidemark status`, or add --local"
     };
     Ok(best.context(refusal)?.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_local_backup_is_taken_while_the_members_rows_differ() {
+        let answers = [0, 1].map(|differing_rows| {
+            let status = Status { ready: true, differing_rows, ..Status::default() };
+            (Client::new("127.0.0.1:1"), status)
+        });
+        assert!(choose(&answers, false, None).is_err());
+        assert!(choose(&answers, true, None).is_ok() && choose(&answers[..1], false, None).is_ok());
+    }
 }
