@@ -31,6 +31,8 @@ impl End {
 }
 
 impl KeyRanges {
+    /// A range that `span` begins in is extended in place. Its start may have a megabyte, and one transaction may name
+    /// thousands of keys within it.
     pub fn insert(&mut self, span: Span<'_>) {
         let mut end = match span {
             Span::Key(key) => End::Before([key, &[0]].concat()),
@@ -38,12 +40,17 @@ impl KeyRanges {
             Span::Between(_, end) => End::Before(end.to_vec()),
             Span::From(_) => End::Open,
         };
-        let start = self.range_with(span.start()).map_or(span.start(), |(start, _)| start).to_vec();
-        while let Some(next) = self.first_start_from(&start).filter(|next| end.is_after(next)) {
+        let start = span.start();
+        while let Some(next) = self.first_start_from(start).filter(|next| end.is_after(next)) {
             let next = next.to_vec();
             end = end.max(self.ranges.remove(&next).expect("it was just found"));
         }
-        self.ranges.insert(start, end);
+        match self.ranges.range_mut::<[u8], _>((Unbounded, Included(start))).next_back() {
+            Some((_, around)) if around.is_after(start) => {
+                *around = end.max(std::mem::replace(around, End::Open));
+            }
+            _ => drop(self.ranges.insert(start.to_vec(), end)),
+        }
     }
 
     pub fn contains(&self, key: &[u8]) -> bool {
@@ -162,6 +169,16 @@ impl SortedKeys {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_span_within_a_range_does_not_copy_that_ranges_start() {
+        let mut ranges: KeyRanges = [Span::Between(b"a", b"m")].into_iter().collect();
+        let start = ranges.first_start_from(b"").unwrap().as_ptr();
+        for span in [Span::Key(b"b"), Span::Between(b"c", b"z"), Span::From(b"d")] {
+            ranges.insert(span);
+            assert_eq!(ranges.first_start_from(b"").unwrap().as_ptr(), start);
+        }
+    }
 
     #[test]
     fn both_sets_agree_with_a_search_through_every_member() {
