@@ -11,10 +11,13 @@ use anyhow::Context;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag;
+use tidemark_server::api::AUDIT_TARGET;
 use tidemark_server::config::{Config, LogFormat, Settings};
 use tidemark_server::formats::{self, Entries};
 use tidemark_server::{Exit, Probes};
 use tidemark_task::messages;
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -99,13 +102,15 @@ impl StopRequest {
 }
 
 fn start_logging(config: &Config) {
+    let levels =
+        Targets::new().with_default(config.log_level).with_target(AUDIT_TARGET, LevelFilter::INFO);
     let format = tracing_subscriber::fmt()
         .with_writer(|| messages::Queue)
-        .with_max_level(config.log_level)
+        .with_max_level(LevelFilter::TRACE)
         .with_target(false)
         .with_ansi(std::io::stderr().is_terminal());
     match config.log_format {
-        LogFormat::Text => format.init(),
-        LogFormat::Json => format.json().flatten_event(true).init(),
+        LogFormat::Text => format.finish().with(levels).init(),
+        LogFormat::Json => format.json().flatten_event(true).finish().with(levels).init(),
     }
 }

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_etcd::{Client, grpc, method, pb};
+use tidemark_server::api::own;
 
 use crate::cluster::Cluster;
 use crate::costly::raw_connection;
 use crate::node::Node;
-use crate::program::{assert_says, etcdctl};
+use crate::program::{assert_says, etcdctl, eventually, tidemark};
+use crate::tls::Certificates;
 
 fn learner() -> pb::MemberAddRequest {
     pb::MemberAddRequest { peer_urls: vec!["http://127.0.0.1:1".to_owned()], is_learner: true }
@@ -47,4 +49,32 @@ async fn a_leader_without_a_majority_proposes_no_change_for_a_client_without_a_l
     client.call::<()>(method::MEMBER_ADD, &learner()).await.unwrap_err();
     let status = cluster.nodes[0].status().await;
     assert_eq!(status.written_index, status.committed_index);
+}
+
+#[tokio::test]
+async fn the_audit_log_has_one_init_and_each_backup_at_any_log_level() {
+    let cluster = Cluster::start(1, "--log-level error").await;
+    let node = &cluster.nodes[0];
+    turn_users_on(node).await;
+    let token = (node.status().await.cluster_id >> 32) as u32;
+    let again = own::InitRequest { token, ..Default::default() };
+    Client::new(&node.client).call::<()>(own::INIT, &again).await.unwrap();
+    let (at, dir) = (&node.client, cluster.dir.path().display());
+    tidemark(&format!("backup --user root:secret --endpoints {at} {dir}/b")).await.unwrap();
+    node.await_message("what=Backup").await;
+    assert_eq!(node.messages().matches("what=Init").count(), 1);
+}
+
+#[tokio::test]
+async fn the_audit_log_has_the_denials_of_a_certificate_without_a_user() {
+    let (mut cluster, certificates) = (Cluster::start(1, "").await, Certificates::new());
+    turn_users_on(&cluster.nodes[0]).await;
+    cluster.nodes[0].kill();
+    cluster.nodes[0].flags += &certificates.for_clients();
+    cluster.start_all().await;
+    let (node, flags) = (&cluster.nodes[0], certificates.as_client("reports"));
+    etcdctl(&format!("https://{}", node.client), &format!("{flags} auth disable"))
+        .await
+        .unwrap_err();
+    node.await_message("AuthDisable outcome=refused").await;
 }

@@ -18,14 +18,19 @@ use crate::observe::log_limit::LogLimit;
 /// A write is logged if it puts and deletes at least so many keys.
 const MANY_KEYS: i64 = 1000;
 
+/// The target of these lines. They are written at every log level.
+pub const AUDIT_TARGET: &str = "audit";
+
 static CHANGES: LogLimit = LogLimit::new(10_000, Duration::from_millis(10));
+/// Anybody can make a call whose outcome is unknown, so those have a bound of their own.
+static UNKNOWN: LogLimit = LogLimit::new(1000, Duration::from_millis(100));
 static WRITES: LogLimit = LogLimit::new(1000, Duration::from_millis(100));
 static REFUSALS: LogLimit = LogLimit::new(100, Duration::from_secs(1));
 
 fn note(limit: &LogLimit, who: &Requester, what: impl Display, outcome: impl Display) {
     let Some(skipped) = limit.admit(Instant::now()) else { return };
     let skipped = Some(skipped).filter(|it| *it > 0);
-    tracing::info!(%who, %what, %outcome, skipped, "audit");
+    tracing::info!(target: AUDIT_TARGET, %who, %what, %outcome, skipped, "audit");
 }
 
 /// Logs a change, unless it has certainly not happened. Whatever a client has chosen in `what` must be escaped.
@@ -36,14 +41,25 @@ pub(super) fn note_change<T>(who: &Requester, what: impl Display, outcome: &Resu
 fn note_in(limit: &LogLimit, who: &Requester, what: impl Display, outcome: Result<&str, &Failure>) {
     match outcome {
         Ok(done) => note(limit, who, what, done),
-        Err(Failure::OutcomeUnknown(_)) => note(limit, who, what, "unknown"),
+        Err(Failure::OutcomeUnknown(_)) => note(&UNKNOWN, who, what, "unknown"),
         Err(_) => {}
+    }
+}
+
+/// Logs a connection's first call of a backup.
+pub(super) fn note_backup(who: &Requester) {
+    if who.begins_backup() {
+        note(&WRITES, who, "Backup", "begun");
     }
 }
 
 /// Logs a failure if it is for who has made the call.
 pub(super) fn note_failure(who: &Requester, method: impl Display, why: &Failure) {
-    if matches!(why, Failure::Refused(it) if it.is_denial()) {
+    // As in etcd, a certificate that names no user is told that the user was not found.
+    let may_be_stranger = who.principal().is_application() && !who.principal().has_token();
+    let is_denial =
+        |it: Refusal| it.is_denial() || (may_be_stranger && it == Refusal::UserNotFound);
+    if matches!(why, Failure::Refused(it) if is_denial(*it)) {
         note(&REFUSALS, who, method, format_args!("refused: {why}"));
     }
 }

@@ -126,7 +126,8 @@ impl Backend {
         Operation::of(request.by(principal))
     }
 
-    async fn post(&self, connection: u64, operation: Operation) -> Answer {
+    /// Hands an operation to the driver. It checks no right, and logs nothing.
+    pub async fn post(&self, connection: u64, operation: Operation) -> Answer {
         // A write that the driver has received may commit even though it is never answered.
         let failure =
             if operation.is_read() { Failure::Unavailable } else { Failure::OutcomeUnknown };

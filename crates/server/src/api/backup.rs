@@ -39,6 +39,7 @@ pub(super) async fn start(service: &Arc<Service>, mut call: Call) {
         let outcome = replies.send(&BackupReply { is_misdirected: true, ..Default::default() });
         return replies.end(&outcome);
     }
+    super::audit::note_backup(call.requester());
     let admitted = async {
         let unknown =
             || Failure::Unavailable("use the `tidemark` of this node's release".to_owned());

@@ -65,6 +65,7 @@ use rustix::process::{Resource, getrlimit};
 use service::Service;
 use tokio::net::{TcpListener, TcpStream};
 
+pub use self::audit::AUDIT_TARGET;
 use crate::api::backend::Backend;
 use crate::config::{Config, Port};
 use crate::net::connection_pool::{ConnectionPool, Slot};

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::UNIX_EPOCH;
 
 use base64::Engine;
@@ -29,12 +30,18 @@ struct Connection {
     from: Option<SocketAddr>,
     /// How many logins it has tried. The one that is under way holds the lock.
     logins: tokio::sync::Mutex<u64>,
+    has_begun_backup: AtomicBool,
 }
 
 impl Requester {
     /// No other connection of this process has the same `number`.
     pub fn new(principal: Principal, number: u64, from: Option<SocketAddr>) -> Self {
-        let connection = Connection { number, from, logins: tokio::sync::Mutex::default() };
+        let connection = Connection {
+            number,
+            from,
+            logins: tokio::sync::Mutex::default(),
+            has_begun_backup: false.into(),
+        };
         Self(Arc::new((principal, Arc::new(connection))))
     }
 
@@ -53,6 +60,11 @@ impl Requester {
 
     pub fn address(&self) -> Option<IpAddr> {
         self.0.1.from.map(|it| it.ip())
+    }
+
+    /// Notes a call of a backup, and returns whether it is the first of its connection.
+    pub fn begins_backup(&self) -> bool {
+        !self.0.1.has_begun_backup.swap(true, Relaxed)
     }
 
     /// Waits until its connection has no other login under way. Also returns how many it has had.

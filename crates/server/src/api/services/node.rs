@@ -2,13 +2,15 @@
 
 use std::future::ready;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use tidemark_core::{Failure, Operation};
+use tidemark_core::{Failure, Operation, Reply};
 
+use crate::api::backend::Backend;
 use crate::api::handler::Handler;
 use crate::api::requester::Requester;
 use crate::api::service::Service;
-use crate::api::{backup, own};
+use crate::api::{audit, backup, own};
 
 pub(in crate::api) fn method(path: &str) -> Option<Handler> {
     Some(match path {
@@ -40,7 +42,17 @@ async fn init(
     let token = tidemark_replica::InitToken(request.token);
     let request =
         tidemark_replica::InitRequest { token, unused_index, from_seed: request.from_seed };
-    match service.backend.admin(&who, Operation::Init(request)).await {
+    let (backend, init) = (&service.backend, Operation::Init(request));
+    service.is_founding.fetch_or(!backend.status.membership().is_established(), Relaxed);
+    let outcome = backend.post(Backend::itself().connection(), init.clone()).await;
+    if let Ok(Reply::Members(membership)) = &outcome {
+        backend.status.note_membership(membership);
+        // Anybody can repeat the call that created the cluster, which changes nothing.
+        if service.is_founding.swap(false, Relaxed) {
+            audit::note_change(&who, format_args!("{init:?}"), &outcome);
+        }
+    }
+    match outcome {
         Ok(_) => Ok(own::InitReply { waiting: None }),
         Err(Failure::Unavailable(why)) => Ok(own::InitReply { waiting: Some(why) }),
         Err(failure) => Err(failure),
