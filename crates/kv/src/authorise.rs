@@ -227,6 +227,16 @@ pub fn changes_policy(entry: &Entry) -> bool {
     entry.kind == kind::EFFECTS && begins_with_policy(&entry.payload)
 }
 
+impl Policy {
+    /// Applies an entry that [changes it](changes_policy).
+    pub fn apply_entry(&mut self, index: Index, payload: &Bytes) {
+        for effect in Effects::new(index, payload.clone()) {
+            let effect = effect.expect("a sequencer encoded these");
+            self.apply(&effect.key, effect.content.as_ref().map(|(_, value)| &value[..]));
+        }
+    }
+}
+
 fn begins_with_policy(payload: &[u8]) -> bool {
     try_changes_in(payload).next().flatten().is_some_and(|first| first.table == Table::Auth)
 }
@@ -256,10 +266,7 @@ impl SequencedPolicy {
             self.policy = judged.policy.clone();
         }
         self.changed_at = index;
-        for effect in Effects::new(index, payload.clone()) {
-            let effect = effect.expect("the sequencer encoded these");
-            self.policy.apply(&effect.key, effect.content.as_ref().map(|(_, value)| &value[..]));
-        }
+        self.policy.apply_entry(index, payload);
     }
 
     /// A verdict stands only if the policy has not changed since its view.

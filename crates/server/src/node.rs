@@ -12,6 +12,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 
 use crate::api::backend::Backend;
+use crate::api::logged_policy::LoggedPolicy;
 use crate::api::placement::{Answers, ClientThreads};
 use crate::api::probes::Probes;
 use crate::api::users::UsersMark;
@@ -68,8 +69,7 @@ impl Node {
         let (storage, store, core) = Storage::open(config, &inbox, &scheduler, &watchdog)?;
         let (replica, Storage { log, applier, barrier, .. }) = (core.replica(), &storage);
         let space = SpaceMonitor::start(config, log, &store, inbox.mailbox(Event::Space))?;
-        let metrics = Arc::new(Metrics::new(Arc::downgrade(log), config.slow_request_time));
-        metrics.corruptions.inc_by(storage.corruptions);
+        let metrics = new_metrics(config, &storage);
 
         let (applied, applied_watch) = watch::channel(replica.applied().0);
         let (watch_limit, watched_limit) = watch::channel(replica.watch_limit());
@@ -81,6 +81,7 @@ impl Node {
             log: log.reader(),
             store: store.clone(),
             scheduler: scheduler.clone(),
+            logged_policy: LoggedPolicy::default(),
             users_mark: UsersMark::read(&config.data_dir)?,
         };
         let roster = RosterPublisher::new(replica);
@@ -229,4 +230,10 @@ fn wait_briefly_until_ready(config: &Config, status: &SharedStatus) {
     while !status.is_ready() && Instant::now() < deadline {
         thread::sleep(Duration::from_millis(2));
     }
+}
+
+fn new_metrics(config: &Config, storage: &Storage) -> Arc<Metrics> {
+    let metrics = Metrics::new(Arc::downgrade(&storage.log), config.slow_request_time);
+    metrics.corruptions.inc_by(storage.corruptions);
+    Arc::new(metrics)
 }

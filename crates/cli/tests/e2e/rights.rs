@@ -78,3 +78,39 @@ async fn the_audit_log_has_the_denials_of_a_certificate_without_a_user() {
         .unwrap_err();
     node.await_message("AuthDisable outcome=refused").await;
 }
+
+#[tokio::test]
+async fn a_node_without_a_majority_goes_by_the_rights_in_its_log() {
+    let mut cluster = Cluster::start(3, "").await;
+    turn_users_on(&cluster.nodes[0]).await;
+    let (at, dir) = (cluster.nodes[0].client.clone(), cluster.dir.path().to_owned());
+    let as_root =
+        async |arguments| etcdctl(&at, &format!("--user root:secret {arguments}")).await.unwrap();
+    for arguments in ["user add admin:secret", "user grant-role admin root", "user list"] {
+        as_root(arguments).await;
+    }
+    cluster.nodes[0].stop().await;
+    // The state is later put back, as after a crash before its next snapshot.
+    let (state, saved) = (cluster.nodes[0].data_dir.join("state"), dir.join("saved"));
+    crate::program::run(crate::program::command("cp", "-a").args([&state, &saved]), "")
+        .await
+        .unwrap();
+    cluster.start_all().await;
+    as_root("user delete admin").await;
+    let root = Client::new(&at).with_login("root:secret".parse().ok());
+    let read = root.range(&pb::RangeRequest { key: "a".into(), ..Default::default() }).await;
+    let deleted = read.unwrap().header.unwrap().revision.cast_unsigned();
+    cluster.nodes[0].await_status("the deletion", |it| it.durable_index >= deleted).await;
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    std::fs::remove_dir_all(&state).unwrap();
+    std::fs::rename(saved, state).unwrap();
+    cluster.nodes[0].start();
+    let back_up = async |user| {
+        let to = dir.join(user);
+        tidemark(&format!("backup --local --user {user}:secret --endpoints {at} {}", to.display()))
+            .await
+    };
+    cluster.nodes[0].status().await;
+    assert_says(&back_up("admin").await.unwrap_err(), "authentication failed");
+    back_up("root").await.unwrap();
+}

@@ -34,37 +34,51 @@ impl Audience {
     /// Refuses a caller who is not in it.
     ///
     /// Vouching for a disk and taking a local backup are for when there is no majority. A node then goes by
-    /// the policy that it has applied.
+    /// the policy that it last knew.
     pub async fn admit(self, backend: &Backend, requester: &Requester) -> Result<(), Failure> {
         let is_founder = self == Self::Founders && !requester.principal().is_application();
         if self == Self::Anyone || is_founder || *requester.principal() == Principal::operator() {
             return Ok(());
         }
         let check = CheckRoot { is_for_operators: self != Self::Root };
-        // A leader does not help here: it may be waiting for this very call, as for a `vouch`.
-        let policy = backend.store.policy();
-        let users = Users::judge(&policy, &backend.users_mark, false);
-        let here = if users == Users::Unknown && backend.users_mark.is_set() {
-            Err(Failure::Rejected(
-                "users are on, and this node has none of them: use the operator's certificate"
-                    .to_owned(),
-            ))
-        } else {
-            check
-                .under(
-                    &Some(policy).filter(Policy::is_readable).unwrap_or_default(),
-                    requester.principal(),
-                )
-                .map_err(Failure::from)
+        let under = |policy| check_alone(&check, policy, backend, requester.principal());
+        let current = async {
+            backend.command(requester, Command::CheckRoot(check.clone())).await.map(|((), _)| ())
         };
-        let current =
-            async { backend.command(requester, Command::CheckRoot(check)).await.map(|((), _)| ()) };
-        match self {
-            Self::CurrentOperators if here.is_ok() => current.await,
-            _ if here.is_ok() && users == Users::Off && backend.status.is_ready() => here,
-            _ => by_majority(backend, current).await.unwrap_or(here),
+        if under(backend.store.policy()).is_ok() {
+            if self == Self::CurrentOperators {
+                return current.await;
+            }
+            if backend.users() == Users::Off && backend.status.is_ready() {
+                return Ok(());
+            }
+        }
+        match by_majority(backend, current).await {
+            Some(verdict) => verdict,
+            None if self == Self::CurrentOperators => {
+                under(backend.store.policy())?;
+                Err(Failure::Unavailable(
+                    "no majority has confirmed the caller's rights".to_owned(),
+                ))
+            }
+            None => under(backend.last_known_policy().await?),
         }
     }
+}
+
+/// Judges by a policy of this node's own. One that cannot read its users goes by the mark, like one that has discarded them.
+fn check_alone(
+    check: &CheckRoot,
+    policy: Policy,
+    backend: &Backend,
+    principal: &Principal,
+) -> Result<(), Failure> {
+    let policy = Some(policy).filter(Policy::is_readable).unwrap_or_default();
+    if backend.users_mark.is_set() && !policy.is_on() {
+        let why = "users are on, and this node has none of them: use the operator's certificate";
+        return Err(Failure::Rejected(why.to_owned()));
+    }
+    Ok(check.under(&policy, principal)?)
 }
 
 /// The outcome of a linearizable read, unless it finds no majority soon.

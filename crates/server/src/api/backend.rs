@@ -8,7 +8,7 @@ use prost::Message;
 use tidemark_core::status::MemberStatus;
 use tidemark_core::{Allowance, Answer, Failure, NewCall, Operation, Reply};
 use tidemark_etcd::pb;
-use tidemark_kv::auth::Principal;
+use tidemark_kv::auth::{Policy, Principal};
 use tidemark_kv::users::GetStatus;
 use tidemark_kv::{Command, Request};
 use tidemark_log::Reader;
@@ -19,6 +19,7 @@ use tokio::sync::{oneshot, watch};
 
 use super::audit;
 use super::caller::{Caller, encoded, mismatched_reply};
+use super::logged_policy::LoggedPolicy;
 use super::requester::Requester;
 use super::users::{Users, UsersMark};
 use crate::mailbox::Mailbox;
@@ -41,6 +42,7 @@ pub(crate) struct Backend {
     /// Limits backups, and watchers that read old entries.
     pub scheduler: Scheduler,
     pub users_mark: UsersMark,
+    pub logged_policy: LoggedPolicy,
 }
 
 impl Backend {
@@ -48,6 +50,14 @@ impl Backend {
     pub fn users(&self) -> Users {
         let trails_leader = !self.status.has_replayed() && self.status.has_leader();
         Users::judge(&self.store.policy(), &self.users_mark, trails_leader)
+    }
+
+    /// The latest policy that this node has known, also before a restart. It is for when no majority answers.
+    pub async fn last_known_policy(&self) -> Result<Policy, Failure> {
+        if self.status.has_replayed() {
+            return Ok(self.store.policy());
+        }
+        self.logged_policy.read(&self.store, &self.log).await
     }
 
     pub async fn maintain_users_mark(self: Arc<Self>, data_dir: PathBuf) {

@@ -29,6 +29,7 @@ mod inbox;
 mod interruptions;
 mod leaderless;
 mod log_reads;
+pub(crate) mod logged_policy;
 mod long_range;
 pub mod own;
 mod passwords;

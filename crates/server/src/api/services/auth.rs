@@ -148,7 +148,7 @@ async fn log_in(
         if may_lack_majority { by_majority(backend, read).await } else { Some(read.await) };
     let Login { hash, epoch } = match current {
         Some(outcome) => outcome?.0,
-        None => Login::under(&backend.store.policy(), &name)?,
+        None => Login::under(&backend.last_known_policy().await?, &name)?,
     };
     let attempt = Attempt { password, hash: hash.clone(), from: who.address(), earlier };
     let is_right = service.passwords.verify(attempt).await?;
