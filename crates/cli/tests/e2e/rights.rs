@@ -114,3 +114,22 @@ async fn a_node_without_a_majority_goes_by_the_rights_in_its_log() {
     assert_says(&back_up("admin").await.unwrap_err(), "authentication failed");
     back_up("root").await.unwrap();
 }
+
+#[tokio::test]
+async fn connections_without_a_login_keep_no_user_out() {
+    let mut cluster = Cluster::start(1, "").await;
+    turn_users_on(&cluster.nodes[0]).await;
+    cluster.nodes[0].kill();
+    let limited = format!("--nofile=1024 {}", env!("CARGO_BIN_EXE_tidemark"));
+    cluster.nodes[0].start_with(crate::program::command("prlimit", &limited).into_std());
+    let at = &cluster.nodes[cluster.leader().await].client;
+    let root = || Client::new(at).with_login("root:secret".parse().ok());
+    let (early, read) = (root(), pb::RangeRequest { key: "a".into(), ..Default::default() });
+    eventually("a read", async || early.range(&read).await).await;
+    let strangers: Vec<_> = (0..800).map(|_| Client::new(at)).collect();
+    for stranger in &strangers {
+        let _ = stranger.status().await;
+    }
+    assert!(early.is_connected());
+    eventually("a read", async || root().range(&read).await).await;
+}

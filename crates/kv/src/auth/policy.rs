@@ -152,7 +152,7 @@ impl<'a> Holder<'a> {
     }
 
     /// Whether it is a user. A certificate's name need not be one.
-    pub(crate) fn is_user(self) -> bool {
+    pub fn is_user(self) -> bool {
         self.user.is_some()
     }
 

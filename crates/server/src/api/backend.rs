@@ -52,6 +52,15 @@ impl Backend {
         Users::judge(&self.store.policy(), &self.users_mark, trails_leader)
     }
 
+    /// Whether users are on, and this node does not know `principal` as one. It only advises.
+    pub fn is_stranger(&self, principal: &Principal) -> bool {
+        let policy = self.store.policy();
+        if !policy.is_on() {
+            return self.users_mark.is_set();
+        }
+        !policy.identify(principal).is_ok_and(|it| it.is_root() || it.is_user())
+    }
+
     /// The latest policy that this node has known, also before a restart. It is for when no majority answers.
     pub async fn last_known_policy(&self) -> Result<Policy, Failure> {
         if self.status.has_replayed() {

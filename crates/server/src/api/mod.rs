@@ -64,6 +64,7 @@ use requester::{Credentials, Requester};
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use service::Service;
+use tidemark_kv::auth::Principal;
 use tokio::net::{TcpListener, TcpStream};
 
 pub use self::audit::AUDIT_TARGET;
@@ -175,7 +176,7 @@ struct Acceptor {
 impl Acceptor {
     async fn run(self: Arc<Self>, listener: TcpListener) {
         let mut stopping = self.service.stopping.subscribe();
-        // A connection can be displaced by a newer one until it makes its first call.
+        // A connection can be displaced by a newer one until it makes a call. While users are on, that must be as a user.
         let pool = ConnectionPool::new(self.connections_max);
         for number in 0.. {
             let (socket, from) = tokio::select! {
@@ -215,16 +216,23 @@ impl Acceptor {
             return log_refusal(from, DISPLACED);
         };
         let Some((protocol, unread)) = admitted else { return };
-        let requester = Requester::new(self.tls.principal(&stream), number, Some(from));
+        let (slot, principal) = (Arc::new(slot), self.tls.principal(&stream));
+        let (held, backend) = (Arc::downgrade(&slot), Arc::clone(&self.service.backend));
+        let pin_for = move |principal: &Principal| {
+            if let Some(slot) = held.upgrade().filter(|_| !backend.is_stranger(principal)) {
+                slot.pin();
+            }
+        };
+        let requester = Requester::new(principal.clone(), number, Some(from));
         let dispatcher = Arc::new(Dispatcher {
-            credentials: Credentials::new(requester),
+            credentials: Credentials::new(requester, pin_for.clone()),
             service: Arc::clone(&self.service),
             account: self.service.budget.open_account(),
         });
         let (gateway, stream) = (self.gateway.clone(), (stream, unread));
-        // A connection is served until it ends, or is displaced before its first call.
+        // A connection is served until it ends, or is displaced.
         let serve = async move {
-            let pin = || slot.pin();
+            let pin = || pin_for(&principal);
             let serve: BoxFuture<'_, _> = match protocol {
                 Protocol::Http1 => {
                     Box::pin(gateway::serve_http1(dispatcher, stopping, stream, pin))

@@ -90,6 +90,7 @@ impl fmt::Display for Requester {
 pub(super) struct Credentials {
     without_token: Requester,
     last: Mutex<Option<ShownToken>>,
+    on_new_token: Box<dyn Fn(&Principal) + Send + Sync>,
 }
 
 /// A token as it was sent, and what was made of that.
@@ -101,8 +102,11 @@ struct ShownToken {
 }
 
 impl Credentials {
-    pub fn new(without_token: Requester) -> Self {
-        Self { without_token, last: Mutex::default() }
+    pub fn new(
+        without_token: Requester,
+        on_new_token: impl Fn(&Principal) + Send + Sync + 'static,
+    ) -> Self {
+        Self { without_token, last: Mutex::default(), on_new_token: Box::new(on_new_token) }
     }
 
     /// Who has made a call with this metadata.
@@ -125,6 +129,7 @@ impl Credentials {
         let token = read_token(shown, now).unwrap_or_default();
         let expiry = Token::parse(&token).map_or(0, Token::expiry);
         let principal = self.without_token.principal().with_token(token.into());
+        (self.on_new_token)(&principal);
         let requester = self.without_token.as_principal(principal);
         last.insert(ShownToken { text: shown.into(), requester, expiry }).requester.clone()
     }
@@ -159,7 +164,7 @@ mod tests {
 
     #[test]
     fn a_token_expires_on_a_connection_that_keeps_showing_it() {
-        let credentials = Credentials::new(Requester::new(Principal::anonymous(), 0, None));
+        let credentials = Credentials::new(Requester::new(Principal::anonymous(), 0, None), |_| ());
         let token = issue_token("app", "hash", 1).unwrap();
         let headers = HeaderMap::from_iter([(AUTHORIZATION, token.parse().unwrap())]);
         let after = |hours| credentials.requester_at(&headers, || now() + hours * HOUR_SECONDS);
@@ -170,7 +175,7 @@ mod tests {
     #[test]
     fn each_call_of_a_connection_counts_as_whoever_its_own_token_names() {
         let from = "127.0.0.1:9".parse().ok();
-        let credentials = Credentials::new(Requester::new(Principal::operator(), 0, from));
+        let credentials = Credentials::new(Requester::new(Principal::operator(), 0, from), |_| ());
         let who = |key, value: &str| {
             let headers =
                 HeaderMap::from_iter([(HeaderName::from_static(key), value.parse().unwrap())]);
