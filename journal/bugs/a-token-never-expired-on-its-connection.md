@@ -8,7 +8,7 @@
 
 **Cause.** The connection remembered its last token, and never looked at the expiry again.
 
-**Fix.** Each new call checks the expiry. A stream that is already open is not ended by it.
+**Fix.** Each new call checks the expiry. A stream of watches or renewals ends with its token, as `UNAVAILABLE`, so that its client opens another.
 
 **Test.** The case, and `a_token_expires_on_a_connection_that_keeps_showing_it`.
 

@@ -200,6 +200,16 @@ async fn a_revocation_binds_at_every_node_as_soon_as_it_is_acknowledged() {
 }
 
 #[tokio::test]
+async fn a_watch_whose_token_has_ended_is_told_to_resume() {
+    let cluster = with_users(1).await;
+    let client = sales(&cluster.nodes[0]);
+    let mut stream = watch(&client, &["fare"], 0).await;
+    next(&mut stream).await.unwrap();
+    as_root(&cluster.nodes[0], "user delete sales").await;
+    assert_says(&next(&mut stream).await.unwrap_err().to_string(), "log in again");
+}
+
+#[tokio::test]
 async fn rights_survive_a_new_disk_a_lost_majority_a_recovery_and_a_restore() {
     let mut cluster = with_users(3).await;
     let assert_rights = async |node: &Node| {

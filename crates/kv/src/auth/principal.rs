@@ -71,6 +71,11 @@ impl Principal {
         }
     }
 
+    /// When its token says that it [expires](Token::expiry).
+    pub fn token_expiry(&self) -> Option<u64> {
+        if let Proof::Token(token) = self.proof() { token.map(Token::expiry) } else { None }
+    }
+
     /// Whether it has shown a token, valid or not.
     pub fn has_token(&self) -> bool {
         self.flags & PROOF_MASK == TOKEN

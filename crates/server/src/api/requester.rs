@@ -1,18 +1,21 @@
 //! Who has made a call. Nothing here reads the state: a token is checked where the request is evaluated.
 
 use std::fmt;
+use std::future::pending;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use http::header::AUTHORIZATION;
 use http::{HeaderMap, HeaderName};
 use parking_lot::Mutex;
+use tidemark_core::Failure;
 use tidemark_etcd::grpc::TOKEN_KEY;
 use tidemark_kv::auth::{Principal, Token};
+use tokio::time::sleep;
 
 const HOUR_SECONDS: u64 = 3600;
 /// A token is accepted for at least this long after the login, and for at most an hour more.
@@ -60,6 +63,16 @@ impl Requester {
 
     pub fn address(&self) -> Option<IpAddr> {
         self.0.1.from.map(|it| it.ip())
+    }
+
+    /// Completes when its token expires, with the failure that ends its streams.
+    pub async fn expired(&self) -> Failure {
+        let Some(expiry) = self.principal().token_expiry() else { return pending().await };
+        while let Some(left @ 1..) = expiry.checked_sub(now()) {
+            // The time of day can jump.
+            Box::pin(sleep(Duration::from_secs(left.min(60)))).await;
+        }
+        login_ended()
     }
 
     /// Notes a call of a backup, and returns whether it is the first of its connection.
@@ -135,6 +148,12 @@ impl Credentials {
     }
 }
 
+/// Ends a stream whose token has ended. Stock clients give a stream up at `UNAUTHENTICATED`, but after
+/// `UNAVAILABLE` they open another, and log in again for that.
+pub(super) fn login_ended() -> Failure {
+    Failure::Unavailable("the token of this stream has ended: log in again".to_owned())
+}
+
 /// The text of a new token. All of one user's in one hour are equal, so that their renewals of leases can share entries.
 pub(super) fn issue_token(name: &str, hash: &str, epoch: u64) -> Option<String> {
     let expiry = (now() / HOUR_SECONDS + 1 + TOKEN_HOURS) * HOUR_SECONDS;
@@ -170,6 +189,18 @@ mod tests {
         let after = |hours| credentials.requester_at(&headers, || now() + hours * HOUR_SECONDS);
         assert_eq!(after(0).principal().name(), Some(&b"app"[..]));
         assert_eq!(after(25).principal().name(), None);
+    }
+
+    #[tokio::test]
+    async fn a_stream_ends_only_once_its_token_has_expired() {
+        use futures_util::FutureExt;
+        let ending = |expiry| {
+            let token = Token::issue("app", "hash", 1, expiry).unwrap();
+            Requester::new(Principal::anonymous().with_token(token), 0, None)
+                .expired()
+                .now_or_never()
+        };
+        assert_eq!([ending(now()), ending(now() + HOUR_SECONDS)], [Some(login_ended()), None]);
     }
 
     #[test]

@@ -42,7 +42,8 @@ pub(super) fn start(service: &Arc<Service>, call: Call, needs_leader: bool) {
     if let Err(refusal) = watch_hub::access(&service.backend) {
         return call.fail(&refusal, &service.metrics);
     }
-    let rights = Rights::new(call.requester().clone());
+    let requester = call.requester().clone();
+    let rights = Rights::new(requester.clone());
     let Some((requests, replies)) = call.into_stream() else { return };
     let mut stopping = service.stopping.subscribe();
     let shared = Arc::clone(service);
@@ -54,6 +55,7 @@ pub(super) fn start(service: &Arc<Service>, call: Call, needs_leader: bool) {
             why = hub.failure(id) => Err(why),
             _ = stopping.wait_for(|stopping| *stopping) => Err(shutting_down()),
             why = leaderless::until_too_long(|| *hub.has_leader.borrow()), if needs_leader => Err(why),
+            why = requester.expired() => Err(why),
             outcome = stream.run(requests, needs_leader) => outcome,
         };
         stream.replies.end(&outcome);

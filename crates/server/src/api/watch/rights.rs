@@ -7,7 +7,7 @@ use tidemark_kv::auth::{Policy, Use};
 use tidemark_kv::{Refusal, Span};
 
 use crate::api::audit;
-use crate::api::requester::Requester;
+use crate::api::requester::{Requester, login_ended};
 
 /// The rights of one stream.
 pub(super) struct Rights {
@@ -40,6 +40,7 @@ impl Rights {
             Some(_) if verdicts().any(|it| it.is_ok()) => {
                 Err(Failure::Unavailable("a watch of this stream has lost its right".to_owned()))
             }
+            Some(Refusal::InvalidToken) => Err(login_ended()),
             Some(refusal) => Err(refusal.into()),
         }
     }

@@ -168,6 +168,8 @@ impl Session {
             biased;
             () = self.replies.abandoned() => Err(Failure::Abandoned),
             _ = self.stopping.wait_for(|stopping| *stopping) => Err(shutting_down()),
+            // A contender keeps its place.
+            why = self.requester.expired(), if self.undo.is_none() => Err(why),
             () = late => Err(LockError::DeadlineExceeded.into()),
             revision = self.service.watches.first_event(&watch, charge) => revision,
         }
