@@ -8,6 +8,8 @@
 #[cfg(feature = "client")]
 mod answers;
 #[cfg(feature = "client")]
+pub mod authorities;
+#[cfg(feature = "client")]
 mod client;
 #[cfg(feature = "client")]
 mod connection;

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use tokio::net::TcpStream;
 use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use tokio_rustls::rustls::{self, ClientConfig, RootCertStore};
+use tokio_rustls::rustls::{self, ClientConfig};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
+use crate::authorities::Authorities;
 use crate::tls_errors::{explain, explain_io, explain_own};
 
 /// Whom a client trusts, and the certificate that it shows if asked.
@@ -29,16 +30,15 @@ pub enum TlsError {
 impl Tls {
     /// Trusts the authorities in the file `ca`. `identity` names a certificate and its key.
     pub fn from_pem_files(ca: &Path, identity: Option<(&Path, &Path)>) -> Result<Self, TlsError> {
-        let mut roots = RootCertStore::empty();
-        for certificate in certificates(ca)? {
-            roots.add(certificate).map_err(|why| TlsError::Rejected(ca.into(), explain(&why)))?;
-        }
         #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let authorities = Authorities::new(certificates(ca)?, Arc::clone(&provider))
+            .map_err(|why| TlsError::Rejected(ca.into(), explain(&why)))?;
         let builder = ClientConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .expect("ring has cipher suites for every version")
-            .with_root_certificates(roots);
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(authorities));
         let mut config = match identity {
             None => builder.with_no_client_auth(),
             Some((certificate, key)) => {

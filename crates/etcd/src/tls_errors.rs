@@ -13,6 +13,7 @@ pub fn explain(error: &Error) -> String {
     use AlertDescription as Alert;
     match error {
         Error::InvalidCertificate(why) => explain_certificate(why),
+        Error::General(why) => why.clone(),
         Error::NoCertificatesPresented => {
             format!("{error}: it has none, or its key is of a kind that is not supported. {KEYS}")
         }

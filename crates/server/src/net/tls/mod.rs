@@ -17,14 +17,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use rustls::client::verify_server_cert_signed_by_trust_anchor;
+use rustls::ServerConfig;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::NoServerSessionStorage;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{RootCertStore, ServerConfig};
+use tidemark_etcd::authorities::Authorities;
 use tidemark_etcd::tls_errors::{explain, explain_io, explain_own};
 use tidemark_kv::auth::Principal;
 use tokio::net::TcpStream;
@@ -76,7 +76,7 @@ struct Credentials {
 /// What a member needs in order to dial other members and to check their certificates.
 struct PeerCredentials {
     dialer: tidemark_etcd::Tls,
-    roots: Arc<RootCertStore>,
+    roots: Arc<Authorities>,
     /// The host at which the other members dial this one.
     own_host: String,
 }
@@ -188,7 +188,7 @@ impl PeerCredentials {
         }
         let now = SystemTime::now();
         check_server_certificate(chain, &self.roots, now)?;
-        client_verifier(self.roots.clone())?
+        self.roots
             .verify_client_cert(&chain[0], &chain[1..], unix_time(now))
             .map_err(|why| explain(&why))?;
         Ok(())
@@ -324,15 +324,12 @@ fn unix_time(time: SystemTime) -> UnixTime {
 /// could connect to the peer port and act as a member.
 fn check_server_certificate(
     chain: &[CertificateDer<'_>],
-    roots: &RootCertStore,
+    roots: &Authorities,
     at: SystemTime,
 ) -> Result<(), String> {
     let (own, intermediates) = chain.split_first().ok_or("there is none")?;
     let parsed = ParsedCertificate::try_from(own).map_err(|why| explain(&why))?;
-    let algorithms = provider().signature_verification_algorithms;
-    let now = unix_time(at);
-    verify_server_cert_signed_by_trust_anchor(&parsed, roots, intermediates, now, algorithms.all)
-        .map_err(|why| explain(&why))?;
+    roots.verify_for_server(own, intermediates, unix_time(at)).map_err(|why| explain(&why))?;
     // rustls has no call that lists a certificate's names, but lists them when none matches.
     let nobody = ServerName::try_from("nobody.invalid").expect("a valid name");
     match rustls::client::verify_server_name(&parsed, &nobody) {
@@ -370,17 +367,12 @@ fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 
-fn client_verifier(roots: Arc<RootCertStore>) -> Result<Arc<dyn ClientCertVerifier>, String> {
-    let builder = WebPkiClientVerifier::builder_with_provider(roots, provider());
-    builder.build().map_err(|why| why.to_string())
-}
-
 fn server_config(
     files: &TlsFiles,
     chain: Vec<CertificateDer<'static>>,
 ) -> Result<ServerConfig, TlsError> {
-    let verifier = match &files.ca {
-        Some(ca) => client_verifier(roots(ca)?).map_err(error_in(ca))?,
+    let verifier: Arc<dyn ClientCertVerifier> = match &files.ca {
+        Some(ca) => roots(ca)?,
         None => WebPkiClientVerifier::no_client_auth(),
     };
     let mut config = ServerConfig::builder_with_provider(provider())
@@ -411,10 +403,43 @@ fn private_key(path: &Path) -> Result<PrivateKeyDer<'static>, TlsError> {
     PrivateKeyDer::from_pem_file(path).map_err(error_in(path))
 }
 
-fn roots(path: &Path) -> Result<Arc<RootCertStore>, TlsError> {
-    let mut roots = RootCertStore::empty();
-    for certificate in certificates(path)? {
-        roots.add(certificate).map_err(|why| error_in(path)(explain(&why)))?;
+fn roots(path: &Path) -> Result<Arc<Authorities>, TlsError> {
+    let authorities = Authorities::new(certificates(path)?, provider());
+    Ok(Arc::new(authorities.map_err(|why| error_in(path)(explain(&why)))?))
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{BasicConstraints, CertificateParams, IsCa, Issuer, KeyPair, date_time_ymd};
+
+    use super::*;
+
+    #[test]
+    fn only_an_authority_that_has_not_expired_vouches_for_others() {
+        let authority = IsCa::Ca(BasicConstraints::Unconstrained);
+        for (is_ca, year, shows_itself, is_trusted) in [
+            (authority, 2029, false, true),
+            (authority, 2031, false, false),
+            (IsCa::ExplicitNoCa, 2029, false, false),
+            (IsCa::NoCa, 2029, false, false),
+            (IsCa::ExplicitNoCa, 2029, true, true),
+            (IsCa::ExplicitNoCa, 2031, true, false),
+        ] {
+            let (mut params, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+            params.is_ca = is_ca;
+            params.not_after = date_time_ymd(2030, 1, 1);
+            let listed = params.self_signed(&key).unwrap();
+            let other = CertificateParams::new(["root".to_owned()]).unwrap();
+            let other =
+                other.signed_by(&KeyPair::generate().unwrap(), &Issuer::new(params, &key)).unwrap();
+            let file = Authorities::new(vec![listed.der().clone()], provider()).unwrap();
+            let shown = if shows_itself { listed.der() } else { other.der() };
+            let now = unix_time(date_time_ymd(year, 1, 1).into());
+            let verdicts = [
+                file.verify_client_cert(shown, &[], now).is_ok(),
+                file.verify_for_server(shown, &[], now).is_ok(),
+            ];
+            assert_eq!(verdicts, [is_trusted; 2], "{is_ca:?} in {year}");
+        }
     }
-    Ok(Arc::new(roots))
 }
