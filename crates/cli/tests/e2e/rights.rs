@@ -133,3 +133,17 @@ async fn connections_without_a_login_keep_no_user_out() {
     assert!(early.is_connected());
     eventually("a read", async || root().range(&read).await).await;
 }
+
+#[tokio::test]
+async fn no_file_holds_the_hash_of_a_password() {
+    let cluster = Cluster::start(1, "").await;
+    turn_users_on(&cluster.nodes[0]).await;
+    cluster.nodes[0].freeze();
+    let is_found = async |characters| {
+        let pattern = format!("-rlaE [$]2b[$]10[$][./A-Za-z0-9]{{{characters}}}");
+        let mut search = crate::program::command("grep", &pattern);
+        crate::program::run(search.arg(&cluster.nodes[0].data_dir), "").await.is_ok()
+    };
+    assert!(is_found(22).await, "the salt");
+    assert!(!is_found(53).await, "the whole hash");
+}

@@ -15,6 +15,7 @@ pub(crate) mod policy;
 pub(crate) mod principal;
 pub(crate) mod rows;
 pub(crate) mod token;
+pub mod verifier;
 
 pub use self::policy::{Holder, Policy, Use};
 pub use self::principal::Principal;

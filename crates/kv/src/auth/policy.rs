@@ -85,6 +85,11 @@ impl Policy {
         self.0.settings.changes
     }
 
+    /// Whether any user's row stores a hash, and not yet its [verifier](super::verifier).
+    pub fn has_bare_hashes(&self) -> bool {
+        self.0.users.values().any(|it| super::verifier::is_bare_hash(&it.row.hash))
+    }
+
     /// The hash of a user's password, or an empty one, and the epoch.
     pub(crate) fn secrets(&self, name: &str) -> (&str, u64) {
         (self.0.users.get(name.as_bytes()).map_or("", |it| &it.row.hash), self.0.settings.epoch)

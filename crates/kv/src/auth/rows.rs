@@ -48,7 +48,8 @@ pub fn locked_row() -> (&'static [u8], Bytes) {
 #[derive(Clone, PartialEq, Eq, Message)]
 #[prost(skip_debug)]
 pub(crate) struct UserRow {
-    /// The bcrypt hash of its password. It is empty for a user who has only a certificate.
+    /// The verifier of its password, or before cluster version 11 the bcrypt hash.
+    /// It is empty for a user who has only a certificate.
     #[prost(string, tag = "1")]
     pub hash: String,
     /// In order.

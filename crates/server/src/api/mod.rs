@@ -45,6 +45,7 @@ mod shared_read;
 mod socket;
 mod stopwatch;
 pub(crate) mod users;
+mod verifiers;
 pub mod watch;
 mod watch_hub;
 

@@ -4,13 +4,16 @@
 //! suspect goes first, so that a flood waits behind everybody else. See journal/decisions/177-a-queue-for-logins.md.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use base64::engine::general_purpose::{GeneralPurpose, NO_PAD};
+use base64::{Engine, alphabet};
 use sha2::{Digest, Sha256};
 use tidemark_core::Failure;
+use tidemark_kv::auth::verifier;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
@@ -40,16 +43,19 @@ const NICE: i32 = 5;
 #[derive(Clone)]
 pub(super) struct Attempt {
     pub password: String,
-    /// That of the user's password. If it is empty, the answer takes as long, and is no.
+    /// The hash or the verifier that the user's row stores. If it is empty, the answer takes as long, and is no.
     pub hash: String,
     pub from: Option<IpAddr>,
     /// How many logins its connection has tried before.
     pub earlier: u64,
 }
 
+/// The hash of a password, if that is right.
+type Verdict = Result<Option<String>, Failure>;
+
 struct Login {
     attempt: Attempt,
-    verdict: oneshot::Sender<Result<bool, Failure>>,
+    verdict: oneshot::Sender<Verdict>,
     /// It is refused unless its turn has come by then.
     deadline: Instant,
 }
@@ -87,11 +93,11 @@ impl Passwords {
         hash.map_err(|why| Failure::Unavailable(format!("cannot hash the password: {why}")))
     }
 
-    /// Whether the password has that hash.
+    /// Checks a password.
     ///
     /// Even a remembered password waits for its turn. Otherwise a quick answer would tell a right guess from
     /// the wrong ones that wait, and guesses could be made at any rate.
-    pub async fn verify(&self, attempt: Attempt) -> Result<bool, Failure> {
+    pub async fn verify(&self, attempt: Attempt) -> Verdict {
         let (verdict, given) = oneshot::channel();
         let _ = self.logins.send(Login { attempt, verdict, deadline: Instant::now() + WAIT_MAX });
         given.await.unwrap_or(Err(Failure::Overloaded))
@@ -115,7 +121,7 @@ async fn serve(mut arrivals: mpsc::UnboundedReceiver<Login>) {
         };
         let Login { attempt, verdict, .. } = waiting.remove(next);
         let outcome = right.check(attempt.clone()).await;
-        let is_wrong = outcome == Ok(false);
+        let is_wrong = outcome == Ok(None);
         let _ = verdict.send(outcome);
         if is_wrong {
             sleep(wrong.add(attempt)).await;
@@ -155,27 +161,38 @@ impl Wrong {
 /// A digest of each password that was right, with its hash. So a thousand clients of one service, which all
 /// log in when it starts, cost one run of bcrypt.
 #[derive(Default)]
-struct Right(HashSet<[u8; 32]>);
+struct Right(HashMap<[u8; 32], String>);
 
 impl Right {
-    async fn check(&mut self, Attempt { password, hash, .. }: Attempt) -> Result<bool, Failure> {
-        let digest = Sha256::new().chain_update(Sha256::digest(&hash)).chain_update(&password);
+    async fn check(&mut self, Attempt { password, hash: stored, .. }: Attempt) -> Verdict {
+        let digest = Sha256::new().chain_update(Sha256::digest(&stored)).chain_update(&password);
         let digest: [u8; 32] = digest.finalize().into();
-        if self.0.contains(&digest) {
-            return Ok(true);
+        if let Some(hash) = self.0.get(&digest) {
+            return Ok(Some(hash.clone()));
         }
-        let verify = move || {
-            let is_right = bcrypt::verify(&password, &hash)
-                .inspect_err(|_| drop(bcrypt::hash(&password, BCRYPT_COST)));
-            is_right.unwrap_or(false) && (1..=PASSWORD_BYTES_MAX).contains(&password.len())
-        };
-        let is_right = run(verify).await?;
+        let hash = run(move || hash_if_right(&password, &stored)).await?;
         if self.0.len() >= REMEMBERED_MAX {
             self.0.clear();
         }
-        self.0.extend(is_right.then_some(digest));
-        Ok(is_right)
+        self.0.extend(hash.clone().map(|hash| (digest, hash)));
+        Ok(hash)
     }
+}
+
+/// It takes as long if nothing is stored.
+fn hash_if_right(password: &str, stored: &str) -> Option<String> {
+    let (cost, salt) = cost_and_salt(stored).unwrap_or((BCRYPT_COST, [0; 16]));
+    let hash = bcrypt::hash_with_salt(password, cost, salt)
+        .ok()?
+        .format_for_version(bcrypt::Version::TwoB);
+    let is_fit = (1..=PASSWORD_BYTES_MAX).contains(&password.len());
+    (is_fit && verifier::of(&hash) == verifier::of(stored)).then_some(hash)
+}
+
+fn cost_and_salt(stored: &str) -> Option<(u32, [u8; 16])> {
+    let (cost, salt) = verifier::settings_in(stored).strip_prefix("$2b$")?.split_once('$')?;
+    let salt = GeneralPurpose::new(&alphabet::BCRYPT, NO_PAD).decode(salt).ok()?;
+    Some((cost.parse().ok()?, salt.try_into().ok()?))
 }
 
 async fn run<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Failure> {
@@ -205,13 +222,15 @@ mod tests {
             (Passwords::start(&Handle::current()), "p".repeat(PASSWORD_BYTES_MAX));
         let hash = passwords.hash(longest.clone()).await.unwrap();
         let verify = async |password: &str, hash: &str| {
-            passwords.verify(attempt(password, hash, 1, 0)).await.unwrap()
+            passwords.verify(attempt(password, hash, 1, 0)).await.unwrap().is_some()
         };
         assert!(verify(&longest, &hash).await && verify(&longest, &hash).await);
         assert!(
             !verify(&longest[1..], &hash).await && !verify(&format!("{longest}p"), &hash).await
         );
         assert!(!verify("", "").await && !verify(&format!("{hash}{longest}"), "").await);
+        let stored = verifier::of(&hash);
+        assert!(verify(&longest, &stored).await && !verify(&longest[1..], &stored).await);
         assert!(passwords.hash(longest + "p").await.is_err());
     }
 
@@ -220,7 +239,7 @@ mod tests {
         let passwords = Passwords::start(&Handle::current());
         assert!(matches!(passwords.hash(String::new()).await, Err(Failure::Invalid(_))));
         let set_earlier = bcrypt::hash("", 4).unwrap();
-        assert_eq!(passwords.verify(attempt("", &set_earlier, 1, 0)).await, Ok(false));
+        assert_eq!(passwords.verify(attempt("", &set_earlier, 1, 0)).await, Ok(None));
     }
 
     #[test]
@@ -248,7 +267,8 @@ mod tests {
         };
         let verdicts: FuturesUnordered<_> = (0..=1000).map(log_in).collect();
         tokio::spawn(serve(arrivals));
-        let first: Vec<_> = verdicts.map(|it| it.unwrap().unwrap()).take(2).collect().await;
+        let first: Vec<_> =
+            verdicts.map(|it| it.unwrap().unwrap().is_some()).take(2).collect().await;
         assert!(first.contains(&true));
     }
 }

@@ -155,9 +155,10 @@ pub(super) fn login_ended() -> Failure {
 }
 
 /// The text of a new token. All of one user's in one hour are equal, so that their renewals of leases can share entries.
-pub(super) fn issue_token(name: &str, hash: &str, epoch: u64) -> Option<String> {
+pub(super) fn issue_token(name: &str, stored: &str, hash: &str, epoch: u64) -> Option<String> {
     let expiry = (now() / HOUR_SECONDS + 1 + TOKEN_HOURS) * HOUR_SECONDS;
-    Token::issue(name, hash, epoch, expiry).map(|token| BASE64_URL_SAFE_NO_PAD.encode(token))
+    Token::issue_for(name, stored, hash, epoch, expiry)
+        .map(|token| BASE64_URL_SAFE_NO_PAD.encode(token))
 }
 
 fn read_token(text: &[u8], now: u64) -> Option<Vec<u8>> {
@@ -176,7 +177,7 @@ mod tests {
 
     #[test]
     fn a_token_lasts_for_a_day() {
-        let (before, text) = (now(), issue_token("app", "hash", 1).unwrap());
+        let (before, text) = (now(), issue_token("app", "hash", "hash", 1).unwrap());
         assert!(read_token(text.as_bytes(), before + 24 * HOUR_SECONDS).is_some());
         assert!(read_token(text.as_bytes(), now() + 25 * HOUR_SECONDS).is_none());
     }
@@ -184,7 +185,7 @@ mod tests {
     #[test]
     fn a_token_expires_on_a_connection_that_keeps_showing_it() {
         let credentials = Credentials::new(Requester::new(Principal::anonymous(), 0, None), |_| ());
-        let token = issue_token("app", "hash", 1).unwrap();
+        let token = issue_token("app", "hash", "hash", 1).unwrap();
         let headers = HeaderMap::from_iter([(AUTHORIZATION, token.parse().unwrap())]);
         let after = |hours| credentials.requester_at(&headers, || now() + hours * HOUR_SECONDS);
         assert_eq!(after(0).principal().name(), Some(&b"app"[..]));
@@ -212,7 +213,7 @@ mod tests {
                 HeaderMap::from_iter([(HeaderName::from_static(key), value.parse().unwrap())]);
             credentials.requester(&headers).to_string()
         };
-        let [one, other] = ["a", "b\n"].map(|name| issue_token(name, "hash", 1).unwrap());
+        let [one, other] = ["a", "b\n"].map(|name| issue_token(name, "hash", "hash", 1).unwrap());
         assert_eq!(who("token", &one), r#""a" by token at 127.0.0.1:9"#);
         assert_eq!(
             who("authorization", &format!("Bearer {other}")),

@@ -71,6 +71,7 @@ impl Service {
         let scheme = |tls: bool| if tls { "https" } else { "http" };
         let budget = Budget::new(config.memory_limit_bytes as usize / 8);
         let backup_calls = (budget.limit_bytes() / BACKUP_REPLY_BYTES_MAX).min(BACKUP_CALLS_MAX);
+        aside.spawn(super::verifiers::replace_hashes(Arc::clone(&backend)));
         aside.spawn(Arc::clone(&backend).maintain_users_mark(config.data_dir.clone()));
         Self {
             budget,

@@ -12,11 +12,15 @@ use super::named::{SETTINGS, decoded, name_in, role, role_key, row, settings, us
 use crate::auth::rows::{
     ROLE_PREFIX, ROOT, RoleRow, SETTINGS_KEY, Settings, USER_PREFIX, USERS, UserRow,
 };
+use crate::auth::verifier;
 use crate::commands::kind::{Access, Kind, Right, Rows};
 use crate::keys::Keys;
 use crate::refusal::{NAME_BYTES_MAX, Refusal};
 use crate::span::Span;
 use crate::table::Table;
+
+/// How many hashes one entry replaces.
+const REPLACED_MAX: usize = 128;
 
 /// What a [`Change`] does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
@@ -33,6 +37,8 @@ pub enum Action {
     RoleDelete = 8,
     RoleGrantPermission = 9,
     RoleRevokePermission = 10,
+    /// Replaces some stored hashes by their verifiers. A leader sends it for itself, from cluster version 11.
+    ReplaceHashes = 11,
 }
 
 /// Any call of the `Auth` service that writes. It never has a password, but only its hash.
@@ -62,6 +68,19 @@ fn set(key: &str, row: &impl Message) -> Vec<Edit> {
 
 fn remove(key: &str) -> Vec<Edit> {
     vec![(key.to_owned().into(), None)]
+}
+
+fn replace_hashes(keys: &impl Keys) -> Result<Vec<Edit>, Refusal> {
+    let mut edits = Vec::new();
+    keys.scan(Table::Auth, USERS, &mut |row| {
+        let mut user: UserRow = decoded(&row.load(keys)?)?;
+        if verifier::is_bare_hash(&user.hash) && edits.len() < REPLACED_MAX {
+            user.hash = verifier::of(&user.hash);
+            edits.push((Bytes::copy_from_slice(row.key), Some(user.encode_to_vec())));
+        }
+        Ok(())
+    })?;
+    Ok(edits)
 }
 
 impl Change {
@@ -145,6 +164,7 @@ impl Change {
             Action::RoleAdd if exists(role_key)? => Err(Refusal::RoleExists)?,
             Action::RoleAdd => set(role_key, &RoleRow::default()),
             Action::RoleDelete => self.delete_role(keys)?,
+            Action::ReplaceHashes => replace_hashes(keys)?,
             Action::RoleGrantPermission | Action::RoleRevokePermission => {
                 self.edit_permissions(keys)?
             }
@@ -225,7 +245,7 @@ impl Kind for Change {
     }
 
     fn needs(&self) -> Vec<(Table, Span<'_>)> {
-        let is_of_all = self.action() == Action::RoleDelete;
+        let is_of_all = matches!(self.action(), Action::RoleDelete | Action::ReplaceHashes);
         let users = if is_of_all { (Table::Auth, USERS) } else { row(&self.user_key) };
         vec![SETTINGS, users, row(&self.role_key)]
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use prost::Message;
 use tidemark_core::Failure;
 use tidemark_etcd::{method, pb};
-use tidemark_kv::auth::Principal;
+use tidemark_kv::auth::{Principal, verifier};
 use tidemark_kv::users::{Action, Change, GetLogin, GetRole, GetStatus, GetUser, ListNames, Login};
 use tidemark_kv::{Command, Refusal, Request};
 
@@ -14,7 +14,7 @@ use crate::api::handler::Handler;
 use crate::api::passwords::Attempt;
 use crate::api::requester::{Requester, issue_token};
 use crate::api::service::Service;
-use crate::api::{audit, decode};
+use crate::api::{audit, decode, verifiers};
 
 pub(in crate::api) fn method(path: &str) -> Option<Handler> {
     let handler = match path {
@@ -132,7 +132,8 @@ async fn hash(
         return Err(Failure::Invalid("give `password`, and not `hashedPassword`".to_owned()));
     }
     Audience::CurrentOperators.admit(&service.backend, who).await?;
-    service.passwords.hash(password).await
+    let hash = service.passwords.hash(password).await?;
+    Ok(if verifiers::are_allowed(&service.backend) { verifier::of(&hash) } else { hash })
 }
 
 async fn log_in(
@@ -151,8 +152,8 @@ async fn log_in(
         None => Login::under(&backend.last_known_policy().await?, &name)?,
     };
     let attempt = Attempt { password, hash: hash.clone(), from: who.address(), earlier };
-    let is_right = service.passwords.verify(attempt).await?;
-    let Some(token) = issue_token(&name, &hash, epoch).filter(|_| is_right) else {
+    let shown = service.passwords.verify(attempt).await?;
+    let Some(token) = shown.and_then(|shown| issue_token(&name, &hash, &shown, epoch)) else {
         audit::note_failed_login(&who, Some(&name[..]).filter(|_| !hash.is_empty()));
         return Err(Refusal::LoginFailed.into());
     };
