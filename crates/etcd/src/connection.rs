@@ -185,6 +185,10 @@ async fn read_answer(response: Response<RecvStream>) -> Result<Result<Bytes, Sta
             let chunk = chunk.map_err(broken)?;
             body.flow_control().release_capacity(chunk.len()).map_err(broken)?;
             deframer.push(chunk);
+            if let Err(Status { code: crate::Code::ResourceExhausted, message }) = deframer.check()
+            {
+                return Err(CallError::NoAnswer(message.to_string()));
+            }
         }
         status = body.trailers().await.map_err(broken)?.as_ref().and_then(Status::read_from);
     }

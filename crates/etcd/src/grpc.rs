@@ -66,8 +66,13 @@ impl Deframer {
         }
     }
 
-    /// Takes the next whole message, without its prefix.
-    pub fn pop(&mut self) -> Result<Option<Bytes>, Status> {
+    /// Fails if the next message will be refused, which its prefix shows.
+    pub fn check(&self) -> Result<(), Status> {
+        self.whole_frame_bytes().map(drop)
+    }
+
+    /// The size of the next frame, if all of it has arrived.
+    fn whole_frame_bytes(&self) -> Result<Option<usize>, Status> {
         let waiting: &[u8] = if self.joined.is_empty() { &self.chunk } else { &self.joined };
         let Some(&[compressed, length @ ..]) = waiting.first_chunk::<PREFIX_BYTES>() else {
             return Ok(None);
@@ -81,9 +86,12 @@ impl Deframer {
             return Err(Status::new(Code::ResourceExhausted, reason));
         }
         let frame_bytes = PREFIX_BYTES + message_bytes;
-        if waiting.len() < frame_bytes {
-            return Ok(None);
-        }
+        Ok((waiting.len() >= frame_bytes).then_some(frame_bytes))
+    }
+
+    /// Takes the next whole message, without its prefix.
+    pub fn pop(&mut self) -> Result<Option<Bytes>, Status> {
+        let Some(frame_bytes) = self.whole_frame_bytes()? else { return Ok(None) };
         let mut frame = if self.joined.is_empty() {
             self.chunk.split_to(frame_bytes)
         } else {

@@ -3,20 +3,23 @@
 //! It is an ordinary client of both, and changes nothing in etcd. See journal/decisions/192-moving-from-etcd.md.
 
 mod late_writes;
+mod leases;
 mod pages;
+mod rights;
 mod users;
 mod writes;
 
-use std::collections::HashMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use tidemark_etcd::pb::KeyValue;
-use tidemark_etcd::{Client, Login, Tls, method, pb};
+use tidemark_etcd::{Client, Login, Tls};
 use tidemark_task::outln;
 
+use self::leases::ByLease;
 use self::pages::Keys;
+use self::rights::Rights;
 use self::writes::{Batch, Tasks};
 use crate::endpoints::{Endpoints, ensure_one_ledger, statuses};
 use crate::progress::Progress;
@@ -64,8 +67,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             theirs.revision,
             ours.revision
         );
-        users::copy(&etcd, &cluster).await.context("cannot copy the users and roles")?;
-        copy_keys(&etcd, &cluster, theirs.revision).await.map_err(|error| {
+        let rights =
+            users::copy(&etcd, &cluster).await.context("cannot copy the users and roles")?;
+        copy_keys(&etcd, &cluster, theirs.revision, &rights).await.map_err(|error| {
             anyhow::anyhow!(
                 "{error:#}\nThe import is incomplete. Before you repeat it, delete what it has \
                  copied: etcdctl --endpoints {} del \"\" --from-key",
@@ -101,11 +105,18 @@ async fn first_that_serves(endpoints: &Endpoints) -> anyhow::Result<(Client, pag
 }
 
 /// The keys of leases go last, so that little of their time passes before their holders are back.
-async fn copy_keys(etcd: &Client, cluster: &Client, revision: i64) -> anyhow::Result<()> {
+async fn copy_keys(
+    etcd: &Client,
+    cluster: &Client,
+    revision: i64,
+    rights: &Rights,
+) -> anyhow::Result<()> {
     copy_unleased(etcd, cluster).await?;
     let (unleased, by_lease) = compare(etcd, cluster, revision).await?;
-    let (leases, leased) = copy_leases(etcd, cluster, by_lease).await?;
-    late_writes::ensure_none(etcd, revision).await?;
+    let copied = leases::copy(etcd, cluster, by_lease).await?;
+    users::compare(etcd, cluster, rights).await?;
+    let deleted = late_writes::deleted_leased_keys(etcd, revision).await?;
+    let (leases, leased) = copied.follow_deletes(etcd, cluster, deleted).await?;
     outln!("Imported {} keys and {leases} leases.", unleased + leased);
     Ok(())
 }
@@ -124,8 +135,6 @@ async fn copy_unleased(etcd: &Client, cluster: &Client) -> anyhow::Result<()> {
     tasks.start(batch.write(cluster.clone())).await?;
     tasks.finish().await.map(drop)
 }
-
-type ByLease = HashMap<i64, Vec<KeyValue>>;
 
 /// Reads both sides again, which also shows whether etcd has taken writes since `revision`.
 /// Returns the number of keys that the cluster has, and the keys of leases, which it still lacks.
@@ -157,49 +166,6 @@ async fn compare(
         Some(extra) => bail!(changed(&extra.key)),
         None => Ok((unleased, by_lease)),
     }
-}
-
-/// Returns the numbers of leases and of keys that it has copied.
-async fn copy_leases(
-    etcd: &Client,
-    cluster: &Client,
-    mut by_lease: ByLease,
-) -> anyhow::Result<(usize, usize)> {
-    let listed: pb::LeaseLeasesResponse = etcd.call(method::LEASE_LEASES, &()).await?;
-    for lease in listed.leases {
-        by_lease.entry(lease.id).or_default();
-    }
-    let mut tasks = Tasks::new();
-    for (id, rows) in by_lease {
-        tasks.start(copy_lease(etcd.clone(), cluster.clone(), id, rows)).await?;
-    }
-    let copied: Vec<usize> = tasks.finish().await?.into_iter().flatten().collect();
-    Ok((copied.len(), copied.iter().sum()))
-}
-
-/// The lease keeps its id, and gets its whole TTL again, as it does when etcd changes its leader.
-/// Returns the number of its keys, or `None` if it has ended.
-async fn copy_lease(
-    etcd: Client,
-    cluster: Client,
-    id: i64,
-    rows: Vec<KeyValue>,
-) -> anyhow::Result<Option<usize>> {
-    let question = pb::LeaseTimeToLiveRequest { id, keys: false };
-    let lease: pb::LeaseTimeToLiveResponse =
-        etcd.call(method::LEASE_TIME_TO_LIVE, &question).await?;
-    if lease.ttl < 0 {
-        return Ok(None);
-    }
-    writes::grant(&cluster, id, lease.granted_ttl).await?;
-    let (count, mut batch) = (rows.len(), Batch::default());
-    for row in rows {
-        if let Some(full) = batch.add(row) {
-            full.write(cluster.clone()).await?;
-        }
-    }
-    batch.write(cluster).await?;
-    Ok(Some(count))
 }
 
 fn changed(key: &[u8]) -> String {

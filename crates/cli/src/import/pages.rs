@@ -31,6 +31,15 @@ fn limit(keys: usize) -> i64 {
     (keys.clamp(1, PAGE_KEYS_MAX) as u64).cast_signed()
 }
 
+/// Where large values follow small ones, a page may be too large to send, to receive, or to arrive in time.
+fn may_be_too_large(error: &CallError) -> bool {
+    match error {
+        CallError::Status(status) => status.code == Code::ResourceExhausted,
+        CallError::NoAnswer(_) => true,
+        CallError::NotSent(_) => false,
+    }
+}
+
 pub struct Keys<'a> {
     client: &'a Client,
     page: std::vec::IntoIter<KeyValue>,
@@ -52,18 +61,17 @@ impl<'a> Keys<'a> {
         Ok(self.page.next())
     }
 
-    async fn read(&mut self, mut request: RangeRequest) -> Result<(), CallError> {
+    async fn read(&mut self, mut request: RangeRequest) -> anyhow::Result<()> {
         let page = match self.client.range(&request).await {
-            // Large values have followed small ones, and the page is too large to send.
-            Err(CallError::Status(it))
-                if it.code == Code::ResourceExhausted && request.limit > 1 =>
-            {
+            Err(error) if may_be_too_large(&error) && request.limit > 1 => {
                 self.next_page = Some(RangeRequest { limit: 1, ..request });
                 return Ok(());
             }
             answer => answer?,
         };
-        if let Some(last) = page.kvs.last().filter(|_| page.more) {
+        if page.more {
+            let last =
+                page.kvs.last().context("it says that there are more keys, and gives none")?;
             let (keys, bytes) =
                 (page.kvs.len(), page.kvs.iter().map(super::bytes_of).sum::<usize>());
             request.key = [&last.key[..], b"\0"].concat().into();

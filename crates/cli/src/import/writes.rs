@@ -15,7 +15,7 @@ const BATCH_BYTES: usize = 256 << 10;
 const TASKS_MAX: usize = 16;
 
 /// The puts of one transaction.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Batch {
     puts: Vec<pb::PutRequest>,
     bytes: usize,
@@ -52,6 +52,31 @@ impl Batch {
         }
         Ok(())
     }
+
+    /// Reads its keys back, and returns the first that is not as it was put.
+    pub async fn first_that_differs_in(
+        &self,
+        cluster: &Client,
+    ) -> Result<Option<Bytes>, CallError> {
+        if self.puts.is_empty() {
+            return Ok(None);
+        }
+        let get = |put: &pb::PutRequest| {
+            let range = pb::RangeRequest { key: put.key.clone(), ..Default::default() };
+            pb::RequestOp { request: Some(Request::RequestRange(range)) }
+        };
+        let txn =
+            pb::TxnRequest { success: self.puts.iter().map(get).collect(), ..Default::default() };
+        let answer: pb::TxnResponse = call(cluster, method::TXN, &txn).await?;
+        let mut rows = answer.responses.into_iter().map(|op| match op.response {
+            Some(pb::response_op::Response::ResponseRange(mut range)) => range.kvs.pop(),
+            _ => None,
+        });
+        let differs = |put: &&pb::PutRequest| {
+            rows.next().flatten().is_none_or(|row| row.value != put.value || row.lease != put.lease)
+        };
+        Ok(self.puts.iter().find(differs).map(|put| put.key.clone()))
+    }
 }
 
 /// Grants a lease. One that an earlier import has left behind is replaced, since it may have another TTL.
@@ -59,15 +84,20 @@ pub async fn grant(cluster: &Client, id: i64, ttl: i64) -> anyhow::Result<()> {
     let request = pb::LeaseGrantRequest { ttl, id };
     let outcome = match write(cluster, method::LEASE_GRANT, &request).await {
         Err(error) if exists_already(&error) => {
-            match write(cluster, method::LEASE_REVOKE, &pb::LeaseRevokeRequest { id }).await {
-                Err(CallError::Status(it)) if it.code == Code::NotFound => {}
-                outcome => outcome.with_context(|| format!("cannot replace the lease {id:x}"))?,
-            }
+            revoke(cluster, id).await?;
             write(cluster, method::LEASE_GRANT, &request).await
         }
         outcome => outcome,
     };
     outcome.with_context(|| format!("cannot grant the lease {id:x}"))
+}
+
+/// Ends a lease, unless it has ended already.
+pub async fn revoke(cluster: &Client, id: i64) -> anyhow::Result<()> {
+    match write(cluster, method::LEASE_REVOKE, &pb::LeaseRevokeRequest { id }).await {
+        Err(CallError::Status(it)) if it.code == Code::NotFound => Ok(()),
+        outcome => outcome.with_context(|| format!("cannot revoke the lease {id:x}")),
+    }
 }
 
 pub fn exists_already(error: &CallError) -> bool {
@@ -83,6 +113,14 @@ pub async fn write(
     path: &'static str,
     request: &impl Message,
 ) -> Result<(), CallError> {
+    call(cluster, path, request).await
+}
+
+async fn call<T: Message + Default>(
+    cluster: &Client,
+    path: &'static str,
+    request: &impl Message,
+) -> Result<T, CallError> {
     let started = Instant::now();
     loop {
         match cluster.call(path, request).await {

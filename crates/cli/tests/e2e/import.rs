@@ -120,7 +120,9 @@ async fn keys_that_etcd_protected_stay_protected() {
     let turn_users_on = ["user add root:secret", "auth enable"];
     let add_seller = [
         "role add seller",
-        "role grant-permission seller readwrite slot/ --prefix",
+        "role grant-permission seller read slot/",
+        "role grant-permission seller read slot/ --prefix",
+        "role grant-permission seller write slot/ --prefix",
         "user add sales:old",
         "user grant-role sales seller",
     ];
@@ -139,5 +141,37 @@ async fn keys_that_etcd_protected_stay_protected() {
     let passwd = "--user root:secret user passwd sales --interactive=false";
     run(&mut etcdctl_command(at, passwd), "new\n").await.unwrap();
     etcdctl(at, "--user sales:new put slot/1 ada").await.unwrap();
+    assert_says(&etcdctl(at, "--user sales:new get slot/1").await.unwrap(), "ada");
     assert_says(&etcdctl(at, "--user sales:new put other ada").await.unwrap_err(), "denied");
+}
+
+#[tokio::test]
+async fn a_hold_that_a_client_releases_during_an_import_fails_it() {
+    let (etcd, cluster) = (Etcd::start().await, Cluster::start(1, "").await);
+    let at = &cluster.endpoints();
+    let grant = pb::LeaseGrantRequest { ttl: 3600, id: 7 };
+    etcd.client.call::<()>(method::LEASE_GRANT, &grant).await.unwrap();
+
+    // The import has taken etcd's revision by the time that it calls the cluster.
+    let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let through = proxy.local_addr().unwrap().to_string();
+    let release_and_forward = async {
+        loop {
+            let (mut caller, _) = proxy.accept().await.unwrap();
+            etcdctl(etcd.client.address(), "del hold").await.unwrap();
+            let mut node = tokio::net::TcpStream::connect(at).await.unwrap();
+            tokio::spawn(
+                async move { tokio::io::copy_bidirectional(&mut caller, &mut node).await },
+            );
+        }
+    };
+    let import = eventually("an import that reaches the cluster", async || {
+        etcd.put("hold", b"ada".into(), 7).await;
+        let failure = etcd.import(&through, "--reuse-revisions").await.unwrap_err();
+        if failure.contains("cannot read from the cluster") { Err(failure) } else { Ok(failure) }
+    });
+    tokio::select! {
+        () = release_and_forward => {}
+        failure = import => assert_says(&failure, "\"hold\" has changed during the import"),
+    }
 }
