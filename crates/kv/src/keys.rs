@@ -99,7 +99,7 @@ impl<'a> Row<'a> {
     }
 
     /// The entry of the large delete that has hidden this row of [`Table::Keys`], if one has.
-    pub(crate) fn hidden_at(&self, clears: &Clears) -> Option<Index> {
+    pub fn hidden_at(&self, clears: &Clears) -> Option<Index> {
         clears.hidden_at(self.key, self.meta.value_id().index)
     }
 

@@ -110,7 +110,6 @@ impl DatabaseFactory {
             blobs,
             source,
             retention: retention.into(),
-            has_recorded_users: false.into(),
             cluster_version: ClusterVersion::OLDEST.0.into(),
             expiry,
             wants_sweep: false.into(),
@@ -232,8 +231,6 @@ pub(crate) struct Database {
     pub differences: Arc<Differences>,
     /// The holes that were swept up to this entry have been compacted.
     holes_compacted_through: AtomicU64,
-    /// Whether it has been given the record that users are on, since it was opened.
-    pub has_recorded_users: std::sync::atomic::AtomicBool,
     cluster_version: std::sync::atomic::AtomicU32,
     expiry: Expiry,
     /// The horizon at which undo records are next swept.

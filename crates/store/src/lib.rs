@@ -82,7 +82,9 @@ pub use database::SnapshotGuard;
 pub use error::StoreError;
 pub use format::{FormatFileStatus, check_state_format, cluster_version_in};
 pub use loss::{KeySpan, LostValue};
-pub use readable::{ReadableState, replace_state, set_damaged_state_aside, verify_state};
+pub use readable::{
+    ReadableState, Tail, replace_state, rescue_state, set_damaged_state_aside, verify_state,
+};
 pub use scrub::{Scrub, damage_in_state};
 pub use snapshot::{
     Backup, Changes, Donors, FetchPlan, Incoming, IncomingFile, Listing, REQUESTS_MAX, RowReply,

@@ -6,6 +6,8 @@
 //! The rows that can be read in a span are kept. Most are right, and without them every slot that was sold
 //! in the span would look free.
 
+mod rewrite;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -17,27 +19,27 @@ use tempfile::TempDir;
 use tidemark_disk::RealDisk;
 use tidemark_kv::auth::locked_row;
 use tidemark_kv::lease::Age;
-use tidemark_kv::{Content, Membership, Meta, Progress, Table, ValueId, Write, lease, writes_of};
+use tidemark_kv::{Clears, Membership, Progress, Table, ValueId, Write, writes_of};
 use tidemark_log::{Index, Position, Reader};
 
+pub use self::rewrite::Tail;
 use crate::blobs::{BlobContext, BlobList, Copies, ReadBack, ReadableBlobs, Slot};
 use crate::config::StoreConfig;
-use crate::database::{ReadOnlyDatabase, create_empty, create_rows, open_rows};
+use crate::database::{create_empty, open_rows};
 use crate::directory::StateDirectory;
 use crate::durable;
-use crate::error::{At, StoreError, twice};
-use crate::format::format_like;
+use crate::error::{StoreError, twice};
+use crate::format::{format_like, raise_format_file};
 use crate::loss::{KeySpan, LostValue, recorded_gaps};
 use crate::parallel::{THREADS_MAX, fold_in_parallel};
 use crate::renumbering::Renumbering;
-use crate::rocks::layout::{self, BLOB_TOMBSTONE, Batch, Gap, OTHER_ROW, ROW, may_hold_rows_of};
+use crate::rocks::layout::{self, BLOB_TOMBSTONE, Gap, OTHER_ROW, ROW, may_hold_rows_of};
 use crate::rocks::{
-    ManifestRepair, Records, Rocks, SalvagedRecords, TableFiles, options, snapshot_progress,
+    ManifestRepair, Records, SalvagedRecords, TableFiles, options, snapshot_progress,
 };
 
-/// How much of the log is read at a time, and how many records are written.
+/// How much of the log is read at a time.
 const LOG_BYTES_MAX: usize = 8 << 20;
-const RECORDS_PER_WRITE: usize = 4096;
 
 /// What can be read of one database.
 pub struct ReadableState {
@@ -55,6 +57,12 @@ pub struct ReadableState {
     progress: Progress,
     faults: Vec<StoreError>,
     lost_values: Vec<LostValue>,
+    /// How many more values are lost, of keys that a large delete hides.
+    hidden_lost_values: usize,
+    /// See [`Self::note_first_lost`].
+    noted_first_lost: Option<Index>,
+    /// See [`Self::note_later_change_of_users`].
+    are_users_changed_later: bool,
 }
 
 enum Source {
@@ -126,10 +134,13 @@ impl ReadableState {
             progress,
             faults,
             lost_values,
+            hidden_lost_values: 0,
+            noted_first_lost: None,
+            are_users_changed_later: false,
         };
         let checks = state.checks_in_rows()?;
         state.blobs.search_own_files(&state.records.get(), checks)?;
-        Ok(Self { lost_values: state.find_lost_values()?, ..state })
+        state.find_lost_values().map(|()| state)
     }
 
     /// Takes lost values, by their hashes, from the blob files in these `directories`. Returns whether it has
@@ -139,7 +150,7 @@ impl ReadableState {
         let checks = self.blobs.checks(&self.checks_in_rows()?, &copies);
         self.blobs.supply_from(copies, checks);
         let lost_before = self.lost_values.len();
-        self.lost_values = self.find_lost_values()?;
+        self.find_lost_values()?;
         Ok(self.lost_values.len() < lost_before)
     }
 
@@ -155,17 +166,30 @@ impl ReadableState {
         Ok(checks)
     }
 
-    fn find_lost_values(&self) -> Result<Vec<LostValue>, StoreError> {
-        let (records, lacking, mut lost) = (self.records(), self.blobs.lacking(), Vec::new());
-        for record in records.with_prefix(ROW).take_while(|_| !lacking.is_empty()) {
+    /// A key that a large delete hides is not named. The operator would put it again, and so undo its deletion.
+    fn find_lost_values(&mut self) -> Result<(), StoreError> {
+        let (records, lacking) = (self.records(), self.blobs.lacking());
+        if lacking.is_empty() {
+            return Ok(());
+        }
+        let (clears, mut lost, mut hidden) = (clears_in(records)?, Vec::new(), 0);
+        for record in records.with_prefix(ROW) {
             let record = record?;
-            let id = records.row(&record)?.meta.value_id();
-            if lacking.get(&id).is_some_and(|len| self.value_elsewhere(id, *len).is_none()) {
-                let key = Bytes::copy_from_slice(&record.0[1..]);
+            let row = records.row(&record)?;
+            let id = row.meta.value_id();
+            if lacking.get(&id).is_none_or(|len| self.value_elsewhere(id, *len).is_some()) {
+                continue;
+            }
+            if row.hidden_at(&clears).is_some() {
+                hidden += 1;
+            } else {
+                let key = Bytes::copy_from_slice(row.key);
                 lost.push(LostValue { key, revision: self.renumbering.revision_of(id.index) });
             }
         }
-        Ok(lost)
+        self.lost_values = lost;
+        self.hidden_lost_values = hidden;
+        Ok(())
     }
 
     fn value_elsewhere(&self, id: ValueId, len: u32) -> Option<Bytes> {
@@ -230,7 +254,19 @@ impl ReadableState {
             return Ok(Some(Index(1)));
         }
         let bytes = self.records().find(layout::FIRST_LOST_KEY)?;
-        Ok(bytes.as_deref().and_then(layout::decode_index))
+        let recorded = bytes.as_deref().and_then(layout::decode_index);
+        Ok(recorded.into_iter().chain(self.noted_first_lost).min())
+    }
+
+    /// Like [`Store::note_first_lost`](crate::Store::note_first_lost), for the state that is rescued from it.
+    pub fn note_first_lost(&mut self, index: Index, contested: Index) {
+        self.noted_first_lost = Some(index);
+        self.renumbering.plan(contested);
+    }
+
+    /// Tells it that an entry of its [`Tail`] changes users or roles.
+    pub fn note_later_change_of_users(&mut self) {
+        self.are_users_changed_later = true;
     }
 
     /// Tells it that its cluster began at `next`, from a seed that ended at `last` and reported a loss from
@@ -261,7 +297,7 @@ impl ReadableState {
     /// Whether the log, or what was [supplied](Self::supply_from), has values that its own files lack. Only
     /// [`replace_state`] keeps those.
     pub fn has_values_elsewhere(&self) -> bool {
-        self.lost_values.len() < self.blobs.lacking().len()
+        self.lost_values.len() + self.hidden_lost_values < self.blobs.lacking().len()
     }
 
     /// The spans in which rows could not be read, now or by an earlier rescue.
@@ -271,8 +307,8 @@ impl ReadableState {
 
     /// Whether a rescue drops all users and roles, and refuses everybody but the operator.
     ///
-    /// The row that turned users on may be in a gap, and a revoked permission may be back. A state that shows no
-    /// sign of ever having had users stays open, and one whose log has given back every row keeps them.
+    /// The row that turned users on may be in a gap, and a revoked permission may be back. A state stays open only if the
+    /// first key of each table is known, and none is the sign of users. One whose log has given back every row keeps them.
     pub fn loses_users(&self) -> Result<bool, StoreError> {
         Ok(self.may_lack_rows_of(Table::Auth) && self.may_have_had_users()?)
     }
@@ -284,7 +320,11 @@ impl ReadableState {
     fn may_have_had_users(&self) -> Result<bool, StoreError> {
         let has = |key| self.records().find(key).map(|it| it.is_some());
         let settings = layout::row_key(Table::Auth, locked_row().0);
-        Ok(self.gaps.iter().any(|(first, _)| **first == *layout::HAD_USERS_KEY)
+        let has_unknown_table =
+            matches!(&self.records, Source::Salvaged(it) if it.lacks_a_first_key());
+        Ok(self.are_users_changed_later
+            || has_unknown_table
+            || self.gaps.iter().any(|(first, _)| **first == *layout::HAD_USERS_KEY)
             || has(layout::HAD_USERS_KEY)?
             || has(&settings)?)
     }
@@ -304,92 +344,6 @@ impl ReadableState {
             gaps.extend(self.gaps.iter().flat_map(layout::parts_around_clears));
         }
         gaps.into_iter().collect()
-    }
-
-    /// Writes a sound database with all that can be read into the new directory `target`.
-    fn write(&self, target: &Path) -> Result<(), StoreError> {
-        let config = StoreConfig::default();
-        let cache = options::block_cache(&config);
-        create_rows(target, &config, &cache)?;
-        let elsewhere = |id, len| self.value_elsewhere(id, len);
-        self.blobs.write(target, &self.records(), &elsewhere)?;
-
-        let options = options::write_options(&config, &cache).at(target)?;
-        self.write_records(&Rocks::open(target, options, Box::new(|_| Ok(())))?)?;
-        // A failing disk may give less at each pass. What is lost must be what has been named.
-        if self.records.gaps() != self.gaps {
-            return Err(StoreError::damaged(
-                self.records().path(),
-                "it does not read the same twice",
-            ));
-        }
-        ReadOnlyDatabase::open(target, &config, &cache)?.check_rows_have_values()
-    }
-
-    /// Copies every record that there is no reason to drop, whatever its kind.
-    fn write_records(&self, rocks: &Rocks) -> Result<(), StoreError> {
-        // The backfill starts again, since a gap may have brought back rows that it had passed.
-        const WRITTEN_ANEW: [&[u8]; 5] = [
-            layout::BACKFILL_KEY,
-            layout::FIRST_LOST_KEY,
-            layout::GAPS_KEY,
-            layout::RENUMBERING_KEY,
-            layout::PROGRESS_KEY,
-        ];
-        let (records, index) = (self.records(), self.progress.position.index);
-        let dropped = self.loses_users()?.then(|| layout::row_key(Table::Auth, &[]));
-        let is_needed = |key: &[u8], bytes: &[u8]| {
-            let replaced = layout::decode_blob_tombstone(key, bytes);
-            // The counts may be of rows that are lost.
-            !WRITTEN_ANEW.contains(&key)
-                && key.first() < Some(&layout::LIST)
-                && dropped.as_ref().is_none_or(|prefix| !key.starts_with(prefix))
-                && replaced.is_none_or(|(id, _)| !self.blobs.lacking().contains_key(&id))
-        };
-        let set_row = |batch: &mut Batch, (table, key, value): (_, _, Bytes)| {
-            let meta = Meta::of_value(ValueId { index, ordinal: 0 }, value.len());
-            let content = Content { meta, value, blob_check: None };
-            batch.write(index, &Write::Row(table, key, Some(content)));
-        };
-        let (mut batch, mut leases) = (Batch::default(), lease::Repair::default());
-        for (count, record) in (1..).zip(records.all()) {
-            let (key, bytes) = record?;
-            if is_needed(&key, &bytes) {
-                batch.record(&key, &bytes);
-            }
-            if let Some((table, _)) = layout::split_row_key(&key).filter(|_| self.may_lack_rows)
-                && let age = self.age_of(&key)
-                && let Some(row) = leases.note(table, records.row(&(key, bytes))?, age)
-            {
-                set_row(&mut batch, row);
-            }
-            if count % RECORDS_PER_WRITE == 0 {
-                rocks.write(&batch, index)?;
-                batch.clear();
-            }
-        }
-        if dropped.is_some() {
-            let (key, value) = locked_row();
-            set_row(&mut batch, (Table::Auth, key.into(), value));
-            batch.record(layout::HAD_USERS_KEY, &[]);
-        }
-        let may_lack_deadlines = self.may_lack_rows_of(Table::Deadlines);
-        for row in leases.finish(if may_lack_deadlines { Age::Unknown } else { Age::Latest }) {
-            set_row(&mut batch, row);
-        }
-        for id in self.blobs.orphans() {
-            batch.blob_tombstone(*id, index);
-        }
-        if let Some(first_lost) = self.first_lost()? {
-            batch.first_lost(first_lost);
-            batch.gaps(&self.all_gaps());
-        }
-        if !self.renumbering.is_empty() {
-            batch.record(layout::RENUMBERING_KEY, &self.renumbering.encode());
-        }
-        batch.progress(self.progress);
-        rocks.write(&batch, index)?;
-        rocks.flush_and_wait()
     }
 }
 
@@ -414,6 +368,24 @@ impl Source {
 /// What was there is set aside first, as hard links. So a crash leaves the old state in place or the new
 /// one, and nothing is deleted that has no other name.
 pub fn replace_state(path: &Path, readable: Option<&ReadableState>) -> Result<(), StoreError> {
+    replace(path, readable, &mut std::iter::empty())
+}
+
+/// Like [`replace_state`], but the new state has also applied `tail`. No entries that were written for the
+/// undamaged state may be applied to it afterwards.
+pub fn rescue_state(
+    path: &Path,
+    readable: &ReadableState,
+    tail: Tail<'_>,
+) -> Result<(), StoreError> {
+    replace(path, Some(readable), tail)
+}
+
+fn replace(
+    path: &Path,
+    readable: Option<&ReadableState>,
+    tail: Tail<'_>,
+) -> Result<(), StoreError> {
     let directory = StateDirectory::new(path);
     directory.create()?;
     for database in ReadableState::databases_in(path)?.iter().flatten() {
@@ -422,7 +394,8 @@ pub fn replace_state(path: &Path, readable: Option<&ReadableState>) -> Result<()
     format_like(path)(path)?;
     if let Some(readable) = readable {
         directory.throw_away(&directory.new_database())?;
-        readable.write(&directory.new_database())?;
+        let version = rewrite::rewrite(readable, tail, &directory.new_database())?;
+        raise_format_file(path, version)?;
         directory.commit(&directory.new_database())?;
     } else {
         let config = StoreConfig::small();
@@ -452,6 +425,20 @@ pub fn verify_state(path: &Path, mut on_bytes: impl FnMut(usize)) -> Result<Prog
     };
     let state = ReadableState::read(&live, &[], &mut on_bytes)?;
     state.faults.first().cloned().map_or(Ok(state.progress), Err)
+}
+
+/// The large deletes that hide some of the rows among `records`.
+fn clears_in(records: &dyn Records) -> Result<Clears, StoreError> {
+    let (keys, mut clears) = (layout::clear_keys(), Clears::default());
+    for record in records.with_prefix(OTHER_ROW) {
+        let record = record?;
+        if keys.contains(&record.0) {
+            let row = records.row(&record)?;
+            let malformed = || StoreError::damaged(records.path(), "a large delete is malformed");
+            clears.write(row.meta.value_id().index, row.key, row.value).ok_or_else(malformed)?;
+        }
+    }
+    Ok(clears)
 }
 
 /// Whether a gap may hold rows of any table.

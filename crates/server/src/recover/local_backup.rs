@@ -45,5 +45,5 @@ pub fn rescue(
     if remains.kept.index.0 == 0 {
         return Err(refused("it has no state, and no committed entries to make one from"));
     }
-    Ok(remains.into_store(&state_dir, &reader, |_| Ok(()))?.into_backup()?)
+    Ok(remains.into_store(&state_dir, &reader, None)?.into_backup()?)
 }

@@ -285,10 +285,8 @@ impl Preview {
         let moved = moved_to.map(|aside| Log::inspect(Arc::new(RealDisk), &aside)).transpose()?;
         let reader = moved.map_or_else(|| log.reader(), |moved| moved.reader).bulk();
 
-        let store = remains.into_store(&data_dir.join("state"), &reader, |store| {
-            let contested = contested.unwrap_or(last + 1);
-            if first_lost <= last { store.note_first_lost(first_lost, contested) } else { Ok(()) }
-        })?;
+        let unsure = (first_lost <= last).then(|| (first_lost, contested.unwrap_or(last + 1)));
+        let store = remains.into_store(&data_dir.join("state"), &reader, unsure)?;
         store.snapshot_and_wait()?;
         Ok(log.close()?)
     }

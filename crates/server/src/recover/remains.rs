@@ -20,13 +20,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tempfile::TempDir;
-use tidemark_kv::{Effects, has_corrupt_body, kind, link};
+use tidemark_kv::{Effects, Table, has_corrupt_body, kind, link};
 use tidemark_log::{
     Config, Index, Inspection, Log, Mode, Position, Reader, RealDisk, Salvage, Term, Terms,
 };
 use tidemark_replica::{ClusterConfig, Halt, Identity, Lineage, Membership, WINDOW_DEFAULT};
 use tidemark_store::{
-    KeySpan, LostValue, ReadableState, Store, StoreConfig, StoreError, replace_state,
+    KeySpan, LostValue, ReadableState, Store, StoreConfig, StoreError, replace_state, rescue_state,
     set_damaged_state_aside,
 };
 
@@ -191,10 +191,15 @@ impl Remains {
             match reader.entries(self.kept.index + 1, terms.last().index, APPLY_BYTES_MAX) {
                 Ok(entries) => {
                     on_bytes(entries.iter().map(|entry| entry.payload.len()).sum());
-                    for effect in
-                        entries.iter().map(Effects::of).flat_map(Effects::on_keys).flatten()
-                    {
-                        lost_keys.remove(&effect.key);
+                    for effect in entries.iter().flat_map(Effects::of).flatten() {
+                        if let Some(clear) = effect.begun_clear() {
+                            lost_keys.retain(|key| !clear.span().contains(key));
+                        }
+                        match (effect.table, &mut self.state) {
+                            (Table::Keys, _) => _ = lost_keys.remove(&effect.key),
+                            (Table::Auth, Some(state)) => state.note_later_change_of_users(),
+                            _ => {}
+                        }
                     }
                     for entry in &entries {
                         self.terms.push(entry.position());
@@ -309,28 +314,39 @@ impl Remains {
     }
 
     /// Makes all that is kept the state in `state_dir`, and sets aside what that replaces. `log` is the one that
-    /// was followed. `prepare` is called before its entries are applied. The caller takes a snapshot.
+    /// was followed. `unsure` has the arguments of [`Store::note_first_lost`], if that is needed. The caller takes a snapshot.
     pub fn into_store(
-        mut self,
+        self,
         state_dir: &Path,
         log: &Reader,
-        prepare: impl FnOnce(&Store) -> Result<(), StoreError>,
+        mut unsure: Option<(Index, Index)>,
     ) -> Result<Store, NodeError> {
-        if self.is_usable_as_it_is {
-            set_damaged_state_aside(state_dir)?;
-        } else {
-            replace_state(state_dir, self.state.as_ref())?;
-        }
-        let (sequels, last) = (std::mem::take(&mut self.sequels), self.kept.index);
-        drop(self);
-        let store = Store::open(state_dir, StoreConfig::default(), Arc::new(|_| true))?;
-        prepare(&store)?;
-        while store.progress().position.index < last {
-            let next = store.progress().position.index + 1;
+        let Self { state, sequels, applied, kept, is_usable_as_it_is, .. } = self;
+        let mut next = applied.index + 1;
+        let mut tail = std::iter::from_fn(|| {
             let (begun, later) = sequels.split_at(sequels.partition_point(|it| it.after < next));
             let reader = begun.last().map_or(log, |it| &it.reader);
-            let through = later.first().map_or(last, |it| it.after);
-            store.apply(&reader.entries(next, through, APPLY_BYTES_MAX)?)?;
+            let through = later.first().map_or(kept.index, |it| it.after);
+            let entries =
+                (next <= kept.index).then(|| reader.entries(next, through, APPLY_BYTES_MAX))?;
+            Some(entries.inspect(|entries| next = next + entries.len() as u64))
+        });
+        if let Some(mut state) = state.filter(|_| !is_usable_as_it_is) {
+            if let Some((first_lost, contested)) = unsure.take() {
+                state.note_first_lost(first_lost, contested);
+            }
+            rescue_state(state_dir, &state, &mut tail)?;
+        } else if is_usable_as_it_is {
+            set_damaged_state_aside(state_dir)?;
+        } else {
+            replace_state(state_dir, None)?;
+        }
+        let store = Store::open(state_dir, StoreConfig::default(), Arc::new(|_| true))?;
+        if let Some((first_lost, contested)) = unsure {
+            store.note_first_lost(first_lost, contested)?;
+        }
+        for entries in tail {
+            store.apply(&entries?)?;
         }
         Ok(store)
     }

@@ -38,8 +38,6 @@ pub(crate) struct ReadableBlobs {
     unsound: BTreeSet<u64>,
     /// The length of each value that a row refers to, and that the files cannot give.
     lacking: BTreeMap<ValueId, u32>,
-    /// The values that have lost their rows or their tombstones.
-    orphans: Vec<ValueId>,
     /// Other files, and the checks by which the lacking values are sought in those.
     copies: Vec<(Copies, BTreeMap<ValueId, Slot>)>,
 }
@@ -90,11 +88,10 @@ impl ReadableBlobs {
             })?;
             Ok(slots.iter().map(|slot| (slot.id, slot.len)).collect())
         };
-        let (mut lacking, mut orphans) = (BTreeMap::new(), Vec::new());
+        let mut lacking = BTreeMap::new();
         census::compare(rows, &ends, &mut held, &mut |difference| {
-            match difference {
-                Difference::Lacking((id, len)) => _ = lacking.insert(id, len),
-                Difference::Orphan(id) => orphans.push(id),
+            if let Difference::Lacking((id, len)) = difference {
+                lacking.insert(id, len);
             }
             Ok(())
         })?;
@@ -104,7 +101,7 @@ impl ReadableBlobs {
             let detail = format!("a row of revision {} has no intact value", id.index);
             faults.push(StoreError::damaged(path, detail));
         }
-        Ok(Self { catalog, unsound, lacking, orphans, copies: Vec::new() })
+        Ok(Self { catalog, unsound, lacking, copies: Vec::new() })
     }
 
     /// Takes each lacking value that matches a hash anywhere in the database's own files. `checks` has those of
@@ -173,23 +170,30 @@ impl ReadableBlobs {
         &self.lacking
     }
 
-    /// The values that need a tombstone, or the collector would keep them for ever.
-    pub fn orphans(&self) -> &[ValueId] {
-        &self.orphans
+    /// Begins the blob files of a new database in `target`.
+    pub fn begin_copy<'a>(&'a self, target: &'a Path) -> NewBlobs<'a> {
+        let (list, damage) = Default::default();
+        NewBlobs { path: target, context: self.catalog.context(), list, damage }
     }
 
-    /// Fills the directory `target` with the values of `rows`, and with their list. `elsewhere` may supply
+    /// Adds the values of the new database's `rows`, which have applied `index`, and saves their list. `elsewhere` may supply
     /// one that is lacking. A file that needs no change is linked, so only the damaged ones take room.
-    pub fn write(
+    ///
+    /// Returns the values that need a tombstone, or the collector would keep them for ever.
+    pub fn finish_copy(
         &self,
-        target: &Path,
-        rows: &dyn Rows,
+        mut output: NewBlobs<'_>,
+        (rows, index): (&dyn Rows, Index),
         elsewhere: &dyn Fn(ValueId, u32) -> Option<Bytes>,
-    ) -> Result<(), StoreError> {
-        let (context, index) = (self.catalog.context(), self.catalog.flushed_through());
-        let list = BlobList { through: index, collected: index, ..BlobList::default() };
-        let mut output = Output { path: target, context, list, damage: KnownDamage::default() };
-        let mut lacking = self.lacking.iter().peekable();
+    ) -> Result<Vec<ValueId>, StoreError> {
+        let mut still_lacking = BTreeMap::new();
+        for reference in rows.references().take_while(|_| !self.lacking.is_empty()) {
+            let (id, len) = reference?;
+            if self.lacking.contains_key(&id) {
+                still_lacking.insert(id, len);
+            }
+        }
+        let mut lacking = still_lacking.iter().peekable();
         for file in self.catalog.files().iter().map(Some).chain([None]) {
             let mut values = BTreeMap::new();
             let end = file.map_or(Index(u64::MAX), |file| file.last());
@@ -209,7 +213,7 @@ impl ReadableBlobs {
             }
             output.write(values)?;
         }
-        output.finish(rows)
+        output.finish(rows, index)
     }
 }
 
@@ -224,14 +228,19 @@ enum Value {
 }
 
 /// The blob files of the new database.
-struct Output<'a> {
+pub(crate) struct NewBlobs<'a> {
     path: &'a Path,
     context: &'a BlobContext,
     list: BlobList,
     damage: KnownDamage,
 }
 
-impl Output<'_> {
+impl NewBlobs<'_> {
+    /// Adds the values of entries that follow the old database, and those of the last call.
+    pub fn add(&mut self, values: Vec<(ValueId, Bytes)>) -> Result<(), StoreError> {
+        self.write(values.into_iter().map(|(id, value)| (id, Value::Intact(value))).collect())
+    }
+
     fn take_number(&mut self) -> u64 {
         self.list.next_number += 1;
         self.list.next_number - 1
@@ -273,9 +282,12 @@ impl Output<'_> {
         Ok(())
     }
 
-    /// Counts as garbage all that `rows` do not refer to, and saves the list.
-    fn finish(mut self, rows: &dyn Rows) -> Result<(), StoreError> {
+    /// Counts as garbage all that `rows` do not refer to, and saves the list. Returns the garbage that has no tombstone.
+    fn finish(mut self, rows: &dyn Rows, index: Index) -> Result<Vec<ValueId>, StoreError> {
+        self.list.through = index;
+        self.list.collected = index;
         let records = &mut self.list.records;
+        records.sort_by_key(|record| record.first);
         for record in records.iter_mut() {
             record.dead_bytes = record.value_bytes;
         }
@@ -287,6 +299,7 @@ impl Output<'_> {
             }
         }
         self.damage.save(&**self.context.disk(), self.path)?;
-        self.list.save(&**self.context.disk(), self.path)
+        self.list.save(&**self.context.disk(), self.path)?;
+        census::find_orphans(rows, &self.list, self.path)
     }
 }

@@ -14,7 +14,7 @@
 //!
 //! A gap leaves out the clears if the table's [copy](super::label) of those can be read.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::fs;
@@ -40,6 +40,8 @@ pub(crate) struct SalvagedRecords {
     path: PathBuf,
     tables: Vec<ListedTable>,
     gaps: RefCell<BTreeSet<Gap>>,
+    /// See [`Self::lacks_a_first_key`].
+    lacks_a_first_key: Cell<bool>,
     /// The [labels](super::label) of the tables, as far as they can be read.
     labels: BTreeSet<Vec<u8>>,
     /// The latest versions of some keys, from elsewhere. They take the place of those in the tables.
@@ -63,6 +65,7 @@ impl SalvagedRecords {
             path: path.to_owned(),
             tables,
             gaps,
+            lacks_a_first_key: false.into(),
             labels,
             known: BTreeMap::new(),
             may_know_older: false,
@@ -72,6 +75,11 @@ impl SalvagedRecords {
             while cursor.next_version()?.is_some() {}
         }
         Ok(salvaged)
+    }
+
+    /// Whether some table's first key can be read neither there nor in the MANIFEST.
+    pub fn lacks_a_first_key(&self) -> bool {
+        self.lacks_a_first_key.get()
     }
 
     pub fn labels(&self) -> impl Iterator<Item = &[u8]> {
@@ -178,6 +186,9 @@ impl<'a> Cursor<'a> {
 
     /// Notes the gap before the key `resumed`, and returns the versions in it of which `table` has copies.
     fn skip_to(&self, resumed: &[u8], table: &mut Table) -> Result<Vec<Version>, StoreError> {
+        if self.reached.is_empty() {
+            self.records.lacks_a_first_key.set(true);
+        }
         let (gap, mut gaps) =
             ((self.reached.clone(), resumed.into()), self.records.gaps.borrow_mut());
         let Some(mut copies) = table.copy_of_clears()? else {

@@ -1,7 +1,6 @@
 //! Applies entries, takes snapshots, and starts the background work that is due.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -204,9 +203,10 @@ impl Store {
         }
         drop(retention);
         batch.progress(progress);
+        // Every table with rows gets a copy, so that a rescue which finds any of them does not serve it to everybody.
         if policy.is_on()
             && policy.is_readable()
-            && !database.has_recorded_users.swap(true, Relaxed)
+            && entries.iter().any(|it| it.kind == kind::EFFECTS)
         {
             batch.record(HAD_USERS_KEY, &[]);
         }

@@ -9,15 +9,16 @@ use tidemark_etcd::pb::{
 use tidemark_kv::auth::Principal;
 use tidemark_kv::lease::{Close, Due, FindDue, Revoke};
 use tidemark_kv::{Command, Keys, Request, Response, Span, Table, View, attachment_key, read};
+use tidemark_log::Entry;
 
 use super::{Serial, copy, files_named, flip, open};
-use crate::{ReadableState, StoreView, replace_state};
+use crate::{ReadableState, Store, StoreView, rescue_state};
 
 const LEASES: usize = 600;
-const TTL_SECONDS: i64 = 7200;
+pub(super) const TTL_SECONDS: i64 = 7200;
 const WEEK: i64 = 7 * 24 * 3600;
 
-fn keys_in(view: &StoreView, table: Table) -> BTreeSet<Vec<u8>> {
+pub(super) fn keys_in(view: &StoreView, table: Table) -> BTreeSet<Vec<u8>> {
     let mut keys = BTreeSet::new();
     let scanned = view.scan(table, Span::From(b""), &mut |row| {
         keys.insert(row.key.to_vec());
@@ -26,7 +27,7 @@ fn keys_in(view: &StoreView, table: Table) -> BTreeSet<Vec<u8>> {
     scanned.map(|()| keys).unwrap()
 }
 
-fn assert_all_will_end(view: &StoreView) {
+pub(super) fn assert_all_will_end(view: &StoreView) {
     let [leases, attachments, deadlines] =
         [Table::Leases, Table::Attachments, Table::Deadlines].map(|table| keys_in(view, table));
     let scanned = view.scan(Table::Keys, Span::From(b""), &mut |row| {
@@ -48,7 +49,7 @@ fn assert_all_will_end(view: &StoreView) {
     assert_eq!(next_in / 1000, TTL_SECONDS.cast_unsigned(), "a lease ends early or late");
 }
 
-fn grant_with_key(model: &mut Serial, lease: i64, ttl: i64) {
+pub(super) fn grant_with_key(model: &mut Serial, lease: i64, ttl: i64) {
     model.run(&Request::Command(Command::Grant(LeaseGrantRequest { id: lease, ttl }))).unwrap();
     let key = format!("slot/{lease:05}").into();
     model.run(&Request::Put(PutRequest { key, lease, ..PutRequest::default() })).unwrap();
@@ -72,6 +73,15 @@ fn check_each_rescue(ttls: &[i64], check: impl Fn(&StoreView)) {
 
 /// Damages each block of the newest table of a stopped `state` in turn, and shows `check` its rescue.
 pub(super) fn rescue_each_block(state: &Path, mut check: impl FnMut(&ReadableState, &StoreView)) {
+    rescue_each_block_with(state, &[], |readable, store| check(readable, &store.view()));
+}
+
+/// The same, for a state that the entries in `tail` follow.
+pub(super) fn rescue_each_block_with(
+    state: &Path,
+    tail: &[Entry],
+    mut check: impl FnMut(&ReadableState, &Store),
+) {
     let newest_table = |dir: &Path| files_named(dir, ".sst").into_iter().max().unwrap();
     let table_bytes = newest_table(state).metadata().unwrap().len();
     for offset in (0..table_bytes).step_by(2000) {
@@ -80,8 +90,9 @@ pub(super) fn rescue_each_block(state: &Path, mut check: impl FnMut(&ReadableSta
         let table = newest_table(dir.path());
         flip(&table, offset);
         let readable = ReadableState::read(table.parent().unwrap(), &[], &mut |_| {}).unwrap();
-        replace_state(dir.path(), Some(&readable)).unwrap();
-        check(&readable, &open(dir.path()).view());
+        rescue_state(dir.path(), &readable, &mut tail.chunks(100).map(|it| Ok(it.to_vec())))
+            .unwrap();
+        check(&readable, &open(dir.path()));
     }
 }
 

@@ -15,6 +15,7 @@ mod leases;
 mod mend;
 mod races;
 mod readable;
+mod rescued_tail;
 mod store;
 mod tables;
 mod transfer;

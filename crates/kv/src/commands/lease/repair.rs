@@ -1,7 +1,7 @@
 //! Makes the rows of leases agree again, after a rescue that could not read all rows.
 //!
 //! Any row may then be gone, or be an older one. A lease without its deadline would never end, and nor would a
-//! key without its attachment or its lease. A deadline or an attachment too many does no harm.
+//! key without its lease. A deadline too many does no harm.
 //!
 //! Only a row that is known to be the latest may limit a lease's life. A client revokes a lease of a minute, and
 //! grants one of a week with the same id. An older row or deadline would end that one after a minute.
@@ -15,7 +15,7 @@ use super::calls::TTL_SECONDS_MAX;
 use super::clock::{self, Clock};
 use super::rows::{Lease, deadline_key, lease_key};
 use crate::keys::Row;
-use crate::table::{Table, attachment_key};
+use crate::table::Table;
 
 /// A row to set: its table, its key and its value.
 type NewRow = (Table, Bytes, Bytes);
@@ -43,18 +43,19 @@ pub struct Repair {
 }
 
 impl Repair {
+    /// Notes that clients can see a key with this lease.
+    pub fn note_key_of(&mut self, lease: i64) {
+        self.named.insert(lease);
+    }
+
     /// Returns the row that must exist because this one does.
     pub fn note(
         &mut self,
         table: Table,
-        Row { mut key, meta, value }: Row<'_>,
+        Row { mut key, value, .. }: Row<'_>,
         age: Age,
     ) -> Option<NewRow> {
         match table {
-            Table::Keys if meta.lease != 0 => {
-                self.named.insert(meta.lease);
-                Some((Table::Attachments, attachment_key(meta.lease, key).into(), Bytes::new()))
-            }
             Table::Leases => {
                 let (id, lease) = (key.try_get_i64().ok()?, Lease::decode(value?).ok()?);
                 match age {
