@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use tidemark_log::{Inspection, Log, Loss, Position, RealDisk, Verdict};
 use tidemark_server::formats::{self, Entries, FormatError};
+use tidemark_server::recover::restore::refuse_if_unfinished;
 use tidemark_store::{Backup, FormatFileStatus, ReadableState, StoreError, check_state_format};
 use tidemark_task::outln;
 
@@ -34,6 +35,7 @@ pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
         );
         return Ok(());
     }
+    refuse_if_unfinished(dir)?;
     ensure!(dir.join("log").is_dir(), "{} is neither a data directory nor a backup", dir.display());
     // The log's own lock: files that a running node is changing would look damaged.
     let lock = std::fs::File::open(dir.join("log"))?;
@@ -61,7 +63,14 @@ pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
         lost = state.lost_values();
     }
     let applied = state.as_ref().map(|it| it.progress().position).unwrap_or_default();
-    faults.extend(log.and_then(|log| check_log_continues_state(applied, &log)));
+    let gap = log.and_then(|log| check_log_continues_state(applied, &log));
+    if let Some(gap) = gap.as_ref().filter(|_| faults.is_empty() && was_fetching_state(dir)) {
+        bail!(
+            "this node is intact, but incomplete: it was stopped while it fetched the state, and {gap}. \
+             Start it as usual, and it goes on"
+        );
+    }
+    faults.extend(gap);
     if faults.is_empty() && !lost.is_empty() {
         bail!("this node is intact, except that it lacks {}", list(lost));
     }
@@ -76,6 +85,12 @@ pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
         "this node is damaged. Start it as usual: it repairs itself from the other members. If there are \
            none, `tidemark recover` says what can be rescued"
     )
+}
+
+/// A node that has fallen behind follows the leader's log at once, and fetches the state before it meanwhile.
+fn was_fetching_state(dir: &Path) -> bool {
+    let has_files = |name| dir.join(name).read_dir().is_ok_and(|mut it| it.next().is_some());
+    has_files("log/emptied") || has_files("state/incoming")
 }
 
 fn check_log(log: &Inspection) -> Result<Vec<String>, FormatError> {

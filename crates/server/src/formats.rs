@@ -12,7 +12,7 @@ use tidemark_formats::UnknownFormat;
 use tidemark_kv::{Effects, UnreadableEffects, kind};
 use tidemark_log::{Entry, Index, Inspection, Log, RealDisk};
 use tidemark_replica::{Identity, Membership};
-use tidemark_store::{StoreError, check_state_format};
+use tidemark_store::{Backup, StoreError, check_state_format};
 
 /// [`Entries::Newest`] reads back from the end of the log, until it reaches either of these limits.
 const NEWEST_ENTRIES_MAX: u64 = 1024;
@@ -45,6 +45,10 @@ pub enum FormatError {
 /// Checks the versions of the state, the log, the identity record and the entries. It only reads.
 pub fn check_data_dir(data_dir: &Path, entries: Entries) -> Result<(), FormatError> {
     if let Err(StoreError::Format(unknown)) = check_state_format(&data_dir.join("state")) {
+        return Err(unknown.into());
+    }
+    // A backup that is to be rescued is put there, and has its version in its listing.
+    if let Err(StoreError::Format(unknown)) = Backup::load(&data_dir.join("state/damaged")) {
         return Err(unknown.into());
     }
     let log_dir = data_dir.join("log");

@@ -146,6 +146,17 @@ mod tests {
     }
 
     #[test]
+    fn a_state_that_is_set_aside_takes_its_version_with_it() {
+        let dir = tempfile::tempdir().unwrap();
+        open(dir.path()).unwrap();
+        raise_format_file(dir.path(), ClusterVersion::NEWEST).unwrap();
+        let raised = cluster_version_in(dir.path());
+        let aside = Store::set_aside_unopened(dir.path()).unwrap().unwrap();
+        assert_eq!(cluster_version_in(&aside), raised);
+        assert_eq!(cluster_version_in(dir.path()), ClusterVersion::OLDEST);
+    }
+
+    #[test]
     fn an_unknown_version_is_not_discarded_as_damage() {
         let dir = tempfile::tempdir().unwrap();
         fs::write(

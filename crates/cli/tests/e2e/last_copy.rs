@@ -853,3 +853,21 @@ async fn a_recovery_says_how_to_get_past_a_vote_that_cannot_be_read() {
     let preview = make_seed(&new.nodes[0]).await;
     assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0]);
 }
+
+#[tokio::test]
+async fn a_whole_log_without_its_identity_makes_up_for_a_damaged_table() {
+    let mut old = Cluster::start(1, "").await;
+    old.write(100, 100).await;
+    old.nodes[0].stop().await;
+    let mut new = with_copy_of(&old).await;
+    let dir = &new.nodes[0].data_dir;
+    for copy in ["log/meta.a", "log/meta.b"] {
+        flip_a_bit(&dir.join(copy), 100);
+    }
+    let (table, offset) =
+        files_with(&dir.join("state"), &old.acknowledged["key/000050"].1[40..60]).remove(0);
+    flip_a_bit(&table, offset);
+    let preview = make_seed(&new.nodes[0]).await;
+    assert!(!preview.contains("EXCEPT"), "{preview}");
+    assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0]);
+}

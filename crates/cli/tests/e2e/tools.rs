@@ -270,3 +270,21 @@ async fn flags_override_variables_and_variables_the_file() {
     let status = node.await_status("ready", |status| status.ready).await;
     assert_eq!((status.name.as_str(), status.tier.to_string().as_str()), ("flag", "relaxed"));
 }
+
+#[tokio::test]
+async fn verify_calls_neither_an_unfinished_fetch_nor_an_unfinished_restore_damage() {
+    let mut cluster = Cluster::start(1, "--segment-size 2MiB --log-retain 2MiB").await;
+    cluster.write(30, 256 << 10).await;
+    cluster.nodes[0].stop().await;
+    cluster.start_all().await;
+    cluster.nodes[0].await_status("a trimmed log", |it| it.first_index > 1).await;
+    cluster.nodes[0].stop().await;
+    let dir = &cluster.nodes[0].data_dir;
+    let verify = async || tidemark(&format!("verify {}", dir.display())).await.unwrap_err();
+    std::fs::remove_dir_all(dir.join("state")).unwrap();
+    assert_says(&verify().await, "is damaged");
+    std::fs::create_dir_all(dir.join("state/incoming/files")).unwrap();
+    assert_says(&verify().await, "intact, but incomplete");
+    std::fs::write(dir.join("RESTORING"), "").unwrap();
+    assert_says(&verify().await, "run `tidemark restore` again");
+}

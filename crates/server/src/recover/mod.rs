@@ -169,18 +169,19 @@ impl Recovery {
         if let Some(aside) = last_aside(log_dir).filter(|_| terms.base() == terms.last()) {
             let log = Log::inspect(Arc::new(RealDisk), &aside)?;
             if log.meta.is_none() && remains.state.is_some() {
-                for log in [log].into_iter().chain(emptied_in(&aside).unwrap_or_default()) {
-                    remains.go_on_with(&log, &mut on_bytes)?;
+                for log in [&log].into_iter().chain(&emptied_in(&aside).unwrap_or_default()) {
+                    remains.go_on_with(log, &mut on_bytes)?;
                 }
+                remains.prefer_whole_log(&log, &mut on_bytes)?;
             }
         }
         let identity = &mut self.identity;
         remains.note_seed(Some(&identity.membership));
         let state = remains.state.as_ref();
-        // A disk that has lost its log belongs to the cluster that its state came from.
+        // A disk that has lost its identity belongs to the cluster that its data came from.
         let mut is_cluster_known = true;
-        if let Some(state) = state.filter(|_| !cluster.is_known()) {
-            let membership = membership_of(state)?;
+        if !cluster.is_known() && (state.is_some() || remains.kept.index.0 > 0) {
+            let membership = remains.membership().cloned();
             is_cluster_known = membership.is_some();
             identity.membership = membership.unwrap_or_else(unknown_membership);
         }

@@ -50,6 +50,8 @@ pub(super) struct Remains {
     foreign: Option<(PathBuf, Option<u64>)>,
     /// Whether `state` is too damaged to say that it is of the node's cluster.
     pub is_unproven: bool,
+    /// Whether the log says which cluster it is of. Otherwise only its entries can show that it is not the state's.
+    has_log_identity: bool,
     /// The last entry that the state has applied.
     pub applied: Position,
     /// The last entry that can be read together with all entries before it.
@@ -126,30 +128,62 @@ impl Remains {
             candidates.push(Self {
                 is_usable_as_it_is,
                 is_unproven: origin == Origin::Unproven,
-                ..Self::of(Some(state), log, emptied, on_bytes)?
+                ..Self::of(Some(state), log, emptied, cluster.is_known(), on_bytes)?
             });
         }
         if !candidates.iter().any(|it| it.is_usable_as_it_is && it.lost_values.is_empty()) {
+            let mut log = log;
+            for candidate in candidates.iter().filter(|_| !cluster.is_known()) {
+                if let Some(ReadableLog { reader, .. }) = log
+                    && candidate.contradicts(reader)?
+                {
+                    log = None;
+                }
+            }
             candidates.push(Self {
                 is_usable_as_it_is: !has_live,
-                ..Self::of(None, log, emptied, on_bytes)?
+                ..Self::of(None, log, emptied, cluster.is_known(), on_bytes)?
             });
         }
-        let best = candidates.into_iter().rev().max_by_key(|it| {
-            (
-                it.kept.index,
-                it.missing_spans().is_empty(),
-                usize::MAX - it.lost_values.len(),
-                !it.loses_users(),
-            )
-        });
+        let best = candidates.into_iter().rev().max_by_key(Self::merit);
         Ok(Self { faults, foreign, ..best.expect("an empty state is there if no other is") })
+    }
+
+    fn merit(&self) -> impl Ord + use<> {
+        let has_all_rows = self.missing_spans().is_empty();
+        (self.kept.index, has_all_rows, usize::MAX - self.lost_values.len(), !self.loses_users())
+    }
+
+    /// Does without a damaged state, if `log` begins at the first entry and gives more.
+    pub fn prefer_whole_log(
+        &mut self,
+        log: &Inspection,
+        on_bytes: &mut dyn FnMut(usize),
+    ) -> Result<(), NodeError> {
+        if self.is_usable_as_it_is || self.contradicts(&log.reader.bulk())? {
+            return Ok(());
+        }
+        let mut replayed =
+            Self::of(None, None, std::slice::from_ref(log), self.has_log_identity, on_bytes)?;
+        if replayed.merit() > self.merit() {
+            replayed.faults = std::mem::take(&mut self.faults);
+            replayed.foreign = self.foreign.take();
+            *self = replayed;
+        }
+        Ok(())
+    }
+
+    /// The membership of the state, or without a state the last one among the kept entries.
+    pub fn membership(&self) -> Option<&Membership> {
+        if self.applied.index.0 > 0 { self.memberships.first() } else { self.memberships.last() }?
+            .as_ref()
     }
 
     fn of(
         state: Option<ReadableState>,
         log: Option<ReadableLog<'_>>,
         emptied: &[Inspection],
+        has_log_identity: bool,
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<Self, NodeError> {
         let applied = state.as_ref().map(|state| state.progress().position).unwrap_or_default();
@@ -163,6 +197,7 @@ impl Remains {
             faults: Vec::new(),
             foreign: None,
             is_unproven: false,
+            has_log_identity,
             applied,
             kept: applied,
             terms: Terms::new(applied),
@@ -221,10 +256,19 @@ impl Remains {
         Ok(())
     }
 
-    /// Whether `log` has another entry where the state has a membership. Every cluster has the same first
+    /// Whether `log` has another entry where the state has a membership or a row. Every cluster has the same first
     /// positions, so those alone would join a state to another cluster's log that has lost its identity.
     fn contradicts(&self, log: &Reader) -> Result<bool, StoreError> {
         let Some(state) = &self.state else { return Ok(false) };
+        let terms = log.terms();
+        let shared = terms.base().index + 1..=self.applied.index;
+        if !self.has_log_identity
+            && !shared.is_empty()
+            && terms.term(self.applied.index) == Some(self.applied.term)
+            && has_row_of_another_history(state, log, shared)?
+        {
+            return Ok(true);
+        }
         Ok(state.all_memberships()?.iter().any(|it| {
             let entries = log.entries(it.index, it.index, 0);
             entries.is_ok_and(|entries| entries.iter().any(|entry| entry.payload != it.payload))

@@ -190,7 +190,12 @@ impl Store {
             return Ok(None);
         }
         // Another release may open that directory years later, so it records its own format.
-        StateDirectory::new(path).set_aside(format_like(path))
+        let aside = StateDirectory::new(path).set_aside(format_like(path))?;
+        // What is left is empty, and the release before may restore a backup into it.
+        if cluster_version_in(path) > ClusterVersion::OLDEST {
+            write_format_file(path, ClusterVersion::OLDEST)?;
+        }
+        Ok(aside)
     }
 }
 
