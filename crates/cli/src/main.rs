@@ -17,6 +17,7 @@ mod machine;
 mod private;
 mod progress;
 mod recover;
+mod release_spans;
 mod restore;
 mod serve;
 mod status;
@@ -53,6 +54,8 @@ enum Command {
     Inspect(inspect::Args),
     /// Show what a new cluster made from a stopped node's disk would lose, or change that disk's role
     Recover(recover::Args),
+    /// List the spans of keys that a rescue could not read, or serve them again
+    ReleaseSpans(release_spans::Args),
     /// Say that running nodes which count as rebooted have the latest copies of their disks
     Vouch(vouch::Args),
     /// Finish a rolling upgrade
@@ -96,6 +99,7 @@ fn main() {
         Command::Status(args) => status::run(&args),
         Command::Inspect(args) => inspect::run(&args),
         Command::Recover(args) => recover::run(args),
+        Command::ReleaseSpans(args) => release_spans::run(&args),
         Command::Vouch(args) => vouch::run(&args),
         Command::Upgrade(args) => upgrade::run(&args),
         Command::Verify(args) => verify::run(&args),

@@ -6,6 +6,7 @@ use anyhow::{Context, bail};
 use rustix::fs::{Access, access};
 use rustix::process::geteuid;
 use tidemark_server::config::{Config, Settings, default_runtime_dir};
+use tidemark_server::recover::SPANS_ARE_REFUSED;
 use tidemark_server::recover::restore::restore;
 use tidemark_store::{Backup, StoreError};
 use tidemark_task::outln;
@@ -56,6 +57,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     if let Some(rows) = lost_rows.list() {
         outln!("WARNING: the backup lacks {rows}");
+    }
+    if lost_rows.span_count() > 0 {
+        outln!("{SPANS_ARE_REFUSED}");
     }
     Ok(())
 }

@@ -33,7 +33,11 @@ pub(crate) enum Verdict {
 impl Verdict {
     /// Judges a request. It reads `attachments` only if the request names a lease.
     pub fn of(request: &RequestRef<'_>, policy: &Policy, attachments: &impl Keys) -> Self {
-        judge(request, policy, attachments).unwrap_or_else(Self::Refused)
+        let verdict = judge(request, policy, attachments).unwrap_or_else(Self::Refused);
+        match policy.missing_spans().check(&request.body) {
+            Err(refusal) if verdict.check().is_ok() => Self::Refused(refusal),
+            _ => verdict,
+        }
     }
 
     pub fn check(&self) -> Result<(), Refusal> {

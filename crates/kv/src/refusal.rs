@@ -124,6 +124,11 @@ pub enum Refusal {
          An operator must decide which are right: see `tidemark status`"
     )]
     RowsDiffer,
+    #[error(
+        "tidemark: a rescue could not read all rows among the keys that this request reads; not applied. \
+         An operator must enter them again, and run `tidemark release-spans`"
+    )]
+    RowsMissing,
 }
 
 impl Refusal {
@@ -175,6 +180,7 @@ impl Refusal {
         Self::NameTooLong,
         Self::TooManyClears,
         Self::RowsDiffer,
+        Self::RowsMissing,
     ];
 
     /// The number of the gRPC status code.
@@ -229,7 +235,7 @@ impl Refusal {
             | Self::PermissionNotGranted
             | Self::UpgradeUnfinished
             | Self::LeaseExists => FAILED_PRECONDITION,
-            Self::ValueLost | Self::RowsDiffer => DATA_LOSS,
+            Self::ValueLost | Self::RowsDiffer | Self::RowsMissing => DATA_LOSS,
             Self::PermissionDenied | Self::NotAnOperator => PERMISSION_DENIED,
             Self::InvalidToken => UNAUTHENTICATED,
         }

@@ -2,12 +2,13 @@
 //!
 //! - A [`LostValue`] has its row. A read of that key fails, so nobody is misled.
 //! - In a [`KeySpan`], rows could not be read. A key there may be missing, may have an older value, or may
-//!   be back although it was deleted. Reads there succeed, so an operator has to accept that.
+//!   be back although it was deleted. An operator has to accept that, and the new cluster [refuses](MissingSpans) to read there.
 
 use std::fmt;
 
 use bytes::Bytes;
-use tidemark_kv::Table;
+use prost::Message;
+use tidemark_kv::{Content, Meta, MissingSpans, Span, Table, ValueId, Write};
 use tidemark_log::Index;
 
 use crate::error::StoreError;
@@ -64,6 +65,18 @@ impl KeySpan {
 pub(crate) fn recorded_gaps(records: &dyn Records) -> Result<Vec<Gap>, StoreError> {
     let gaps = records.find(layout::GAPS_KEY)?;
     Ok(gaps.as_deref().and_then(layout::decode_gaps).unwrap_or_default())
+}
+
+/// The write by which the entry at `index` adds the keys of `gaps` to the spans that are refused `already`.
+pub(crate) fn refusal_of(gaps: &[Gap], already: &MissingSpans, index: Index) -> Option<Write> {
+    let ends = |span: KeySpan| (span.first, [&span.last.unwrap_or_default()[..], b"\0"].concat());
+    let ends: Vec<_> = KeySpan::all_of(gaps).into_iter().map(ends).collect();
+    let spans: MissingSpans =
+        ends.iter().map(|(key, end)| Span::new(key, end)).chain(already.iter()).collect();
+    let ((table, key), value) = (MissingSpans::ROW, Bytes::from(spans.encode_to_vec()));
+    let meta = Meta::of_value(ValueId { index, ordinal: 0 }, value.len());
+    let content = Content { meta, value, blob_check: None };
+    (!ends.is_empty()).then(|| Write::Row(table, key.into(), Some(content)))
 }
 
 impl fmt::Display for LostValue {

@@ -136,6 +136,13 @@ impl StoreView {
         Ok(Self::new(database, progress, renumbering.into(), policy, clears))
     }
 
+    /// In a seed: the records among which its rescue could not read.
+    pub(crate) fn gaps(&self) -> Result<Vec<layout::Gap>, StoreError> {
+        let record = self.get(layout::GAPS_KEY)?;
+        layout::decode_gaps(record.as_deref().unwrap_or_default())
+            .ok_or_else(|| self.corrupt_record())
+    }
+
     fn read_policy(&self) -> Result<Policy, StoreError> {
         let (first, end) = (row_key(Table::Auth, &[]), table_end(Table::Auth));
         let mut rows = self.0.counted.records.cursor(&first, &end, Purpose::Background);

@@ -8,7 +8,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use etcd_client::{GetOptions, KeyValue};
+use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, Txn, TxnOp};
 use futures_util::{StreamExt, stream};
 use tidemark_log::{Log, RealDisk};
 use tidemark_store::{Answered, Peers, Store, StoreConfig, ValueReply, ValueRequest, Waiter};
@@ -66,6 +66,7 @@ fn is_named(preview: &str, key: &str) -> bool {
 /// Each must have been named, or have come after the revision that was kept.
 async fn unserved(new: &mut Cluster, old: &Cluster, preview: &str) -> Vec<String> {
     new.start_new("").await;
+    release_spans(new).await;
     let (mut client, mut unserved) = (new.nodes[1].connect().await, Vec::new());
     let loss = new.nodes[1].status().await.possible_loss.unwrap();
     for (key, (revision, value)) in &old.acknowledged {
@@ -79,6 +80,11 @@ async fn unserved(new: &mut Cluster, old: &Cluster, preview: &str) -> Vec<String
         unserved.push(key.clone());
     }
     unserved
+}
+
+pub async fn release_spans(cluster: &Cluster) {
+    let line = format!("release-spans --confirm --endpoints {}", cluster.endpoints());
+    eventually("a release", async || tidemark(&line).await).await;
 }
 
 pub fn files_with(dir: &Path, bytes: &[u8]) -> Vec<(PathBuf, u64)> {
@@ -870,4 +876,42 @@ async fn a_whole_log_without_its_identity_makes_up_for_a_damaged_table() {
     let preview = make_seed(&new.nodes[0]).await;
     assert!(!preview.contains("EXCEPT"), "{preview}");
     assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn nothing_is_read_or_sold_in_a_missing_span_until_the_operator_releases_it() {
+    const LOST: &str = "key/000150";
+    let old = survivor().await;
+    let mut new = with_copy_of(&old).await;
+    let state = new.nodes[0].data_dir.join("state");
+    let is_table = |(path, _): &(PathBuf, u64)| path.extension().is_some_and(|it| it == "sst");
+    let (table, offset) =
+        files_with(&state, &old.acknowledged[LOST].1[40..60]).into_iter().find(is_table).unwrap();
+    flip_a_bit(&table, offset);
+    assert_says(&make_seed(&new.nodes[0]).await, "release-spans");
+    new.start_new("").await;
+    new.nodes[1].stop().await;
+    new.start_all().await;
+    for node in &new.nodes {
+        let mut client = node.connect().await;
+        let is_free = Compare::version(LOST, CompareOp::Equal, 0);
+        let claim = Txn::new().when([is_free]).and_then([TxnOp::put(LOST, "bob", None)]);
+        let count = GetOptions::new().with_prefix().with_count_only().with_serializable();
+        for refusal in [
+            client.txn(claim).await.unwrap_err(),
+            client.get(LOST, None).await.unwrap_err(),
+            client.get("key/", Some(count)).await.unwrap_err(),
+        ] {
+            assert_says(&refusal.to_string(), "a rescue could not read");
+        }
+        assert_eq!(client.get("key/000001", None).await.unwrap().count(), 1);
+        assert_says(&node.status().await.warnings.concat(), "1 missing spans");
+    }
+    let listed = tidemark(&format!("release-spans --endpoints {}", new.endpoints())).await;
+    assert_says(&listed.unwrap_err(), "key/0001");
+
+    let mut client = new.nodes[2].connect().await;
+    client.put(LOST, "ada", None).await.unwrap();
+    release_spans(&new).await;
+    assert_eq!(client.get(LOST, None).await.unwrap().kvs()[0].value(), b"ada");
 }

@@ -12,6 +12,7 @@ use super::principal::{Principal, Proof};
 use super::rows::{ROLE_PREFIX, ROOT, RoleRow, SETTINGS_KEY, Settings, USER_PREFIX, UserRow};
 use super::token::Key;
 use crate::key_set::{End, KeyRanges};
+use crate::missing_spans::MissingSpans;
 use crate::refusal::Refusal;
 use crate::span::Span;
 
@@ -25,6 +26,7 @@ struct Rows {
     settings: Settings,
     users: ByName<User>,
     roles: ByName<Role>,
+    missing_spans: MissingSpans,
 }
 
 type ByName<T> = Arc<BTreeMap<Arc<[u8]>, Arc<T>>>;
@@ -70,6 +72,8 @@ impl Policy {
         } else if let Some(name) = key.strip_prefix(ROLE_PREFIX.as_bytes()) {
             let row = value.and_then(|it| RoleRow::decode(it).ok());
             set(&mut rows.roles, name, row.as_ref().map(Role::of));
+        } else if key == MissingSpans::ROW.1 {
+            rows.missing_spans = MissingSpans::of_row(value);
         } else if key == SETTINGS_KEY {
             rows.settings = Settings::decode(value.unwrap_or_default()).unwrap_or(Settings::LOCKED);
         }
@@ -78,6 +82,11 @@ impl Policy {
     /// Whether users are on. Otherwise every client may use every key.
     pub fn is_on(&self) -> bool {
         self.0.settings.is_on()
+    }
+
+    /// The spans of keys that nobody may read.
+    pub fn missing_spans(&self) -> &MissingSpans {
+        &self.0.missing_spans
     }
 
     /// How many entries have changed it.
@@ -97,7 +106,7 @@ impl Policy {
 
     /// Finds out who a principal is, or refuses it as anonymous or for its token.
     pub fn identify(&self, principal: &Principal) -> Result<Holder<'_>, Refusal> {
-        let Rows { are_unreadable, settings, users, roles } = &*self.0;
+        let Rows { are_unreadable, settings, users, roles, .. } = &*self.0;
         let user = match principal.proof() {
             _ if !settings.is_on() => return Ok(Holder { roles, user: None, is_root: true }),
             Proof::Operator => return Ok(Holder { roles, user: None, is_root: true }),

@@ -7,6 +7,7 @@
 pub(crate) mod compact;
 mod kind;
 pub mod lease;
+mod release;
 pub mod sweep;
 pub mod users;
 
@@ -18,6 +19,7 @@ use tidemark_etcd::pb::{
 
 pub use self::compact::{Compacted, GetCompacted};
 pub(crate) use self::kind::{Access, Kind, Right, Rows};
+pub use self::release::ReleaseSpans;
 use crate::attachments::Named;
 use crate::keys::Keys;
 use crate::refusal::Refusal;
@@ -106,6 +108,8 @@ commands! {
     Compact(CompactionRequest) = 16,
     /// A read of the revision that the last of those named.
     GetCompacted(GetCompacted) = 17,
+    /// `tidemark release-spans`.
+    ReleaseSpans(ReleaseSpans) = 20,
     /// A read of the next rows that a large delete has hidden.
     FindHidden(sweep::FindHidden) = 24,
     /// The removal of some of those.

@@ -158,6 +158,12 @@ impl StatusReporter {
         status.missing_values = damage.missing_values;
         status.lost_values = damage.lost_values;
         status.warnings.extend(damage.warning());
+        if let count @ 1.. = self.sources.store.policy().missing_spans().iter().len() {
+            status.warnings.push(format!(
+                "a rescue has left {count} missing spans of keys, in which reads and compares are refused. \
+                 `tidemark release-spans` names them"
+            ));
+        }
 
         status.differing_rows = self.sources.store.differing_rows();
         status.warnings.extend(comparison::alarm(&self.sources.store));

@@ -24,7 +24,7 @@ use tidemark_core::{LogDirectory, examine_log};
 use tidemark_log::{
     Found, Index, Inspection, Log, Loss, Meta, Position, RealDisk, Salvage, Terms, Verdict,
 };
-use tidemark_replica::{BootError, DiskId, Doubt, Identity, Name, Seed};
+use tidemark_replica::{BootError, ClusterVersion, DiskId, Doubt, Identity, Name, Seed};
 use tidemark_store::{ReadableState, Store, cluster_version_in};
 
 use self::origin::OwnCluster;
@@ -37,6 +37,10 @@ use crate::formats::{self, Entries};
 
 /// The name of a seed whose disk had lost its log, and its name with that. No `--initial-cluster` can list it.
 const UNNAMED: &str = "this disk, which has no name,";
+
+/// What the operator must know of a seed with missing spans.
+pub const SPANS_ARE_REFUSED: &str = "The new cluster refuses to read those keys until you run `tidemark release-spans`. \
+    None of its members can run version 0.1.";
 
 /// The directory of a stopped node. If it has a log, it is locked for as long as this exists.
 pub struct Recovery {
@@ -202,6 +206,9 @@ impl Recovery {
         };
         // The state may be ahead of the identity, or have lost its membership.
         seed.version = seed.version.max(cluster_version_in(&self.data_dir.join("state")));
+        if !remains.missing_spans().is_empty() {
+            guard_missing_spans(&mut seed);
+        }
         let had_rival = remains.may_have_a_rival(identity);
         let first_uncertain = identity.first_uncertain(kept_terms, remains.applied, remains.kept);
         let contested =
@@ -379,6 +386,7 @@ impl Preview {
                 spans.len()
             )?;
             spans.iter().try_for_each(|span| writeln!(f, "- {span}"))?;
+            writeln!(f, "{SPANS_ARE_REFUSED}")?;
         }
         Ok(())
     }
@@ -471,6 +479,11 @@ fn is_cut(found: &Found) -> bool {
 fn identity_in(found: &Found) -> Result<Option<Identity>, BootError> {
     let host = &found.meta.host;
     Ok((!host.is_empty()).then(|| Identity::decode(host)).transpose()?)
+}
+
+/// A seed with missing spans makes a cluster that version 0.1 cannot join, since that would sell their slots again.
+fn guard_missing_spans(seed: &mut Seed) {
+    seed.version = seed.version.max(ClusterVersion::SECOND);
 }
 
 fn open_as_seed(found: Found, name: Name, seed: Seed) -> Result<Log, NodeError> {

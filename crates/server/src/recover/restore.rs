@@ -18,7 +18,7 @@ use tidemark_replica::{Membership, Seed};
 use tidemark_store::{Backup, Store, StoreConfig, StoreError, cluster_version_in, verify_state};
 
 use super::remains::unknown_membership;
-use super::{LogFiles, identity_in, open_as_seed, refused};
+use super::{LogFiles, guard_missing_spans, identity_in, open_as_seed, refused};
 use crate::config::Config;
 use crate::directory_lock::DirectoryLock;
 use crate::error::NodeError;
@@ -65,6 +65,9 @@ pub fn restore(
     // It may be a local backup of a seed, or lack rows.
     seed.first_lost = store.first_lost()?.map_or(seed.first_lost, |it| it.min(seed.first_lost));
     seed.version = seed.version.max(cluster_version_in(&config.state_dir()));
+    if !backup.missing_spans()?.is_empty() {
+        guard_missing_spans(&mut seed);
+    }
     drop(store);
     let found = LogFiles(config.for_log()).examine()?;
     open_as_seed(found, config.for_replica(0).name, seed)?.close()?;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use tidemark_formats::ClusterVersion;
 use tidemark_kv::{History, Progress, View, Write, kind, writes_of};
 use tidemark_log::{Entry, Index, Position};
 
@@ -11,6 +12,7 @@ use super::Store;
 use crate::blobs::BlobBuffer;
 use crate::error::StoreError;
 use crate::format::raise_format_file;
+use crate::loss::refusal_of;
 use crate::renumbering::Renumbering;
 use crate::rocks::layout::{Batch, FLOOR_KEY, HAD_USERS_KEY, RENUMBERING_KEY, cluster_version_of};
 use crate::stats::StoreStats;
@@ -58,12 +60,33 @@ impl Store {
         let entry = Entry { index, term, kind: kind::MEMBERSHIP, payload: membership };
         let mut batch = self.writer.lock();
         batch.clear();
+        if cluster_version_of(&entry.payload) >= ClusterVersion::SECOND {
+            self.refuse_missing_spans(&mut batch, index)?;
+        }
         batch.end_seed();
         // The revisions before the new cluster's first may have been renumbered, or lost.
         self.database().retention.lock().raise_floor(index);
         self.write(&mut batch, before, &[entry], Some(renumbering))?;
         drop(batch);
         self.snapshot_and_wait().map(drop)
+    }
+
+    /// Turns a seed's record of its gaps into the row by which its cluster, which begins at `index`, refuses them.
+    fn refuse_missing_spans(&self, batch: &mut Batch, index: Index) -> Result<(), StoreError> {
+        let (view, mut policy) = (self.view(), self.policy());
+        if let Some(write) = refusal_of(&view.gaps()?, policy.missing_spans(), index) {
+            batch.write(index, &write);
+            write.apply_to(&mut policy);
+            let (database, renumbering) = (view.database().clone(), view.renumbering().clone());
+            self.publish(StoreView::new(
+                database,
+                view.progress(),
+                renumbering,
+                policy,
+                view.known_clears(),
+            ));
+        }
+        Ok(())
     }
 
     /// Starts a snapshot of everything applied. [`Self::poll`] shows when it is durable.

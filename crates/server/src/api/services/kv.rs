@@ -47,6 +47,9 @@ pub(in crate::api) fn method(head: &Parts) -> Result<Option<Kv>, Failure> {
         },
         method::DELETE_RANGE => |bytes| decode::flat(bytes).map(Request::DeleteRange),
         method::COMPACT => |bytes| decode::flat(bytes).map(Command::Compact).map(Request::Command),
+        crate::api::own::RELEASE_SPANS => {
+            |bytes| decode::flat(bytes).map(Command::ReleaseSpans).map(Request::Command)
+        }
         method::LEASE_GRANT => |bytes| decode::flat(bytes).map(grant).map(Request::Command),
         method::LEASE_TIME_TO_LIVE => {
             |bytes| decode::flat(bytes).map(Command::TimeToLive).map(Request::Command)
