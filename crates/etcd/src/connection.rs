@@ -187,7 +187,7 @@ async fn read_answer(response: Response<RecvStream>) -> Result<Result<Bytes, Sta
             deframer.push(chunk);
             if let Err(Status { code: crate::Code::ResourceExhausted, message }) = deframer.check()
             {
-                return Err(CallError::NoAnswer(message.to_string()));
+                return Err(CallError::NoAnswer(message));
             }
         }
         status = body.trailers().await.map_err(broken)?.as_ref().and_then(Status::read_from);

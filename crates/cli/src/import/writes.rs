@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use bytes::Bytes;
 use prost::Message;
 use tidemark_etcd::pb::request_op::Request;
 use tidemark_etcd::pb::{self, KeyValue};

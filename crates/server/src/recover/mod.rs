@@ -29,7 +29,7 @@ use tidemark_store::{ReadableState, Store, cluster_version_in};
 
 use self::origin::OwnCluster;
 use self::remains::{
-    ReadableLog, Remains, copy_log_aside, emptied_in, last_aside, membership_of, unknown_membership,
+    ReadableLog, Remains, copy_log_aside, emptied_in, last_aside, unknown_membership,
 };
 use crate::config::is_default_runtime_dir;
 use crate::error::NodeError;

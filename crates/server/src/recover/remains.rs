@@ -468,7 +468,7 @@ fn is_vouched_for(log: &Inspection, index: Index) -> Result<bool, tidemark_log::
 }
 
 /// The last membership that a state has applied, if that can be read.
-pub(super) fn membership_of(state: &ReadableState) -> Result<Option<Membership>, StoreError> {
+fn membership_of(state: &ReadableState) -> Result<Option<Membership>, StoreError> {
     Ok(state.membership()?.and_then(|it| Membership::decode(&it.payload).ok()))
 }
 

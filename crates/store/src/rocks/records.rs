@@ -23,11 +23,6 @@ pub(crate) trait Records {
         self.with_prefixes(prefix..prefix + 1)
     }
 
-    /// All of them, in order. No key begins with the highest byte.
-    fn all(&self) -> Stream<'_, Record> {
-        self.with_prefixes(0..u8::MAX)
-    }
-
     /// The database's directory.
     fn path(&self) -> &Path;
 
