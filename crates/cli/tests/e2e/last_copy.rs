@@ -781,8 +781,24 @@ async fn a_recovery_keeps_the_values_that_the_node_has_called_lost_and_its_log_h
 /// The two have the same terms at the same indexes, and the log no longer says which cluster it is of.
 #[tokio::test]
 async fn a_recovery_joins_no_state_to_the_log_of_another_cluster() {
-    let (mut other, mut old) = (Cluster::start(1, "").await, Cluster::start(1, "").await);
+    assert_ledgers_are_not_mixed(false).await;
+}
+
+#[tokio::test]
+async fn a_recovery_joins_no_state_to_the_trimmed_log_of_another_cluster() {
+    assert_ledgers_are_not_mixed(true).await;
+}
+
+async fn assert_ledgers_are_not_mixed(is_trimmed: bool) {
+    let flags = if is_trimmed { "--segment-size 2MiB --log-retain 2MiB" } else { "" };
+    let (mut other, mut old) = (Cluster::start(1, flags).await, Cluster::start(1, flags).await);
     for (cluster, count) in [(&mut other, 5), (&mut old, 10)] {
+        if is_trimmed {
+            cluster.write(30, 256 << 10).await;
+            cluster.nodes[0].stop().await;
+            cluster.start_all().await;
+            cluster.nodes[0].await_status("a trimmed log", |it| it.first_index > 5).await;
+        }
         cluster.write(count, 100).await;
         cluster.nodes[0].stop().await;
     }

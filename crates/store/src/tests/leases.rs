@@ -76,10 +76,10 @@ pub(super) fn rescue_each_block(state: &Path, mut check: impl FnMut(&ReadableSta
     rescue_each_block_with(state, &[], |readable, store| check(readable, &store.view()));
 }
 
-/// The same, for a state that the entries in `tail` follow.
+/// The same, for a state that goes on with the rest of `log`.
 pub(super) fn rescue_each_block_with(
     state: &Path,
-    tail: &[Entry],
+    log: &[Entry],
     mut check: impl FnMut(&ReadableState, &Store),
 ) {
     let newest_table = |dir: &Path| files_named(dir, ".sst").into_iter().max().unwrap();
@@ -90,6 +90,7 @@ pub(super) fn rescue_each_block_with(
         let table = newest_table(dir.path());
         flip(&table, offset);
         let readable = ReadableState::read(table.parent().unwrap(), &[], &mut |_| {}).unwrap();
+        let tail = log.get(readable.progress().position.index.0 as usize..).unwrap_or_default();
         rescue_state(dir.path(), &readable, &mut tail.chunks(100).map(|it| Ok(it.to_vec())))
             .unwrap();
         check(&readable, &open(dir.path()));

@@ -2,7 +2,7 @@
 
 use tempfile::TempDir;
 use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest};
-use tidemark_kv::auth::locked_row;
+use tidemark_kv::auth::{Principal, locked_row};
 use tidemark_kv::lease::Revoke;
 use tidemark_kv::{Command, Keys, Request, Span, Table, attachment_key};
 
@@ -12,21 +12,20 @@ use super::leases::{
 use super::{Serial, contents, files_named, flip, open, put};
 use crate::ReadableState;
 
-/// Gives a stopped state one more table, with all that it lacks of `model`. Returns the number of its entries.
-fn save(model: &Serial, state: &TempDir) -> usize {
+/// Gives a stopped state one more table, with all that it lacks of `model`.
+fn save(model: &Serial, state: &TempDir) {
     let store = open(state.path());
     store.apply(&model.log[store.progress().position.index.0 as usize..]).unwrap();
     store.snapshot_and_wait().unwrap();
-    model.log.len()
 }
 
-fn with_leases() -> (Serial, TempDir, usize) {
+fn with_leases() -> (Serial, TempDir) {
     let (mut model, state) = (Serial::default(), tempfile::tempdir().unwrap());
     for lease in 1..=300 {
         grant_with_key(&mut model, lease, TTL_SECONDS);
     }
-    let saved = save(&model, &state);
-    (model, state, saved)
+    save(&model, &state);
+    (model, state)
 }
 
 fn read(state: &TempDir) -> ReadableState {
@@ -36,13 +35,13 @@ fn read(state: &TempDir) -> ReadableState {
 
 #[test]
 fn a_lease_whose_row_the_tail_writes_again_has_the_deadline_that_it_names() {
-    let (mut model, state, saved) = with_leases();
+    let (mut model, state) = with_leases();
     let deadlines = keys_in(&open(state.path()).view(), Table::Deadlines);
     for lease in (1..=300).map(i64::to_be_bytes) {
         let row = model.state.find_value(Table::Leases, &lease).unwrap();
         model.write_row(Table::Leases, lease.to_vec().into(), row);
     }
-    rescue_each_block_with(state.path(), &model.log[saved..], |_, store| {
+    rescue_each_block_with(state.path(), &model.log, |_, store| {
         assert_all_will_end(&store.view());
         assert!(deadlines.is_subset(&keys_in(&store.view(), Table::Deadlines)));
     });
@@ -50,7 +49,7 @@ fn a_lease_whose_row_the_tail_writes_again_has_the_deadline_that_it_names() {
 
 #[test]
 fn an_attachment_stays_as_old_as_its_key() {
-    let (_, state, _) = with_leases();
+    let (_, state) = with_leases();
     rescue_each_block_with(state.path(), &[], |_, store| {
         let view = store.view();
         let scanned = view.scan(Table::Keys, Span::From(b""), &mut |row| {
@@ -66,16 +65,16 @@ fn an_attachment_stays_as_old_as_its_key() {
 
 #[test]
 fn a_lease_that_the_tail_ends_takes_the_keys_with_it_that_a_gap_has_brought_back() {
-    let (mut model, state, _) = with_leases();
+    let (mut model, state) = with_leases();
     for lease in 1..=300 {
         let key = format!("slot/{lease:05}").into();
         model.run(&Request::DeleteRange(DeleteRangeRequest { key, ..Default::default() })).unwrap();
     }
-    let saved = save(&model, &state);
+    save(&model, &state);
     for id in 1..=300 {
         model.run(&Request::Command(Command::Revoke(Revoke { id, is_closed: false }))).unwrap();
     }
-    rescue_each_block_with(state.path(), &model.log[saved..], |_, store| {
+    rescue_each_block_with(state.path(), &model.log, |_, store| {
         for table in [Table::Keys, Table::Leases, Table::Attachments] {
             assert_eq!(keys_in(&store.view(), table).len(), 0, "{table:?}");
         }
@@ -84,14 +83,14 @@ fn a_lease_that_the_tail_ends_takes_the_keys_with_it_that_a_gap_has_brought_back
 
 #[test]
 fn no_value_counts_as_lost_whose_key_the_tail_puts_again() {
-    let (mut model, state, mut saved) = (Serial::default(), tempfile::tempdir().unwrap(), 0);
+    let (mut model, state) = (Serial::default(), tempfile::tempdir().unwrap());
     for round in 0..3 {
-        saved = save(&model, &state);
+        save(&model, &state);
         for number in 0..500 {
             model.run(&put(format!("slot/{number:05}"), vec![round; 200])).unwrap();
         }
     }
-    rescue_each_block_with(state.path(), &model.log[saved..], |_, store| {
+    rescue_each_block_with(state.path(), &model.log, |_, store| {
         assert_eq!(store.damage().missing_values, 0);
         assert!(contents(&store.view()) == contents(&model.state));
         assert!(store.view().count(Span::From(b"")).unwrap().is_none_or(|count| count == 500));
@@ -123,7 +122,7 @@ fn users_stay_on_although_their_table_is_lost_with_the_manifest() {
         let (mut model, state) = (Serial::default(), tempfile::tempdir().unwrap());
         let (store, (key, users_are_on)) = (open(state.path()), locked_row());
         model.write_row(Table::Auth, key.into(), Some(users_are_on));
-        model.run(&put("slot/1", "ada")).unwrap();
+        model.run(&put("slot/1", "ada").by(Principal::operator())).unwrap();
         for entry in model.log.chunks(1) {
             store.apply(entry).unwrap();
             store.snapshot_and_wait().unwrap();
