@@ -9,11 +9,6 @@ These notes are model-labelled. They come from reading the code, and are untried
 - **A disk that was once alone.** In `trust::has_listened`, wait while the settings name a member that the disk has never known.
 - **A clone's volume.** In `is_exposed_by_outsider`, believe a witnessed start in both modes, and also after listening.
 
-## Tools
-
-- **The order of a rescue.** `note_first_lost` runs before the tail is applied, so check the renumbering. `may_have_had_users` should lock unless it can prove that there were none.
-- **`import`** compares before it copies the leased keys, and so never covers them.
-
 ## Clients
 
 - **A lease that ends in parts, and kept values,** both need a revision that is larger than one log entry. A lease's keys form no range, so hiding them with one row would change every read, count and watch.
