@@ -34,9 +34,15 @@ impl Verdict {
     /// Judges a request. It reads `attachments` only if the request names a lease.
     pub fn of(request: &RequestRef<'_>, policy: &Policy, attachments: &impl Keys) -> Self {
         let verdict = judge(request, policy, attachments).unwrap_or_else(Self::Refused);
-        match policy.missing_spans().check(&request.body) {
-            Err(refusal) if verdict.check().is_ok() => Self::Refused(refusal),
-            _ => verdict,
+        let reads_missing_rows = match &request.body {
+            Body::Op(op) => policy.missing_spans().are_read_by(op),
+            Body::Page(range) => policy.missing_spans().overlap(range.span()),
+            Body::Command(_) => false,
+        };
+        if reads_missing_rows && verdict.check().is_ok() {
+            Self::Refused(Refusal::RowsMissing)
+        } else {
+            verdict
         }
     }
 

@@ -10,8 +10,7 @@ use prost::Message;
 
 use crate::key_set::KeyRanges;
 use crate::op::Op;
-use crate::request_ref::Body;
-use crate::{Refusal, Span, Table};
+use crate::{Span, Table};
 
 /// The value of their row.
 #[derive(Clone, PartialEq, Eq, Message)]
@@ -51,19 +50,10 @@ impl MissingSpans {
         self.spans.iter().map(Ends::span)
     }
 
-    /// Refuses a request whose answer or effect may depend on a row in them. Both branches of a transaction count.
-    pub(crate) fn check(&self, request: &Body<'_>) -> Result<(), Refusal> {
-        let is_read = match request {
-            _ if self.spans.is_empty() => false,
-            Body::Op(op) => self.are_read_by(op),
-            Body::Page(range) => self.overlap(range.span()),
-            Body::Command(_) => false,
-        };
-        if is_read { Err(Refusal::RowsMissing) } else { Ok(()) }
-    }
-
-    fn are_read_by(&self, op: &Op<'_>) -> bool {
+    /// Whether the answer or the effect of `op` may depend on a row in them. Both branches of a transaction count.
+    pub(crate) fn are_read_by(&self, op: &Op<'_>) -> bool {
         match op {
+            _ if self.spans.is_empty() => false,
             Op::Range(range) => self.overlap(range.span()),
             Op::Put(put) => {
                 (put.prev_kv || put.ignore_value || put.ignore_lease)
@@ -77,7 +67,7 @@ impl MissingSpans {
         }
     }
 
-    fn overlap(&self, span: Span<'_>) -> bool {
+    pub(crate) fn overlap(&self, span: Span<'_>) -> bool {
         let before =
             self.spans.partition_point(|it| it.span().end().is_some_and(|end| end <= span.start()));
         self.spans.get(before).is_some_and(|it| it.span().overlap(span).is_some())
