@@ -55,6 +55,10 @@ pub struct Config {
     /// entries of that last fsync are damaged too, the next open takes them for a torn write and
     /// drops them without reporting a loss.
     pub wait_for_ack_mark: bool,
+    /// Whether a strict log that waits for the ack mark also syncs a copy of it, in a file of its own.
+    /// The next open then notices if the last segment has gone back to an earlier state. A host that
+    /// trusts no rebooted disk until it has asked its peers can save that fsync. Default: true.
+    pub copies_ack_mark: bool,
     /// In relaxed mode, how long an entry may stay unsynced. An fsync begins at half of this limit,
     /// or of either of the next two, so that a healthy disk finishes before any is reached.
     /// Default: 100 ms.
@@ -107,6 +111,7 @@ impl Config {
             queue_bytes_max: 1 << 30,
             mark_delay: Duration::ZERO,
             wait_for_ack_mark: true,
+            copies_ack_mark: true,
             unsynced_time_max: Duration::from_millis(100),
             unsynced_entries_max: 4096,
             unsynced_bytes_max: 8 << 20,

@@ -11,6 +11,8 @@ pub(crate) const META: [&str; 2] = ["meta.a", "meta.b"];
 pub(crate) const LIST: [&str; 2] = ["list.a", "list.b"];
 /// The two copies of the record of where the entries of truncated segments [end](crate::cuts).
 pub(crate) const CUTS: [&str; 2] = ["cuts.a", "cuts.b"];
+/// The [copy of the ack mark](crate::mark_copy).
+pub(crate) const MARK_COPY: &str = "mark";
 /// A directory with the segments from which repairs have removed entries.
 pub(crate) const CUT_OFF: &str = "cut-off";
 /// A directory with the [emptied logs](crate::emptied).
@@ -62,7 +64,7 @@ pub(crate) fn is_log_file(name: &str) -> bool {
     META.contains(&name)
         || LIST.contains(&name)
         || CUTS.contains(&name)
-        || [CUT_OFF, EMPTIED].contains(&name)
+        || [MARK_COPY, CUT_OFF, EMPTIED].contains(&name)
         || segment_number(name).is_some()
 }
 

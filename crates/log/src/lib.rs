@@ -40,6 +40,7 @@ mod format;
 mod handle;
 mod layout;
 mod log;
+mod mark_copy;
 mod mirrored;
 mod mode;
 mod mutex;

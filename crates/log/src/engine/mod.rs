@@ -26,6 +26,7 @@ pub(crate) use syncer::Syncer;
 pub(crate) use writer::Writer;
 
 use crate::catalog::Catalog;
+use crate::mark_copy::MarkCopy;
 use crate::mutex::Mutex;
 use crate::runtime::RuntimeFile;
 use crate::{Config, Error, Notice, Op, Reader, Result, Stats, Ticket, Turn};
@@ -35,6 +36,7 @@ pub(crate) type Listener = Box<dyn FnMut(Notice) + Send>;
 pub(crate) struct Engine {
     pub disk: Arc<dyn Disk>,
     pub config: Config,
+    mark_copy: Option<MarkCopy>,
     pub syncer: Mutex<Syncer>,
     pub allocator: Mutex<SegmentAllocator>,
     runtime: Mutex<RuntimeFile>,
@@ -58,6 +60,7 @@ impl Engine {
         catalog: Catalog,
         allocator: SegmentAllocator,
         runtime: RuntimeFile,
+        mark_copy: Option<MarkCopy>,
         listener: Listener,
     ) -> Self {
         let queue = queue::Queue::new(catalog.terms.clone());
@@ -71,6 +74,7 @@ impl Engine {
             ),
             disk,
             config,
+            mark_copy,
             syncer: Mutex::default(),
             allocator: Mutex::new(allocator),
             runtime: Mutex::new(runtime),

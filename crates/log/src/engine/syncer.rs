@@ -127,7 +127,7 @@ impl Syncer {
         engine.stats.lock().mark_syncs += 1;
         engine.guarded(|| {
             self.write_mark(&file, self.durable)?;
-            file.sync()?;
+            self.copy_mark_during(engine, || file.sync())?;
             self.report_marked(engine);
             Ok(())
         })
@@ -160,9 +160,7 @@ impl Syncer {
         }
         assert!(batch.last.index > self.durable.index, "a synced entry is never written again");
         self.write_mark(newest, batch.last)?;
-        for file in &batch.files {
-            file.sync()?;
-        }
+        self.copy_mark_during(engine, || batch.files.iter().try_for_each(|file| file.sync()))?;
         self.durable = batch.last;
         if engine.config.mode == Mode::Strict {
             engine.runtime.lock().set_mark(batch.last)?;
@@ -175,6 +173,15 @@ impl Syncer {
         stats.sync_entries.record(batch.entries);
         stats.sync_bytes.record(batch.bytes);
         Ok(())
+    }
+
+    /// Runs `sync`, and saves the copy of the ack mark if any operation waits for that mark.
+    fn copy_mark_during(&self, engine: &Engine, sync: impl FnOnce() -> Result<()>) -> Result<()> {
+        let Some(copy) = engine.mark_copy.as_ref().filter(|_| self.unmarked.is_some()) else {
+            return sync();
+        };
+        let epoch = engine.catalog.lock().epoch;
+        copy.save_during(epoch, self.durable, sync)
     }
 
     /// Writes the ack mark to the older block only, so that a torn write leaves the newer one

@@ -28,6 +28,7 @@ use crate::error::{Context, unless_shortage};
 use crate::format::head;
 use crate::format::meta::MetaRecord;
 use crate::layout::is_shared;
+use crate::mark_copy::MarkCopy;
 use crate::runtime::{RuntimeCopy, RuntimeFile, supersede_copies};
 use crate::{Meta, Result, layout};
 
@@ -132,8 +133,9 @@ impl RepairPlan {
 
         let allocator =
             allocator(&*disk, dir, survey.list_files, cuts, survey.list.numbers().collect())?;
-        let engine =
-            Engine::new(disk, config, Catalog::new(survey.list), allocator, runtime, listener);
+        let mark_copy = MarkCopy::open(&*disk, &config)?;
+        let catalog = Catalog::new(survey.list);
+        let engine = Engine::new(disk, config, catalog, allocator, runtime, mark_copy, listener);
         Ok((engine, Writer::new(meta_files, record), lock))
     }
 }

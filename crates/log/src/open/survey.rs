@@ -16,6 +16,7 @@ use crate::error::Context;
 use crate::format::head::{self, Marks, Point, Points};
 use crate::format::list::{self, Kept, List, Segment, SegmentId};
 use crate::format::meta::MetaRecord;
+use crate::mark_copy::MarkCopy;
 use crate::mirrored::{Access, MirroredFile};
 use crate::scanner::Scanner;
 use crate::{Index, Mode, Position, Result, Term, layout};
@@ -95,6 +96,9 @@ impl Survey {
         }
         if let Some(meta) = meta.filter(|meta| meta.epoch == survey.list.epoch) {
             survey.list.mark = higher(meta.mark, survey.list.mark);
+        }
+        if let Some(mark) = MarkCopy::read(&**disk, dir, survey.list.epoch) {
+            survey.list.mark = higher(mark, survey.list.mark);
         }
         survey.intent = survey.list.terms.last();
         let mut surveyor =

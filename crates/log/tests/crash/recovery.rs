@@ -42,10 +42,12 @@ impl Examiner {
         for cache_kept in [true, false] {
             let disk = machine.fork();
             disk.set_capacity(None);
-            let cuts = || ["cuts.a", "cuts.b"].map(|it| cuts_in(&disk, &self.config.dir.join(it)));
-            let recorded = at_rest.then(cuts);
+            let frames = || {
+                ["cuts.a", "cuts.b", "mark"].map(|it| frame_in(&disk, &self.config.dir.join(it)))
+            };
+            let recorded = at_rest.then(frames);
             crash(&disk, cache_kept);
-            require!(recorded.is_none_or(|it| it == cuts()), "the record of a cut was not durable");
+            require!(recorded.is_none_or(|it| it == frames()), "a cut or a mark was not durable");
             let tail_damaged = self.rng.u8(..4) == 0 && self.damage_tail(&disk);
             // In the middle of a save, one copy may be torn already.
             if at_rest && self.rng.bool() {
@@ -215,8 +217,8 @@ pub fn crash(disk: &FaultDisk, cache_kept: bool) {
     if cache_kept { disk.crash() } else { disk.power_loss() }
 }
 
-/// The bytes of a copy of the record of cuts, without the zeroes that reserve its room.
-fn cuts_in(disk: &FaultDisk, path: &std::path::Path) -> Option<Vec<u8>> {
+/// The bytes of the frame in a file, without the zeroes that reserve its room.
+fn frame_in(disk: &FaultDisk, path: &std::path::Path) -> Option<Vec<u8>> {
     let bytes = disk.read(path).ok()?;
     let body_len = u32::from_le_bytes(*bytes.get(12..)?.first_chunk()?) as usize;
     bytes.get(..20 + body_len).map(<[u8]>::to_vec)

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use tidemark_disk::Restore;
 use tidemark_log::{
-    Config, Copied, Disk, Entry, Index, Log, Op, Position, RealDisk, Term, Verdict,
+    Config, Copied, Disk, Entry, Index, Log, Notice, Op, Position, RealDisk, Step, Term, Verdict,
 };
 
-use crate::rig::{Rig, apply, entry, fill, vote};
+use crate::rig::{Rig, apply, entries, entry, fill, vote};
 
 #[test]
 fn a_restored_backup_is_a_copy_until_it_is_accepted() {
@@ -183,5 +183,33 @@ fn a_copy_under_a_new_id_leaves_the_runtime_file_of_its_original_alone() {
         rig.disk.crash();
         rig.disk.restore_dir(&rig.config.dir, &original, Restore::InPlace).unwrap();
         assert_eq!(rig.examine().unwrap().copied.is_none(), has_new_id);
+    }
+}
+
+#[test]
+fn an_old_copy_of_the_tail_alone_hides_no_durable_entry_after_a_reboot() {
+    // The ack mark gets an fsync of its own, or shares that of the next entries.
+    for marking in [&[Step::Mark][..], &[Step::Write, Step::Sync]] {
+        let mut rig = Rig::new();
+        rig.config.segment_size = 1 << 20;
+        let mut log = rig.open();
+        log.run_until_idle();
+        fill(&mut log, 1..=10);
+        let tail = rig.inspect().tail.unwrap().path;
+        let old = rig.disk.read(&tail).unwrap();
+        let wanted = log.submit(Op::Append(entries(11..=20))).unwrap();
+        log.step(Step::Write);
+        log.step(Step::Sync);
+        log.submit(Op::Append(entries(21..=21))).unwrap();
+        let notices: Vec<_> = marking.iter().flat_map(|&step| log.step(step)).collect();
+        assert!(
+            notices.iter().any(|it| matches!(it, Notice::Durable { ticket } if *ticket == wanted))
+        );
+        rig.disk.power_loss();
+        rig.disk.overwrite(&tail, 0, &old).unwrap();
+
+        let found = rig.examine().unwrap();
+        assert_eq!(found.terms.last().index, Index(10));
+        assert!(matches!(found.verdict, Verdict::PossiblyLost { .. }), "{:?}", found.verdict);
     }
 }

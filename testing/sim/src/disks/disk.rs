@@ -29,6 +29,7 @@ const MARK_OFFSETS: [u64; 2] = [30, 4096 + 30];
 pub fn log_config(plan: &Plan) -> tidemark_log::Config {
     let mut config = tidemark_log::Config::new(LOG_DIR, RUNTIME_DIR);
     config.truncations_may_overtake = true;
+    config.copies_ack_mark = false;
     config.mode = plan.mode;
     config.segment_size = plan.segment_size;
     config.recycled_segments_max = 2;

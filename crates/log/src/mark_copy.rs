@@ -1,0 +1,73 @@
+//! Keeps a copy of the ack mark outside the segment that it describes.
+//!
+//! Entries 1 to 20 are durable, and the tail's file goes back to when it had 10. That file brings its
+//! old ack mark with it, so without this copy the log would open as clean after a reboot.
+//!
+//! The copy only ever raises the mark. If it is torn or missing, the segment's own marks still stand.
+//!
+//! ```text
+//! "TDMKackd": epoch of the list u64 | mark 16
+//! ```
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::BufMut;
+use tidemark_disk::{Disk, File, OpenMode};
+
+use crate::error::{Context, unless_shortage};
+use crate::format::{BLOCK, frame};
+use crate::{Config, Mode, Position, Result, layout};
+
+const MAGIC: frame::Magic = b"TDMKackd";
+
+#[derive(Debug)]
+pub(crate) struct MarkCopy {
+    path: PathBuf,
+    file: Arc<dyn File>,
+}
+
+impl MarkCopy {
+    /// The mark, if it is readable and was written under the list of this epoch.
+    pub fn read(disk: &dyn Disk, dir: &Path, epoch: u64) -> Option<Position> {
+        let file = disk.open(&dir.join(layout::MARK_COPY), OpenMode::Read).ok()?;
+        let mut bytes = [0; BLOCK as usize];
+        file.read_at(0, &mut bytes).ok()?;
+        let mut fields = frame::decode(MAGIC, &bytes).ok()?;
+        fields.u64().filter(|&written| written == epoch).and(fields.position())
+    }
+
+    /// Opens the file of a log that wants one, unless it is missing and the disk has no room for it.
+    pub fn open(disk: &dyn Disk, config: &Config) -> Result<Option<Self>> {
+        if !(config.copies_ack_mark && config.wait_for_ack_mark && config.mode == Mode::Strict) {
+            return Ok(None);
+        }
+        let path = config.dir.join(layout::MARK_COPY);
+        let opened = disk.open(&path, OpenMode::Create).and_then(|file| {
+            file.write_at(0, &[0; BLOCK as usize])?;
+            Ok(file)
+        });
+        let Some(file) = unless_shortage(opened.context("create", &path))? else { return Ok(None) };
+        file.sync().context("sync", &path)?;
+        disk.sync_dir(&config.dir).context("sync", &config.dir)?;
+        Ok(Some(Self { path, file }))
+    }
+
+    /// Makes `mark` durable. It travels to the disk while `sync_segment` runs.
+    pub fn save_during(
+        &self,
+        epoch: u64,
+        mark: Position,
+        sync_segment: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let mut block = frame::encode(MAGIC, |body| {
+            body.put_u64_le(epoch);
+            frame::put_position(body, mark);
+        });
+        block.resize(BLOCK as usize, 0);
+        self.file.write_at(0, &block).context("write", &self.path)?;
+        self.file.start_writeback(0);
+        sync_segment()?;
+        self.file.sync().context("sync", &self.path)
+    }
+}
