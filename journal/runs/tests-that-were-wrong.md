@@ -805,6 +805,7 @@ Its author ran it once as it is, and once with those 3 s, which reached the new 
 
 | Test | What changed, and why | Checked by someone else |
 |---|---|---|
+| openraft's `old_member_takes_nothing_from_the_new_leader_although_its_host_checks_nothing` | It read the log by restarting a replaced member, which is the bug. It now requires that restart to fail, and finds the same entries after accepting a loss | Not yet |
 | The salvage's tests that flip a bit, the crash test, `openraft-wholly-salvaged-sole-voter` and the cases in `only_copies.py` | They required a correction without consent, which can invent an entry. They now ask for corrections, and keep their assertions | Not yet |
 | `an_append_waits_for_room_and_a_later_prefix_truncation_provides_it`, `a_prefix_truncation_never_overtakes_a_save` | The first required the overtaking that lost entries. Both now set `truncations_may_overtake`, and keep their assertions | Not yet |
 

@@ -52,6 +52,7 @@ pub enum Error {
     )]
     StateContradictsLog { applied: Position, last: Position },
     /// A member has accepted a loss, and so begun a new cluster. This member belongs to the old one.
+    /// Every later start fails likewise, unless it accepts a loss.
     #[error(
         "this member's cluster has been replaced by one that accepted a loss: keep its log and \
          state, which may have entries that the new cluster lacks, and rejoin empty with a new id"

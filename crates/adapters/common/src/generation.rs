@@ -19,12 +19,17 @@ pub fn begin(term: u64, nonce: u64) -> Result<u64> {
     generation.checked_mul(1 << ELECTION_BITS).ok_or(Error::TermsExhausted)
 }
 
+/// Whether `term` is of a later generation than `other`.
+pub fn is_later(term: u64, other: u64) -> bool {
+    term >> ELECTION_BITS > other >> ELECTION_BITS
+}
+
 /// A member never takes a term of a later generation, unless it has no term yet.
 ///
 /// A and B commit entry 10. B loses it, and accepts the loss. If A followed B, it would overwrite the
 /// last copy of that entry, or acknowledge B's entry 10 without storing it.
 pub fn check(own_term: u64, term: u64) -> Result<()> {
-    if own_term > 0 && term >> ELECTION_BITS > own_term >> ELECTION_BITS {
+    if own_term > 0 && is_later(term, own_term) {
         return Err(Error::Replaced);
     }
     Ok(())

@@ -25,11 +25,14 @@ pub(crate) struct Record<C: RaftTypeConfig> {
     /// Whose log this is, once a host has said so.
     #[serde(default)]
     pub member: Option<C::NodeId>,
+    /// The member has heard from a cluster that has replaced its own.
+    #[serde(default)]
+    pub is_replaced: bool,
 }
 
 impl<C: RaftTypeConfig> Record<C> {
     pub fn empty() -> Self {
-        Self { vote: None, purged: None, floor: None, member: None }
+        Self { vote: None, purged: None, floor: None, member: None, is_replaced: false }
     }
 
     /// The term of the vote, or 0 if there is none or it is no number.

@@ -73,7 +73,7 @@ impl<C: RaftTypeConfig> LogStore<C> {
     where
         C::Term: TryFrom<u64>,
     {
-        let opened = Self::open_as(id.clone(), disk.clone(), config, Start::Restart);
+        let opened = Self::open_for(Some(id.clone()), disk.clone(), config, Start::AcceptLoss);
         let (Opened::Sound(mut store) | Opened::InDoubt(mut store, _)) =
             opened.map_err(io::Error::other)?;
         let term = generation::begin(store.record.term(), disk.nonce())
@@ -92,6 +92,7 @@ impl<C: RaftTypeConfig> LogStore<C> {
         let first = LogIdOf::<C>::new(leader.to_committed(), store.log.view().last().index.0);
         let entry = encode::<C>(&C::Entry::new_membership(first.clone(), members))?;
         store.record.floor = Some(first.clone());
+        store.record.is_replaced = false;
         store.write_vote(VoteOf::<C>::from_leader_id(leader, false)).await?;
         store.durably(|log| log.append(vec![entry])).await?;
         store.note_reached(&first);
@@ -108,6 +109,15 @@ impl<C: RaftTypeConfig> LogStore<C> {
             let problem = "a new cluster needs the state machine: call `LogStore::accept_loss`";
             return Err(tidemark_log::Error::Config(problem).into());
         }
+        Self::open_for(id, disk, config, start)
+    }
+
+    fn open_for(
+        id: Option<C::NodeId>,
+        disk: Arc<dyn Disk>,
+        config: Config,
+        start: Start,
+    ) -> Result<Opened<C>> {
         let dir = config.dir.clone();
         let found = start.examine(disk, config)?;
         let undecodable = || Error::Undecodable { what: "the record with the vote".into() };
@@ -119,6 +129,9 @@ impl<C: RaftTypeConfig> LogStore<C> {
                 let (owner, id) = (owner.to_string(), id.to_string());
                 return Err(Error::OtherMember { dir, owner, id });
             }
+        }
+        if record.is_replaced && start != Start::AcceptLoss {
+            return Err(Error::Replaced);
         }
         if let Verdict::PossiblyLost { exact_mark, .. } = found.verdict {
             record.doubt(exact_mark);
@@ -216,7 +229,13 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
     }
 
     async fn save_vote(&mut self, vote: &VoteOf<C>) -> io::Result<()> {
-        generation::check(self.record.term(), term_of::<C>(vote)).map_err(io::Error::other)?;
+        if let Err(replaced) = generation::check(self.record.term(), term_of::<C>(vote)) {
+            // If a restart forgot this, the old majority would serve beside its successor.
+            self.record.is_replaced = true;
+            let meta = self.record.encode()?;
+            self.durably(|log| log.save(meta)).await?;
+            return Err(io::Error::other(replaced));
+        }
         // A committed vote only follows a leader that others have elected.
         if self.record.floor.is_some() && !vote.is_committed() {
             return Err(io::Error::other(format!(

@@ -14,6 +14,8 @@
 //!
 //! If too many are in doubt to elect anyone, see [`Start::AcceptLoss`]. It begins a new cluster, whose
 //! first entries remove every other member. They reach the host as `ConfChange`s without a context.
+//! Until it stops, the node also sends those members a message now and then. Deliver it if you still can:
+//! it stops them, even one that has accepted a loss too.
 //!
 //! # If the disk is empty or a copy
 //!
@@ -32,6 +34,7 @@
 // Data is `Bytes` under rust-protobuf and `Vec<u8>` under prost.
 #![allow(clippy::useless_conversion)]
 
+mod announcement;
 mod entry;
 mod node;
 mod record;

@@ -14,6 +14,7 @@ use raft::{RawNode, ReadState, Ready, StateRole};
 use tidemark_log::{Config, Disk, Index, Position, Term, Ticket};
 use tidemark_log_member::generation;
 
+use crate::announcement::Announcement;
 use crate::{Error, Result, Settings, Start, Store};
 
 /// The most that one poll hands out, unless a single entry is larger.
@@ -42,6 +43,8 @@ pub struct Node {
     withheld: Option<(Ticket, Output)>,
     /// It has heard from a cluster that has replaced its own.
     is_replaced: bool,
+    announcements: Vec<Message>,
+    ticks: usize,
 }
 
 /// What the host must do before it calls the node again, in the order of these fields.
@@ -98,7 +101,7 @@ impl Node {
         let raw =
             RawNode::new(&raft_config, store, logger).expect("the settings of raft-rs are valid");
         let (durable, persisting, held) = Default::default();
-        Ok(Self {
+        let mut node = Self {
             raw,
             durable,
             persisting,
@@ -110,7 +113,11 @@ impl Node {
             deferred_snapshot: None,
             withheld,
             is_replaced: false,
-        })
+            announcements: Vec::new(),
+            ticks: 0,
+        };
+        node.announce();
+        Ok(node)
     }
 
     /// While entries that this node may have acknowledged are missing: the position that its log
@@ -128,6 +135,10 @@ impl Node {
 
     /// As `RawNode::tick`.
     pub fn tick(&mut self) {
+        self.ticks += 1;
+        if self.ticks.is_multiple_of(self.raft.election_timeout()) {
+            self.announce();
+        }
         self.step_down_unless_voter();
         if self.raft.state == StateRole::Leader || self.may_campaign() {
             self.raw.tick();
@@ -146,6 +157,14 @@ impl Node {
     /// As `RawNode::step`.
     pub fn step(&mut self, mut message: Message) -> raft::Result<()> {
         self.step_down_unless_voter();
+        if let Some(other) = Announcement::in_message(&message) {
+            let own = self.announcement(other.old_term);
+            let reaction = own.react_to(other);
+            self.is_replaced |= reaction.stops;
+            let answer = own.to_message(self.raft.id, message.from);
+            self.announcements.extend(reaction.answers.then_some(answer));
+            return Ok(());
+        }
         self.is_replaced |= generation::check(self.raft.term, message.term).is_err();
         if self.is_replaced {
             return Ok(());
@@ -190,6 +209,13 @@ impl Node {
         {
             // raft-rs refuses only proposals, local messages and responses.
             self.step(message).expect("a snapshot is never refused");
+        }
+        if self.is_replaced {
+            self.raw.mut_store().save_replaced()?;
+        }
+        if !self.announcements.is_empty() {
+            let messages = std::mem::take(&mut self.announcements);
+            return Ok(Some(Output { messages, ..Output::default() }));
         }
         if self.is_replaced {
             return Err(Error::Replaced);
@@ -265,6 +291,18 @@ impl Node {
     pub fn raw_mut(&mut self) -> &mut RawNode<Store> {
         self.step_down_unless_voter();
         &mut self.raw
+    }
+
+    fn announce(&mut self) {
+        let Some(succession) = &self.raw.store().succession else { return };
+        let (own, id) = (self.announcement(succession.old_term), self.raft.id);
+        self.announcements.extend(succession.old_members.iter().map(|&to| own.to_message(id, to)));
+    }
+
+    fn announcement(&self, old_term: u64) -> Announcement {
+        let (succession, last) = (&self.store().succession, self.raft.raft_log.last_index());
+        let has_writes = succession.as_ref().is_none_or(|it| last > it.first_led);
+        Announcement { has_writes, term: self.raft.term, old_term }
     }
 
     fn may_compact_to(&self, index: u64) -> bool {

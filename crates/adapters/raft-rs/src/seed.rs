@@ -52,6 +52,11 @@ impl Seed {
         Ok(())
     }
 
+    /// Every other id that may be a member.
+    pub fn others(&self) -> impl Iterator<Item = u64> {
+        self.members.iter().copied().filter(|id| ![self.id, raft::INVALID_ID].contains(id))
+    }
+
     /// The first entries of the new cluster, which follow `last_index`.
     pub fn entries(&self, term: u64, last_index: u64) -> Vec<Entry> {
         let mut entries = vec![(EntryType::EntryNormal, Vec::new())];
@@ -62,8 +67,7 @@ impl Seed {
         if !self.is_surely_voter {
             entries.push(change(ConfChangeType::AddNode, self.id));
         }
-        let others = self.members.iter().filter(|id| ![self.id, raft::INVALID_ID].contains(id));
-        entries.extend(others.map(|&id| change(ConfChangeType::RemoveNode, id)));
+        entries.extend(self.others().map(|id| change(ConfChangeType::RemoveNode, id)));
         let place = |((kind, data), index): ((EntryType, Vec<u8>), u64)| {
             let mut entry = Entry { term, index, data: data.into(), ..Entry::default() };
             entry.set_entry_type(kind);

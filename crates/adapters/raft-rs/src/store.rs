@@ -13,6 +13,7 @@ use raft::{GetEntriesContext, RaftState, Ready, StorageError};
 use tidemark_log::{Config, Disk, Index, Position, Stats, Term, Ticket, Verdict};
 use tidemark_log_member::{MemberLog, generation};
 
+use crate::announcement::Succession;
 use crate::record::Record;
 use crate::seed::Seed;
 use crate::{Error, Result, Settings, Start, entry};
@@ -36,6 +37,8 @@ pub struct Store {
     read_error: Mutex<Option<Error>>,
     /// A follower needs a snapshot, and the stored one is too old for it.
     snapshot_wanted: AtomicBool,
+    /// The loss that this open has accepted.
+    pub(crate) succession: Option<Succession>,
 }
 
 impl Store {
@@ -91,6 +94,9 @@ impl Store {
             let (owner, id) = (record.member.to_string(), id.to_string());
             return Err(Error::OtherMember { dir, owner, id });
         }
+        if record.is_replaced && start != Start::AcceptLoss {
+            return Err(Error::Replaced);
+        }
         if let Verdict::PossiblyLost { exact_mark, .. } = found.verdict {
             let whole_term = Position { term: found.meta.term, index: Index(u64::MAX) };
             record.floor = record.floor.max(exact_mark.unwrap_or(whole_term));
@@ -122,8 +128,17 @@ impl Store {
         let mut log = MemberLog::accept(found, record.encode(), wake)?;
         let submitted = if holds_applied { Ticket(0) } else { log.reset(applied)? };
         let (voted, read_error, snapshot_wanted) = Default::default();
-        let mut store =
-            Self { log, verdict, record, submitted, voted, origin, read_error, snapshot_wanted };
+        let mut store = Self {
+            log,
+            verdict,
+            record,
+            submitted,
+            voted,
+            origin,
+            read_error,
+            snapshot_wanted,
+            succession: None,
+        };
         if let Some(nonce) = seed_nonce {
             store.begin_cluster(generation::begin(store.record.hard_state.term, nonce)?)?;
         }
@@ -143,6 +158,8 @@ impl Store {
                 seed.note(&entry::decode(entry)?)?;
             }
         }
+        let old_term = self.record.hard_state.term;
+        self.record.is_replaced = false;
         self.record.hard_state.term = term;
         self.record.hard_state.vote = self.record.member;
         self.record.floor = Position { term: Term(term), index: Index(u64::MAX) };
@@ -151,6 +168,18 @@ impl Store {
         self.log.append(seed.entries(term, last.0).iter().map(entry::encode).collect())?;
         self.record.hard_state.commit = self.log.view().last().index.0;
         self.record.floor = Position::default();
+        let (old_members, first_led) = (seed.others().collect(), self.record.hard_state.commit + 1);
+        self.succession = Some(Succession { old_term, old_members, first_led });
+        self.save()?;
+        Ok(self.log.handle().durable(self.submitted).wait()?)
+    }
+
+    /// Records durably that this member's cluster has been replaced.
+    ///
+    /// A accepts a loss, and B and C stop when they hear of it. If a restart forgot that, they would
+    /// elect a leader while A is out of reach, and both clusters would take writes.
+    pub(crate) fn save_replaced(&mut self) -> Result<()> {
+        self.record.is_replaced = true;
         self.save()?;
         Ok(self.log.handle().durable(self.submitted).wait()?)
     }

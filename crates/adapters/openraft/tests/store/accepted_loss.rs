@@ -7,7 +7,7 @@ use openraft::raft::AppendEntriesRequest;
 use openraft::storage::{RaftLogStorage, RaftStateMachine, Snapshot, SnapshotMeta};
 use openraft::{BasicNode, ChangeMembers, Membership, RaftLogReader, Vote};
 use tidemark_log::FaultDisk;
-use tidemark_log_openraft::{LogStore, Opened, Start};
+use tidemark_log_openraft::{Error, LogStore, Opened, Start, Verdict};
 
 use crate::doubt::{killed_disk, rot_tail};
 use crate::host::{Cluster, Raft};
@@ -92,9 +92,19 @@ async fn old_member_takes_nothing_from_the_new_leader_although_its_host_checks_n
         };
         assert!(stop.contains("has been replaced"), "{stop}");
         let disk = disk.fork();
-        disk.crash();
-        let mut reader = open_sound(&disk, Start::Restart).get_log_reader().await;
-        assert_eq!(reader.try_get_log_entries(..).await.unwrap(), [0, 1, 2].map(|it| entry(1, it)));
+        disk.power_loss();
+        let disk = Arc::new(disk);
+        let restarted = LogStore::<Types>::open_as(3, disk.clone(), config(), Start::Restart);
+        assert!(matches!(restarted, Err(Error::Replaced)));
+
+        let (alone, mut machine) =
+            (Membership::new_with_defaults(vec![[3].into()], []), Machine::default());
+        let mut store =
+            LogStore::accept_loss(3, disk, config(), alone, &mut machine).await.unwrap();
+        assert_eq!(*store.verdict(), Verdict::Clean);
+        let entries = store.get_log_reader().await.try_get_log_entries(..).await.unwrap();
+        let (_membership, kept) = entries.split_last().unwrap();
+        assert_eq!(kept, [0, 1, 2].map(|it| entry(1, it)));
     }
 }
 

@@ -1,13 +1,14 @@
 //! The new cluster that an accepted loss begins, and the members of the old one.
 
+use protobuf::Message as _;
 use raft::eraftpb::{
-    ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState, Entry,
-    Message, MessageType,
+    ConfChange, ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState,
+    Entry, EntryType, Message, MessageType,
 };
 use tidemark_log::FaultDisk;
-use tidemark_log_raft_rs::{Error, Start};
+use tidemark_log_raft_rs::{Error, Node, Start};
 
-use crate::cluster::{Cluster, Machine, open, rot_tail};
+use crate::cluster::{Cluster, Machine, open, rot_tail, settings, try_open};
 
 /// Every member has "kept". Member 0 has the only intact copy of "sold".
 fn stuck(machine: Machine) -> Cluster {
@@ -82,6 +83,9 @@ fn old_member_keeps_the_last_copy_whatever_the_new_leader_sends() {
             message.mut_snapshot().mut_metadata().term = term;
             old.node(0).step(message).unwrap();
             assert!(matches!(old.node(0).poll(), Err(Error::Replaced)));
+            let disk = old.members[0].disk.fork();
+            disk.power_loss();
+            assert!(matches!(try_open(&disk, settings(0), Start::Restart), Err(Error::Replaced)));
 
             old.restart(0, Start::AcceptLoss, |_| {});
             old.run_until_idle();
@@ -151,4 +155,61 @@ fn interrupted_acceptance_leaves_a_member_in_doubt_or_the_whole_new_cluster() {
         assert_eq!(cluster.members[1].state, b"kept");
     }
     assert_eq!(outcomes.len(), 2);
+}
+
+/// What the node sends until it is idle, and whether it still runs.
+fn drain(node: &mut Node) -> (Vec<Message>, bool) {
+    let mut messages = Vec::new();
+    loop {
+        match node.poll() {
+            Ok(Some(output)) => messages.extend(output.messages),
+            Ok(None) if node.is_persisting() => std::thread::yield_now(),
+            Ok(None) => return (messages, true),
+            Err(Error::Replaced) => return (messages, false),
+            Err(error) => panic!("{error}"),
+        }
+    }
+}
+
+#[test]
+fn of_two_members_that_accept_a_loss_and_then_meet_at_most_one_goes_on() {
+    for has_writes in [[false, false], [true, false], [false, true], [true, true]] {
+        let cluster = stuck(Machine::InMemory);
+        let mut seeds = [0, 1].map(|member| {
+            let disk = cluster.members[member].disk.fork();
+            disk.crash();
+            let mut seed = open(&disk, member, Start::AcceptLoss);
+            while seed.raft.state != raft::StateRole::Leader {
+                for entry in seed.poll().unwrap().unwrap_or_default().committed {
+                    if entry.get_entry_type() == EntryType::EntryConfChange {
+                        let mut change = ConfChange::default();
+                        change.merge_from_bytes(&entry.data).unwrap();
+                        seed.raw_mut().apply_conf_change(&change).unwrap();
+                    }
+                }
+                seed.tick();
+            }
+            if has_writes[member] {
+                seed.raw_mut().propose(Vec::new(), b"sold".into()).unwrap();
+            }
+            drain(&mut seed);
+            seed
+        });
+        let mut runs = [true; 2];
+        for member in [0, 1].repeat(50) {
+            if runs[member] {
+                seeds[member].tick();
+                let (messages, goes_on) = drain(&mut seeds[member]);
+                runs[member] = goes_on;
+                for message in messages.into_iter().filter(|it| it.to != 3) {
+                    seeds[1 - member].step(message).unwrap();
+                }
+            }
+        }
+        match has_writes {
+            [false, false] => assert_ne!(runs[0], runs[1]),
+            [true, true] => assert_eq!(runs, [false, false]),
+            _ => assert_eq!(runs, has_writes),
+        }
+    }
 }
