@@ -9,6 +9,7 @@ use crate::{Error, Mode, Result};
 /// How a log is run. Start from [`Config::new`].
 #[derive(Clone, Debug)]
 #[non_exhaustive]
+#[expect(clippy::struct_excessive_bools, reason = "each is a setting of its own")]
 pub struct Config {
     /// The log's own directory. It is created if it is missing.
     pub dir: PathBuf,
