@@ -10,8 +10,10 @@
 | One negative revision or id ended all watches of a stream. | It was an error of the call. | That watch alone is cancelled as "compacted", and a negative id other than -1 is served. | `a_negative_revision_or_id_ends_no_other_watcher` |
 | `Observe` skipped a leader after a large delete. | It learned the revision of a change by encoding its event, and went to the present if that needed the disk. | It takes the revision without encoding. | `an_observer_skips_no_leader_after_a_large_delete` |
 | `observer-without-a-leader`: `Observe` and `LeaseKeepAlive` with `hasleader` stayed open on a node that was cut off. | Only watches looked after they had begun. | All three share one wait. | `open_streams_that_require_a_leader_end_when_there_is_none` |
-| A slow node served a watch from before an acknowledged `Compact`. | It learned of compactions by a serializable read. | It first makes a linearizable one. After a second, or without a leader, it still serves the watch, whose events are right. | `a_node_that_lags_serves_no_watch_from_before_an_acknowledged_compaction` |
 
 The recorder in `soak` had only counted skipped leaders, old values of campaigns and such `prev_kv`s. It now fails for each.
 
-**Cost** The header of `created` can be ahead of the present revision. A watch that names its revision gets its first event one round trip later, or up to a second later on a node that lags.
+**Cost** The header of `created` can be ahead of the present revision.
+
+**A fix that was undone** A slow node serves a watch from before an acknowledged `Compact`, with the right events. A linearizable read before the verdict cured that. But `created` is sent before the verdict,
+so a later `Compact` then cancelled 30 of 60 watches that were already open, as the tester of the fixes found (`open-watch-is-compacted`). That is worse. A right fix must hold `created` back.

@@ -109,27 +109,3 @@ async fn history_is_compacted_unasked_once_it_is_older_than_the_retention() {
         await_compaction(node, first, second).await;
     }
 }
-
-#[tokio::test]
-async fn a_node_that_lags_serves_no_watch_from_before_an_acknowledged_compaction() {
-    let cluster = Cluster::start(3, "--election-timeout 5s").await;
-    let (leader, follower) = (cluster.leader().await, cluster.follower().await);
-    let [client, lagging] = [leader, follower].map(|it| client_of(&cluster.nodes[it].client));
-    for _ in 0..5 {
-        let first = put(&lagging).await;
-        cluster.nodes[follower].freeze();
-        let large = pb::PutRequest {
-            key: "large".into(),
-            value: vec![0; 1 << 20].into(),
-            ..Default::default()
-        };
-        client.put(&large).await.unwrap();
-        let second = put(&client).await;
-        compact(&client, second).await.unwrap();
-        cluster.nodes[follower].thaw();
-        let asked_at = std::time::Instant::now();
-        let response = next(&mut watch(&lagging, first).await).await;
-        // A node that cannot find out within a second serves the watch.
-        assert!(response == compacted(second) || asked_at.elapsed().as_secs() > 0, "{response:?}");
-    }
-}

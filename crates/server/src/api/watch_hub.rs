@@ -233,10 +233,6 @@ impl WatchHub {
 
     async fn release(&self) {
         let Some(held) = self.hub.lock().held() else { return };
-        if self.backend.status.has_leader() {
-            // A slow node would otherwise miss a `Compact` that another has acknowledged.
-            _ = timeout(COMPACTED_WAIT_MAX, self.backend.latest_revision()).await;
-        }
         let read = timeout(COMPACTED_WAIT_MAX, self.compacted_revision()).await.ok().flatten();
         let compacted = read.unwrap_or_else(|| self.backend.store.compacted().0);
         while !self.with(|hub| hub.release(held, compacted)) {

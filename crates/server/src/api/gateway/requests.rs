@@ -131,7 +131,8 @@ fn parse(kind: &MessageDescriptor, text: &[u8]) -> serde_json::Result<DynamicMes
 
 /// Whether a number has a fraction or an exponent, and is too large to be read exactly. As a lease's id, it would name another lease.
 fn has_rounded_number(json: &Value) -> bool {
-    const EXACT_BELOW: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+    /// This is well below 2^53, because the parser may be off in the last bits.
+    const EXACT_BELOW: f64 = (1_u64 << 40) as f64;
     match json {
         Value::Array(items) => items.iter().any(has_rounded_number),
         Value::Object(fields) => fields.values().any(has_rounded_number),
@@ -228,7 +229,7 @@ mod tests {
             let message = parse(&kind, format!(r#"{{"ID": {id}}}"#).as_bytes()).ok()?;
             Some(message.transcode_to::<pb::LeaseRevokeRequest>().unwrap().id)
         };
-        let ids = ["6e1", "7587862054215463001", "7.587862054215463e18", "-9007199254740993.0"];
+        let ids = ["6e1", "7587862054215463001", "7.587862054215463e18", "-7840768577342071.0"];
         assert_eq!(ids.map(read), [Some(60), Some(7_587_862_054_215_463_001), None, None]);
     }
 
