@@ -31,6 +31,7 @@ mod clears;
 mod commands;
 mod compare;
 mod conflicts;
+mod contended_step;
 mod contender;
 mod context;
 mod draft;

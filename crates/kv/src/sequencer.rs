@@ -36,6 +36,7 @@ use crate::authorise::{Judged, SequencedPolicy, Verdict};
 use crate::changed_rows::{Change, changes_in};
 use crate::chunks::Chunks;
 use crate::conflicts::Conflicts;
+use crate::contended_step::without_detached_keys;
 use crate::context::Context;
 use crate::draft::DraftEffects;
 use crate::entry::Encoder;
@@ -519,6 +520,11 @@ impl Sequencer {
         reply_bytes_max: usize,
     ) -> Result<Outcome<DraftReply>, Refusal> {
         let saw = Index(index.0 - 1);
+        if let Some(changes) = conflicts.changes_since(draft.at)
+            && let Some((effects, reply)) = without_detached_keys(request, draft, changes, saw)
+        {
+            return Ok(self.conclude_draft(reply, effects, index));
+        }
         let attempt = |rows: &Rows, changes, survey| {
             let (keys, meter) =
                 (Layered { above: changes, below: rows }, Meter::new(Cost::SEQUENCER_MAX));

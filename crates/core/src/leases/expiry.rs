@@ -5,9 +5,10 @@
 //! sends them to the sequencer in batches. Only a round without a failure moves the point from which the
 //! next one reads. While there are no leases it makes no request until one is granted.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidemark_kv::lease::{
     AdvanceClock, Close, Closed, Deadline, Due, Expire, FindDue, Revoke, Revoked,
 };
@@ -54,9 +55,12 @@ struct Work {
     is_finding_costly: bool,
     /// This falls while leases turn out to have many keys.
     batch_len: usize,
-    /// The closed leases whose keys are to be deleted. One at a time is, so that no round waits for them.
-    closed: BTreeSet<i64>,
+    /// The closed leases whose keys are to be deleted, each with the key at which to go on. One at a time is, so that
+    /// no round waits for them.
+    closed: BTreeMap<i64, Bytes>,
     step: Option<Step>,
+    /// How many requests to close a lease are under way. No step begins beside one, which may spoil it.
+    closing: usize,
 }
 
 /// A request under way that deletes some keys of a closed lease.
@@ -156,10 +160,12 @@ impl Work {
             return Some(Command::FindDue(FindDue { swept: self.swept }));
         }
         if self.step.is_none()
-            && let Some(id) = self.closed.pop_first()
+            && self.round.to_close.is_empty()
+            && self.closing == 0
+            && let Some((id, from)) = self.closed.pop_first()
         {
             self.step = Some(Step { id, overdue: None });
-            return Some(Command::Revoke(Revoke { id, is_closed: true }));
+            return Some(Command::Revoke(Revoke { id, is_closed: true, from }));
         }
         self.next_batch().inspect(|_| self.round.open += 1)
     }
@@ -169,6 +175,7 @@ impl Work {
             return None;
         }
         if let Some(Deadline { at, id }) = self.round.to_close.pop() {
+            self.closing += 1;
             return Some(Command::Close(Close { id, if_due_at: Some(at) }));
         }
         let len = self.round.waiting.len().min(self.batch_len).min(self.deadlines_left_in_tick);
@@ -179,6 +186,7 @@ impl Work {
 
     fn handle_answer(&mut self, command: &Command, answer: &Answer) {
         let is_too_costly = matches!(answer, Err(Failure::Refused(Refusal::TooCostly)));
+        self.closing -= usize::from(matches!(command, Command::Close(_)));
         match command {
             Command::AdvanceClock(_) => {
                 let is_behind = !self.round.is_over();
@@ -189,10 +197,9 @@ impl Work {
             }
             // A closed lease keeps a deadline, so a later round comes back to it after a failure.
             Command::Revoke(Revoke { id, .. }) => {
-                if let Some(deadline) = self.step.take().and_then(|step| step.overdue) {
-                    return self.round.to_close.push(deadline);
-                }
-                self.closed.extend(body::<Revoked>(answer).filter(|it| it.has_more).map(|_| id));
+                let rest = body::<Revoked>(answer).filter(|it| it.has_more);
+                self.closed.extend(rest.map(|it| (*id, it.next)));
+                self.round.to_close.extend(self.step.take().and_then(|step| step.overdue));
                 return;
             }
             Command::FindDue(_) => {
@@ -206,7 +213,9 @@ impl Work {
             Command::Expire(Expire { deadlines }) if is_too_costly => self.split(deadlines),
             _ if answer.is_err() => self.round.note_failure(),
             Command::Close(Close { id, .. }) => {
-                self.closed.extend(body::<Closed>(answer).filter(|it| it.is_closed).map(|_| id));
+                if body::<Closed>(answer).is_some_and(|it| it.is_closed) {
+                    self.closed.entry(*id).or_default();
+                }
             }
             _ => self.batch_len = (self.batch_len + 1).min(BATCH_MAX),
         }
@@ -262,7 +271,7 @@ mod tests {
     fn a_closed_leases_row_is_left_alone_while_its_keys_are_being_deleted() {
         let (large, other) = (Deadline { at: 5, id: 1 }, Deadline { at: 6, id: 2 });
         let mut work = Work {
-            closed: [large.id].into(),
+            closed: [(large.id, Bytes::new())].into(),
             batch_len: BATCH_MAX,
             deadlines_left_in_tick: BATCH_MAX,
             ..Work::default()

@@ -62,4 +62,13 @@ mod tests {
         }
         assert_eq!(stopwatch.millis(), 29_985);
     }
+
+    /// A known issue. With long ticks, a jump cannot be told from a tick that is late.
+    #[test]
+    #[should_panic(expected = "the jump was counted")]
+    fn a_jump_beyond_the_grace_is_ignored_at_any_election_timeout() {
+        let mut stopwatch = Stopwatch::new(Duration::from_millis(500));
+        stopwatch.set_clock(Duration::from_millis(900));
+        assert!(stopwatch.millis() <= 500 + GRACE_MILLIS, "the jump was counted");
+    }
 }

@@ -16,7 +16,7 @@ fn grant(id: i64) -> Request {
 }
 
 fn revoke(id: i64, is_closed: bool) -> Request {
-    Request::Command(Command::Revoke(Revoke { id, is_closed }))
+    Request::Command(Command::Revoke(Revoke::new(id, is_closed)))
 }
 
 fn hold(key: impl Into<Bytes>, lease: i64) -> Request {
@@ -108,7 +108,8 @@ fn a_lease_whose_keys_exceed_an_entry_is_closed_and_then_ends_in_parts() {
             let Ok(Response::Command(reply)) = model.run(&revoke(7, true)) else { panic!() };
             let deleted = (before - contents(&model.state).unwrap().len()).try_into().unwrap();
             has_more = !contents(&model.state).unwrap().is_empty();
-            assert_eq!(reply.decode_body(), Some(Revoked { has_more, deleted }));
+            let revoked: Revoked = reply.decode_body().unwrap();
+            assert_eq!((revoked.has_more, revoked.deleted), (has_more, deleted));
             assert!(!has_more || (keys / 4..keys / 2).contains(&deleted), "{deleted} of {keys}");
         }
         assert_eq!(contents(&model.state).unwrap(), []);
@@ -233,4 +234,48 @@ fn a_step_that_leaves_keys_describes_the_rows_that_it_deletes() {
 #[should_panic(expected = "a row is abridged")]
 fn the_last_step_of_a_lease_describes_the_rows_that_it_deletes() {
     assert_first_step_describes_its_rows(15_000);
+}
+
+#[test]
+fn steps_go_on_where_the_last_ended_and_the_lease_outlasts_any_keys_before_that() {
+    let mut model = Serial::default();
+    model.run(&grant(-1)).unwrap();
+    let key = |number: usize| Bytes::from(format!("{number:016000}"));
+    for number in 0..150 {
+        model.run(&hold(key(number), -1)).unwrap();
+    }
+    model.run(&close(-1)).unwrap();
+    let mut from = key(10);
+    for expected in [(57, true), (57, true), (26, true), (10, false)] {
+        assert_eq!(model.run(&grant(-1)), Err(Refusal::LeaseExists));
+        let step = Request::Command(Command::Revoke(Revoke { id: -1, is_closed: true, from }));
+        let Ok(Response::Command(reply)) = model.run(&step) else { panic!() };
+        let Revoked { has_more, deleted, next } = reply.decode_body().unwrap();
+        assert_eq!((deleted, has_more), expected);
+        from = next;
+    }
+    model.run(&grant(-1)).unwrap();
+}
+
+#[test]
+fn a_closed_lease_ends_although_other_writes_take_its_keys_during_the_draft() {
+    let mut model = Serial::default();
+    let holds = ["a", "b", "c", "d", "e"].map(|key| hold(key, 7));
+    for request in [grant(7), grant(8)].into_iter().chain(holds).chain([close(7)]) {
+        model.run(&request).unwrap();
+    }
+    let (view, step) = (model.state.clone(), revoke(7, true));
+    let mut sequencer = Sequencer::new(view.applied().index, ENTRY_BYTES_MAX);
+    let (drafted, meter) = (sequencer.begin_draft(&step), Meter::new(Cost::UNLIMITED));
+    let mut draft = Draft::new(&view, &step, drafted.context(), ENTRY_BYTES_MAX, &meter);
+    let delete = Request::DeleteRange(DeleteRangeRequest { key: "d".into(), ..Default::default() });
+    for request in [hold("b", 0), hold("c", 8), delete] {
+        let ticket = sequencer.begin();
+        sequencer.evaluate(ticket, &request, prefetch(&view, &request), model.next_index());
+        model.run(&request).unwrap();
+    }
+    let adopted = sequencer.adopt(drafted, &step, &mut draft, model.next_index(), usize::MAX);
+    let Outcome::Write { effects, response } = adopted else { panic!("{adopted:?}") };
+    assert_eq!(Ok(response.finish()), model.run(&step));
+    assert_eq!(effects, model.log.last().unwrap().payload);
 }

@@ -37,22 +37,31 @@ const SHARED_BYTES_MAX: usize = 1 << 20;
 /// The most deadlines in one answer to [`FindDue`].
 const DUE_MAX: usize = 4000;
 
-/// Deletes as many of a lease's keys as fit one entry. If that is all of them, it removes the lease too,
-/// and returns true.
+/// Deletes as many of a lease's keys as fit one entry, beginning at the key `from`. If that is all of them, it
+/// removes the lease too.
 ///
-/// Otherwise it leaves room to describe the deleted rows, without which they would lose their history, and
+/// Otherwise it returns the key at which to go on. It then leaves room to describe the deleted rows, without which they would lose their history, and
 /// watchers of `prev_kv` would be cancelled.
-fn remove(rows: &mut Rows<'_, impl Keys>, id: i64, lease: Lease) -> Result<bool, Refusal> {
+fn remove(
+    rows: &mut Rows<'_, impl Keys>,
+    id: i64,
+    lease: Lease,
+    from: &[u8],
+) -> Result<Option<Bytes>, Refusal> {
     let (keys, named) = (rows.before, Named::with_keys(id));
     let mut budget = ByteBudget::new(DELETION_BYTES_MAX);
-    let (mut described_budget, mut described) = (ByteBudget::new(DELETION_BYTES_MAX), None);
-    let is_whole = scan_while(keys, (Table::Attachments, named.attachments()), |attachment| {
+    let mut described_budget = ByteBudget::new(DELETION_BYTES_MAX);
+    let (all, mut next) = (named.attachments(), None);
+    let start = [all.start(), from].concat();
+    let rest = all.end().map_or(Span::From(&start), |end| Span::Between(&start, end));
+    let is_whole = scan_while(keys, (Table::Attachments, rest), |attachment| {
         if is_of_hidden_key(attachment, keys.clears()) {
             return Ok(true);
         }
         let (key, effects_before) = (attached_key(attachment.key), rows.effects.len());
         let mut bytes = 2 * key.len() + DELETION_OVERHEAD_BYTES;
         if budget.take(bytes).is_err() {
+            next.get_or_insert_with(|| (Bytes::copy_from_slice(key), effects_before));
             return Ok(false);
         }
         // After a rescue with gaps, an attachment may name a key that has another lease or none.
@@ -64,8 +73,8 @@ fn remove(rows: &mut Rows<'_, impl Keys>, id: i64, lease: Lease) -> Result<bool,
             }
             Ok(())
         })?;
-        if described.is_none() && described_budget.take(bytes).is_err() {
-            described = Some(effects_before);
+        if described_budget.take(bytes).is_err() {
+            next.get_or_insert_with(|| (Bytes::copy_from_slice(key), effects_before));
         }
         if rows.effects.len() == effects_before {
             rows.effects
@@ -73,13 +82,17 @@ fn remove(rows: &mut Rows<'_, impl Keys>, id: i64, lease: Lease) -> Result<bool,
         }
         Ok(true)
     })?;
-    if is_whole {
-        rows.remove(Table::Deadlines, deadline_key(lease.due_at, id));
-        rows.remove(Table::Leases, lease_key(id));
-    } else if let Some(described) = described {
-        rows.effects.truncate(described);
+    if let Some((key, effects_before)) = next.filter(|_| !is_whole || !from.is_empty()) {
+        rows.effects.truncate(effects_before);
+        return Ok(Some(key));
     }
-    Ok(is_whole)
+    // Only a scan from the start proves that no key is left. The id may be that of a new lease by now.
+    if !from.is_empty() {
+        return Ok(Some(Bytes::new()));
+    }
+    rows.remove(Table::Deadlines, deadline_key(lease.due_at, id));
+    rows.remove(Table::Leases, lease_key(id));
+    Ok(None)
 }
 
 /// The size of each key that `effects` delete, with its value.
@@ -146,17 +159,30 @@ pub struct Revoke {
     /// is left alone.
     #[prost(bool, tag = "2")]
     pub is_closed: bool,
+    /// The last step's [`Revoked::next`]. Without it, each step would scan the tombstones of all earlier ones.
+    #[prost(bytes = "bytes", tag = "3")]
+    pub from: Bytes,
+}
+
+impl Revoke {
+    /// One that begins at the lease's first key.
+    pub fn new(id: i64, is_closed: bool) -> Self {
+        Self { id, is_closed, from: Bytes::new() }
+    }
 }
 
 /// The answer to [`Revoke`].
 #[derive(Clone, PartialEq, Message)]
 pub struct Revoked {
-    /// Whether keys are left, so that it must be sent again.
+    /// Whether keys may be left, so that it must be sent again.
     #[prost(bool, tag = "2")]
     pub has_more: bool,
     /// How many keys it has deleted.
     #[prost(int64, tag = "3")]
     pub deleted: i64,
+    /// The key at which the next step should begin.
+    #[prost(bytes = "bytes", tag = "4")]
+    pub next: Bytes,
 }
 
 impl Kind for Revoke {
@@ -182,13 +208,12 @@ impl Kind for Revoke {
             return Ok(Revoked::default());
         }
         let lease = lease.ok_or(Refusal::LeaseNotFound)?;
-        match remove(rows, self.id, lease)? {
-            false if !lease.is_closed => Err(Refusal::WriteTooLarge),
-            is_whole => {
-                let deleted = (deleted_sizes(rows.effects).count() as u64).cast_signed();
-                Ok(Revoked { has_more: !is_whole, deleted })
-            }
+        let next = remove(rows, self.id, lease, &self.from)?;
+        if next.is_some() && !lease.is_closed {
+            return Err(Refusal::WriteTooLarge);
         }
+        let deleted = (deleted_sizes(rows.effects).count() as u64).cast_signed();
+        Ok(Revoked { has_more: next.is_some(), deleted, next: next.unwrap_or_default() })
     }
 }
 
@@ -268,7 +293,7 @@ impl Kind for Expire {
         for deadline in &self.deadlines {
             let Some(lease) = deadline.judge(rows, &clock)? else { continue };
             let effects_before = rows.effects.len();
-            let is_whole = remove(rows, deadline.id, lease)?;
+            let is_whole = remove(rows, deadline.id, lease, &[])?.is_none();
             ended += 1;
             for size in deleted_sizes(&rows.effects[effects_before..]) {
                 deleted += 1;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidemark_core::Failure;
 use tidemark_etcd::pb::{LeaseRevokeRequest, LeaseRevokeResponse};
 use tidemark_kv::lease::{Close, Closed, Revoke, Revoked};
@@ -30,14 +31,14 @@ pub(super) async fn serve(service: Arc<Service>, mut call: Call) {
 
 /// Returns the revision at which the lease was gone.
 async fn revoke(backend: &Backend, who: &Requester, id: i64) -> Result<i64, Failure> {
-    let step = async |is_closed| {
+    let step = async |is_closed, from| {
         let outcome =
-            backend.command::<Revoked>(who, Command::Revoke(Revoke { id, is_closed })).await;
+            backend.command::<Revoked>(who, Command::Revoke(Revoke { id, is_closed, from })).await;
         outcome.inspect(|(it, _)| {
             audit::note_keys(who, format_args!("LeaseRevoke {id:x}"), it.deleted);
         })
     };
-    match step(false).await {
+    match step(false, Bytes::new()).await {
         Err(Failure::Refused(Refusal::WriteTooLarge | Refusal::Contended)) => {
             backend.command::<Closed>(who, Command::Close(Close { id, if_due_at: None })).await?;
         }
@@ -45,11 +46,13 @@ async fn revoke(backend: &Backend, who: &Requester, id: i64) -> Result<i64, Fail
         Ok((Revoked { has_more: true, .. }, _)) => {}
         outcome => return outcome.map(|(_, revision)| revision),
     }
+    let mut from = Bytes::new();
     loop {
-        match step(true).await {
+        match step(true, from.clone()).await {
             Ok((Revoked { has_more: false, .. }, revision)) => return Ok(revision),
+            Ok((Revoked { next, .. }, _)) => from = next,
             // The leader deletes the keys of a closed lease too, and its steps spoil these.
-            Ok(_) | Err(Failure::Refused(Refusal::Contended)) => {}
+            Err(Failure::Refused(Refusal::Contended)) => {}
             Err(_) => {
                 let why = "the lease has ended, and its keys are being deleted";
                 return Err(Failure::OutcomeUnknown(why.to_owned()));
