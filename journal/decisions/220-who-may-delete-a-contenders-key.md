@@ -17,4 +17,11 @@ An adoption is recognised narrowly: one compare, that the key is absent; a put o
 
 We first meant to make every win a put, which refuses an ended lease. Observers would then be shown each winner twice. So a waiter reads its lease's time to live instead, and writes only if that is 0, or another call has written its key.
 
+## What is still open
+
+The tester of the fixes got two holders again, in `late-call-unseats-a-waiting-mutex`, as with etcd 3.4.23. A `Lock` whose cancellation was lost arrives late, takes over the key of a waiting mutex with the same lease, times out, and deletes it. The mutex of Go's client 3.4 never looks at its key again.
+
+Merely letting only a key's creator delete it would block the queue in plain use: a retry often rewrites the key before the first call's withdrawal. The untried plan is that a call which finds the key writes it only to win, never deletes it,
+and joins anew if the creator withdraws. A key whose creator's node was killed would then outlast a cancelled retry.
+
 No server can tell that a cancellation has crossed a win on the wire.

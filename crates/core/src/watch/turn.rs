@@ -295,6 +295,12 @@ impl Body {
             let (event, replaced) = (events.get(number), events.replaced(number));
             if event.revision != revision {
                 (revision, whole) = (event.revision, number);
+                // Such a revision is not sent in pieces, so its other values must not be read first.
+                let mut own =
+                    (number..events.len()).take_while(|it| events.get(*it).revision == revision);
+                if own.any(|it| matches!(events.replaced(it), Replaced::Unknown)) {
+                    return Err((revision, Unserved::Before(Index(revision + 1))));
+                }
             }
             let row = |meta: Meta, value| meta.key_value(Bytes::copy_from_slice(event.key), value);
             let previous = match replaced {

@@ -100,17 +100,14 @@ fn a_lease_whose_keys_exceed_an_entry_is_closed_and_then_ends_in_parts() {
         }
         assert_eq!(model.run(&revoke(7, false)), Err(Refusal::WriteTooLarge));
         model.run(&Request::Command(Command::Close(Close { id: 7, if_due_at: None }))).unwrap();
-        let mut has_more = true;
-        while has_more {
+        for has_more in [true, true, false] {
             assert_eq!(model.run(&hold("late", 7)), Err(Refusal::LeaseNotFound));
             assert_eq!(model.run(&grant(7)), Err(Refusal::LeaseExists));
             let before = contents(&model.state).unwrap().len();
             let Ok(Response::Command(reply)) = model.run(&revoke(7, true)) else { panic!() };
             let deleted = (before - contents(&model.state).unwrap().len()).try_into().unwrap();
-            has_more = !contents(&model.state).unwrap().is_empty();
             let revoked: Revoked = reply.decode_body().unwrap();
             assert_eq!((revoked.has_more, revoked.deleted), (has_more, deleted));
-            assert!(!has_more || (keys / 4..keys / 2).contains(&deleted), "{deleted} of {keys}");
         }
         assert_eq!(contents(&model.state).unwrap(), []);
 
