@@ -62,10 +62,17 @@ struct Member {
 }
 
 impl Member {
-    fn open(root: &Path, id: u64, start: Start, wake: mpsc::Sender<()>) -> Result<Self> {
+    fn open(
+        root: &Path,
+        id: u64,
+        start: Start,
+        vouches: bool,
+        wake: mpsc::Sender<()>,
+    ) -> Result<Self> {
         // In production the runtime directory belongs under /run.
         let config = Config::new(root.join(id.to_string()), root.join("run"));
         let settings = Settings::new(raft::Config::new(id), ConfState::from((FOUNDERS, [])));
+        let settings = if vouches { settings.vouch_for_disk() } else { settings };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let wake = move || _ = wake.send(());
         let node = Node::open(Arc::new(RealDisk), config, start, settings, &logger, wake)?;
@@ -138,7 +145,9 @@ fn add_ten(root: &Path, command: Command) -> Result<u64> {
     for &id in &ids {
         let is_new = command == Command::New || id == new_id;
         let start = if is_new { Start::New } else { Start::Restart };
-        members.insert(id, Member::open(root, id, start, wake.clone())?);
+        // Two rebooted members of three are not enough, unless the operator vouches for their disks.
+        let vouches = matches!(command, Command::Replace(_));
+        members.insert(id, Member::open(root, id, start, vouches, wake.clone())?);
     }
     std::fs::write(roster, ids.iter().map(u64::to_string).collect::<Vec<_>>().join(" "))?;
 

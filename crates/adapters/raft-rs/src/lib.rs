@@ -23,6 +23,12 @@
 //! cluster, call [`Log::set_aside`](tidemark_log::Log::set_aside), and add a [`Start::New`] one
 //! under a new id. It also refuses the log of another member.
 //!
+//! # After a reboot
+//!
+//! A disk that was rolled back then looks like an honest one. So a member that is new or has rebooted
+//! [is unconfirmed](Node::is_confirmed) until it has caught up, and a majority that needs it needs one
+//! voter more. If that voter is gone for good, see [`Settings::vouch_for_disk`].
+//!
 //! # Limits
 //!
 //! - Only the strict mode.
@@ -41,6 +47,7 @@ mod record;
 mod seed;
 mod settings;
 mod store;
+mod unconfirmed;
 
 pub use node::{Node, Output};
 pub use raft;

@@ -15,6 +15,8 @@ use tidemark_log::{Config, Disk, Index, Position, Term, Ticket};
 use tidemark_log_member::generation;
 
 use crate::announcement::Announcement;
+use crate::record::Standing;
+use crate::unconfirmed::{self, Gate};
 use crate::{Error, Result, Settings, Start, Store};
 
 /// The most that one poll hands out, unless a single entry is larger.
@@ -45,6 +47,11 @@ pub struct Node {
     is_replaced: bool,
     announcements: Vec<Message>,
     ticks: usize,
+    gate: Gate,
+    /// Marks this start's answers while the member is unconfirmed. It is never 0.
+    tag: i64,
+    /// The entry at which a leader has said that it is confirmed.
+    confirmed_at: Option<Position>,
 }
 
 /// What the host must do before it calls the node again, in the order of these fields.
@@ -83,6 +90,7 @@ impl Node {
         wake: impl Fn() + Send + 'static,
     ) -> Result<Self> {
         let settings = settings.into();
+        let tag = disk.nonce().cast_signed() | 1;
         let store = Store::open(disk, config, start, &settings, wake)?;
         let origin = store.origin.index;
         let applied = settings.persisted_state.as_ref().map_or(0, |state| state.index);
@@ -115,6 +123,9 @@ impl Node {
             is_replaced: false,
             announcements: Vec::new(),
             ticks: 0,
+            gate: Gate::default(),
+            tag,
+            confirmed_at: None,
         };
         node.announce();
         Ok(node)
@@ -126,6 +137,12 @@ impl Node {
         let log = &self.raft.raft_log;
         let floor = self.store().record.floor;
         (position(log.last_term(), log.last_index()) < floor).then_some(floor)
+    }
+
+    /// Whether this member has caught up with a leader since it was new or its machine rebooted. Until
+    /// then, a majority that needs it needs one voter more: three of three, or four of five.
+    pub fn is_confirmed(&self) -> bool {
+        self.store().record.standing == Standing::Confirmed
     }
 
     /// Whether something submitted is not yet durable, so that the host is going to be woken.
@@ -155,7 +172,7 @@ impl Node {
     }
 
     /// As `RawNode::step`.
-    pub fn step(&mut self, mut message: Message) -> raft::Result<()> {
+    pub fn step(&mut self, message: Message) -> raft::Result<()> {
         self.step_down_unless_voter();
         if let Some(other) = Announcement::in_message(&message) {
             let own = self.announcement(other.old_term);
@@ -169,6 +186,16 @@ impl Node {
         if self.is_replaced {
             return Ok(());
         }
+        let own_tag = if self.is_confirmed() { 0 } else { self.tag };
+        let mut outcome = Ok(());
+        for admitted in self.gate.admit(&mut self.raw.raft, own_tag, message) {
+            outcome = self.step_admitted(admitted);
+        }
+        self.gate.follow(&self.raw.raft);
+        outcome
+    }
+
+    fn step_admitted(&mut self, mut message: Message) -> raft::Result<()> {
         self.step_down_if_far_behind(&message);
         let last = self.raft.raft_log.last_index();
         match message.get_msg_type() {
@@ -196,7 +223,29 @@ impl Node {
             MessageType::MsgAppendResponse if message.reject => self.rewind(&message),
             _ => {}
         }
+        if !self.is_confirmed() {
+            self.hear_while_unconfirmed(&mut message);
+        }
         self.raw.step(message)
+    }
+
+    fn hear_while_unconfirmed(&mut self, message: &mut Message) {
+        match message.get_msg_type() {
+            // This is the cluster's first election, so there is nothing to have forgotten.
+            MessageType::MsgRequestVote if message.index == 0 && self.raft.term == 0 => {
+                self.confirmed_at = Some(position(message.term, 1));
+            }
+            MessageType::MsgHeartbeat => {
+                if message.priority == self.tag {
+                    self.confirmed_at = Some(position(message.log_term, message.index));
+                }
+                // A rollback can bring back entries that this leader believes it has replaced.
+                if !self.raft.raft_log.match_term(message.commit, message.term) {
+                    message.commit = 0;
+                }
+            }
+            _ => {}
+        }
     }
 
     /// Hands changes to the log, and returns what is ready. Call it after anything else, and when
@@ -237,7 +286,14 @@ impl Node {
 
         let output = self.take_ready().map(|ready| self.handle_ready(ready)).transpose()?;
         let free = self.held.extract_if(.., |(ticket, _)| *ticket <= self.durable);
-        let messages: Vec<_> = free.map(|(_, message)| message).collect();
+        let mut messages: Vec<_> = free.map(|(_, message)| message).collect();
+        for message in &mut messages {
+            self.gate.put_confirmation(message);
+            if !self.is_confirmed() {
+                unconfirmed::put_tag(message, self.tag);
+            }
+        }
+        self.confirm_if_caught_up()?;
         let wants_snapshot = self.raw.mut_store().take_snapshot_request();
         let any = output.is_some() || !messages.is_empty() || wants_snapshot;
         Ok(any.then(|| Output { messages, wants_snapshot, ..output.unwrap_or_default() }))
@@ -291,6 +347,15 @@ impl Node {
     pub fn raw_mut(&mut self) -> &mut RawNode<Store> {
         self.step_down_unless_voter();
         &mut self.raw
+    }
+
+    fn confirm_if_caught_up(&mut self) -> Result<()> {
+        let has_caught_up = self.raft.state == StateRole::Leader
+            || self.confirmed_at.is_some_and(|at| self.store().last() >= at);
+        if has_caught_up && !self.is_confirmed() {
+            self.raw.mut_store().save_confirmed()?;
+        }
+        Ok(())
     }
 
     fn announce(&mut self) {

@@ -7,7 +7,7 @@
 //! The floor is a position, `term u64 | index u64`. Two other forms are only read. "raft-rs1" names no
 //! member. "raft-rs3" has a count and that many positions before the snapshot, which are skipped.
 //!
-//! The record of a member whose cluster has been replaced begins with "raft-rsR" instead.
+//! An unconfirmed member's record begins with "raft-rsU" instead, and a replaced one's with "raft-rsR".
 
 use bytes::{Buf, BufMut};
 use protobuf::Message;
@@ -15,9 +15,21 @@ use raft::eraftpb::{HardState, Snapshot};
 use tidemark_log::{Index, Meta, Position, Term};
 
 const MAGIC: &[u8] = b"raft-rs2";
+const MAGIC_UNCONFIRMED: &[u8] = b"raft-rsU";
 const MAGIC_REPLACED: &[u8] = b"raft-rsR";
 const MAGIC_WITH_POSITIONS: &[u8] = b"raft-rs3";
 const MAGIC_WITHOUT_MEMBER: &[u8] = b"raft-rs1";
+
+/// How far a member's word counts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Standing {
+    #[default]
+    Confirmed,
+    /// Its disk [may have gone back in time](crate::unconfirmed).
+    Unconfirmed,
+    /// It has heard from a cluster that has replaced its own.
+    Replaced,
+}
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Record {
@@ -29,8 +41,7 @@ pub(crate) struct Record {
     pub floor: Position,
     /// The latest. Before the first, it is at index 0 and has the founding members.
     pub snapshot: Snapshot,
-    /// The member has heard from a cluster that has replaced its own.
-    pub is_replaced: bool,
+    pub standing: Standing,
 }
 
 impl Record {
@@ -41,7 +52,11 @@ impl Record {
 
     pub fn encode(&self) -> Meta {
         let HardState { term, vote, commit, .. } = self.hard_state;
-        let mut host = if self.is_replaced { MAGIC_REPLACED } else { MAGIC }.to_vec();
+        let mut host = Vec::from(match self.standing {
+            Standing::Confirmed => MAGIC,
+            Standing::Unconfirmed => MAGIC_UNCONFIRMED,
+            Standing::Replaced => MAGIC_REPLACED,
+        });
         for field in [self.member, commit, self.floor.term.0, self.floor.index.0] {
             host.put_u64_le(field);
         }
@@ -56,11 +71,16 @@ impl Record {
         let mut field = || bytes.try_get_u64_le().ok();
         let (term, vote) = (meta.term.0, meta.vote.unwrap_or(raft::INVALID_ID));
         let member = match magic {
-            MAGIC | MAGIC_REPLACED | MAGIC_WITH_POSITIONS => field()?,
+            MAGIC | MAGIC_UNCONFIRMED | MAGIC_REPLACED | MAGIC_WITH_POSITIONS => field()?,
             MAGIC_WITHOUT_MEMBER => opener,
             _ => return None,
         };
-        let mut record = Self { member, is_replaced: magic == MAGIC_REPLACED, ..Self::default() };
+        let standing = match magic {
+            MAGIC_UNCONFIRMED => Standing::Unconfirmed,
+            MAGIC_REPLACED => Standing::Replaced,
+            _ => Standing::Confirmed,
+        };
+        let mut record = Self { member, standing, ..Self::default() };
         record.hard_state.term = term;
         record.hard_state.vote = vote;
         record.hard_state.commit = field()?;

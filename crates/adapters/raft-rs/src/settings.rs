@@ -13,6 +13,7 @@ pub struct Settings {
     pub(crate) founders: ConfState,
     pub(crate) persisted_state: Option<SnapshotMetadata>,
     pub(crate) applies_later: bool,
+    pub(crate) is_disk_vouched_for: bool,
 }
 
 impl Settings {
@@ -20,7 +21,13 @@ impl Settings {
     /// Pre-vote is always on, and `raft.max_committed_size_per_ready` is at most 16 MiB. In place of
     /// `raft.applied`, use [`resume_after`](Self::resume_after).
     pub fn new(raft: raft::Config, founders: ConfState) -> Self {
-        Self { raft, founders, persisted_state: None, applies_later: false }
+        Self {
+            raft,
+            founders,
+            persisted_state: None,
+            applies_later: false,
+            is_disk_vouched_for: false,
+        }
     }
 
     // Off by default, because a state machine in memory starts empty. It saves replaying what the
@@ -48,6 +55,15 @@ impl Settings {
     /// order, and report its progress to [`Node::applied_to`](crate::Node::applied_to).
     pub fn apply_later(mut self) -> Self {
         self.applies_later = true;
+        self
+    }
+
+    // Off by default, because a wrong word loses committed entries. It lets a bare majority serve after
+    // a reboot. See journal/decisions/240-unconfirmed-members-under-raft-rs.md.
+    /// For one start that an operator orders: this disk was not rolled back, restored or emptied, so
+    /// the member [is confirmed](crate::Node::is_confirmed) at once.
+    pub fn vouch_for_disk(mut self) -> Self {
+        self.is_disk_vouched_for = true;
         self
     }
 }

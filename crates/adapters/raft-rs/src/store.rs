@@ -14,7 +14,7 @@ use tidemark_log::{Config, Disk, Index, Position, Stats, Term, Ticket, Verdict};
 use tidemark_log_member::{MemberLog, generation};
 
 use crate::announcement::Succession;
-use crate::record::Record;
+use crate::record::{Record, Standing};
 use crate::seed::Seed;
 use crate::{Error, Result, Settings, Start, entry};
 
@@ -65,6 +65,11 @@ impl Store {
         log.queued_bytes() >= log.config().queue_bytes_max
     }
 
+    /// The last entry that has been submitted.
+    pub(crate) fn last(&self) -> Position {
+        self.log.view().last()
+    }
+
     pub(crate) fn durable_ticket(&self) -> Result<Ticket> {
         Ok(self.log.handle().durable_ticket()?)
     }
@@ -94,8 +99,14 @@ impl Store {
             let (owner, id) = (record.member.to_string(), id.to_string());
             return Err(Error::OtherMember { dir, owner, id });
         }
-        if record.is_replaced && start != Start::AcceptLoss {
-            return Err(Error::Replaced);
+        if record.standing == Standing::Replaced {
+            if start != Start::AcceptLoss {
+                return Err(Error::Replaced);
+            }
+        } else if settings.is_disk_vouched_for {
+            record.standing = Standing::Confirmed;
+        } else if !found.is_vouched_for {
+            record.standing = Standing::Unconfirmed;
         }
         if let Verdict::PossiblyLost { exact_mark, .. } = found.verdict {
             let whole_term = Position { term: found.meta.term, index: Index(u64::MAX) };
@@ -159,7 +170,7 @@ impl Store {
             }
         }
         let old_term = self.record.hard_state.term;
-        self.record.is_replaced = false;
+        self.record.standing = Standing::Confirmed;
         self.record.hard_state.term = term;
         self.record.hard_state.vote = self.record.member;
         self.record.floor = Position { term: Term(term), index: Index(u64::MAX) };
@@ -174,12 +185,18 @@ impl Store {
         Ok(self.log.handle().durable(self.submitted).wait()?)
     }
 
+    /// Records that this member has all that its disk may have forgotten, behind those entries.
+    pub(crate) fn save_confirmed(&mut self) -> Result<()> {
+        self.record.standing = Standing::Confirmed;
+        self.save()
+    }
+
     /// Records durably that this member's cluster has been replaced.
     ///
     /// A accepts a loss, and B and C stop when they hear of it. If a restart forgot that, they would
     /// elect a leader while A is out of reach, and both clusters would take writes.
     pub(crate) fn save_replaced(&mut self) -> Result<()> {
-        self.record.is_replaced = true;
+        self.record.standing = Standing::Replaced;
         self.save()?;
         Ok(self.log.handle().durable(self.submitted).wait()?)
     }

@@ -6,6 +6,7 @@ mod histories;
 mod joining;
 mod long_log;
 mod machines;
+mod rolled_back;
 mod salvaged;
 
 use std::sync::Arc;

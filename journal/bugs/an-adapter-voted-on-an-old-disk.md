@@ -1,0 +1,16 @@
+# Under the adapters, a member voted on an old or emptied disk
+
+**Found by** a tester of the library. Cases: `raft-rs-` and `openraft-`, each with `rolled-back`, `old-copy-moved` and `emptied-as-new`.
+
+**How it showed** A and B committed a sale. A stopped, and B came back without it. B and C applied another sale at the same index.
+
+**Cause** A member's vote counted in full unless its own disk showed a loss.
+
+**Fix** Under raft-rs, [no quorum rests on one new or rebooted disk](../decisions/240-unconfirmed-members-under-raft-rs.md). That also covers two relatives.
+A deposed leader could commit with a member that had forgotten its successor. And a heartbeat could commit replaced entries that a rollback had brought back.
+
+**Still open** Under openraft, a disk that has gone back is not noticed after a reboot. The decision says why no store can notice it.
+
+**Tests** Those in `crates/adapters/raft-rs/tests/members/rolled_back.rs`.
+
+**Cost** Availability: see the decision.
