@@ -8,9 +8,10 @@
 
 **Fix** Under raft-rs, [no quorum rests on one new or rebooted disk](../decisions/240-unconfirmed-members-under-raft-rs.md). That also covers two relatives.
 A deposed leader could commit with a member that had forgotten its successor. And a heartbeat could commit replaced entries that a rollback had brought back.
+Under openraft, the runtime directory remembers which id has run in which directory, and `open_as` refuses it as `New`.
 
 **Still open** Under openraft, a disk that has gone back is not noticed after a reboot. The decision says why no store can notice it.
 
-**Tests** Those in `crates/adapters/raft-rs/tests/members/rolled_back.rs`.
+**Tests** Those in `crates/adapters/raft-rs/tests/members/rolled_back.rs`, and `emptied_member_is_not_new_to_a_machine_that_remembers_it`.
 
 **Cost** Availability: see the decision.

@@ -33,6 +33,12 @@ pub enum Error {
     /// A new member's directory holds a log.
     #[error("{dir} holds a log already: restart that member, or choose an empty directory")]
     Exists { dir: PathBuf },
+    /// A new member's id has run in this directory since the machine booted.
+    #[error(
+        "this member has run before, and its votes are forgotten: add it under a new id or, if the \
+         whole cluster is new, remove {sign}"
+    )]
+    HasRun { sign: PathBuf },
     /// The log is intact, and holds something that this adapter did not write.
     #[error("cannot decode {what}: was this log written by another adapter, or with other types?")]
     Undecodable { what: String },

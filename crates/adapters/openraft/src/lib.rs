@@ -36,6 +36,7 @@ mod codec;
 mod doubt;
 mod entry;
 mod fingerprint;
+mod has_run;
 mod health;
 mod reader;
 mod record;

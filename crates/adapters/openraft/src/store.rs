@@ -17,6 +17,7 @@ use tidemark_log_member::{MemberLog, generation};
 use tokio::sync::watch;
 
 use crate::entry::{decode, encode};
+use crate::has_run::HasRun;
 use crate::record::{Record, place, term_of};
 use crate::{Doubt, Error, Health, LogReader, Result, Start};
 
@@ -119,7 +120,11 @@ impl<C: RaftTypeConfig> LogStore<C> {
         start: Start,
     ) -> Result<Opened<C>> {
         let dir = config.dir.clone();
-        let found = start.examine(disk, config)?;
+        let has_run = id.as_ref().map(|id| HasRun::new(&config, id));
+        let found = start.examine(disk.clone(), config)?;
+        if let Some(has_run) = has_run.as_ref().filter(|_| found.fresh) {
+            has_run.refuse_as_new(&*disk)?;
+        }
         let undecodable = || Error::Undecodable { what: "the record with the vote".into() };
         let record = if found.fresh { Some(Record::empty()) } else { Record::decode(&found.meta) };
         let mut record: Record<C> = record.ok_or_else(undecodable)?;
@@ -139,6 +144,7 @@ impl<C: RaftTypeConfig> LogStore<C> {
 
         let verdict = found.verdict.clone();
         let log = MemberLog::accept(found, record.encode().map_err(|_| undecodable())?, || {})?;
+        has_run.inspect(|it| it.note(&*disk));
         let vote = Arc::new(Mutex::new(record.vote.clone()));
         let reader = LogReader { view: log.view().clone(), vote };
         let (doubt_over, over) = watch::channel(false);

@@ -145,3 +145,17 @@ async fn opening_to_accept_a_loss_names_the_call_for_that() {
     let refusal = LogStore::<Types>::open_as(2, disk, config(), Start::AcceptLoss).err().unwrap();
     assert!(refusal.to_string().contains("LogStore::accept_loss"), "{refusal}");
 }
+
+/// This is an open bug, which KNOWN-ISSUES.md describes.
+#[tokio::test]
+#[should_panic(expected = "two clusters take writes")]
+async fn of_two_members_that_accept_a_loss_and_can_meet_at_most_one_takes_writes() {
+    let (cluster, mut writers) = (Cluster::default(), 0);
+    for id in [1, 2] {
+        let disk = Arc::new(killed_disk().await);
+        let raft = cluster.start(id, (disk, config()), Start::AcceptLoss).await.unwrap().raft;
+        _ = raft.wait(None).current_leader(id, "leads").await;
+        writers += u32::from(raft.client_write(7).await.is_ok());
+    }
+    assert!(writers < 2, "two clusters take writes");
+}

@@ -100,3 +100,15 @@ async fn member_that_lost_an_entry_elects_no_leader_without_it() {
     assert_eq!(cluster.add(0).await, sum);
     assert!(doubt.wait().await);
 }
+
+/// This is an open bug, which KNOWN-ISSUES.md describes.
+#[tokio::test]
+#[should_panic(expected = "votes on an old disk")]
+async fn member_that_boots_on_an_old_disk_catches_up_before_it_votes() {
+    let disk = killed_disk().await;
+    let old = disk.fork();
+    open_sound(&disk, Start::Restart).blocking_append([entry(1, 3)]).await.unwrap();
+    old.power_loss();
+    let (Opened::Sound(mut store) | Opened::InDoubt(mut store, _)) = open(&old, Start::Restart);
+    assert!(store.save_vote(&Vote::new(2, 3)).await.is_err(), "it votes on an old disk");
+}
