@@ -138,6 +138,9 @@ impl<C: RaftTypeConfig> LogStore<C> {
         if record.is_replaced && start != Start::AcceptLoss {
             return Err(Error::Replaced);
         }
+        if found.is_salvaged {
+            record.floor = None;
+        }
         if let Verdict::PossiblyLost { exact_mark, .. } = found.verdict {
             record.doubt(exact_mark);
         }

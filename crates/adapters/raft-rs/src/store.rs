@@ -108,6 +108,9 @@ impl Store {
         } else if !found.is_vouched_for {
             record.standing = Standing::Unconfirmed;
         }
+        if found.is_salvaged {
+            record.floor = Position::default();
+        }
         if let Verdict::PossiblyLost { exact_mark, .. } = found.verdict {
             let whole_term = Position { term: found.meta.term, index: Index(u64::MAX) };
             record.floor = record.floor.max(exact_mark.unwrap_or(whole_term));

@@ -12,6 +12,9 @@ use crate::{Meta, Position, Term};
 
 pub(crate) const MAGIC: frame::Magic = b"TDMKmeta";
 
+/// The earlier nonce of a log that a salvage has written, until its first open.
+pub(crate) const SALVAGED: u64 = u64::from_le_bytes(*b"salvaged");
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct MetaRecord {
     /// Chosen when the log was created.

@@ -43,6 +43,9 @@ pub struct Found {
     pub fresh: bool,
     /// The directory is fresh because an earlier log was [set aside](Log::set_aside).
     pub had_predecessor: bool,
+    /// This is the first open of a log that a [salvage](crate::Salvage) wrote. The operator has accepted
+    /// what it lacks, so the host should drop any doubt that `meta` has from the damaged log.
+    pub is_salvaged: bool,
     /// The last record that was saved, or the default in a fresh log.
     pub meta: Meta,
     /// Whether entries may be lost.
@@ -176,6 +179,7 @@ impl Found {
             Verdict::PossiblyLost { reason, .. } if *reason != verdict::Loss::CacheLost);
         let (meta, terms) = (record.meta.clone(), list.terms.clone());
         survey.note_verdict(&verdict, Some(&record));
+        let is_salvaged = record.earlier_nonce == meta::SALVAGED;
         let bad_blocks = survey.bad_blocks.iter().cloned().collect();
         let (record, trusted_nonce) = (Some(record), trusted.map(|copy| copy.nonce));
         let plan = RepairPlan {
@@ -193,6 +197,7 @@ impl Found {
         Ok(Self {
             fresh: false,
             had_predecessor: false,
+            is_salvaged,
             meta,
             verdict,
             intent,
@@ -233,6 +238,7 @@ impl Found {
         Self {
             fresh: true,
             had_predecessor,
+            is_salvaged: false,
             meta,
             verdict: Verdict::Clean,
             intent: None,

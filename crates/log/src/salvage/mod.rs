@@ -73,10 +73,7 @@ impl Salvage {
     pub fn scan(disk: Arc<dyn Disk>, dir: &Path) -> Result<Self> {
         disk.list(dir).context("list", dir)?;
         let _lock = crate::open::lock(&*disk, dir)?;
-        let meta_files = (layout::META, meta::MAGIC);
-        let (_, record) =
-            MirroredFile::read(&disk, dir, meta_files, Access::Inspect, MetaRecord::decode)?;
-        let record = record.ok_or_else(|| Error::MetaLost { dir: dir.to_owned() })?;
+        let (_, record) = read_meta(&disk, dir)?;
         Self::scan_through(disk, dir, record, Index(u64::MAX))
     }
 
@@ -231,6 +228,7 @@ impl Salvage {
         base: Position,
         mut fill: impl FnMut(Index) -> Option<(u8, Bytes)>,
     ) -> Result<Position> {
+        let dir = config.dir.clone();
         let found = Log::examine(self.disk.clone(), config)?;
         if !found.fresh {
             return Err(Error::Config("a salvage must be written to an empty directory"));
@@ -261,8 +259,18 @@ impl Salvage {
             }
         }
         log.save(self.meta.clone())?;
-        log.close().map(|()| last)
+        log.close()?;
+        let (mut files, record) = read_meta(&self.disk, &dir)?;
+        files.save(&MetaRecord { earlier_nonce: meta::SALVAGED, ..record }.encode())?;
+        Ok(last)
     }
+}
+
+fn read_meta(disk: &Arc<dyn Disk>, dir: &Path) -> Result<(MirroredFile, MetaRecord)> {
+    let names = (layout::META, meta::MAGIC);
+    let (files, record) =
+        MirroredFile::read(disk, dir, names, Access::Inspect, MetaRecord::decode)?;
+    Ok((files, record.ok_or_else(|| Error::MetaLost { dir: dir.to_owned() })?))
 }
 
 impl Source {

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use futures_util::stream;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt, RaftStateMachine};
 use openraft::{RaftLogReader, Vote};
-use tidemark_log::{Config, Index, Position, Salvage, Term};
+use tidemark_log::{Config, Disk, Index, Position, Salvage, Term};
 use tidemark_log_openraft::{LogStore, Opened, Start};
 
+use crate::doubt::{killed_disk, rot_tail};
 use crate::host::{Cluster, Raft};
 use crate::machine::{Machine, Types};
-use crate::{entry, new_disk, open_sound};
+use crate::{entry, new_disk, open, open_sound};
 
 const APPLIED: u64 = 30;
 const LAST: u64 = 60;
@@ -66,4 +67,19 @@ async fn log_that_was_salvaged_from_behind_the_snapshot_needs_a_purge_and_no_gap
     let mut store = salvaged(APPLIED + 1).await;
     store.purge(entry(1, APPLIED).log_id).await.unwrap();
     assert_starts_with_the_rest(store).await;
+}
+
+#[tokio::test]
+async fn salvage_ends_the_doubt_about_the_old_log_and_no_later_one() {
+    let disk = killed_disk().await;
+    for old in ["/first", "/second"].map(Path::new) {
+        rot_tail(&disk);
+        for _ in 0..2 {
+            assert!(matches!(open(&disk, Start::Restart), Opened::InDoubt(..)));
+        }
+        disk.rename(Path::new("/log"), old).unwrap();
+        let salvage = Salvage::scan(Arc::new(disk.clone()), old).unwrap();
+        salvage.write_to(crate::config(), Position::default(), |_| None).unwrap();
+        drop(open_sound(&disk, Start::Restart));
+    }
 }

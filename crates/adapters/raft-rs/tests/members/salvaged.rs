@@ -8,7 +8,7 @@ use raft::eraftpb::{ConfState, Entry, Message, MessageType, Snapshot, SnapshotMe
 use tidemark_log::{Config, Disk, FaultDisk, Index, Log, Position, Salvage, Term};
 use tidemark_log_raft_rs::{Error, Node, Result, Settings, Start};
 
-use crate::cluster::{open, try_open};
+use crate::cluster::{open, rot_tail, try_open};
 
 /// The first entry of the second term is at 3.
 const APPLIED: Position = Position { term: Term(2), index: Index(4) };
@@ -126,5 +126,22 @@ fn power_cut_while_a_snapshot_replaces_entries_of_a_later_term_leaves_a_member_t
     for disk in disk.take_forks() {
         disk.power_loss();
         open(&disk, 0, Start::Restart);
+    }
+}
+
+#[test]
+fn sole_voter_that_was_in_doubt_leads_once_it_is_salvaged() {
+    let disk = damaged(Kept::State);
+    rot_tail(&disk);
+    for _ in 0..2 {
+        assert!(try_open(&disk, sole_voter(), Start::Restart).unwrap().doubt().is_some());
+    }
+    disk.rename(Path::new("/log"), Path::new("/old")).unwrap();
+    let salvage = Salvage::scan(Arc::new(disk.clone()), Path::new("/old")).unwrap();
+    salvage.write_to(Config::new("/log", "/run"), Position::default(), |_| None).unwrap();
+    for _ in 0..2 {
+        let mut node = try_open(&disk, sole_voter(), Start::Restart).unwrap();
+        node.campaign().unwrap();
+        assert_eq!(node.raft.state, raft::StateRole::Leader);
     }
 }
