@@ -117,10 +117,10 @@ impl Catalog {
         abandoned
     }
 
-    /// The length of the list if every segment were sealed, and one more were added.
-    pub fn list_len_max(&self) -> usize {
+    /// The length of the list if every segment were sealed, and one more and `new_terms` were added.
+    pub fn list_len_max(&self, new_terms: usize) -> usize {
         let segments = self.sealed.len() + self.open.len() + self.spares.len() + 1;
-        List::len_max(self.terms.ends().len(), segments + self.kept.len())
+        List::len_max(self.terms.ends().len() + new_terms, segments + self.kept.len())
     }
 
     /// How many open segments can be sealed. A later entry must be durable, and not only their

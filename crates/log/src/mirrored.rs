@@ -162,6 +162,12 @@ impl MirroredFile {
         unless_shortage(self.reserve(record.len() + BLOCK as usize)).map(drop)
     }
 
+    /// The longest record that fits into the blocks which `record_bytes` need.
+    pub fn room_for(record_bytes: usize) -> usize {
+        let overhead = frame::OVERHEAD + PREFIX_BYTES;
+        (overhead + record_bytes).next_multiple_of(BLOCK as usize) - overhead
+    }
+
     /// Lengthens both files, if need be, so that saving `record_bytes` will allocate nothing. It
     /// touches no block of the record, so unlike a save it can be repeated after a failure.
     pub fn reserve(&mut self, record_bytes: usize) -> Result<()> {

@@ -60,7 +60,7 @@ pub(crate) enum NextStep {
 
 #[derive(Debug)]
 pub(crate) struct SegmentAllocator {
-    list_files: MirroredFile,
+    pub(super) list_files: MirroredFile,
     cuts: Cuts,
     /// Files that no list names, as (length, number), the longest last.
     free: Vec<(u64, u64)>,
@@ -161,7 +161,7 @@ impl SegmentAllocator {
     pub(super) fn reserve_list(&mut self, engine: &Engine) -> Result<()> {
         let catalog = engine.catalog.lock();
         let (len_max, segments) =
-            (catalog.list_len_max(), catalog.sealed.len() + catalog.open.len());
+            (catalog.list_len_max(0), catalog.sealed.len() + catalog.open.len());
         drop(catalog);
         self.list_files.reserve(len_max)?;
         self.cuts.reserve(segments + SPARES)

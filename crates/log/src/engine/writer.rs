@@ -32,12 +32,23 @@ pub(crate) struct Writer {
     taken: Vec<Queued>,
     /// Whether a segment has been ended early for the sake of [`Turn::offset`](crate::Turn::offset).
     is_offset: bool,
+    /// The files of the list have room for a list of this length.
+    list_room: usize,
 }
 
 impl Writer {
     pub fn new(meta_files: MirroredFile, meta: MetaRecord) -> Self {
         let (unpublished, taken) = (Vec::new(), Vec::new());
-        Self { meta_files, meta, tail: None, unpublished, unsynced: None, taken, is_offset: false }
+        Self {
+            meta_files,
+            meta,
+            tail: None,
+            unpublished,
+            unsynced: None,
+            taken,
+            is_offset: false,
+            list_room: MirroredFile::room_for(0),
+        }
     }
 
     pub fn has_unsynced(&self) -> bool {
@@ -186,6 +197,7 @@ impl Writer {
 
     /// Writes the buffered entries to the file, and makes them visible to readers.
     fn publish(&mut self, engine: &Engine) -> Result<()> {
+        self.reserve_terms(engine)?;
         let Some(tail) = self.tail.as_mut().filter(|tail| tail.unwritten_bytes() > 0) else {
             return Ok(());
         };
@@ -196,6 +208,21 @@ impl Writer {
         open.segment = tail.open.segment;
         open.points.catch_up(&tail.open.points);
         self.unpublished.drain(..).for_each(|last| catalog.terms.push(last));
+        Ok(())
+    }
+
+    /// Makes room in the list for the terms that are about to be written. An open must list them, even
+    /// on a full disk.
+    fn reserve_terms(&mut self, engine: &Engine) -> Result<()> {
+        if self.unpublished.is_empty() {
+            return Ok(());
+        }
+        let len = engine.catalog.lock().list_len_max(self.unpublished.len());
+        if len > self.list_room {
+            let reserve = || engine.allocator.lock().list_files.reserve(len);
+            engine.retry_on_shortage(QueuedPrefixTruncations::MayOvertake, reserve)?;
+            self.list_room = MirroredFile::room_for(len);
+        }
         Ok(())
     }
 

@@ -152,7 +152,8 @@ fn allocator(
     for name in disk.list(dir).context("list", dir)? {
         if let Some(number) = layout::segment_number(&name).filter(|&n| numbers.insert(n)) {
             let path = dir.join(name);
-            let len = disk.stat(&path).context("examine", &path)?.len;
+            // It holds nothing, so the log can do without a file whose inode is unreadable.
+            let Ok(len) = disk.stat(&path).map(|stat| stat.len) else { continue };
             // The file with the most written blocks is used first, because its fsyncs are cheapest.
             let written_len = disk.open(&path, OpenMode::Read).and_then(|file| file.written_len());
             free.push((written_len.unwrap_or(len), number));

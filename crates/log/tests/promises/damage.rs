@@ -327,3 +327,15 @@ fn an_interrupted_accept_never_reports_an_exact_mark_below_what_was_acknowledged
         }
     }
 }
+
+#[test]
+fn a_free_segment_that_cannot_be_examined_is_left_alone() {
+    let root = tempfile::tempdir().unwrap();
+    let config = tidemark_log::Config::new(root.path().join("log"), root.path().join("run"));
+    let disk = std::sync::Arc::new(tidemark_log::RealDisk);
+    let open = || tidemark_log::Log::examine(disk.clone(), config.clone())?.open(vote(1))?.close();
+    open().unwrap();
+    let free = config.dir.join("0000000099.seg");
+    std::os::unix::fs::symlink(&free, &free).unwrap();
+    open().unwrap();
+}

@@ -244,3 +244,21 @@ fn a_real_process_survives_running_out_of_file_descriptors() {
     durable.wait().unwrap();
     assert_holds(&log.reader(), 1..=2000);
 }
+
+#[test]
+fn a_log_closes_and_opens_on_a_full_disk_after_many_terms_in_one_segment() {
+    for closes in [false, true] {
+        let rig = Rig::new();
+        let mut log = rig.open();
+        let own_term = |index| Entry { term: Term(index), payload: "".into(), ..entry(index) };
+        log.run_until_idle();
+        apply(&mut log, Op::Append(vec![own_term(1)]));
+        apply(&mut log, Op::Append((2..=900).map(own_term).collect()));
+        rig.disk.set_capacity(Some(0));
+        if closes {
+            log.close().unwrap();
+        }
+        rig.disk.crash();
+        assert_eq!(rig.open().reader().terms().last().index, Index(900));
+    }
+}
