@@ -18,8 +18,8 @@ pub struct Meta {
 }
 
 impl Meta {
-    /// The limit of [`host`](Self::host).
-    pub const HOST_BYTES_MAX: usize = 1 << 20;
+    /// The limit of [`host`](Self::host): 1 MiB of data, and 64 KiB to describe it.
+    pub const HOST_BYTES_MAX: usize = (1 << 20) + (64 << 10);
 
     pub(crate) fn validate(&self) -> Result<()> {
         let (bytes, bytes_max) = (self.host.len(), Self::HOST_BYTES_MAX);

@@ -20,6 +20,8 @@ use crate::{Error, Result, Settings, Start, entry};
 
 /// How much of the log is read at a time, to find its changes of membership.
 const SCAN_BYTES: usize = 4 << 20;
+/// The rest of the meta record is for the membership, which is longer in a new member's copy.
+const SNAPSHOT_BYTES_MAX: usize = 1 << 20;
 
 /// The storage of a [`Node`](crate::Node), which alone can make and change one.
 #[derive(Debug)]
@@ -272,6 +274,10 @@ impl Store {
     /// Makes `snapshot`, which is of this log, the latest, and prefix truncations all but `kept`
     /// entries under it.
     pub(crate) fn compact(&mut self, snapshot: Snapshot, kept: u64) -> Result<()> {
+        let (bytes, bytes_max) = (snapshot.data.len(), SNAPSHOT_BYTES_MAX);
+        if bytes > bytes_max {
+            return Err(tidemark_log::Error::MetaTooLarge { bytes, bytes_max }.into());
+        }
         let record = Record { snapshot, ..self.record.clone() };
         self.log.save(record.encode())?;
         self.record = record;

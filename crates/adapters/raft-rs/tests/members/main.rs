@@ -316,3 +316,15 @@ fn log_whose_snapshot_fills_the_record_opens() {
         }
     }
 }
+
+#[test]
+fn snapshot_of_the_largest_size_reaches_a_new_member() {
+    let mut cluster = Cluster::new(1);
+    cluster.elect(0);
+    cluster.node(0).compact(vec![7; (1 << 20) + 1].into(), 0).unwrap_err();
+    cluster.node(0).compact(vec![7; 1 << 20].into(), 0).unwrap();
+    cluster.start_new_member(9);
+    cluster.change_members(0, ConfChangeType::AddLearnerNode, 3);
+    cluster.wait();
+    assert_eq!(cluster.members[3].state.len(), 1 << 20);
+}
