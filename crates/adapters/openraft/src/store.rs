@@ -120,10 +120,10 @@ impl<C: RaftTypeConfig> LogStore<C> {
         start: Start,
     ) -> Result<Opened<C>> {
         let dir = config.dir.clone();
-        let has_run = id.as_ref().map(|id| HasRun::new(&config, id));
-        let found = start.examine(disk.clone(), config)?;
+        let has_run = id.as_ref().map(|id| HasRun::new(disk.clone(), &config, id));
+        let found = start.examine(disk, config)?;
         if let Some(has_run) = has_run.as_ref().filter(|_| found.fresh) {
-            has_run.refuse_as_new(&*disk)?;
+            has_run.refuse_as_new()?;
         }
         let undecodable = || Error::Undecodable { what: "the record with the vote".into() };
         let record = if found.fresh { Some(Record::empty()) } else { Record::decode(&found.meta) };
@@ -147,7 +147,7 @@ impl<C: RaftTypeConfig> LogStore<C> {
 
         let verdict = found.verdict.clone();
         let log = MemberLog::accept(found, record.encode().map_err(|_| undecodable())?, || {})?;
-        has_run.inspect(|it| it.note(&*disk));
+        has_run.inspect(HasRun::note);
         let vote = Arc::new(Mutex::new(record.vote.clone()));
         let reader = LogReader { view: log.view().clone(), vote };
         let (doubt_over, over) = watch::channel(false);

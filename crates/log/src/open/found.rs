@@ -38,6 +38,7 @@ impl fmt::Display for Copied {
 
 /// What [`Log::examine`] found. Dropping it releases the lock, and leaves the log as it was.
 #[derive(Debug)]
+#[expect(clippy::struct_excessive_bools, reason = "each is a finding of its own")]
 pub struct Found {
     /// There is no log here yet.
     pub fresh: bool,
