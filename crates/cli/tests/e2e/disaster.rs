@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use tidemark_core::status::Status;
 
 use crate::cluster::Cluster;
-use crate::last_copy::{files_with, make_seed};
+use crate::last_copy::{files_with, make_seed, release_spans};
 use crate::members::{add_member, await_voters};
 use crate::node::Node;
 use crate::program::{
@@ -124,6 +124,7 @@ async fn an_old_majority_halts_for_a_seed_that_has_lost_its_log_and_its_membersh
     }
     make_seed(seed).await;
     create_cluster(&mut cluster.nodes).await;
+    release_spans(&cluster).await;
     sell_fifty(&cluster.nodes[0]).await;
 
     old.iter_mut().for_each(Node::start);

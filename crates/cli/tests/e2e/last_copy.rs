@@ -811,7 +811,7 @@ async fn assert_ledgers_are_not_mixed(is_trimmed: bool) {
     }
     make_seed(&new.nodes[0]).await;
     new.start_new("").await;
-    let mut client = new.nodes[0].connect().await;
+    let mut client = new.nodes[0].connect().await.kv_client().max_decoding_message_size(usize::MAX);
     let got = client.get("key/", Some(GetOptions::new().with_prefix())).await.unwrap();
     let is_all_of = |it: &Cluster| {
         got.kvs().iter().map(KeyValue::value).eq(it.acknowledged.values().map(|it| &it.1[..]))
