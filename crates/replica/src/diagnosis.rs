@@ -4,7 +4,7 @@ use crate::agreement::election::{Forecast, awaiting_more_voters};
 use crate::cluster::bootstrap;
 use crate::cluster::status_exchange::StatusExchange;
 use crate::node::context::Context;
-use crate::safety::quorum;
+use crate::safety::{quorum, sole_voter};
 use crate::serving::catch_up::StateTracker;
 use crate::serving::fetch::Fetch;
 use crate::serving::fitness::Fitness;
@@ -48,10 +48,14 @@ pub(crate) fn waiting(
         return Some(Waiting::Forked(name.clone()));
     }
     if cx.leader().is_none() {
+        let awaited = sole_voter::awaited(cx);
         return Some(match Forecast::new(cx).why_no_leader(cx) {
             waiting @ Waiting::NoMajority { .. } => stranger().unwrap_or(waiting),
             waiting @ Waiting::DisksGone { .. } => {
                 cx.identity.left_address().map_or(waiting, |own| Waiting::Moved(own.to_owned()))
+            }
+            Waiting::Election if !awaited.is_empty() && cx.now >= cx.config.listen_ticks => {
+                Waiting::MayNotBeAlone { awaited: awaited.into_iter().cloned().collect() }
             }
             Waiting::Election if cx.me().is_none() => Waiting::Joining,
             Waiting::Election => why_no_pair(cx).unwrap_or(Waiting::Election),

@@ -57,6 +57,8 @@ macro_rules! members {
             LearnFromOldCopy,
             /// A sole voter ignores the former members that show its disk to be a copy.
             IgnoreOutsidersTestimony,
+            /// A rebooted sole voter serves before the other nodes that it knows of have answered.
+            SoleVoterAsksNobody,
             /// A node that has a leader takes a membership from any other voter.
             BelieveBesideLeader,
             /// A node takes a membership on the word of one outsider.

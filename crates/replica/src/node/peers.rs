@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
+use tidemark_log::Position;
 use tidemark_mutant::mutant;
 
 use crate::config::{ELECTION_TICKS, STATUS_TICKS};
@@ -24,6 +25,8 @@ struct Peer {
     answer: Option<(u64, Box<PeerStatus>)>,
     /// The disk that has answered last, with the first end of its log that it has named.
     first_end: Option<(DiskId, Sample)>,
+    /// The position of the membership in its last answer, whether or not it is a member.
+    shown_membership: Option<Position>,
 }
 
 /// The latest status from each name, and the latest open of each member's disk.
@@ -46,6 +49,14 @@ impl Peers {
         let peer = self.by_name.entry(name.clone()).or_default();
         peer.clock = clock;
         peer.stamp.replace(stamp).is_none_or(|previous| previous.process != stamp.process)
+    }
+
+    pub fn note_shown_membership(&mut self, name: &Name, position: Position) {
+        self.by_name.entry(name.clone()).or_default().shown_membership = Some(position);
+    }
+
+    pub fn shown_membership(&self, name: &str) -> Option<Position> {
+        self.by_name.get(name)?.shown_membership
     }
 
     pub fn clock(&self, name: &str) -> u64 {

@@ -9,6 +9,7 @@ use crate::node::context::{Context, Urgency};
 use crate::protocol::message::Body;
 use crate::protocol::status::{LeaderDirective, PeerStatus, Stamp};
 use crate::safety::fork::{self};
+use crate::safety::sole_voter;
 use crate::safety::{history_exchange, rollback, trust};
 use crate::saved::doubt::CatchUpTarget;
 use crate::saved::hashes::Sample;
@@ -127,6 +128,10 @@ impl Replica {
         let is_member = trust::believes(&self.cx, from);
         let is_heard =
             is_member || (echoed.is_some() && trust::may_be_claimed_by(&self.cx, from, &status));
+        let has_listened = trust::has_listened(&self.cx);
+        if echoed.is_some() {
+            self.cx.peers.note_shown_membership(from, status.membership.position);
+        }
         // One witness is enough to stop a disk, since that loses nothing.
         if is_heard {
             self.rejoin_if_rolled_back(from, &status, echoed.is_some());
@@ -140,7 +145,13 @@ impl Replica {
                 replies_at_once |= self.note_answer(from, echoed, status);
             }
         } else {
-            if echoed.is_some() && trust::is_exposed_by_outsider(&self.cx, &self.rollback, &status)
+            if echoed.is_some()
+                && sole_voter::is_exposed_by_outsider(
+                    &self.cx,
+                    &self.rollback,
+                    &status,
+                    has_listened,
+                )
             {
                 let why = format!("this disk is an old copy: its cluster has gone on with {from}");
                 self.rejoin(Rejoin::NewId, &why);

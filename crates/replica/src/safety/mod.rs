@@ -8,6 +8,7 @@
 //! | `history_exchange` | Whether a node that is behind the leader's log holds the same history |
 //! | `quorum` | Which voters are enough, when some have rebooted |
 //! | `rollback` | Whether this disk is an old copy |
+//! | `sole_voter` | When the only voter may trust its disk after a reboot |
 //! | `trust` | Whose messages count |
 //! | `version` | When the cluster's version rises, and which programs may then take part |
 //! | `vouching` | When a runtime directory or the operator confirms a disk |
@@ -18,6 +19,7 @@ pub(crate) mod fork;
 pub(crate) mod history_exchange;
 pub(crate) mod quorum;
 pub(crate) mod rollback;
+pub(crate) mod sole_voter;
 pub(crate) mod trust;
 pub(crate) mod version;
 pub(crate) mod vouching;

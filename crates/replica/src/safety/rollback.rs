@@ -144,15 +144,19 @@ pub(crate) fn witness(cx: &mut Context, status: &PeerStatus) {
 }
 
 /// How far along this node tells a member that it has been.
+pub(crate) fn testimony(cx: &Context, member: DiskId) -> Option<DurableProgress> {
+    cx.identity.witnessed.get(&member).map(|it| without_losses(cx, *it))
+}
+
+/// Leaves out of some progress what the cluster is known to have lost.
 ///
 /// A relaxed cluster loses entry 10, which C held as committed, and a leader cuts it off C's log. C is
 /// no old copy for having less than it once had.
-pub(crate) fn testimony(cx: &Context, member: DiskId) -> Option<DurableProgress> {
-    let mut progress = *cx.identity.witnessed.get(&member)?;
+pub(crate) fn without_losses(cx: &Context, mut progress: DurableProgress) -> DurableProgress {
     if let Some(loss) = cx.identity.losses.covering(progress.durable_commit) {
         progress.durable_commit = loss.from - 1;
     }
-    Some(progress)
+    progress
 }
 
 #[cfg(test)]

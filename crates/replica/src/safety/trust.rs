@@ -8,7 +8,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_log::Mode;
 use tidemark_mutant::mutant;
 
 use crate::address::{is_same_address, is_same_host};
@@ -17,7 +16,7 @@ use crate::ids::{DiskId, Name};
 use crate::node::context::Context;
 use crate::protocol::status::PeerStatus;
 use crate::safety::quorum::{expected_voice, is_quorum};
-use crate::safety::rollback::{self, RollbackDetector};
+use crate::safety::{rollback, sole_voter};
 use crate::saved::membership::Membership;
 
 /// How long an outsider's claim counts. It repeats that ten times a second.
@@ -86,7 +85,7 @@ pub(crate) fn has_listened(cx: &Context) -> bool {
     mutant!(ServeWithoutListening => return true);
     let mut statuses = cx.membership().voters().filter_map(|voter| cx.status_of(voter));
     cx.identity.doubt.is_confirmed()
-        || cx.now >= cx.config.listen_ticks
+        || (cx.now >= cx.config.listen_ticks && sole_voter::awaited(cx).is_empty())
         || statuses.any(|status| status.is_confirmed && status.has_leader)
 }
 
@@ -178,29 +177,6 @@ fn is_new_name(cx: &Context, name: &Name) -> bool {
     !cx.identity.known_names.contains(name) && !cx.membership().former_names.contains(name)
 }
 
-/// While a strict sole voter listens after a reboot, it believes even an outsider that shows its disk to be an
-/// old copy. A member that was really removed remembers no more than this disk has, and has not committed
-/// past its own removal without learning of it.
-///
-/// A copy of A removes all the others, and its volume is later mounted in place of A's. It needs nobody's
-/// vote, and would sell A's slots again although the other members call it.
-pub(crate) fn is_exposed_by_outsider(
-    cx: &Context,
-    rollback: &RollbackDetector,
-    status: &PeerStatus,
-) -> bool {
-    mutant!(IgnoreOutsidersTestimony => return false);
-    let ours = cx.membership();
-    let has_gone_on_without_it = ours.supersedes(&status.membership)
-        && status.membership.is_voter(status.stamp.disk)
-        && status.progress.durable_commit >= ours.position.index;
-    cx.mode() == Mode::Strict
-        && ours.voters().all(|voter| voter.disk == cx.disk())
-        && !has_listened(cx)
-        && (has_gone_on_without_it
-            || status.witnessed.is_some_and(|it| rollback.is_old_copy(cx, it)))
-}
-
 /// Whether this node has a leader other than the sender, and so need not take that sender's word.
 fn has_other_leader(cx: &Context, status: &PeerStatus) -> bool {
     mutant!(BelieveBesideLeader => return false);
@@ -212,6 +188,8 @@ fn has_other_leader(cx: &Context, status: &PeerStatus) -> bool {
 #[cfg(test)]
 mod tests {
     use raft::eraftpb::MessageType;
+
+    use tidemark_log::Mode;
 
     use super::*;
     use crate::testing::{at, context, disk, hear, message_from, name, status};

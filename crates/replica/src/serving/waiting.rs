@@ -69,6 +69,11 @@ pub enum Waiting {
         /// The voters that answer, and have lost entries beyond the end of every log.
         in_doubt: Vec<Name>,
     },
+    /// It is the only voter and has rebooted, and other nodes may know that its disk is an old copy.
+    MayNotBeAlone {
+        /// The nodes in its settings or its membership that have yet to agree.
+        awaited: Vec<Name>,
+    },
     /// It has rebooted, and has yet to catch up with the leader.
     Confirming,
     /// This member's disk was taken for a copy, and has entries that a relaxed cluster has otherwise lost.
@@ -258,6 +263,14 @@ impl fmt::Display for Waiting {
                  those, or stop it and run `tidemark recover --adopt` on it",
                 awaited.join(", "),
                 rebooted.join(", ")
+            ),
+            Self::MayNotBeAlone { awaited } => write!(
+                f,
+                "this node has rebooted, and its disk says that it is the only voter. An old snapshot \
+                 or a clone's volume could say the same, so start or reconnect {}. Take any that is \
+                 no member out of --initial-cluster, and restart this node. If you are sure that this \
+                 is its latest disk, you can run `tidemark vouch` instead",
+                awaited.join(", ")
             ),
             Self::Confirming => f.write_str(
                 "this node has rebooted, and is catching up with the leader before it counts in \

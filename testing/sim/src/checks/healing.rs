@@ -415,6 +415,7 @@ fn calls_for_operator(cluster: Cluster<'_>, membership: &Membership) -> bool {
             Waiting::DisksGone { .. }
             | Waiting::PossibleLoss
             | Waiting::Unconfirmed { .. }
+            | Waiting::MayNotBeAlone { .. }
             | Waiting::Orphaned
             | Waiting::NeedsInit { .. },
         ) if cluster.leader().is_none() => true,

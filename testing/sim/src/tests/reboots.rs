@@ -300,6 +300,49 @@ pub fn a_node_that_is_rolled_back_to_when_it_was_alone_leads_no_second_cluster()
 }
 
 #[test]
+pub fn a_disk_that_was_once_alone_waits_for_the_members_in_its_settings() {
+    catches(Mutant::SoleVoterAsksNobody, Promise::Durability, &Plan::plain(Strict, 1), |world| {
+        world.run_for(A_WHILE)?;
+        world.back_up(&[0])?;
+        for machine in [1, 2] {
+            repeat_until_voters(world, Fault::Add { machine, learner: false }, machine + 1)?;
+        }
+        world.operator.configure_new_cluster(&[0, 1, 2]);
+        world.write(0, 3)?;
+        world.run_for(A_WHILE)?;
+        world.isolate(&[0]);
+        world.isolate(&[1]);
+        world.roll_back_unspared(&[0])?;
+        world.run_for(2 * A_WHILE)?;
+        let awaited = [1, 2].map(name_of).into();
+        assert_eq!(world.node(0).waiting(), Some(Waiting::MayNotBeAlone { awaited }));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_rebooted_sole_voter_serves_once_the_removed_member_answers_or_is_unlisted_or_it_is_adopted() {
+    fn with(world: &mut World, remedy: Scenario) -> Checked {
+        repeat_until_voters(world, Fault::Remove { machine: 1 }, 1)?;
+        world.switch_off(&[1])?;
+        world.restart(&[0], Stop::PowerLoss, &[])?;
+        world.run_for(A_WHILE)?;
+        assert_eq!(world.leader(), None);
+        remedy(world)?;
+        world.await_service(0)
+    }
+    let plan = Plan::plain(Strict, 2);
+    heals(&plan, |world| with(world, |world| world.restart(&[1], Stop::PowerLoss, &[])));
+    heals(&plan, |world| with(world, |world| adopt(world, 0)));
+    heals(&plan, |world| {
+        with(world, |world| {
+            world.operator.configure_new_cluster(&[0]);
+            world.restart(&[0], Stop::Clean, &[])
+        })
+    });
+}
+
+#[test]
 fn three_that_boot_together_keep_the_writes_that_one_of_them_has_forgotten() {
     heals(&Plan::plain(Strict, 3), |world| {
         let [leader, old, behind] = world.come_to_rest()?;

@@ -161,9 +161,7 @@ pub fn a_sole_voter_that_boots_on_a_copy_believes_the_member_that_the_copy_has_r
     }
 }
 
-/// What a former member remembers may have been lost since, so it is not believed.
 #[test]
-#[should_panic(expected = "it goes on under the original's id")]
 fn a_relaxed_sole_voter_that_boots_on_a_copy_believes_a_former_member() {
     heals(&Plan::plain(Relaxed, 2), |world| {
         gives_up_id(world, |status| status["witnessed"]["process"] = json!(7))

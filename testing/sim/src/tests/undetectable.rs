@@ -2,8 +2,7 @@
 //!
 //! Its comment gives a correct run in which the nodes that act see exactly the same.
 //!
-//! Three more such tests are beside the code that they share:
-//! `a_relaxed_sole_voter_that_boots_on_a_copy_believes_a_former_member`,
+//! Two more such tests are beside the code that they share:
 //! `a_witness_notices_a_fork_within_its_term_that_the_others_have_trimmed` and
 //! `five_minutes_are_seen_to_be_lost_against_a_member_that_was_away_for_a_week`.
 
@@ -126,7 +125,7 @@ fn a_witness_halts_although_it_crashed_before_it_had_saved_the_commit() {
     (0..4).try_for_each(|seed| witness_returns_after(TICK, 2, seed)).unwrap();
 }
 
-/// It sees the same if the cluster has never grown.
+/// Its settings still name nobody else. It sees the same if the cluster has never grown.
 #[test]
 #[should_panic(expected = "has two leaders")]
 fn a_node_that_is_rolled_back_to_when_it_was_alone_waits_for_members_that_it_cannot_hear() {

@@ -19,6 +19,8 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::LearnFromOldCopy => staging::a_node_takes_no_membership_from_a_copy_of_a_member_that_it_can_expose,
         Mutant::BelieveBesideLeader => staging::a_node_that_has_a_leader_believes_no_copy_of_a_member,
         Mutant::IgnoreOutsidersTestimony => staging::a_sole_voter_that_boots_on_a_copy_believes_the_member_that_the_copy_has_removed,
+        Mutant::SoleVoterAsksNobody =>
+            reboots::a_disk_that_was_once_alone_waits_for_the_members_in_its_settings,
         Mutant::FenceByNameAlone => rehearsals::a_successor_that_was_found_under_a_future_members_name_halts_nobody,
         Mutant::LiftHaltOnAnyChange => rehearsals::a_halt_ends_when_that_member_turns_out_to_be_removed_and_after_no_other_change,
         Mutant::IgnoreRefusedCallers => recovery::no_cluster_is_made_from_a_seed_beside_a_live_one_whose_calls_it_refuses,
