@@ -109,8 +109,7 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
     if let Some(mode) = identity.mode().filter(|mode| *mode != config.mode) {
         return Err(BootError::OtherMode(mode));
     }
-    // Only the operator restarts a process that has halted, but a machine can reboot by itself.
-    identity.halt.take_if(|halt| found.is_vouched_for && matches!(halt, Halt::MaybeReplaced(_)));
+    mutant!(RestartEndsHalt => drop(identity.halt.take_if(|it| matches!(it, Halt::Replaced(_)))));
     let rejoin = identity.rejoin.take();
     if rejoin == Some(Rejoin::Wipe) {
         return Ok(Boot::Wipe);
@@ -260,7 +259,7 @@ pub enum ResumeError {
 ///
 /// That vouches for nothing else. The node halts again if it finds a successor at its next start.
 pub fn resume(found: &Found, mut identity: Identity) -> Result<Meta, ResumeError> {
-    let is_replaced = |halt: &mut Halt| matches!(halt, Halt::Replaced(_) | Halt::MaybeReplaced(_));
+    let is_replaced = |halt: &mut Halt| matches!(halt, Halt::Replaced(_));
     let mode = identity.halt.take_if(is_replaced).and(identity.mode());
     let mode = mode.ok_or(ResumeError::NotReplaced)?;
     // Opening the log hides the signs of a copy, of a reboot and of damage from the next start.

@@ -255,6 +255,20 @@ pub fn adopt(world: &mut World, machine: usize) -> Checked {
     Ok(())
 }
 
+/// Stops a node that has halted for a successor, runs `tidemark recover --resume` on it, and starts it again.
+#[cfg(test)]
+pub fn resume(world: &mut World, machine: usize) -> Checked {
+    world.stop_and_restart(machine, Stop::Clean)?;
+    let disk = &mut world.disks[machine];
+    let found =
+        Log::examine(Arc::new(disk.files().clone()), log_config(&world.plan)).map_err(crash)?;
+    let identity = Identity::decode(&found.meta.host).map_err(crash)?;
+    let meta = tidemark_replica::resume(&found, identity).map_err(crash)?;
+    found.accept_stepped(meta.clone()).and_then(tidemark_log::SteppedLog::close).map_err(crash)?;
+    disk.note_identity_saved(meta.host);
+    Ok(())
+}
+
 /// `tidemark recover --rejoin`, on a stopped machine.
 pub fn rejoin(world: &mut World, machine: usize) -> Checked {
     assert!(world.machines[machine].process.is_none(), "the command needs the directory's lock");

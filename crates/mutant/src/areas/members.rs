@@ -65,8 +65,8 @@ macro_rules! members {
             BelieveOneOutsider,
             /// A seed reports only the losses that its log has noted, although its state may be further on.
             TrustLossesOfLog,
-            /// A restart ends the halt for a real successor that spells its addresses differently.
-            FenceByAddressAlone,
+            /// A restart ends the halt for a successor.
+            RestartEndsHalt,
             /// The leader raises the cluster's version without asking what its members run.
             FinishWithoutEveryMember,
             /// A node stores a membership of a version that its program lacks.

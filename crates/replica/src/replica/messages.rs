@@ -18,7 +18,7 @@ use crate::safety::fork::{self, Verdict};
 use crate::safety::{fence, trust, version};
 use crate::saved::doubt::Doubt;
 use crate::saved::hashes::Sample;
-use crate::{DiskId, Halt, Message, Name, Rejoin, SeededNode};
+use crate::{DiskId, Message, Name, Rejoin, SeededNode};
 
 impl Replica {
     /// Takes a message from the node that calls itself `from`.
@@ -71,9 +71,6 @@ impl Replica {
     pub(super) fn halt_if_replaced(&mut self) {
         if let Some((halt, successor)) = self.fence.successor(&self.cx) {
             self.note_seed(successor.seed_last);
-            if matches!(halt, Halt::Replaced(_)) && !self.cx.is_rejoining() {
-                self.cx.identity.halt.take_if(|it| matches!(it, Halt::MaybeReplaced(_)));
-            }
             self.halt(halt);
         }
     }

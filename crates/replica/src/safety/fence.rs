@@ -9,13 +9,9 @@
 //! cluster, nothing stops them but the operator.
 //!
 //! A rehearsal is a successor too, and may come to answer at a member's address by mistake. A node
-//! then stops all the same, but not for good:
-//!
-//! | The successor | The halt ends |
-//! |---|---|
-//! | Has another address on record for the node that answered, which has another name or was not started for that address | When the process is restarted without a reboot |
-//! | Is at the address of a member that [has been removed since](is_lifted_by) | When a member says so |
-//! | Is any other | With [`recover --resume`](crate::resume) |
+//! cannot tell it from a real successor with other names and addresses, so no restart ends the halt. It ends
+//! with [`recover --resume`](crate::resume), or once a member says that the member at that address
+//! [has been removed](is_lifted_by).
 //!
 //! Each of these leads to a start, at which the node dials every member again.
 
@@ -35,25 +31,6 @@ use crate::saved::membership::{Lineage, Member, Membership};
 pub struct SeededNode {
     /// Its cluster's lineage.
     pub lineage: Lineage,
-    /// The peer address that its cluster has on record for it, if any.
-    pub seat: Option<String>,
-    /// Whether it has the name that was dialled, and its own command line gives it that address too.
-    pub is_started_for_seat: bool,
-}
-
-impl SeededNode {
-    /// Whether it has not come to answer at one of these addresses of a member merely by mistake.
-    ///
-    /// A real successor has a host name where the old members have an IP address. If they took it for a
-    /// stray rehearsal, a restart would end their halt, and they would serve while they cannot reach it.
-    fn is_at_home(&self, addresses: [&String; 2]) -> bool {
-        let has_same_address = self
-            .seat
-            .as_ref()
-            .is_none_or(|seat| addresses.iter().any(|it| is_same_address(it, seat)));
-        mutant!(FenceByAddressAlone => return has_same_address);
-        has_same_address || self.is_started_for_seat
-    }
 }
 
 /// The last attempt to connect to a name.
@@ -119,14 +96,10 @@ impl Fence {
     pub fn successor(&self, cx: &Context) -> Option<(Halt, Lineage)> {
         mutant!(NoFence => return None);
         let ours = cx.membership().lineage()?;
-        let successors = cx.membership().members.iter().filter_map(|member| {
-            let Dialled { address, found } = self.dialled_at(cx, member)?;
-            let found = found.as_ref().filter(|it| it.lineage.succeeds(ours))?;
-            let is_at_home = found.is_at_home([address, &member.peer_address]);
-            let halt = if is_at_home { Halt::Replaced } else { Halt::MaybeReplaced };
-            Some((halt(member.name.clone()), found.lineage))
-        });
-        successors.max_by_key(|(halt, _)| matches!(halt, Halt::Replaced(_)))
+        cx.membership().members.iter().find_map(|member| {
+            let theirs = self.dialled_at(cx, member)?.found.as_ref()?.lineage;
+            theirs.succeeds(ours).then(|| (Halt::Replaced(member.name.clone()), theirs))
+        })
     }
 }
 
@@ -136,7 +109,7 @@ impl Fence {
 /// before it has heard of that. Any other change shows nothing: an old majority that has not reached
 /// its successor changes its membership too.
 pub(crate) fn is_lifted_by(cx: &Context, later: &Membership) -> bool {
-    let Some(Halt::Replaced(name) | Halt::MaybeReplaced(name)) = &cx.identity.halt else {
+    let Some(Halt::Replaced(name)) = &cx.identity.halt else {
         return false;
     };
     mutant!(LiftHaltOnAnyChange => return later.supersedes(cx.membership()));
@@ -158,11 +131,7 @@ mod tests {
         let ours = cx.membership().lineage().unwrap();
         let is_replaced_by = |name: &Name, lineage| {
             let mut fence = Fence::default();
-            fence.note_dialled(
-                name,
-                &format!("{name}:1"),
-                Some(SeededNode { lineage, seat: None, is_started_for_seat: false }),
-            );
+            fence.note_dialled(name, &format!("{name}:1"), Some(SeededNode { lineage }));
             fence.successor(&cx).is_some()
         };
         let successor = Lineage { first_index: Index(100), ..ours };
@@ -174,21 +143,22 @@ mod tests {
     }
 
     #[test]
-    fn a_successor_stops_a_node_for_good_only_from_its_own_seat_at_the_members_address() {
+    fn a_successor_stops_a_node_only_from_the_members_address() {
         let cx = context(Mode::Strict, 3);
         let lineage = Lineage { first_index: Index(100), ..cx.membership().lineage().unwrap() };
-        let halt = |dialled, seat: &str| {
+        let halt = |dialled| {
             let mut fence = Fence::default();
-            fence.note_dialled(
-                &name(1),
-                dialled,
-                Some(SeededNode { lineage, seat: Some(seat.into()), is_started_for_seat: false }),
-            );
+            fence.note_dialled(&name(1), dialled, Some(SeededNode { lineage }));
             fence.successor(&cx).map(|(halt, _)| halt)
         };
-        assert_eq!(halt("n1:1", "n1:1"), Some(Halt::Replaced(name(1))));
-        assert_eq!(halt("n1:1", "rehearsal:1"), Some(Halt::MaybeReplaced(name(1))));
-        assert_eq!(halt("squatter:1", "n1:1"), None);
+        assert_eq!(halt("n1:1"), Some(Halt::Replaced(name(1))));
+        assert_eq!(halt("squatter:1"), None);
+    }
+
+    #[test]
+    fn the_halt_that_a_restart_ended_in_the_first_release_is_read_as_a_lasting_one() {
+        let halt: Halt = serde_json::from_str(r#"{"MaybeReplaced":"n1"}"#).unwrap();
+        assert_eq!(halt, Halt::Replaced(name(1)));
     }
 
     #[test]

@@ -43,12 +43,10 @@ pub enum Rejoin {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Halt {
     /// A successor of its cluster answered at the address of this member.
+    #[serde(alias = "MaybeReplaced")]
     Replaced(Name),
     /// What it holds as committed is contradicted, in this way.
     Contradicted(String),
-    /// A successor answered at the address of this member, but belongs at another. This lasts only
-    /// until the process is restarted without a reboot.
-    MaybeReplaced(Name),
 }
 
 impl fmt::Display for Halt {
@@ -61,12 +59,6 @@ impl fmt::Display for Halt {
                  address. To join that cluster, stop this node and run `tidemark recover --rejoin` \
                  on its data directory. If that is only a rehearsal, see \"A node has halted\" in the \
                  runbook"
-            ),
-            Self::MaybeReplaced(name) => write!(
-                f,
-                "its cluster has been replaced, unless the recovered one at {name}'s address is a \
-                 rehearsal or the wrong volume: it was made for another address. If so, stop it and \
-                 restart this node. Otherwise see \"A node has halted\" in the runbook"
             ),
             Self::Contradicted(how) => write!(
                 f,

@@ -62,7 +62,7 @@ pub(crate) struct Hello {
     /// The peer address that the sender's cluster has on record for it.
     #[serde(default)]
     seat: Option<String>,
-    /// Whether the sender's own command line gives it that address too.
+    /// Whether the sender's own command line gives it that address too. Only version 0.1 reads this.
     #[serde(default)]
     is_started_for_seat: bool,
     /// The id of the sender's cluster, if that has a leader.
@@ -162,11 +162,7 @@ impl Handshake {
         };
         let hello = exchange.await.map_err(|error| self.tls.explain_hang_up(error))?;
         if let Some(lineage) = hello.seeded {
-            **found.lock() = Some(SeededNode {
-                lineage,
-                seat: hello.seat.clone(),
-                is_started_for_seat: hello.is_started_for_seat && hello.name == *name,
-            });
+            **found.lock() = Some(SeededNode { lineage });
         }
         hello.formats.check_compatible().map_err(invalid)?;
         if let Some(refusal) = hello.refusal {

@@ -12,7 +12,7 @@ use crate::cluster::Cluster;
 use crate::coverage::{Coverage, CoverageMark};
 use crate::disks::Disks;
 use crate::host::process::Process;
-use crate::machine::{Machine, address_of, number_of};
+use crate::machine::{Machine, number_of};
 use crate::trace::{At, detail, note};
 use crate::violation::{Checked, require};
 
@@ -235,11 +235,8 @@ impl ReplicaChecker<'_> {
             (process.machine, &process.core.replica().identity().membership);
         let diverged_states = self.disks.iter().filter(|it| it.state_ever_diverged()).count();
         let (has_cause, mark) = match halt {
-            Halt::Replaced(name) | Halt::MaybeReplaced(name) => {
-                // Only a rehearsal that has a seat at that address may halt a node for good.
-                let (found, is_final) = (number_of(name), matches!(halt, Halt::Replaced(_)));
-                let has_met_rehearsal = (self.machines[found].rehearsal.as_ref())
-                    .is_some_and(|it| !is_final || it.seat == Some(address_of(found)));
+            Halt::Replaced(name) => {
+                let has_met_rehearsal = self.machines[number_of(name)].rehearsal.is_some();
                 // The history learns of a successor only once its creator has started again.
                 let has_met_creator = self.cluster().replica(number_of(name)).is_some_and(|it| {
                     let first_index = |it: &Membership| it.lineage().map(|it| it.first_index);

@@ -398,11 +398,7 @@ impl World {
             let found = other.process.as_ref().filter(|_| answers);
             let address = address_of(peer);
             let lineage = found.and_then(|it| it.core.replica().identity().membership.seeded);
-            let found = lineage.map(|lineage| SeededNode {
-                lineage,
-                seat: Some(address.clone()),
-                is_started_for_seat: true,
-            });
+            let found = lineage.map(|lineage| SeededNode { lineage });
             let found = found.or_else(|| other.rehearsal.clone());
             process.core.handle(Input::Dialled(&other.name, &address, found));
         }

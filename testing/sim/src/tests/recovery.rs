@@ -76,12 +76,11 @@ pub fn an_old_majority_that_returns_finds_its_successor_and_sells_nothing() {
     });
 }
 
-/// The old majority meets its successor once, which has another address on record. It is then restarted.
-pub fn meet_a_moved_successor_once(world: &mut World, has_same_names: bool) -> Checked {
+/// The old majority meets its successor once, and is then restarted out of its reach.
+fn meet_a_successor_once(world: &mut World) -> Checked {
     let old = replace_a_dark_site(world)?;
     let lineage = world.node(0).identity().membership.seeded.expect("it was made from a seed");
-    let found =
-        SeededNode { lineage, seat: Some("moved:1".into()), is_started_for_seat: has_same_names };
+    let found = SeededNode { lineage };
     world.isolate(&old);
     for machine in old {
         world.boot(machine)?;
@@ -94,10 +93,13 @@ pub fn meet_a_moved_successor_once(world: &mut World, has_same_names: bool) -> C
 }
 
 #[test]
-pub fn an_old_majority_stays_halted_for_a_successor_that_spells_its_addresses_differently() {
-    catches(Mutant::FenceByAddressAlone, Promise::OneHistory, &Plan::plain(Strict, 5), |world| {
-        meet_a_moved_successor_once(world, true)
-    });
+pub fn an_old_majority_stays_halted_for_a_successor_that_it_has_met_once() {
+    catches(
+        Mutant::RestartEndsHalt,
+        Promise::OneHistory,
+        &Plan::plain(Strict, 5),
+        meet_a_successor_once,
+    );
 }
 
 #[test]

@@ -16,14 +16,10 @@ use crate::plan::Plan;
 use crate::violation::{Checked, Promise, require};
 use crate::world::World;
 
-/// A node of a later cluster with the same root, whose seat has that address.
-fn successor(world: &World, seat: String) -> SeededNode {
+/// A node of a later cluster with the same root.
+fn successor(world: &World) -> SeededNode {
     let ours = world.history.membership().and_then(Membership::lineage).expect("it has a cluster");
-    SeededNode {
-        lineage: Lineage { first_index: Index(1 << 40), ..ours },
-        seat: Some(seat),
-        is_started_for_seat: false,
-    }
+    SeededNode { lineage: Lineage { first_index: Index(1 << 40), ..ours } }
 }
 
 fn has_halted(world: &World, machine: usize) -> bool {
@@ -37,7 +33,7 @@ fn await_service(world: &mut World, machine: usize) -> Checked {
 #[test]
 pub fn a_successor_that_was_found_under_a_future_members_name_halts_nobody() {
     catches(Mutant::FenceByNameAlone, Promise::NoFalseAlarm, &Plan::plain(Strict, 3), |world| {
-        let found = successor(world, address_of(3));
+        let found = successor(world);
         for machine in 0..3 {
             let process = world.machines[machine].process.as_mut().expect("it runs");
             process.core.handle(Input::Dialled(&name_of(3), "squatter:1", Some(found.clone())));
@@ -47,10 +43,10 @@ pub fn a_successor_that_was_found_under_a_future_members_name_halts_nobody() {
 }
 
 #[test]
-fn a_rehearsal_that_strays_to_a_members_address_stops_the_others_only_until_they_restart() {
+fn a_rehearsal_that_strays_to_a_members_address_stops_the_others_until_they_are_resumed() {
     heals(&Plan::plain(Strict, 3), |world| {
         world.switch_off(&[2])?;
-        world.machines[2].rehearsal = Some(successor(world, "rehearsal:1".to_owned()));
+        world.machines[2].rehearsal = Some(successor(world));
         for _ in 0..2 {
             world.restart(&[0, 1], Stop::Clean, &[])?;
             world.until("both halt", |it| has_halted(it, 0) && has_halted(it, 1))?;
@@ -62,6 +58,8 @@ fn a_rehearsal_that_strays_to_a_members_address_stops_the_others_only_until_they
         require!(has_halted(world, 0), OneHistory, "a reboot has ended the halt");
         world.run_for(10 * TICK)?;
         world.restart(&[0, 1], Stop::Kill, &[])?;
+        require!(has_halted(world, 0), OneHistory, "a restart has ended the halt");
+        [0, 1].into_iter().try_for_each(|machine| crate::recovery::resume(world, machine))?;
         await_service(world, 0)
     });
 }
@@ -72,7 +70,7 @@ pub fn a_halt_ends_when_that_member_turns_out_to_be_removed_and_after_no_other_c
         let [_, away, spare, ..] = world.come_to_rest::<5>()?;
         world.switch_off(&[spare])?;
         // Only one node reaches it.
-        let found = successor(world, address_of(spare));
+        let found = successor(world);
         world.machines[spare].rehearsal = Some(found.clone());
         let process = world.machines[away].process.as_mut().expect("it runs");
         process.core.handle(Input::Dialled(&name_of(spare), &address_of(spare), Some(found)));

@@ -13,7 +13,7 @@ use tidemark_log::{Entry, Index};
 use tidemark_replica::{InitRequest, InitToken};
 
 use super::doubt::lazy;
-use super::recovery::{meet_a_moved_successor_once, repeat_until_voters};
+use super::recovery::repeat_until_voters;
 use super::restores::restore_leader_and_write;
 use super::scenario::{A_WHILE, heals};
 use crate::agenda::{TICK, Time};
@@ -266,12 +266,4 @@ fn a_restored_relaxed_leader_reuses_no_revision_of_a_write_that_a_power_cut_took
         world.restart(&others, Stop::PowerLoss, &[])?;
         world.run_for(2 * A_WHILE)
     });
-}
-
-/// They see the same if a staging cluster has strayed to a member's address, and the operator has
-/// stopped it and restarted them.
-#[test]
-#[should_panic(expected = "a second cluster has committed")]
-fn an_old_majority_stays_halted_for_a_successor_with_other_names_and_addresses() {
-    heals(&Plan::plain(Strict, 5), |world| meet_a_moved_successor_once(world, false));
 }

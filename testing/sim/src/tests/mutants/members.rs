@@ -13,7 +13,7 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::InitWithoutListening => doubt::a_sole_initial_member_on_an_empty_disk_refuses_an_init_that_comes_as_it_starts,
         Mutant::ServeWithoutListening => reboots::a_node_that_is_rolled_back_to_when_it_was_alone_leads_no_second_cluster,
         Mutant::IgnoreSupersededMembership => membership::a_voter_that_holds_two_changes_does_not_campaign_among_the_voters_from_before_both,
-        Mutant::FenceByAddressAlone => recovery::an_old_majority_stays_halted_for_a_successor_that_spells_its_addresses_differently,
+        Mutant::RestartEndsHalt => recovery::an_old_majority_stays_halted_for_a_successor_that_it_has_met_once,
         Mutant::TrustLossesOfLog => old_disks::a_state_that_is_ahead_of_an_old_log_makes_a_seed_that_reports_its_void_entries,
         Mutant::BelieveOneOutsider => staging::a_node_that_is_cut_off_takes_no_membership_from_a_removed_member_that_lies,
         Mutant::LearnFromOldCopy => staging::a_node_takes_no_membership_from_a_copy_of_a_member_that_it_can_expose,
