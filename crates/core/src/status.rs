@@ -182,6 +182,7 @@ fn explain_waiting(replica: &Replica, unreachable: &BTreeMap<String, String>) ->
             | Waiting::Orphaned
             | Waiting::NoMajority { .. }
             | Waiting::DoubtNeedsOthers { .. }
+            | Waiting::MayNotBeAlone { .. }
             | Waiting::Unheard { .. }
     );
     let mut sentences: Vec<String> = words.splitn(2, ". ").map(str::to_owned).collect();

@@ -280,7 +280,7 @@ def cut(pairs):
 @case("longer-log-away-slow-quorum", away=True, slow=3)
 def longer_log_stops_slow_quorum(rig, away, slow):
     """After a power cut, X has the longest log and reaches only Y, which has the next longest. Y, P, Q and R reach each other, and are a
-    quorum. The log writes and flushes of some take 0.1 s (disarmed: none). They must serve within two minutes. As a control, X stays down."""
+    quorum. The log writes and flushes of some take 0.1 s (disarmed: none). Within two minutes they must serve, or Y must name X, and they must serve once X is stopped. As a control, X stays down."""
     nodes = rig.nodes(5, election_timeout=None)
     own_groups(nodes)
     for n in nodes:
@@ -298,7 +298,11 @@ def longer_log_stops_slow_quorum(rig, away, slow):
         n.fault(f"slow:{n.dir}/log")
     t0 = now()
     start([y, *rest] + [x] * (not away))
-    served = until(lambda: y.etcd.put("k", "3", 5), 120)
+    def serves_by_its_advice():
+        if not away and y.has_started() and f"{x.name} has entries that this node lacks" in y.http("/readyz")[1]:
+            x.stop()
+        return y.etcd.put("k", "3", 5)
+    served = until(serves_by_its_advice, 120)
     took = now() - t0
     ends = {n: re.findall(r"opened .* last=(\d+)", n.log.read_text())[-1] for n in (x, y, *rest)}
     if not served:

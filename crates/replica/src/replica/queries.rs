@@ -190,6 +190,10 @@ impl Replica {
             exchange,
             self.may_answer(),
         )
+        .map(|waiting| match waiting {
+            Waiting::Election => self.election.why_outranked(cx).unwrap_or(waiting),
+            _ => waiting,
+        })
         .or_else(|| self.lag.is_behind().then_some(Waiting::CatchingUp))
     }
 

@@ -69,6 +69,8 @@ pub enum Waiting {
         /// The voters that answer, and have lost entries beyond the end of every log.
         in_doubt: Vec<Name>,
     },
+    /// Most voters have rebooted, and this one has a longer log than this node, but fails to be elected.
+    LongerLog(Name),
     /// It is the only voter and has rebooted, and other nodes may know that its disk is an old copy.
     MayNotBeAlone {
         /// The nodes in its settings or its membership that have yet to agree.
@@ -263,6 +265,13 @@ impl fmt::Display for Waiting {
                  those, or stop it and run `tidemark recover --adopt` on it",
                 awaited.join(", "),
                 rebooted.join(", ")
+            ),
+            Self::LongerLog(name) => write!(
+                f,
+                "{name} has entries that this node lacks, and has not been elected. Most voters have \
+                 rebooted, so those may be acknowledged writes. Check {name}'s status, its disk and \
+                 its links to every voter. If you are sure that no two disks were rolled back, you can \
+                 stop the node with the longest log instead, and the others go on without it"
             ),
             Self::MayNotBeAlone { awaited } => write!(
                 f,

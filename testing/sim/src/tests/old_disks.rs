@@ -8,7 +8,7 @@ use tidemark_disk::Restore;
 use tidemark_log::Index;
 use tidemark_log::Mode::Strict;
 use tidemark_mutant::Mutant;
-use tidemark_replica::{MessageKind, Replica, Space};
+use tidemark_replica::{MessageKind, Replica, Space, Waiting};
 
 use super::doubt::{catches, lazy};
 use super::recovery::new_cluster;
@@ -20,7 +20,7 @@ use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
 use crate::disks::{Damage, DiskFault};
 use crate::faults::{Fault, STANDSTILL, Stop};
-use crate::machine::{MachineSet, name_of};
+use crate::machine::{Io, MachineSet, name_of};
 use crate::network::Packet;
 use crate::plan::Plan;
 use crate::recovery::adopt;
@@ -118,9 +118,9 @@ fn two_rolled_back_disks_lose_no_write_while_its_third_holder_is_slow() {
 
 /// The old leader has the longest log, and reaches only the one voter that the other three could elect.
 #[test]
-fn a_longer_log_that_cannot_win_holds_up_an_election_only_for_a_while() {
+fn a_longer_log_that_cannot_win_is_named_and_holds_up_an_election_until_it_is_stopped() {
     heals(&Plan::plain(Strict, 5), |world| {
-        let all @ [longest, _, rest @ ..] = world.come_to_rest::<5>()?;
+        let all @ [longest, next, rest @ ..] = world.come_to_rest::<5>()?;
         world.isolate(&rest);
         world.request(longest, RequestKind::Put);
         world.run_for(3 * TICK)?;
@@ -134,8 +134,27 @@ fn a_longer_log_that_cannot_win_holds_up_an_election_only_for_a_while() {
         world.network.cut(three, one, LONG);
         world.restart(&all, Stop::PowerLoss, &[])?;
         world.run_for(10 * A_WHILE)?;
-        require!(world.leader().is_some(), Liveness, "no leader{}", world.cluster().describe());
-        Ok(())
+        assert_eq!(world.node(next).waiting(), Some(Waiting::LongerLog(name_of(longest))));
+        world.switch_off(&[longest])?;
+        world.await_service(next)
+    });
+}
+
+#[test]
+fn two_rolled_back_disks_lose_no_write_however_long_the_log_of_its_third_holder_hangs() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let all @ [leader, first, second, behind @ ..] = world.come_to_rest::<5>()?;
+        world.isolate(&behind);
+        world.back_up(&[first, second])?;
+        world.write(leader, 3)?;
+        world.switch_off(&all)?;
+        world.isolate_only(&[]);
+        world.restart(&[leader, behind[0], behind[1]], Stop::PowerLoss, &[])?;
+        world.run_for(A_WHILE)?;
+        let until = world.now() + 10 * A_WHILE;
+        world.machines[leader].io.hang(Io::Log, until);
+        world.roll_back_unspared(&[first, second])?;
+        world.run_for(12 * A_WHILE)
     });
 }
 

@@ -35,6 +35,7 @@ use crate::protocol::status::PeerStatus;
 use crate::safety::quorum::{Voice, awaited_third, expected_voice, is_quorum};
 use crate::saved::doubt::Doubt;
 use crate::saved::membership::Member;
+use crate::serving::waiting::Waiting;
 
 /// On disks so slow that a vote outlasts the timeout, each failure doubles it, up to this often.
 const BACKOFFS_MAX: u32 = 4;
@@ -46,8 +47,8 @@ const RETRY_TICKS: u64 = 3;
 /// How much longer a node waits if another voter would make a better leader.
 const EXTRA_DELAY_TICKS: u64 = 2 * ELECTION_TICKS;
 
-/// How long a voter with a longer log is given to win: about 10 s by default.
-const OUTRANKED_TICKS_MAX: u64 = 32 * ELECTION_TICKS;
+/// How long a voter with a longer log is given to win before the operator is told: 4.8 s by default.
+const OUTRANKED_TICKS_USUAL: u64 = 16 * ELECTION_TICKS;
 
 /// A vote for this node that raft-rs has not seen yet.
 struct Grant {
@@ -142,6 +143,7 @@ impl Election {
         }
         // While the voters are too few to elect anybody, the longer log has had no chance.
         let is_outranked = cx.raft.leader().is_none()
+            && cx.is_voter()
             && hears_longer_log(cx)
             && is_quorum(cx.membership().voters().map(|voter| expected_voice(cx, voter)));
         self.outranked_ticks += u64::from(is_outranked);
@@ -403,22 +405,21 @@ impl Election {
         if voices.contains(&Voice::Unconfirmed) && awaited_third(cx).is_some() {
             return Outcome::NotWon;
         }
-        if self.awaits_longer_log(cx, &voices) || lacks_one_of_pair(cx, &voices) {
+        if awaits_longer_log(cx, &voices) || lacks_one_of_pair(cx, &voices) {
             return Outcome::NotWon;
         }
         judge(cx.mode(), cx.last(), &ballots, &voices)
     }
 
-    /// A candidate that needs unconfirmed voters first leaves a voter with a longer log time to win.
-    ///
-    /// A, B and C commit entry 10. The power fails, and B and C both boot on older snapshots. That is
-    /// one more than a quorum allows for, but A is up. If A does not win, it is as good as away.
-    fn awaits_longer_log(&self, cx: &Context, voices: &[Voice]) -> bool {
-        mutant!(IgnoreLongerVoter => return false);
-        let confirmed = voices.iter().filter(|it| **it == Voice::Confirmed).count();
-        confirmed < cx.membership().majority()
-            && hears_longer_log(cx)
-            && self.outranked_ticks < OUTRANKED_TICKS_MAX
+    /// Why there is no leader, if this node has long waited for a voter with a longer log.
+    pub fn why_outranked(&self, cx: &Context) -> Option<Waiting> {
+        let voters = || cx.membership().voters();
+        let voices: Vec<Voice> = voters().map(|it| expected_voice(cx, it)).collect();
+        if self.outranked_ticks < OUTRANKED_TICKS_USUAL || !awaits_longer_log(cx, &voices) {
+            return None;
+        }
+        let holder = voters().max_by_key(|it| cx.status_of(it).map(|status| status.last))?;
+        Some(Waiting::LongerLog(holder.name.clone()))
     }
 
     /// `granted` is the doubt with which that voter has granted its vote, if it has.
@@ -470,6 +471,16 @@ fn lacks_one_of_pair(cx: &Context, voices: &[Voice]) -> bool {
             && *voice == Voice::Absent
             && !cx.status_of(voter).is_some_and(cannot_vote)
     })
+}
+
+/// A candidate that needs unconfirmed voters is not elected while a voter with a longer log answers.
+///
+/// A, B and C commit entry 10. The power fails, and B and C both boot on older snapshots. That is one more
+/// than a quorum allows for. If the others gave up on A because its disk hangs, they would lose entry 10.
+fn awaits_longer_log(cx: &Context, voices: &[Voice]) -> bool {
+    mutant!(IgnoreLongerVoter => return false);
+    let confirmed = voices.iter().filter(|it| **it == Voice::Confirmed).count();
+    confirmed < cx.membership().majority() && hears_longer_log(cx)
 }
 
 fn hears_longer_log(cx: &Context) -> bool {
@@ -586,18 +597,24 @@ mod tests {
 
     /// Voters that take long to save their votes seem stuck for a moment, at every campaign.
     #[test]
-    fn a_longer_log_that_cannot_win_holds_up_slow_voters_only_for_a_while() {
+    fn a_longer_log_that_cannot_win_is_reported_although_the_voters_are_slow() {
         let (mut cx, mut rng) = (context(Mode::Strict, 5), Rng::with_seed(1));
         let mut election = Election::new(&mut rng);
-        let mut waits_after = |ticks, is_log_stuck| {
+        let mut is_patient_after = |ticks, is_log_stuck| {
             hear(&mut cx, 1, |status| status.last = at(1, 11));
-            (2..5).for_each(|node| hear(&mut cx, node, |it| it.is_log_stuck = is_log_stuck));
+            for node in 2..5 {
+                hear(&mut cx, node, |it| {
+                    it.is_log_stuck = is_log_stuck;
+                    it.is_confirmed = false;
+                });
+            }
             (0..ticks).for_each(|_| election.tick(&mut cx, &mut rng));
-            election.awaits_longer_log(&cx, &[Voice::Unconfirmed; 5])
+            assert!(awaits_longer_log(&cx, &[Voice::Unconfirmed; 5]));
+            election.why_outranked(&cx).is_none()
         };
-        assert!(waits_after(OUTRANKED_TICKS_MAX - 1, false));
-        assert!(waits_after(ELECTION_TICKS, true));
-        assert!(!waits_after(1, false));
+        assert!(is_patient_after(OUTRANKED_TICKS_USUAL - 1, false));
+        assert!(is_patient_after(ELECTION_TICKS, true));
+        assert!(!is_patient_after(1, false));
     }
 
     #[test]
