@@ -36,7 +36,7 @@ pub struct Config {
     pub mode: Mode,
     /// Whether this node only joins a cluster that exists, and never helps to create one.
     pub join: bool,
-    /// Whether the disk holds a log or a state that was set aside.
+    /// Whether the disk holds a log or a state that was set aside, or stands in for a volume that is not mounted.
     pub has_data_set_aside: bool,
     /// How long an empty disk listens for a cluster that counts on it, before `init` may use it.
     /// A node that has rebooted listens as long for members that it has forgotten.

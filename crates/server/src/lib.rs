@@ -84,6 +84,7 @@ mod run;
 mod runtime_thread;
 mod sizing;
 mod storage;
+mod volume;
 pub mod workers;
 
 pub use api::probes::Probes;

@@ -15,6 +15,7 @@ use crate::config::Config;
 use crate::error::NodeError;
 use crate::event::{Event, Inbox};
 use crate::recover::{LogFiles, name_unnamed_seed};
+use crate::volume::VolumeRecords;
 
 pub(crate) struct Opened {
     pub core: Core<Caller>,
@@ -42,8 +43,16 @@ pub(crate) fn open(
         store: None,
         corruptions: 0,
     };
-    let replica_config = config.for_replica(fastrand::u64(..));
+    let mut replica_config = config.for_replica(fastrand::u64(..));
+    let volumes = VolumeRecords::of(config);
+    let missing_volume = volumes.as_ref().and_then(VolumeRecords::missing_volume);
+    replica_config.has_data_set_aside |= missing_volume.is_some();
     let (mut core, log) = Core::boot(&mut directory, replica_config, config.for_core())?;
+    if let Some(warning) = missing_volume {
+        tracing::warn!("{warning}");
+    } else if let Some(volumes) = volumes {
+        volumes.save();
+    }
     core.expire_leases(config.tick());
     core.add_chore(Sweeping::new(config.tick()));
     if let Some(retention) = config.auto_compaction_retention {

@@ -65,9 +65,10 @@ pub enum InitError {
     )]
     NoSeed,
     #[error(
-        "no member is a seed, so the cluster would be empty, but {0} has set data aside. After a \
-         disaster, check that the seed's volume is mounted. To start afresh, stop {0}, move the \
-         directories called `aside` out of its data directory, and start it again"
+        "no member is a seed, so the cluster would be empty, but {0} has set data aside, or its \
+         volume is not mounted. Its log says which. Check the mounts, after a disaster above all the \
+         seed's. To start afresh, stop {0}, move away what its log names, such as the directories \
+         called `aside`, and start it again"
     )]
     DataSetAside(Name),
     #[error(

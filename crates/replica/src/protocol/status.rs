@@ -97,7 +97,7 @@ pub(crate) struct PeerStatus {
     pub adoptable_as: Option<DiskId>,
     /// Whether its disk remembers the start of the process of `echo`.
     pub has_saved_start: bool,
-    /// Whether its disk holds a log or a state that was set aside.
+    /// Whether its disk holds a log or a state that was set aside, or stands in for a volume that is not mounted.
     pub has_data_set_aside: bool,
     /// Its clock, in microseconds since 1970.
     pub time_of_day: u64,

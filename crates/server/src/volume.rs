@@ -1,0 +1,94 @@
+//! Remembers outside the log's volume that there is such a volume, so that `init` notices when it is not mounted.
+//!
+//! The empty folder under a mount point looks like a new disk. If every member started on one, `init` would
+//! make an empty ledger, in which every slot is free again. A data directory that was deleted on purpose,
+//! or a new disk at the same place, is still on a volume, and so holds up nothing.
+
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+use crate::config::Config;
+
+/// The files that say at which mount point a node has last found its log.
+pub(crate) struct VolumeRecords {
+    files: Vec<PathBuf>,
+    /// The mount point now.
+    mount_point: PathBuf,
+}
+
+impl VolumeRecords {
+    /// The record in the runtime directory serves a node that has no other place. It lasts until a reboot.
+    pub fn of(config: &Config) -> Option<Self> {
+        let log_dir = std::path::absolute(config.log_dir()).ok()?;
+        let name = format!("volume-{:016x}", crate::host::hash(log_dir.as_os_str().as_bytes()));
+        let dirs = lasting_dir().into_iter().chain([config.runtime_dir.clone()]);
+        let files = dirs.map(|dir| dir.join(&name)).collect();
+        Some(Self { files, mount_point: mount_point(&log_dir)? })
+    }
+
+    /// What to tell the operator, if the log was on a volume that is not mounted now.
+    pub fn missing_volume(&self) -> Option<String> {
+        let lies_below =
+            |it: &String| Path::new(it).ancestors().skip(1).any(|it| it == self.mount_point);
+        let volume = self.files.iter().flat_map(fs::read_to_string).find(lies_below)?;
+        let files: Vec<_> = self.files.iter().map(|it| it.to_string_lossy()).collect();
+        Some(format!(
+            "this node's log was on a volume at {volume}, which is not mounted. Stop the node and \
+             mount it. If it is gone for good, delete {}, and restart the node",
+            files.join(" and ")
+        ))
+    }
+
+    /// Records the present volume. A place that cannot be written is left out, since the node works without it.
+    pub fn save(&self) {
+        for file in self.files.iter().filter(|_| self.mount_point.parent().is_some()) {
+            let saved = (file.parent().map_or(Ok(()), fs::create_dir_all))
+                .and_then(|()| fs::write(file, self.mount_point.as_os_str().as_bytes()));
+            if let Err(error) = saved {
+                tracing::info!("the log's volume is not recorded in {}: {error}", file.display());
+            }
+        }
+    }
+}
+
+/// A folder that outlasts a reboot: the one that systemd provides, or else the user's own.
+fn lasting_dir() -> Option<PathBuf> {
+    let given = |name| env::var_os(name).map(PathBuf::from).filter(|it| it.is_absolute());
+    let users = given("XDG_STATE_HOME").or_else(|| Some(given("HOME")?.join(".local/state")));
+    given("CACHE_DIRECTORY").or(users.map(|it| it.join("tidemark")))
+}
+
+/// The top of the file system on which `dir` is, or would be created.
+fn mount_point(dir: &Path) -> Option<PathBuf> {
+    let existing = dir.ancestors().find_map(|it| it.canonicalize().ok())?;
+    let device = |path: &Path| fs::metadata(path).ok().map(|it| it.dev());
+    let own = device(&existing);
+    existing.ancestors().take_while(|it| device(it) == own).last().map(Path::to_owned)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_volume_is_missing_only_if_the_log_is_now_on_a_file_system_above_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let files = vec![dir.path().join("lasting/record"), dir.path().join("runtime/record")];
+        let on = |path: &str| VolumeRecords { files: files.clone(), mount_point: path.into() };
+        assert_eq!(on("/").missing_volume(), None, "the first day");
+        on("/srv/ledger").save();
+        fs::remove_file(&files[1]).unwrap();
+        assert!(on("/srv").missing_volume().unwrap().contains("a volume at /srv/ledger"));
+        assert_eq!(on("/srv/ledger").missing_volume(), None);
+        assert_eq!(on("/srv/ledger/log").missing_volume(), None);
+        fs::remove_file(&files[0]).unwrap();
+        assert_eq!(on("/srv").missing_volume(), None, "the remedy");
+    }
+
+    #[test]
+    fn a_folder_that_does_not_exist_is_on_the_file_system_of_its_parents() {
+        assert_eq!(mount_point(Path::new("/proc/self/no/log")), Some("/proc".into()));
+    }
+}
