@@ -25,7 +25,7 @@ fn config(mode: Mode) -> Config {
         initial_cluster: [].into(),
         client_address: String::new(),
         mode,
-        host: Host { machine: Some(1), runtime_dir: 1 },
+        host: Host { machine: Some(1), runtime_dir: 1, booted_at: None },
         join: false,
         has_data_set_aside: false,
         listen_ticks: 0,
@@ -317,7 +317,10 @@ fn a_runtime_directory_confirms_a_disk_for_five_minutes_and_no_command_renews_th
 
 #[test]
 fn an_adoption_on_another_host_takes_effect_only_once_the_old_lease_has_run_out() {
-    let config = Config { host: Host { machine: Some(1), runtime_dir: 2 }, ..config(Mode::Strict) };
+    let config = Config {
+        host: Host { machine: Some(1), runtime_dir: 2, booted_at: None },
+        ..config(Mode::Strict)
+    };
     let start_there = |found: &Found| match boot(&config, found, StateFound::default()) {
         Ok(Boot::Start(start)) => *start,
         other => panic!("{other:?}"),

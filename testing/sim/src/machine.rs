@@ -70,7 +70,7 @@ impl Machine {
         Self {
             name: name_of(number),
             address: address_of(number),
-            host: Host { machine: Some(number as u64), runtime_dir: 0 },
+            host: Host { machine: Some(number as u64), runtime_dir: 0, booted_at: None },
             program: ClusterVersion::NEWEST,
             process: None,
             incarnation: 0,

@@ -189,6 +189,7 @@ impl LogWriter {
         let (term, vote) = (cx.raft.term(), cx.raft.vote());
         self.saved_term_and_vote = (term, vote);
         self.saved_at = cx.now;
+        cx.identity.note_running(cx.time_of_day / 1_000_000);
         let meta = Meta { term, vote, host: cx.identity.encode() };
         let ticket = if is_binding {
             cx.durability.save_binding(meta, &mut cx.actions)

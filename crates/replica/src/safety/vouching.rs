@@ -37,7 +37,7 @@ pub(crate) fn has_lease(found: &Found) -> bool {
 /// It is where the disk was last confirmed that counts: a start on the new machine ends no lease on the old.
 pub(crate) fn age_needed(identity: &Identity, host: Host) -> Duration {
     mutant!(VouchAtOnce => return Duration::ZERO);
-    let here = HostBoot { host, boot: identity.clocks.boot() };
+    let here = HostBoot { host, boot: identity.clocks.boot(), ran_at: None };
     let has_stayed = identity.confirmed_on.is_some_and(|it| it.is_same_host(here));
     if has_stayed { Duration::ZERO } else { RUNTIME_LEASE + DRIFT_MAX }
 }

@@ -297,7 +297,16 @@ impl Identity {
     /// The disk counts in full from now on, and the runtime directory of this host may say so.
     pub(crate) fn confirm(&mut self, host: Host) {
         self.doubt.confirm();
-        self.confirmed_on = Some(HostBoot { host, boot: self.clocks.boot() });
+        let ran_at = self.confirmed_on.and_then(|it| it.ran_at).max(host.booted_at);
+        self.confirmed_on = Some(HostBoot { host, boot: self.clocks.boot(), ran_at });
+    }
+
+    /// Notes the time of day, in seconds, if the disk is running as a confirmed one on a host that knows its boot time.
+    pub(crate) fn note_running(&mut self, now: u64) {
+        let here = self.confirmed_on.as_mut().filter(|_| self.doubt.is_confirmed());
+        if let Some(here) = here.filter(|it| it.host.booted_at.is_some_and(|at| at <= now)) {
+            here.ran_at = Some(now);
+        }
     }
 
     /// Binds this disk's id to that address, and its former id too, if that has none yet.
