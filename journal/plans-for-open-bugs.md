@@ -4,10 +4,6 @@ These notes are model-labelled. They come from reading the code, and are untried
 
 ## Histories
 
-- **A restart ends a halt.** `reused-address-halts-all` requires exactly that, so it would have to run `recover --resume`.
-- **Old disks outvote a holder.** Merely deleting `OUTRANKED_TICKS_MAX` lets one hung disk stop the cluster after a power cut.
-- **A disk that was once alone.** In `trust::has_listened`, wait while the settings name a member that the disk has never known.
-- **A clone's volume.** In `is_exposed_by_outsider`, believe a witnessed start in both modes, and also after listening.
 
 ## Clients
 

@@ -20,3 +20,11 @@ The exception is gone, since the wait is bounded anyway. The simulator's `two_ro
 
 That tester also found that the 10 s began again whenever voters were slow to save their votes, so that four connected nodes never elected a leader (`longer-log-stops-slow-quorum`).
 The count now only pauses (`a_longer_log_that_cannot_win_holds_up_slow_voters_only_for_a_while`).
+
+## A third that cannot win
+
+**Found by** a tester of the known bugs: `old-disks-outvote-a-hung-holder` and `old-disks-outvote-a-half-cut-holder`. The holder answered, but its log hung or it reached too few. After the 10 s, the others sold its slots again.
+
+**Fix.** The bound is gone, as it always was in the model. After 5 s the waiting nodes name the holder, and say that stopping it lets them go on. [Decision 200](../decisions/200-evidence-makes-a-node-wait.md) has the cost.
+
+**Tests.** `two_rolled_back_disks_lose_no_write_however_long_the_log_of_its_third_holder_hangs`, and `a_longer_log_that_cannot_win_is_named_and_holds_up_an_election_until_it_is_stopped`, which replaces the test of the bound.
