@@ -59,6 +59,10 @@ pub enum ChangeError {
     WouldLoseMajority,
     #[error("none of the voters that would be left has the state yet")]
     WouldLoseState,
+    #[error(
+        "no majority of the voters that would be left has the state yet; wait until they are ready"
+    )]
+    WouldLoseCopies,
     #[error("no majority of the voters would have room for puts; free some disk space first")]
     WouldLoseRoom,
     #[error("{0}")]
@@ -125,6 +129,7 @@ impl<'a> ChangePlanner<'a> {
                 self.check_majority_answers(&next)?;
                 if removed.role == Role::Voter {
                     self.check_state_remains(&next, state)?;
+                    self.check_copies_remain(&removed, &next, state)?;
                 }
             }
             Change::FinishUpgrade => {
@@ -184,6 +189,29 @@ impl<'a> ChangePlanner<'a> {
             Some(_) => Err(ChangeError::Busy),
             None => Err(ChangeError::WouldLoseState),
         }
+    }
+
+    /// A voter that has the state is removed only if a majority of the rest has it too. A follower that fetches the
+    /// state has [skipped](crate::serving::catch_up::safe_to_skip) entries on the ground that a majority has them.
+    ///
+    /// D and E are fetching. If B and C were removed, A's disk would have the only copy of every earlier write.
+    fn check_copies_remain(
+        &self,
+        removed: &Member,
+        next: &Membership,
+        state: &StateTracker,
+    ) -> Result<(), ChangeError> {
+        mutant!(RemoveLastCopies => return Ok(()));
+        let cx = self.cx;
+        let has_state = |voter: &Member| match cx.status_of(voter) {
+            _ if voter.disk == cx.disk() => state.is_complete(cx),
+            status => status.is_some_and(|it| it.has_complete_state),
+        };
+        if has_state(removed) && next.voters().filter(|it| has_state(it)).count() < next.majority()
+        {
+            return Err(ChangeError::WouldLoseCopies);
+        }
+        Ok(())
     }
 
     /// The membership with any change that one member calls for.
