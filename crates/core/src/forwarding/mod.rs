@@ -164,6 +164,8 @@ impl Forwards {
     pub fn add_part(&mut self, from: &Name, id: u64, bytes: Bytes, now: u64) -> PeerMessage {
         let Some(sent) = self.answerable_by(from, id) else { return PeerMessage::Cancel { id } };
         sent.parts.push(bytes);
+        // A node that is still sending its reply is waited for, whether or not it leads.
+        sent.led_at = sent.led_at.max(now + ELECTION_TICKS);
         sent.call.deadline = sent.call.deadline.max(now + ELECTION_TICKS);
         PeerMessage::NextPart { id }
     }
@@ -456,6 +458,14 @@ mod tests {
         assert!(matches!(response, PeerMessage::Cancel { id: 1 }));
         assert!(forwards.finish(&"n1".into(), 1, Err(Failure::Overloaded)).is_some());
         assert!(forwards.take_back(&"n1".into(), 1).is_none());
+    }
+
+    #[test]
+    fn a_reply_is_waited_for_while_its_parts_arrive() {
+        let mut forwards = forwarded([read(1)]);
+        forwards.add_part(&"n1".into(), 1, Bytes::new(), 1);
+        assert!(forwards.take_overdue(ELECTION_TICKS).is_empty());
+        assert_eq!(clients_of(forwards.take_overdue(ELECTION_TICKS + 2)), [1]);
     }
 
     #[test]

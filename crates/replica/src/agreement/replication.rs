@@ -28,6 +28,8 @@ use crate::serving::headway::STUCK_TICKS;
 const UNPACED_APPENDS: usize = 4;
 /// Into about how many appends a steady stream of entries is cut, for each round trip and fsync.
 const APPENDS_PER_ROUND_TRIP: u64 = 8;
+/// How long a leader whose fsync hangs may hold up every commit: 1.2 s by default.
+const BLOCKED_TICKS_MAX: u64 = 4 * ELECTION_TICKS;
 /// How long a corrupt entry is given to commit through the followers that already have it.
 const CORRUPT_ENTRY_TICKS_MAX: u64 = 2 * ELECTION_TICKS;
 
@@ -360,8 +362,9 @@ impl Leadership {
             let cannot_vote = voter.disk == cx.disk() && cx.durability.is_stuck();
             if cannot_vote { Voice::Absent } else { quorum::expected_voice(cx, voter) }
         };
-        fitness.uncommitted_ticks() >= STUCK_TICKS
-            && cx.durability.stuck_ticks().max(self.longest_read_ticks(cx)) >= STUCK_TICKS
+        fitness.uncommitted_ticks() >= BLOCKED_TICKS_MAX
+            && (cx.durability.stuck_ticks() >= BLOCKED_TICKS_MAX
+                || self.longest_read_ticks(cx) >= STUCK_TICKS)
             && quorum::is_quorum(cx.membership().voters().map(voice))
     }
 

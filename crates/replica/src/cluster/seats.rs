@@ -137,6 +137,7 @@ impl<'a> ChangePlanner<'a> {
                     version::to_finish_with(self.cx).map_err(ChangeError::NotAllUpgraded)?;
             }
         }
+        settle_voters_min(&mut next);
         Ok(next)
     }
 
@@ -325,6 +326,12 @@ fn learner(name: &Name, peer_address: &str, status: &PeerStatus) -> Member {
 fn promote(membership: &mut Membership, at: usize) {
     membership.members[at].role = Role::Voter;
     membership.members[at].promote = false;
+    settle_voters_min(membership);
+}
+
+/// A cluster that was made from a seed serves once a majority of the seats that it still has are voters.
+fn settle_voters_min(membership: &mut Membership) {
+    membership.voters_min = membership.voters_min.min(membership.seats().count() / 2 + 1);
     if membership.voters().count() >= membership.voters_min {
         membership.voters_min = 0;
     }
@@ -359,6 +366,18 @@ mod tests {
         let remove = |node| planner.apply(Change::Remove(disk(node)), &state, &mut Rng::new());
         assert_eq!(remove(1), Err(ChangeError::WouldLoseMajority));
         assert_eq!(remove(2).map(|next| next.members.len()), Ok(2));
+    }
+
+    #[test]
+    fn a_seeded_cluster_that_shrinks_waits_only_for_a_majority_of_the_rest() {
+        let mut cx = committed_context();
+        cx.identity.membership.voters_min = 2;
+        cx.identity.membership.members.truncate(2);
+        cx.identity.membership.members[1].role = Role::Learner;
+        let planner = ChangePlanner::new(&cx, Index(8)).unwrap();
+        let next =
+            planner.apply(Change::Remove(disk(1)), &StateTracker::new(Index(8)), &mut Rng::new());
+        assert!(next.unwrap().is_established());
     }
 
     #[test]

@@ -19,7 +19,7 @@ impl History {
     /// Takes in the terms of `log` as far as `committed`, which the log holds.
     pub fn extend(&mut self, log: &Terms, committed: Position) {
         let base = log.base();
-        if self.0.last().is_none_or(|last| last.index < base.index && last.term != base.term) {
+        if self.0.last().is_none_or(|last| last.index + 1 < base.index && last.term != base.term) {
             // Nothing tells where the terms in between ended.
             self.0 = vec![base];
         }

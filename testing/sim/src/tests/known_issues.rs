@@ -6,7 +6,7 @@ use tidemark_log::Mode::Strict;
 
 use super::recovery::repeat_until_voters;
 use super::scenario::{A_WHILE, heals, is_append};
-use crate::disks::{Damage, DiskFault};
+use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
 use crate::plan::Plan;
 use crate::world::World;
@@ -59,25 +59,5 @@ fn an_old_copy_that_knows_the_only_voter_as_removed_joins_once_its_data_is_set_a
         world.stop_and_restart(1, Stop::Clean)?;
         crate::recovery::rejoin(world, 1)?;
         world.await_service(1)
-    });
-}
-
-/// The leader stops before it has saved its term in its record, and both logs lose that term's only entry.
-#[test]
-#[should_panic(expected = "is sound, and halted: Contradicted")]
-fn no_node_halts_although_a_term_is_left_only_in_the_leaders_state() {
-    heals(&Plan::plain(Strict, 3), |world| {
-        let [old, first, second] = world.come_to_rest()?;
-        let term = world.node(old).term();
-        world.isolate(&[old]);
-        world.until("a new term commits", |it| it.history.last_committed().term > term)?;
-        let leader = world.leader().expect("it has just committed");
-        let opening = world.history.last_committed().index;
-        world.until("it is applied", |it| it.node(leader).applied() >= opening)?;
-        let damage = [DiskFault::Tail(Damage::Truncated, 12)];
-        world.restart(&[leader], Stop::Clean, &damage)?;
-        world.restart(&[first + second - leader], Stop::PowerLoss, &damage)?;
-        world.network.heal();
-        world.run_for(A_WHILE)
     });
 }

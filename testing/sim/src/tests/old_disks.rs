@@ -608,3 +608,22 @@ pub fn an_old_copy_that_hears_none_of_its_witnesses_takes_no_part() {
         Ok(())
     });
 }
+
+/// The leader stops before it has saved its term in its record, and both logs lose that term's only entry.
+#[test]
+fn no_node_halts_although_a_term_is_left_only_in_the_leaders_state() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [old, first, second] = world.come_to_rest()?;
+        let term = world.node(old).term();
+        world.isolate(&[old]);
+        world.until("a new term commits", |it| it.history.last_committed().term > term)?;
+        let leader = world.leader().expect("it has just committed");
+        let opening = world.history.last_committed().index;
+        world.until("it is applied", |it| it.node(leader).applied() >= opening)?;
+        let damage = [DiskFault::Tail(Damage::Truncated, 12)];
+        world.restart(&[leader], Stop::Clean, &damage)?;
+        world.restart(&[first + second - leader], Stop::PowerLoss, &damage)?;
+        world.network.heal();
+        world.run_for(A_WHILE)
+    });
+}
