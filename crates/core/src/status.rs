@@ -180,6 +180,7 @@ fn explain_waiting(replica: &Replica, unreachable: &BTreeMap<String, String>) ->
         Waiting::NeedsInit { .. }
             | Waiting::Claimed { .. }
             | Waiting::Orphaned
+            | Waiting::UnknownHere(_)
             | Waiting::NoMajority { .. }
             | Waiting::DoubtNeedsOthers { .. }
             | Waiting::MayNotBeAlone { .. }

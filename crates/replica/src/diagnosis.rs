@@ -50,7 +50,11 @@ pub(crate) fn waiting(
     if cx.leader().is_none() {
         let awaited = sole_voter::awaited(cx);
         return Some(match Forecast::new(cx).why_no_leader(cx) {
-            waiting @ Waiting::NoMajority { .. } => stranger().unwrap_or(waiting),
+            waiting @ Waiting::NoMajority { .. } => {
+                let moved =
+                    cx.identity.left_address().map(|own| Waiting::UnknownHere(own.to_owned()));
+                stranger().or(moved).unwrap_or(waiting)
+            }
             waiting @ Waiting::DisksGone { .. } => {
                 cx.identity.left_address().map_or(waiting, |own| Waiting::Moved(own.to_owned()))
             }
@@ -89,6 +93,16 @@ pub(crate) fn waiting(
     headway.why_stuck(cx)
 }
 
+/// What to add to the reason for waiting, if this disk's own count of the voters may be wrong.
+pub(crate) fn advice_on_old_copy(cx: &Context, waiting: &Waiting) -> &'static str {
+    let is_old_copy = cx.identity.former.as_ref().is_some_and(|it| it.is_outdated);
+    if !is_old_copy || !matches!(waiting, Waiting::DisksGone { .. }) {
+        return "";
+    }
+    ". But first see the other nodes' status, since this disk is known to be an old copy or a \
+     clone's. If they serve, put its real volume back, or run `tidemark recover --rejoin` here"
+}
+
 fn no_seat(cx: &Context, vacant: Vec<String>) -> Waiting {
     Waiting::NoSeat { address: cx.peer_address().to_owned(), vacant }
 }
@@ -102,6 +116,7 @@ pub(crate) fn is_left_out(cx: &Context, waiting: &Waiting) -> bool {
         Waiting::Joining => cx.membership().is_established(),
         Waiting::Orphaned
         | Waiting::Stranger(_)
+        | Waiting::UnknownHere(_)
         | Waiting::NoSeat { .. }
         | Waiting::NoMajority { .. } => !cx.identity.has_joined && cx.identity.seed.is_none(),
         _ => false,

@@ -201,7 +201,12 @@ impl Replica {
             self.tick_status_exchange();
             self.tick_state();
         }
-        self.lag.tick(&self.cx, &self.state);
+        if self.fence.is_waking(&self.cx) {
+            // What it knows of the leader is from before it stood still.
+            self.lag = Lag::default();
+        } else {
+            self.lag.tick(&self.cx, &self.state);
+        }
         self.holdup.tick(&self.cx, self.fitness.uncommitted_ticks());
         let waiting = self.waiting();
         self.headway.tick(&self.cx, waiting.as_ref());
@@ -225,6 +230,7 @@ impl Replica {
         self.fence.note_standstill(self.cx.now);
         if self.fence.is_waking(&self.cx) {
             tracing::warn!("this process has stood still; checking its members before it goes on");
+            self.lag = Lag::default();
             self.step_down();
         }
     }

@@ -202,6 +202,7 @@ impl Replica {
         let waiting = self.waiting()?;
         let why = self.headway.explain(&waiting)
             + &self.advice_on_vouching(&waiting)
+            + diagnosis::advice_on_old_copy(&self.cx, &waiting)
             + &self.outsiders.advice(&self.cx).unwrap_or_default();
         Some(match self.complaint {
             Some(complaint) if !self.identity().doubt.is_confirmed() => {

@@ -55,6 +55,8 @@ pub enum Waiting {
     },
     /// The same, and this disk is one of those, because it has left this peer address.
     Moved(String),
+    /// Too few voters answer this disk, which has left this peer address.
+    UnknownHere(String),
     /// Those who answer are a majority, but in doubt: the others are needed too.
     DoubtNeedsOthers {
         /// The voters that are silent.
@@ -240,6 +242,13 @@ impl fmt::Display for Waiting {
                  has left {own}. Its data is kept. To go back, start it there, stop it, and run \
                  `tidemark recover --adopt`. To give a whole cluster new addresses, or to make a \
                  test cluster, use a seed: see \"Changing addresses\" in docs/operating.md"
+            ),
+            Self::UnknownHere(own) => write!(
+                f,
+                "this node has moved from {own}, and too few members answer it here. Its data is \
+                 kept. If the others serve, remove it and add it at its new address with `etcdctl \
+                 member add`, or start it at {own} again. Otherwise start them. See \"Changing \
+                 addresses\" in docs/operating.md"
             ),
             Self::DoubtNeedsOthers { silent } => write!(
                 f,

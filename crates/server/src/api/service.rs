@@ -157,6 +157,9 @@ impl Service {
         if *self.stopping.borrow() {
             return Err("this node is shutting down".to_owned());
         }
+        if self.backend.status.is_stale() {
+            return Err("this node has stood still, and may be behind".to_owned());
+        }
         if self.backend.status.is_ready() {
             return Ok(());
         }

@@ -2,6 +2,7 @@
 //! changes of leader, and what the node is waiting for.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use tidemark_core::status::{Status, TransferStatus};
 use tidemark_replica::{DiskId, ELECTION_TICKS, Replica, Stall, Waiting};
@@ -18,6 +19,8 @@ use crate::workers::space::SpaceMonitor;
 
 /// A wait is logged once it has outlasted an election, and then about every 30 seconds.
 const FIRST_WARNING_TICKS: u64 = 4 * ELECTION_TICKS;
+/// A status that is overdue by this much no longer shows that the node is ready.
+const STATUS_DELAY_MAX: Duration = Duration::from_millis(1500);
 const WARNING_INTERVAL_TICKS: u64 = 100 * ELECTION_TICKS;
 
 const CHECKING: &str = ". The values have arrived, and this node is checking every row, which takes \
@@ -34,6 +37,7 @@ pub(crate) struct StatusReporter {
     leader: Option<(u64, DiskId)>,
     /// The term of the last election that this node started.
     campaign_term: u64,
+    tick: Duration,
     /// What the node is waiting for, and for how many ticks it has been waiting for that.
     waiting: Option<Waiting>,
     waiting_ticks: u64,
@@ -66,6 +70,7 @@ impl StatusReporter {
             metrics,
             leader: None,
             campaign_term: 0,
+            tick: config.tick(),
             waiting: None,
             waiting_ticks: 0,
             counted_damage: (0, 0),
@@ -209,6 +214,7 @@ impl StatusReporter {
         // Whoever sees this status must also see a membership that is as new.
         self.status.note_replica(replica);
         self.status.publish(status);
+        self.status.set_stale_at(Instant::now() + self.tick + STATUS_DELAY_MAX);
         waiting
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tidemark_core::status::Status;
@@ -30,6 +31,8 @@ pub(crate) struct SharedStatus {
     dropped_out: Notify,
     membership: Mutex<Membership>,
     published: Notify,
+    /// From when on the status is too old to show that the node is ready.
+    stale_at: Mutex<Option<Instant>>,
 }
 
 impl SharedStatus {
@@ -39,6 +42,16 @@ impl SharedStatus {
         self.term.store(status.term, Relaxed);
         *self.status.lock() = status;
         self.published.notify_waiters();
+    }
+
+    /// Says by when the driver will have published again, unless it stands still.
+    pub fn set_stale_at(&self, time: Instant) {
+        *self.stale_at.lock() = Some(time);
+    }
+
+    /// Whether the driver has stood still since it published the status, as in a paused process.
+    pub fn is_stale(&self) -> bool {
+        self.stale_at.lock().is_some_and(|time| time <= Instant::now())
     }
 
     /// Completes once the status has been published again, which the driver does at each tick.

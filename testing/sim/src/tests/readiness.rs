@@ -3,6 +3,7 @@
 use tidemark_core::CALL_TICKS_MAX;
 use tidemark_core::status::Status;
 use tidemark_log::Mode::Strict;
+use tidemark_replica::Waiting;
 
 use super::scenario::{A_WHILE, heals, is_append};
 use crate::agenda::{TICK, Time};
@@ -213,5 +214,34 @@ fn a_stopping_leader_does_not_hand_over_to_a_member_that_has_just_stopped() {
         let successor = world.leader().filter(|it| *it != leader);
         require!(successor.is_some(), Liveness, "nobody has taken over");
         Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_wakes_is_not_ready_before_it_has_caught_up() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [leader, paused, _] = world.come_to_rest()?;
+        let wakes_at = world.now() + 2 * A_WHILE;
+        world.isolate(&[paused]);
+        world.inject(Fault::Pause { machine: paused, lasts: 2 * A_WHILE })?;
+        world.write(leader, 3)?;
+        world.run_for(wakes_at + 2 * TICK - world.now())?;
+        assert!(world.node(paused).waiting().is_some());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_member_that_nobody_answers_at_its_new_address_says_that_it_has_moved() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [_, moved, _] = world.come_to_rest()?;
+        let own = std::mem::replace(&mut world.machines[moved].address, "elsewhere:1".to_owned());
+        world.isolate(&[moved]);
+        world.disks[moved].mark_damaged();
+        world.restart(&[moved], Stop::Clean, &[])?;
+        world.run_for(A_WHILE)?;
+        assert_eq!(world.node(moved).waiting(), Some(Waiting::UnknownHere(own.clone())));
+        world.machines[moved].address = own;
+        world.restart(&[moved], Stop::Clean, &[])
     });
 }
