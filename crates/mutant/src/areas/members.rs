@@ -65,6 +65,8 @@ macro_rules! members {
             BelieveOneOutsider,
             /// A seed reports only the losses that its log has noted, although its state may be further on.
             TrustLossesOfLog,
+            /// A seed reports no loss among its own revisions, although it has met another history of them.
+            ForgetOtherHistory,
             /// Voters that have the state are removed while most of the rest are still fetching it.
             RemoveLastCopies,
             /// A restart ends the halt for a successor.

@@ -261,6 +261,17 @@ impl Context {
         }
     }
 
+    /// Records that a member may have committed other entries than this log has.
+    ///
+    /// A and B are rolled back, and sell C's slots again. C exposes them, and the operator recovers from C. If C
+    /// reported a loss only from the end of its log, nothing would tell the second buyers.
+    pub fn note_other_history(&mut self) {
+        let end = self.last().index;
+        if self.identity.contested_at.replace(end) != Some(end) {
+            self.request_save(Urgency::Prompt);
+        }
+    }
+
     /// Says that the identity has changed.
     pub fn request_save(&mut self, urgency: Urgency) {
         self.requested_save = self.requested_save.max(Some(urgency));

@@ -282,6 +282,9 @@ impl Replica {
         }
         rollback::witness(&mut self.cx, status);
         if rollback::exposes(&self.cx, status) {
+            if rollback::has_gone_on_since(&self.cx, status) {
+                self.cx.note_other_history();
+            }
             return;
         }
         if let Some(position) = fork::find_in(&mut self.cx, status) {

@@ -162,6 +162,7 @@ impl Replica {
         }
         let name = member.name.clone();
         cx.peers.note_fork(&name, cx.now);
+        cx.note_other_history();
         let has_led = cx.identity.last_opening.is_some_and(|it| it.term == position.term);
         let has_made_it = has_led && (position.index > cx.raft.commit_index() || self.is_leader());
         let is_outvoted = self.cx.raft.leader() == Some(disk) && self.term() > position.term;

@@ -152,6 +152,9 @@ pub struct Identity {
     /// start or a recovery which entries are certain.
     #[serde(default)]
     pub committed: Position,
+    /// The end of its log when it last saw that a member had gone on with other entries.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) contested_at: Option<Index>,
     /// Every loss that the cluster has reported.
     #[serde(default)]
     pub losses: Losses,
@@ -211,6 +214,7 @@ impl Identity {
             openings: Openings::default(),
             base: None,
             committed: Position::default(),
+            contested_at: None,
             losses: Losses::default(),
             seed: None,
             seed_heard: None,
@@ -263,7 +267,10 @@ impl Identity {
         let committed = applied.index.max(saved.unwrap_or_default().index);
         // A contradicted node cannot tell where the other history left its own.
         let is_contradicted = matches!(self.halt, Some(Halt::Contradicted(_)));
-        if is_contradicted { Index(1) } else { committed.min(last.index) + 1 }
+        // Nor can one that has met another history, unless its own side has gone on since.
+        let is_contested = self.contested_at.is_some_and(|end| committed <= end);
+        mutant!(ForgetOtherHistory => if !is_contradicted { return committed.min(last.index) + 1 });
+        if is_contradicted || is_contested { Index(1) } else { committed.min(last.index) + 1 }
     }
 
     /// What this disk already is, unless the cluster that was made from it has begun by `last`.

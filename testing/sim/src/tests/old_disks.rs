@@ -627,3 +627,40 @@ fn no_node_halts_although_a_term_is_left_only_in_the_leaders_state() {
         world.run_for(A_WHILE)
     });
 }
+
+/// Two of three are rolled back and adopted, and go on. Returns the first revision that a seed of the third would report.
+fn first_lost_after_meeting_another_history(mutant: Option<Mutant>) -> Checked<Index> {
+    let _activation = tidemark_mutant::activate(mutant);
+    let world = &mut World::new(Plan::plain(Strict, 3));
+    world.clients.stop();
+    world.until("the cluster is created", |it| it.cluster().has_caught_up(Index(2)))?;
+    let [old @ .., witness] = world.come_to_rest::<3>()?;
+    world.back_up(&old)?;
+    let snapshot = world.history.last_committed();
+    world.write(old[0], 3)?;
+    world.run_for(A_WHILE)?;
+    world.switch_off(&[witness])?;
+    world.roll_back_unspared(&old)?;
+    world.history.give_up_after(snapshot);
+    old.iter().try_for_each(|&machine| adopt(world, machine))?;
+    world.run_for(A_WHILE)?;
+    // The checks accept a halt or a new id on such machines.
+    for machine in &mut world.machines {
+        machine.was_restored = true;
+    }
+    world.restart(&[witness], Stop::PowerLoss, &[])?;
+    world.run_for(A_WHILE)?;
+    let (identity, last) = (world.disks[witness].saved_identity().unwrap(), world.last(witness));
+    assert_eq!(identity.halt, None);
+    Ok(identity.first_uncertain(&tidemark_log::Terms::new(last), last, last))
+}
+
+#[test]
+pub fn a_witness_that_has_met_another_history_makes_a_seed_that_reports_it() {
+    assert_eq!(first_lost_after_meeting_another_history(None).unwrap(), Index(1));
+    if tidemark_mutant::ENABLED {
+        let mutant = Mutant::ForgetOtherHistory;
+        assert!(first_lost_after_meeting_another_history(Some(mutant)).unwrap() > Index(1));
+        CAUGHT.with_borrow_mut(|caught| caught.push(mutant));
+    }
+}

@@ -23,6 +23,8 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
             reboots::a_disk_that_was_once_alone_waits_for_the_members_in_its_settings,
         Mutant::RemoveLastCopies =>
             membership::voters_are_not_removed_down_to_one_copy_of_the_state,
+        Mutant::ForgetOtherHistory =>
+            old_disks::a_witness_that_has_met_another_history_makes_a_seed_that_reports_it,
         Mutant::FenceByNameAlone => rehearsals::a_successor_that_was_found_under_a_future_members_name_halts_nobody,
         Mutant::LiftHaltOnAnyChange => rehearsals::a_halt_ends_when_that_member_turns_out_to_be_removed_and_after_no_other_change,
         Mutant::IgnoreRefusedCallers => recovery::no_cluster_is_made_from_a_seed_beside_a_live_one_whose_calls_it_refuses,
