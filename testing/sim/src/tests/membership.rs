@@ -15,7 +15,7 @@ use crate::coverage::CoverageMark;
 use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
 use crate::plan::Plan;
-use crate::violation::{Checked, Promise, require};
+use crate::violation::{Checked, Promise};
 use crate::world::World;
 
 /// When the operator asks for the second removal.
@@ -286,28 +286,5 @@ fn a_new_node_joins_although_its_command_line_names_only_a_removed_member() {
         repeat_until_voters(world, Fault::Remove { machine: 0 }, 1).unwrap();
         world.inject(Fault::Add { machine: 2, learner: false })?;
         world.until("it joins", |it| it.replica(2).is_some_and(|it| it.identity().has_joined))
-    });
-}
-
-#[test]
-pub fn voters_are_not_removed_down_to_one_copy_of_the_state() {
-    let plan = Plan { retain_bytes: 0, snapshot_entries: 8, ..Plan::plain(Strict, 5) };
-    catches(Mutant::RemoveLastCopies, Promise::Durability, &plan, |world| {
-        let [leader, first, second, fetching @ ..] = world.come_to_rest::<5>()?;
-        world.write(leader, 80)?;
-        world.run_for(A_WHILE)?;
-        for machine in fetching {
-            world.inject(Fault::HungStateDisk { machine, lasts: 3 * A_WHILE })?;
-            world.restart(&[machine], Stop::Kill, &[DiskFault::StateLost])?;
-        }
-        for machine in [first, second] {
-            world.run_for(20 * TICK)?;
-            world.inject(Fault::Remove { machine })?;
-        }
-        world.run_for(20 * TICK)?;
-        assert!(fetching.iter().all(|it| !world.node(*it).has_complete_state()));
-        let voters = world.node(leader).identity().membership.voters().count();
-        require!(voters == 4, Durability, "{voters} voters are left, of which two lack the state");
-        Ok(())
     });
 }

@@ -3,7 +3,7 @@
 use tidemark_mutant::Mutant;
 
 use crate::tests::{
-    doubt, membership, old_disks, reboots, recovery, rehearsals, staging, upgrades,
+    doubt, fetch, membership, old_disks, reboots, recovery, rehearsals, staging, upgrades,
 };
 
 pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
@@ -22,7 +22,7 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::SoleVoterAsksNobody =>
             reboots::a_disk_that_was_once_alone_waits_for_the_members_in_its_settings,
         Mutant::RemoveLastCopies =>
-            membership::voters_are_not_removed_down_to_one_copy_of_the_state,
+            fetch::voters_are_not_removed_down_to_one_copy_of_the_state,
         Mutant::ForgetOtherHistory =>
             old_disks::a_witness_that_has_met_another_history_makes_a_seed_that_reports_it,
         Mutant::FenceByNameAlone => rehearsals::a_successor_that_was_found_under_a_future_members_name_halts_nobody,
