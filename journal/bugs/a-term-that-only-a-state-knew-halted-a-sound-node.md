@@ -1,6 +1,6 @@
 # A term that only the leader's state knew halted a sound node
 
-**This bug is open.** It loses no write and gives no wrong answer.
+**This bug is fixed only for a term of one entry.** It loses no write and gives no wrong answer.
 
 **Found by** the simulator, with seed 1005974.
 
@@ -13,7 +13,7 @@ had committed anything in that term, so none could complete the record.
 
 **Remedy.** That of any halted node. The leader has every write, so it should be the seed if a majority has halted. We have not tried that.
 
-**A possible fix.** Keep the record if it ends just before the log's base, since no term can lie between. That trusts the state to continue this log, and would not cover a term
-with several entries. A whole fix keeps the ends of terms in the state. Both change a safety rule, and neither has been tried.
+**Fix.** The record is kept if it ends just before the log's base, since no term can lie between. That trusts the state to continue this log, as it already did within one term.
+A term that commits several entries before the record is saved is not covered. A whole fix keeps the ends of terms in the state.
 
-**Test.** `no_node_halts_although_a_term_is_left_only_in_the_leaders_state`, which is expected to fail.
+**Test.** `no_node_halts_although_a_term_is_left_only_in_the_leaders_state`, which was an expected failure.

@@ -1,0 +1,13 @@
+# A recovery left a rolled-back majority's sales out of `possible_loss`
+
+**Found by** a tester of the operator's tools: `fork-hidden-by-recovery`.
+
+**How it showed.** Two of three disks were rolled back, and sold slots again. The third returned, the cluster stopped, and it was recovered from the third. The reported loss began after the second sales' revisions.
+
+**Cause.** Only a node that had halted remembered that its history was contested.
+
+**Fix.** A node saves where its log ended when it sees a fork, or an old copy that has committed since its rollback. Unless it has committed beyond that, its seed reports every revision as uncertain.
+
+**Test.** The simulator's `a_witness_that_has_met_another_history_makes_a_seed_that_reports_it`, with the mutant `ForgetOtherHistory`.
+
+**Cost.** Such a recovery renumbers every write, also if the old copy had only caught up with the same history.

@@ -1,0 +1,8 @@
+# One fault while a seed was being copied left the new cluster stuck
+
+**Found by** a tester of the operator's tools. Neither case loses a write. **The second is open.**
+
+| Case | Cause | Fix |
+|---|---|---|
+| `restored-cluster-shrinks-and-never-serves` | The cluster waited for a majority of its first seats, although most had been removed. | A removal lowers that number. `a_seeded_cluster_that_shrinks_waits_only_for_a_majority_of_the_rest` tests it. |
+| `restored-cluster-stuck-by-one-lost-disk` | The first learner to catch up is promoted at once, and two voters need both disks. | Untried: promote nobody until enough learners for a majority have caught up. |
