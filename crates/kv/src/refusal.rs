@@ -62,10 +62,11 @@ pub enum Refusal {
          Try again, or split it into smaller writes"
     )]
     Contended,
-    /// Every member has answered that its copy of a value is damaged.
+    /// Every member has answered that its copy of a value is damaged. Nothing is known of disks that have left the cluster.
     #[error(
-        "tidemark: a value that this request reads is damaged on every member; not applied. \
-         Overwrite or delete its key: `tidemark status` names its revision"
+        "tidemark: a value that this request reads is damaged on every member's present disk; not \
+         applied. A disk that was replaced or is not mounted may still have it: `tidemark status` \
+         names its revision, and says what to do"
     )]
     ValueLost,
     #[error("tidemark: a key may have at most {KEY_BYTES_MAX} bytes; not applied")]

@@ -74,12 +74,15 @@ impl DamageReport {
         if missing_values > lost_values {
             Some(format!(
                 "{missing_values} of its values are damaged, and no member that answers has \
-                 supplied them. {revisions}. Start the other members, or overwrite or delete those keys"
+                 supplied them. {revisions}. Start the other members. A disk that was replaced or is \
+                 not mounted may still have them, so put it back. Only if that fails, overwrite or \
+                 delete those keys"
             ))
         } else if lost_values > 0 {
             Some(format!(
-                "{lost_values} of its values are damaged on every member. {revisions}. Overwrite or \
-                 delete those keys"
+                "{lost_values} of its values are damaged on every member's present disk. \
+                 {revisions}. A disk that was replaced or is not mounted may still have them, so put \
+                 it back. Only if there is none, overwrite or delete those keys"
             ))
         } else {
             (damaged_files > 0).then(|| {
@@ -336,6 +339,18 @@ impl KnownDamage {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn overwriting_is_advised_only_after_a_replaced_disk_has_been_tried() {
+        for lost_values in [0, 1] {
+            let report = DamageReport { missing_values: 1, lost_values, ..DamageReport::default() };
+            let warning = report.warning().unwrap().to_lowercase();
+            let (first, _) = warning.split_once("overwrite").unwrap();
+            assert!(first.contains("put it back. only if"), "{warning}");
+        }
+        let refusal = tidemark_kv::Refusal::ValueLost.to_string().to_lowercase();
+        assert!(refusal.contains("may still have it") && !refusal.contains("overwrite"));
+    }
 
     #[test]
     fn holes_do_not_count_towards_the_limit_on_missing_values() {
