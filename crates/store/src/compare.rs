@@ -14,9 +14,10 @@ use tidemark_log::Index;
 
 use crate::blobs::NO_CHECK;
 use crate::error::StoreError;
+use crate::page::{LAST_END, Page};
 use crate::rocks::Purpose;
-use crate::rocks::layout::{LIST, ROW, decode_row_and_check};
-use crate::view::{Page, StoreView};
+use crate::rocks::layout::{ROW, decode_row_and_check};
+use crate::view::StoreView;
 
 /// Where a pass over the rows begins.
 pub const FIRST_ROW: &[u8] = &[ROW];
@@ -58,11 +59,10 @@ pub(crate) fn compare(
     if index(page.progress) > index(later.progress()) {
         return Ok(Compared::PageIsLate);
     }
-    if !(page.makes_progress() && page.begins_at(from) && is_of_our_history(page, earlier)) {
+    if !(page.goes_on_from(from) && is_of_our_history(page, earlier)) {
         return Ok(Compared::Unrelated);
     }
-    let last = page.records.last().filter(|_| !page.is_last);
-    let mut end = last.map_or_else(|| vec![LIST], |(key, _)| [key, &[0][..]].concat());
+    let mut end = page.end.clone();
     let rows = page
         .records
         .iter()
@@ -97,7 +97,7 @@ pub(crate) fn compare(
             found.insert(key.to_vec(), [ours.as_ref(), Some(theirs)].map(describe));
         }
     }
-    Ok(if end == [LIST] { Compared::ToTheEnd } else { Compared::Before(end) })
+    Ok(if end == LAST_END { Compared::ToTheEnd } else { Compared::Before(end) })
 }
 
 /// Only states that have applied the same entries must have the same rows.

@@ -53,6 +53,7 @@ mod job;
 mod loss;
 mod memtable;
 mod migration;
+mod page;
 mod parallel;
 mod readable;
 mod renumbering;
@@ -85,6 +86,7 @@ pub use loss::{KeySpan, LostValue};
 pub use readable::{
     ReadableState, Tail, replace_state, rescue_state, set_damaged_state_aside, verify_state,
 };
+pub use page::Page;
 pub use scrub::{Scrub, damage_in_state};
 pub use snapshot::{
     Backup, Changes, Donors, FetchPlan, Incoming, IncomingFile, Listing, REQUESTS_MAX, RowReply,
@@ -92,4 +94,4 @@ pub use snapshot::{
 };
 pub use stats::StoreStats;
 pub use store::Store;
-pub use view::{Page, StoreView};
+pub use view::StoreView;

@@ -18,35 +18,10 @@ use crate::holes::Holes;
 use crate::renumbering::Renumbering;
 use crate::rocks::layout::{self, row_key, table_end};
 use crate::rocks::undo::Cursor;
-use crate::rocks::{CountedView, Purpose, Record, RecordView, Step, Value};
+use crate::rocks::{CountedView, Purpose, RecordView, Step, Value};
 
 /// Stepping over this many deletions and old versions costs about as much as visiting one row.
 const SKIPS_PER_ROW: usize = 4;
-/// A page ends once it is this large.
-const PAGE_BYTES: usize = if cfg!(test) { 2 << 10 } else { 256 << 10 };
-
-/// Records that follow each other in a state, with none left out.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Page {
-    /// What that state had applied.
-    pub(crate) progress: Progress,
-    pub(crate) records: Vec<Record>,
-    /// Whether the state has no later records. Otherwise the page is full, or has met a bad block.
-    pub(crate) is_last: bool,
-}
-
-impl Page {
-    /// Whether it says anything about the records that were asked for.
-    pub(crate) fn makes_progress(&self) -> bool {
-        self.is_last || !self.records.is_empty()
-    }
-
-    /// Whether it can be the answer to a request for the records from `key` on.
-    pub(crate) fn begins_at(&self, key: &[u8]) -> bool {
-        self.records.first().is_none_or(|(first, _)| **first >= *key)
-            && self.records.is_sorted_by(|one, next| one.0 < next.0)
-    }
-}
 
 /// The state at one applied position. It stays readable after the store has moved on or been
 /// replaced, and keeps old versions alive meanwhile, so hold it for a request and no longer.
@@ -199,24 +174,6 @@ impl StoreView {
 
     pub(crate) fn opening(&self) -> Result<Option<Opening>, StoreError> {
         Ok(self.get(layout::OPENING_KEY)?.as_deref().and_then(layout::decode_opening))
-    }
-
-    /// The records from the key `from` on, as far as they can be read. An error fails nothing.
-    ///
-    /// It leaves out the counts, which are of the tables alone.
-    pub(crate) fn page(&self, from: &[u8]) -> Page {
-        let mut cursor = self.0.counted.records.cursor(from, &[layout::LIST], Purpose::Background);
-        let (mut records, mut bytes) = (Vec::new(), 0);
-        let is_last = loop {
-            match cursor.next() {
-                Ok(Some((key, value))) if bytes < PAGE_BYTES => {
-                    bytes += key.len() + value.len();
-                    records.push((key.into(), value.into()));
-                }
-                found => break matches!(found, Ok(None)),
-            }
-        };
-        Page { progress: self.progress(), records, is_last }
     }
 
     pub(crate) fn first_lost(&self) -> Result<Option<Index>, StoreError> {

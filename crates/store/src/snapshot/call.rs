@@ -9,7 +9,10 @@
 //! reply   = 0 value_reply | 1 snapshot value_bytes later_bytes table_bytes log_bytes+1
 //!         | 2 listing     | 3 bytes | 4 | 5 reason
 //!         | 6 term index hash is_last (key_len value_len key value)* | 7 listing | 8 row_reply
+//!         | 9 term index hash end
 //! ```
+//!
+//! Reply 9 is a page without records that ends before a bad block. It needs cluster version 11.
 //!
 //! Numbers are LEB128. The peer transport adds a checksum, but a backup's does not. So the receiver checks
 //! each value and each file, and at last that every row has its value.
@@ -23,8 +26,8 @@ use tidemark_log::{Index, Position, Term};
 use super::changes::{RowReply, RowRequest};
 use super::listing::{Listing, is_valid_path};
 use crate::blobs::{ValueReply, ValueRequest};
+use crate::page::{LAST_END, Page};
 use crate::varint::{numbers, put};
-use crate::view::Page;
 
 /// What is asked of a donor. A checkpoint is named by a random number that the receiver chooses.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -228,14 +231,24 @@ impl StateReply {
             7 => Listing::decode_with(rest, Path::new("the donor's files"), is_valid_path)
                 .map_or_else(|error| Self::Declined(error.to_string()), Self::RawFiles),
             8 => Self::Rows(RowReply::decode(rest)?),
+            9 => {
+                let progress = take_progress(&mut rest)?;
+                Self::Page(Page { progress, records: Vec::new(), end: rest.to_vec() })
+            }
             _ => return None,
         })
     }
 }
 
-fn encode_page(Page { progress, records, is_last }: &Page) -> Vec<u8> {
-    let (Progress { position: Position { term, index }, hash }, mut out) = (*progress, vec![6]);
-    put(&mut out, &[term.0, index.0, hash, u64::from(*is_last)]);
+fn encode_page(Page { progress, records, end }: &Page) -> Vec<u8> {
+    let (Progress { position: Position { term, index }, hash }, mut out) = (*progress, Vec::new());
+    let is_last = end == LAST_END;
+    if records.is_empty() && !end.is_empty() && !is_last {
+        put(&mut out, &[9, term.0, index.0, hash]);
+        out.extend_from_slice(end);
+        return out;
+    }
+    put(&mut out, &[6, term.0, index.0, hash, is_last.into()]);
     for (key, value) in records {
         put(&mut out, &[key.len() as u64, value.len() as u64]);
         out.extend_from_slice(key);
@@ -245,14 +258,22 @@ fn encode_page(Page { progress, records, is_last }: &Page) -> Vec<u8> {
 }
 
 fn decode_page(mut bytes: &[u8]) -> Option<Page> {
-    let [term, index, hash, is_last] = numbers(&mut bytes)?;
+    let progress = take_progress(&mut bytes)?;
+    let [is_last] = numbers(&mut bytes)?;
     let mut records = Vec::new();
     while !bytes.is_empty() {
         let [key_len, value_len] = numbers(&mut bytes)?.map(|len| len as usize);
         records.push((bytes.split_off(..key_len)?.into(), bytes.split_off(..value_len)?.into()));
     }
-    let position = Position { term: Term(term), index: Index(index) };
-    Some(Page { progress: Progress { position, hash }, records, is_last: is_last != 0 })
+    if is_last == 0 {
+        return Some(Page::through_last_record(progress, records));
+    }
+    Some(Page { progress, records, end: LAST_END.to_vec() })
+}
+
+fn take_progress(bytes: &mut &[u8]) -> Option<Progress> {
+    let [term, index, hash] = numbers(bytes)?;
+    Some(Progress { position: Position { term: Term(term), index: Index(index) }, hash })
 }
 
 #[cfg(test)]

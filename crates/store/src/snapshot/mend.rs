@@ -26,9 +26,10 @@ use super::call::{StateReply, StateRequest};
 use super::donors::Donors;
 use crate::database::{Database, DatabaseFactory, create_rows};
 use crate::error::{At, StoreError};
+use crate::page::{LAST_END, Page};
 use crate::rocks::layout::Batch;
 use crate::rocks::{Rocks, options};
-use crate::view::{Page, StoreView};
+use crate::view::StoreView;
 
 /// How much of the log is read at a time.
 const LOG_BYTES_MAX: usize = 4 << 20;
@@ -77,7 +78,8 @@ impl Mending<'_> {
         if !self.factory.context.free_space.fits(bytes) {
             return Err(StoreError::NoRoom { bytes });
         }
-        self.page_from_members(&[u8::MAX]).map(drop)
+        // This page is beyond all records, so it only says how far its member is.
+        self.page_from_members(&[u8::MAX], |_| true).map(drop)
     }
 
     /// Returns the progress of each earlier state from which a page was taken.
@@ -86,8 +88,8 @@ impl Mending<'_> {
         let (mut from, mut earlier, mut batch) = (Vec::new(), Vec::new(), Batch::default());
         while (self.is_wanted)() {
             let mut page = self.view.page(&from);
-            if !page.makes_progress() {
-                page = self.page_from_members(&from)?;
+            if !page.goes_on_from(&from) {
+                page = self.page_from_members(&from, |page| page.goes_on_from(&from))?;
             }
             if page.progress != own && !earlier.contains(&page.progress) {
                 earlier.push(page.progress);
@@ -97,15 +99,19 @@ impl Mending<'_> {
                 batch.record(key, value);
             }
             rocks.write(&batch, own.position.index)?;
-            match page.records.last() {
-                Some((key, _)) if !page.is_last => from = [key, &[0][..]].concat(),
-                _ => return Ok(earlier),
+            if page.end == LAST_END {
+                return Ok(earlier);
             }
+            from = page.end;
         }
         Err(StoreError::donor("it is no longer needed"))
     }
 
-    fn page_from_members(&self, from: &[u8]) -> Result<Page, StoreError> {
+    fn page_from_members(
+        &self,
+        from: &[u8],
+        is_useful: impl Fn(&Page) -> bool,
+    ) -> Result<Page, StoreError> {
         let request = StateRequest::Page(from.to_vec().into());
         let ask = |member| match self.members.ask(member, &request) {
             Ok(StateReply::Page(page)) => Some(page),
@@ -115,9 +121,7 @@ impl Mending<'_> {
         let (first, count) = (self.last_giver.get(), self.members.count());
         let members = (first..first + count).map(|member| member % count);
         let mut pages = members.inspect(|member| self.last_giver.set(*member)).filter_map(ask);
-        let page = pages.find(|page| {
-            page.makes_progress() && page.begins_at(from) && self.can_follow(page.progress)
-        });
+        let page = pages.find(|page| is_useful(page) && self.can_follow(page.progress));
         page.ok_or_else(|| {
             StoreError::donor("no member that is as far or behind can read its rows")
         })

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use super::Store;
 use crate::compare::{Compared, Found, compare};
 use crate::error::StoreError;
-use crate::view::{Page, StoreView};
+use crate::page::Page;
+use crate::view::StoreView;
 
 impl Store {
     /// Compares the `page` that `member` has sent of its records `from` a key. The caller took the `earlier` view

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use tempfile::TempDir;
 use tidemark_etcd::pb::{DeleteRangeRequest, RangeRequest};
+use tidemark_formats::ClusterVersion;
 use tidemark_kv::{MemoryState, Request, kind, read};
 use tidemark_log::{Entry, Log};
 
@@ -69,6 +70,11 @@ impl Member {
         Self { store, log, dir }
     }
 
+    fn upgraded(self) -> Self {
+        self.store.view().database().note_cluster_version(ClusterVersion::SECOND);
+        self
+    }
+
     pub fn mend(&self, others: &[&Self]) -> Result<(), StoreError> {
         self.store.mend(&Others(others), &|| true)
     }
@@ -105,6 +111,27 @@ fn the_furthest_member_gets_exactly_its_state_back_whichever_block_is_bad() {
             drop(store);
             assert_eq!(verify_state(&dir.path().join("state"), |_| {}), Ok(model.state.progress()));
         }
+    }
+}
+
+#[test]
+fn members_mend_although_each_has_a_bad_block_among_the_same_deleted_rows() {
+    let key = |number: usize| format!("slot/{number:05}");
+    let mut model = Serial::default();
+    while model.log.len() < SAVED {
+        model.run(&put(key(model.log.len()), vec![7; 40])).unwrap();
+    }
+    for number in 100..SNAPSHOT_ENTRIES {
+        let delete = DeleteRangeRequest { key: key(number).into(), ..Default::default() };
+        model.run(&Request::DeleteRange(delete)).unwrap();
+    }
+    let applied = model.log.len();
+    for places in [[30, 60], [60, 30]] {
+        let [member, other] = places.map(|at| Member::damaged(&model.log, applied, &[(0, at)]));
+        member.mend(&[&other]).expect_err("version 0.1 knows no page that gets across");
+        let [member, other] = [member, other].map(Member::upgraded);
+        member.mend(&[&other]).unwrap();
+        assert_eq!(model.assert_prefix(&member.store), applied as u64);
     }
 }
 
