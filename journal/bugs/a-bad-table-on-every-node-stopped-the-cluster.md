@@ -21,9 +21,7 @@ no member's state opens, or every member has a bad block around the same key, st
 
 ## What is still open
 
-In two cases each row has a good copy, and the cluster still needs `recover`, which loses the rows that its one disk cannot read. Both tests are expected failures. Neither fix was built.
+In one case each row has a good copy, and the cluster still needs `recover`, which loses the rows that its one disk cannot read. Its test is an expected failure.
 
 - **No state opens** (`a_member_mends_although_no_state_opens`). A running node reads rows only through RocksDB. Serving pages from the reader that `recover` uses would seldom be enough.
   What keeps a state from opening is the loss of a whole table, which spans most keys, so each member would have a gap around the same ones. It would take a merge by each row's revision, and deleted rows have none.
-- **The others are behind the furthest member's log** (`a_member_mends_although_the_others_are_behind_its_log`). The entries that would bring their rows up to date are gone, so a row that was put or deleted
-  since cannot be told from one that was not.

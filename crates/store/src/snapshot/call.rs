@@ -5,14 +5,14 @@
 //! ```text
 //! request = 0 checkpoint value_request | 1 after at_least | 2 checkpoint at_least
 //!         | 3 checkpoint file offset   | 4 checkpoint suspect+1 | 5 key_len key | 6 checkpoint
-//!         | 7 row_request
+//!         | 7 row_request | 8 first last
 //! reply   = 0 value_reply | 1 snapshot value_bytes later_bytes table_bytes log_bytes+1
 //!         | 2 listing     | 3 bytes | 4 | 5 reason
 //!         | 6 term index hash is_last (key_len value_len key value)* | 7 listing | 8 row_reply
-//!         | 9 term index hash end
+//!         | 9 term index hash end | 10 (index term kind payload_len payload)*
 //! ```
 //!
-//! Reply 9 is a page without records that ends before a bad block. It needs cluster version 11.
+//! Reply 9 is a page without records that ends before a bad block. It needs cluster version 11, as does request 8.
 //!
 //! Numbers are LEB128. The peer transport adds a checksum, but a backup's does not. So the receiver checks
 //! each value and each file, and at last that every row has its value.
@@ -21,7 +21,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use tidemark_kv::Progress;
-use tidemark_log::{Index, Position, Term};
+use tidemark_log::{Entry, Index, Position, Term};
 
 use super::changes::{RowReply, RowRequest};
 use super::listing::{Listing, is_valid_path};
@@ -61,6 +61,13 @@ pub enum StateRequest {
     RawFiles(u64),
     /// What has changed in a range of a checkpoint's rows. No piece may have been asked for yet.
     Rows(RowRequest),
+    /// The first entries of the log among these, for a member that mends its state. They need not be committed.
+    Entries {
+        /// The first that is wanted.
+        first: Index,
+        /// The last that is wanted.
+        last: Index,
+    },
 }
 
 /// The reply to a [`StateRequest`].
@@ -75,6 +82,7 @@ pub enum StateReply {
     Page(Page),
     RawFiles(Listing),
     Rows(RowReply),
+    Entries(Vec<Entry>),
     /// The donor cannot help now, for this reason.
     Declined(String),
 }
@@ -136,6 +144,7 @@ impl StateRequest {
                 out.extend_from_slice(from);
             }
             Self::RawFiles(checkpoint) => put(&mut out, &[6, checkpoint]),
+            Self::Entries { first, last } => put(&mut out, &[8, first.0, last.0]),
             Self::Rows(ref request) => {
                 out.push(7);
                 request.encode(&mut out);
@@ -170,6 +179,7 @@ impl StateRequest {
                 offset: numbers::<1>(&mut bytes)?[0],
             },
             4 => Self::Release(first, second.checked_sub(1)),
+            8 => Self::Entries { first: Index(first), last: Index(second) },
             _ => return None,
         };
         bytes.is_empty().then_some(request)
@@ -195,6 +205,7 @@ impl StateReply {
             Self::Piece(bytes) => [&[3], &bytes[..]].concat(),
             Self::Released => vec![4],
             Self::Page(page) => encode_page(page),
+            Self::Entries(entries) => encode_entries(entries),
             Self::RawFiles(listing) => [&[7], &listing.encode()[..]].concat(),
             Self::Rows(reply) => {
                 let mut out = vec![8];
@@ -235,6 +246,7 @@ impl StateReply {
                 let progress = take_progress(&mut rest)?;
                 Self::Page(Page { progress, records: Vec::new(), end: rest.to_vec() })
             }
+            10 => Self::Entries(decode_entries(rest)?),
             _ => return None,
         })
     }
@@ -274,6 +286,30 @@ fn decode_page(mut bytes: &[u8]) -> Option<Page> {
 fn take_progress(bytes: &mut &[u8]) -> Option<Progress> {
     let [term, index, hash] = numbers(bytes)?;
     Some(Progress { position: Position { term: Term(term), index: Index(index) }, hash })
+}
+
+fn encode_entries(entries: &[Entry]) -> Vec<u8> {
+    let mut out = vec![10];
+    for Entry { index, term, kind, payload } in entries {
+        put(&mut out, &[index.0, term.0, (*kind).into(), payload.len() as u64]);
+        out.extend_from_slice(payload);
+    }
+    out
+}
+
+fn decode_entries(mut bytes: &[u8]) -> Option<Vec<Entry>> {
+    let mut entries = Vec::new();
+    while !bytes.is_empty() {
+        let [index, term, kind, len] = numbers(&mut bytes)?;
+        let payload = Bytes::copy_from_slice(bytes.split_off(..len as usize)?);
+        entries.push(Entry {
+            index: Index(index),
+            term: Term(term),
+            kind: kind.try_into().ok()?,
+            payload,
+        });
+    }
+    Some(entries)
 }
 
 #[cfg(test)]

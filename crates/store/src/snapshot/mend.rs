@@ -11,15 +11,17 @@
 //!   the entries in between once more makes every record current. A damaged node applies nothing, so one
 //!   of them stays the furthest.
 //! - That member's running hash must lead to ours through those entries. Otherwise it has another history.
+//!   The hash proves the entries too, so those that our log has trimmed may come from any member's.
 //!
 //! RocksDB's iterator stops at a bad block of any table, and never passes over it. So a page lacks no key,
 //! and has no version that a bad block has replaced.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::path::Path;
 
+use tidemark_formats::ClusterVersion;
 use tidemark_kv::{Progress, writes_of};
-use tidemark_log::Reader;
+use tidemark_log::{Entry, Index};
 use tidemark_mutant::mutant;
 
 use super::call::{StateReply, StateRequest};
@@ -32,7 +34,9 @@ use crate::rocks::{Rocks, options};
 use crate::view::StoreView;
 
 /// How much of the log is read at a time.
-const LOG_BYTES_MAX: usize = 4 << 20;
+const LOG_BYTES_MAX: usize = if cfg!(test) { 1 << 10 } else { 1 << 20 };
+/// A reply has at most so many entries, however short they are.
+const ENTRIES_MAX: usize = 1 << 15;
 
 /// One try to mend a state.
 pub(crate) struct Mending<'a> {
@@ -44,6 +48,8 @@ pub(crate) struct Mending<'a> {
     pub is_wanted: &'a dyn Fn() -> bool,
     /// The number of the member that was asked last.
     pub last_giver: Cell<usize>,
+    /// The members' states that have been met. Each that leads to ours has the member to ask first for the entries.
+    pub met: RefCell<Vec<(Progress, Option<usize>)>>,
 }
 
 impl Mending<'_> {
@@ -127,54 +133,96 @@ impl Mending<'_> {
         })
     }
 
-    /// Whether the log can take a state from `progress` to ours.
+    /// Whether the members' logs can take a state from `progress` to ours.
     ///
     /// B has applied entry 11, which deletes a key, and this node only entry 10. If it took B's page, its
     /// state at index 10 would lack that key.
     fn can_follow(&self, progress: Progress) -> bool {
         mutant!(MendFromLaterState => return true);
-        let (own, at) = (self.view.progress(), progress.position);
-        let is_in_log = self.log().is_ok_and(|log| log.term(at.index) == Some(at.term));
-        progress == own || (at.index < own.position.index && is_in_log)
+        self.member_with_entries_after(progress).is_some()
+    }
+
+    /// A log may have entries that never committed, so each member gets a turn at being asked first.
+    fn member_with_entries_after(&self, progress: Progress) -> Option<usize> {
+        if let Some((_, member)) = self.met.borrow().iter().find(|(it, _)| *it == progress) {
+            return *member;
+        }
+        let leads_here = |member: &usize| self.replay(progress, *member, |_| Ok(())).is_ok();
+        let member = (0..self.members.count()).find(leads_here);
+        self.met.borrow_mut().push((progress, member));
+        member
     }
 
     /// Applies the entries after the `earlier` states, and last writes our own progress.
     fn write_entries_again(&self, rocks: &Rocks, earlier: &[Progress]) -> Result<(), StoreError> {
         let (own, mut batch) = (self.view.progress(), Batch::default());
-        let last = own.position.index;
-        let mut progress =
-            earlier.iter().copied().min_by_key(|it| it.position.index).unwrap_or(own);
-        let is_contradicted = |progress: Progress| {
-            let is_there = |it: &&Progress| it.position.index == progress.position.index;
-            earlier.iter().chain([&own]).filter(is_there).any(|it| *it != progress)
-        };
-        while progress.position.index < last && !is_contradicted(progress) {
-            let entries = self.log()?.entries(progress.position.index + 1, last, LOG_BYTES_MAX);
+        let write = |batch: &Batch| rocks.write(batch, own.position.index);
+        let behind = earlier.iter().filter(|it| it.position.index < own.position.index);
+        if let Some(&earliest) = behind.min_by_key(|it| it.position.index) {
+            let member = self.member_with_entries_after(earliest).unwrap_or_default();
+            self.replay(earliest, member, write)?;
+        }
+        batch.progress(own);
+        write(&batch)
+    }
+
+    /// Passes the writes of the entries after `progress` to `take`. It fails unless they lead to our state.
+    fn replay(
+        &self,
+        mut progress: Progress,
+        member: usize,
+        take: impl Fn(&Batch) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let (own, mut batch, mut member) = (self.view.progress(), Batch::default(), member);
+        while progress.position.index < own.position.index && (self.is_wanted)() {
+            let entries = self.entries_from(progress.position.index + 1, &mut member)?;
             let mut all_writes = Vec::new();
-            batch.clear();
-            for entry in entries.map_err(StoreError::donor)? {
-                let mut writes = writes_of(&entry);
+            for entry in &entries {
+                let mut writes = writes_of(entry);
                 for write in &mut writes {
                     all_writes.push((entry.index, write?));
                 }
                 progress.advance(writes);
-                if is_contradicted(progress) {
-                    break;
-                }
             }
+            batch.clear();
             batch.writes(&all_writes);
-            rocks.write(&batch, last)?;
+            take(&batch)?;
         }
-        if is_contradicted(progress) {
-            return Err(StoreError::donor("a member's state has another history"));
+        if progress != own {
+            return Err(StoreError::donor("a member's state does not lead to ours"));
         }
-        batch.clear();
-        batch.progress(own);
-        rocks.write(&batch, last)
+        Ok(())
     }
 
-    fn log(&self) -> Result<Reader, StoreError> {
-        let log = self.factory.context.log.get().map(Reader::bulk);
-        log.ok_or_else(|| StoreError::donor("there is no log"))
+    /// Some of the entries from `first` on that we have applied. `member` is asked first, and is then the one that gave them.
+    fn entries_from(&self, first: Index, member: &mut usize) -> Result<Vec<Entry>, StoreError> {
+        let last = self.view.progress().position.index;
+        let own = logged_entries(self.factory, first, last);
+        if own.is_ok() || self.view.database().cluster_version() < ClusterVersion::SECOND {
+            return own;
+        }
+        let are_wanted = |entries: &[Entry]| {
+            entries.last().is_some_and(|it| it.index <= last)
+                && entries.iter().zip(first.0..).all(|(it, index)| it.index.0 == index)
+        };
+        for _ in 0..self.members.count() {
+            match self.members.ask(*member, &StateRequest::Entries { first, last }) {
+                Ok(StateReply::Entries(entries)) if are_wanted(&entries) => return Ok(entries),
+                _ => *member = (*member + 1) % self.members.count(),
+            }
+        }
+        Err(StoreError::donor(format!("no member's log has entry {first}")))
     }
+}
+
+/// The first entries of this node's log from `first` to `last`.
+pub(crate) fn logged_entries(
+    factory: &DatabaseFactory,
+    first: Index,
+    last: Index,
+) -> Result<Vec<Entry>, StoreError> {
+    let log = factory.context.log.get().ok_or_else(|| StoreError::donor("there is no log"))?;
+    let mut entries = log.bulk().entries(first, last, LOG_BYTES_MAX).map_err(StoreError::donor)?;
+    entries.truncate(ENTRIES_MAX);
+    Ok(entries)
 }

@@ -43,6 +43,6 @@ pub(crate) use self::fetch::{Fetcher, Held, fetch};
 pub(crate) use self::incoming::StateReceiver;
 pub use self::incoming::{Incoming, IncomingFile, StagedCheckpoint};
 pub use self::listing::Listing;
-pub(crate) use self::mend::Mending;
+pub(crate) use self::mend::{Mending, logged_entries};
 pub use self::raw::copy_raw_files;
 pub(crate) use self::restore::{BackupDonor, copy_files};

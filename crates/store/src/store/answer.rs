@@ -10,7 +10,7 @@ use super::Store;
 use crate::database::Database;
 use crate::error::StoreError;
 use crate::scrub::Scrub;
-use crate::snapshot::{Donors, StateReply, StateRequest, Summary};
+use crate::snapshot::{Donors, StateReply, StateRequest, Summary, logged_entries};
 
 /// How long a donor waits to have applied the index that is asked for, and how often it looks.
 const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(2);
@@ -81,6 +81,9 @@ impl Store {
                 StateReply::Rows(reply.inspect_err(check_table)?)
             }
             StateRequest::Page(ref from) => StateReply::Page(self.view().page(from)),
+            StateRequest::Entries { first, last } => {
+                StateReply::Entries(logged_entries(&self.factory, first, last)?)
+            }
             StateRequest::RawFiles(id) => StateReply::RawFiles(self.checkpoints.create_raw(
                 id,
                 &self.database(),

@@ -71,6 +71,7 @@ impl Store {
             factory: &self.factory,
             is_wanted,
             last_giver: 0.into(),
+            met: Vec::new().into(),
         };
         let mended = mending.write(&target).and_then(|()| {
             let _writer = self.writer.lock();

@@ -212,16 +212,35 @@ fn a_missing_blob_file_keeps_no_member_from_mending() {
     }
 }
 
-/// A known issue. Each row has a good copy, but only the furthest member's log could bring the other's up to date.
-#[test]
-#[should_panic(expected = "neither can mend")]
-fn a_member_mends_although_the_others_are_behind_its_log() {
-    let model = history(1);
+/// A damaged member whose log has none of the 150 entries that it has applied since its snapshot.
+fn ahead_of_its_log(model: &Serial) -> Member {
     let ahead = Member::damaged(&model.log, SAVED + 150, &[(0, 30)]);
-    let behind = Member::damaged(&model.log, SAVED, &[(0, 70)]);
     let trimmed = ahead.log.reset(model.log[SAVED + 149].position()).unwrap();
     ahead.log.durable(trimmed).wait().unwrap();
-    assert!(ahead.mend(&[&behind]).is_ok() || behind.mend(&[&ahead]).is_ok(), "neither can mend");
+    ahead
+}
+
+#[test]
+fn a_member_mends_although_the_others_are_behind_its_log() {
+    let model = history(1);
+    let (ahead, behind) =
+        (ahead_of_its_log(&model), Member::damaged(&model.log, SAVED, &[(0, 70)]));
+    ahead.mend(&[&behind]).expect_err("version 0.1 cannot be asked for entries");
+    let ahead = ahead.upgraded();
+    ahead.mend(&[&behind]).unwrap();
+    assert_eq!(model.assert_prefix(&ahead.store), SAVED as u64 + 150);
+}
+
+#[test]
+fn no_entries_are_taken_from_a_log_of_another_history() {
+    let (model, other) = (history(1), history(2));
+    let ahead = ahead_of_its_log(&model).upgraded();
+    let forked = [&model.log[..SAVED + 100], &other.log[SAVED + 100..]].concat();
+    let has_rows = Member::damaged(&forked, SAVED, &[(0, 70)]);
+    ahead.mend(&[&has_rows]).unwrap_err();
+    let has_entries = Member::damaged(&model.log, SAVED, &[(0, 30)]);
+    ahead.mend(&[&has_rows, &has_entries]).unwrap();
+    assert_eq!(model.assert_prefix(&ahead.store), SAVED as u64 + 150);
 }
 
 /// A known issue. Each has lost the footer of another table.
