@@ -34,3 +34,4 @@ A past count scans if the keys are long and share no prefix.
 Their deletions take as much room as they do, in the log and then in the tables. So deleting 170 MB of such keys in three seconds could still fill a disk of 400 MiB for good.
 Such deletes now [hide their keys](../decisions/158-hide-and-sweep.md), and the sweep removes at most 25 MB of keys a second. `deleting-huge-keys-frees-a-full-disk` then passed in each of six runs on a busy machine.
 That is a pace and no feedback: nothing waits for the compaction, and deletes of under about 800 such keys each are not held back at all.
+[The reserve now covers those](deletes-and-expiries-took-the-compactions-room.md).

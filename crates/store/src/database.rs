@@ -23,6 +23,7 @@ use crate::blobs::{
 };
 use crate::checksum::{FileInfo, crc32c};
 use crate::config::StoreConfig;
+use crate::deletion_room::DeletionRoom;
 use crate::differences::Differences;
 use crate::directory::{Generation, StateDirectory};
 use crate::error::{At, StoreError};
@@ -32,7 +33,10 @@ use crate::migration::settle_pruning;
 use crate::parallel::both;
 use crate::rocks::layout::{self, Batch};
 use crate::rocks::undo::Expiry;
-use crate::rocks::{Purpose, Rocks, TableFiles, check_tables, options, scan, snapshot_progress};
+use crate::rocks::{
+    Purpose, Rocks, TableFiles, check_tables, options, scan, snapshot_progress,
+    versions_and_deletions_of,
+};
 use crate::trail::Trail;
 use crate::warming;
 
@@ -118,6 +122,7 @@ impl DatabaseFactory {
             warmed_at: Mutex::default(),
             compacted_through: 0.into(),
             holes: Mutex::default(),
+            deletion_room: DeletionRoom::default(),
             trail: Mutex::default(),
             differences: self.differences.clone(),
             holes_compacted_through: 0.into(),
@@ -226,6 +231,7 @@ pub(crate) struct Database {
     pub retention: Mutex<Retention>,
     /// Likewise.
     pub holes: Mutex<Holes>,
+    pub deletion_room: DeletionRoom,
     /// Likewise.
     pub trail: Mutex<Trail>,
     pub differences: Arc<Differences>,
@@ -439,8 +445,16 @@ impl Database {
     /// too few of those, so the rows of deleted keys would never be freed.
     fn compact_deleted_rows(&self) -> Result<(), StoreError> {
         let tables = self.rocks.db().live_files().at(self.path())?;
-        let rows: u64 = tables.iter().map(|table| table.num_entries).sum();
-        let tombstones: u64 = tables.iter().map(|table| table.num_deletions).sum();
+        let (mut rows, mut tombstones) = (0, 0);
+        for table in &tables {
+            let path = self.path().join(table.name.trim_start_matches('/'));
+            // A compaction may have replaced it. Any damage is left to the scrub.
+            let Ok(Some(counts)) = versions_and_deletions_of(&path, table.size as u64) else {
+                return Ok(());
+            };
+            rows += counts.0;
+            tombstones += counts.1;
+        }
         let bytes: usize = tables.iter().map(|table| table.size).sum();
         if tombstones == 0 || (tombstones as f64) < TOMBSTONE_SHARE_MIN * rows as f64 {
             return Ok(());

@@ -42,6 +42,7 @@ mod compare;
 mod config;
 mod database;
 mod deleter;
+mod deletion_room;
 mod differences;
 mod directory;
 mod durable;
@@ -83,10 +84,10 @@ pub use database::SnapshotGuard;
 pub use error::StoreError;
 pub use format::{FormatFileStatus, check_state_format, cluster_version_in};
 pub use loss::{KeySpan, LostValue};
+pub use page::Page;
 pub use readable::{
     ReadableState, Tail, replace_state, rescue_state, set_damaged_state_aside, verify_state,
 };
-pub use page::Page;
 pub use scrub::{Scrub, damage_in_state};
 pub use snapshot::{
     Backup, Changes, Donors, FetchPlan, Incoming, IncomingFile, Listing, REQUESTS_MAX, RowReply,

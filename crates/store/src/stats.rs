@@ -40,6 +40,8 @@ pub struct StoreStats {
     pub snapshot_space_bytes: u64,
     /// The free space that the largest compaction would need.
     pub compaction_space_bytes: u64,
+    /// The free space that a burst of deletes would take before any compaction could give it back.
+    pub deletion_space_bytes: u64,
     /// The size of all tables.
     pub table_bytes: u64,
     /// Whether a full memtable will soon cause a snapshot, at a moment when that may cost more.
@@ -99,6 +101,8 @@ impl StoreStats {
             stats.table_bytes = table_bytes;
             stats.compaction_space_bytes = config.compaction_space_bytes(table_bytes);
         }
+        stats.deletion_space_bytes =
+            database.deletion_room.bytes(stats.table_bytes, memtable_bytes, config);
         stats
     }
 

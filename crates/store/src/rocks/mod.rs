@@ -37,5 +37,5 @@ pub(crate) use self::link::link_snapshot;
 pub(crate) use self::records::{Record, Records};
 pub(crate) use self::repair::ManifestRepair;
 pub(crate) use self::salvage::SalvagedRecords;
-pub(crate) use self::table::records_bytes_of;
+pub(crate) use self::table::{key_bytes_of, records_bytes_of, versions_and_deletions_of};
 pub(crate) use self::view::{Purpose, RecordView, Step, Value};

@@ -106,6 +106,10 @@ impl Table {
         Ok(properties.and_then(|block| value_in(&block, name).map(Vec::from)))
     }
 
+    fn number(&mut self, property: &[u8]) -> Result<Option<u64>, StoreError> {
+        Ok(self.property(property)?.and_then(|bytes| numbers(&mut &bytes[..])).map(|[it]| it))
+    }
+
     fn partitions(&mut self) -> Result<Option<Vec<Handle>>, StoreError> {
         Ok(self.meta_block(INDEX_NAME)?.as_deref().and_then(handles_in))
     }
@@ -153,8 +157,23 @@ impl Table {
 
 /// How many bytes the blocks of records take in the table in `path`, if it says so. Its filters and indexes follow them.
 pub(crate) fn records_bytes_of(path: &Path, size: u64) -> Result<Option<u64>, StoreError> {
-    let property = Table::without_index(path, size)?.property(b"rocksdb.data.size")?;
-    Ok(property.and_then(|bytes| numbers(&mut &bytes[..])).map(|[bytes]| bytes))
+    Table::without_index(path, size)?.number(b"rocksdb.data.size")
+}
+
+/// The size of the keys in the table in `path` before any compression, if it says so.
+pub(crate) fn key_bytes_of(path: &Path, size: u64) -> Result<Option<u64>, StoreError> {
+    Table::without_index(path, size)?.number(b"rocksdb.raw.key.size")
+}
+
+/// How many versions the table in `path` has, and how many of those are deletions, if it says so.
+///
+/// RocksDB's list of live files has zeroes there for the tables from before the open.
+pub(crate) fn versions_and_deletions_of(
+    path: &Path,
+    size: u64,
+) -> Result<Option<(u64, u64)>, StoreError> {
+    let mut table = Table::without_index(path, size)?;
+    Ok(table.number(b"rocksdb.num.entries")?.zip(table.number(b"rocksdb.deleted.keys")?))
 }
 
 /// A block ends with the offsets of some of its entries, and their count.

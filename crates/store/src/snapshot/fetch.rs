@@ -212,11 +212,16 @@ impl Fetch<'_> {
     ///
     /// Tables arrive faster than rows can be written, and a later try keeps them. That counts if there are many,
     /// and most of their rows are new anyway.
+    ///
+    /// An update writes a deletion for each row that is gone, which can be as large as the row. So a nearly full
+    /// disk takes a copy if most rows are gone.
     fn base_for(&self, Summary { table_bytes, .. }: Summary) -> Option<&Rocks> {
         let few_bytes = UPDATED_TABLES_MAX * self.factory.context.config.table_file_bytes();
         self.held.rows.filter(|rows| {
             let own_bytes = rows.property("rocksdb.live-sst-files-size");
-            own_bytes > 0 && table_bytes <= few_bytes.max(4 * own_bytes)
+            let needs_copy =
+                table_bytes < own_bytes / 2 && self.require_room(2 * own_bytes).is_err();
+            own_bytes > 0 && !needs_copy && table_bytes <= few_bytes.max(4 * own_bytes)
         })
     }
 

@@ -167,6 +167,7 @@ impl Store {
             .set_table_file_bytes(config.grown_table_file_bytes(self.stats().table_bytes));
         database.rocks.pause_compactions(!self.has_space_for(self.stats().compaction_space_bytes));
         self.checkpoints.expire(Instant::now(), self.factory.context.free_space.room_bytes())?;
+        database.deletion_room.measure(&database.rocks, config)?;
         if !self.is_short_of_space() {
             return Ok(());
         }

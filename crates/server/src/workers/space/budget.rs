@@ -10,7 +10,7 @@ const MIB: u64 = 1 << 20;
 pub(crate) struct Budget {
     /// Room for the writes in flight when puts stop, a snapshot, and the collection of garbage.
     base_bytes: u64,
-    /// Room for the largest compaction, which needs its output beside its input.
+    /// Room for the largest compaction, which needs its output beside its input, or for the deletes before it if they need more.
     compaction_bytes: u64,
     ballast_bytes: u64,
 }
@@ -28,6 +28,11 @@ impl Budget {
 
     pub fn with_compaction(self, compaction_bytes: u64) -> Self {
         Self { compaction_bytes, ..self }
+    }
+
+    /// The part of the reserve that does not depend on the tables.
+    pub fn base_bytes(self) -> u64 {
+        self.base_bytes
     }
 
     /// With less than this free, the node raises the alarm.

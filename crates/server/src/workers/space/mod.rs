@@ -66,6 +66,8 @@ pub(crate) struct Reading {
     pub space: Space,
     pub free_bytes: u64,
     pub reserve_bytes: u64,
+    /// The part of the reserve that a fetch heeds. The rest is for the very tables that it replaces.
+    base_reserve_bytes: u64,
     /// The ballast, if the state's disk has it and a state that only a fetch can shrink. Otherwise 0.
     ballast_for_fetch_bytes: u64,
     /// The free space that would refill the ballast and end the alarm.
@@ -115,8 +117,8 @@ impl Reading {
     /// A damaged state can give up neither garbage nor history, so only a fetch frees that space. The ballast
     /// then counts towards the quarter. Enough is left that the fetch does not release any of it.
     pub fn fetch_reserve_bytes(self) -> u64 {
-        let uncovered = self.reserve_bytes.saturating_sub(4 * self.ballast_for_fetch_bytes);
-        uncovered.max(8 * WORKING_BYTES).min(self.reserve_bytes)
+        let uncovered = self.base_reserve_bytes.saturating_sub(4 * self.ballast_for_fetch_bytes);
+        uncovered.max(8 * WORKING_BYTES).min(self.base_reserve_bytes)
     }
 
     /// How much more free space the node needs to end its alarm, if it has raised one, and to take the
@@ -208,7 +210,7 @@ impl SpaceMonitor {
         let freeing_bytes = leaders_state.and_then(|it| {
             let (bytes, whole_bytes) =
                 (it.later_bytes + it.table_bytes, it.value_bytes + it.table_bytes);
-            let frees_enough = whole_bytes + disk.reserve_bytes / 2 <= disk.copy_bytes;
+            let frees_enough = whole_bytes + disk.base_reserve_bytes / 2 <= disk.copy_bytes;
             (frees_enough && bytes <= disk.fetch_room_bytes).then_some(bytes)
         });
         *self.freeing_bytes.lock() = freeing_bytes;
@@ -273,7 +275,7 @@ impl Worker {
         let (config, stats) = (&self.config, store.stats());
         let budget_of = |disk: Disk| {
             Budget::new(config.disk_reserve_bytes, config.segment_bytes, disk.size_bytes)
-                .with_compaction(stats.compaction_space_bytes)
+                .with_compaction(stats.compaction_space_bytes.max(stats.deletion_space_bytes))
         };
         let unwritten_bytes = if self.has_two_disks { stats.snapshot_space_bytes } else { 0 };
         let disks = log_disk.into_iter().chain(state_disk.map(|it| it.after(unwritten_bytes)));
@@ -313,6 +315,7 @@ impl Worker {
             space,
             free_bytes,
             reserve_bytes: budget.reserve_bytes(),
+            base_reserve_bytes: budget.base_bytes(),
             all_clear_bytes: budget.all_clear_bytes().saturating_add(missing_bytes),
             no_alarm_bytes: budget.reserve_bytes().saturating_add(missing_bytes),
             ample_bytes: budget.ample_bytes().saturating_add(missing_bytes),
@@ -450,6 +453,30 @@ mod tests {
         };
         assert_eq!(asked(Reading { space: Space::Tight, ..disk }), [0, 10, 130]);
         assert_eq!(asked(Reading { space: Space::Low, ..disk }), [20, 20, 130]);
+    }
+
+    #[test]
+    fn a_fetch_for_which_a_full_node_makes_room_is_not_refused_for_the_size_of_the_old_tables() {
+        let disk = Reading {
+            space: Space::Critical,
+            state_free_bytes: 11 << 20,
+            fetch_room_bytes: 16 << 20,
+            base_reserve_bytes: 48 << 20,
+            reserve_bytes: 273 << 20,
+            ballast_for_fetch_bytes: 16 << 20,
+            copy_bytes: 75 << 20,
+            ..Reading::default()
+        };
+        let (snapshot, table_bytes) = (tidemark_log::Index(1), 600 << 10);
+        let state =
+            Summary { snapshot, value_bytes: 0, later_bytes: 0, table_bytes, log_bytes: None };
+        let monitor = SpaceMonitor { latest: disk.into(), ..SpaceMonitor::default() };
+        assert!(monitor.make_room_for(Some(state)));
+        let plan = tidemark_store::FetchPlan {
+            reserve_bytes: disk.fetch_reserve_bytes(),
+            ..Default::default()
+        };
+        assert!(plan.room_for(table_bytes) <= disk.state_free_bytes);
     }
 
     #[test]
