@@ -52,6 +52,15 @@ impl Differences {
         Ok(Self { path, ranges: ranges.into(), count, is_saved: true.into() })
     }
 
+    /// Renames the file in `root`, whose state has been given up.
+    pub fn set_aside(root: &Path) -> Result<(), StoreError> {
+        let path = root.join(FILE);
+        if durable::exists(&RealDisk, &path)? {
+            durable::rename(&RealDisk, &path, &path.with_extension("aside"))?;
+        }
+        Ok(())
+    }
+
     pub fn path(&self) -> &Path {
         &self.path
     }

@@ -68,10 +68,10 @@ def upgrade_finds_wrong_rows(rig: Rig, wrong_count: int) -> str:
         require(insist(node.etcd.claim, f"other/{node}", "bob").one(2), f"{node} sold no other slot")
 
     stop(wrong if wrong_count == 1 else nodes, signal.SIGTERM)
-    for node in nodes:
-        list_of(node).unlink()
     for node in wrong:
         require(rig.recover(node, "--rejoin"), f"{node} was not emptied")
+    for node in nodes:
+        list_of(node).unlink(missing_ok=True)
     if wrong_count == 1:
         start(wrong)
     else:

@@ -56,6 +56,8 @@ pub(super) async fn start(service: &Arc<Service>, mut call: Call) {
                 // The state is up to a tick old. Without this wait, the backup would lack the last writes.
                 let _ = timeout(CATCH_UP_TIME_MAX, service.backend.status.renewed()).await;
             } else {
+                let agreement = service.backend.store.check_rows_agree();
+                agreement.map_err(|why| Failure::Rejected(why.to_string()))?;
                 acknowledged = service.backend.latest_revision().await?;
                 *at_least = Index(acknowledged).max(*at_least);
             }

@@ -97,7 +97,7 @@ pub struct Settings {
     /// The most bytes a second for catch-up, transfers and backups; 0 is no cap [default: 768MiB]
     #[arg(long, env = "TIDEMARK_BACKGROUND_RATE", value_name = "SIZE", value_parser = rate)]
     pub background_rate: Option<ByteSize>,
-    /// Bytes a second that are reread to find corruption; 0 turns that off [default: 8MiB, or enough
+    /// Bytes a second that are reread to find corruption; 0 turns that off, and the comparison of the members' rows too [default: 8MiB, or enough
     /// to read the state in 12 hours]
     #[arg(long, env = "TIDEMARK_SCRUB_RATE", value_name = "SIZE", value_parser = rate)]
     pub scrub_rate: Option<ByteSize>,

@@ -195,6 +195,25 @@ impl Comparison {
     }
 }
 
+/// Fails if a member that answers promptly knows of differing rows.
+///
+/// A has found that C lacks sales, and so gives its state to nobody. If B then asked C, it would lose them too.
+pub(super) async fn check_no_member_objects(handshake: &Handshake) -> std::io::Result<()> {
+    let members = handshake.roster.borrow().value_partners(handshake.disk).unwrap_or_default();
+    // No record has so high a key.
+    let request = &framed(&StateRequest::Page(vec![u8::MAX].into()).encode());
+    let ask = async |member| {
+        let link = Link::new(member, Purpose::Transfer);
+        match timeout(POLL, link.call(handshake, request)).await {
+            Ok(Ok((StateReply::Declined(why), _))) if why.contains(Store::ROWS_DIFFER) => {
+                Err(std::io::Error::other(format!("from anybody: {} says that {why}", link.name)))
+            }
+            _ => Ok(()),
+        }
+    };
+    futures_util::future::try_join_all(members.into_iter().map(ask)).await.map(drop)
+}
+
 /// What to tell the operator while rows are known to differ.
 pub(crate) fn alarm(store: &Store) -> Option<String> {
     let (count, file) = (store.differing_rows(), store.differences_file().display());

@@ -227,6 +227,7 @@ impl Transfer {
             return Err(io::Error::other(format!("from {name}: its disk may hang")));
         }
         links.retain(|link| !self.patience.leaves_alone(link.disk));
+        super::comparison::check_no_member_objects(&self.handshake).await?;
         tracing::info!("fetching the state from {name}, as of index {at_least} or later");
 
         // A disk that leaves its cluster's history gets a new id.

@@ -10,6 +10,9 @@ use crate::page::Page;
 use crate::view::StoreView;
 
 impl Store {
+    /// Why a state is neither given nor replaced. Members recognise these words in each other's replies.
+    pub const ROWS_DIFFER: &str = "the members' rows differ, and an operator has yet to decide";
+
     /// Compares the `page` that `member` has sent of its records `from` a key. The caller took the `earlier` view
     /// before it asked for that. Rows that differ are refused from now on. An error fails nothing.
     pub fn compare(
@@ -52,6 +55,6 @@ impl Store {
         if self.differing_rows() == 0 {
             return Ok(());
         }
-        Err(StoreError::donor("the members' rows differ, and an operator has yet to decide"))
+        Err(StoreError::donor(Self::ROWS_DIFFER))
     }
 }

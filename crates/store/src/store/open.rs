@@ -47,6 +47,9 @@ impl Store {
         if format_file != FormatFileStatus::Intact || is_raised_in_vain {
             write_format_file(path, ClusterVersion::OLDEST)?;
         }
+        if generations.is_empty() && !directory.has_damaged()? {
+            Differences::set_aside(path)?;
+        }
         let cache = block_cache(&config);
         let live =
             generations.pop().map_or_else(|| create_empty(&directory, &config, &cache), Ok)?;

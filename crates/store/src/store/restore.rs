@@ -12,6 +12,7 @@ impl Store {
         backup: &Backup,
         on_bytes: &mut (dyn FnMut(usize) + Send),
     ) -> Result<(), StoreError> {
+        self.check_rows_agree()?;
         let listing = backup.listing();
         if self.progress().position.index >= listing.progress.position.index {
             on_bytes(listing.bytes() as usize);

@@ -165,6 +165,17 @@ fn a_difference_keeps_the_state_through_restarts_until_its_file_is_deleted() {
 }
 
 #[test]
+fn the_differences_of_a_state_that_was_given_up_do_not_bind_the_next() {
+    let (dirs, [sound, wrong], _) = pair(10, 8);
+    lose(&wrong, 3..4);
+    pass(&wrong, &sound);
+    let database = wrong.view().database().path().to_owned();
+    drop(wrong);
+    std::fs::rename(database, dirs[1].path().join("aside")).unwrap();
+    assert_eq!(open(dirs[1].path()).check_rows_agree(), Ok(()));
+}
+
+#[test]
 fn a_damaged_list_of_differences_releases_no_row() {
     let (dirs, [store, _], _) = pair(10, 8);
     std::fs::write(store.differences_file(), b"key\t6b\xff\t6b\n").unwrap();

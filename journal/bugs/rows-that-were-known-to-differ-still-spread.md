@@ -1,0 +1,11 @@
+# Rows that were known to differ still spread
+
+**Found by** A tester of [the comparison of rows](../decisions/193-comparing-stored-rows.md), before it was released. The real version 0.1 did the damage.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| After the alarm, a second sound node fetched a wrong state, and lost 2,435 sales | Only the alarmed node declined, so the wrong one was the only donor left | A node first asks every member whether it objects. A silent member delays each try by 1 s | `alarm-leaves-only-the-wrong-donor` |
+| A backup was called verified, and its restore sold slots again | Backups ignored the alarm | The tool and the node allow only `--local` | `only_a_local_backup_is_taken_while_the_members_rows_differ`, `old-tool-backs-up-rows-known-to-differ` |
+| `restore` blamed a sound backup | `--rejoin` left the list, which refused the install | The list goes when its state has gone | `the_differences_of_a_state_that_was_given_up_do_not_bind_the_next`, `restore-after-an-alarm` |
+| An alarmed follower passed a second sale on to a leader of version 0.1 | Only the leader's list counts for a write | **Open,** and not attempted. A follower would have to check the keys of what it forwards, and members to share their lists | `alarmed-node-passes-a-sale-on` |
+| The runbook's first step never ended | A member behind the log gets no state, and so is never compared | **Open.** The runbook now says so, but the node still says that it is fetching | `runbook-awaits-a-comparison-for-ever` |
