@@ -801,6 +801,13 @@ Somebody who did not write the change checked it, by reading only. The verdict i
 
 Its author ran it once as it is, and once with those 3 s, which reached the new path. Both passed. It has not been run against the mutant `CutOnlyCopies`.
 
+## Two set-ups, after version 0.1
+
+| Test | What changed, and why | Checked by someone else |
+|---|---|---|
+| `a_full_node_keeps_the_only_sound_state` | It plants its damage later, since [a compaction could find it first](../bugs/a-full-node-did-not-ask-for-room-in-a-test.md) | Yes, by a tester of stored rows: as strict |
+| `a_change_of_members_on_a_node_that_is_told_to_stop_has_an_unknown_outcome` | A leader no longer proposes a change whose rights no majority has confirmed. So the followers are paused only after the proposal, and their disks hang before it. Its assertions are the same | Not yet |
+
 ## The log and its adapters, after version 0.1
 
 | Test | What changed, and why | Checked by someone else |

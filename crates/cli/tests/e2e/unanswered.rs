@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use tidemark_core::status::Role;
 use tidemark_etcd::method;
+use tidemark_harness::mount::{Mount, can_mount};
 use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::broadcast;
@@ -147,8 +148,15 @@ struct Undecided {
 }
 
 impl Undecided {
+    fn plan() -> Cluster {
+        Cluster::plan(3, "127.0.0.1", "--election-timeout 5s")
+    }
+
     async fn start() -> Self {
-        let mut cluster = Cluster::plan(3, "127.0.0.1", "--election-timeout 5s");
+        Self::start_planned(Self::plan()).await
+    }
+
+    async fn start_planned(mut cluster: Cluster) -> Self {
         for node in &mut cluster.nodes {
             // A write beyond the limit on a file's size then fails, and does not kill the process.
             let mut command = Command::new("env");
@@ -208,11 +216,35 @@ async fn a_put_on_a_node_that_is_told_to_stop_has_an_unknown_outcome() {
     assert!(it.times_applied().await <= 1);
 }
 
+/// A disk that hangs until this is dropped. Its node cannot be killed before that.
+struct Hung<'a>(&'a Mount);
+
+impl Drop for Hung<'_> {
+    fn drop(&mut self) {
+        self.0.release();
+    }
+}
+
+/// A majority must confirm the caller's rights, so until the proposal only the followers' disks hang.
 #[tokio::test]
 async fn a_change_of_members_on_a_node_that_is_told_to_stop_has_an_unknown_outcome() {
-    let mut it = Undecided::start().await;
+    if !can_mount("an undecided change of members") {
+        return;
+    }
+    let cluster = Undecided::plan();
+    let disks = [0, 1, 2].map(|node| {
+        std::fs::create_dir_all(&cluster.nodes[node].data_dir).unwrap();
+        Mount::new(&cluster.nodes[node].data_dir, 1).unwrap()
+    });
+    let mut it = Undecided::start_planned(cluster).await;
+    let hung = [1, 2].map(|offset| Hung(&disks[(it.leader + offset) % 3]));
+    for disk in &hung {
+        disk.0.hang();
+    }
+    it.signal_followers(Signal::CONT);
     let add = it.tap.etcdctl(format!("member add n4 --peer-urls http://{MARK}.invalid:1"));
     it.await_proposal().await;
+    it.signal_followers(Signal::STOP);
     it.node().stop().await;
     assert_says(&it.tap.failure(add).await, "shutting down; outcome unknown");
 }
