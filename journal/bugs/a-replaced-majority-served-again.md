@@ -11,7 +11,7 @@ Or A and B both accepted a loss, and both sold the slot, although they could rea
 Of two new clusters, one with writes beats one without, and two with writes both stop. To let the higher generation win was rejected: it is random, so a mistaken second acceptance would stop the cluster in use half of the time.
 
 **Still open** An openraft store sends nothing, and gets the same calls whether or not another member has accepted a loss. Under raft-rs, two such members meet only while one of them has not restarted.
-A loss that was accepted before generations existed is not noticed either.
+A loss that was accepted before generations existed is not noticed either, and no fix for that was tried.
 
 **Tests** `old_member_keeps_the_last_copy_whatever_the_new_leader_sends`, `old_member_takes_nothing_from_the_new_leader_although_its_host_checks_nothing` and `of_two_members_that_accept_a_loss_and_then_meet_at_most_one_goes_on`.
 

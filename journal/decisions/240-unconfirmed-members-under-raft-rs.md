@@ -16,7 +16,8 @@ Only the last was built. It is the server's rule, outside raft-rs: `unconfirmed.
 Version 0.1 refuses the record of an unconfirmed member as undecodable.
 
 **What it does not cover.** Two old disks at once. An emptied member beside one that has never started, which look like two founders. A candidate or leader of version 0.1.
-It lacks the server's extra rules for changes between two voters and three, and it has been through the adapter's random histories, which roll no disk back, but through no model.
+It lacks the server's extra rules for changes between two voters and three, and has been through no model. The adapter's random histories roll no disk back.
+One run of 150 other histories, with three fixed voters and one disk that went back at random, lost nothing. That test was not kept, since a forked `FaultDisk` may repeat its nonce, and so its tag.
 
 **openraft.** The rule needs to know who has voted, and a store never learns that. Take B and C, rebooted. If A is down and B is old, C's election must fail. If A is up and nothing is old, it must succeed.
 The stores of B and C get the same calls in both runs. So no store can do this: the adapter would have to wrap the host's network, and every host would have to change. That was not built.
