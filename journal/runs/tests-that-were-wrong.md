@@ -878,9 +878,13 @@ No seed changed, and no limit was raised.
 |---|---|---|
 | Those in `e2e/last_copy.rs`, `an_old_majority_halts_for_a_seed_that_has_lost_its_log_and_its_membership`, and the outside cases that read after a rescue | They required reads in a missing span to be answered at once. | They release the spans first, and then make the same checks. `missing-span-sells-again` does not release. |
 | `rescue-leaves-holds-without-a-lease` | Its set-up required holds to be back although their lease had been revoked. | Only the disarmed run requires that. No hold may be left, as before. |
+
 ## Tests that required a node to ignore evidence
+
 Each required what [decision 200](../decisions/200-evidence-makes-a-node-wait.md) has reversed, since it lost writes.
+
 | What was wrong | What replaced it | Verdict |
+|---|---|---|
 | `reused-address-halts-all`, `rehearsal-volume-halts-all`, `rehearsal-halts-absentee` and the simulator's stray rehearsal required a restart to end a halt | They run `recover --resume`, and must then serve every sale | Not yet checked by another |
 | `once-alone-boots-first-3` required two rebooted voters of three to serve beside an old copy | The two sound disks are adopted first, as the manual says | Not yet checked by another |
 | `longer-log-stops-slow-quorum`, `longer-log-stops-quorum-one-slow` and two Rust tests required an election beside a longer log | The holder must be named, and the others must serve once it is stopped | Not yet checked by another |
