@@ -893,3 +893,8 @@ Each required what [decision 200](../decisions/200-evidence-makes-a-node-wait.md
 
 `data-loss-while-a-volume-has-the-value` failed on any `DATA_LOSS`, although `a_new_disk_joins_without_a_value_that_only_the_old_one_has_and_that_still_supplies_it` requires the same value to count as lost.
 No cluster can tell an unmounted volume from a discarded one. The case now allows the code, and so is weaker there. It requires words that point to such a volume, and fails on any advice to overwrite or delete. The value must still be served in the end.
+## A case that needed a hash in the backup
+
+| Test | What was wrong | Its replacement |
+|---|---|---|
+| `backup-holds-the-token-key` | Its set-up required a password's hash in the backup, which the fix removes. | It tries each hash and each verifier as the key. It still fails on version 0.1. |

@@ -46,6 +46,7 @@ mod receiver;
 mod recover;
 mod repair;
 mod rights;
+mod rights_table;
 mod rollback;
 mod runbook;
 mod runtime_dir;

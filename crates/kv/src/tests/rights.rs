@@ -182,6 +182,18 @@ fn only_a_whole_token_of_the_present_password_and_epoch_counts() {
 }
 
 #[test]
+fn a_replaced_hash_keeps_its_password_and_ends_its_tokens() {
+    let mut model = with_users();
+    model.run(&change(Action::ReplaceHashes, "", "")).unwrap();
+    let stored = crate::auth::verifier::of("UserAdd");
+    let refusals = [&stored, "UserAdd"].map(|stored: &str| {
+        let token = Token::issue_for("app", stored, "UserAdd", 7, 99).unwrap();
+        model.run(&put("a1", "").by(Principal::anonymous().with_token(token))).err()
+    });
+    assert_eq!(refusals, [None, Some(Refusal::InvalidToken)]);
+}
+
+#[test]
 fn an_application_cannot_make_itself_root_while_users_are_off() {
     let application = Principal::named("app".into());
     for principal in
