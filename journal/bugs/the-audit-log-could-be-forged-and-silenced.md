@@ -6,7 +6,7 @@
 
 **Cause.** A repeated `Init` succeeds, and counted as a change. A stranger is told "user name not found", which did not count as a denial.
 
-**Fix.** `Init` is logged once, by a node that it found without a cluster. Unknown outcomes, which anybody can cause, have their own bound. That refusal is logged for a caller who has only a certificate. The lines have a target that no level filters.
+**Fix.** `Init` is logged once, by a node that it found without a cluster. Unknown outcomes, which anybody can cause, have their own bound. That refusal is logged for a caller who has only a certificate. Refusals have 64 bounds, chosen by the address, so a flood hides only those of the addresses that share its bound. The lines have a target that no level filters.
 
 **Test.** `the_audit_log_has_one_init_and_each_backup_at_any_log_level` and `the_audit_log_has_the_denials_of_a_certificate_without_a_user`.
 

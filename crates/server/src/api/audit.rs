@@ -4,6 +4,7 @@
 //! of refusals neither fills the disk nor hides a change.
 
 use std::fmt::Display;
+use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use tidemark_core::Failure;
@@ -25,7 +26,17 @@ static CHANGES: LogLimit = LogLimit::new(10_000, Duration::from_millis(10));
 /// Anybody can make a call whose outcome is unknown, so those have a bound of their own.
 static UNKNOWN: LogLimit = LogLimit::new(1000, Duration::from_millis(100));
 static WRITES: LogLimit = LogLimit::new(1000, Duration::from_millis(100));
-static REFUSALS: LogLimit = LogLimit::new(100, Duration::from_secs(1));
+static REFUSALS: [LogLimit; 64] = [const { LogLimit::new(100, Duration::from_secs(1)) }; 64];
+
+/// Addresses share a few bounds, so that one client's flood hides the refusals of few others.
+fn refusals_of(who: &Requester) -> &'static LogLimit {
+    let last_byte = match who.address() {
+        Some(IpAddr::V4(it)) => it.octets()[3],
+        Some(IpAddr::V6(it)) => it.octets()[15],
+        None => 0,
+    };
+    &REFUSALS[usize::from(last_byte) % REFUSALS.len()]
+}
 
 fn note(limit: &LogLimit, who: &Requester, what: impl Display, outcome: impl Display) {
     let Some(skipped) = limit.admit(Instant::now()) else { return };
@@ -60,7 +71,7 @@ pub(super) fn note_failure(who: &Requester, method: impl Display, why: &Failure)
     let is_denial =
         |it: Refusal| it.is_denial() || (may_be_stranger && it == Refusal::UserNotFound);
     if matches!(why, Failure::Refused(it) if is_denial(*it)) {
-        note(&REFUSALS, who, method, format_args!("refused: {why}"));
+        note(refusals_of(who), who, method, format_args!("refused: {why}"));
     }
 }
 
@@ -68,7 +79,7 @@ pub(super) fn note_failure(who: &Requester, method: impl Display, why: &Failure)
 pub(super) fn note_failed_login(who: &Requester, user: Option<&str>) {
     let user = user.map_or_else(|| "an unknown user".to_owned(), |name| format!("{name:?}"));
     note(
-        &REFUSALS,
+        refusals_of(who),
         who,
         format_args!("Authenticate as {user}"),
         format_args!("refused: {}", Refusal::LoginFailed),
@@ -152,5 +163,24 @@ impl Branch {
                 + txn.as_ref().map_or(0, Self::keys)
         };
         self.ops.iter().map(keys).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_kv::auth::Principal;
+
+    use super::*;
+
+    #[test]
+    fn a_flood_of_refusals_does_not_hide_its_neighbours() {
+        let now = Instant::now();
+        let is_logged = |host| {
+            let who =
+                Requester::new(Principal::anonymous(), 0, Some(([127, 0, 0, host], 9).into()));
+            refusals_of(&who).admit(now).is_some()
+        };
+        assert_eq!((0..1000).filter(|_| is_logged(50)).count(), 100);
+        assert!(is_logged(51));
     }
 }
