@@ -244,3 +244,26 @@ async fn no_session_is_resumed_so_every_connection_shows_its_certificate() {
         assert_eq!(format!("{:?}", stream.get_ref().1.handshake_kind()), "Some(Full)");
     }
 }
+
+#[tokio::test]
+async fn a_node_stops_sending_to_a_member_whose_authority_it_has_dropped() {
+    let certificates = Certificates::new();
+    let replace = |ca: &str, own: &str| {
+        let file = |name: &str, kind| certificates.0.path().join(name).with_extension(kind);
+        for (from, to, kind) in [(ca, "own-ca", "pem"), (own, "own", "pem"), (own, "own", "key")] {
+            fs::copy(file(from, kind), file(to, kind)).unwrap();
+        }
+    };
+    replace("ca", "member");
+    let mut cluster = Cluster::plan(3, "127.0.0.1", &certificates.as_peer("member"));
+    cluster.nodes[0].flags =
+        cluster.nodes[0].flags.replace("/ca.pem", "/own-ca.pem").replace("/member.", "/own.");
+    cluster.start_new("").await;
+    cluster.write(3, 1).await;
+    replace("other-ca", "untrusted");
+    let is_closed =
+        |line: &str| line.contains("no connection to") && line.contains("no longer trusted");
+    let closed =
+        async || cluster.nodes[0].messages().lines().any(is_closed).then_some(()).ok_or("open");
+    eventually("the end of a connection that it dialled", closed).await;
+}

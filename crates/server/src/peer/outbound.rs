@@ -33,7 +33,7 @@ use super::redial::{LASTING, Redial};
 use super::riders::Riders;
 use super::{Handshake, PeerEvent, Purpose, frame};
 use crate::mailbox::Mailbox;
-use crate::net::tls::Stream;
+use crate::net::tls::{PeerCertificate, Stream};
 use crate::polling;
 use crate::runtime_thread::RuntimeThread;
 
@@ -259,7 +259,10 @@ impl Keeper {
                     error
                 }
                 Ok((control, bulk, occupant)) => {
+                    let certificate = PeerCertificate::of(&control.stream);
                     let error = tokio::select! {
+                        biased;
+                        error = self.handshake.tls.distrusted(certificate.as_ref()) => error,
                         error = self.write_until_broken(control, bulk, occupant) => error,
                         never = self.log_connection(&mut redial) => match never {},
                     };
