@@ -267,3 +267,10 @@ async fn a_node_stops_sending_to_a_member_whose_authority_it_has_dropped() {
         async || cluster.nodes[0].messages().lines().any(is_closed).then_some(()).ok_or("open");
     eventually("the end of a connection that it dialled", closed).await;
 }
+
+#[tokio::test]
+async fn members_in_plain_text_refuse_a_new_one_with_an_https_url() {
+    let cluster = Cluster::start(1, "").await;
+    let add = "member add n2 --learner --peer-urls https://127.0.0.1:1";
+    assert_says(&etcdctl(&cluster.nodes[0].client, add).await.unwrap_err(), "do not use TLS");
+}

@@ -66,6 +66,10 @@ async fn member_add(
     if peer_address.is_unspecified() || peer_address.port == 0 {
         return Err(Failure::Invalid(format!("nobody can dial {peer_address}")));
     }
+    if request.peer_urls[0].starts_with("https://") && service.peer_scheme != "https" {
+        let why = "the members do not use TLS: give an http:// URL, or set --peer-cert-file";
+        return Err(Failure::Invalid(why.to_owned()));
+    }
     let address = peer_address.to_string();
     let add = Change::Add { peer_address: address.clone(), learner: request.is_learner };
     let members = service.backend.admin(&who, Operation::Change(add)).await?;
