@@ -9,6 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use bytes::Bytes;
 use http::header::AUTHORIZATION;
 use http::{HeaderMap, HeaderName};
 use parking_lot::Mutex;
@@ -20,6 +21,8 @@ use tokio::time::sleep;
 const HOUR_SECONDS: u64 = 3600;
 /// A token is accepted for at least this long after the login, and for at most an hour more.
 const TOKEN_HOURS: u64 = 24;
+/// On the connection that logged in, it lasts until it has not been used for this long.
+const UNUSED_SECONDS_MAX: u64 = 7 * 24 * HOUR_SECONDS;
 /// A token with the longest name is shorter than this.
 const TOKEN_BYTES_MAX: usize = 2 << 10;
 
@@ -34,6 +37,8 @@ struct Connection {
     /// How many logins it has tried. The one that is under way holds the lock.
     logins: tokio::sync::Mutex<u64>,
     has_begun_backup: AtomicBool,
+    /// The principal of its last login, and about when that was last used.
+    own_login: Mutex<Option<(Principal, u64)>>,
 }
 
 impl Requester {
@@ -44,6 +49,7 @@ impl Requester {
             from,
             logins: tokio::sync::Mutex::default(),
             has_begun_backup: false.into(),
+            own_login: Mutex::default(),
         };
         Self(Arc::new((principal, Arc::new(connection))))
     }
@@ -65,9 +71,29 @@ impl Requester {
         self.0.1.from.map(|it| it.ip())
     }
 
+    /// Notes that its connection has been given this token for a password.
+    pub fn note_login(&self, token: &str) {
+        let principal = self.principal().with_token(decode_token(token.as_bytes()));
+        *self.0.1.own_login.lock() = Some((principal, now()));
+    }
+
+    /// Whether its token is that of its connection's own login, which lasts while it is in use.
+    ///
+    /// Python's etcd3 never logs in again. A client that has shown the password could, so it gains no right by this.
+    fn renews_own_login(&self, now: u64) -> bool {
+        let mut own = self.0.1.own_login.lock();
+        let Some((principal, used)) = &mut *own else { return false };
+        let is_live = principal == self.principal() && now < *used + UNUSED_SECONDS_MAX;
+        if is_live {
+            *used = now;
+        }
+        is_live
+    }
+
     /// Completes when its token expires, with the failure that ends its streams.
     pub async fn expired(&self) -> Failure {
-        let Some(expiry) = self.principal().token_expiry() else { return pending().await };
+        let expiry = self.principal().token_expiry().filter(|_| !self.renews_own_login(now()));
+        let Some(expiry) = expiry else { return pending().await };
         while let Some(left @ 1..) = expiry.checked_sub(now()) {
             // The time of day can jump.
             Box::pin(sleep(Duration::from_secs(left.min(60)))).await;
@@ -139,11 +165,17 @@ impl Credentials {
         if let Some(last) = last.as_ref().filter(|it| *it.text == *shown && now < it.expiry) {
             return last.requester.clone();
         }
-        let token = read_token(shown, now).unwrap_or_default();
-        let expiry = Token::parse(&token).map_or(0, Token::expiry);
-        let principal = self.without_token.principal().with_token(token.into());
-        (self.on_new_token)(&principal);
-        let requester = self.without_token.as_principal(principal);
+        let with = |token| {
+            self.without_token.as_principal(self.without_token.principal().with_token(token))
+        };
+        let mut requester = with(decode_token(shown));
+        let mut expiry = requester.principal().token_expiry().unwrap_or(0);
+        if requester.renews_own_login(now) {
+            expiry = now + HOUR_SECONDS;
+        } else if expiry <= now {
+            requester = with(Bytes::new());
+        }
+        (self.on_new_token)(requester.principal());
         last.insert(ShownToken { text: shown.into(), requester, expiry }).requester.clone()
     }
 }
@@ -161,10 +193,10 @@ pub(super) fn issue_token(name: &str, stored: &str, hash: &str, epoch: u64) -> O
         .map(|token| BASE64_URL_SAFE_NO_PAD.encode(token))
 }
 
-fn read_token(text: &[u8], now: u64) -> Option<Vec<u8>> {
-    let token =
-        BASE64_URL_SAFE_NO_PAD.decode(text.strip_prefix(b"Bearer ").unwrap_or(text)).ok()?;
-    (now < Token::parse(&token)?.expiry()).then_some(token)
+/// It is empty if the text is malformed.
+fn decode_token(text: &[u8]) -> Bytes {
+    let text = text.strip_prefix(b"Bearer ").unwrap_or(text);
+    BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default().into()
 }
 
 fn now() -> u64 {
@@ -176,20 +208,28 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_token_lasts_for_a_day() {
-        let (before, text) = (now(), issue_token("app", "hash", "hash", 1).unwrap());
-        assert!(read_token(text.as_bytes(), before + 24 * HOUR_SECONDS).is_some());
-        assert!(read_token(text.as_bytes(), now() + 25 * HOUR_SECONDS).is_none());
+    fn a_connections_own_login_lasts_while_it_is_in_use() {
+        let connection = Requester::new(Principal::anonymous(), 0, None);
+        let token = issue_token("app", "hash", "hash", 1).unwrap();
+        connection.note_login(&token);
+        let credentials = Credentials::new(connection, |_| ());
+        let headers = HeaderMap::from_iter([(AUTHORIZATION, token.parse().unwrap())]);
+        let counts_after = |days: u64| {
+            let who = credentials.requester_at(&headers, || now() + days * 24 * HOUR_SECONDS);
+            who.principal().name().is_some()
+        };
+        assert_eq!([2, 8, 14, 22].map(counts_after), [true, true, true, false]);
     }
 
     #[test]
     fn a_token_expires_on_a_connection_that_keeps_showing_it() {
         let credentials = Credentials::new(Requester::new(Principal::anonymous(), 0, None), |_| ());
-        let token = issue_token("app", "hash", "hash", 1).unwrap();
+        let (before, token) = (now(), issue_token("app", "hash", "hash", 1).unwrap());
         let headers = HeaderMap::from_iter([(AUTHORIZATION, token.parse().unwrap())]);
-        let after = |hours| credentials.requester_at(&headers, || now() + hours * HOUR_SECONDS);
-        assert_eq!(after(0).principal().name(), Some(&b"app"[..]));
-        assert_eq!(after(25).principal().name(), None);
+        let after =
+            |start: u64, hours| credentials.requester_at(&headers, || start + hours * HOUR_SECONDS);
+        assert_eq!(after(before, 24).principal().name(), Some(&b"app"[..]));
+        assert_eq!(after(now(), 25).principal().name(), None);
     }
 
     #[tokio::test]

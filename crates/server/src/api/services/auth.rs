@@ -157,5 +157,6 @@ async fn log_in(
         audit::note_failed_login(&who, Some(&name[..]).filter(|_| !hash.is_empty()));
         return Err(Refusal::LoginFailed.into());
     };
+    who.note_login(&token);
     Ok(pb::AuthenticateResponse { header: Some(service.header()), token })
 }
