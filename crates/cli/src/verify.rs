@@ -7,7 +7,9 @@ use anyhow::{Context, bail, ensure};
 use tidemark_log::{Inspection, Log, Loss, Position, RealDisk, Verdict};
 use tidemark_server::formats::{self, Entries, FormatError};
 use tidemark_server::recover::restore::refuse_if_unfinished;
-use tidemark_store::{Backup, FormatFileStatus, ReadableState, StoreError, check_state_format};
+use tidemark_store::{
+    Backup, FormatFileStatus, ReadableState, StoreError, check_state_format, list_of_differences,
+};
 use tidemark_task::outln;
 
 use crate::backup::{LostRows, list};
@@ -73,6 +75,12 @@ pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
     faults.extend(gap);
     if faults.is_empty() && !lost.is_empty() {
         bail!("this node is intact, except that it lacks {}", list(lost));
+    }
+    if let Some(list) = list_of_differences(&dir.join("state")).filter(|_| faults.is_empty()) {
+        bail!(
+            "this node is intact, but the rows in {} differ from another member's",
+            list.display()
+        );
     }
     if faults.is_empty() {
         outln!("Every entry and every file of the state matches its checksum");

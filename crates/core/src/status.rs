@@ -87,6 +87,9 @@ pub struct Status {
     pub possible_loss: Option<PossibleLoss>,
     /// It has stopped serving for good, and keeps its data. `waiting` says why.
     pub halted: bool,
+    /// It has met another history of its cluster, which may have given any of its revisions to other writes.
+    #[serde(default)]
+    pub has_met_rival: bool,
     /// Its disk is a seed, from which `tidemark init` can make a new cluster.
     pub seed: bool,
     /// Its disk holds a cluster's data, but is not a member: it was taken for a copy, or removed.
@@ -132,7 +135,11 @@ impl Status {
             status.nospace_alarm =
                 replica.space_of(member).is_some_and(|it| !it.has_room_for_puts());
         }
+        let committed = replica.committed();
+        let first_uncertain =
+            identity.first_uncertain(&tidemark_log::Terms::new(committed), committed, committed);
         Self {
+            has_met_rival: membership.cluster.is_some() && first_uncertain <= committed.index,
             member_id: me.map_or(identity.disk, Member::public_id).0,
             cluster_id: membership.cluster_id().unwrap_or(0),
             cluster_version: membership.version.0,

@@ -24,6 +24,11 @@ const FILE: &str = "DIFFERENCES";
 /// Beyond this size, neighbouring ranges are joined. The rows between them are then refused too.
 const BYTES_MAX: usize = if cfg!(test) { 16 << 10 } else { 8 << 20 };
 
+/// The file in which the state in `root` lists rows that differ from another member's, if it has one.
+pub fn list_of_differences(root: &Path) -> Option<PathBuf> {
+    Some(root.join(FILE)).filter(|file| file.exists())
+}
+
 #[derive(Default)]
 pub(crate) struct Differences {
     path: PathBuf,

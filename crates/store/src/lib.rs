@@ -81,6 +81,7 @@ pub use checksum::{CheckedFile, FileInfo, PIECE_BYTES};
 pub use compare::{Compared, FIRST_ROW};
 pub use config::StoreConfig;
 pub use database::SnapshotGuard;
+pub use differences::list_of_differences;
 pub use error::StoreError;
 pub use format::{FormatFileStatus, check_state_format, cluster_version_in};
 pub use loss::{KeySpan, LostValue};

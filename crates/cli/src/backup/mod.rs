@@ -143,7 +143,16 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
     }
     let node = Node::new(&args.endpoints, client, status, args.local, runtime);
     let plan = FetchPlan { history, takes_what_there_is: args.local, ..FetchPlan::default() };
-    let taken = match Store::back_up(&node, plan, base.as_ref(), work) {
+    let copy_files = || {
+        let mut copies = Backup::values_under(work);
+        copies.extend(args.base.clone());
+        let work = work.join(RESCUE);
+        if work.exists() {
+            fs::remove_dir_all(&work).map_err(|why| why.to_string())?;
+        }
+        rescue(&node, status, &copies, &work).map_err(|why| why.to_string())
+    };
+    let fetch = || match Store::back_up(&node, plan, base.as_ref(), work) {
         Ok(taken) if !args.local || taken.listing().progress.position.index.0 > 0 => Ok(taken),
         // The node answers, and has no sound state to give.
         Ok(_) | Err(StoreError::Donor { .. } | StoreError::Damaged { .. })
@@ -153,17 +162,12 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
                 "{} gives no sound state, so its files are copied as they are",
                 client.address()
             );
-            let mut copies = Backup::values_under(work);
-            copies.extend(args.base.clone());
-            let work = work.join(RESCUE);
-            if work.exists() {
-                fs::remove_dir_all(&work)?;
-            }
-            let cluster_id = Some(history).filter(|id| *id != 0);
-            rescue(&node, cluster_id, &copies, &work).map_err(|why| why.to_string())
+            copy_files()
         }
         other => other.map_err(|why| why.to_string()),
     };
+    // Only a rescue can record in the backup that all of its revisions are contested.
+    let taken = if args.local && status.has_met_rival { copy_files() } else { fetch() };
     if args.local {
         outln!(
             "A local backup may lack acknowledged writes, and any member may have them. Keep its disk: \

@@ -72,7 +72,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         copy_keys(&etcd, &cluster, theirs.revision, &rights).await.map_err(|error| {
             anyhow::anyhow!(
                 "{error:#}\nThe import is incomplete. Before you repeat it, delete what it has \
-                 copied: etcdctl --endpoints {} del \"\" --from-key",
+                 copied: ETCDCTL_ENDPOINTS={} etcdctl del \"\" --from-key",
                 cluster.address()
             )
         })

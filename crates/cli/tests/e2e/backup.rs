@@ -457,3 +457,23 @@ async fn no_command_takes_a_rehearsal_among_its_endpoints_for_the_cluster() {
     production.nodes[2].await_status("no leader", |it| it.leader.is_none()).await;
     assert_says(&assert_refused("status").await, "n3 has the longest log");
 }
+
+#[tokio::test]
+async fn rows_that_are_known_to_differ_are_mentioned_and_keep_no_restore_out_after_a_rejoin() {
+    let mut cluster = Cluster::start(1, "").await;
+    cluster.write(3, 10).await;
+    let backup = cluster.dir.path().join("backup");
+    back_up(&cluster, &backup).await.unwrap();
+    let node = &mut cluster.nodes[0];
+    node.stop().await;
+    fs::write(node.data_dir.join("state/DIFFERENCES"), "a key\t6b61\t6b61\n").unwrap();
+    assert_says(
+        &tidemark(&format!("verify {}", node.data_dir.display())).await.unwrap_err(),
+        "differ",
+    );
+    assert_says(&node.recover("").await.unwrap(), "ROWS DIFFER");
+    node.recover("--rejoin").await.unwrap();
+    node.restore(&backup).await.unwrap();
+    cluster.start_new("--from-seed").await;
+    cluster.assert_nothing_is_lost().await;
+}

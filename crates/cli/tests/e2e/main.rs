@@ -47,6 +47,7 @@ mod recover;
 mod repair;
 mod rights;
 mod rights_table;
+mod rival;
 mod rollback;
 mod runbook;
 mod runtime_dir;

@@ -6,7 +6,8 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tidemark_log::{Log, RealDisk};
+use tidemark_core::status::Status;
+use tidemark_log::{Index, Log, RealDisk};
 use tidemark_store::{Backup, Donors, copy_raw_files};
 
 use super::origin::OwnCluster;
@@ -14,12 +15,12 @@ use super::refused;
 use super::remains::{ReadableLog, Remains};
 use crate::error::NodeError;
 
-/// Makes a backup of all that can be read of `node`, somewhere under the new directory `work`. The node's
-/// cluster has this id, unless it no longer knows. A value that is damaged on the node is sought in the
+/// Makes a backup of all that can be read of `node`, somewhere under the new directory `work`. The node has
+/// this `status`. A value that is damaged on the node is sought in the
 /// directories `copies`, such as a base and what earlier tries have left.
 pub fn rescue(
     node: &dyn Donors,
-    cluster_id: Option<u64>,
+    status: &Status,
     copies: &[PathBuf],
     work: &Path,
 ) -> Result<Backup, NodeError> {
@@ -32,7 +33,7 @@ pub fn rescue(
         &state_dir,
         Some(readable),
         &[],
-        &OwnCluster::with_id(cluster_id),
+        &OwnCluster::with_id(Some(status.cluster_id).filter(|id| *id != 0)),
         committed,
         &mut |_| {},
     )?;
@@ -45,5 +46,6 @@ pub fn rescue(
     if remains.kept.index.0 == 0 {
         return Err(refused("it has no state, and no committed entries to make one from"));
     }
-    Ok(remains.into_store(&state_dir, &reader, None)?.into_backup()?)
+    let unsure = status.has_met_rival.then_some((Index(1), Index(1)));
+    Ok(remains.into_store(&state_dir, &reader, unsure)?.into_backup()?)
 }

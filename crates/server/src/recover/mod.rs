@@ -25,7 +25,7 @@ use tidemark_log::{
     Found, Index, Inspection, Log, Loss, Meta, Position, RealDisk, Salvage, Terms, Verdict,
 };
 use tidemark_replica::{BootError, ClusterVersion, DiskId, Doubt, Identity, Name, Seed};
-use tidemark_store::{ReadableState, Store, cluster_version_in};
+use tidemark_store::{ReadableState, Store, cluster_version_in, list_of_differences};
 
 use self::origin::OwnCluster;
 use self::remains::{
@@ -434,7 +434,13 @@ pub fn rejoin(
         None => "This directory belongs to no cluster.".to_owned(),
     });
 
-    Store::set_aside_unopened(&data_dir.join("state"))?;
+    let state_dir = data_dir.join("state");
+    let aside = Store::set_aside_unopened(&state_dir)?;
+    // The list is about the rows that have just gone, and would keep any other state out.
+    if let Some(list) = list_of_differences(&state_dir) {
+        std::fs::rename(list, aside.as_ref().unwrap_or(&state_dir).join("DIFFERENCES.old"))?;
+        std::fs::File::open(&state_dir)?.sync_all()?;
+    }
     let found = if identity.is_some() {
         drop(found);
         log.set_aside()?;
@@ -530,6 +536,22 @@ impl fmt::Display for Preview {
         let Self { recovery: Recovery { found, identity, .. }, seed, .. } = self;
         let last = seed.last.index;
         writeln!(f, "{}", describe(identity, seed.last))?;
+        if identity.mode().is_some()
+            && identity.first_uncertain(&Terms::new(seed.last), seed.last, seed.last) == Index(1)
+        {
+            writeln!(
+                f,
+                "IT HAS MET ANOTHER HISTORY OF ITS CLUSTER. One side was rolled back, or is a test \
+                 cluster's volume. Find out which, since the higher term proves nothing."
+            )?;
+        }
+        if let Some(list) = list_of_differences(&self.recovery.data_dir.join("state")) {
+            writeln!(
+                f,
+                "SOME OF ITS ROWS DIFFER FROM ANOTHER MEMBER'S, and may be wrong: see {}.",
+                list.display()
+            )?;
+        }
         self.describe_damage(f)?;
         if identity.former.is_some() || found.as_ref().is_some_and(|it| it.copied.is_some()) {
             writeln!(

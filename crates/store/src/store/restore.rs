@@ -26,6 +26,11 @@ impl Store {
             copy_files(backup, &incoming, on_bytes)?;
             self.stage(incoming)?
         };
-        self.install(staged).map(drop)
+        if self.install(staged)? {
+            return Ok(());
+        }
+        let refusal =
+            std::io::Error::other("it takes no other state while it has a file DIFFERENCES");
+        Err(StoreError::io(self.directory.root(), &refusal))
     }
 }
