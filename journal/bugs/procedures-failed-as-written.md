@@ -1,6 +1,6 @@
 # Procedures failed as the manual gave them
 
-**Found by** the testers of the tools and of rights. The last row comes from reading.
+**Found by** the testers of the tools and of rights. The last two rows come from reading.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
@@ -10,5 +10,6 @@
 | `verify` called an unfinished fetch or restore damage | It knew neither | It names both, and still fails | `verify_calls_neither_an_unfinished_fetch_nor_an_unfinished_restore_damage` |
 | Renewing left the operator's certificate to expire | The script made it only once | Any run renews it after half a year | `renewal-leaves-out-operator` |
 | A state was joined to another cluster's trimmed log that had lost its identity | Only memberships were compared | A row is compared with the entry that put it | `a_recovery_joins_no_state_to_the_trimmed_log_of_another_cluster` |
+| A `--runtime-dir` could reach a disk through a missing folder and `..`, and `[::ffff:127.0.0.1]` got a false warning | Neither was normalised | The first is refused, and the second counts as loopback | `a_runtime_directory_cannot_reach_a_disk_through_a_missing_folder`, for the first |
 
 **Cost** None that is known.

@@ -13,7 +13,7 @@
 **Cause** A rescue repaired the snapshot's rows, and then applied entries whose effects had been computed for the undamaged ones. It also ignored open large deletes, and dated a remade attachment later than its key.
 
 **Fix** A rescue copies the records, writes the tail over them as plain rows, and only then derives attachments, deadlines, lost values, garbage and the lock on the users. One rename publishes all of that.
-A key that a gap has brought back goes if its lease is known to have ended. Hidden keys are not named.
+A key that a gap has brought back goes if its lease is known to have ended. Hidden keys are not named. `tidemark verify` names the leases of a stopped node that an earlier rescue has broken.
 
 **Cost** Up to three more passes over the rescued rows. Not measured.
 

@@ -83,6 +83,7 @@ pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
         );
     }
     if faults.is_empty() {
+        state.as_ref().map_or(Ok(()), check_leases)?;
         outln!("Every entry and every file of the state matches its checksum");
         return Ok(());
     }
@@ -93,6 +94,17 @@ pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
         "this node is damaged. Start it as usual: it repairs itself from the other members. If there are \
            none, `tidemark recover` says what can be rescued"
     )
+}
+
+fn check_leases(state: &ReadableState) -> anyhow::Result<()> {
+    let broken: Vec<_> = state.broken_leases()?.iter().map(|id| format!("{id:x}")).collect();
+    ensure!(
+        broken.is_empty(),
+        "this node is intact, but these leases or their keys will never end: {}. A rescue by version 0.1 \
+         can leave that. Revoke them, and delete any keys that still name them",
+        broken.join(", ")
+    );
+    Ok(())
 }
 
 /// A node that has fallen behind follows the leader's log at once, and fetches the state before it meanwhile.

@@ -6,6 +6,7 @@
 //! The rows that can be read in a span are kept. Most are right, and without them every slot that was sold
 //! in the span would look free.
 
+mod relations;
 mod rewrite;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -24,8 +24,9 @@ async fn a_local_backup_of_a_node_that_has_met_another_history_reports_every_rev
         node.wipe();
         fs::rename(old.dir.path().join(format!("copy-{}", node.name)), &node.data_dir).unwrap();
         node.recover("--adopt").await.unwrap();
+        node.start();
     }
-    old.start_all().await;
+    old.leader().await;
     old.acknowledged.clear();
     old.write(5, 10).await;
 

@@ -341,6 +341,12 @@ pub fn default_runtime_dir(data_dir: &Path) -> Result<PathBuf, ConfigError> {
 
 /// Refuses a runtime directory that could never vouch for a log.
 pub fn check_runtime_dir(dir: &Path) -> Result<(), ConfigError> {
+    // Only a folder that exists can be examined, and `..` after a missing one may lead anywhere.
+    require!(
+        dir.ancestors().all(|it| !it.ends_with("..") || it.exists()),
+        "--runtime-dir {} has `..` after a folder that does not exist: name it without `..`",
+        dir.display()
+    );
     require!(
         RealDisk.is_in_memory(dir),
         "--runtime-dir {} is not in memory, so it could be rolled back with the log and hide the \

@@ -192,3 +192,9 @@ fn a_directory_in_a_shared_place_is_used_only_if_no_other_user_can_write_to_it()
         claim_directory(&ours).unwrap_err();
     }
 }
+
+#[test]
+fn a_runtime_directory_cannot_reach_a_disk_through_a_missing_folder() {
+    let refusal = super::check_runtime_dir("/dev/shm/missing/../../../var/tmp/run".as_ref());
+    assert!(refusal.unwrap_err().to_string().contains("without `..`"));
+}

@@ -96,14 +96,14 @@ fn bind(address: &Address) -> io::Result<TcpListener> {
 /// Warns if the peer port is `bound` to loopback although a member is on another machine. On Debian, a
 /// machine's own name resolves to 127.0.1.1. The lookups may be slow, so they have a thread.
 pub(crate) fn warn_if_out_of_reach(bound: SocketAddr, config: &Config) {
-    if !bound.ip().is_loopback() {
+    if !bound.ip().to_canonical().is_loopback() {
         return;
     }
     let (given, members) = (config.listen_peer.clone(), config.initial_cluster.clone());
     let check = BackgroundTask::<()>::spawn("lookup", move |_| {
         let is_elsewhere = |address: &&Address| {
             let found = (address.host.as_str(), address.port).to_socket_addrs();
-            found.is_ok_and(|mut each| each.all(|it| !it.ip().is_loopback()))
+            found.is_ok_and(|mut each| each.all(|it| !it.ip().to_canonical().is_loopback()))
         };
         if let Some(other) = members.iter().map(|it| &it.peer_address).find(is_elsewhere) {
             tracing::warn!(

@@ -135,3 +135,15 @@ fn users_stay_on_although_their_table_is_lost_with_the_manifest() {
         assert_eq!(read(&state).loses_users(), Ok(true));
     }
 }
+
+#[test]
+fn a_lease_that_lacks_one_of_its_rows_is_found() {
+    let (mut model, state) = with_leases();
+    assert_eq!(read(&state).broken_leases().unwrap().len(), 0);
+    let deadlines = keys_in(&open(state.path()).view(), Table::Deadlines);
+    model.write_row(Table::Deadlines, deadlines.first().unwrap().clone().into(), None);
+    model.write_row(Table::Leases, 2_i64.to_be_bytes().to_vec().into(), None);
+    model.write_row(Table::Attachments, attachment_key(3, b"slot/00003").into(), None);
+    save(&model, &state);
+    assert_eq!(read(&state).broken_leases().unwrap(), [1, 2, 3].into());
+}

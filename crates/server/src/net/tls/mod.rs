@@ -209,7 +209,10 @@ impl ClientTls {
     /// Warns if other machines can connect to `bound` without a certificate.
     pub(crate) fn warn_if_exposed(&self, bound: SocketAddr) {
         warn_if_exposed("--listen-client", bound, self.0.is_some());
-        if self.0.is_some() && !self.requires_certificates() && !bound.ip().is_loopback() {
+        if self.0.is_some()
+            && !self.requires_certificates()
+            && !bound.ip().to_canonical().is_loopback()
+        {
             tracing::warn!(
                 "INSECURE: --listen-client {bound} asks for no certificate and is reachable from other \
                  machines. Anyone who can connect can read and change the ledger. Add --client-ca-file"
@@ -347,7 +350,7 @@ fn check_server_certificate(
 
 /// Warns if `flag` made us listen in plain text where other machines can connect.
 pub fn warn_if_exposed(flag: &str, bound: SocketAddr, tls_is_on: bool) {
-    if !tls_is_on && !bound.ip().is_loopback() {
+    if !tls_is_on && !bound.ip().to_canonical().is_loopback() {
         tracing::warn!(
             "INSECURE: {flag} {bound} is plain text and reachable from other machines. Anyone who \
              can connect can read and change the ledger. Turn on TLS: see docs/operating.md"
