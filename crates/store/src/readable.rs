@@ -15,12 +15,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rust_rocksdb::DB;
 use tempfile::TempDir;
 use tidemark_disk::RealDisk;
 use tidemark_kv::auth::locked_row;
 use tidemark_kv::lease::Age;
-use tidemark_kv::{Clears, Membership, Progress, Table, ValueId, Write, writes_of};
+use tidemark_kv::{Clears, Effects, Membership, Progress, Table, ValueId, Write, writes_of};
 use tidemark_log::{Index, Position, Reader};
 
 pub use self::rewrite::Tail;
@@ -55,6 +56,8 @@ pub struct ReadableState {
     blobs: ReadableBlobs,
     /// It has the log, if that holds the entry which was applied last.
     context: Arc<BlobContext>,
+    /// The entries of that log which are known to be unreadable.
+    damaged_entries: Mutex<Vec<RangeInclusive<Index>>>,
     progress: Progress,
     faults: Vec<StoreError>,
     lost_values: Vec<LostValue>,
@@ -132,6 +135,7 @@ impl ReadableState {
             renumbering,
             blobs,
             context,
+            damaged_entries: Mutex::default(),
             progress,
             faults,
             lost_values,
@@ -194,8 +198,22 @@ impl ReadableState {
     }
 
     fn value_elsewhere(&self, id: ValueId, len: u32) -> Option<Bytes> {
-        let in_log = self.context.read_from_log(id).filter(|value| value.len() == len as usize);
+        let in_log = self.value_in_log(id).filter(|value| value.len() == len as usize);
         in_log.or_else(|| self.blobs.copy_of(id))
+    }
+
+    /// Each read of a damaged entry searches its segment for the end of the damage. A segment that is also a blob
+    /// file may have lost 20,000 values, so its entries are asked for only once.
+    fn value_in_log(&self, ValueId { index, ordinal }: ValueId) -> Option<Bytes> {
+        let (log, mut damaged) = (self.context.log.get()?, self.damaged_entries.lock());
+        if damaged.iter().any(|entries| entries.contains(&index)) {
+            return None;
+        }
+        let entries = twice(|| log.entries(index, index, 0));
+        if let Err(tidemark_log::Error::Damaged { from, through, .. }) = entries {
+            damaged.push(from..=through);
+        }
+        Some(Effects::of(&entries.ok()?.pop()?).nth(ordinal as usize)?.ok()?.content?.1)
     }
 
     fn records(&self) -> &dyn Records {
