@@ -21,11 +21,13 @@ use tempfile::TempDir;
 use tidemark_disk::RealDisk;
 use tidemark_kv::auth::locked_row;
 use tidemark_kv::lease::Age;
-use tidemark_kv::{Clears, Effects, Membership, Progress, Table, ValueId, Write, writes_of};
+use tidemark_kv::{
+    Clears, Effect, Effects, Membership, Progress, Table, ValueId, Write, writes_of,
+};
 use tidemark_log::{Index, Position, Reader};
 
 pub use self::rewrite::Tail;
-use crate::blobs::{BlobContext, BlobList, Copies, ReadBack, ReadableBlobs, Slot};
+use crate::blobs::{BlobContext, BlobList, Copies, NO_CHECK, ReadBack, ReadableBlobs, Slot};
 use crate::config::StoreConfig;
 use crate::database::{create_empty, open_rows};
 use crate::directory::StateDirectory;
@@ -240,20 +242,31 @@ impl ReadableState {
         Ok(memberships)
     }
 
-    /// The key of some row that one of these entries has put, and the index of that entry.
-    pub fn any_row_put_by(
+    /// Whether a row names one of these `entries` of `log`, which did not put its key and its value. One row is tried.
+    pub fn is_contradicted_by(
         &self,
+        log: &Reader,
         entries: RangeInclusive<Index>,
-    ) -> Result<Option<(Bytes, Index)>, StoreError> {
+    ) -> Result<bool, StoreError> {
         let records = self.records();
         for record in records.with_prefix(ROW) {
             let record = record?;
-            let index = records.row(&record)?.meta.value_id().index;
-            if entries.contains(&index) {
-                return Ok(Some((Bytes::copy_from_slice(&record.0[1..]), index)));
+            let (row, check) = records.row_and_check(&record)?;
+            let id = row.meta.value_id();
+            if entries.contains(&id.index) {
+                let Ok(read) = log.entries(id.index, id.index, 0) else { return Ok(false) };
+                let is_its_value = |value: &[u8]| match row.value {
+                    Some(own) => own == value,
+                    None => check == NO_CHECK || check == id.check_of(value),
+                };
+                let puts_it = |effect: Effect| {
+                    effect.key == row.key && effect.content.is_some_and(|it| is_its_value(&it.1))
+                };
+                let lacks_it = |entry| Effects::of(entry).all(|it| it.is_ok_and(|it| !puts_it(it)));
+                return Ok(read.first().is_some_and(lacks_it));
             }
         }
-        Ok(None)
+        Ok(false)
     }
 
     /// Whether a later membership may have been in a block that could not be read, now or by an earlier rescue.

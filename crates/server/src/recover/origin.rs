@@ -14,7 +14,6 @@
 
 use std::ops::RangeInclusive;
 
-use tidemark_kv::Effects;
 use tidemark_log::{Index, Reader};
 use tidemark_replica::{Identity, Lineage, Membership};
 use tidemark_store::{ReadableState, StoreError};
@@ -109,7 +108,7 @@ impl OwnCluster {
     }
 }
 
-/// Whether a row names one of the `committed` entries of the log, which did not write its key. One row is tried.
+/// Whether a row names one of the `committed` entries of the log, which did not write it. One row is tried.
 ///
 /// A's state, whose tables have no labels, lies beside B's complete log. It is further on, so it would be preferred.
 ///
@@ -120,9 +119,7 @@ pub(super) fn has_row_of_another_history(
     log: &Reader,
     committed: RangeInclusive<Index>,
 ) -> Result<bool, StoreError> {
-    let Some((key, index)) = state.any_row_put_by(committed)? else { return Ok(false) };
-    let Ok(entries) = log.entries(index, index, 0) else { return Ok(false) };
-    Ok(entries.first().is_some_and(|it| Effects::of(it).all(|it| it.is_ok_and(|it| it.key != key))))
+    state.is_contradicted_by(log, committed)
 }
 
 fn are_related(root: u64, other: u64) -> bool {
