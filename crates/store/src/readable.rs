@@ -15,7 +15,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use rust_rocksdb::DB;
 use tempfile::TempDir;
 use tidemark_disk::RealDisk;
@@ -58,8 +57,6 @@ pub struct ReadableState {
     blobs: ReadableBlobs,
     /// It has the log, if that holds the entry which was applied last.
     context: Arc<BlobContext>,
-    /// The entries of that log which are known to be unreadable.
-    damaged_entries: Mutex<Vec<RangeInclusive<Index>>>,
     progress: Progress,
     faults: Vec<StoreError>,
     lost_values: Vec<LostValue>,
@@ -137,7 +134,6 @@ impl ReadableState {
             renumbering,
             blobs,
             context,
-            damaged_entries: Mutex::default(),
             progress,
             faults,
             lost_values,
@@ -200,22 +196,8 @@ impl ReadableState {
     }
 
     fn value_elsewhere(&self, id: ValueId, len: u32) -> Option<Bytes> {
-        let in_log = self.value_in_log(id).filter(|value| value.len() == len as usize);
+        let in_log = self.context.read_from_log(id).filter(|value| value.len() == len as usize);
         in_log.or_else(|| self.blobs.copy_of(id))
-    }
-
-    /// Each read of a damaged entry searches its segment for the end of the damage. A segment that is also a blob
-    /// file may have lost 20,000 values, so its entries are asked for only once.
-    fn value_in_log(&self, ValueId { index, ordinal }: ValueId) -> Option<Bytes> {
-        let (log, mut damaged) = (self.context.log.get()?, self.damaged_entries.lock());
-        if damaged.iter().any(|entries| entries.contains(&index)) {
-            return None;
-        }
-        let entries = twice(|| log.entries(index, index, 0));
-        if let Err(tidemark_log::Error::Damaged { from, through, .. }) = entries {
-            damaged.push(from..=through);
-        }
-        Some(Effects::of(&entries.ok()?.pop()?).nth(ordinal as usize)?.ok()?.content?.1)
     }
 
     fn records(&self) -> &dyn Records {
