@@ -11,3 +11,5 @@
 **Test.** `no_file_holds_the_hash_of_a_password` and `a_verifier_checks_a_token_and_makes_none`.
 
 **Cost.** One more round of SHA-256 for each check. All tokens end once, just after `upgrade finish`. Earlier backups, and files that have not been compacted or trimmed since, log in until the password is set again.
+
+**Still open.** On a node that was upgraded from version 0.1, a backup taken seconds after the replacement still held the old hashes.
