@@ -6,3 +6,5 @@
 |---|---|---|
 | `restored-cluster-shrinks-and-never-serves` | The cluster waited for a majority of its first seats, although most had been removed. | A removal lowers that number. `a_seeded_cluster_that_shrinks_waits_only_for_a_majority_of_the_rest` tests it. |
 | `restored-cluster-stuck-by-one-lost-disk` | The first learner to catch up is promoted at once, and two voters need both disks. | Untried: promote nobody until enough learners for a majority have caught up. |
+
+The first case does not reach that fix on real processes. In its one run since, `member remove` timed out while the cluster was not yet established, which the case takes for a refusal. We have not traced why.

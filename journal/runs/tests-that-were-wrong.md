@@ -887,6 +887,7 @@ Each required what [decision 200](../decisions/200-evidence-makes-a-node-wait.md
 | What was wrong | What replaced it | Verdict |
 |---|---|---|
 | `reused-address-halts-all`, `rehearsal-volume-halts-all`, `rehearsal-halts-absentee` and the simulator's stray rehearsal required a restart to end a halt | They run `recover --resume`, and must then serve every sale | Not yet checked by another |
+| The end-to-end tests let a seed renumber committed writes only if its node had halted | Also if its disk records that it met another history. The writes must still be kept, in order, and reported | Not yet checked by another |
 | `once-alone-boots-first-3` required two rebooted voters of three to serve beside an old copy | The two sound disks are adopted first, as the manual says | Not yet checked by another |
 | `longer-log-stops-slow-quorum`, `longer-log-stops-quorum-one-slow` and two Rust tests required an election beside a longer log | The holder must be named, and the others must serve once it is stopped | Not yet checked by another |
 

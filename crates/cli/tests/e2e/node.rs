@@ -165,8 +165,10 @@ impl Node {
         let summary: Value = summary.map_or(Value::Null, |it| serde_json::from_str(&it).unwrap());
         let identity = &summary["identity"];
         let committed = identity["committed"]["index"].as_u64().unwrap_or(0);
-        // A contradicted node cannot tell where the other history left its own.
-        let first = if identity["halt"]["Contradicted"].is_null() { committed + 1 } else { 1 };
+        // A node that has met another history cannot tell where that left its own.
+        let is_contested = !identity["halt"]["Contradicted"].is_null()
+            || identity["contested_at"].as_u64() >= Some(committed);
+        let first = if is_contested { 1 } else { committed + 1 };
         let last = summary["last_index"].as_u64().unwrap_or(u64::MAX);
         let is_seed = !identity["seed"].is_null() && identity["membership"]["charter"].is_null();
         if !is_seed {
