@@ -12,3 +12,4 @@ The case shares its network, and so tests only the second rule. No test has two 
 **Test.** `a_machine_that_booted_while_the_disk_ran_is_another_whatever_its_ids`.
 
 **Cost.** A vouch takes five minutes after a network card was replaced, after a reboot with a clock that is behind, or if the disk was last confirmed by version 0.1.
+These signs only delay the operator's word. A rebooted node that a quorum confirms never consults them, whatever its clock says.

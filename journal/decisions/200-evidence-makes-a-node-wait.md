@@ -13,3 +13,6 @@
 - *Await only names that the disk has never known.* That spares a cluster which has shrunk and kept its settings. But a clone's volume knows all the names, as removed ones.
 - *Await removed members only if the disk comes from another machine.* A cluster that shrinks and grows again under the same names would still lose writes to one old disk.
 - *Let the longer log's holder pass its entries on without being elected.* That would end the wait by itself if the holder is only half cut off, though not if its disk hangs. It needs a new message and a new rule of Raft, and is the next thing to try.
+
+**What the model lacks.** It has the wait for a longer log, which never had a bound there. It was not extended for the sole voter's wait, the quorum that ends a replay, the removal that would leave too few copies,
+the record of another history, the record of terms across a term of one entry, or the signs of a missing volume and of a twin machine. Only the simulator or unit tests check those.
