@@ -20,7 +20,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tempfile::TempDir;
-use tidemark_kv::{Effects, Table, has_corrupt_body, kind, link};
+use tidemark_kv::{Effects, MissingSpans, Table, has_corrupt_body, kind, link};
 use tidemark_log::{
     Config, Index, Inspection, Log, Mode, Position, Reader, RealDisk, Salvage, Term, Terms,
 };
@@ -232,7 +232,9 @@ impl Remains {
                         }
                         match (effect.table, &mut self.state) {
                             (Table::Keys, _) => _ = lost_keys.remove(&effect.key),
-                            (Table::Auth, Some(state)) => state.note_later_change_of_users(),
+                            (Table::Auth, Some(state)) if effect.key != MissingSpans::ROW.1 => {
+                                state.note_later_change_of_users();
+                            }
                             _ => {}
                         }
                     }

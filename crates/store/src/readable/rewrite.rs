@@ -15,7 +15,9 @@ use bytes::Bytes;
 use tidemark_formats::ClusterVersion;
 use tidemark_kv::auth::locked_row;
 use tidemark_kv::lease::{Age, Repair};
-use tidemark_kv::{Content, Meta, Progress, Row, Table, ValueId, Write, attachment_key, writes_of};
+use tidemark_kv::{
+    Content, Meta, MissingSpans, Progress, Row, Table, ValueId, Write, attachment_key, writes_of,
+};
 use tidemark_log::{Entry, Index};
 
 use super::{ReadableState, clears_in};
@@ -129,7 +131,7 @@ impl Rewrite<'_> {
             let (key, bytes) = record?;
             let replaced = layout::decode_blob_tombstone(&key, &bytes);
             if !WRITTEN_ANEW.contains(&&*key)
-                && layout::split_row_key(&key).is_none_or(|(table, _)| self.keeps(table))
+                && layout::split_row_key(&key).is_none_or(|(table, key)| self.keeps(table, key))
                 && replaced.is_none_or(|(id, _)| !may_have_row(id))
             {
                 self.record(&key, Some(&bytes))?;
@@ -138,9 +140,9 @@ impl Rewrite<'_> {
         Ok(())
     }
 
-    fn keeps(&self, table: Table) -> bool {
+    fn keeps(&self, table: Table, key: &[u8]) -> bool {
         match table {
-            Table::Auth => !self.loses_users,
+            Table::Auth => !self.loses_users || (table, key) == MissingSpans::ROW,
             Table::Attachments => !self.state.may_lack_rows,
             _ => true,
         }
@@ -157,7 +159,7 @@ impl Rewrite<'_> {
             let mut writes = writes_of(entry);
             for write in &mut writes {
                 match write? {
-                    Write::Row(table, key, content) if self.keeps(table) => {
+                    Write::Row(table, key, content) if self.keeps(table, &key) => {
                         if table == Table::Leases {
                             let ended_at = self.leases_in_tail.entry(key.to_vec()).or_default();
                             *ended_at = if content.is_some() { *ended_at } else { entry.index };
