@@ -806,7 +806,7 @@ Its author ran it once as it is, and once with those 3 s, which reached the new 
 | Test | What changed, and why | Checked by someone else |
 |---|---|---|
 | `a_full_node_keeps_the_only_sound_state` | It plants its damage later, since [a compaction could find it first](../bugs/a-full-node-did-not-ask-for-room-in-a-test.md) | Yes, by a tester of stored rows: as strict |
-| `a_change_of_members_on_a_node_that_is_told_to_stop_has_an_unknown_outcome` | A leader no longer proposes a change whose rights no majority has confirmed. So the followers are paused only after the proposal, and their disks hang before it. Its assertions are the same | Not yet |
+| `a_change_of_members_on_a_node_that_is_told_to_stop_has_an_unknown_outcome` | A leader no longer proposes a change whose rights no majority has confirmed. So the call arrives with the operator's certificate. Its assertions are the same. A first replacement, with hung disks, needed FUSE and failed | Yes, by another developer, who made it await the cluster's own first entries |
 
 ## The log and its adapters, after version 0.1
 

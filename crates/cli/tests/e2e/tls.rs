@@ -70,6 +70,12 @@ impl Certificates {
         self.flags(["cacert", "cert", "key"], name)
     }
 
+    pub fn dialler(&self, name: &str) -> Tls {
+        let file = |name: &str, kind| self.0.path().join(name).with_extension(kind);
+        Tls::from_pem_files(&file("ca", "pem"), Some((&file(name, "pem"), &file(name, "key"))))
+            .unwrap()
+    }
+
     pub fn as_anybody(&self) -> String {
         format!(" --cacert {}/ca.pem ", self.0.path().display())
     }

@@ -8,9 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
-use tidemark_core::status::Role;
+use tidemark_core::status::{Role, Status};
 use tidemark_etcd::method;
-use tidemark_harness::mount::{Mount, can_mount};
 use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::broadcast;
@@ -20,6 +19,7 @@ use crate::bad_input::{frame, headers};
 use crate::cluster::Cluster;
 use crate::node::Node;
 use crate::program::{TIDEMARK, assert_says, etcdctl, eventually, within_limit};
+use crate::tls::Certificates;
 
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
@@ -41,11 +41,11 @@ struct Tap {
 
 impl Tap {
     /// On each connection it first opens `held` calls, whose requests never come.
-    async fn before(node: &Node, held: u32) -> Self {
+    async fn before(node: &str, held: u32) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let (sent, injections) = (Arc::<AtomicUsize>::default(), broadcast::Sender::new(1));
-        let (target, counter, source) = (node.client.clone(), sent.clone(), injections.clone());
+        let (target, counter, source) = (node.to_owned(), sent.clone(), injections.clone());
         let mut tasks = JoinSet::new();
         tasks.spawn(async move {
             let mut connections = JoinSet::new();
@@ -148,15 +148,8 @@ struct Undecided {
 }
 
 impl Undecided {
-    fn plan() -> Cluster {
-        Cluster::plan(3, "127.0.0.1", "--election-timeout 5s")
-    }
-
     async fn start() -> Self {
-        Self::start_planned(Self::plan()).await
-    }
-
-    async fn start_planned(mut cluster: Cluster) -> Self {
+        let mut cluster = Cluster::plan(3, "127.0.0.1", "--election-timeout 5s");
         for node in &mut cluster.nodes {
             // A write beyond the limit on a file's size then fails, and does not kill the process.
             let mut command = Command::new("env");
@@ -169,7 +162,7 @@ impl Undecided {
         let last = cluster.acknowledged["key/000002"].0.cast_unsigned();
         let node = &cluster.nodes[leader];
         let status = node.await_status("the writes", |it| it.written_index >= last).await;
-        let tap = Tap::before(node, 0).await;
+        let tap = Tap::before(&node.client, 0).await;
         let it = Self { cluster, leader, tap, written_before: status.written_index };
         it.signal_followers(Signal::STOP);
         it
@@ -216,35 +209,50 @@ async fn a_put_on_a_node_that_is_told_to_stop_has_an_unknown_outcome() {
     assert!(it.times_applied().await <= 1);
 }
 
-/// A disk that hangs until this is dropped. Its node cannot be killed before that.
-struct Hung<'a>(&'a Mount);
-
-impl Drop for Hung<'_> {
-    fn drop(&mut self) {
-        self.0.release();
-    }
+/// An address at which clients in plain text reach this node with the operator's certificate.
+async fn as_operator(node: &Node, certificates: &Certificates) -> String {
+    let (tls, target) = (certificates.dialler("operator"), node.client.clone());
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let relay = async {
+                let mut node = tls.connect("127.0.0.1", TcpStream::connect(&target).await?).await?;
+                let (mut from_node, mut to_node) = tokio::io::split(&mut node);
+                let (mut from_client, mut to_client) = client.split();
+                // What the node has said before it hung up must still be passed on.
+                tokio::select! {
+                    ended = tokio::io::copy(&mut from_node, &mut to_client) => ended,
+                    Ok(bytes) = tokio::io::copy(&mut from_client, &mut to_node) => Ok(bytes),
+                }
+            };
+            let _ = relay.await;
+        }
+    });
+    address
 }
 
-/// A majority must confirm the caller's rights, so until the proposal only the followers' disks hang.
+/// Without a majority, a leader proposes a change only for the operator's certificate.
 #[tokio::test]
 async fn a_change_of_members_on_a_node_that_is_told_to_stop_has_an_unknown_outcome() {
-    if !can_mount("an undecided change of members") {
-        return;
-    }
-    let cluster = Undecided::plan();
-    let disks = [0, 1, 2].map(|node| {
-        std::fs::create_dir_all(&cluster.nodes[node].data_dir).unwrap();
-        Mount::new(&cluster.nodes[node].data_dir, 1).unwrap()
-    });
-    let mut it = Undecided::start_planned(cluster).await;
-    let hung = [1, 2].map(|offset| Hung(&disks[(it.leader + offset) % 3]));
-    for disk in &hung {
-        disk.0.hang();
-    }
-    it.signal_followers(Signal::CONT);
+    let certificates = Certificates::new();
+    let flags = certificates.for_clients() + "--election-timeout 5s";
+    let mut cluster = Cluster::plan(3, "127.0.0.1", &flags);
+    cluster.start_new(&certificates.as_client("operator")).await;
+    let leader = cluster.leader().await;
+    let node = &cluster.nodes[leader];
+    let is_settled = |it: &Status| {
+        it.members.iter().all(|member| !member.client_address.is_empty())
+            && it.committed_index > 0
+            && it.committed_index == it.written_index
+    };
+    let status = node.await_status("its own first entries", is_settled).await;
+    let tap = Tap::before(&as_operator(node, &certificates).await, 0).await;
+    let written_before = status.written_index.max(status.committed_index);
+    let mut it = Undecided { cluster, leader, tap, written_before };
+    it.signal_followers(Signal::STOP);
     let add = it.tap.etcdctl(format!("member add n4 --peer-urls http://{MARK}.invalid:1"));
     it.await_proposal().await;
-    it.signal_followers(Signal::STOP);
     it.node().stop().await;
     assert_says(&it.tap.failure(add).await, "shutting down; outcome unknown");
 }
@@ -320,7 +328,7 @@ async fn a_put_whose_connection_is_closed_for_being_greedy_is_not_sent_again() {
 #[tokio::test]
 async fn a_put_whose_stream_is_refused_is_not_applied() {
     let cluster = Cluster::start(1, "").await;
-    let tap = Tap::before(&cluster.nodes[0], STREAMS_MAX).await;
+    let tap = Tap::before(&cluster.nodes[0].client, STREAMS_MAX).await;
     assert_says(&tap.put().await.unwrap().unwrap_err(), "REFUSED_STREAM");
     assert_eq!(etcdctl(&cluster.endpoints(), &format!("get {MARK}")).await.as_deref(), Ok(""));
 }
