@@ -18,7 +18,7 @@ use tokio_rustls::rustls::{
     CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore,
     SignatureScheme,
 };
-use x509_cert::Certificate;
+use x509_cert::certificate::{CertificateInner, Raw};
 use x509_cert::der::Decode;
 use x509_cert::ext::pkix::BasicConstraints;
 
@@ -42,7 +42,8 @@ struct Listed {
 
 impl Listed {
     fn new(certificate: CertificateDer<'static>) -> Result<Self, x509_cert::der::Error> {
-        let parsed = Certificate::from_der(&certificate)?.tbs_certificate;
+        // Some authorities have longer serial numbers than RFC 5280 allows.
+        let parsed = CertificateInner::<Raw>::from_der(&certificate)?.tbs_certificate;
         // Version 1 has no way to say it.
         let may_sign = parsed.version == x509_cert::Version::V1
             || parsed.get::<BasicConstraints>()?.is_some_and(|(_, it)| it.ca);

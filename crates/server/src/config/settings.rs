@@ -76,8 +76,8 @@ pub struct Settings {
     /// Compact the history that is older than this, such as 30m; a bare number is hours [default: 0, never]
     #[arg(long, env = "TIDEMARK_AUTO_COMPACTION_RETENTION", value_name = "TIME", value_parser = retention)]
     pub auto_compaction_retention: Option<Duration>,
-    /// The free disk space below which puts are refused; room for a compaction is added to it
-    /// [default: 12 segments, or 1/8 to 1/4 of a small disk]
+    /// The free disk space below which puts are refused; room for a compaction is added to it,
+    /// or room to delete the keys if that is more [default: 12 segments, or 1/8 to 1/4 of a small disk]
     #[arg(long, env = "TIDEMARK_DISK_RESERVE", value_name = "SIZE")]
     pub disk_reserve: Option<ByteSize>,
     /// The most memory that the node takes, from 256MiB; a small one means few threads [default: 2GiB,
@@ -97,8 +97,8 @@ pub struct Settings {
     /// The most bytes a second for catch-up, transfers and backups; 0 is no cap [default: 768MiB]
     #[arg(long, env = "TIDEMARK_BACKGROUND_RATE", value_name = "SIZE", value_parser = rate)]
     pub background_rate: Option<ByteSize>,
-    /// Bytes a second that are reread to find corruption; 0 turns that off, and the comparison of the members' rows too [default: 8MiB, or enough
-    /// to read the state in 12 hours]
+    /// Bytes a second that are reread to find corruption; 0 turns that off, and the comparison of the
+    /// members' rows too [default: 8MiB, or enough to read the state in 12 hours]
     #[arg(long, env = "TIDEMARK_SCRUB_RATE", value_name = "SIZE", value_parser = rate)]
     pub scrub_rate: Option<ByteSize>,
     /// No longer a setting. It is read only so that it can be refused with a reason
