@@ -166,6 +166,12 @@ the next number.
 | 191 | [No compile flags](decisions/191-no-compile-flags.md) | RocksDB takes its checksums with our code, so an install from git is as fast as one from a path. |
 | 192 | [Moving from etcd](decisions/192-moving-from-etcd.md) | `tidemark import` is a client of both, and refuses to reuse revisions. |
 | 190 | [A short manual](decisions/190-a-short-manual.md) | The manual says what users see, comments say how it works, and old figures are in the journal. |
+| 193 | [Comparing stored rows](decisions/193-comparing-stored-rows.md) | Members compare the rows themselves, at any indexes, and an operator settles a difference. |
+| 200 | [Evidence makes a node wait](decisions/200-evidence-makes-a-node-wait.md) | No time limit ends a wait that has evidence of a loss. |
+| 210 | [Refuse missing spans](decisions/210-refuse-missing-spans.md) | A rescued cluster reads no key whose row may be lost, until the operator releases it. |
+| 220 | [Who may delete a contender's key](decisions/220-who-may-delete-a-contenders-key.md) | Only a call that can prove that nobody has won with it. |
+| 230 | [Rows store verifiers](decisions/230-rows-store-verifiers.md) | What is stored of a new password makes no token. |
+| 240 | [Unconfirmed members under raft-rs](decisions/240-unconfirmed-members-under-raft-rs.md) | No quorum rests on one rebooted disk. |
 
 ## Run logs
 
@@ -231,6 +237,9 @@ These record measurements and test runs in the order in which they were made, th
 | [The highest rates, and three times those](runs/the-highest-rates-and-overload.md) | Each change alone at 250,000 writes/s, and floods of writes and of reads. |
 | [Changed tests for users, large deletes and distant members](runs/changed-tests-for-users-and-deletes.md) | Whether each changed test is as strict as before. Several were not, and are tightened. |
 | [An attack on returns, backups and rescues](runs/attack-on-returns-and-rescues.md) | Long keys kept a node from returning, and a rescue had three bugs. Two are still partly open. |
+| [The promises of version 0.1](runs/review-of-the-promises-of-version-0.1.md) | Where its documents contradicted each other, or had dropped a promise. |
+| [Changed tests after version 0.1](runs/changed-tests-after-version-0.1.md) | A second reader's verdicts, and the repairs that are left. |
+| [Testers after version 0.1](runs/testers-after-version-0.1.md) | What they found and what held, their leads, and what has not been checked. |
 | [An attempt to break invitations, lifelines and recalled batches](runs/attack-on-invitations-lifelines-and-recalls.md) | No lost write or wrong answer. Invitations panicked, and a thread swallowed signals. Both are fixed. |
 | [Trying to break deletes, users, locks and JSON](runs/attacks-on-deletes-users-locks-and-json.md) | The bugs that were found, and what held. |
 | [The outside check at `0cb1d87`](runs/outside-check-0cb1d87.md) | No wrong answer, and no loss beyond `possible_loss`. It met two bugs, since fixed, one wrong case and two errors under load. |

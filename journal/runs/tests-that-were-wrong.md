@@ -870,7 +870,6 @@ No seed changed, and no limit was raised.
 |---|---|---|
 | `no_header_is_ahead_of_what_its_watcher_has_been_sent` | It required the present revision in `created` for a watch from the future. | It requires the revision before the start. |
 | `a_watch_that_is_not_served_is_an_error_in_every_stock_client`, `a_watcher_that_etcd_would_serve_and_we_cannot_ends_its_stream` | They required a negative revision to end the whole stream. | Each client must still get an error, and the stream's other watch must go on. |
-| `a_lease_whose_keys_exceed_an_entry_is_closed_and_then_ends_in_parts` | It required exactly three steps, which leaves no room for history. | Each step but the last deletes a quarter to a half of the keys, and `has_more` must be true to the state. |
 
 ## Tests of rescues that required a bug
 

@@ -11,7 +11,6 @@ def flipped_table(rig, mode, pick, keeps_log=True):
     stop(nodes, signal.SIGTERM); control(rig.recover(nodes[0]), "recover")
     for n in nodes[1:]: n.wipe()
     start(nodes); control(rig.attempt("init", "--from-seed", "--endpoints", endpoints(nodes)), "init")
-    rig.release_spans(nodes)
     serving(nodes); n = nodes[2]; insist(lambda: not any(m[1] for m in n.etcd.members().values()))
     insist(nodes[0].etcd.put, "z", "x"); serving([n]); time.sleep(0.5); n.stop(signal.SIGTERM)
     tables = sorted((n.dir / "state").glob("db-*/*.sst")); seen = [(t.name, t.stat().st_size) for t in tables]

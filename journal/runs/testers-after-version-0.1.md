@@ -1,0 +1,33 @@
+# Testers after version 0.1
+
+All verdicts are model-labelled. The testers wrote none of the code, and shared one busy machine. Each find has its file in [bugs](../bugs/README.md), or its row in [KNOWN-ISSUES.md](../../KNOWN-ISSUES.md).
+
+| Tester of | Found | What held |
+|---|---|---|
+| The core, at 333ce877 | Removals during a fetch left one copy of the ledger. Two faults in past reads that are passed on | 22 recorded runs, with 640,000 writes, 737 faults and 202 transfers. None was at 40,000 writes/s |
+| Clients, at 333ce877 | Expiries filled a disk, and overflowed a feed. A worn lease kept its lock | No lease of 14,000 ended early, through faults and steps of the time of day |
+| The operator's tools, at 333ce877 | A fork was lost outside `possible_loss`. A recovery ended a renewed lease. Two stuck seeds | 51 restores and recoveries under TLS and users |
+| The comparison of rows | [Five ways around its alarm](../bugs/rows-that-were-known-to-differ-still-spread.md) | No false alarm in 54 passes, also beside version 0.1 |
+| The fixes of locks, leases and logins | Three regressions, and three fixes that were incomplete | Thousands of cancelled `Lock` calls left no key |
+| The fixes of rescues, imports and certificates | Four holes in the guard on missing spans, one in `verify`, and two in authorities | 184 rescues gave no wrong key, and 23 rounds of mends were exact |
+
+## Leads
+
+- A removal may take away a value's last good copy.
+- A node that missed `auth enable` may lack the record that users were on, after it returns.
+- A hung donor adds about 20 s to a transfer, although another is there.
+- If another program takes all free space for 3 s, heavy renewals make the nodes restart again and again.
+- `init --from-seed` accepts `--user root` with an application's certificate, which the manual rules out.
+- A backup that gets SIGINT or SIGTERM leaves `partial-backup-*` behind.
+- `upgrade finish` succeeds while the members' rows differ.
+- SIGTERM during 3,000 joins of a lock left 5 to 7 keys in its queue.
+- Leases with many keys that expire together now end about three times as late as in version 0.1.
+
+## What has not been checked
+
+- The model lacks [the new safety rules](../decisions/200-evidence-makes-a-node-wait.md). Only the simulator has them.
+- No tester has seen how a large lease ends (827ca62f), the larger disk reserve (57f12084), a mend from another member's log (51127a01), or the fixes that answered the testers.
+- Most new Rust tests of backups, rescues and imports were not run without their fixes, and nor were the unit tests of leases, watches and rights. Outside cases had shown those bugs.
+- Some fixes have only an outside case: the question to all members before a fetch, the spans that outlast dropped users, and the leader with a hung disk. Taking an authority with a long serial number has no test.
+- The seeded test of returns caught the bug of version 0.1 in only one of two runs.
+- The main job has not run through returns and a replaced disk with millions of keys.
