@@ -10,6 +10,7 @@ All verdicts are model-labelled. The testers wrote none of the code, and shared 
 | The comparison of rows | [Five ways around its alarm](../bugs/rows-that-were-known-to-differ-still-spread.md) | No false alarm in 54 passes, also beside version 0.1 |
 | The fixes of locks, leases and logins | Three regressions, and three fixes that were incomplete | Thousands of cancelled `Lock` calls left no key |
 | The fixes of rescues, imports and certificates | Four holes in the guard on missing spans, one in `verify`, and two in authorities | 184 rescues gave no wrong key, and 23 rounds of mends were exact |
+| The new safety rules | [One bad disk stops five nodes after a power cut](../bugs/the-longest-log-held-up-four-sound-nodes.md) | Shrinking under load, and reads after refusals. It ran no recorder, and only read the log and the adapters |
 
 ## Leads
 
@@ -22,6 +23,11 @@ All verdicts are model-labelled. The testers wrote none of the code, and shared 
 - `upgrade finish` succeeds while the members' rows differ.
 - SIGTERM during 3,000 joins of a lock left 5 to 7 keys in its queue.
 - Leases with many keys that expire together now end about three times as late as in version 0.1.
+- The record of a volume is rewritten at each start without an fsync, so a power cut may empty it. A bind mount from the same file system goes unnoticed.
+- A voter that is stopped before its removal escapes the check that enough copies remain.
+- Under raft-rs, an emptied member and a founder that never got an entry may elect each other.
+- A follower that loses its leader just after a refusal may serve no serializable read.
+- The simulator accepts a sole voter's new wait without checking that it was needed.
 
 ## What has not been checked
 

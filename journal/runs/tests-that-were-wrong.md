@@ -801,11 +801,12 @@ Somebody who did not write the change checked it, by reading only. The verdict i
 
 Its author ran it once as it is, and once with those 3 s, which reached the new path. Both passed. It has not been run against the mutant `CutOnlyCopies`.
 
-## Two set-ups, after version 0.1
+## Two set-ups and a model, after version 0.1
 
 | Test | What changed, and why | Checked by someone else |
 |---|---|---|
 | `a_full_node_keeps_the_only_sound_state` | It plants its damage later, since [a compaction could find it first](../bugs/a-full-node-did-not-ask-for-room-in-a-test.md) | Yes, by a tester of stored rows: as strict |
+| `contended-large-deletes` | Its model required the `prev_kv` of version 0.1 for a key that one transaction puts and deletes. It now requires etcd's, as exactly | Not yet |
 | `a_change_of_members_on_a_node_that_is_told_to_stop_has_an_unknown_outcome` | A leader no longer proposes a change whose rights no majority has confirmed. So the call arrives with the operator's certificate. Its assertions are the same. A first replacement, with hung disks, needed FUSE and failed | Yes, by another developer, who made it await the cluster's own first entries |
 
 ## The log and its adapters, after version 0.1

@@ -55,7 +55,14 @@ def page_of(reply):
 
 class Model:
     def __init__(self):
-        self.rows, self.events = {}, []
+        self.rows, self.events, self.replaced = {}, [], {}
+
+    def previous(self, number, revision):
+        """As in etcd, an event shows the row of the revision before, unless it creates its key."""
+        row = self.rows.get(number)
+        if self.replaced.get(number, (0,))[0] != revision:
+            self.replaced[number] = revision, row
+        return row and self.replaced[number][1]
 
     def present(self, keys):
         return [it for it in keys if it in self.rows]
@@ -72,15 +79,17 @@ class Model:
 
     def delete(self, keys, revision):
         present = self.present(keys)
-        self.events += [(it, Row(0, revision, 0, b"", 0), self.rows.pop(it)) for it in present]
+        self.events += [(it, Row(0, revision, 0, b"", 0), self.previous(it, revision)) for it in present]
+        for it in present:
+            del self.rows[it]
         return len(present)
 
     def put(self, keys, revision, value, lease):
         for it in keys:
-            old = self.rows.get(it)
+            old, previous = self.rows.get(it), self.previous(it, revision)
             create, version = (old.create, old.version + 1) if old else (revision, 1)
             self.rows[it] = Row(create, revision, version, value, lease)
-            self.events.append((it, self.rows[it], old))
+            self.events.append((it, self.rows[it], previous))
 
     def leased(self, lease):
         return sorted(number for number, row in self.rows.items() if row.lease == lease)
