@@ -12,6 +12,15 @@ All verdicts are model-labelled. The testers wrote none of the code, and shared 
 | The fixes of rescues, imports and certificates | Four holes in the guard on missing spans, one in `verify`, and two in authorities | 184 rescues gave no wrong key, and 23 rounds of mends were exact |
 | The new safety rules | [One bad disk stops five nodes after a power cut](../bugs/the-longest-log-held-up-four-sound-nodes.md) | Shrinking under load, and reads after refusals. It ran no recorder, and only read the log and the adapters |
 
+## What the fixes cost the main job
+
+`tidemark-perf scenario harbor --seconds 25` ran on tmpfs and 32 quiet cores, at 40,000 writes/s, for the two commits in turn. No run had a wrong answer or an election. Returns and real disks were not measured.
+
+| Commit | p99 of writes, ms | CPU for each write, µs | A node's most memory, MiB |
+|---|---|---|---|
+| e78b4e9b | 3.15, 2.17, 2.06 | 480, 470, 469 | 492, 520, 446 |
+| 0bb8a1d5 | 2.30, 2.17, 2.05 | 472, 471, 470 | 506, 553, 554 |
+
 ## Leads
 
 - A removal may take away a value's last good copy.
