@@ -12,6 +12,21 @@ All verdicts are model-labelled. The testers wrote none of the code, and shared 
 | The fixes of rescues, imports and certificates | Four holes in the guard on missing spans, one in `verify`, and two in authorities | 184 rescues gave no wrong key, and 23 rounds of mends were exact |
 | The new safety rules | [One bad disk stops five nodes after a power cut](../bugs/the-longest-log-held-up-four-sound-nodes.md) | Shrinking under load, and reads after refusals. It ran no recorder, and only read the log and the adapters |
 
+## The outside check
+
+`make outside` ran at 0bb8a1d5, beside `make test`. It **failed**: 559 cases passed, 51 failed as expected, 5 that may fail did not, and these six remained.
+
+| Case | What happened |
+|---|---|
+| `tools-damage-sole` | **Open, and not traced.** With the seed 224860681, `recover` lacked no value before the damaged node was started, and 14 afterwards |
+| `contended-large-deletes` | Its model had the wrong `prev_kv` of version 0.1. It passes with etcd's |
+| `library-soak-xfs` | A package was missing. It passes with that |
+| `record-minority` | Four deadlines were late, and one call did not require its leader, at a load average of over 100. The same seed passed on a quiet machine. The load is only the likely cause |
+| `record-all-features-full-rate` | No verdict, since the machine was too busy for the full rate |
+| `tools-walk-from-old` | Its set-up gives `--from-seed` to the build of e089171, which lacks that flag. It is not mended |
+
+`record-rolling-upgrade` from the real e78b4e9b passed at c7aa3569. At 0bb8a1d5 it rolled both ways and finished, and then **failed**: `upgrade finish` ended every token, and the recorder's clients never log in again. So its record was not checked. That is a known issue.
+
 ## What the fixes cost the main job
 
 `tidemark-perf scenario harbor --seconds 25` ran on tmpfs and 32 quiet cores, at 40,000 writes/s, for the two commits in turn. No run had a wrong answer or an election. Returns and real disks were not measured.
