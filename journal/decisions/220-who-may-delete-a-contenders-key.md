@@ -17,11 +17,18 @@ An adoption is recognised narrowly: one compare, that the key is absent; a put o
 
 We first meant to make every win a put, which refuses an ended lease. Observers would then be shown each winner twice. So a waiter reads its lease's time to live instead, and writes only if that is 0, or another call has written its key.
 
-## What is still open
+## The second attempt: only the creator deletes
 
 The tester of the fixes got two holders again, in `late-call-unseats-a-waiting-mutex`, as with etcd 3.4.23. A `Lock` whose cancellation was lost arrives late, takes over the key of a waiting mutex with the same lease, times out, and deletes it. The mutex of Go's client 3.4 never looks at its key again.
+So being the last writer of a key that is not at the head proves nothing.
 
-Merely letting only a key's creator delete it would block the queue in plain use: a retry often rewrites the key before the first call's withdrawal. The untried plan is that a call which finds the key writes it only to win, never deletes it,
-and joins anew if the creator withdraws. A key whose creator's node was killed would then outlast a cancelled retry.
+| Option | Verdict |
+|---|---|
+| Every call rewrites the key, and only its creator deletes it | Blocks the queue in plain use: a retry often rewrites the key before the first call's withdrawal |
+| Take over only a key that no mutex has written | The row has no place for that mark which clients do not see |
+| **A call that finds the key writes it only to win, never deletes it, and joins anew if the creator withdraws** | Chosen. It also replaces the rule for the head of the queue |
+
+A retry now loses its place if the first call withdraws later, as it always did if that withdrew sooner. A key whose creator's node was killed outlasts a cancelled retry, which fails with `UNKNOWN`.
+While the first `Campaign` has not withdrawn, observers can be shown its value for a moment before the retry's.
 
 No server can tell that a cancellation has crossed a win on the wire.

@@ -10,6 +10,7 @@ use tokio::task::JoinHandle;
 
 use crate::cluster::Cluster;
 use crate::gateway::{Curl, assert_same_as_etcd, base64};
+use crate::node::Node;
 use crate::program::{assert_says, etcdctl_command, eventually, within_limit};
 
 /// An election would fail a call.
@@ -41,6 +42,24 @@ async fn await_versions(client: &Client, expected: i64) {
         }
     })
     .await;
+}
+
+/// Waits until so many calls wait for their turn at `node`. Each has a stream of watches.
+async fn await_waiters(node: &Node, expected: usize) {
+    eventually("the waiters", async || {
+        let (_, metrics) = node.get("/metrics").await.unwrap();
+        let line = format!("\ntidemark_watch_streams {expected}\n");
+        metrics.contains(&line).then_some(()).ok_or("their number differs")
+    })
+    .await;
+}
+
+/// The transaction with which the Go client's mutex joins the queue.
+fn join_as_mutex(key: &str, lease: i64) -> Txn {
+    Txn::new()
+        .when([Compare::create_revision(key, CompareOp::Equal, 0)])
+        .and_then([TxnOp::put(key, "", Some(PutOptions::new().with_lease(lease)))])
+        .or_else([TxnOp::get(key, None)])
 }
 
 #[tokio::test]
@@ -150,9 +169,9 @@ async fn a_call_that_was_given_up_does_not_release_the_lock_that_another_with_it
         let early = is_given_up_first.then(ask);
         await_versions(&client, 1 + i64::from(is_given_up_first)).await;
         let winner = lock(&client, lease);
-        await_versions(&client, 2 + i64::from(is_given_up_first)).await;
+        await_waiters(&cluster.nodes[leader], 1).await;
         let given_up = early.unwrap_or_else(ask);
-        await_versions(&client, 3).await;
+        await_waiters(&cluster.nodes[follower], 1).await;
 
         cluster.nodes[follower].freeze();
         drop(given_up);
@@ -197,14 +216,51 @@ async fn a_call_that_was_given_up_does_not_delete_the_key_that_a_mutex_has_adopt
     await_versions(&client, 2).await;
 
     let key = &format!("berth/{lease:x}")[..];
-    let recipe = Txn::new()
-        .when([Compare::create_revision(key, CompareOp::Equal, 0)])
-        .and_then([TxnOp::put(key, "", Some(PutOptions::new().with_lease(lease)))])
-        .or_else([TxnOp::get(key, None)]);
-    assert!(!client.txn(recipe).await.unwrap().succeeded());
+    assert!(!client.txn(join_as_mutex(key, lease)).await.unwrap().succeeded());
     cluster.nodes[follower].stop().await;
     given_up.await.unwrap().unwrap_err();
     assert_eq!(client.get(key, None).await.unwrap().count(), 1);
+}
+
+/// The mutex of Go's client 3.4 would win without its key.
+#[tokio::test]
+async fn a_late_call_that_times_out_leaves_the_key_of_a_waiting_mutex() {
+    let cluster = Cluster::start(1, "").await;
+    let mut client = cluster.nodes[0].connect().await;
+    lock(&client, grant(&client).await).await.unwrap().unwrap();
+    let lease = grant(&client).await;
+    let key = &format!("berth/{lease:x}")[..];
+    assert!(client.txn(join_as_mutex(key, lease)).await.unwrap().succeeded());
+    let late = Curl::new(&cluster.nodes[0].client, "-H Grpc-Timeout:500m");
+    let (status, _) =
+        late.post("lock/lock", &json!({"name": base64("berth"), "lease": lease})).await;
+    assert_ne!(status, 200);
+    assert_eq!(client.get(key, None).await.unwrap().count(), 1);
+}
+
+#[tokio::test]
+async fn a_retry_joins_anew_when_the_first_call_leaves_and_can_then_leave_or_win() {
+    let cluster = Cluster::start(1, "").await;
+    let mut client = cluster.nodes[0].connect().await;
+    let held = lock(&client, grant(&client).await).await.unwrap().unwrap();
+    let lease = grant(&client).await;
+    let mut call = lock(&client, lease);
+    await_waiters(&cluster.nodes[0], 1).await;
+    for _ in 0..2 {
+        let retry = lock(&client, lease);
+        await_waiters(&cluster.nodes[0], 2).await;
+        let created_at = async || {
+            let own = client.kv_client().get(format!("berth/{lease:x}"), None).await.unwrap();
+            own.kvs().first().map(etcd_client::KeyValue::create_revision)
+        };
+        let before = created_at().await;
+        std::mem::replace(&mut call, retry).abort();
+        eventually("a new key", async || (created_at().await > before).then_some(()).ok_or("none"))
+            .await;
+    }
+    assert!(!call.is_finished());
+    client.unlock(held.key()).await.unwrap();
+    call.await.unwrap().unwrap();
 }
 
 #[tokio::test]
@@ -310,7 +366,7 @@ async fn open_streams_that_require_a_leader_end_when_there_is_none() {
     client.campaign("berth", "ada", lease).await.unwrap();
     let mut observed = client.observe("berth").await.unwrap();
     observed.message().await.unwrap();
-    cluster.nodes[1..].iter_mut().for_each(crate::node::Node::kill);
+    cluster.nodes[1..].iter_mut().for_each(Node::kill);
     let ends =
         async { [observed.message().await.unwrap_err(), renewals.message().await.unwrap_err()] };
     for why in within_limit("the streams' ends", ends).await {

@@ -120,11 +120,11 @@ impl WatchHub {
         poll_fn(|cx| self.hub.lock().poll_failure(stream, cx)).await
     }
 
-    /// Waits for the first event of a watch that has no client, and returns its revision, or `None` if that has been
+    /// Waits for the first event of some watches that have no client, and returns its revision, or `None` if that has been
     /// compacted. Call this on the thread that runs the streams.
     pub async fn first_event(
         &self,
-        watch: &pb::WatchCreateRequest,
+        watches: &[pb::WatchCreateRequest],
         mut charge: Charge,
     ) -> Result<Option<i64>, Failure> {
         struct Closing<'a>(&'a WatchHub, StreamId);
@@ -135,7 +135,9 @@ impl WatchHub {
         }
         let (stream, header) = (self.open(), self.backend.status.header(0));
         let _closing = Closing(self, stream);
-        self.with(|hub| hub.create(stream, watch, header, |bytes| charge.grow(bytes)))?;
+        for watch in watches {
+            self.with(|hub| hub.create(stream, watch, header, |bytes| charge.grow(bytes)))?;
+        }
         loop {
             tokio::select! {
                 why = self.failure(stream) => return Err(why),

@@ -74,14 +74,8 @@ pub(super) async fn observe(session: &mut Session, request: LeaderRequest) -> Re
         let start_revision = reply.header.unwrap_or_default().revision + 1;
         // The value may be large, and nothing is charged for it during the wait.
         drop(reply);
-        changed_at = session
-            .first_event(WatchCreateRequest {
-                key,
-                range_end,
-                start_revision,
-                ..Default::default()
-            })
-            .await?;
+        let change = WatchCreateRequest { key, range_end, start_revision, ..Default::default() };
+        changed_at = session.first_event(&[change]).await?;
     }
 }
 

@@ -4,7 +4,9 @@
 //! deleted the key, the next contender would get the lock too. Three rules prevent that:
 //!
 //! - A call wins only if it was the last to write the key. A client's own mutex writes it too: see [`contender_key`].
-//! - A call that gives up deletes the key only if it was the last to write it: see [`withdrawal`].
+//! - A call that gives up deletes the key only if nobody else has ever written it. The mutex of Go's client 3.4 never looks at
+//!   its key again, and would win without it. So a call that finds the key is a *guest*: it writes the key only to win, never
+//!   deletes it, and joins anew if its creator does.
 //! - A call overwrites only a row that it has seen while its client was still there: see [`write`].
 
 use std::time::Duration;
@@ -12,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_core::{Failure, LockError};
 use tidemark_etcd::election::LeaderKey;
-use tidemark_etcd::pb::compare::{CompareResult, CompareTarget, TargetUnion};
+use tidemark_etcd::pb::compare::{CompareTarget, TargetUnion};
 use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::response_op::Response;
@@ -42,111 +44,137 @@ pub(super) async fn acquire(
         let request = grant(pb::LeaseGrantRequest { ttl: DEFAULT_TTL_SECONDS, id: 0 });
         lease = session.call::<pb::LeaseGrantResponse>(Request::Command(request)).await?.0.id;
     }
-    let mut place = LeaderKey { key: contender_key(&name, lease).into(), name, rev: 0, lease };
-    let (mut seen_at, mut head) = (0, Some(range(keys_only(oldest(&place.name)))));
-    let joined = loop {
-        match write(session, &mut place, &value, seen_at, head.clone()).await {
-            Ok(reply) if reply.succeeded => break reply,
-            Ok(reply) => seen_at = row(&reply, 0).map_or(0, |own| own.mod_revision),
-            // A write that reads a long queue conflicts with every other that joins it.
-            Err(Failure::Refused(Refusal::Contended)) if head.is_some() => head = None,
-            Err(why) => return Err(why),
+    let place = LeaderKey { key: contender_key(&name, lease).into(), name, rev: 0, lease };
+    let mut contender = Contender { session, place, value, owned_at: None };
+    match contender.win().await {
+        Ok(header) => Ok((contender.place, header)),
+        Err(Failure::Refused(Refusal::LeaseNotFound)) if contender.has_joined() => {
+            Err(LockError::SessionExpired.into())
         }
-    };
-    if row(&joined, 2).is_some_and(|oldest| oldest.key == place.key) {
-        return Ok((place, joined.header));
-    }
-    match wait(session, &mut place, &value, revision(&joined)).await {
-        Ok(header) => Ok((place, header)),
-        Err(Failure::Refused(Refusal::LeaseNotFound)) => Err(LockError::SessionExpired.into()),
         Err(why) => Err(why),
     }
 }
 
-/// Puts the contender's key if its `mod_revision` is `seen_at`, and then reads it and makes any `other` read. Otherwise
-/// this only reads the contender's key.
-///
-/// A `Campaign` is held up at node A, and its client calls B with another value. If A's put were not conditional, it
-/// could land after B's, and the election would publish the value that was given up.
-async fn write(
-    session: &mut Session,
-    place: &mut LeaderKey,
-    value: &Bytes,
-    seen_at: i64,
-    other: Option<RequestOp>,
-) -> Result<TxnResponse, Failure> {
-    session.check_wanted()?;
-    let txn = TxnRequest {
-        compare: vec![is_written_at(place, seen_at)],
-        success: [put(place, value.clone()), get(place)].into_iter().chain(other).collect(),
-        failure: vec![get(place)],
-    };
-    let has_joined = place.rev != 0;
-    let reply = if has_joined { insist(session, txn).await? } else { session.txn(txn).await? };
-    if reply.succeeded {
-        place.rev = row(&reply, 1).ok_or(LockError::SessionExpired)?.create_revision;
-        session.undo_on_failure(withdrawal(place, revision(&reply)));
-    }
-    Ok(reply)
+/// One call's way through the queue.
+struct Contender<'a> {
+    session: &'a mut Session,
+    place: LeaderKey,
+    value: Bytes,
+    /// The revision of its last write, if it had then made every write of the key.
+    owned_at: Option<i64>,
 }
 
-/// The transaction that takes a call out of the queue, unless another has written the key since.
-///
-/// A client holds a lock, asks for it again, and gives up. That call wrote the key last, but must not release the lock.
-/// So only the call that created a key deletes it at the head of the queue.
-fn withdrawal(place: &LeaderKey, written_at: i64) -> Undo {
-    let is_ours = is_written_at(place, written_at);
-    let delete_if_ours = if_then(is_ours.clone(), vec![delete(place.key.clone())]);
-    if written_at == place.rev {
-        return Undo { txn: delete_if_ours, has_worked: |_| true };
+impl Contender<'_> {
+    fn has_joined(&self) -> bool {
+        self.place.rev != 0
     }
-    let RangeRequest { key, range_end, .. } = oldest(&place.name);
-    let is_oldest = Compare {
-        range_end,
-        result: CompareResult::Greater.into(),
-        ..equals(&key, CompareTarget::Create, TargetUnion::CreateRevision(place.rev - 1))
-    };
-    let txn = TxnRequest {
-        compare: vec![is_ours, is_oldest],
-        success: Vec::new(),
-        failure: vec![RequestOp { request: Some(Op::RequestTxn(delete_if_ours)) }],
-    };
-    Undo { txn, has_worked: |reply| !reply.succeeded }
-}
 
-/// Each contender watches only the one before it, so a release wakes one call.
-///
-/// A win is a [`write`], which is refused if the lease has ended. It is left out if reads prove that it would change
-/// nothing, because observers would be shown the winner twice.
-async fn wait(
-    session: &mut Session,
-    place: &mut LeaderKey,
-    value: &Bytes,
-    written_at: i64,
-) -> Result<Option<ResponseHeader>, Failure> {
-    let previous = RangeRequest {
-        sort_order: SortOrder::Descend.into(),
-        max_create_revision: place.rev - 1,
-        ..keys_only(oldest(&place.name))
-    };
-    loop {
-        let look = if_then(is_queued(place), vec![get(place), range(previous.clone())]);
-        let seen = insist(session, look).await?;
-        let seen_at = row(&seen, 0).ok_or(LockError::SessionExpired)?.mod_revision;
-        if let Some(previous) = row(&seen, 1) {
-            let deletion = pb::WatchCreateRequest {
-                key: previous.key.clone(),
-                start_revision: revision(&seen) + 1,
-                filters: vec![FilterType::Noput.into()],
-                ..Default::default()
-            };
-            session.first_event(deletion).await?;
-        } else if seen_at == written_at && has_time_left(session, place.lease).await {
-            return Ok(seen.header);
-        } else {
-            let written = write(session, place, value, seen_at, None).await?;
-            if written.succeeded {
-                return Ok(written.header);
+    async fn win(&mut self) -> Result<Option<ResponseHeader>, Failure> {
+        loop {
+            let joined = self.join().await?;
+            if row(&joined, 2).is_some_and(|oldest| oldest.key == self.place.key) {
+                return Ok(joined.header);
+            }
+            match self.wait().await {
+                Err(Failure::Lock(LockError::SessionExpired)) if !joined.succeeded => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Creates the key and reads the head of the queue, or else becomes a guest.
+    async fn join(&mut self) -> Result<TxnResponse, Failure> {
+        let head = range(keys_only(oldest(&self.place.name)));
+        let reply = match self.write(0, Some(head)).await {
+            // A write that reads a long queue conflicts with every other that joins it.
+            Err(Failure::Refused(Refusal::Contended)) => self.write(0, None).await?,
+            outcome => outcome?,
+        };
+        if !reply.succeeded {
+            self.place.rev = row(&reply, 0).ok_or(LockError::SessionExpired)?.create_revision;
+            self.session.undo_on_failure(self.withdrawal());
+        }
+        Ok(reply)
+    }
+
+    /// Puts the key if its `mod_revision` is `seen_at`, and then reads it and makes any `other` read. Otherwise this only
+    /// reads the key.
+    ///
+    /// A `Campaign` is held up at node A, and its client calls B with another value. If A's put were not conditional, it
+    /// could land after B's, and the election would publish the value that was given up.
+    async fn write(
+        &mut self,
+        seen_at: i64,
+        other: Option<RequestOp>,
+    ) -> Result<TxnResponse, Failure> {
+        self.session.check_wanted()?;
+        let (session, place) = (&*self.session, &self.place);
+        let txn = TxnRequest {
+            compare: vec![is_written_at(place, seen_at)],
+            success: [put(place, self.value.clone()), get(place)]
+                .into_iter()
+                .chain(other)
+                .collect(),
+            failure: vec![get(place)],
+        };
+        let reply =
+            if self.has_joined() { insist(session, txn).await? } else { session.txn(txn).await? };
+        if reply.succeeded {
+            self.place.rev = row(&reply, 1).ok_or(LockError::SessionExpired)?.create_revision;
+            self.owned_at = (seen_at == self.owned_at.unwrap_or(0)).then(|| revision(&reply));
+            self.session.undo_on_failure(self.withdrawal());
+        }
+        Ok(reply)
+    }
+
+    /// The transaction that takes the call out of the queue, unless another has written the key. A guest only finds out
+    /// whether the key is gone.
+    fn withdrawal(&self) -> Undo {
+        let place = &self.place;
+        match self.owned_at {
+            Some(revision) => Undo {
+                txn: if_then(is_written_at(place, revision), vec![delete(place.key.clone())]),
+                has_worked: |_| true,
+            },
+            None => Undo {
+                txn: if_then(is_queued(place), Vec::new()),
+                has_worked: |reply| !reply.succeeded,
+            },
+        }
+    }
+
+    /// Each contender watches only the one before it, so a release wakes one call. A guest also watches its own key.
+    ///
+    /// A win is a [write](Self::write), which is refused if the lease has ended. It is left out if reads prove that it would
+    /// change nothing, because observers would be shown the winner twice.
+    async fn wait(&mut self) -> Result<Option<ResponseHeader>, Failure> {
+        let previous = RangeRequest {
+            sort_order: SortOrder::Descend.into(),
+            max_create_revision: self.place.rev - 1,
+            ..keys_only(oldest(&self.place.name))
+        };
+        let look = if_then(is_queued(&self.place), vec![get(&self.place), range(previous)]);
+        loop {
+            let seen = insist(self.session, look.clone()).await?;
+            let own = row(&seen, 0).ok_or(LockError::SessionExpired)?;
+            if let Some(previous) = row(&seen, 1) {
+                let deletion = |row: &KeyValue| pb::WatchCreateRequest {
+                    key: row.key.clone(),
+                    start_revision: revision(&seen) + 1,
+                    filters: vec![FilterType::Noput.into()],
+                    ..Default::default()
+                };
+                let watched = [previous].into_iter().chain(self.owned_at.is_none().then_some(own));
+                self.session.first_event(&watched.map(deletion).collect::<Vec<_>>()).await?;
+            } else if self.owned_at == Some(own.mod_revision)
+                && has_time_left(self.session, self.place.lease).await
+            {
+                return Ok(seen.header);
+            } else {
+                let written = self.write(own.mod_revision, None).await?;
+                if written.succeeded {
+                    return Ok(written.header);
+                }
             }
         }
     }

@@ -152,12 +152,12 @@ impl Session {
         }
     }
 
-    /// Waits for the first event of a watch, and returns its revision, or `None` if that is not known.
+    /// Waits for the first event of any of some watches, and returns its revision, or `None` if that is not known.
     ///
     /// Only this wait ends when the call does. A transaction is always awaited, so that it can be undone.
     pub async fn first_event(
         &mut self,
-        watch: pb::WatchCreateRequest,
+        watches: &[pb::WatchCreateRequest],
     ) -> Result<Option<i64>, Failure> {
         let (deadline, charge) = (self.deadline, self.replies.account.overdraw(0));
         let late = async {
@@ -171,7 +171,7 @@ impl Session {
             // A contender keeps its place.
             why = self.requester.expired(), if self.undo.is_none() => Err(why),
             () = late => Err(LockError::DeadlineExceeded.into()),
-            revision = self.service.watches.first_event(&watch, charge) => revision,
+            revision = self.service.watches.first_event(watches, charge) => revision,
         }
     }
 }
