@@ -48,6 +48,7 @@ pub enum Input<'a, C> {
     LogOutweighsState(bool),
     /// The machine's monotonic clock, as of the inputs that follow. It goes on through a restart of the
     /// process, and serves to notice a slow leader, an overload, or a restore of the machine.
+    /// Leases need a reading in every [`CLOCK_INTERVAL_MAX`](crate::CLOCK_INTERVAL_MAX).
     Clock(Duration),
     /// The time since 1970, which the host gives before each tick. Only a recovery uses it.
     TimeOfDay(Duration),

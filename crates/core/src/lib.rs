@@ -82,6 +82,7 @@ pub use self::call::{
 pub use self::chores::{AutoCompaction, Chore, Leading, Moment, Sweeping};
 pub use self::failure::{Failure, LockError, MemberError};
 pub use self::input::{Health, Input};
+pub use self::leases::CLOCK_INTERVAL_MAX;
 pub use self::message::PeerMessage;
 pub use self::node::Core;
 pub use self::output::Output;

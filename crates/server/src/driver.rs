@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use tidemark_core::watchdog::Watchdog;
-use tidemark_core::{Core, Health, Input, NewCall, Output};
+use tidemark_core::{CLOCK_INTERVAL_MAX, Core, Health, Input, NewCall, Output};
 use tidemark_log::{Log, Mode, Notice, Op, Ticket};
 use tidemark_replica::{Stall, Waiting, WatchLimit, WatchRefusal};
 use tidemark_store::StagedCheckpoint;
@@ -106,7 +106,7 @@ fn machine_clock() -> Duration {
     Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
 }
 
-/// Waits for a tick or an event, unless the driver `has_work`. Returns whether a tick is due, and takes
+/// Waits for a tick, an event or the next reading of the clock, unless the driver `has_work`. Returns whether a tick is due, and takes
 /// the waiting `events` either way.
 ///
 /// On a starved machine every round outlasts a tick, so one is always due. If a round took either the tick
@@ -118,6 +118,7 @@ async fn next_round<E>(
     has_work: bool,
     polling: &mut Polling,
 ) -> bool {
+    let has_long_ticks = ticks.period() > CLOCK_INTERVAL_MAX;
     tokio::select! {
         biased;
         _ = ticks.tick() => {
@@ -127,6 +128,7 @@ async fn next_round<E>(
         _ = inbox.recv_many(events, EVENTS_PER_ROUND_MAX) => false,
         () = std::future::ready(()), if has_work => false,
         () = polling.keep_awake() => false,
+        () = async { tokio::time::sleep(CLOCK_INTERVAL_MAX).await }, if has_long_ticks => false,
     }
 }
 
@@ -533,5 +535,15 @@ mod tests {
             assert!(next_round(&mut ticks, &mut inbox, &mut events, false, &mut polling).await);
             assert_eq!(std::mem::take(&mut events), [round]);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_idle_driver_reads_its_clock_between_long_ticks() {
+        let mut ticks = tokio::time::interval(Duration::from_secs(1));
+        let began = ticks.tick().await;
+        let (_sender, mut inbox) = mpsc::unbounded_channel::<()>();
+        let mut polling = Polling::for_this_machine();
+        assert!(!next_round(&mut ticks, &mut inbox, &mut Vec::new(), false, &mut polling).await);
+        assert!(began.elapsed() < 2 * CLOCK_INTERVAL_MAX);
     }
 }

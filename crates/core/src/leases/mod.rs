@@ -5,4 +5,5 @@ mod expiry;
 mod stopwatch;
 
 pub(crate) use self::expiry::Expiry;
+pub use self::stopwatch::CLOCK_INTERVAL_MAX;
 pub(crate) use self::stopwatch::Stopwatch;

@@ -7,25 +7,22 @@ use tidemark_mutant::mutant;
 
 /// One part in this many is not counted. That is 500 ppm, the most by which NTP lets a clock be fast.
 const DRIFT_PARTS: u32 = 2000;
+/// The longest step between two readings that counts. Every lease has this much time to spare.
+const STEP_MAX: Duration = Duration::from_millis(GRACE_MILLIS);
+/// The host reads its clock at least this often, however long its ticks are. Otherwise no lease would end.
+pub const CLOCK_INTERVAL_MAX: Duration = Duration::from_millis(GRACE_MILLIS / 4);
 
 #[derive(Default)]
 pub(crate) struct Stopwatch {
-    /// The longest step between two readings that counts.
-    step_max: Duration,
     reading: Duration,
     counted: Duration,
 }
 
 impl Stopwatch {
-    /// The host reads its clock at least once in every `tick`.
-    pub fn new(tick: Duration) -> Self {
-        Self { step_max: Duration::from_millis(GRACE_MILLIS).max(2 * tick), ..Self::default() }
-    }
-
     pub fn set_clock(&mut self, reading: Duration) {
         let step = reading.saturating_sub(self.reading);
         self.reading = reading;
-        if self.is_credible(step) {
+        if Self::is_credible(step) {
             self.counted += step;
         }
     }
@@ -34,9 +31,9 @@ impl Stopwatch {
     ///
     /// Either the clock has jumped, and leases would end early by as much. Or the process stood still, and
     /// no lease could be renewed meanwhile.
-    fn is_credible(&self, step: Duration) -> bool {
+    fn is_credible(step: Duration) -> bool {
         mutant!(CountClockJumps => return true);
-        step <= self.step_max
+        step <= STEP_MAX
     }
 
     pub fn restart(&mut self) {
@@ -54,7 +51,7 @@ mod tests {
 
     #[test]
     fn it_runs_a_little_slow_and_ignores_jumps_in_either_direction() {
-        let mut stopwatch = Stopwatch::new(Duration::from_millis(25));
+        let mut stopwatch = Stopwatch::default();
         for start in [50_000, 900_000, 7] {
             for step in 0..=400 {
                 stopwatch.set_clock(Duration::from_millis(start + 25 * step));
@@ -63,12 +60,10 @@ mod tests {
         assert_eq!(stopwatch.millis(), 29_985);
     }
 
-    /// A known issue. With long ticks, a jump cannot be told from a tick that is late.
     #[test]
-    #[should_panic(expected = "the jump was counted")]
     fn a_jump_beyond_the_grace_is_ignored_at_any_election_timeout() {
-        let mut stopwatch = Stopwatch::new(Duration::from_millis(500));
-        stopwatch.set_clock(Duration::from_millis(900));
-        assert!(stopwatch.millis() <= 500 + GRACE_MILLIS, "the jump was counted");
+        let mut stopwatch = Stopwatch::default();
+        stopwatch.set_clock(Duration::from_millis(GRACE_MILLIS + 1));
+        assert_eq!(stopwatch.millis(), 0, "the jump was counted");
     }
 }

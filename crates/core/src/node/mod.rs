@@ -14,7 +14,7 @@ use crate::call::Answer;
 use crate::chores::{Chore, Chores, Moment};
 use crate::departure::Departure;
 use crate::input::Input;
-use crate::leases::{Expiry, Stopwatch};
+use crate::leases::Expiry;
 use crate::message::PeerMessage;
 use crate::output::Output;
 use crate::reply_memory::ReplyMemory;
@@ -72,7 +72,6 @@ impl<C: Client> Core<C> {
 
     /// Makes the node end leases whenever it leads. `tick` is the interval of the host's ticks.
     pub fn expire_leases(&mut self, tick: Duration) {
-        *self.router.stopwatch() = Stopwatch::new(tick);
         self.add_chore(Expiry::new(tick));
     }
 
