@@ -6,8 +6,8 @@
 
 **Cause.** The stored hashes are [replaced by verifiers](a-backup-held-the-key-of-tokens.md), and were the keys of the tokens.
 
-**Fix.** None; it is open. Accepting the old tokens would also accept those made from a backup, which is worse. The steps of the upgrade say to restart clients that never log in again.
+**Fix.** All of a user's tokens of one hour are equal, so only 27 can be valid. The entry that replaces a hash stores their fingerprints, which recognise a token and do not reveal it. To keep the old key for a day would have left it in that day's backups.
 
-**Test.** `finished-upgrade-logs-clients-out`, which fails. It needs version 0.1 in `RELEASED_BINARY`.
+**Test.** `a_replaced_hash_keeps_its_password_and_its_live_tokens_but_makes_no_others`, and `finished-upgrade-logs-clients-out`, which needs version 0.1 in `RELEASED_BINARY`.
 
-**Cost.** It happens once for each cluster.
+**Cost.** 432 bytes for each user, until its password changes. A login that only its own connection has kept alive beyond a day still ends.

@@ -116,7 +116,9 @@ impl Policy {
             Proof::Token(token) => {
                 let signer = token.and_then(|token| {
                     let user = users.get(token.name())?;
-                    token.is_signed_by(user.key.as_ref()?, settings.epoch).then_some(user)
+                    (token.is_signed_by(user.key.as_ref()?, settings.epoch)
+                        || token.is_among(&user.row.earlier_tokens, settings.epoch))
+                    .then_some(user)
                 });
                 Some(signer.ok_or(Refusal::InvalidToken)?)
             }

@@ -55,6 +55,9 @@ pub(crate) struct UserRow {
     /// In order.
     #[prost(string, repeated, tag = "2")]
     pub roles: Vec<String>,
+    /// The fingerprints of the tokens that were valid when a verifier replaced its hash.
+    #[prost(bytes = "vec", tag = "3")]
+    pub earlier_tokens: Vec<u8>,
 }
 
 impl UserRow {

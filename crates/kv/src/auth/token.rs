@@ -10,10 +10,11 @@
 //! A token ends with its password or its user, and when users are turned off.
 //!
 //! A row from before cluster version 11 stores the password's hash. The proof is then the MAC alone.
+//! When a verifier replaces that hash, the row keeps a [fingerprint](Token::fingerprint) of each token that has yet to expire.
 
 use bytes::Bytes;
 use hmac::{Hmac, KeyInit, Mac};
-use sha2::Sha256;
+use sha2::{Digest, Sha256};
 use tidemark_mutant::mutant;
 
 use super::verifier::{self, SECRET_BYTES};
@@ -81,6 +82,17 @@ impl<'a> Token<'a> {
 
     pub(super) fn name(self) -> &'a [u8] {
         self.name
+    }
+
+    /// Recognises this token in this epoch, and does not reveal it.
+    pub(crate) fn fingerprint(self, epoch: u64) -> [u8; SECRET_BYTES] {
+        let parts: [&[u8]; 4] = [&epoch.to_be_bytes(), self.expiry, self.proof, self.name];
+        let digest = parts.iter().fold(Sha256::new(), Digest::chain_update).finalize();
+        verifier::truncated(&digest).to_be_bytes()
+    }
+
+    pub(super) fn is_among(self, fingerprints: &[u8], epoch: u64) -> bool {
+        !fingerprints.is_empty() && fingerprints.as_chunks().0.contains(&self.fingerprint(epoch))
     }
 
     /// A token counts only under the password and the epoch in which it was issued.

@@ -182,15 +182,20 @@ fn only_a_whole_token_of_the_present_password_and_epoch_counts() {
 }
 
 #[test]
-fn a_replaced_hash_keeps_its_password_and_ends_its_tokens() {
+fn a_replaced_hash_keeps_its_password_and_its_live_tokens_but_makes_no_others() {
     let mut model = with_users();
-    model.run(&change(Action::ReplaceHashes, "", "")).unwrap();
-    let stored = crate::auth::verifier::of("UserAdd");
-    let refusals = [&stored, "UserAdd"].map(|stored: &str| {
-        let token = Token::issue_for("app", stored, "UserAdd", 7, 99).unwrap();
-        model.run(&put("a1", "").by(Principal::anonymous().with_token(token))).err()
-    });
-    assert_eq!(refusals, [None, Some(Refusal::InvalidToken)]);
+    let replace = Change::new(Action::ReplaceHashes, "", "").with_expiries(vec![97, 98]);
+    model.run(&Request::Command(Command::ChangeUsers(replace)).by(Principal::operator())).unwrap();
+    let admits = |model: &mut Serial, stored: &str, expiry| {
+        let token = Token::issue_for("app", stored, "UserAdd", 7, expiry).unwrap();
+        let answer = model.run(&put("a1", "").by(Principal::anonymous().with_token(token)));
+        answer.inspect_err(|it| assert_eq!(*it, Refusal::InvalidToken)).is_ok()
+    };
+    assert!(admits(&mut model, &crate::auth::verifier::of("UserAdd"), 99));
+    assert!(admits(&mut model, "UserAdd", 98));
+    assert!(!admits(&mut model, "UserAdd", 99));
+    model.run(&change(Action::UserChangePassword, "app", "")).unwrap();
+    assert!(!admits(&mut model, "UserAdd", 98));
 }
 
 #[test]

@@ -193,6 +193,12 @@ pub(super) fn issue_token(name: &str, stored: &str, hash: &str, epoch: u64) -> O
         .map(|token| BASE64_URL_SAFE_NO_PAD.encode(token))
 }
 
+/// Every expiry that a valid token can have, on a node whose clock is within an hour of ours.
+pub(super) fn live_expiries() -> Vec<u64> {
+    let hour = now() / HOUR_SECONDS;
+    (hour..=hour + 2 + TOKEN_HOURS).map(|it| it * HOUR_SECONDS).collect()
+}
+
 /// It is empty if the text is malformed.
 fn decode_token(text: &[u8]) -> Bytes {
     let text = text.strip_prefix(b"Bearer ").unwrap_or(text);

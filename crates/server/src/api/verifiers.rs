@@ -10,6 +10,7 @@ use tidemark_kv::users::{Action, Change};
 
 use super::audit;
 use super::backend::Backend;
+use super::requester::live_expiries;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 
@@ -24,7 +25,8 @@ pub(super) async fn replace_hashes(backend: Arc<Backend>) {
         tokio::time::sleep(INTERVAL).await;
         let leads = backend.status.latest().role == Role::Leader;
         if leads && are_allowed(&backend) && backend.store.policy().has_bare_hashes() {
-            let change = Command::ChangeUsers(Change::new(Action::ReplaceHashes, "", ""));
+            let change = Change::new(Action::ReplaceHashes, "", "");
+            let change = Command::ChangeUsers(change.with_expiries(live_expiries()));
             audit::note_change(&node, "ReplaceHashes", &backend.command::<()>(&node, change).await);
         }
     }

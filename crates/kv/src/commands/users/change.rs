@@ -12,7 +12,7 @@ use super::named::{SETTINGS, decoded, name_in, role, role_key, row, settings, us
 use crate::auth::rows::{
     ROLE_PREFIX, ROOT, RoleRow, SETTINGS_KEY, Settings, USER_PREFIX, USERS, UserRow,
 };
-use crate::auth::verifier;
+use crate::auth::{Token, verifier};
 use crate::commands::kind::{Access, Kind, Right, Rows};
 use crate::keys::Keys;
 use crate::refusal::{NAME_BYTES_MAX, Refusal};
@@ -57,6 +57,8 @@ pub struct Change {
     permission: Option<Box<Permission>>,
     #[prost(fixed64, tag = "6")]
     salt: u64,
+    #[prost(uint64, repeated, tag = "7")]
+    expiries: Vec<u64>,
 }
 
 /// A row's key, and its new value unless it is removed.
@@ -70,11 +72,17 @@ fn remove(key: &str) -> Vec<Edit> {
     vec![(key.to_owned().into(), None)]
 }
 
-fn replace_hashes(keys: &impl Keys) -> Result<Vec<Edit>, Refusal> {
+fn replace_hashes(keys: &impl Keys, epoch: u64, expiries: &[u64]) -> Result<Vec<Edit>, Refusal> {
     let mut edits = Vec::new();
     keys.scan(Table::Auth, USERS, &mut |row| {
         let mut user: UserRow = decoded(&row.load(keys)?)?;
         if verifier::is_bare_hash(&user.hash) && edits.len() < REPLACED_MAX {
+            let key = String::from_utf8_lossy(row.key);
+            let fingerprint = |expiry: &u64| {
+                let token = Token::issue(name_in(&key), &user.hash, epoch, *expiry)?;
+                Some(Token::parse(&token)?.fingerprint(epoch))
+            };
+            user.earlier_tokens = expiries.iter().filter_map(fingerprint).flatten().collect();
             user.hash = verifier::of(&user.hash);
             edits.push((Bytes::copy_from_slice(row.key), Some(user.encode_to_vec())));
         }
@@ -108,6 +116,12 @@ impl Change {
     #[must_use]
     pub fn with_salt(self, salt: u64) -> Self {
         Self { salt, ..self }
+    }
+
+    /// Adds the expiries of the tokens that outlast the hashes which it replaces.
+    #[must_use]
+    pub fn with_expiries(self, expiries: Vec<u64>) -> Self {
+        Self { expiries, ..self }
     }
 
     /// The name of its user.
@@ -152,19 +166,21 @@ impl Change {
             Action::UserAdd if self.user().is_empty() => Err(Refusal::UserEmpty)?,
             Action::UserAdd if exists(user_key)? => Err(Refusal::UserExists)?,
             Action::UserAdd => {
-                set(user_key, &UserRow { hash: self.hash.clone(), roles: Vec::new() })
+                set(user_key, &UserRow { hash: self.hash.clone(), ..UserRow::default() })
             }
             Action::UserDelete => user(keys, user_key).map(|_| remove(user_key))?,
             Action::UserChangePassword => match user(keys, user_key)? {
                 UserRow { hash, .. } if hash.is_empty() => Err(Refusal::InvalidManagement)?,
-                user => set(user_key, &UserRow { hash: self.hash.clone(), ..user }),
+                UserRow { roles, .. } => {
+                    set(user_key, &UserRow { hash: self.hash.clone(), roles, ..UserRow::default() })
+                }
             },
             Action::UserGrantRole | Action::UserRevokeRole => self.edit_roles(keys)?,
             Action::RoleAdd if self.role().is_empty() => Err(Refusal::RoleEmpty)?,
             Action::RoleAdd if exists(role_key)? => Err(Refusal::RoleExists)?,
             Action::RoleAdd => set(role_key, &RoleRow::default()),
             Action::RoleDelete => self.delete_role(keys)?,
-            Action::ReplaceHashes => replace_hashes(keys)?,
+            Action::ReplaceHashes => replace_hashes(keys, settings.epoch, &self.expiries)?,
             Action::RoleGrantPermission | Action::RoleRevokePermission => {
                 self.edit_permissions(keys)?
             }
