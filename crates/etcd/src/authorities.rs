@@ -1,10 +1,10 @@
 //! Decides which certificates in a file of authorities may vouch for another.
 //!
-//! rustls takes each for a trust anchor, which has neither dates nor constraints. But an authority that has
-//! expired vouches for nobody, and a certificate that is no authority vouches only for itself.
+//! rustls takes each for a trust anchor, which has neither dates nor constraints. But an authority vouches only
+//! within its own limits, and a certificate that is no authority vouches only for itself.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio_rustls::rustls::client::danger::{
     HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier,
@@ -18,14 +18,19 @@ use tokio_rustls::rustls::{
     CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore,
     SignatureScheme,
 };
+use webpki::{EndEntityCert, VerifiedPath};
 use x509_cert::certificate::{CertificateInner, Raw};
 use x509_cert::der::Decode;
-use x509_cert::ext::pkix::BasicConstraints;
+use x509_cert::der::oid::ObjectIdentifier;
+use x509_cert::der::oid::db::rfc5280::{
+    ANY_EXTENDED_KEY_USAGE, ID_KP_CLIENT_AUTH, ID_KP_SERVER_AUTH,
+};
+use x509_cert::ext::pkix::{BasicConstraints, ExtendedKeyUsage, KeyUsage};
 
 /// The certificates of one file of authorities. It verifies both clients and servers.
 #[derive(Debug)]
 pub struct Authorities {
-    anchors: RootCertStore,
+    anchors: Arc<RootCertStore>,
     /// In the order of the anchors.
     listed: Vec<Listed>,
     subjects: Vec<DistinguishedName>,
@@ -35,23 +40,52 @@ pub struct Authorities {
 #[derive(Debug)]
 struct Listed {
     certificate: CertificateDer<'static>,
-    /// Since 1970.
-    expiry: Duration,
+    /// In seconds since 1970.
+    validity: RangeInclusive<u64>,
     may_sign: bool,
+    /// How many authorities may stand between it and a certificate.
+    intermediates_max: Option<u8>,
+    /// What it may sign for, unless that is anything.
+    purposes: Option<Vec<ObjectIdentifier>>,
 }
+
+/// What a certificate is shown for.
+#[derive(Clone, Copy)]
+struct Purpose(webpki::KeyUsage, ObjectIdentifier);
+
+const CLIENT: Purpose = Purpose(webpki::KeyUsage::client_auth(), ID_KP_CLIENT_AUTH);
+const SERVER: Purpose = Purpose(webpki::KeyUsage::server_auth(), ID_KP_SERVER_AUTH);
 
 impl Listed {
     fn new(certificate: CertificateDer<'static>) -> Result<Self, x509_cert::der::Error> {
         // Some authorities have longer serial numbers than RFC 5280 allows.
         let parsed = CertificateInner::<Raw>::from_der(&certificate)?.tbs_certificate;
+        let constraints = parsed.get::<BasicConstraints>()?.map(|(_, it)| it);
         // Version 1 has no way to say it.
-        let may_sign = parsed.version == x509_cert::Version::V1
-            || parsed.get::<BasicConstraints>()?.is_some_and(|(_, it)| it.ca);
-        Ok(Self { certificate, expiry: parsed.validity.not_after.to_unix_duration(), may_sign })
+        let is_authority = parsed.version == x509_cert::Version::V1
+            || constraints.as_ref().is_some_and(|it| it.ca);
+        let [from, until] = [parsed.validity.not_before, parsed.validity.not_after]
+            .map(|it| it.to_unix_duration().as_secs());
+        Ok(Self {
+            validity: from..=until,
+            may_sign: is_authority
+                && parsed.get::<KeyUsage>()?.is_none_or(|(_, it)| it.key_cert_sign()),
+            intermediates_max: constraints.and_then(|it| it.path_len_constraint),
+            purposes: parsed.get::<ExtendedKeyUsage>()?.map(|(_, it)| it.0),
+            certificate,
+        })
     }
 
-    fn may_vouch_for(&self, shown: &CertificateDer<'_>, now: UnixTime) -> bool {
-        self.certificate == *shown || (self.may_sign && now.as_secs() <= self.expiry.as_secs())
+    fn may_vouch_for(&self, path: &VerifiedPath<'_>, purpose: Purpose, now: UnixTime) -> bool {
+        // As in RFC 5280, an authority's certificate for its own next key does not count.
+        let intermediates =
+            path.intermediate_certificates().filter(|it| it.subject() != it.issuer()).count();
+        let covers = |it: &ObjectIdentifier| [purpose.1, ANY_EXTENDED_KEY_USAGE].contains(it);
+        self.certificate == path.end_entity().der()
+            || (self.may_sign
+                && self.validity.contains(&now.as_secs())
+                && self.intermediates_max.is_none_or(|max| intermediates <= max.into())
+                && self.purposes.as_ref().is_none_or(|all| all.iter().any(covers)))
     }
 }
 
@@ -66,7 +100,7 @@ impl Authorities {
             anchors.add(certificate.clone())?;
             listed.push(Listed::new(certificate).map_err(|_| CertificateError::BadEncoding)?);
         }
-        Ok(Self { subjects: anchors.subjects(), anchors, listed, provider })
+        Ok(Self { subjects: anchors.subjects(), anchors: anchors.into(), listed, provider })
     }
 
     /// Checks that one of them has signed this certificate for use by a server, whatever its name.
@@ -77,29 +111,46 @@ impl Authorities {
         now: UnixTime,
     ) -> Result<(), Error> {
         let (parsed, algorithms) = (ParsedCertificate::try_from(shown)?, self.algorithms().all);
-        self.verify(shown, now, |anchors| {
-            verify_server_cert_signed_by_trust_anchor(
-                &parsed,
-                &anchors,
-                intermediates,
-                now,
-                algorithms,
-            )
-        })
+        verify_server_cert_signed_by_trust_anchor(
+            &parsed,
+            &self.anchors,
+            intermediates,
+            now,
+            algorithms,
+        )?;
+        self.check_limits(shown, intermediates, SERVER, now)
     }
 
-    fn verify<T>(
+    /// Looks for a path that the limits of its anchor allow. rustls has better errors for all else, so ask it first.
+    fn check_limits(
         &self,
         shown: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        purpose: Purpose,
         now: UnixTime,
-        under: impl Fn(RootCertStore) -> Result<T, Error>,
-    ) -> Result<T, Error> {
-        let all = self.anchors.roots.iter().zip(&self.listed);
-        let fit = all.filter(|(_, it)| it.may_vouch_for(shown, now)).map(|(it, _)| it.clone());
-        under(fit.collect()).map_err(|_| {
-            let why = "the certificate's authority has expired, or lacks CA:TRUE";
-            under(self.anchors.clone()).err().unwrap_or_else(|| Error::General(why.to_owned()))
-        })
+    ) -> Result<(), Error> {
+        let is_allowed = |path: &VerifiedPath<'_>| {
+            let mut all = self.anchors.roots.iter().zip(&self.listed);
+            all.any(|(anchor, it)| anchor == path.anchor() && it.may_vouch_for(path, purpose, now))
+                .then_some(())
+                .ok_or(webpki::Error::UnknownIssuer)
+        };
+        let (algorithms, anchors) = (self.algorithms().all, &self.anchors.roots);
+        let found = EndEntityCert::try_from(shown).and_then(|it| {
+            it.verify_for_usage(
+                algorithms,
+                anchors,
+                intermediates,
+                now,
+                purpose.0,
+                None,
+                Some(&is_allowed),
+            )
+            .map(drop)
+        });
+        let why = "the certificate's authority has expired, or lacks CA:TRUE, or its start date, \
+                   key usage or path length forbids it to sign this";
+        found.map_err(|_| Error::General(why.to_owned()))
     }
 
     fn algorithms(&self) -> &WebPkiSupportedAlgorithms {
@@ -162,12 +213,14 @@ impl ClientCertVerifier for Authorities {
         intermediates: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.verify(shown, now, |anchors| {
-            WebPkiClientVerifier::builder_with_provider(anchors.into(), self.provider.clone())
-                .build()
-                .map_err(|_| CertificateError::UnknownIssuer)?
-                .verify_client_cert(shown, intermediates, now)
-        })
+        let verified = WebPkiClientVerifier::builder_with_provider(
+            self.anchors.clone(),
+            self.provider.clone(),
+        )
+        .build()
+        .map_err(|_| CertificateError::UnknownIssuer)?
+        .verify_client_cert(shown, intermediates, now)?;
+        self.check_limits(shown, intermediates, CLIENT, now).map(|()| verified)
     }
 
     handshake_signatures!();

@@ -413,6 +413,8 @@ fn roots(path: &Path) -> Result<Arc<Authorities>, TlsError> {
 
 #[cfg(test)]
 mod tests {
+    use rcgen::ExtendedKeyUsagePurpose::ServerAuth;
+    use rcgen::KeyUsagePurpose::{DigitalSignature, KeyCertSign};
     use rcgen::{BasicConstraints, CertificateParams, IsCa, Issuer, KeyPair, date_time_ymd};
 
     use super::*;
@@ -444,5 +446,39 @@ mod tests {
             ];
             assert_eq!(verdicts, [is_trusted; 2], "{is_ca:?} in {year}");
         }
+    }
+
+    #[test]
+    fn an_authority_vouches_only_within_its_limits() {
+        let verdicts = |limit: fn(&mut CertificateParams)| {
+            let [root_key, middle_key, key] = [(); 3].map(|()| KeyPair::generate().unwrap());
+            let [mut root, middle] = ["root", "middle"].map(|name| {
+                let mut params = CertificateParams::default();
+                params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+                params.distinguished_name.push(rcgen::DnType::CommonName, name);
+                params
+            });
+            limit(&mut root);
+            let listed = root.self_signed(&root_key).unwrap();
+            let chain = middle.signed_by(&middle_key, &Issuer::new(root, &root_key)).unwrap();
+            let shown = CertificateParams::new(["app".to_owned()]).unwrap();
+            let shown = shown.signed_by(&key, &Issuer::new(middle, &middle_key)).unwrap();
+            let file = Authorities::new(vec![listed.into()], provider()).unwrap();
+            let (chain, now) = ([chain.into()], unix_time(date_time_ymd(2030, 1, 1).into()));
+            [
+                file.verify_client_cert(shown.der(), &chain, now).is_ok(),
+                file.verify_for_server(shown.der(), &chain, now).is_ok(),
+            ]
+        };
+        assert_eq!(verdicts(|it| it.serial_number = Some(vec![0x7f; 30].into())), [true; 2]);
+        assert_eq!(verdicts(|it| it.is_ca = IsCa::Ca(BasicConstraints::Constrained(1))), [true; 2]);
+        assert_eq!(
+            verdicts(|it| it.is_ca = IsCa::Ca(BasicConstraints::Constrained(0))),
+            [false; 2]
+        );
+        assert_eq!(verdicts(|it| it.not_before = date_time_ymd(2031, 1, 1)), [false; 2]);
+        assert_eq!(verdicts(|it| it.key_usages = vec![KeyCertSign]), [true; 2]);
+        assert_eq!(verdicts(|it| it.key_usages = vec![DigitalSignature]), [false; 2]);
+        assert_eq!(verdicts(|it| it.extended_key_usages = vec![ServerAuth]), [false, true]);
     }
 }
