@@ -6,8 +6,8 @@
 
 **Cause.** A certificate may speak for another member unless it carries a name that the node knows, and a seed knows none.
 
-**Fix.** None yet; it is open. The untried plan is to give the seed the old disk's known and former names, and to note them in its first membership.
+**Fix.** A seed keeps its cluster's names, and the first membership lists them among the former ones. They carry a mark, since a sole member listens only to a caller whose name is new to it: with plain names, an old copy of the seed's disk would have ignored members that were added again.
 
-**Test.** `seed-forgets-removed-certificate`, an expected failure.
+**Test.** `the_names_of_removed_members_outlast_any_number_of_seeds`, `seed-forgets-removed-certificate`.
 
-**Cost.** None.
+**Cost.** A node cannot take a new name in a restore, and keep a certificate that carries only its old one.

@@ -15,6 +15,22 @@ use serde::{Deserialize, Serialize};
 #[serde(try_from = "String")]
 pub struct Name(Arc<str>);
 
+impl Name {
+    /// No member's name begins with this, since it separates the members in a setting.
+    const INHERITED: char = ',';
+
+    /// This name, marked as that of a member of an earlier cluster.
+    pub(crate) fn inherited(&self) -> Self {
+        Self(format!("{}{}", Self::INHERITED, self.plain().0).into())
+    }
+
+    /// This name without that mark.
+    pub(crate) fn plain(&self) -> Self {
+        let rest = self.0.strip_prefix(Self::INHERITED).filter(|it| !it.is_empty());
+        rest.map_or_else(|| self.clone(), |it| Self(it.into()))
+    }
+}
+
 /// The error for a [`Name`] without any characters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a member's name cannot be empty")]

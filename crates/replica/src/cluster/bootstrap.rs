@@ -341,6 +341,7 @@ pub(crate) fn first_membership(cx: &Context, request: InitRequest) -> Membership
         first.position = seed.first_position(latest, cx.raft.term());
         first.seeded = Some(seed.lineage(first.position.index));
         first.losses = seed.losses(first.position.index);
+        first.former_names.clone_from(&seed.names);
         first.voters_min = if seats > 1 { seats / 2 + 1 } else { 0 };
     }
     first
@@ -411,6 +412,18 @@ mod tests {
         let old = Membership { version: ClusterVersion(7), ..old_membership() };
         cx.identity.seed = Seed::of_state(&old, at(1, 10));
         assert_eq!(first_membership(&cx, REQUEST).version, ClusterVersion(7));
+    }
+
+    #[test]
+    fn the_names_of_removed_members_outlast_any_number_of_seeds() {
+        let (mut cx, _) = three_new_disks();
+        let mut membership = Membership { former_names: vec![name(7)], ..old_membership() };
+        for _ in 0..2 {
+            cx.identity.seed = Seed::of_state(&membership, at(1, 10));
+            membership = first_membership(&cx, REQUEST);
+            let names: Vec<_> = membership.former_names.iter().map(Name::plain).collect();
+            assert_eq!(names, [0, 1, 2, 7].map(name));
+        }
     }
 
     #[test]

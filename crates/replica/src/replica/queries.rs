@@ -265,8 +265,8 @@ impl Replica {
         self.exchange.listed_addresses(&self.cx)
     }
 
-    /// Every name that this disk has known, including those of members that were removed.
+    /// Every name that this disk has known, including those of members that were removed, or came before a seed.
     pub fn known_names(&self) -> BTreeSet<Name> {
-        trust::known_names(&self.cx)
+        trust::known_names(&self.cx).iter().map(Name::plain).collect()
     }
 }

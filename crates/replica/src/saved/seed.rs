@@ -10,6 +10,7 @@ use tidemark_formats::ClusterVersion;
 use tidemark_log::{Index, Mode, Position, Term};
 use tidemark_mutant::mutant;
 
+use crate::ids::Name;
 use crate::saved::loss::{Loss, Losses};
 use crate::saved::membership::{Lineage, Membership};
 
@@ -32,6 +33,9 @@ pub struct Seed {
     /// The version of that cluster, which the new one keeps.
     #[serde(default = "ClusterVersion::first", skip_serializing_if = "ClusterVersion::is_first")]
     pub version: ClusterVersion,
+    /// The names of that cluster's members, past and present. They are not sent to other nodes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) names: Vec<Name>,
 }
 
 impl Seed {
@@ -45,6 +49,7 @@ impl Seed {
             root: membership.lineage()?.root,
             earlier_losses: membership.losses.clone(),
             version: membership.version,
+            names: membership.names_for_successor(),
         })
     }
 

@@ -181,6 +181,17 @@ impl Membership {
         self.former_names = former;
     }
 
+    /// The former names of a cluster that is made from this one's seed.
+    ///
+    /// C was removed, and its certificate is valid for every host. If the successor did not know C's name,
+    /// that certificate could speak for any member. The names are marked, so that they count for nothing else.
+    pub(crate) fn names_for_successor(&self) -> Vec<Name> {
+        let all = self.members.iter().map(|it| &it.name).chain(&self.former_names);
+        let mut successor = Self::default();
+        successor.note_former_names(all.map(Name::inherited));
+        successor.former_names
+    }
+
     /// The member with this disk.
     pub fn member(&self, disk: DiskId) -> Option<&Member> {
         self.members.iter().find(|member| member.disk == disk)
