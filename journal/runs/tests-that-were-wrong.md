@@ -900,3 +900,4 @@ No cluster can tell an unmounted volume from a discarded one. The case now allow
 | Test | What was wrong | Its replacement |
 |---|---|---|
 | `backup-holds-the-token-key` | Its set-up required a password's hash in the backup, which the fix removes. | It tries each hash and each verifier as the key. It still fails on version 0.1. |
+| `runbook-awaits-a-comparison-for-ever` | It required a comparison of a state that is behind every log, which only giving up that state could bring about. | The node may instead say that it cannot be compared, and its disk must then still have every sale. |

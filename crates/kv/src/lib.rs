@@ -34,6 +34,7 @@ mod conflicts;
 mod contended_step;
 mod contender;
 mod context;
+mod differing_rows;
 mod draft;
 mod draft_reply;
 mod effect;

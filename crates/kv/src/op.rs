@@ -27,6 +27,19 @@ impl<'a> Op<'a> {
             Self::Put(_) | Self::Delete(_) => {}
         }
     }
+
+    /// Whether it names a span that `is_wanted`, in either branch.
+    pub fn names(&self, is_wanted: &impl Fn(Span<'_>) -> bool) -> bool {
+        match self {
+            Self::Range(range) => is_wanted(range.span()),
+            Self::Put(put) => is_wanted(Span::Key(put.key)),
+            Self::Delete(delete) => is_wanted(delete.span()),
+            Self::Txn(txn) => {
+                txn.compare.iter().any(|it| is_wanted(it.span()))
+                    || txn.ops().any(|op| op.names(is_wanted))
+            }
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

@@ -188,6 +188,11 @@ impl StoreView {
         &self.0.counted.records
     }
 
+    /// Whether one of these keys is known to differ from another member's. This reads nothing.
+    pub fn differs_in(&self, span: Span<'_>) -> bool {
+        self.first_difference(Table::Keys, span).is_some()
+    }
+
     /// The key of the first record in `span` that is known to differ from another member's.
     fn first_difference(&self, table: Table, span: Span<'_>) -> Option<Vec<u8>> {
         let differences = Some(&self.database().differences).filter(|it| it.count() > 0)?;

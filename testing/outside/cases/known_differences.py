@@ -1,6 +1,7 @@
 """What the tools and requests do with rows that are known to differ. RELEASED_BINARY is version 0.1."""
 
 import os
+import re
 import signal
 import time
 
@@ -106,7 +107,8 @@ def only_the_wrong_donor(rig: Rig) -> str:
 @case("runbook-awaits-a-comparison-for-ever")
 def awaits_for_ever(rig: Rig) -> str:
     """One member is down, and behind the log, when the others raise the alarm. The runbook's first step is to start it,
-    and wait until all have compared their rows. That must end. Disarmed, version 0.1 does no damage."""
+    and wait until all have compared their rows. That must end, or it must say that it cannot be compared, and keep its sales.
+    Disarmed, version 0.1 does no damage."""
     nodes, sold, wrong, lost = damaged_by_the_release(rig, 1)
     first, away, last = nodes
     away.stop(signal.SIGTERM)
@@ -115,8 +117,37 @@ def awaits_for_ever(rig: Rig) -> str:
     serving(start([first, last]))
     control(not rig.armed or until(lambda: differing_rows(first) and differing_rows(last), 60), "the alarm is missing")
     away.start()
-    require(until(lambda: all(map(has_compared, nodes)), 70), lambda: f"no member has finished: {[has_compared(it) for it in nodes]}. {away.http('/readyz')}")
-    return "all have compared"
+    def gives_up():
+        return rig.armed and "cannot be compared, so stop it and keep its disk" in away.http("/readyz")[1]
+    require(until(lambda: gives_up() or all(map(has_compared, nodes)), 70),
+            lambda: f"no member has finished: {[has_compared(it) for it in nodes]}. {away.http('/readyz')}")
+    if not gives_up():
+        return "all have compared"
+    stop(nodes, signal.SIGTERM)
+    recover = ("recover", away.dir, "--runtime-dir", away.runtime, "--accept-loss")
+    if consent := re.search(r"--after (\d+)", rig.tool(*recover)[1]):
+        control(rig.attempt(*recover, "--after", consent[1]), "its disk makes no seed")
+    away.among([away]).start()
+    rig.tool("init", "--from-seed", "--endpoints", away.address)
+    require(not sold.keys() - busy_slots(serving([away])[0]).keys(), "its disk has lost sales")
+    return "it says so, and has kept its sales"
+
+
+@case("leader-is-told-of-a-difference")
+def leader_is_told(rig: Rig) -> str:
+    """The leader lacks sales, and its own comparison never gets there, since it is turned off. Once the followers know, the leader
+    must refuse those slots too. Disarmed, version 0.1 does no damage."""
+    nodes, sold, wrong, lost = damaged_by_the_release(rig, 1)
+    upgrade(nodes, nodes[:2])
+    leader = nodes[2]
+    leader.stop(signal.SIGTERM)
+    leader.flags = leader.flags | {"scrub_rate": "0"}
+    leader.start()
+    hand_over(serving(nodes, 60), leader)
+    until(lambda: differing_rows(leader) >= differing_rows(nodes[0]), 30)
+    resold = [it for it in lost[:5] + lost[-5:] if (reply := leader.etcd.claim(it, "bob")) and reply.one(2)]
+    require(not resold, f"the followers list {differing_rows(nodes[0])} differing rows, and the leader sold {len(resold)} of 10 again")
+    return f"the leader lists {differing_rows(leader)} differing rows"
 
 
 def restore_in_place(rig: Rig, nodes: list[Node], backup, key: str) -> str:

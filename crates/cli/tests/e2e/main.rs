@@ -18,6 +18,7 @@ mod by_value;
 mod catch_up;
 mod compaction;
 mod costly;
+mod differences;
 mod differential;
 mod disaster;
 mod elections;

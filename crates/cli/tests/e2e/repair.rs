@@ -45,7 +45,7 @@ fn key(number: usize) -> String {
 
 impl Cluster {
     /// Writes ten small values, which no log holds by the end, and stops every node.
-    async fn fill_and_stop(&mut self) {
+    pub async fn fill_and_stop(&mut self) {
         self.write(10, 1000).await;
         trim_past(self, self.acknowledged[&key(9)].0.cast_unsigned()).await;
         self.assert_nothing_is_lost().await;

@@ -132,9 +132,20 @@ impl Backend {
 
     /// Makes a request with the rights of `requester`, and within the share of its connection.
     pub async fn call_for(&self, requester: &Requester, request: Request) -> Answer {
-        request.validate()?;
+        self.check(requester.principal(), &request)?;
         self.post(requester.connection(), self.operation(requester.principal().clone(), request))
             .await
+    }
+
+    /// Makes the checks that are due before a request goes to the driver.
+    pub fn check(&self, principal: &Principal, request: &Request) -> Result<(), Failure> {
+        request.validate()?;
+        if self.store.differing_rows() > 0 {
+            let view = self.store.view();
+            request
+                .check_rows_agree((&self.store.policy(), principal), |it| view.differs_in(it))?;
+        }
+        Ok(())
     }
 
     /// The form in which the driver takes a validated request of `principal`.

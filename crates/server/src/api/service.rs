@@ -113,8 +113,8 @@ impl Service {
         request: Request,
         timeout: Option<Duration>,
     ) {
-        if let Err(why) = request.validate() {
-            return call.fail(&why.into(), &self.metrics);
+        if let Err(why) = self.backend.check(&principal, &request) {
+            return call.fail(&why, &self.metrics);
         }
         let fallback = self.long_ranges.fallback(&request, call.requester());
         let witness = audit::witness(call.requester(), &request, &self.aside);

@@ -153,9 +153,12 @@ impl StatusReporter {
         status.warnings.extend(transfer.is_outpaced.then(|| OUTPACED.to_owned()));
         if let (Some(Waiting::Fetching { .. }), Some(why)) =
             (replica.waiting(), &mut status.waiting)
-            && transfer.fetching.is_some_and(|it| it.is_checking)
         {
-            why.push_str(CHECKING);
+            if transfer.is_objected_to || self.sources.store.differing_rows() > 0 {
+                comparison::NO_STATE_IS_GIVEN.clone_into(why);
+            } else if transfer.fetching.is_some_and(|it| it.is_checking) {
+                why.push_str(CHECKING);
+            }
         }
 
         let damage = self.sources.store.damage();

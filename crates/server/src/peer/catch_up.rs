@@ -18,7 +18,7 @@ use crate::mailbox::Mailbox;
 use crate::peer::Handshake;
 use crate::peer::comparison::{Comparison, PASSES_FILE, Passes};
 use crate::peer::read_threads::ReadThreads;
-use crate::peer::state_call::StateServer;
+use crate::peer::state_server::StateServer;
 use crate::peer::transfer::Transfer;
 use crate::peer::values::ValueClient;
 
@@ -85,16 +85,16 @@ impl CatchUp {
             mending.await;
             mended.post(CatchUpEvent::StateIsMended);
         });
-        let comparison = Comparison {
+        let comparison = Arc::new(Comparison {
             handshake: handshake.clone(),
             store: store.clone(),
             scheduler: scheduler.clone(),
             scrub: config.for_scrub(),
             passes: Arc::default(),
             passes_file: config.state_dir().join(PASSES_FILE),
-        };
+        });
         let passes = comparison.passes.clone();
-        runtime.spawn(comparison.run());
+        runtime.spawn(comparison.clone().run());
         Self {
             passes,
             runtime: runtime.clone(),
@@ -105,6 +105,7 @@ impl CatchUp {
             transfer,
             read_threads: Arc::default(),
             state_server: StateServer {
+                comparison,
                 handshake: handshake.clone(),
                 store: store.clone(),
                 scheduler: scheduler.clone(),

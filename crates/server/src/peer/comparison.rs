@@ -2,6 +2,7 @@
 //!
 //! Each node does so for itself, so none has to be believed about a difference. A member that does not answer
 //! holds up only the pass over its own rows. The first pass of a state is as fast as the scheduler allows.
+//! A node that knows of differences tells the others where to look.
 
 use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
@@ -10,7 +11,7 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidemark_replica::DiskId;
+use tidemark_replica::{DiskId, Name};
 use tidemark_scheduler::{Class, Scheduler};
 use tidemark_store::{Compared, FIRST_ROW, Page, StateReply, StateRequest, Store, StoreView};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -33,6 +34,8 @@ const POLL: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
 /// The first wait for one of the two states to catch up. It doubles each time.
 const FIRST_WAIT: Duration = Duration::from_millis(5);
+/// No record has so high a key.
+const BEYOND_ALL: &[u8] = &[u8::MAX];
 
 /// How far the comparisons of one state have come.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -57,7 +60,7 @@ impl Passes {
     }
 }
 
-pub(super) struct Comparison {
+pub(crate) struct Comparison {
     pub handshake: Handshake,
     pub store: Arc<Store>,
     pub scheduler: Scheduler,
@@ -69,37 +72,39 @@ pub(super) struct Comparison {
 
 impl Comparison {
     /// Keeps one task going for each member, and saves how far they have come.
-    pub async fn run(self) {
-        let this = Arc::new(self);
-        let path = this.passes_file.clone();
+    pub async fn run(self: Arc<Self>) {
+        let path = self.passes_file.clone();
         if let Ok(Ok(json)) = blocking::run(move || std::fs::read(path)).await {
-            *this.passes.lock() = serde_json::from_slice(&json).unwrap_or_default();
+            *self.passes.lock() = serde_json::from_slice(&json).unwrap_or_default();
         }
         let (mut tasks, mut saved_at) = (HashMap::new(), Instant::now());
         loop {
             sleep(POLL).await;
-            let (is_released, state) = (this.is_released().await, this.store.source());
-            if is_released || this.passes.lock().state != state {
+            let (is_released, state) = (self.is_released().await, self.store.source());
+            if is_released || self.passes.lock().state != state {
                 tasks.clear();
-                *this.passes.lock() = Passes { state, ..Passes::default() };
+                *self.passes.lock() = Passes { state, ..Passes::default() };
             }
-            let Some(scrub) = this.scrub else { continue };
-            let own = this.handshake.disk;
-            let Some(members) = this.handshake.roster.borrow().value_partners(own) else {
+            let Some(scrub) = self.scrub else { continue };
+            let own = self.handshake.disk;
+            let Some(members) = self.handshake.roster.borrow().value_partners(own) else {
                 tasks.clear();
                 continue;
             };
             tasks.retain(|member, _| members.contains(member));
-            this.passes.lock().members.retain(|disk, _| members.iter().any(|it| it.0.0 == *disk));
+            self.passes.lock().members.retain(|disk, _| members.iter().any(|it| it.0.0 == *disk));
             for member in members {
                 // A task ends when its set is dropped.
                 tasks.entry(member.clone()).or_insert_with(|| {
-                    let link = Link::new(member, Purpose::Values);
-                    tokio::task::JoinSet::from_iter([this.clone().follow(link, state, scrub)])
+                    let link = || Link::new(member.clone(), Purpose::Values);
+                    let mut tasks = tokio::task::JoinSet::new();
+                    tasks.spawn(self.clone().follow(link(), state, scrub));
+                    tasks.spawn(self.clone().point_out_differences(link()));
+                    tasks
                 });
             }
             if saved_at.elapsed() >= SAVING_INTERVAL {
-                let (path, passes) = (this.passes_file.clone(), this.passes.lock().clone());
+                let (path, passes) = (self.passes_file.clone(), self.passes.lock().clone());
                 let _ =
                     blocking::run(move || std::fs::write(path, serde_json::to_vec(&passes)?)).await;
                 saved_at = Instant::now();
@@ -121,18 +126,39 @@ impl Comparison {
         is_released
     }
 
+    /// Has a member compare each row that this node knows to differ, and all again whenever there are more.
+    ///
+    /// The leader lacks a sale, and its own pass is an hour from that key. Meanwhile it would sell the slot again.
+    async fn point_out_differences(self: Arc<Self>, link: Link) {
+        let mut told = 0;
+        loop {
+            sleep(POLL).await;
+            let (known, mut from) = (self.store.differing_rows(), FIRST_ROW.to_vec());
+            while let Some(key) = self.store.first_difference(&from).filter(|_| known != told) {
+                let request = framed(&StateRequest::Compare(key.clone().into()).encode());
+                match link.call(&self.handshake, &request).await {
+                    Ok((StateReply::Compare(end), _)) if end > key => from = end.into(),
+                    _ => sleep(RETRY_PAUSE).await,
+                }
+            }
+            told = known;
+        }
+    }
+
+    /// Answers that call of a `member`.
+    pub async fn look_at(&self, member: (DiskId, Name, String), from: &[u8]) -> StateReply {
+        match self.compare_page(&Link::new(member, Purpose::Values), from).await {
+            Some((next, _)) => StateReply::Compare(next.unwrap_or(BEYOND_ALL.to_vec()).into()),
+            None => StateReply::Declined("it cannot compare those rows now".to_owned()),
+        }
+    }
+
     /// Makes one pass after another over a member's rows.
     async fn follow(self: Arc<Self>, link: Link, state: u64, scrub: ScrubConfig) {
         let mut pass = self.passes.lock().members.get(&link.disk.0).cloned().unwrap_or_default();
         loop {
-            let (from, known) =
-                (pass.next.as_deref().unwrap_or(FIRST_ROW), self.store.differing_rows());
+            let from = pass.next.as_deref().unwrap_or(FIRST_ROW);
             let step = timeout(3 * SILENCE_MAX, self.compare_page(&link, from)).await;
-            if known == 0
-                && let Some(alarm) = alarm(&self.store)
-            {
-                tracing::error!("{alarm}");
-            }
             let Ok(Some((next, bytes))) = step else {
                 sleep(RETRY_PAUSE).await;
                 continue;
@@ -191,7 +217,12 @@ impl Comparison {
         page: Arc<Page>,
     ) -> Option<Compared> {
         let (store, name) = (self.store.clone(), link.name.to_string());
-        blocking::run(move || store.compare(&name, &earlier, &from, &page)).await.ok()?.ok()
+        let known = store.differing_rows();
+        let compared = blocking::run(move || store.compare(&name, &earlier, &from, &page)).await;
+        if let Some(alarm) = alarm(&self.store).filter(|_| known == 0) {
+            tracing::error!("{alarm}");
+        }
+        compared.ok()?.ok()
     }
 }
 
@@ -200,8 +231,7 @@ impl Comparison {
 /// A has found that C lacks sales, and so gives its state to nobody. If B then asked C, it would lose them too.
 pub(super) async fn check_no_member_objects(handshake: &Handshake) -> std::io::Result<()> {
     let members = handshake.roster.borrow().value_partners(handshake.disk).unwrap_or_default();
-    // No record has so high a key.
-    let request = &framed(&StateRequest::Page(vec![u8::MAX].into()).encode());
+    let request = &framed(&StateRequest::Page(BEYOND_ALL.into()).encode());
     let ask = async |member| {
         let link = Link::new(member, Purpose::Transfer);
         match timeout(POLL, link.call(handshake, request)).await {
@@ -213,6 +243,10 @@ pub(super) async fn check_no_member_objects(handshake: &Handshake) -> std::io::R
     };
     futures_util::future::try_join_all(members.into_iter().map(ask)).await.map(drop)
 }
+
+/// Why a node waits after that has failed.
+pub(crate) const NO_STATE_IS_GIVEN: &str = "it needs a state, and gets none while the members' rows differ. \
+    Its own rows cannot be compared, so stop it and keep its disk. Follow \"The members' rows differ\" in the runbook";
 
 /// What to tell the operator while rows are known to differ.
 pub(crate) fn alarm(store: &Store) -> Option<String> {

@@ -31,6 +31,7 @@ mod redial;
 mod riders;
 mod roster;
 pub(crate) mod state_call;
+mod state_server;
 pub(crate) mod transfer;
 pub(crate) mod values;
 

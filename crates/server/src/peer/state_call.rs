@@ -1,4 +1,4 @@
-//! Carries the [call](StateRequest) with which a node asks another member for parts of its state. The
+//! Carries the [call](tidemark_store::StateRequest) with which a node asks another member for parts of its state. The
 //! stores at both ends decide what to ask, what to answer and what to believe.
 //!
 //! A connection carries one request at a time, and each request and reply is one frame. A member that
@@ -7,29 +7,23 @@
 
 use std::io;
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 use tidemark_replica::{DiskId, Name};
-use tidemark_scheduler::{Class, Scheduler};
-use tidemark_store::{StateReply, StateRequest, Store};
+use tidemark_store::StateReply;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 
 use super::frame::{self, Frames, MESSAGE_BYTES_MAX, invalid};
 use super::handshake::{Handshake, Purpose};
-use super::roster::Peer;
-use crate::blocking;
 use crate::net::tls::Stream;
 
 /// A member that sends nothing for this long is given up.
 pub(super) const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// So many empty frames in a row, some minutes' worth, mean a hung disk behind a live process.
 const WAITS_MAX: usize = 120;
-/// A connection that carries no request for this long is closed. The asking end dials again.
-const IDLE_MAX: Duration = Duration::from_mins(1);
 
 /// The way to one member. It dials when it has no idle connection.
 pub(super) struct Link {
@@ -144,69 +138,8 @@ async fn exchange(
     Err(io::ErrorKind::TimedOut.into())
 }
 
-/// The answering end.
-#[derive(Clone)]
-pub(crate) struct StateServer {
-    pub handshake: Handshake,
-    pub store: Arc<Store>,
-    pub scheduler: Scheduler,
-}
-
-impl StateServer {
-    /// Answers the requests on `stream`, for as long as `peer` is a member.
-    pub async fn serve(&self, mut stream: Stream, peer: &Peer, purpose: Purpose) -> io::Result<()> {
-        let mut frames = Frames::new(StateRequest::BYTES_MAX);
-        // The asking end hangs up when it has no more to ask.
-        while let Ok(request) = receive(&mut stream, &mut frames, IDLE_MAX).await {
-            let request =
-                StateRequest::decode(&request).ok_or_else(|| invalid("a request is malformed"))?;
-            self.check_partner(peer)?;
-            if let StateRequest::Summary { at_least: Some(_), .. } = request {
-                tracing::info!("sending the state to {}", peer.name);
-            }
-            let reply =
-                while_saying_so(&mut stream, self.answer(request, purpose), SILENCE_MAX).await?;
-            timeout(IDLE_MAX, send(&mut stream, &reply)).await??;
-        }
-        Ok(())
-    }
-
-    async fn answer(&self, request: StateRequest, purpose: Purpose) -> io::Result<Bytes> {
-        let store = self.store.clone();
-        let reply = blocking::run(move || {
-            let reply = match store.check_rows_agree() {
-                Err(why) if purpose == Purpose::Transfer => StateReply::Declined(why.to_string()),
-                _ => store.answer(&request),
-            };
-            tidemark_task::give_way();
-            let body = reply.encode();
-            tidemark_task::give_way();
-            framed(&body)
-        })
-        .await?;
-        if purpose == Purpose::Transfer {
-            self.scheduler.take_async(Class::Member, reply.len(), tokio::time::sleep).await;
-        } else {
-            // A client may be waiting for a repair, so it is other background work that yields.
-            self.scheduler.charge(Class::Member, reply.len());
-        }
-        Ok(reply)
-    }
-
-    /// Ids are easy to guess, so without this check a removed member could read every value.
-    fn check_partner(&self, peer: &Peer) -> io::Result<()> {
-        let partners = self.handshake.roster.borrow().value_partners(self.handshake.disk);
-        let is_peer = |(disk, name, _): &_| *disk == peer.disk && *name == peer.name;
-        if partners.iter().flatten().any(is_peer) {
-            return Ok(());
-        }
-        let why = format!("{} is not a member that this node gives its state to", peer.name);
-        Err(io::Error::new(io::ErrorKind::PermissionDenied, why))
-    }
-}
-
 /// Runs `work`, and sends empty frames meanwhile.
-async fn while_saying_so<T>(
+pub(super) async fn while_saying_so<T>(
     stream: &mut (impl AsyncWrite + Unpin),
     work: impl Future<Output = io::Result<T>>,
     silence_max: Duration,
@@ -226,12 +159,12 @@ pub(super) fn framed(body: &[u8]) -> Bytes {
     out.freeze()
 }
 
-async fn send(stream: &mut (impl AsyncWrite + Unpin), frame: &[u8]) -> io::Result<()> {
+pub(super) async fn send(stream: &mut (impl AsyncWrite + Unpin), frame: &[u8]) -> io::Result<()> {
     stream.write_all(frame).await?;
     stream.flush().await
 }
 
-async fn receive(
+pub(super) async fn receive(
     stream: &mut (impl AsyncRead + Unpin),
     frames: &mut Frames,
     silence_max: Duration,

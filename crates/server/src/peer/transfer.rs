@@ -54,6 +54,8 @@ pub(crate) struct TransferProgress {
     pub leaders_state: Option<Summary>,
     /// Whether a fetch was last found to gain little or nothing on the cluster's writes.
     pub is_outpaced: bool,
+    /// Whether the last fetch did not begin, because a member knows of differing rows.
+    pub is_objected_to: bool,
     /// What all fetches have received since the node started.
     pub received_bytes: u64,
 }
@@ -227,7 +229,9 @@ impl Transfer {
             return Err(io::Error::other(format!("from {name}: its disk may hang")));
         }
         links.retain(|link| !self.patience.leaves_alone(link.disk));
-        super::comparison::check_no_member_objects(&self.handshake).await?;
+        let consent = super::comparison::check_no_member_objects(&self.handshake).await;
+        self.progress.lock().is_objected_to = consent.is_err();
+        consent?;
         tracing::info!("fetching the state from {name}, as of index {at_least} or later");
 
         // A disk that leaves its cluster's history gets a new id.

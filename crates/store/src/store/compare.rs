@@ -38,6 +38,11 @@ impl Store {
         self.factory.differences.count()
     }
 
+    /// The key of the first such record from `start` on.
+    pub fn first_difference(&self, start: &[u8]) -> Option<Vec<u8>> {
+        self.factory.differences.first_from(start)
+    }
+
     /// The file that lists those rows.
     pub fn differences_file(&self) -> &Path {
         self.factory.differences.path()

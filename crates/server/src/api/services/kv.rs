@@ -154,6 +154,7 @@ impl Kv {
             return call.fail(&Failure::Overloaded, &service.metrics);
         }
         if let (Some(method), Ok(message)) = (self.write, &request)
+            && service.backend.store.differing_rows() == 0
             && let Some((record, first_key)) =
                 Record::of_message(call.requester().principal(), method, message)
         {

@@ -1,0 +1,45 @@
+//! A member knows that a row differs between members.
+
+use std::fs;
+
+use crate::catch_up::SHORT_LOG;
+use crate::cluster::Cluster;
+use crate::node::Node;
+use crate::program::{assert_says, etcdctl};
+
+/// Restarts a node with the key `b` on its list.
+async fn raise_alarm(node: &mut Node) {
+    node.stop().await;
+    fs::write(node.data_dir.join("state/DIFFERENCES"), "a key\t6b62\t6b62\n").unwrap();
+    node.start();
+    node.await_status("service", |it| it.ready).await;
+}
+
+#[tokio::test]
+async fn a_follower_passes_on_no_write_of_a_row_that_it_knows_to_differ() {
+    let mut cluster = Cluster::start(3, "").await;
+    let follower = cluster.follower().await;
+    raise_alarm(&mut cluster.nodes[follower]).await;
+    for write in ["put b sold", "del b", "del a c"] {
+        assert_says(&etcdctl(&cluster.nodes[follower].client, write).await.unwrap_err(), "differ");
+    }
+    cluster.write(6, 10).await;
+}
+
+#[tokio::test]
+async fn a_node_takes_no_state_while_any_member_knows_of_a_difference_and_says_so() {
+    let mut cluster = Cluster::start(3, SHORT_LOG).await;
+    cluster.fill_and_stop().await;
+    cluster.start_all().await;
+    raise_alarm(&mut cluster.nodes[0]).await;
+    let empty = &mut cluster.nodes[2];
+    empty.stop().await;
+    empty.wipe();
+    empty.start();
+    empty.await_reason("gets none while the members' rows differ").await;
+    empty.await_message("cannot fetch the state from anybody").await;
+    assert!(!empty.messages().contains("fetching the state from"));
+    fs::remove_file(cluster.nodes[0].data_dir.join("state/DIFFERENCES")).unwrap();
+    cluster.nodes[2].await_status("service", |it| it.ready).await;
+    cluster.assert_nothing_is_lost().await;
+}

@@ -1,0 +1,30 @@
+//! Keeps writes away from the rows that a node knows to differ between members.
+
+use std::borrow::Cow;
+
+use bumpalo::Bump;
+
+use crate::auth::{Policy, Principal};
+use crate::authorise::Verdict;
+use crate::request_ref::{Body, RequestRef};
+use crate::{Refusal, Request, Span};
+
+impl Request {
+    /// Refuses a write that names a key whose row `differs` between members, before it goes to the leader.
+    ///
+    /// This node knows that the leader lacks a sale, and the leader does not. It would sell that slot again.
+    pub fn check_rows_agree(
+        &self,
+        (policy, principal): (&Policy, &Principal),
+        differs: impl Fn(Span<'_>) -> bool,
+    ) -> Result<(), Refusal> {
+        let arena = Bump::new();
+        let request =
+            RequestRef { principal: Cow::Borrowed(principal), ..RequestRef::of(self, &arena) };
+        if self.is_read_only() || !matches!(request.body, Body::Op(op) if op.names(&differs)) {
+            return Ok(());
+        }
+        // Whoever has no right to a key must not learn that it exists.
+        Verdict::of(&request, policy, &Verdict::Allowed).check().and(Err(Refusal::RowsDiffer))
+    }
+}

@@ -1,0 +1,93 @@
+//! Answers the other members' [calls](super::state_call) for parts of this node's state.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_replica::{DiskId, Name};
+use tidemark_scheduler::{Class, Scheduler};
+use tidemark_store::{StateReply, StateRequest, Store};
+use tokio::time::timeout;
+
+use super::comparison::Comparison;
+use super::frame::{Frames, invalid};
+use super::handshake::{Handshake, Purpose};
+use super::roster::Peer;
+use super::state_call::{SILENCE_MAX, framed, receive, send, while_saying_so};
+use crate::blocking;
+use crate::net::tls::Stream;
+
+/// A connection that carries no request for this long is closed. The asking end dials again.
+const IDLE_MAX: Duration = Duration::from_mins(1);
+
+/// The answering end.
+#[derive(Clone)]
+pub(crate) struct StateServer {
+    pub comparison: Arc<Comparison>,
+    pub handshake: Handshake,
+    pub store: Arc<Store>,
+    pub scheduler: Scheduler,
+}
+
+impl StateServer {
+    /// Answers the requests on `stream`, for as long as `peer` is a member.
+    pub async fn serve(&self, mut stream: Stream, peer: &Peer, purpose: Purpose) -> io::Result<()> {
+        let mut frames = Frames::new(StateRequest::BYTES_MAX);
+        // The asking end hangs up when it has no more to ask.
+        while let Ok(request) = receive(&mut stream, &mut frames, IDLE_MAX).await {
+            let request =
+                StateRequest::decode(&request).ok_or_else(|| invalid("a request is malformed"))?;
+            let member = self.check_partner(peer)?;
+            if let StateRequest::Summary { at_least: Some(_), .. } = request {
+                tracing::info!("sending the state to {}", peer.name);
+            }
+            let reply =
+                while_saying_so(&mut stream, self.answer(member, request, purpose), SILENCE_MAX)
+                    .await?;
+            timeout(IDLE_MAX, send(&mut stream, &reply)).await??;
+        }
+        Ok(())
+    }
+
+    async fn answer(
+        &self,
+        member: (DiskId, Name, String),
+        request: StateRequest,
+        purpose: Purpose,
+    ) -> io::Result<Bytes> {
+        if let StateRequest::Compare(from) = &request {
+            return Ok(framed(&Box::pin(self.comparison.look_at(member, from)).await.encode()));
+        }
+        let store = self.store.clone();
+        let reply = blocking::run(move || {
+            let reply = match store.check_rows_agree() {
+                Err(why) if purpose == Purpose::Transfer => StateReply::Declined(why.to_string()),
+                _ => store.answer(&request),
+            };
+            tidemark_task::give_way();
+            let body = reply.encode();
+            tidemark_task::give_way();
+            framed(&body)
+        })
+        .await?;
+        if purpose == Purpose::Transfer {
+            self.scheduler.take_async(Class::Member, reply.len(), tokio::time::sleep).await;
+        } else {
+            // A client may be waiting for a repair, so it is other background work that yields.
+            self.scheduler.charge(Class::Member, reply.len());
+        }
+        Ok(reply)
+    }
+
+    /// Ids are easy to guess, so without this check a removed member could read every value.
+    fn check_partner(&self, peer: &Peer) -> io::Result<(DiskId, Name, String)> {
+        let partners = self.handshake.roster.borrow().value_partners(self.handshake.disk);
+        let is_peer = |(disk, name, _): &_| *disk == peer.disk && *name == peer.name;
+        if let Some(member) = partners.into_iter().flatten().find(is_peer) {
+            return Ok(member);
+        }
+        let why = format!("{} is not a member that this node gives its state to", peer.name);
+        Err(io::Error::new(io::ErrorKind::PermissionDenied, why))
+    }
+}
