@@ -13,7 +13,7 @@
 //!    larger are the batches of entries and messages, so batching needs no timer.
 //! 4. The host carries out every [`Output`] in order, without blocking. Work that takes time goes
 //!    to another thread, and its result comes back as an input. The host passes on the answers of
-//!    [`Core::drain_answers`], and returns to step 2.
+//!    [`Core::drain_answers`], and returns to step 2. If [`Core::has_work`], it waits for no input there.
 //!
 //! After [`Output::Restart`] the host drops the core, closes its files and returns to step 1. At
 //! any time it may look at [`Core::replica`], but it can change the replica only through an input.
@@ -33,6 +33,7 @@
 //! | `admission` | Lets a call in, makes it wait, refuses it, or tries it again |
 //! | `router` | Moves each call between the components below, and holds early answers |
 //! | `writes` | On the leader: queues writes in batches, evaluates them, and waits for their commit |
+//! | `round` | Bounds the work for clients between two polls, so that heartbeats never wait long |
 //! | `reads` | Makes reads linearizable with ReadIndex, on the leader and on a follower |
 //! | `applying` | Shows committed entries to reads at once, and passes them to the store in batches |
 //! | `forwarding` | Tracks the calls that a follower has passed to the leader, and finds out what became of them |
@@ -65,6 +66,7 @@ mod ping_message;
 mod reads;
 mod replies;
 mod reply_memory;
+mod round;
 mod router;
 mod slow_leader;
 pub mod status;
@@ -91,4 +93,5 @@ pub use self::ping_message::PingMessage;
 pub use self::reads::Read;
 pub use self::replies::Replies;
 pub use self::reply_memory::{PART_BYTES_MAX, ReplyMemory, Reservation, SMALL_REPLY_BYTES_MAX};
+pub use self::round::ROUND_COST_MAX;
 pub use self::writes::{Drafting, Encoding, Evaluation, Limits};

@@ -38,9 +38,7 @@ impl ReplyMemory {
         if bytes <= SMALL_REPLY_BYTES_MAX {
             return Reservation::default();
         }
-        let held = Arc::clone(self.held(bytes));
-        held.fetch_add(bytes, Relaxed);
-        Reservation { _share: Some(Arc::new(Share { held, bytes })) }
+        Reservation::adding(bytes, self.held(bytes))
     }
 
     fn held(&self, bytes: usize) -> &Arc<AtomicUsize> {
@@ -55,6 +53,12 @@ pub struct Reservation {
 }
 
 impl Reservation {
+    /// Adds `bytes` to `held` until it ends.
+    pub(crate) fn adding(bytes: usize, held: &Arc<AtomicUsize>) -> Self {
+        held.fetch_add(bytes, Relaxed);
+        Self::holding(Share { held: Arc::clone(held), bytes })
+    }
+
     /// One that stands for some other bound on memory, and drops `guard` when it ends.
     pub fn holding(guard: impl Debug + Send + Sync + 'static) -> Self {
         Self { _share: Some(Arc::new(guard)) }

@@ -12,6 +12,7 @@ use tidemark_log::{Entry, Error, FaultDisk, Found, Index, Log, Mode, Position, S
 use tidemark_replica::{Config, Start};
 
 use crate::call::Call;
+use crate::round::Round;
 use crate::{
     Allowance, CallHandle, Client, Limits, LogDirectory, Operation, Origin, SMALL_REPLY_BYTES_MAX,
     Storage,
@@ -33,7 +34,12 @@ pub const LIMITS: Limits = Limits {
     entry_bytes_max: 1 << 20,
     drafts_max: 1,
     reply_bytes_max: 1 << 20,
+    round_max: crate::ROUND_COST_MAX,
 };
+
+pub fn round() -> Round {
+    Round::new(LIMITS.round_max)
+}
 
 #[derive(Debug, Default)]
 pub struct TestClient {

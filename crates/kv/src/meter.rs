@@ -5,6 +5,7 @@
 //! charges a [`Meter`] row by row, and ends with the meter's refusal.
 
 use std::cell::Cell;
+use std::ops::Add;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -27,8 +28,25 @@ impl Cost {
     /// largest value fits, so that a write to a few keys always does.
     pub const SEQUENCER_MAX: Self = Self { rows: 2048, bytes: 4 << 20 };
 
-    pub(crate) fn is_within(self, limit: Self) -> bool {
+    /// That of so many lookups.
+    pub const fn of_rows(rows: usize) -> Self {
+        Self { rows, bytes: 0 }
+    }
+
+    /// Whether neither amount is above its limit.
+    pub fn is_within(self, limit: Self) -> bool {
         self.rows <= limit.rows && self.bytes <= limit.bytes
+    }
+}
+
+impl Add for Cost {
+    type Output = Self;
+
+    fn add(self, more: Self) -> Self {
+        Self {
+            rows: self.rows.saturating_add(more.rows),
+            bytes: self.bytes.saturating_add(more.bytes),
+        }
     }
 }
 
@@ -90,7 +108,8 @@ impl<'a> Meter<'a> {
         Self { used: Cell::default(), ..*self }
     }
 
-    pub(crate) fn used(&self) -> Cost {
+    /// The work so far.
+    pub fn used(&self) -> Cost {
         self.used.get()
     }
 
@@ -102,10 +121,7 @@ impl<'a> Meter<'a> {
         if let Some(on_progress) = self.on_progress {
             on_progress(rows);
         }
-        self.used.update(|used| Cost {
-            rows: used.rows.saturating_add(rows),
-            bytes: used.bytes.saturating_add(bytes),
-        });
+        self.used.update(|used| used + Cost { rows, bytes });
         if self.used().is_within(self.limit) { Ok(()) } else { Err(Refusal::TooCostly) }
     }
 }

@@ -52,6 +52,15 @@ impl<'a> RequestRef<'a> {
         matches!(self.body, Body::Command(command) if command.follows_attachments())
     }
 
+    /// The number of its operations and compares, in either branch.
+    pub fn parts(&self) -> usize {
+        fn parts_of(op: &Op<'_>) -> usize {
+            let Op::Txn(txn) = op else { return 1 };
+            1 + txn.compare.len() + txn.ops().map(parts_of).sum::<usize>()
+        }
+        if let Body::Op(op) = &self.body { parts_of(op) } else { 1 }
+    }
+
     /// Shows `visit` each of its ranges, in either branch.
     pub fn each_range(&self, visit: &mut impl FnMut(&Range<&'a [u8]>)) {
         match &self.body {

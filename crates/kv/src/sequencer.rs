@@ -14,7 +14,7 @@
 //!
 //! The sequencer runs on the consensus thread, so it spends at most [`Cost::SEQUENCER_MAX`] on a
 //! request. A write that needs more is evaluated elsewhere as a [`Draft`], which pins nothing, and
-//! is then [adopted](Sequencer::adopt).
+//! is then [adopted](Sequencer::adopt). It also [counts](Sequencer::take_spent) its work, so that its caller can bound the sum.
 //!
 //! The caller's duties:
 //! - Make a new sequencer for each term, once the term's first entry is applied. Entries of
@@ -23,6 +23,7 @@
 //! - Give a write's response only when that index is committed in this term, and any other
 //!   outcome only when `saw` is committed and leadership is confirmed.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -54,6 +55,9 @@ use crate::{
 /// An entry that changes more keys than this is a bulk entry: there is no time to put them in the
 /// overlay. So is one that hides rows. Tests use a few keys only.
 const OVERLAID_KEYS_MAX: usize = if cfg!(test) { 3 } else { 512 };
+
+/// What an entry costs besides its changes, in rows.
+const ROWS_PER_ENTRY: usize = 2;
 
 /// The right to have one draft adopted. Hand it back to [`Sequencer::adopt`] or
 /// [`Sequencer::abandon_draft`].
@@ -165,6 +169,8 @@ pub struct Sequencer {
     arena: Bump,
     /// The body of the last response, at the end of a buffer that is kept for its memory.
     response: Vec<u8>,
+    /// The work since the last [`Self::take_spent`].
+    spent: Cell<Cost>,
 }
 
 impl Sequencer {
@@ -188,7 +194,30 @@ impl Sequencer {
             chunks: Chunks::default(),
             arena: Bump::new(),
             response: Vec::new(),
+            spent: Cell::default(),
         }
+    }
+
+    /// Returns the work that it has done since the last call.
+    pub fn take_spent(&mut self) -> Cost {
+        self.spent.take()
+    }
+
+    fn spend(&self, cost: Cost) {
+        self.spent.update(|spent| spent + cost);
+    }
+
+    /// Counts a pass over all that a request names.
+    fn spend_on(&self, request: &RequestRef<'_>) {
+        self.spend(Cost::of_rows(request.parts()));
+    }
+
+    /// Runs `work` within [`Cost::SEQUENCER_MAX`], and counts what it has used.
+    fn metered<T>(&self, work: impl FnOnce(&Meter<'_>) -> T) -> T {
+        let meter = Meter::new(Cost::SEQUENCER_MAX);
+        let outcome = work(&meter);
+        self.spend(meter.used());
+        outcome
     }
 
     /// Sets the context in which requests are evaluated from now on.
@@ -291,6 +320,7 @@ impl Sequencer {
             return judged.verdict.check();
         }
         let request = request()?;
+        self.spend_on(&request);
         let is_hidden =
             |keys: &Footprint| Needs::of(&request).attachments().any(|it| keys.overlaps(it));
         if self.bulk.iter().any(|(_, keys)| is_hidden(keys)) {
@@ -352,11 +382,11 @@ impl Sequencer {
         request: &RequestRef<'_>,
         Turn { index, heading, reply_bytes_max }: Turn,
     ) -> Result<Outcome<(i64, usize)>, Refusal> {
-        let Evaluated { answer, revision, effects } = {
-            let (keys, meter) =
-                (self.with_unapplied_entries(rows), Meter::new(Cost::SEQUENCER_MAX));
-            evaluate(&keys, rows.past(), index - 1, request, self.context, &meter)?
-        };
+        self.spend_on(request);
+        let Evaluated { answer, revision, effects } = self.metered(|meter| {
+            let keys = self.with_unapplied_entries(rows);
+            evaluate(&keys, rows.past(), index - 1, request, self.context, meter)
+        })?;
         let bytes = answer.encoded_len();
         if bytes > reply_bytes_max {
             return Ok(Outcome::ReplyTooLarge { bytes });
@@ -394,16 +424,17 @@ impl Sequencer {
     /// Those changes are not in the overlay. The view may lack them, and an older put in the
     /// overlay may hide them. Either way a compare would find a key that the entry has deleted.
     fn touches_bulk_entry(&self, request: &RequestRef<'_>) -> bool {
+        self.spend_on(request);
         self.bulk.iter().any(|(_, keys)| Needs::of(request).spans().any(|span| keys.overlaps(span)))
     }
 
     /// Admits a request that is too costly for [`Self::evaluate`].
     pub fn begin_draft(&mut self, request: &Request) -> DraftTicket {
         self.drafts_begun += 1;
-        self.drafts.push((
-            self.drafts_begun,
-            Conflicts::new(&RequestRef::of(request, &Bump::new()), self.last_write),
-        ));
+        let arena = Bump::new();
+        let request = &RequestRef::of(request, &arena);
+        self.spend_on(request);
+        self.drafts.push((self.drafts_begun, Conflicts::new(request, self.last_write)));
         DraftTicket {
             sequencer: self.id,
             number: self.drafts_begun,
@@ -430,6 +461,7 @@ impl Sequencer {
         let saw = Index(next_index.0 - 1);
         let arena = Bump::new();
         let request = &RequestRef::of(request, &arena);
+        self.spend_on(request);
         let usable = (ticket.after..=saw).contains(&draft.at)
             && ticket.context.version == self.context.version;
         let conflicts = self.end_draft(&ticket).filter(|_| usable).ok_or(Refusal::Stale);
@@ -505,6 +537,7 @@ impl Sequencer {
         for (_, conflicts) in &mut self.drafts {
             conflicts.record_bulk(index, &keys);
         }
+        self.spend(Cost { rows: keys.listed.len(), bytes: payload.len() });
         self.last_clear = if keys.hides_rows() { index } else { self.last_clear };
         self.bulk.push_back((index, keys));
         self.last_write = index;
@@ -526,10 +559,10 @@ impl Sequencer {
             return Ok(self.conclude_draft(reply, effects, index));
         }
         let attempt = |rows: &Rows, changes, survey| {
-            let (keys, meter) =
-                (Layered { above: changes, below: rows }, Meter::new(Cost::SEQUENCER_MAX));
-            let outcome =
-                evaluate_surveyed((&keys, survey), rows.past(), saw, request, self.context, &meter);
+            let keys = Layered { above: changes, below: rows };
+            let outcome = self.metered(|meter| {
+                evaluate_surveyed((&keys, survey), rows.past(), saw, request, self.context, meter)
+            });
             Some(outcome).filter(|it| !matches!(it, Err(Refusal::TooCostly)))
         };
         let listed = || attempt(draft.rows.as_ref()?, conflicts.changes_since(draft.at)?, None);
@@ -597,6 +630,8 @@ impl Sequencer {
                 }
             }
         }
+        let rows = ROWS_PER_ENTRY + changes.len() * (1 + self.drafts.len());
+        self.spend(Cost { rows, bytes: payload.len() });
         self.overlay.push(index, payload.clone(), changes);
         self.last_write = index;
     }

@@ -144,9 +144,9 @@ impl Driver {
         let mut cpu = ThreadCpu::of_this_thread();
         let mut last_round = (Instant::now(), SystemTime::now());
         loop {
-            let has_calls = !self.new_calls.is_empty();
+            let has_work = self.has_work();
             let ticked =
-                next_round(&mut ticks, &mut inbox, &mut events, has_calls, &mut self.polling).await;
+                next_round(&mut ticks, &mut inbox, &mut events, has_work, &mut self.polling).await;
             let round = (Instant::now(), SystemTime::now());
             if time_between(std::mem::replace(&mut last_round, round), round) > STANDSTILL + tick {
                 self.core.handle(Input::StoodStill);
@@ -165,10 +165,15 @@ impl Driver {
             }
             self.polling.end_round(tidemark_task::give_way);
             // Let the sockets write what this round queued, and read what has arrived.
-            if !(inbox.is_empty() && self.new_calls.is_empty()) {
+            if !inbox.is_empty() || self.has_work() {
                 tokio::task::yield_now().await;
             }
         }
+    }
+
+    /// Whether the last round has left work for the next.
+    fn has_work(&self) -> bool {
+        !self.new_calls.is_empty() || self.core.has_work()
     }
 
     fn run_round(&mut self, ticked: bool, events: &mut Vec<Event>) -> Flow {

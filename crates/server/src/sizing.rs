@@ -14,7 +14,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tidemark_core::{Limits, PART_BYTES_MAX, SMALL_REPLY_BYTES_MAX};
+use tidemark_core::{Limits, PART_BYTES_MAX, ROUND_COST_MAX, SMALL_REPLY_BYTES_MAX};
 use tidemark_log::Mode;
 use tidemark_replica::{ELECTION_TICKS, WINDOW_DEFAULT};
 use tidemark_store::{Store, StoreConfig};
@@ -173,6 +173,7 @@ impl Config {
             // Small and large replies together fill half of a connection's queue, so they never
             // overflow it.
             reply_bytes_max: self.queue_bytes_max() / 2,
+            round_max: ROUND_COST_MAX,
         }
     }
 

@@ -206,6 +206,7 @@ impl Plan {
             entry_bytes_max: 4000,
             drafts_max: 2,
             reply_bytes_max: 1 << 20,
+            round_max: tidemark_core::ROUND_COST_MAX,
         }
     }
 

@@ -38,6 +38,7 @@ pub struct Core<C> {
     watch_limit: Option<Result<WatchLimit, WatchRefusal>>,
     /// Present once the node has been told to stop.
     departure: Option<Departure>,
+    has_work: bool,
 }
 
 impl<C: Client> Core<C> {
@@ -61,6 +62,7 @@ impl<C: Client> Core<C> {
             snapshot_limit: None,
             watch_limit: None,
             departure: None,
+            has_work: false,
         };
         Ok((core, log))
     }
@@ -193,6 +195,7 @@ impl<C: Client> Core<C> {
         while self.admission.has_attempts() {
             self.poll_calls();
         }
+        self.has_work = self.router.end_round();
         self.router.poll_applying(&mut self.replica);
         if let Some(departure) = &mut self.departure {
             departure.poll(&self.replica, &mut self.router);
@@ -215,6 +218,11 @@ impl<C: Client> Core<C> {
         if self.watch_limit.replace(watch_limit) != Some(watch_limit) {
             outputs.push(Output::WatchLimit(watch_limit));
         }
+    }
+
+    /// Whether the last poll may have left work for the next, which must then wait for no input.
+    pub fn has_work(&self) -> bool {
+        self.has_work
     }
 
     /// Takes the answers that the polls so far have produced.

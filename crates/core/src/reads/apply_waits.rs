@@ -55,11 +55,17 @@ impl ApplyWaits {
         self.waiting.pop_front_if(|wait| wait.read_index <= applied).map(|wait| wait.read)
     }
 
-    /// Removes the reads that have waited too long. One that `is_best_here` waits until its deadline.
-    pub fn take_overdue(&mut self, now: u64, is_best_here: impl Fn(&Call) -> bool) -> Vec<Overdue> {
+    /// Removes the reads that have waited too long. One that `is_best_here` waits until its deadline, and so
+    /// does one that the state has `applied` enough for.
+    pub fn take_overdue(
+        &mut self,
+        now: u64,
+        applied: Index,
+        is_best_here: impl Fn(&Call) -> bool,
+    ) -> Vec<Overdue> {
         let mut overdue = Vec::new();
         for wait in std::mem::take(&mut self.waiting) {
-            let is_late = wait.since + WAIT_TICKS_MAX <= now;
+            let is_late = wait.since + WAIT_TICKS_MAX <= now && applied < wait.read_index;
             if wait.read.is_expired(now) {
                 overdue.push(Overdue::Expired(wait.read));
             } else if is_late && !is_best_here(&wait.read) {
@@ -89,12 +95,15 @@ mod tests {
     fn a_follower_soon_gives_a_read_up_but_the_leader_keeps_it_until_its_deadline() {
         let mut waits = ApplyWaits::new();
         waits.push(Index(5), read(1), 0);
-        assert!(waits.take_overdue(WAIT_TICKS_MAX - 1, |_| false).is_empty());
-        let overdue = waits.take_overdue(WAIT_TICKS_MAX, |_| false);
+        assert!(waits.take_overdue(WAIT_TICKS_MAX - 1, Index(4), |_| false).is_empty());
+        let overdue = waits.take_overdue(WAIT_TICKS_MAX, Index(4), |_| false);
         assert!(matches!(overdue[..], [Overdue::BetterOnLeader(_)]));
 
         waits.push(Index(5), read(2), 0);
-        assert!(waits.take_overdue(DEADLINE - 1, |_| true).is_empty());
-        assert!(matches!(waits.take_overdue(DEADLINE, |_| true)[..], [Overdue::Expired(_)]));
+        assert!(waits.take_overdue(DEADLINE - 1, Index(4), |_| true).is_empty());
+        assert!(matches!(
+            waits.take_overdue(DEADLINE, Index(4), |_| true)[..],
+            [Overdue::Expired(_)]
+        ));
     }
 }

@@ -35,6 +35,7 @@ pub(crate) use self::shown::ShownByPeers;
 use crate::call::{Allowance, Answer, Call, Operation, Origin, Reply};
 use crate::failure::Failure;
 use crate::reply_memory::{PART_BYTES_MAX, ReplyMemory, Reservation};
+use crate::round::Round;
 
 /// How a read gets its answer.
 pub(crate) enum ReadPath {
@@ -140,13 +141,12 @@ impl Read {
     }
 
     /// Serves the read from its recent rows, if it needs nothing else and is small.
-    pub(crate) fn run_in_memory(&self, memory: &ReplyMemory) -> Option<Answer> {
-        Some(self.answer_from(
-            &self.patch.alone(PART_BYTES_MAX)?,
-            Cost::SEQUENCER_MAX,
-            memory,
-            &|_| (),
-        ))
+    pub(crate) fn run_in_memory(&self, memory: &ReplyMemory, round: &mut Round) -> Option<Answer> {
+        round.spend(Cost::of_rows(1));
+        let meter = Meter::new(Cost::SEQUENCER_MAX).until(&self.cancellation);
+        let answer = self.answer_from(&self.patch.alone(PART_BYTES_MAX)?, memory, &meter);
+        round.spend(meter.used());
+        Some(answer)
     }
 
     /// Serves the read, which fails as too costly if it needs more than `cost_max`. See
@@ -162,18 +162,12 @@ impl Read {
         if view.applied().index < self.at_least {
             return Err(Refusal::StateUnreadable.into());
         }
-        self.answer_from(&self.patch.over(view), cost_max, memory, on_progress)
+        let meter = Meter::new(cost_max).until(&self.cancellation).reporting(on_progress);
+        self.answer_from(&self.patch.over(view), memory, &meter)
     }
 
-    fn answer_from(
-        &self,
-        view: &impl View,
-        cost_max: Cost,
-        memory: &ReplyMemory,
-        on_progress: &dyn Fn(usize),
-    ) -> Answer {
-        let meter = Meter::new(cost_max).until(&self.cancellation).reporting(on_progress);
-        let response = read_within(view, &self.request, self.context, &meter)?;
+    fn answer_from(&self, view: &impl View, memory: &ReplyMemory, meter: &Meter<'_>) -> Answer {
+        let response = read_within(view, &self.request, self.context, meter)?;
         match self.origin {
             // The API server reserves the memory, and refuses the read if it has none.
             Origin::Client(_) | Origin::Leader(_) => {

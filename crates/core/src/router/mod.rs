@@ -17,7 +17,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidemark_kv::auth::Principal;
-use tidemark_kv::{Cancellation, Context, Refusal, Request};
+use tidemark_kv::{Cancellation, Context, Draft, Refusal, Request};
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 use tidemark_replica::{DiskId, Name, Replica, Waiting};
@@ -35,7 +35,8 @@ use crate::message::PeerMessage;
 use crate::outbox::Outbox;
 use crate::reads::{ApplyWaits, Confirmations, PastReads, ReadIndexRequests, ShownByPeers};
 use crate::reply_memory::ReplyMemory;
-use crate::writes::{Fences, Limits, Proposals, Writes};
+use crate::round::Round;
+use crate::writes::{Drafting, Fences, Limits, Proposals, Writes};
 
 /// For so long after a forwarded call has arrived, more may be on their way.
 const FORWARDS_EXPECTED_TICKS: u64 = 4;
@@ -51,7 +52,13 @@ pub(crate) struct Router {
     parked: VecDeque<Call>,
     /// The leader, and whether this node could serve calls, as of the last poll.
     last_seen: (Option<DiskId>, bool),
+    /// Each kind of work has its own room in a round, so that none keeps another waiting.
+    write_round: Round,
+    draft_round: Round,
+    read_round: Round,
     writes: Writes,
+    /// The drafts that wait for room in a round.
+    drafted: VecDeque<(Drafting, Box<Draft>)>,
     /// How long this node has led its term, and the last grant of a lease that it has proposed in that.
     stopwatch: Stopwatch,
     last_grant: Index,
@@ -84,7 +91,11 @@ impl Router {
             expects_forwards_until: 0,
             parked: VecDeque::new(),
             last_seen: (None, false),
+            write_round: Round::new(limits.round_max),
+            draft_round: Round::new(limits.round_max),
+            read_round: Round::new(limits.round_max),
             writes: Writes::new(limits),
+            drafted: VecDeque::new(),
             stopwatch: Stopwatch::default(),
             last_grant: Index(0),
             fences: Fences::default(),
@@ -230,6 +241,11 @@ impl Router {
         for (origin, answer) in self.transfers.take_ended(is_leader, membership, self.now) {
             self.answer(origin, answer);
         }
+    }
+
+    /// Begins the next round, and returns whether this one may have left work for it.
+    pub fn end_round(&mut self) -> bool {
+        self.write_round.end() | self.draft_round.end() | self.read_round.end()
     }
 
     /// Sends a call that certainly has not been written to wherever it should go now.

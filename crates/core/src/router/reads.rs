@@ -36,7 +36,9 @@ impl Router {
         {
             self.handle_read_index(replica, resolution, calls);
         }
-        while let Some(call) = self.recent_reads.pop_applied(self.applying.shown()) {
+        while self.read_round.has_room()
+            && let Some(call) = self.recent_reads.pop_applied(self.applying.shown())
+        {
             let patch = self.applying.patch_for(call.request());
             self.serve(replica, call, patch);
         }
@@ -69,7 +71,7 @@ impl Router {
     /// Answers a read from the recent rows if they suffice, and otherwise has the host run it.
     fn serve(&mut self, replica: &Replica, call: Call, patch: Patch) {
         let read = Read::new(call, replica.applied(), patch, context_of(replica));
-        match read.run_in_memory(self.writes.reply_memory()) {
+        match read.run_in_memory(self.writes.reply_memory(), &mut self.read_round) {
             Some(answer) => self.answer(read.origin, answer),
             None => self.outbox.push(Output::Read(read)),
         }
@@ -157,7 +159,10 @@ impl Router {
         if self.read_index_requests.is_overdue(self.now) {
             self.abandon_read_index_requests(replica);
         }
-        let waits = [&mut self.recent_reads, &mut self.store_reads];
+        let waits = [
+            (&mut self.recent_reads, self.applying.shown()),
+            (&mut self.store_reads, replica.applied()),
+        ];
         let is_best_here = |read: &Call| {
             replica.is_leader()
                 || matches!(
@@ -165,7 +170,7 @@ impl Router {
                     ReadPath::Local(_)
                 )
         };
-        let overdue = waits.map(|it| it.take_overdue(self.now, is_best_here));
+        let overdue = waits.map(|(it, applied)| it.take_overdue(self.now, applied, is_best_here));
         for overdue in overdue.into_iter().flatten() {
             match overdue {
                 Overdue::Expired(call) => self.route(replica, call),

@@ -14,7 +14,9 @@ use crate::output::Output;
 use crate::reads::Waiter;
 use crate::replies::Replies;
 use crate::reply_memory::SMALL_REPLY_BYTES_MAX;
-use crate::writes::{self, Batch, Decided, Decision, Drafting, Evaluation, Forwarded, Ordering};
+use crate::writes::{
+    self, Batch, Decided, Decision, Drafting, Evaluation, Forwarded, Ordering, Unordered,
+};
 
 /// What the reply to a claim takes among [`Replies`].
 const REPLY_BYTES_USUAL: usize = 40;
@@ -41,22 +43,58 @@ impl Router {
         rows: Box<Prefetched>,
     ) {
         self.follow_term(replica);
-        let prefetched = rows.count();
-        let Some((mut batch, mut ordering)) = self.writes.begin_ordering(writes, rows) else {
-            return;
-        };
-        if let Some(rest) = batch.split_off(prefetched) {
+        if let Some(rest) = self.writes.take_prefetched(writes, rows) {
             self.prefetch_singly(replica, rest);
         }
-        match batch {
-            Batch::Forwarded(writes)
+        self.order_ready(replica);
+    }
+
+    /// Orders the drafts and the batches that are ready, as far as this round has room. Few drafts are under way,
+    /// and each is the likelier to be out of date the longer it waits, so they go first.
+    fn order_ready(&mut self, replica: &mut Replica) {
+        while self.write_round.has_room() {
+            if let Some((write, draft)) = self.drafted.pop_front() {
+                self.adopt(replica, write, draft);
+            } else if let Some((writes, ordering)) = self.writes.pop_ready() {
+                self.order_batch(replica, writes, ordering);
+            } else {
+                break;
+            }
+        }
+    }
+
+    /// The term and the fences are checked here, because either may have changed while the batch was ready.
+    fn order_batch(&mut self, replica: &mut Replica, writes: Unordered, mut ordering: Ordering) {
+        let rest = match writes {
+            Unordered::Forwarded(writes)
                 if replica.may_propose() && self.fences.admits_all(&writes, replica.term()) =>
             {
-                self.order_forwarded(replica, writes, &mut ordering);
+                self.order_forwarded(replica, &writes, &mut ordering);
+                Unordered::Forwarded(writes)
             }
-            batch => self.order_calls(replica, batch.into_calls(), &mut ordering),
+            writes => {
+                let mut calls = writes.into_calls(&ordering);
+                self.order_calls(replica, &mut calls, &mut ordering);
+                Unordered::Calls(calls)
+            }
+        };
+        if ordering.next().is_none() {
+            self.writes.end_ordering(ordering);
+        } else if self.writes.is_overfull() {
+            // Its ticket would keep the overlay from shrinking.
+            for call in rest.into_calls(&ordering).rev() {
+                self.writes.readmit_singly(Batch::of(call));
+            }
+            self.writes.end_ordering(ordering);
+        } else {
+            self.writes.keep_ready(rest, ordering);
         }
-        self.writes.end_ordering(ordering);
+    }
+
+    /// Counts the sequencer's work so far, and returns whether it may order another write now.
+    fn may_order_more(&mut self) -> bool {
+        self.write_round.spend(self.writes.take_spent());
+        self.write_round.has_room() && !self.writes.is_overfull()
     }
 
     fn prefetch_singly(&mut self, replica: &mut Replica, writes: Batch) {
@@ -67,13 +105,19 @@ impl Router {
         }
     }
 
-    fn order_calls(&mut self, replica: &mut Replica, calls: Vec<Call>, ordering: &mut Ordering) {
-        for (number, call) in calls.into_iter().enumerate() {
+    fn order_calls(
+        &mut self,
+        replica: &mut Replica,
+        calls: &mut impl Iterator<Item = Call>,
+        ordering: &mut Ordering,
+    ) {
+        while self.may_order_more()
+            && let Some(call) = calls.next()
+        {
             let turn = self
                 .index_to_propose_at(replica, &call)
                 .map(|_| next_turn(replica, call.origin.forwarded_as(), call.allowance));
-            let (decision, memory) =
-                self.writes.order(ordering, number, |_| call.operation.source(), turn);
+            let (decision, memory) = self.writes.order(ordering, |_| call.operation.source(), turn);
             let decision = decision.into_owned(memory);
             self.carry_out(replica, call, decision);
         }
@@ -83,15 +127,17 @@ impl Router {
     fn order_forwarded(
         &mut self,
         replica: &mut Replica,
-        writes: Forwarded,
+        writes: &Forwarded,
         ordering: &mut Ordering,
     ) {
         let mut replies = Vec::with_capacity(REPLY_BYTES_USUAL * writes.records.count());
-        for number in 0..writes.records.count() {
+        while self.may_order_more()
+            && let Some(number) = ordering.next()
+        {
             let id = writes.id_of(number);
             let turn = next_turn(replica, Some(id), writes.allowance);
             let source = |start| Source::Record(writes.records.at(start));
-            match self.writes.order(ordering, number, source, Some(turn)) {
+            match self.writes.order(ordering, source, Some(turn)) {
                 (Decision::Propose(effects, reply), _)
                     if reply.body.len() <= SMALL_REPLY_BYTES_MAX =>
                 {
@@ -109,15 +155,16 @@ impl Router {
         }
     }
 
-    pub fn handle_drafted(
-        &mut self,
-        replica: &mut Replica,
-        write: Drafting,
-        mut draft: Box<Draft>,
-    ) {
+    pub fn handle_drafted(&mut self, replica: &mut Replica, write: Drafting, draft: Box<Draft>) {
         self.follow_term(replica);
+        self.drafted.push_back((write, draft));
+        self.order_ready(replica);
+    }
+
+    fn adopt(&mut self, replica: &mut Replica, write: Drafting, mut draft: Box<Draft>) {
         let index = self.index_to_propose_at(replica, write.call());
         let (call, decision) = self.writes.adopt(write, &mut draft, index);
+        self.write_round.spend(self.writes.take_spent());
         self.carry_out(replica, call, decision);
         self.outbox.push(Output::Discard(draft));
     }
@@ -161,6 +208,12 @@ impl Router {
             let cutoff = Sample { position: committed, hash: replica.hash_at(committed.index) };
             self.outbox.send(name, PeerMessage::Fenced { through, cutoff });
         }
+        self.order_ready(replica);
+        self.start_writes(replica);
+    }
+
+    /// Gives other threads the writes for which there is room.
+    fn start_writes(&mut self, replica: &Replica) {
         if !writes::may_evaluate(replica) {
             return;
         }
@@ -173,7 +226,7 @@ impl Router {
         while let Some(write) = self.writes.next_to_prefetch(self.proposals.len()) {
             self.outbox.push(Output::Prefetch(write));
         }
-        while let Some(write) = self.writes.next_to_draft() {
+        while let Some(write) = self.writes.next_to_draft(&mut self.draft_round) {
             self.outbox.push(Output::Draft(write));
         }
     }

@@ -119,6 +119,10 @@ impl Batch {
         matches!(self, Self::Calls(calls, _) if calls[0].operation.is_wide())
     }
 
+    pub fn is_urgent(&self) -> bool {
+        matches!(self, Self::Calls(calls, _) if calls[0].operation.is_urgent())
+    }
+
     /// Keeps the first `count` writes, and returns the others if there are any.
     pub fn split_off(&mut self, count: usize) -> Option<Self> {
         assert!(count > 0, "a batch is never empty");

@@ -13,6 +13,7 @@ use super::Limits;
 use super::queue::WriteQueue;
 use crate::call::{Answer, Call, Origin, Reply};
 use crate::reply_memory::{ReplyMemory, Reservation};
+use crate::round::Round;
 
 /// No draft begins while this many bulk entries wait to be applied, because reads wait for those.
 const BULK_ENTRIES_MAX: usize = 1;
@@ -92,13 +93,16 @@ impl Drafts {
         sequencer: &mut Sequencer,
         applied: Index,
         memory: &ReplyMemory,
+        round: &mut Round,
     ) -> Option<Drafting> {
         while self.running + self.awaiting_state.len() < self.limits.drafts_max
+            && round.has_room()
             && sequencer.bulk_entries() < BULK_ENTRIES_MAX
             && let Some(call) =
                 self.queue.pop_call_if(|call| memory.has_room_for(call.allowance.reply_bytes))
         {
             let ticket = sequencer.begin_draft(call.request());
+            round.spend(sequencer.take_spent());
             let entry_bytes_max = self.limits.entry_bytes_max;
             self.awaiting_state.push_back(Drafting { call, ticket, entry_bytes_max });
         }
@@ -132,7 +136,7 @@ impl Drafts {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{LIMITS, clients, costly_write};
+    use crate::testing::{LIMITS, clients, costly_write, round};
 
     #[test]
     fn a_costly_write_waits_for_a_free_thread_and_for_memory_for_its_reply() {
@@ -140,15 +144,15 @@ mod tests {
         let mut sequencer = Sequencer::new(Index(0), 1 << 20);
         drafts.push(costly_write(1));
         drafts.push(costly_write(2));
-        let first = drafts.start_next(&mut sequencer, Index(0), &memory).unwrap();
-        assert!(drafts.start_next(&mut sequencer, Index(0), &memory).is_none());
+        let first = drafts.start_next(&mut sequencer, Index(0), &memory, &mut round()).unwrap();
+        assert!(drafts.start_next(&mut sequencer, Index(0), &memory, &mut round()).is_none());
 
         let (_, ticket) = drafts.finish(first);
         sequencer.abandon_draft(ticket);
         let reservation = memory.reserve(64 << 10);
-        assert!(drafts.start_next(&mut sequencer, Index(0), &memory).is_none());
+        assert!(drafts.start_next(&mut sequencer, Index(0), &memory, &mut round()).is_none());
         drop(reservation);
-        let second = drafts.start_next(&mut sequencer, Index(0), &memory).unwrap();
+        let second = drafts.start_next(&mut sequencer, Index(0), &memory, &mut round()).unwrap();
         assert_eq!(clients([second.call]), [2]);
     }
 }

@@ -7,22 +7,27 @@
 //!
 //! To *prefetch* is to read the rows that a write needs, on another thread. The sequencer then
 //! evaluates the write against those rows and its *overlay*, which holds the effects of the writes
-//! that have been proposed and not yet applied.
+//! that have been proposed and not yet applied. A prefetched batch is *ready*, and waits if this
+//! [round](crate::round) has no room for it.
 
 mod batch;
 mod drafts;
 mod evaluation;
 mod fences;
 mod loans;
+mod ordering;
 mod proposals;
 mod queue;
 #[cfg(test)]
 mod tests;
 
+use std::collections::VecDeque;
+use std::sync::Arc;
+
 use bytes::Bytes;
 use tidemark_kv::{
-    Context, Draft, Outcome, Prefetched, ReadTicket, RecordStart, Refusal, ResponseRef, Sequencer,
-    Source, Turn,
+    Context, Cost, Draft, Outcome, Prefetched, ReadTicket, RecordStart, Refusal, ResponseRef,
+    Sequencer, Source, Turn,
 };
 use tidemark_log::{Index, Term};
 use tidemark_mutant::mutant;
@@ -32,13 +37,16 @@ pub(crate) use self::batch::{Batch, Forwarded, fit_one_batch};
 use self::drafts::Drafts;
 pub use self::drafts::{Drafting, Encoding};
 pub use self::evaluation::Evaluation;
+use self::evaluation::{Ending, PrefetchMemory};
 pub(crate) use self::fences::Fences;
 use self::loans::Loans;
+pub(crate) use self::ordering::{Ordering, Unordered};
 pub(crate) use self::proposals::{Decided, Proposals};
 use self::queue::WriteQueue;
 use crate::call::{Call, Reply};
 use crate::failure::Failure;
-use crate::reply_memory::{PART_BYTES_MAX, ReplyMemory, SMALL_REPLY_BYTES_MAX};
+use crate::reply_memory::{PART_BYTES_MAX, ReplyMemory, Reservation, SMALL_REPLY_BYTES_MAX};
+use crate::round::Round;
 
 /// The memory of this many prefetched batches is kept for the next ones.
 const SPENT_MAX: usize = 128;
@@ -70,7 +78,8 @@ pub struct Limits {
     pub window_max: usize,
     /// The number of entries that are proposed and not yet applied here. Reads wait for them.
     pub unapplied_max: u64,
-    /// The size of the overlay together with the requests that are being prefetched.
+    /// The size of the overlay together with the requests that are being prefetched. What those have read may
+    /// take as much again.
     pub overlay_bytes_max: usize,
     /// The size of the effects of one write.
     pub entry_bytes_max: usize,
@@ -78,12 +87,8 @@ pub struct Limits {
     pub drafts_max: usize,
     /// The size of the unsent replies. It applies once to replies of one part, and once to larger ones.
     pub reply_bytes_max: usize,
-}
-
-/// A batch that has come back from its prefetch, until it is given to [`Writes::end_ordering`].
-pub(crate) struct Ordering {
-    ticket: ReadTicket,
-    rows: Box<Prefetched>,
+    /// The work between two polls. It applies once each to ordering writes, beginning drafts and serving reads.
+    pub round_max: Cost,
 }
 
 /// What to do with a write that has come back from another thread.
@@ -158,8 +163,14 @@ pub(crate) struct Writes {
     /// The present size of the window.
     window: usize,
     loans: Loans,
+    ready: VecDeque<(Unordered, Ordering)>,
+    /// The writes that are being prefetched or are ready, and the size of their requests.
     prefetching: usize,
     prefetching_bytes: usize,
+    /// Each write that comes back for lack of memory lowers this, and each that is prefetched raises it. Otherwise
+    /// a whole window would go back and forth for every few writes that fit.
+    prefetching_max: usize,
+    prefetch_memory: PrefetchMemory,
     /// The writes that have been prefetched without a slow read, halved at each that was slow.
     quick_prefetches: usize,
     /// The results of earlier prefetches, which are kept for their memory.
@@ -180,8 +191,11 @@ impl Writes {
             urgent: WriteQueue::new(limits.queue_max, limits.queue_bytes_max),
             window: limits.window_max,
             loans: Loans::default(),
+            ready: VecDeque::new(),
             prefetching: 0,
             prefetching_bytes: 0,
+            prefetching_max: limits.window_max,
+            prefetch_memory: PrefetchMemory::new(limits.overlay_bytes_max),
             quick_prefetches: QUICK_WRITES_MAX,
             spent: Vec::new(),
             drafts: Drafts::new(limits),
@@ -250,13 +264,10 @@ impl Writes {
         self.queue.push(Batch::Forwarded(writes));
     }
 
-    /// Takes back writes whose prefetch was not begun because the disk is slow. They are next, and each
-    /// is a batch of its own, so that their reads overlap.
+    /// Takes back writes whose prefetch was not begun because the disk is slow or memory is short. They are
+    /// next, and each is a batch of its own, so that their reads overlap.
     pub fn readmit_singly(&mut self, mut writes: Batch) {
-        let queue = match &writes {
-            Batch::Calls(calls, _) if calls[0].operation.is_urgent() => &mut self.urgent,
-            _ => &mut self.queue,
-        };
+        let queue = if writes.is_urgent() { &mut self.urgent } else { &mut self.queue };
         for count in (1..writes.count()).rev() {
             queue.push_front(writes.split_off(count).expect("it has one more"));
         }
@@ -294,13 +305,23 @@ impl Writes {
         if sequencer.bytes() + self.prefetching_bytes >= self.limits.overlay_bytes_max {
             return None;
         }
-        let room = self.window.saturating_sub(self.prefetching + proposed);
+        let prefetching_max =
+            if self.prefetch_memory.has_room() { self.prefetching_max } else { 0 };
+        let room = prefetching_max
+            .min(self.window.saturating_sub(proposed))
+            .saturating_sub(self.prefetching);
         let writes_max = 1 + self.quick_prefetches / QUICK_WRITES_PER_STEP;
         let batch = self.urgent.pop(writes_max).or_else(|| self.queue.pop(room.min(writes_max)))?;
         self.prefetching += batch.count();
         self.prefetching_bytes += batch.bytes();
-        let (ticket, spent) = (sequencer.begin(), self.spent.pop());
-        Some(Evaluation { batch: self.loans.lend(batch), ticket, spent, has_met_slow_read: false })
+        Some(Evaluation {
+            memory: (!batch.is_urgent()).then(|| self.prefetch_memory.clone()),
+            batch: self.loans.lend(batch),
+            ticket: sequencer.begin(),
+            spent: self.spent.pop(),
+            reservation: Reservation::default(),
+            ending: Ending::Complete,
+        })
     }
 
     /// Frees what is kept for the next batches.
@@ -313,32 +334,73 @@ impl Writes {
         self.drafts.awaits_store()
     }
 
-    pub fn next_to_draft(&mut self) -> Option<Drafting> {
-        self.drafts.start_next(self.sequencer.as_mut()?, self.applied, &self.reply_memory)
+    pub fn next_to_draft(&mut self, round: &mut Round) -> Option<Drafting> {
+        self.drafts.start_next(self.sequencer.as_mut()?, self.applied, &self.reply_memory, round)
     }
 
-    /// Takes a batch out of the window. Returns it, and what [`Self::order`] needs for its writes,
-    /// unless it has been [recalled](Self::recall_overdue).
-    pub fn begin_ordering(
-        &mut self,
-        writes: Evaluation,
-        rows: Box<Prefetched>,
-    ) -> Option<(Batch, Ordering)> {
-        // A wide write is slow without the disk, and is alone anyway.
-        self.quick_prefetches = if writes.has_met_slow_read && !writes.is_wide() {
-            self.quick_prefetches / 2
-        } else {
-            QUICK_WRITES_MAX.min(self.quick_prefetches + rows.count())
-        };
-        mutant!(OrderRecalledBatch => if std::sync::Arc::strong_count(&writes.batch) == 1 {
-            return Some((writes.batch.duplicate(), Ordering { ticket: writes.ticket, rows }));
-        });
-        let Some(batch) = self.loans.take_back(writes.batch) else {
-            self.return_ticket(writes.ticket);
+    /// Makes a batch ready, unless it has been [recalled](Self::recall_overdue). Returns those of its writes
+    /// that were not prefetched, which leave the window.
+    pub fn take_prefetched(&mut self, writes: Evaluation, rows: Box<Prefetched>) -> Option<Batch> {
+        self.adapt_to(&writes, rows.count());
+        let Evaluation { batch, ticket, reservation, .. } = writes;
+        let Some(mut batch) = self.unless_recalled(batch) else {
+            self.return_ticket(ticket);
             return None;
         };
-        self.end_prefetch(&batch);
-        Some((batch, Ordering { ticket: writes.ticket, rows }))
+        if rows.count() == 0 {
+            self.return_ticket(ticket);
+            self.end_prefetch(&batch);
+            return Some(batch);
+        }
+        let rest = batch.split_off(rows.count()).inspect(|rest| self.end_prefetch(rest));
+        let (request_bytes, is_urgent) = (batch.bytes(), batch.is_urgent());
+        let ordering =
+            Ordering { ticket, rows, ordered: 0, request_bytes, _reservation: reservation };
+        let place = if is_urgent { 0 } else { self.ready.len() };
+        self.ready.insert(place, (Unordered::new(batch), ordering));
+        rest
+    }
+
+    /// The writes of a recalled batch are prefetched again. If this copy were ordered too, each would happen twice.
+    fn unless_recalled(&mut self, batch: Arc<Batch>) -> Option<Batch> {
+        mutant!(OrderRecalledBatch => if Arc::strong_count(&batch) == 1 {
+            self.prefetching += batch.count();
+            self.prefetching_bytes += batch.bytes();
+            return Some(batch.duplicate());
+        });
+        self.loans.take_back(batch)
+    }
+
+    /// Learns from one prefetch how many writes the next ones should have.
+    fn adapt_to(&mut self, writes: &Evaluation, prefetched: usize) {
+        // A wide write is slow without the disk, and is alone anyway.
+        self.quick_prefetches = if writes.ending == Ending::SlowRead && !writes.is_wide() {
+            self.quick_prefetches / 2
+        } else {
+            QUICK_WRITES_MAX.min(self.quick_prefetches + prefetched)
+        };
+        self.prefetching_max = if writes.ending == Ending::NoMemory {
+            self.prefetching_max.saturating_sub(writes.count()).max(batch::WRITES_MAX)
+        } else {
+            self.limits.window_max.min(self.prefetching_max + prefetched)
+        };
+    }
+
+    /// Removes the next batch that is ready. It must come back to [`Self::keep_ready`] or [`Self::end_ordering`].
+    pub fn pop_ready(&mut self) -> Option<(Unordered, Ordering)> {
+        self.ready.pop_front()
+    }
+
+    /// Keeps the rest of a batch for the next round.
+    pub fn keep_ready(&mut self, writes: Unordered, ordering: Ordering) {
+        self.ready.push_front((writes, ordering));
+    }
+
+    /// Whether the overlay has outgrown its limit, because short requests have become long entries.
+    pub fn is_overfull(&self) -> bool {
+        let Limits { overlay_bytes_max, entry_bytes_max, .. } = self.limits;
+        let slack = (overlay_bytes_max / 4).max(entry_bytes_max / 2);
+        self.sequencer.as_ref().is_some_and(|it| it.bytes() > overlay_bytes_max + slack)
     }
 
     /// Counts a tick, and takes the batches out of the window in which some read seems to hang.
@@ -350,15 +412,15 @@ impl Writes {
         recalled
     }
 
-    /// Decides the write at `number` in its batch. It has a `turn` if this node may propose it.
+    /// Decides the next write of a batch. It has a `turn` if this node may propose it.
     pub fn order<'a>(
         &mut self,
-        Ordering { ticket, rows }: &mut Ordering,
-        number: usize,
+        Ordering { ticket, rows, ordered, .. }: &mut Ordering,
         source: impl Fn(RecordStart) -> Source<'a>,
         turn: Option<Turn>,
     ) -> (Decision<ResponseRef<'_>>, &ReplyMemory) {
-        let memory = &self.reply_memory;
+        let (memory, number) = (&self.reply_memory, *ordered);
+        *ordered += 1;
         let (Some(sequencer), Some(turn)) = (&mut self.sequencer, turn) else {
             return (Decision::Reroute, memory);
         };
@@ -368,7 +430,15 @@ impl Writes {
         (Decision::of(sequencer.order(ticket, rows, number, source, turn)), memory)
     }
 
-    pub fn end_ordering(&mut self, Ordering { ticket, rows }: Ordering) {
+    /// The sequencer's work since the last call.
+    pub fn take_spent(&mut self) -> Cost {
+        self.sequencer.as_mut().map(Sequencer::take_spent).unwrap_or_default()
+    }
+
+    /// Takes a batch out of the window.
+    pub fn end_ordering(&mut self, Ordering { ticket, rows, request_bytes, .. }: Ordering) {
+        self.prefetching -= rows.count();
+        self.prefetching_bytes -= request_bytes;
         self.return_ticket(ticket);
         if self.spent.len() < SPENT_MAX && rows.is_worth_reusing() {
             self.spent.push(rows);

@@ -137,8 +137,8 @@ impl Proposals {
     }
 
     /// Takes the replies to those of `writes` that have just been proposed, in the term that they name.
-    pub fn push_run(&mut self, writes: Forwarded, replies: Replies) {
-        let Forwarded { sender, term, deadline, .. } = writes;
+    pub fn push_run(&mut self, writes: &Forwarded, replies: Replies) {
+        let (sender, &Forwarded { term, deadline, .. }) = (writes.sender.clone(), writes);
         self.entries += replies.count();
         self.waiting.push_back(Waiting::Run(Run { sender, term, replies, deadline }));
     }
@@ -256,7 +256,7 @@ mod tests {
         for (id, revision) in (5..=7).zip(10..) {
             Replies::encode(id, tidemark_kv::ResponseRef { revision, body: b"ok" }, &mut replies);
         }
-        proposals.push_run(forwarded_puts(5, 3), Replies::parse(replies.into()).unwrap());
+        proposals.push_run(&forwarded_puts(5, 3), Replies::parse(replies.into()).unwrap());
         proposals
     }
 

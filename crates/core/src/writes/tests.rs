@@ -2,7 +2,9 @@ use tidemark_etcd::pb::PutRequest;
 use tidemark_kv::{Heading, MemoryState};
 
 use super::*;
-use crate::testing::{LIMITS, call, costly_write, forwarded_puts, state_with_long_value, write};
+use crate::testing::{
+    LIMITS, call, costly_write, forwarded_puts, round, state_with_long_value, write,
+};
 
 /// The leader of term 1, with an empty state and this many writes in its queue, each in a batch of its own.
 fn leading(queued: usize) -> Writes {
@@ -30,11 +32,12 @@ fn decide_against(
     index: Option<Index>,
 ) -> Decision {
     let rows = write.prefetch(state, || false);
-    let (batch, mut ordering) = writes.begin_ordering(write, rows).unwrap();
-    let [call] = batch.into_calls().try_into().unwrap();
+    assert!(writes.take_prefetched(write, rows).is_none());
+    let (batch, mut ordering) = writes.pop_ready().unwrap();
+    let call = batch.into_calls(&ordering).next().unwrap();
     let turn = |index| Turn { index, heading: Heading::default(), reply_bytes_max: usize::MAX };
     let (decision, memory) =
-        writes.order(&mut ordering, 0, |_| call.operation.source(), index.map(turn));
+        writes.order(&mut ordering, |_| call.operation.source(), index.map(turn));
     let decision = decision.into_owned(memory);
     writes.end_ordering(ordering);
     decision
@@ -62,8 +65,9 @@ fn the_writes_behind_a_slow_read_are_prefetched_one_by_one() {
     let mut started = writes.next_to_prefetch(0).unwrap();
     let rows = started.prefetch(&MemoryState::default(), || true);
     assert_eq!(rows.count(), 1);
-    let (mut batch, ordering) = writes.begin_ordering(started, rows).unwrap();
-    writes.readmit_singly(batch.split_off(1).unwrap());
+    let rest = writes.take_prefetched(started, rows).unwrap();
+    writes.readmit_singly(rest);
+    let (_, ordering) = writes.pop_ready().unwrap();
     writes.end_ordering(ordering);
     let ids = start_all(&mut writes, 0).into_iter().map(|it| match &*it.batch {
         Batch::Forwarded(writes) => writes.ids(),
@@ -87,7 +91,7 @@ fn the_writes_beside_a_hung_read_are_prefetched_again_and_ordered_once() {
     assert_eq!(counts(&start_all(&mut writes, 0)), [1, 1, 1]);
     assert!((0..10).all(|_| writes.recall_overdue(true).is_empty()));
     let rows = hung.prefetch(&MemoryState::default(), || false);
-    assert!(writes.begin_ordering(hung, rows).is_none());
+    assert!(writes.take_prefetched(hung, rows).is_none() && writes.pop_ready().is_none());
     assert_eq!(writes.prefetching, 3);
 }
 
@@ -100,7 +104,8 @@ fn batches_shrink_while_reads_are_slow_and_grow_again_once_they_are_quick() {
         let mut started = writes.next_to_prefetch(0).unwrap();
         sizes.push(started.count());
         let rows = started.prefetch(&MemoryState::default(), || is_slow);
-        let (_, ordering) = writes.begin_ordering(started, rows).unwrap();
+        writes.take_prefetched(started, rows);
+        let (_, ordering) = writes.pop_ready().unwrap();
         writes.end_ordering(ordering);
     }
     assert_eq!(
@@ -184,7 +189,7 @@ fn a_costly_write_waits_until_the_writes_before_it_are_applied() {
     let earlier = writes.next_to_prefetch(0).unwrap();
     decide(&mut writes, earlier, Some(Index(1)));
     writes.admit(costly_write(2));
-    assert!(writes.next_to_draft().is_none());
+    assert!(writes.next_to_draft(&mut round()).is_none());
     writes.note_applied(Index(1));
-    assert!(writes.next_to_draft().is_some());
+    assert!(writes.next_to_draft(&mut round()).is_some());
 }

@@ -63,15 +63,15 @@ pub struct Prefetched {
     policy: Policy,
     /// Each verdict but [`Verdict::Allowed`], with the number of its write.
     verdicts: Vec<(usize, Verdict)>,
-    /// The size of all that has been read for it.
-    read_bytes: usize,
+    /// The size of all that has been read for it, and of the long entries that have been laid out.
+    held_bytes: usize,
 }
 
 impl Prefetched {
     /// Begins a batch in the memory of this one. Take `view` after [`Sequencer::begin`](crate::Sequencer::begin).
     pub fn begin(&mut self, view: &impl View) {
         self.at = view.applied().index;
-        self.read_bytes = 0;
+        self.held_bytes = 0;
         self.spare_rows.extend(self.rows.drain(..).flatten().filter_map(Rows::recycled));
         self.starts.clear();
         self.prepared.clear();
@@ -97,7 +97,8 @@ impl Prefetched {
             self.rows.push(Err(refusal));
         }
         self.arena = recycled(arena);
-        self.read_bytes += meter.used().bytes;
+        let prepared = self.prepared.last().and_then(Option::as_ref);
+        self.held_bytes += meter.used().bytes + prepared.map_or(0, Prepared::own_bytes);
     }
 
     fn try_add(
@@ -135,11 +136,14 @@ impl Prefetched {
         self.prepared.len()
     }
 
+    /// About the memory that its rows and its long entries take.
+    pub fn bytes(&self) -> usize {
+        self.held_bytes
+    }
+
     /// Whether it now holds so little that it may be kept for [`Self::begin`]. No bound counts it there.
     pub fn is_worth_reusing(&self) -> bool {
-        let payloads: usize = self.prepared.iter().flatten().map(Prepared::own_bytes).sum();
-        self.read_bytes + self.lists.bytes() + payloads
-            <= REUSED_BYTES_PER_WRITE * (self.count() + 3)
+        self.held_bytes + self.lists.bytes() <= REUSED_BYTES_PER_WRITE * (self.count() + 3)
     }
 
     /// Why the rows of some write could not be read, if they could not.

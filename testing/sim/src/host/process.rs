@@ -461,6 +461,9 @@ impl World {
             self.answer(process.machine, process.core.replica(), id, answer)?;
         }
         self.plan_state_work(process);
+        if process.core.has_work() && !std::mem::replace(&mut process.polling, true) {
+            self.schedule_with(process.machine, Latency::QUICK, Work::Poll);
+        }
         Ok(())
     }
 

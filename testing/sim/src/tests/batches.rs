@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use tidemark_core::{Limits, Operation, PeerMessage};
+use tidemark_kv::Cost;
 use tidemark_log::Mode::Strict;
 use tidemark_mutant::Mutant;
 
@@ -93,8 +94,11 @@ fn each_write_of_an_interrupted_batch_takes_effect_once() {
             })
         },
     ];
+    // With one write in each round, the term ends or a fence arrives while a batch is partly ordered.
+    let limits = Limits { round_max: Cost::default(), ..roomy(32).limits };
     for scenario in scenarios {
         heals(&roomy(32), scenario);
+        heals(&Plan { limits, ..roomy(32) }, scenario);
     }
 }
 

@@ -1,5 +1,7 @@
 //! The smallest possible host: a cluster of one node, in memory, on one thread.
 
+mod bursts;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -28,14 +30,20 @@ struct Host {
 
 impl Host {
     fn leader() -> Self {
-        let mut host = Self::without_cluster();
+        Self::leader_within(LIMITS)
+    }
+
+    fn leader_within(limits: Limits) -> Self {
+        let mut host = Self::without_cluster(limits);
         host.create_cluster();
         host
     }
 
-    fn without_cluster() -> Self {
+    fn without_cluster(limits: Limits) -> Self {
         let mut storage = MemoryStorage::new();
-        let (core, log) = Core::boot(&mut storage, replica_config(1), LIMITS).unwrap();
+        // This host cannot read entries back from its log.
+        let config = Config { recent_bytes_max: 64 << 20, ..replica_config(1) };
+        let (core, log) = Core::boot(&mut storage, config, limits).unwrap();
         let answers = Vec::new();
         Self { core, log, storage, is_disk_hung: false, answers, has_stepped_down: false }
     }
@@ -67,8 +75,10 @@ impl Host {
     /// Handles an input, and everything that follows from it.
     fn run(&mut self, input: Input<'static, TestClient>) {
         let (mut inputs, mut outputs) = (VecDeque::from([input]), Vec::new());
-        while let Some(input) = inputs.pop_front() {
-            self.core.handle(input);
+        while !inputs.is_empty() || self.core.has_work() {
+            if let Some(input) = inputs.pop_front() {
+                self.core.handle(input);
+            }
             self.core.poll(&mut outputs);
             self.answers.extend(self.core.drain_answers().map(|(_, answer)| answer));
             inputs.extend(outputs.drain(..).filter_map(|output| self.perform(output)));
@@ -201,7 +211,7 @@ impl Chore for CountingChore {
 
 #[test]
 fn every_node_shows_its_chores_each_tick_and_only_a_leader_polls_them() {
-    let (mut host, counts) = (Host::without_cluster(), Arc::<[AtomicU64; 2]>::default());
+    let (mut host, counts) = (Host::without_cluster(LIMITS), Arc::<[AtomicU64; 2]>::default());
     host.core.add_chore(CountingChore(counts.clone()));
     let three_ticks = |host: &mut Host| {
         counts.iter().for_each(|count| count.store(0, Relaxed));
