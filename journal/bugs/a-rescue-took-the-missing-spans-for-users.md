@@ -10,8 +10,4 @@
 
 **Tests** `second-rescue-drops-readable-spans`, `release-in-the-tail-locks-everybody-out`
 
-**Still open,** with no attempt yet:
-
-- `second-rescue-forgets-spans`: the list itself is unreadable. It needs a second copy.
-- `spans-of-an-old-seed`: version 0.1 made the seed, so its cluster has version 10. `init` should refuse it until the new `recover` has run.
-- `span-answers-a-delete-and-a-watch`: a delete's count and a watch's previous value come from the rescued rows.
+The same tester found [three more holes](missing-spans-were-forgotten-or-answered-from.md).

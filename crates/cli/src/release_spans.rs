@@ -38,7 +38,7 @@ pub fn run(args: &Args) -> Result<()> {
         ensure!(
             args.confirm || spans.iter().len() == 0,
             "nothing has been changed. A slot in these spans that was sold may look free. Once you have \
-             put or deleted their keys again, run this with --confirm"
+             entered their keys again, run this with --confirm"
         );
         outln!("No span of keys is refused now.");
         Ok(())

@@ -37,6 +37,10 @@ impl Verdict {
         let reads_missing_rows = match &request.body {
             Body::Op(op) => policy.missing_spans().are_read_by(op),
             Body::Page(range) => policy.missing_spans().overlap(range.span()),
+            // A lease may have had keys anywhere.
+            Body::Command(Command::TimeToLive(it)) => {
+                it.keys && policy.missing_spans().overlap(Span::From(b""))
+            }
             Body::Command(_) => false,
         };
         if reads_missing_rows && verdict.check().is_ok() {

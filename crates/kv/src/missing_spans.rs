@@ -1,7 +1,7 @@
 //! The spans of keys in which a rescue could not read all rows. Nothing is answered from them until an operator releases them.
 //!
-//! A sold slot whose row is lost looks free, so a claim would sell it again. Plain puts and deletes are served, since the
-//! operator enters the keys again with those.
+//! A sold slot whose row is lost looks free, so a claim would sell it again. Plain puts are served, since the operator
+//! enters the keys again with those. A delete answers whether its key existed, and so does an event of a watch.
 //!
 //! The spans are one row of [`Table::Auth`]. So they are a part of the [`Policy`](crate::auth::Policy), by which every request is judged.
 
@@ -59,7 +59,7 @@ impl MissingSpans {
                 (put.prev_kv || put.ignore_value || put.ignore_lease)
                     && self.overlap(Span::Key(put.key))
             }
-            Op::Delete(delete) => delete.prev_kv && self.overlap(delete.span()),
+            Op::Delete(delete) => self.overlap(delete.span()),
             Op::Txn(txn) => {
                 txn.compare.iter().any(|it| self.overlap(it.span()))
                     || txn.ops().any(|op| self.are_read_by(op))
@@ -67,7 +67,8 @@ impl MissingSpans {
         }
     }
 
-    pub(crate) fn overlap(&self, span: Span<'_>) -> bool {
+    /// Whether any key of `span` is in them.
+    pub fn overlap(&self, span: Span<'_>) -> bool {
         let before =
             self.spans.partition_point(|it| it.span().end().is_some_and(|end| end <= span.start()));
         self.spans.get(before).is_some_and(|it| it.span().overlap(span).is_some())

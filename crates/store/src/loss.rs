@@ -31,7 +31,7 @@ pub struct KeySpan {
     pub first: Bytes,
     /// It is `None` if the span has no upper end.
     pub last: Option<Bytes>,
-    /// Whether the row that may be lost is that of a large delete. The only harm is then that its keys are back.
+    /// Whether all that may be lost is the row of a large delete, whose keys are then back, or the list of earlier spans.
     pub is_for_large_deletes: bool,
 }
 
@@ -90,7 +90,8 @@ impl fmt::Display for KeySpan {
         if self.is_for_large_deletes {
             return write!(
                 f,
-                "all keys, but only in that those of a large delete which was still being swept may be back"
+                "all keys, but only in that those of a large delete which was still being swept may be back, \
+                 and that any unreleased spans of an earlier rescue may no longer be listed"
             );
         }
         match &self.first[..] {

@@ -461,7 +461,7 @@ fn may_hide_rows(gap: &Gap) -> bool {
 }
 
 fn is_in_a_gap(key: &[u8], gaps: &[Gap]) -> bool {
-    gaps.iter().any(|(first, last)| (&**first..=&**last).contains(&key))
+    gaps.iter().any(|gap| layout::may_hold(gap, key))
 }
 
 /// Opens the rows with RocksDB, if every table matches its checksum.

@@ -8,9 +8,12 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, Txn, TxnOp};
+use etcd_client::{
+    Compare, CompareOp, GetOptions, KeyValue, LeaseTimeToLiveOptions, PutOptions, Txn, TxnOp,
+};
 use futures_util::{StreamExt, stream};
-use tidemark_log::{Log, RealDisk};
+use tidemark_log::{Log, Meta, RealDisk};
+use tidemark_replica::{ClusterVersion, Identity};
 use tidemark_store::{Answered, Peers, Store, StoreConfig, ValueReply, ValueRequest, Waiter};
 
 use crate::backup::back_up;
@@ -894,17 +897,41 @@ async fn a_whole_log_without_its_identity_makes_up_for_a_damaged_table() {
     assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0]);
 }
 
-#[tokio::test]
-async fn nothing_is_read_or_sold_in_a_missing_span_until_the_operator_releases_it() {
-    const LOST: &str = "key/000150";
+const LOST: &str = "key/000150";
+
+/// Machines of which the first is a seed that has [`LOST`] in a missing span.
+async fn seeded_with_a_missing_span() -> Cluster {
     let old = survivor().await;
-    let mut new = with_copy_of(&old).await;
+    let new = with_copy_of(&old).await;
     let state = new.nodes[0].data_dir.join("state");
     let is_table = |(path, _): &(PathBuf, u64)| path.extension().is_some_and(|it| it == "sst");
     let (table, offset) =
         files_with(&state, &old.acknowledged[LOST].1[40..60]).into_iter().find(is_table).unwrap();
     flip_a_bit(&table, offset);
     assert_says(&make_seed(&new.nodes[0]).await, "release-spans");
+    new
+}
+
+/// That release made the same seed, but left its cluster's version as it was.
+#[tokio::test]
+async fn the_missing_spans_of_a_seed_from_version_0_1_are_refused() {
+    let mut new = seeded_with_a_missing_span().await;
+    let node = &new.nodes[0];
+    let config = tidemark_log::Config::new(node.data_dir.join("log"), node.runtime_dir());
+    let found = Log::examine(Arc::new(RealDisk), config).unwrap();
+    let mut identity = Identity::decode(&found.meta.host).unwrap();
+    identity.seed.as_mut().unwrap().version = ClusterVersion::OLDEST;
+    let meta = Meta { host: identity.encode(), ..found.meta.clone() };
+    found.open(meta).unwrap().close().unwrap();
+
+    new.start_new("").await;
+    let refusal = new.nodes[1].connect().await.get(LOST, None).await.unwrap_err();
+    assert_says(&refusal.to_string(), "a rescue could not read");
+}
+
+#[tokio::test]
+async fn nothing_is_read_or_sold_in_a_missing_span_until_the_operator_releases_it() {
+    let mut new = seeded_with_a_missing_span().await;
     new.start_new("").await;
     new.nodes[1].stop().await;
     new.start_all().await;
@@ -913,13 +940,18 @@ async fn nothing_is_read_or_sold_in_a_missing_span_until_the_operator_releases_i
         let is_free = Compare::version(LOST, CompareOp::Equal, 0);
         let claim = Txn::new().when([is_free]).and_then([TxnOp::put(LOST, "bob", None)]);
         let count = GetOptions::new().with_prefix().with_count_only().with_serializable();
+        let with_keys = LeaseTimeToLiveOptions::new().with_keys();
         for refusal in [
             client.txn(claim).await.unwrap_err(),
             client.get(LOST, None).await.unwrap_err(),
             client.get("key/", Some(count)).await.unwrap_err(),
+            client.delete(LOST, None).await.unwrap_err(),
+            client.lease_time_to_live(1, Some(with_keys)).await.unwrap_err(),
         ] {
             assert_says(&refusal.to_string(), "a rescue could not read");
         }
+        let watched = client.watch(LOST, None).await.unwrap().message().await.unwrap().unwrap();
+        assert_says(watched.cancel_reason(), "a rescue could not read");
         assert_eq!(client.get("key/000001", None).await.unwrap().count(), 1);
         assert_says(&node.status().await.warnings.concat(), "1 missing spans");
     }
@@ -928,6 +960,11 @@ async fn nothing_is_read_or_sold_in_a_missing_span_until_the_operator_releases_i
 
     let mut client = new.nodes[2].connect().await;
     client.put(LOST, "ada", None).await.unwrap();
+    // This is how the runbook deletes a key there.
+    let lease = client.lease_grant(600, None).await.unwrap().id();
+    client.put("key/000151", "", Some(PutOptions::new().with_lease(lease))).await.unwrap();
+    client.lease_revoke(lease).await.unwrap();
     release_spans(&new).await;
+    assert_eq!(client.get("key/000151", None).await.unwrap().count(), 0);
     assert_eq!(client.get(LOST, None).await.unwrap().kvs()[0].value(), b"ada");
 }

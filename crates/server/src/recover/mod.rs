@@ -414,6 +414,18 @@ pub(crate) fn name_unnamed_seed(found: &mut Found, name: Name) {
     }
 }
 
+/// Version 0.1 did not [guard](guard_missing_spans) the seeds that it made, so a node does that as it starts on one.
+pub(crate) fn guard_old_seed(found: &mut Found, has_missing_spans: impl FnOnce() -> bool) {
+    if let Ok(Some(mut identity)) = identity_in(found)
+        && identity.mode().is_none()
+        && let Some(seed) = &mut identity.seed
+        && has_missing_spans()
+    {
+        guard_missing_spans(seed);
+        found.meta.host = identity.encode();
+    }
+}
+
 /// Sets a directory's state and log aside, after which it counts as empty, also for `init`. It first
 /// passes to `announce` what the directory holds. After a crash in here, run it again.
 pub fn rejoin(

@@ -16,7 +16,7 @@ use super::counts::{Counts, Tally, split_step};
 use super::events::{Listener, Signals};
 use super::files::{check_tables, snapshot_progress};
 use super::handover::Handover;
-use super::label::{Label, copy_clears};
+use super::label::{Label, copy_far_reaching_records};
 use super::layers::Layers;
 use super::layout::{Batch, COUNTS_KEY, PROGRESS_KEY, blob_tombstone_key, decode_blob_tombstone};
 use super::repair::ManifestRepair;
@@ -65,7 +65,7 @@ impl Rocks {
     ) -> Result<Self, StoreError> {
         let signals = Arc::new(Signals::default());
         let label = Label::add_to(&mut options);
-        copy_clears(&mut options);
+        copy_far_reaching_records(&mut options);
         let handover = Handover::add_to(&mut options);
         options.add_event_listener(Listener { path: path.to_owned(), signals: signals.clone() });
         if let Some(repair) = ManifestRepair::needed(path)? {

@@ -1,8 +1,10 @@
 // Adds two properties to each table that RocksDB finishes. label.rs says what they are for.
 
+#include <algorithm>
 #include <memory>
 #include <mutex>
 #include <string>
+#include <vector>
 
 #include "rocksdb/options.h"
 #include "rocksdb/table_properties.h"
@@ -58,8 +60,8 @@ class Factory final : public rocksdb::TablePropertiesCollectorFactory {
 
 struct Copied {
   std::string name;
-  std::string first;
-  std::string end;
+  // The first key and the end of each range, in ascending order.
+  std::vector<std::string> bounds;
   size_t bytes_max;
 };
 
@@ -71,7 +73,10 @@ class Copier final : public rocksdb::TablePropertiesCollector {
   Status AddUserKey(const Slice& key, const Slice& value, rocksdb::EntryType type,
                     rocksdb::SequenceNumber sequence, uint64_t) override {
     tidemark_note_table_key();
-    if (key.compare(copied_.first) < 0 || key.compare(copied_.end) >= 0) return Status::OK();
+    const auto& bounds = copied_.bounds;
+    const auto next = std::find_if(bounds.begin(), bounds.end(),
+                                   [&](const std::string& it) { return key.compare(it) < 0; });
+    if ((next - bounds.begin()) % 2 == 0) return Status::OK();
     is_whole_ &= type == rocksdb::kEntryPut || type == rocksdb::kEntryDelete;
     is_whole_ &= block_.size() + key.size() + value.size() <= copied_.bytes_max;
     if (!is_whole_) return Status::OK();
@@ -137,8 +142,10 @@ extern "C" void tidemark_label_set(const TidemarkLabel* label, const char* value
 extern "C" void tidemark_label_drop(TidemarkLabel* label) { delete label; }
 
 extern "C" void tidemark_copy_add(rocksdb::Options* options, const char* name, size_t name_len,
-                                  const char* first, size_t first_len, const char* end,
-                                  size_t end_len, size_t bytes_max) {
-  options->table_properties_collector_factories.push_back(std::make_shared<CopierFactory>(
-      Copied{{name, name_len}, {first, first_len}, {end, end_len}, bytes_max}));
+                                  const char* const* bounds, const size_t* lens, size_t count,
+                                  size_t bytes_max) {
+  Copied copied{{name, name_len}, {}, bytes_max};
+  for (size_t at = 0; at < count; at++) copied.bounds.emplace_back(bounds[at], lens[at]);
+  options->table_properties_collector_factories.push_back(
+      std::make_shared<CopierFactory>(std::move(copied)));
 }

@@ -1,4 +1,4 @@
-//! Makes each table say which cluster it is of, and repeat its clears.
+//! Makes each table say which cluster it is of, and repeat its far-reaching records.
 //!
 //! A table's *label* is a property with a copy of the state's record of its membership. That record lies in
 //! one block of one table. If it were all that named the cluster, then with that block damaged, `recover`
@@ -7,9 +7,9 @@
 //! A label is as of the time at which its table was written, and is no part of the state. Tables that a
 //! cluster has inherited from its seed keep the earlier cluster's label until they are compacted.
 //!
-//! A [clear](tidemark_kv::Clear) is one row that decides about any number of keys. So a second property has a copy of
-//! exactly those records of the table that put or delete a clear. Nearly always it says that there are none.
-//! Earlier builds wrote no copy, and a table without one may have held any clear.
+//! A [far-reaching](far_reaching_keys) record decides about any number of keys. So a second property has a copy of
+//! exactly those records of the table that put or delete one. Nearly always it says that there are none.
+//! Version 0.1 copied only the clears, and earlier builds nothing. A table without a copy may have held any of them.
 //!
 //! RocksDB's C API cannot add a property, which is why `label.cc` exists.
 #![expect(unsafe_code, reason = "it calls label.cc")]
@@ -19,25 +19,24 @@ use std::ffi::c_void;
 use rust_librocksdb_sys::rocksdb_options_t;
 use rust_rocksdb::{AsRawPtr, Options};
 
-use super::layout::{MEMBERSHIP_KEY, clear_keys};
+use super::layout::{MEMBERSHIP_KEY, far_reaching_keys};
 use super::view::RecordView;
 
 /// The name of the label.
 pub(super) const LABEL_NAME: &[u8] = b"tidemark.membership";
-/// The name of the copy of the clears.
-pub(super) const CLEARS_NAME: &[u8] = b"tidemark.clears";
+/// The name of the copy of the far-reaching records.
+pub(super) const COPY_NAME: &[u8] = b"tidemark.clears";
 /// A larger copy is left out, since RocksDB keeps the properties of open tables in memory.
-const CLEARS_BYTES_MAX: usize = 1 << 20;
+const COPY_BYTES_MAX: usize = 1 << 20;
 
 unsafe extern "C" {
     fn tidemark_copy_add(
         to: *mut rocksdb_options_t,
         name: *const u8,
         name_len: usize,
-        first: *const u8,
-        first_len: usize,
-        end: *const u8,
-        end_len: usize,
+        bounds: *const *const u8,
+        lens: *const usize,
+        count: usize,
         bytes_max: usize,
     );
     fn tidemark_label_add(to: *mut rocksdb_options_t, name: *const u8, len: usize) -> *mut c_void;
@@ -51,20 +50,21 @@ extern "C" fn tidemark_note_table_key() {
     tidemark_task::give_way_sometimes();
 }
 
-/// Copies the clears of every table that is written with these `options`.
-pub(super) fn copy_clears(options: &mut Options) {
-    let std::ops::Range { start, end } = clear_keys();
+/// Copies the far-reaching records of every table that is written with these `options`.
+pub(super) fn copy_far_reaching_records(options: &mut Options) {
+    let ranges = far_reaching_keys();
+    let bounds = ranges.iter().flat_map(|range| [&range.start, &range.end]);
+    let (bounds, lens): (Vec<_>, Vec<_>) = bounds.map(|key| (key.as_ptr(), key.len())).unzip();
     // SAFETY: the options are borrowed mutably, and the name and the keys are copied.
     unsafe {
         tidemark_copy_add(
             options.as_raw_ptr(),
-            CLEARS_NAME.as_ptr(),
-            CLEARS_NAME.len(),
-            start.as_ptr(),
-            start.len(),
-            end.as_ptr(),
-            end.len(),
-            CLEARS_BYTES_MAX,
+            COPY_NAME.as_ptr(),
+            COPY_NAME.len(),
+            bounds.as_ptr(),
+            lens.as_ptr(),
+            bounds.len(),
+            COPY_BYTES_MAX,
         );
     }
 }

@@ -35,7 +35,7 @@ use bytes::{Buf, Bytes};
 use prost::encoding::encode_varint;
 use tidemark_formats::{ClusterVersion, STATE, made_up};
 use tidemark_kv::{
-    Clear, Content, Membership, Meta, Opening, Progress, Row, Table, ValueId, Write,
+    Clear, Content, Membership, Meta, MissingSpans, Opening, Progress, Row, Table, ValueId, Write,
 };
 use tidemark_log::{Index, Position, Term};
 
@@ -133,6 +133,24 @@ pub(crate) fn table_end(table: Table) -> Vec<u8> {
 pub(crate) fn clear_keys() -> std::ops::Range<Box<[u8]>> {
     let key = |name| row_key(Table::Clears, name).into();
     key(Clear::NAMES.start)..key(Clear::NAMES.end)
+}
+
+/// The keys of the records that list missing spans: a cluster's, and a seed's.
+pub(crate) fn span_list_keys() -> [Box<[u8]>; 2] {
+    let (table, key) = MissingSpans::ROW;
+    [row_key(table, key).into(), GAPS_KEY.into()]
+}
+
+/// The keys of the *far-reaching* records, in order. Each decides what clients are shown of any number of rows.
+pub(crate) fn far_reaching_keys() -> [std::ops::Range<Box<[u8]>>; 5] {
+    let only = |key: &[u8]| key.into()..[key, b"\0"].concat().into();
+    let [of_cluster, of_seed] = span_list_keys().map(|key| only(&key));
+    [only(RENUMBERING_KEY), only(FIRST_LOST_KEY), clear_keys(), of_cluster, of_seed]
+}
+
+/// Whether `gap` may hold the record with this `key`.
+pub(crate) fn may_hold((first, last): &Gap, key: &[u8]) -> bool {
+    (&**first..=&**last).contains(&key)
 }
 
 /// Whether `gap` may hold rows of `table`.

@@ -12,7 +12,8 @@
 //! | The MANIFEST | All keys. Every table is merged, but one may be gone, or left over from a compaction |
 //! | A filter, a table's properties or `CURRENT` | None |
 //!
-//! A gap leaves out the clears if the table's [copy](super::label) of those can be read.
+//! A gap leaves out the clears if the table's [copy](super::label) of those can be read. That copy has the lists of
+//! missing spans too. Without it, a lost list puts all keys in doubt just as a lost clear does, and counts as one.
 
 use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
@@ -24,7 +25,7 @@ use std::path::{Path, PathBuf};
 use tidemark_disk::RealDisk;
 use tidemark_mutant::mutant;
 
-use super::layout::{Gap, parts_around_clears};
+use super::layout::{Gap, clear_keys, may_hold, parts_around_clears, span_list_keys};
 use super::manifest::{self, ListedTable};
 use super::records::{Record, Records};
 use super::table::{Piece, Table, Version};
@@ -191,7 +192,10 @@ impl<'a> Cursor<'a> {
         }
         let (gap, mut gaps) =
             ((self.reached.clone(), resumed.into()), self.records.gaps.borrow_mut());
-        let Some(mut copies) = table.copy_of_clears()? else {
+        let Some(mut copies) = table.far_reaching_versions()? else {
+            if span_list_keys().iter().any(|key| may_hold(&gap, key)) {
+                gaps.insert((clear_keys().start, clear_keys().end));
+            }
             gaps.insert(gap);
             return Ok(Vec::new());
         };

@@ -20,7 +20,7 @@ use prost::encoding::decode_varint;
 use tidemark_disk::{Disk, File, OpenMode, RealDisk};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::label::{CLEARS_NAME, LABEL_NAME};
+use super::label::{COPY_NAME, LABEL_NAME};
 use crate::durable::read_exact;
 use crate::error::{StoreError, twice, unless_bad};
 use crate::varint::numbers;
@@ -96,9 +96,9 @@ impl Table {
         self.property(LABEL_NAME)
     }
 
-    /// All its versions of clears, if it has a [copy](super::label) of them that can be read.
-    pub fn copy_of_clears(&mut self) -> Result<Option<Vec<Version>>, StoreError> {
-        Ok(self.property(CLEARS_NAME)?.as_deref().and_then(versions_in))
+    /// All its versions of far-reaching records, if it has a [copy](super::label) of them that can be read.
+    pub fn far_reaching_versions(&mut self) -> Result<Option<Vec<Version>>, StoreError> {
+        Ok(self.property(COPY_NAME)?.as_deref().and_then(versions_in))
     }
 
     fn property(&mut self, name: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {

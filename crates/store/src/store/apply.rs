@@ -12,7 +12,7 @@ use super::Store;
 use crate::blobs::BlobBuffer;
 use crate::error::StoreError;
 use crate::format::raise_format_file;
-use crate::loss::refusal_of;
+use crate::loss::{KeySpan, refusal_of};
 use crate::renumbering::Renumbering;
 use crate::rocks::layout::{Batch, FLOOR_KEY, HAD_USERS_KEY, RENUMBERING_KEY, cluster_version_of};
 use crate::stats::StoreStats;
@@ -46,6 +46,11 @@ impl Store {
     /// What [`Self::note_first_lost`] has recorded, until [`Self::skip_to`] begins a new cluster.
     pub fn first_lost(&self) -> Result<Option<Index>, StoreError> {
         self.view().first_lost()
+    }
+
+    /// Whether this is the state of a seed that a rescue has left with missing spans.
+    pub fn is_seed_with_missing_spans(&self) -> Result<bool, StoreError> {
+        Ok(!KeySpan::all_of(&self.view().gaps()?).is_empty())
     }
 
     /// Jumps ahead to a membership entry at `position`, as if no entries lay between, and takes a

@@ -14,6 +14,7 @@ mod growth;
 mod history;
 mod leases;
 mod mend;
+mod missing_spans;
 mod races;
 mod readable;
 mod rescued_tail;

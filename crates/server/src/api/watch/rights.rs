@@ -1,4 +1,4 @@
-//! A watcher needs the right to read its keys, for as long as it lasts.
+//! A watcher needs the right to read its keys, for as long as it lasts. Nobody may read a missing span.
 
 use tidemark_core::Failure;
 use tidemark_core::watch::{Hub, StreamId, watched_by};
@@ -47,6 +47,9 @@ impl Rights {
 
     fn check(&self, policy: &Policy, span: Span<'_>) -> Result<(), Refusal> {
         let holder = policy.identify(self.requester.principal())?;
-        if holder.may(Use::Read, span) { Ok(()) } else { Err(Refusal::PermissionDenied) }
+        if !holder.may(Use::Read, span) {
+            return Err(Refusal::PermissionDenied);
+        }
+        if policy.missing_spans().overlap(span) { Err(Refusal::RowsMissing) } else { Ok(()) }
     }
 }
