@@ -6,4 +6,13 @@
 
 **Fix.** The floor's key is `q`. No released state has `c`. The test is unchanged.
 
-**What remains.** The record `a`, which says how far undo records have expired, still sorts before the rows. It can widen a span in the same way, as blob tombstones always could.
+## Again, with other records
+
+The record `a`, blob tombstones and the sign of users sort before the rows too, and the counts sort after the clears. So an idle node's table still spanned all keys. A developer knew this from reading.
+
+**Fix.** Moving more keys would change the format. A flush that changes no key now ends with the deletion of a highest key, which names what kinds of rows it has. The MANIFEST records that as the table's last key,
+and its sequence numbers show whether a compaction has mixed it with others. Version 0.1 sees only a deletion of nothing.
+
+**Test.** `a_lost_table_that_changed_no_key_leaves_no_span` was seen to fail first.
+
+**Cost.** One record in such a table. Nothing can say what an unreadable table of version 0.1 held.

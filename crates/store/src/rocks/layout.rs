@@ -18,6 +18,7 @@
 //! 'z'                'k' key | 'l'       where the backfill of hashes goes on, or that it has finished
 //! '{' index ...      creations and deletions     a page of a list that serves [counts](super::counts)
 //! '|'                buckets             the counts of the keys
+//! '~' contents       only ever deleted   [what kinds of rows](super::contents) one flush has written
 //! ```
 //!
 //! What every start writes sorts after the rows. A table that has nothing else then does not span them, and a

@@ -26,6 +26,8 @@ pub(super) struct ListedTable {
     /// Its first key and its last.
     pub first: Box<[u8]>,
     pub last: Box<[u8]>,
+    /// Its lowest sequence number and its highest.
+    pub sequences: [u64; 2],
 }
 
 /// What the edits of a MANIFEST add up to.
@@ -117,9 +119,8 @@ fn read_edit(mut edit: &[u8], Contents { checksums, live_tables }: &mut Contents
                 let [_level, number, size] = numbers(edit)?;
                 // Each key is followed by its kind and its sequence number.
                 let mut key = || Some(sized(edit)?.split_last_chunk::<8>()?.0.into());
-                live_tables
-                    .insert(number, ListedTable { number, size, first: key()?, last: key()? });
-                let [_first_sequence, _last_sequence] = numbers(edit)?;
+                let (first, last, sequences) = (key()?, key()?, numbers(edit)?);
+                live_tables.insert(number, ListedTable { number, size, first, last, sequences });
                 let fields = fields(edit, TABLE_FIELDS_END)?;
                 let (_, checksum) = fields.into_iter().find(|&(tag, _)| tag == TABLE_CHECKSUM)?;
                 checksums.insert(number, u32::from_be_bytes(checksum.try_into().ok()?));

@@ -5,6 +5,7 @@
 //! Each batch includes the position of its last entry, and memtables are flushed in order. Whatever survives a
 //! crash is therefore the state at some index, and says which. We call that a *snapshot*.
 
+mod contents;
 mod counted;
 mod counts;
 mod events;

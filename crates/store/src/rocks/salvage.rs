@@ -8,7 +8,7 @@
 //! | What is unreadable | The gap |
 //! |---|---|
 //! | A block of records, or a partition of an index | Between its neighbours |
-//! | A table's top index or footer, or all of it | The table's keys, which the MANIFEST has |
+//! | A table's top index or footer, or all of it | The table's keys and [contents](super::contents), which the MANIFEST has |
 //! | The MANIFEST | All keys. Every table is merged, but one may be gone, or left over from a compaction |
 //! | A filter, a table's properties or `CURRENT` | None |
 //!
@@ -25,6 +25,7 @@ use std::path::{Path, PathBuf};
 use tidemark_disk::RealDisk;
 use tidemark_mutant::mutant;
 
+use super::contents::Contents;
 use super::layout::{Gap, clear_keys, may_hold, parts_around_clears, span_list_keys};
 use super::manifest::{self, ListedTable};
 use super::records::{Record, Records};
@@ -122,7 +123,7 @@ fn unlisted_tables(files: &[PathBuf]) -> Result<Vec<ListedTable>, StoreError> {
             && let Some(stat) = unless_bad(twice(|| fs::metadata(file)), file)?
         {
             let (first, last) = (Box::default(), BEYOND_ALL_KEYS.into());
-            tables.push(ListedTable { number, size: stat.len(), first, last });
+            tables.push(ListedTable { number, size: stat.len(), first, last, sequences: [0; 2] });
         }
     }
     Ok(tables)
@@ -192,14 +193,16 @@ impl<'a> Cursor<'a> {
         }
         let (gap, mut gaps) =
             ((self.reached.clone(), resumed.into()), self.records.gaps.borrow_mut());
-        let Some(mut copies) = table.far_reaching_versions()? else {
+        let contents = Contents::of_table(&self.listed.last, self.listed.sequences);
+        let copies = table.far_reaching_versions()?;
+        let Some(mut copies) = copies.or((contents < Contents::Anything).then(Vec::new)) else {
             if span_list_keys().iter().any(|key| may_hold(&gap, key)) {
                 gaps.insert((clear_keys().start, clear_keys().end));
             }
             gaps.insert(gap);
             return Ok(Vec::new());
         };
-        gaps.extend(parts_around_clears(&gap));
+        gaps.extend(contents.parts_of(&gap).iter().flat_map(parts_around_clears));
         copies.retain(|copy| (&gap.0..=&gap.1).contains(&&copy.key));
         Ok(copies)
     }

@@ -1,7 +1,9 @@
-//! The records that one flush writes: the latest version of each key in a sealed memtable, and then the new counts.
+//! The records that one flush writes: the latest version of each key in a sealed memtable, then the new counts,
+//! and last any [mark](super::contents).
 
 use std::sync::{Arc, OnceLock};
 
+use super::contents::Contents;
 use super::counts::{Counts, Tally};
 use super::handover::SortedRecords;
 use super::layout::{LIST, PROGRESS_KEY, ROW};
@@ -23,6 +25,8 @@ pub(super) struct SealedRecords {
     appendix: Vec<Record>,
     given: usize,
     counts: Arc<OnceLock<Counts>>,
+    /// What has been given so far, until the mark has.
+    contents: Option<Contents>,
 }
 
 impl SealedRecords {
@@ -30,15 +34,17 @@ impl SealedRecords {
     pub fn of(memtable: MemtableView, tally: Option<Tally>) -> (Self, Arc<OnceLock<Counts>>) {
         let versions = Versions::new([memtable], |memtables| merge_from(memtables, &[]));
         let counts = Arc::new(OnceLock::new());
-        (Self { versions, tally, appendix: Vec::new(), given: 0, counts: counts.clone() }, counts)
+        let (appendix, contents) = (Vec::new(), Some(Contents::NoRows));
+        (Self { versions, tally, appendix, given: 0, counts: counts.clone(), contents }, counts)
     }
 }
 
 impl SortedRecords for SealedRecords {
     fn next(&mut self) -> Option<(&[u8], Option<&[u8]>)> {
-        let Self { versions, tally, appendix, given, counts } = self;
+        let Self { versions, tally, appendix, given, counts, contents } = self;
         let version = versions.with_dependent_mut(|[memtable], merge| {
             let version = merge.next()?;
+            *contents = Some(Contents::of_record(version.key)).max(*contents);
             match (version.key, tally.as_mut()) {
                 ([ROW, key @ ..], Some(tally)) => tally.add(key, memtable.changes_up_to(version)),
                 (PROGRESS_KEY, Some(tally)) => {
@@ -56,7 +62,9 @@ impl SortedRecords for SealedRecords {
                 counts.get_or_init(|| new);
                 *appendix = records;
             }
-            let (key, value) = appendix.get(*given)?;
+            let Some((key, value)) = appendix.get(*given) else {
+                return Some((contents.take()?.mark()?, None));
+            };
             *given += 1;
             Some((key, Some(value)))
         })

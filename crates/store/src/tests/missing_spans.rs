@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use tempfile::TempDir;
+use tidemark_kv::{Table, ValueId};
 use tidemark_log::{Index, Position, Term};
 
 use super::{Serial, copy, files_named, flip, open, put};
@@ -74,4 +75,28 @@ fn a_span_that_was_never_released_outlasts_damage_to_its_list() {
 fn the_spans_of_a_seed_outlast_damage_to_their_record() {
     let (seed, key) = seed_with_a_span();
     assert_every_rescue_refuses(seed.path(), &key);
+}
+
+#[test]
+fn a_lost_table_that_changed_no_key_leaves_no_span() {
+    for table in [None, Some(Table::Settings), Some(Table::Keys), Some(Table::Clears)] {
+        let (mut model, state) = sold_slots();
+        let store = open(state.path());
+        let collected = [ValueId { index: Index(1), ordinal: 0 }];
+        store.view().database().rocks.delete_blob_tombstones(&collected).unwrap();
+        if let Some(table) = table {
+            model.write_row(table, "clear/1".into(), Some(Bytes::new()));
+        }
+        store.apply(&model.log[600..]).unwrap();
+        store.snapshot_and_wait().unwrap();
+        drop(store);
+        let spans = rescue(state.path(), remove).0.missing_spans();
+        let changes_keys = matches!(table, Some(Table::Keys | Table::Clears));
+        assert_eq!(spans.iter().any(|it| it.contains(b"clear/1")), changes_keys, "{spans:?}");
+        assert!(changes_keys || spans.is_empty(), "{spans:?}");
+
+        open(state.path()).view().database().rocks.compact_all();
+        let spans = rescue(state.path(), remove).0.missing_spans();
+        assert!(spans.iter().any(|it| it.contains(b"slot/00001")), "{spans:?}");
+    }
 }
