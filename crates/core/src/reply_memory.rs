@@ -11,6 +11,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 pub const SMALL_REPLY_BYTES_MAX: usize = 4 << 10;
 /// A reply up to this size travels in one message, and a larger one in parts of this size.
 pub const PART_BYTES_MAX: usize = 128 << 10;
+/// Copying this much takes the core a few milliseconds, so a larger node allows no more.
+const UNCLAIMED_BYTES_MAX: usize = 4 << 20;
 
 /// The memory for replies that have been made and have not yet left. Clones share it.
 ///
@@ -18,15 +20,22 @@ pub const PART_BYTES_MAX: usize = 128 << 10;
 /// ones takes nothing from the others.
 #[derive(Clone, Debug)]
 pub struct ReplyMemory {
-    /// What each of the two kinds may hold. The reply that crosses the limit is still accepted.
+    /// What each kind may hold. The reply that crosses the limit is still accepted.
     limit_bytes: usize,
     one_part: Arc<AtomicUsize>,
     many_parts: Arc<AtomicUsize>,
+    /// The replies that the core itself has made to its own clients' reads, until the host has charged or refused them.
+    unclaimed: Arc<AtomicUsize>,
 }
 
 impl ReplyMemory {
     pub(crate) fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, one_part: Arc::default(), many_parts: Arc::default() }
+        Self {
+            limit_bytes,
+            one_part: Arc::default(),
+            many_parts: Arc::default(),
+            unclaimed: Arc::default(),
+        }
     }
 
     /// Whether a reply of this size may be made now.
@@ -35,10 +44,16 @@ impl ReplyMemory {
     }
 
     pub(crate) fn reserve(&self, bytes: usize) -> Reservation {
-        if bytes <= SMALL_REPLY_BYTES_MAX {
-            return Reservation::default();
-        }
-        Reservation::adding(bytes, self.held(bytes))
+        Reservation::unless_small(bytes, self.held(bytes))
+    }
+
+    /// Whether the core may itself answer one more read of this node's clients.
+    pub(crate) fn has_room_for_unclaimed(&self) -> bool {
+        self.unclaimed.load(Relaxed) < self.limit_bytes.min(UNCLAIMED_BYTES_MAX)
+    }
+
+    pub(crate) fn reserve_unclaimed(&self, bytes: usize) -> Reservation {
+        Reservation::unless_small(bytes, &self.unclaimed)
     }
 
     fn held(&self, bytes: usize) -> &Arc<AtomicUsize> {
@@ -53,6 +68,10 @@ pub struct Reservation {
 }
 
 impl Reservation {
+    fn unless_small(bytes: usize, held: &Arc<AtomicUsize>) -> Self {
+        if bytes <= SMALL_REPLY_BYTES_MAX { Self::default() } else { Self::adding(bytes, held) }
+    }
+
     /// Adds `bytes` to `held` until it ends.
     pub(crate) fn adding(bytes: usize, held: &Arc<AtomicUsize>) -> Self {
         held.fetch_add(bytes, Relaxed);

@@ -15,7 +15,7 @@ use crate::cluster::Cluster;
 use crate::node::Node;
 use crate::program::{TIME_LIMIT, assert_says, within_limit};
 
-fn connect(node: &Node) -> Client {
+pub fn connect(node: &Node) -> Client {
     Client::new(&node.client).with_timeout(TIME_LIMIT)
 }
 
@@ -39,7 +39,7 @@ async fn assert_undisturbed(cluster: &mut Cluster, term: u64) {
     }
 }
 
-fn peak_bytes(node: &Node) -> usize {
+pub fn peak_bytes(node: &Node) -> usize {
     let status = std::fs::read_to_string(format!("/proc/{}/status", node.pid())).unwrap();
     let peak = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
     peak.parse::<usize>().unwrap() << 10
@@ -185,7 +185,9 @@ async fn a_connection_that_floods_a_node_leaves_room_for_another() {
 
 pub async fn raw_connection(node: &Node) -> h2::client::SendRequest<bytes::Bytes> {
     let socket = TcpStream::connect(&node.client).await.unwrap();
-    let (streams, connection) = h2::client::handshake(socket).await.unwrap();
+    // Otherwise h2 hangs up once many small replies are unread.
+    let handshake = h2::client::Builder::new().data_frame_budget(usize::MAX).handshake(socket);
+    let (streams, connection) = handshake.await.unwrap();
     tokio::spawn(connection);
     streams
 }

@@ -3,6 +3,7 @@
 //! These tests assert what happens, and never how fast. Every wait has the same generous limit, so
 //! that they pass on two busy cores. Faults under load are tested in `testing/faults`.
 
+mod client_memory;
 mod cluster;
 mod intruder;
 mod leader_loss;

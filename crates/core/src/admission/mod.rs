@@ -61,6 +61,11 @@ pub trait Client {
     /// Sets aside memory for a reply of this size, in place of any that was set aside before. Returns
     /// whether there is that much.
     fn reserve_reply(&mut self, bytes: usize) -> bool;
+
+    /// Whether its connection has read enough of its replies for a write to begin, whose reply cannot be refused.
+    fn keeps_up(&self) -> bool {
+        true
+    }
 }
 
 /// A call that has just arrived.
@@ -480,8 +485,13 @@ impl<C: Client> Admission<C> {
             call.since = self.now;
             self.schedule.enter(handle, self.now + 1);
         }
-        let reserves = |client: &mut C| client.reserve_reply(call.allowance.reply_bytes);
-        if !has_room || (call.attempts > 1 && !call.client.as_mut().is_some_and(reserves)) {
+        let has_room_for_reply = |call: &mut Open<C>| match call.attempts {
+            1 => !call.is_ordinary_write() || call.client.as_ref().is_none_or(C::keeps_up),
+            _ => {
+                call.client.as_mut().is_some_and(|it| it.reserve_reply(call.allowance.reply_bytes))
+            }
+        };
+        if !has_room || !has_room_for_reply(call) {
             return self.close(handle, Err(Failure::no_room(self.write_limit.has_leader())));
         }
         self.routed += 1;

@@ -141,11 +141,20 @@ impl Read {
     }
 
     /// Serves the read from its recent rows, if it needs nothing else and is small.
+    ///
+    /// One confirmation releases 30,000 reads of a value of 120 KB. Their replies could be made faster than another
+    /// thread charges or refuses them, so beyond a bound they are left to the host's workers, which can wait.
     pub(crate) fn run_in_memory(&self, memory: &ReplyMemory, round: &mut Round) -> Option<Answer> {
         round.spend(Cost::of_rows(1));
+        let rows = self.patch.alone(PART_BYTES_MAX).filter(|_| memory.has_room_for_unclaimed())?;
         let meter = Meter::new(Cost::SEQUENCER_MAX).until(&self.cancellation);
-        let answer = self.answer_from(&self.patch.alone(PART_BYTES_MAX)?, memory, &meter);
+        let mut answer = self.answer_from(&rows, memory, &meter);
         round.spend(meter.used());
+        if let (Origin::Client(_), Ok(Reply::Encoded(reply, reservation))) =
+            (&self.origin, &mut answer)
+        {
+            *reservation = memory.reserve_unclaimed(reply.body_len());
+        }
         Some(answer)
     }
 

@@ -27,7 +27,9 @@ fn sent(
     let mut next = Some(Box::new(Turn { responses, ..Turn::default() }));
     let (mut deframer, mut batches) = (Deframer::new(usize::MAX), 0);
     while let Some(turn) = next {
+        let reserved_bytes = turn.bytes();
         let batch = turn.read_and_encode(&PreviousValues { log, state: &model.state }).unwrap();
+        assert!(batch.frames.len() <= reserved_bytes);
         deframer.push(batch.frames.into());
         (next, batches) = (batch.rest, batches + 1);
     }
@@ -77,7 +79,7 @@ fn the_events_of_a_clear_are_one_response_however_many_pieces_they_take() {
             assert_eq!(listed(&twins.hiding, entry, &scope, options), expected);
             continue;
         }
-        let cleared = Piecemeal::cleared(entry.clone(), scope, options);
+        let cleared = Piecemeal::cleared(entry, scope, options);
         let (messages, batches) = sent(&twins.hiding, &log.reader(), cleared, entry.index.0);
         assert!(messages.len() <= 1 || options.fragment);
         assert!(messages.iter().rev().enumerate().all(|(number, it)| it.fragment == (number > 0)));

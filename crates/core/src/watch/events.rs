@@ -38,6 +38,20 @@ pub(super) struct Event<'a> {
     pub encoded: &'a [u8],
 }
 
+impl Event<'_> {
+    /// The most that it takes in a response, together with the row that it replaces.
+    pub fn sent_bytes(self, replaced: Replaced<'_>) -> usize {
+        const FRAMING_BYTES: usize = 5;
+        /// A row's revisions, version and lease, and the framing of all its fields.
+        const ROW_BYTES: usize = 60;
+        let previous_bytes = match replaced {
+            Replaced::Row(meta, _) => ROW_BYTES + self.key.len() + meta.value_len,
+            Replaced::Nothing | Replaced::Unknown => 0,
+        };
+        FRAMING_BYTES + self.encoded.len() + previous_bytes
+    }
+}
+
 /// What an event's entry says of the row that the event replaces.
 #[derive(Clone, Copy)]
 pub(super) enum Replaced<'a> {
@@ -92,23 +106,9 @@ impl Events {
         self.replaced.iter().any(|(_, meta)| is_long(meta.value_len))
     }
 
-    /// Takes off the events of the last revision, if they replace values of over `bytes_max`, all of which can be found.
-    pub fn split_off_large(&mut self, bytes_max: usize) -> Option<Self> {
-        let last = self.summaries.last()?.revision;
-        let first = self.summaries.partition_point(|it| it.revision < last);
-        let replaced = || (first..self.len()).map(|number| self.replaced(number));
-        if replaced().map(Replaced::value_bytes).sum::<usize>() <= bytes_max
-            || replaced().any(|it| matches!(it, Replaced::Unknown))
-        {
-            return None;
-        }
-        let all = std::mem::take(self);
-        let mut large = Self::default();
-        for number in 0..all.len() {
-            let part = if number < first { &mut *self } else { &mut large };
-            part.push(all.get(number), all.replaced(number));
-        }
-        Some(large)
+    /// The most that they take in a response.
+    pub fn sent_bytes(&self) -> usize {
+        (0..self.len()).map(|number| self.get(number).sent_bytes(self.replaced(number))).sum()
     }
 
     /// Makes room for about this many bytes of keys and values.

@@ -23,7 +23,7 @@ use super::memory::Audience;
 use super::passes::{Notice, Passes};
 use super::reading::{Read, Wanted};
 use super::stream::{NO_ID, Phase, Progress, Stream, Watcher, not_beyond};
-use super::turn::{Turn, response_at};
+use super::turn::{Need, Turn, response_at};
 use crate::failure::Failure;
 
 /// What a watcher takes beside its keys, with its places in the index and in its stream.
@@ -52,6 +52,11 @@ pub struct Census {
 /// The keys that a request asks to watch. etcd takes an empty key for the lowest one.
 pub fn watched_by(request: &WatchCreateRequest) -> Span<'_> {
     Span::new(if request.key.is_empty() { &[0] } else { &request.key }, &request.range_end)
+}
+
+/// The memory that a watcher takes.
+pub fn watcher_bytes(request: &WatchCreateRequest) -> usize {
+    WATCHER_BYTES + request.key.len() + request.range_end.len()
 }
 
 /// The revision before a watcher's first. The header's revision is the present one.
@@ -288,7 +293,7 @@ impl Hub {
             }
             id => id,
         };
-        let bytes = WATCHER_BYTES + key.len() + request.range_end.len();
+        let bytes = watcher_bytes(request);
         charge(bytes)?;
         let has_filter = |wanted| request.filters().any(|filter| filter == wanted);
         let phase = match request.start_revision {
@@ -424,12 +429,20 @@ impl Hub {
     }
 
     /// Takes what the stream is to be sent next. It does a bounded amount of work, so that streams can share a thread.
-    pub fn take_turn(&mut self, stream: StreamId, header: ResponseHeader) -> Result<Turn, Failure> {
+    ///
+    /// Before the turn grows, `reserve` is given all that it will then need. If that refuses, the turn ends there, even
+    /// if it is empty. The stream's next turn begins with what was refused.
+    pub fn take_turn(
+        &mut self,
+        stream: StreamId,
+        header: ResponseHeader,
+        mut reserve: impl FnMut(Need) -> bool,
+    ) -> Result<Turn, Failure> {
         let stream = &mut self.streams[stream.0];
         if let Some(why) = &stream.failure {
             return Err(why.clone());
         }
-        let turn = stream.take_turn(header, &mut self.passes);
+        let turn = stream.take_turn(header, &mut self.passes, &mut reserve);
         self.tell_streams();
         Ok(turn)
     }

@@ -10,7 +10,7 @@
 //! | `memory`, `digest` | Keep the latest reads, and fingerprints of the keys in older ones |
 //! | `index` | Finds the watchers that a read concerns |
 //! | `passes` | Moves all watchers that are at one place in the log together |
-//! | `hub`, `stream` | Answer a client's requests, and decide what its stream is sent next |
+//! | `hub`, `stream`, `taking` | Answer a client's requests, and decide what its stream is sent next |
 //! | `turn`, `previous`, `cleared` | Encode that, with previous values and the keys of large deletes, and in fragments |
 
 mod changes;
@@ -26,11 +26,12 @@ mod passes;
 mod previous;
 mod reading;
 mod stream;
+mod taking;
 #[cfg(test)]
 mod tests;
 mod turn;
 
-pub use self::hub::{Census, Held, Hub, StreamId, watched_by};
+pub use self::hub::{Census, Held, Hub, StreamId, watched_by, watcher_bytes};
 pub use self::previous::PreviousValues;
 pub use self::reading::{Read, Wanted};
-pub use self::turn::{BATCH_BYTES, Batch, Turn};
+pub use self::turn::{Batch, Need, Turn};

@@ -10,21 +10,13 @@ use tidemark_etcd::pb::ResponseHeader;
 use tidemark_mutant::mutant;
 
 use super::cleared::Options;
-use super::events::{Events, Replaced};
 use super::passes::Passes;
-use super::turn::{BATCH_BYTES, Piecemeal, Response, Source, Turn, compacted, response_at};
+use super::taking::{HEADER_BYTES, Taking};
+use super::turn::{Need, Turn, compacted, response_at};
 use crate::failure::Failure;
 
 /// Stands for no watcher in a refusal, and for all of them in a report of progress.
 pub(super) const NO_ID: i64 = -1;
-/// A turn also ends after it has looked at this many watchers, reads and events, in case it sends almost none.
-const TURN_WORK: usize = 8192;
-/// About the size of a response without its events.
-const HEADER_BYTES: usize = 48;
-/// What a response counts for whose events have yet to be read from the state. It is sent in pieces.
-const CLEARED_BYTES: usize = 1 << 10;
-/// A revision is sent in pieces if the values that it replaces are larger than this.
-const PREVIOUS_BYTES_MAX: usize = 4 << 20;
 
 /// The header for a watcher that has been sent everything up to revision `sent`, and no more.
 ///
@@ -204,8 +196,13 @@ impl Stream {
     }
 
     /// Takes the next responses, within a bound on their size and on the work.
-    pub fn take_turn(&mut self, header: ResponseHeader, passes: &mut Passes<Watcher>) -> Turn {
-        let mut taking = Taking { turn: Turn { header, ..Turn::default() }, work: 0 };
+    pub fn take_turn(
+        &mut self,
+        header: ResponseHeader,
+        passes: &mut Passes<Watcher>,
+        reserve: &mut dyn FnMut(Need) -> bool,
+    ) -> Turn {
+        let mut taking = Taking::new(header, reserve);
         while taking.has_room()
             && let Some(id) = self.ready.pop_front()
         {
@@ -221,12 +218,17 @@ impl Stream {
             let cursor = self.cursors.get(&id).copied().filter(|it| passes.is_level(*it));
             let Some(watcher) = cursor.map(|it| &mut passes.cursors[it].owner) else { continue };
             if watcher.progress == Progress::Due && watcher.floor <= reached {
+                if !taking.grow(HEADER_BYTES) {
+                    self.due.push(id);
+                    break;
+                }
                 watcher.progress = Progress::Quiet;
-                taking.turn.bytes += HEADER_BYTES;
                 taking.turn.reports.push(response_at(header, id, reached));
             }
         }
-        if self.requested_report_from().is_some_and(|from| from <= reached) {
+        if self.requested_report_from().is_some_and(|from| from <= reached)
+            && taking.grow(HEADER_BYTES)
+        {
             self.is_progress_due = false;
             taking.turn.reports.push(response_at(header, NO_ID, reached));
         }
@@ -235,109 +237,33 @@ impl Stream {
 
     fn serve(&mut self, id: i64, passes: &mut Passes<Watcher>, taking: &mut Taking) {
         let Some(&cursor) = self.cursors.get(&id) else { return };
-        passes.cursors[cursor].owner.is_queued = false;
         if let Phase::Compacted { first } = passes.cursors[cursor].owner.phase {
-            let sent = response_at(taking.turn.header, id, passes.given_through(cursor));
-            taking.turn.bytes += HEADER_BYTES;
-            taking.turn.reports.push(compacted(sent, first));
-            return self.remove(id, passes);
+            if taking.grow(HEADER_BYTES) {
+                let sent = response_at(taking.turn.header, id, passes.given_through(cursor));
+                taking.turn.reports.push(compacted(sent, first));
+                return self.remove(id, passes);
+            }
+        } else {
+            let has_events =
+                taking.gather(cursor, (id, passes.cursors[cursor].owner.options), passes);
+            let progress = &mut passes.cursors[cursor].owner.progress;
+            if has_events && *progress != Progress::Unwanted {
+                *progress = Progress::Busy;
+            }
         }
-        taking.gather(cursor, passes);
-        if passes.is_owed(cursor) {
+        if taking.is_cut_short && taking.turn.is_empty() {
+            // Otherwise other watchers would use up the memory that the stream now waits for.
+            return self.ready.push_front(id);
+        }
+        let watcher = &mut passes.cursors[cursor].owner;
+        watcher.is_queued = false;
+        let is_compacted = matches!(watcher.phase, Phase::Compacted { .. });
+        if is_compacted || passes.is_owed(cursor) {
             self.enqueue(&mut passes.cursors[cursor].owner);
         } else if passes.is_level(cursor) {
             self.lagging.remove(&id);
         } else {
             self.lagging.insert(id);
-        }
-    }
-}
-
-/// A turn that is being put together.
-struct Taking {
-    turn: Turn,
-    work: usize,
-}
-
-impl Taking {
-    fn has_room(&self) -> bool {
-        self.turn.bytes < BATCH_BYTES && self.work < TURN_WORK
-    }
-
-    /// Adds a response with the events that a cursor is owed, or with as many revisions of them as there is room for.
-    fn gather(&mut self, cursor: usize, passes: &mut Passes<Watcher>) {
-        let Watcher { id, options, .. } = passes.cursors[cursor].owner;
-        let (mut events, mut through) = (Events::default(), 0);
-        let mut pieces = None;
-        while let Some((changes, mut revisions)) = passes.owed(cursor) {
-            let scope = &passes.cursors[cursor].scope;
-            let (first, last) = (*revisions.start(), *revisions.end());
-            match changes.clearing(scope.span(), first).filter(|_| !options.no_delete) {
-                Some(entry) if entry.index.0 == first => {
-                    pieces =
-                        Some((first, Piecemeal::cleared(entry.clone(), scope.clone(), options)));
-                    passes.note_given(cursor, first);
-                    break;
-                }
-                Some(entry) => revisions = first..=last.min(entry.index.0 - 1),
-                None => {}
-            }
-            let mut numbers = changes.within(scope.span()).to_vec();
-            self.work += 1 + numbers.len();
-            numbers.retain(|it| {
-                let event = changes.events.get(*it as usize);
-                let is_filtered = if event.is_put { options.no_put } else { options.no_delete };
-                !is_filtered && revisions.contains(&event.revision)
-            });
-            numbers.sort_unstable();
-            through = *revisions.end();
-            let mut last_taken = None;
-            for number in numbers.into_iter().map(|it| it as usize) {
-                let event = changes.events.get(number);
-                if self.turn.bytes >= BATCH_BYTES
-                    && last_taken.is_some_and(|it| it < event.revision)
-                {
-                    through = event.revision - 1;
-                    break;
-                }
-                let mut replaced = Replaced::Nothing;
-                if options.prev_kv {
-                    replaced = changes.events.replaced(number);
-                    mutant!(OmitPreviousRow => replaced = Replaced::Nothing);
-                }
-                self.turn.bytes += event.encoded.len() + replaced.value_bytes();
-                events.push(event, replaced);
-                last_taken = Some(event.revision);
-            }
-            passes.note_given(cursor, through);
-            if !self.has_room() {
-                break;
-            }
-        }
-        // A revision of that size fills the turn, so it is the last.
-        if pieces.is_none()
-            && let Some(large) = events.split_off_large(PREVIOUS_BYTES_MAX)
-        {
-            let revision = large.get(0).revision;
-            through = revision - 1;
-            pieces = Some((revision, Piecemeal::listed(large, options)));
-        }
-        if events.len() == 0 && pieces.is_none() {
-            return;
-        }
-        let progress = &mut passes.cursors[cursor].owner.progress;
-        if *progress != Progress::Unwanted {
-            *progress = Progress::Busy;
-        }
-        self.turn.bytes += HEADER_BYTES;
-        let may_fragment = options.fragment;
-        let response = |through, source| Response { watch_id: id, through, source, may_fragment };
-        if events.len() > 0 {
-            self.turn.responses.push_back(response(through, Source::Log(events)));
-        }
-        if let Some((revision, pieces)) = pieces {
-            self.turn.bytes += CLEARED_BYTES;
-            self.turn.responses.push_back(response(revision, Source::State(Box::new(pieces))));
         }
     }
 }

@@ -11,6 +11,7 @@ use tidemark_log::Index;
 
 use super::changes::Changes;
 use super::events::Events;
+use super::turn::BATCH_BYTES;
 use super::*;
 use crate::Failure;
 
@@ -21,6 +22,8 @@ struct Node {
     first: u64,
     limit: u64,
     entries_read: u64,
+    /// Whether there is memory for a batch of some size.
+    has_room: Box<dyn FnMut(usize) -> bool>,
 }
 
 fn put(key: String, revision: u64, value_bytes: usize) -> (pb::Event, Option<Previous>) {
@@ -52,7 +55,8 @@ fn watch(key: &str, start_revision: u64) -> pb::WatchCreateRequest {
 
 impl Node {
     fn new(entry: fn(u64) -> Vec<(pb::Event, Option<Previous>)>, limit: u64, bytes: usize) -> Self {
-        let mut node = Self { hub: Hub::new(bytes), entry, first: 1, limit, entries_read: 0 };
+        let (hub, has_room) = (Hub::new(bytes), Box::new(|_| true));
+        let mut node = Self { hub, entry, first: 1, limit, entries_read: 0, has_room };
         node.commit(limit);
         node
     }
@@ -98,7 +102,15 @@ impl Node {
     }
 
     fn turn(&mut self, stream: StreamId) -> Vec<pb::WatchResponse> {
-        let batch = self.hub.take_turn(stream, at(0)).unwrap().encode().ok().unwrap();
+        let mut reserved_bytes = 0;
+        let reserve = |need| {
+            let Need::Batch(bytes) = need else { panic!("{need:?}") };
+            let has_room = (self.has_room)(bytes);
+            reserved_bytes = if has_room { bytes } else { reserved_bytes };
+            has_room
+        };
+        let batch = self.hub.take_turn(stream, at(0), reserve).unwrap().encode().ok().unwrap();
+        assert!(batch.frames.len() <= reserved_bytes);
         for id in batch.ended {
             self.hub.cancel(stream, id, at(0));
         }
@@ -349,7 +361,7 @@ fn a_read_that_fails_ends_only_the_streams_that_need_it() {
     node.hub.step();
     let wanted = node.hub.choose_old_read().unwrap();
     node.hub.handle_read(wanted, Err(Failure::Overloaded));
-    assert_eq!(node.hub.take_turn(behind, at(0)).err(), Some(Failure::Overloaded));
+    assert_eq!(node.hub.take_turn(behind, at(0), |_| true).err(), Some(Failure::Overloaded));
     node.commit(101);
     assert_eq!(node.drain(live).len(), 1);
 }
@@ -366,7 +378,10 @@ fn an_old_read_that_hangs_ends_every_stream_that_waits_for_one_and_no_other() {
     node.hub.step();
     let wanted = node.hub.choose_old_read().unwrap();
     node.hub.handle_hung_read(wanted, Failure::Overloaded);
-    assert_eq!(streams.map(|it| node.hub.take_turn(it, at(0)).is_err()), [true, true, false]);
+    assert_eq!(
+        streams.map(|it| node.hub.take_turn(it, at(0), |_| true).is_err()),
+        [true, true, false]
+    );
 }
 
 #[test]
@@ -493,4 +508,36 @@ fn a_negative_revision_or_id_ends_no_other_watcher() {
     let summary = |it: pb::WatchResponse| (it.watch_id, it.compact_revision, it.events.len());
     let responses: Vec<_> = node.drain(stream).into_iter().map(summary).collect();
     assert_eq!(responses, [(-2, 0, 1), (1, 1, 0), (2, 1, 0)]);
+}
+
+#[test]
+fn a_turn_that_is_refused_memory_skips_no_event_and_no_report() {
+    for seed in 0..20 {
+        let (mut node, mut seen) = (Node::new(busy, 200, 8 << 20), BTreeMap::new());
+        let mut rng = fastrand::Rng::with_seed(seed);
+        node.has_room = Box::new(move |_| rng.bool());
+        let stream = node.hub.open();
+        for (key, range_end) in [("0", ""), ("1", "3"), ("rare/", "rare0"), ("quiet", "")] {
+            let request = pb::WatchCreateRequest { range_end: range_end.into(), ..watch(key, 1) };
+            seen.insert(node.create(stream, &request).watch_id, Seen { request, through: 0 });
+        }
+        node.hub.schedule_progress(stream, 200);
+        receive(node.drain(stream), &mut seen);
+        assert!(seen.values().all(|it| it.through == 200));
+    }
+}
+
+#[test]
+fn a_stream_asks_for_the_same_memory_until_it_has_had_that() {
+    let entry = |index| vec![put("large".into(), index, 100_000), put("small".into(), index, 1)];
+    let mut node = Node::new(entry, 1, 1 << 20);
+    let stream = node.hub.open();
+    for key in ["large", "small"] {
+        node.create(stream, &watch(key, 1));
+    }
+    node.move_passes();
+    node.has_room = Box::new(|bytes| bytes < 100_000);
+    assert!((0..3).all(|_| node.turn(stream).is_empty()));
+    node.has_room = Box::new(|_| true);
+    assert_eq!(node.turn(stream).len(), 2);
 }

@@ -24,7 +24,11 @@ use super::previous::{PreviousValues, Unserved};
 use crate::failure::Failure;
 
 /// A turn ends once it has this much to send, so that other streams get theirs.
-pub const BATCH_BYTES: usize = 256 << 10;
+pub(super) const BATCH_BYTES: usize = 256 << 10;
+/// A turn in pieces first asks for so little, since many watchers have only a key or two in a large delete.
+pub(super) const FIRST_PIECE_BYTES: usize = 4 << 10;
+/// The most that a piece takes beside its events.
+const PIECE_HEADERS_BYTES: usize = 256;
 /// A fragment has one event, or no more than this. Clients that ask for fragments take as much as they may send.
 const FRAGMENT_BYTES_MAX: usize = 1 << 20;
 /// The events of a large delete are read in pieces of this size. Tests use a few events only.
@@ -44,6 +48,15 @@ pub(super) fn response_at(header: ResponseHeader, watch_id: i64, revision: u64) 
 /// Ends a watcher whose next events are no longer to be had.
 pub(super) fn compacted(sent: WatchResponse, first: u64) -> WatchResponse {
     WatchResponse { canceled: true, compact_revision: first.cast_signed(), ..sent }
+}
+
+/// The memory that a turn takes, in bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    /// The turn is one batch of at most this size.
+    Batch(usize),
+    /// The turn is [in pieces](Turn::is_in_pieces), and keeps this much until the last has been made.
+    Pieces(usize),
 }
 
 /// One watcher's events up to a revision.
@@ -82,16 +95,21 @@ pub(super) struct Piecemeal {
 /// Whether a response has been sent whole.
 #[derive(PartialEq)]
 enum Sent {
+    /// Nothing was done, because the next piece has this many bytes.
+    NoRoom(usize),
     Partly,
     Wholly,
 }
 
 impl Piecemeal {
-    pub fn cleared(entry: Entry, scope: Scope, options: Options) -> Self {
+    pub fn cleared(entry: &Entry, scope: Scope, options: Options) -> Self {
+        // Copied, or it would keep a whole read of the log alive.
+        let entry = Entry { payload: Bytes::copy_from_slice(&entry.payload), ..*entry };
         Self::new(entry.index, Origin::Clear(entry, scope), options)
     }
 
-    pub fn listed(events: Events, options: Options) -> Self {
+    pub fn listed(mut events: Events, options: Options) -> Self {
+        events.shrink_to_fit();
         Self::new(Index(events.get(0).revision), Origin::Listed(events), options)
     }
 
@@ -104,12 +122,13 @@ impl Piecemeal {
         self.measured.is_none()
     }
 
-    /// Measures or sends the next piece.
+    /// Measures the next piece, or sends it if it fits in `room_bytes`, which it then uses up.
     fn step(
         &mut self,
         response: &WatchResponse,
         values: &PreviousValues<'_, impl View>,
         (body, frames): (&mut Body, &mut Vec<u8>),
+        room_bytes: &mut usize,
     ) -> Result<Sent, Unserved> {
         let piece = match &self.origin {
             Origin::Clear(entry, scope) => {
@@ -122,6 +141,11 @@ impl Piecemeal {
         let is_only_piece = self.place == Place::default() && sent == Sent::Wholly;
         let is_message = self.options.fragment || is_only_piece;
         let measured = self.measured.filter(|_| !is_message);
+        let bytes = PIECE_HEADERS_BYTES + measured.map_or_else(|| piece.events.sent_bytes(), |_| 0);
+        let Some(left_bytes) = room_bytes.checked_sub(bytes) else {
+            return Ok(Sent::NoRoom(bytes));
+        };
+        *room_bytes = left_bytes;
         let mut long_value = |meta: Meta, replaced_at| match measured {
             Some(_) => Ok(vec![0; meta.value_len].into()),
             None => values.long_value(meta, replaced_at),
@@ -158,7 +182,10 @@ pub struct Turn {
     pub(super) responses: VecDeque<Response>,
     /// They follow the responses, and have no events.
     pub(super) reports: Vec<WatchResponse>,
+    /// The most that it sends, apart from its responses in pieces.
     pub(super) bytes: usize,
+    /// The room that each batch has for those, if it has any.
+    pub(super) piece_bytes: usize,
 }
 
 /// An encoded turn, or a part of one.
@@ -172,9 +199,14 @@ pub struct Batch {
 }
 
 impl Turn {
-    /// About how large it is once it is encoded.
+    /// The most that its next batch takes.
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.bytes + self.piece_bytes
+    }
+
+    /// Whether it has a response in pieces, and so may take any number of batches.
+    pub fn is_in_pieces(&self) -> bool {
+        self.piece_bytes > 0
     }
 
     /// The revision of its first event, or of a large delete that may have one.
@@ -223,7 +255,8 @@ impl Turn {
         values: Option<&PreviousValues<'_, V>>,
     ) -> Result<Batch, Failure> {
         let values = || values.expect("a turn that needs the state is given it");
-        let mut frames = Vec::with_capacity(self.bytes.min(2 * BATCH_BYTES));
+        let mut frames = Vec::with_capacity(self.bytes());
+        let mut room_bytes = self.piece_bytes;
         let (mut body, mut ended) = (Body::default(), Vec::new());
         while let Some(Response { watch_id, through, source, may_fragment }) =
             self.responses.front_mut()
@@ -237,11 +270,16 @@ impl Turn {
                     body.frame(at(last), *may_fragment, &mut frames);
                     filled
                 }
-                Source::State(_) if frames.len() >= BATCH_BYTES => break,
                 Source::State(pieces) => {
-                    match pieces.step(&at(*through), values(), (&mut body, &mut frames)) {
+                    let buffers = (&mut body, &mut frames);
+                    match pieces.step(&at(*through), values(), buffers, &mut room_bytes) {
                         Ok(Sent::Wholly) => Ok(()),
                         Ok(Sent::Partly) => break,
+                        Ok(Sent::NoRoom(bytes)) => {
+                            // With an eighth more, later pieces seldom have to be read twice.
+                            self.piece_bytes = self.piece_bytes.max(bytes + bytes / 8);
+                            break;
+                        }
                         Err(Unserved::Before(_)) if pieces.has_begun() => {
                             let why = "the rows that a large write replaced have left this node's history";
                             return Err(Failure::Unavailable(why.into()));
@@ -268,7 +306,7 @@ impl Turn {
         }
         // It is charged by its length.
         frames.shrink_to_fit();
-        let rest = (!is_whole).then(|| Box::new(Self { bytes: BATCH_BYTES, ..self }));
+        let rest = (!is_whole).then(|| Box::new(self));
         Ok(Batch { frames, ended, rest })
     }
 }

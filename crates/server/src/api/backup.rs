@@ -96,7 +96,10 @@ async fn answer(
     backend.scheduler.take_async(Class::Backup, reply.len(), tokio::time::sleep).await;
     let batch_permit = replies.batch_permit().await;
     let reply = BackupReply { reply: reply.into(), is_misdirected: false };
-    replies.send_batch(grpc::encode(&reply), batch_permit)
+    let frames = grpc::encode(&reply);
+    // The permits of backups bound their replies, and the call lasts until its own has been sent.
+    replies.charge.correct_to(replies.charge.bytes() + frames.len());
+    replies.send_covered(frames, batch_permit)
 }
 
 async fn until_sent(replies: &mut Replies) {

@@ -22,7 +22,7 @@ use tidemark_kv::EncodedResponse;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::audit;
-use super::budget::{Account, Charge};
+use super::budget::{Account, Charge, Pool};
 use super::inbox::{self, Inbox};
 use super::requester::Requester;
 use super::stopwatch::Stopwatch;
@@ -41,13 +41,14 @@ pub(super) const BATCHES_UNSENT_MAX: usize = 2;
 /// Framed messages on their way out. h2 drops this once it has written them, or given up.
 pub(super) struct Outgoing {
     frames: Bytes,
-    _charge: Charge,
+    charge: Charge,
     _permit: Option<BatchPermit>,
 }
 
 impl Outgoing {
-    pub(super) fn new(frames: Bytes, charge: Charge, permit: Option<BatchPermit>) -> Self {
-        Self { frames, _charge: charge, _permit: permit }
+    pub(super) fn new(frames: Bytes, mut charge: Charge, permit: Option<BatchPermit>) -> Self {
+        charge.await_client(true);
+        Self { frames, charge, _permit: permit }
     }
 }
 
@@ -62,6 +63,7 @@ impl Buf for Outgoing {
 
     fn advance(&mut self, bytes: usize) {
         self.frames.advance(bytes);
+        self.charge.note_progress();
     }
 }
 
@@ -159,18 +161,18 @@ pub(super) fn shutting_down() -> Failure {
 }
 
 impl Call {
-    /// Accepts a call, or refuses it if the connection's account cannot afford one.
+    /// Accepts a call, or refuses it if its connection may have no more of its pool.
     pub(super) fn admit(
         method: MethodId,
         body: RecvStream,
         stream: SendResponse<Outgoing>,
         requester: Requester,
-        account: &Arc<Account>,
+        (account, pool): (&Arc<Account>, Pool),
         has_leader: bool,
         metrics: &Metrics,
     ) -> Option<Self> {
         let mut respond = Unanswered { stream, if_dropped: IfDropped::NotApplied };
-        let Ok(charge) = account.charge(CALL_BYTES) else {
+        let Ok(charge) = account.open_call(pool, CALL_BYTES) else {
             let why = Failure::no_room(has_leader);
             metrics.failure(Cause::of(&why));
             metrics.calls.failed(method, &why);
@@ -191,15 +193,13 @@ impl Call {
     /// its [`Inbox`].
     pub(super) fn detach(
         mut self,
-        is_urgent: bool,
+        pool: Pool,
         metrics: &Arc<Metrics>,
     ) -> (Self, impl Future<Output = ()> + use<>) {
         let Body::Direct(body) = self.requests.body else {
             unreachable!("a call is detached once")
         };
-        let account = self.responder.charge.account();
-        let (inbox, fill) =
-            Inbox::new(body, if is_urgent { account.urgent() } else { account.overdraw(0) });
+        let (inbox, fill) = Inbox::new(body, self.responder.charge.account().empty(pool));
         self.responder.stopwatch = Some(Stopwatch::start(metrics, self.responder.method).into());
         self.requests.body = Body::Detached(inbox);
         (self, fill)
@@ -209,7 +209,7 @@ impl Call {
         &self.responder.requester
     }
 
-    /// Roughly how many other calls its connection has open.
+    /// How many other calls its connection has open.
     pub(super) fn other_calls(&self) -> usize {
         self.responder.charge.account().calls().saturating_sub(1)
     }
@@ -244,20 +244,26 @@ impl Call {
         self.responder.respond.if_dropped = IfDropped::OutcomeUnknown;
     }
 
+    pub(super) fn charge(&mut self) -> &mut Charge {
+        &mut self.responder.charge
+    }
+
     pub(super) fn into_responder(self) -> Responder {
         self.responder
     }
 
-    /// Answers a call that may have changed something, and so can no longer be refused.
-    pub(super) fn answer(self, reply: &impl Message) {
-        let Responder { mut respond, mut charge, stopwatch, requester, .. } = self.responder;
+    /// Answers a call, or refuses it if it has had no effect and there is no memory for its answer. The answer to a
+    /// change is at most a list of the members.
+    pub(super) fn answer(mut self, reply: &impl Message, metrics: &Metrics) {
+        if let Err(why) = self.responder.charge_reply(reply.encoded_len()) {
+            return self.fail(&why, metrics);
+        }
+        let Responder { mut respond, charge, stopwatch, requester, .. } = self.responder;
         if let Some(stopwatch) = stopwatch {
             stopwatch.stop(None, &requester);
         }
-        charge.overdraw(reply.encoded_len());
         let Some(mut stream) = respond.begin_answer() else { return };
-        let outgoing = Outgoing { frames: grpc::encode(reply), _charge: charge, _permit: None };
-        let _ = stream.send_data(outgoing, false);
+        let _ = stream.send_data(Outgoing::new(grpc::encode(reply), charge, None), false);
         let _ = stream.send_trailers(trailers(&Status::OK));
     }
 
@@ -292,21 +298,25 @@ impl Responder {
         self.respond.stream.poll_reset(&mut Context::from_waker(waker)).is_ready()
     }
 
-    /// Answers a call of the `KV` service. A read is refused if there is no memory for its answer.
-    /// A write can no longer be, so memory for a large answer was reserved before it was sent.
+    /// A read is refused if there is no memory for its reply. A write can no longer be. So a large reply was reserved
+    /// before the write was made, and no write is made for a client that does not [keep up](Account::keeps_up).
+    fn charge_reply(&mut self, bytes: usize) -> Result<(), Failure> {
+        match self.respond.if_dropped {
+            _ if bytes <= SMALL_REPLY_BYTES => {}
+            IfDropped::OutcomeUnknown => self.charge.correct_to(self.charge.bytes() + bytes),
+            IfDropped::NotApplied | IfDropped::Nothing => self.charge.grow(bytes)?,
+        }
+        Ok(())
+    }
+
+    /// Answers a call of the `KV` service.
     pub(super) fn answer_kv(
         mut self,
         header: &ResponseHeader,
         reply: EncodedResponse,
-        is_write: bool,
         metrics: &Metrics,
     ) {
-        let bytes = reply.body_len();
-        if is_write {
-            self.charge.overdraw(bytes);
-        } else if bytes > SMALL_REPLY_BYTES
-            && let Err(why) = self.charge.grow(bytes)
-        {
+        if let Err(why) = self.charge_reply(reply.body_len()) {
             return self.fail(&why, metrics);
         }
         let Some(mut stream) = self.respond.begin_answer() else { return };
@@ -314,10 +324,9 @@ impl Responder {
         // The charge goes with the last piece, since one buffer may be behind them all.
         for next in rest {
             let frames = std::mem::replace(&mut frames, next);
-            let charge = self.charge.account().overdraw(0);
-            let _ = stream.send_data(Outgoing { frames, _charge: charge, _permit: None }, false);
+            let _ = stream.send_data(Outgoing::new(frames, self.charge.another(), None), false);
         }
-        let _ = stream.send_data(Outgoing { frames, _charge: self.charge, _permit: None }, false);
+        let _ = stream.send_data(Outgoing::new(frames, self.charge, None), false);
         let _ = stream.send_trailers(trailers(&Status::OK));
     }
 
@@ -348,6 +357,12 @@ impl Requests {
     /// The next message, or `None` after the last. What arrives is added to `charge`. It is safe to
     /// cancel this and call it again.
     pub(super) async fn next(&mut self, charge: &mut Charge) -> Result<Option<Bytes>, Failure> {
+        let next = self.receive(charge).await;
+        charge.await_client(false);
+        next
+    }
+
+    async fn receive(&mut self, charge: &mut Charge) -> Result<Option<Bytes>, Failure> {
         let cut_short = || Failure::Invalid("the request was cut short".to_owned());
         loop {
             match self.deframer.pop() {
@@ -359,8 +374,8 @@ impl Requests {
                 Err(status) => return Err(Failure::NotServed(status.message)),
             }
             let chunk = match &mut self.body {
-                Body::Direct(body) => inbox::next_chunk(body).await?,
-                Body::Detached(inbox) => inbox.next_chunk().await?,
+                Body::Direct(body) => charge.receive(inbox::next_chunk(body)).await?,
+                Body::Detached(inbox) => charge.receive(inbox.next_chunk()).await?,
             };
             let Some(chunk) = chunk else {
                 return if self.deframer.is_empty() { Ok(None) } else { Err(cut_short()) };
@@ -396,6 +411,22 @@ impl Replies {
         async { batch_permits.acquire_owned().await.expect("it is never closed") }
     }
 
+    pub(super) fn try_batch_permit(&self) -> Option<BatchPermit> {
+        Arc::clone(&self.batch_permits).try_acquire_owned().ok()
+    }
+
+    /// Waits for something, but no longer than the client does.
+    pub(super) async fn unless_abandoned<T>(
+        &mut self,
+        awaited: impl Future<Output = T>,
+    ) -> Result<T, Failure> {
+        tokio::select! {
+            biased;
+            () = self.abandoned() => Err(Failure::Abandoned),
+            outcome = awaited => Ok(outcome),
+        }
+    }
+
     /// Waits until the client has gone.
     pub(super) async fn abandoned(&mut self) {
         let _ = poll_fn(|cx| self.stream.poll_reset(cx)).await;
@@ -408,19 +439,28 @@ impl Replies {
 
     /// Queues the framed replies to several requests, if there is memory for them.
     pub(super) fn send_frames(&mut self, frames: Bytes) -> Result<(), Failure> {
-        let charge = self.account.charge(frames.len() + SMALL_REPLY_BYTES)?;
-        self.queue(Outgoing { frames, _charge: charge, _permit: None })
+        let charge = self.account.charge(Pool::Calls, frames.len() + SMALL_REPLY_BYTES)?;
+        self.queue(Outgoing::new(frames, charge, None))
     }
 
-    /// Queues framed messages. Ask whether the account [affords](Account::affords) a batch before
-    /// making one.
+    /// Queues framed messages, with the memory that was reserved for them.
     pub(super) fn send_batch(
+        &mut self,
+        frames: Bytes,
+        mut reserved: Charge,
+        batch_permit: BatchPermit,
+    ) -> Result<(), Failure> {
+        reserved.correct_to(frames.len());
+        self.queue(Outgoing::new(frames, reserved, Some(batch_permit)))
+    }
+
+    /// Likewise, if the call's own charge covers them.
+    pub(super) fn send_covered(
         &mut self,
         frames: Bytes,
         batch_permit: BatchPermit,
     ) -> Result<(), Failure> {
-        let charge = self.account.overdraw(frames.len());
-        self.queue(Outgoing { frames, _charge: charge, _permit: Some(batch_permit) })
+        self.queue(Outgoing::new(frames, self.charge.another(), Some(batch_permit)))
     }
 
     fn queue(&mut self, outgoing: Outgoing) -> Result<(), Failure> {
@@ -527,7 +567,7 @@ mod tests {
             request.into_body(),
             respond,
             anybody(),
-            account,
+            (account, Pool::Calls),
             has_leader,
             &metrics,
         ));
@@ -554,7 +594,7 @@ mod tests {
             let (_, stream) = server.accept().await.unwrap().unwrap();
             tokio::spawn(async move { server.accept().await.map(drop) });
             let respond = Unanswered { stream, if_dropped: IfDropped::NotApplied };
-            let charge = Budget::new(0).open_account().overdraw(0);
+            let charge = Budget::new(0).open_account().empty(Pool::Calls);
             let mut responder = Responder {
                 respond,
                 requester: anybody(),
@@ -579,7 +619,7 @@ mod tests {
     #[tokio::test]
     async fn a_call_that_finds_no_memory_is_sent_elsewhere_if_there_is_no_leader() {
         let account = Budget::new(0).open_account();
-        let _all = account.overdraw(1 << 30);
+        let _all = account.charge(Pool::Calls, 1 << 30).unwrap();
         assert_eq!(code_of(&account, true, drop).await, Code::ResourceExhausted);
         assert_eq!(code_of(&account, false, drop).await, Code::Unavailable);
     }

@@ -8,7 +8,7 @@ use tidemark_kv::{EncodedResponse, Refusal};
 use tokio::sync::oneshot;
 
 use super::audit::Witness;
-use super::budget::Charge;
+use super::budget::{Charge, Pool};
 use super::call::{Call, Responder};
 use crate::observe::calls::CallKind;
 use crate::observe::metrics::Metrics;
@@ -116,7 +116,7 @@ impl Caller {
         drop(reserved);
         match (outcome, fallback) {
             (Ok(reply), _) => {
-                responder.answer_kv(&status.header(reply.revision), reply, is_write, metrics);
+                responder.answer_kv(&status.header(reply.revision), reply, metrics);
             }
             (Err(_), Some(fallback)) => fallback(responder),
             (Err(why), None) => responder.fail(&why, metrics),
@@ -138,8 +138,13 @@ impl Client for Caller {
     fn reserve_reply(&mut self, bytes: usize) -> bool {
         let Self::Stream(stream) = self else { return true };
         stream.reserved = None;
-        stream.reserved = stream.responder.charge.account().charge(bytes).ok();
+        stream.reserved = stream.responder.charge.account().charge(Pool::Calls, bytes).ok();
         stream.reserved.is_some()
+    }
+
+    fn keeps_up(&self) -> bool {
+        let Self::Stream(stream) = self else { return true };
+        stream.responder.charge.account().keeps_up()
     }
 }
 

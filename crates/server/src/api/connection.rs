@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
 
-use super::budget::Charge;
+use super::budget::{Account, Charge, Pool};
 use super::call::Outgoing;
 use super::dispatch::{self, Dispatcher, Receiving};
 use super::gateway::{self, Gateway, Http2Requests};
@@ -26,6 +26,8 @@ use crate::net::tls::Stream;
 
 /// What a stream takes in h2's tables.
 const STREAM_BYTES: usize = 1536;
+/// No connection is closed for opening so many streams.
+const FEW_STREAMS: usize = 5;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long one connection may keep the driver's thread at a time.
 const TURN: Duration = Duration::from_micros(100);
@@ -54,7 +56,7 @@ impl Connection {
         else {
             return Ok(());
         };
-        let tables = StreamTables { charge: account.overdraw(0), streams: 0 };
+        let tables = StreamTables::new(account);
         let mut turns = Turns {
             dispatcher: Arc::clone(&dispatcher),
             json: Http2Requests::new(gateway, Arc::clone(&dispatcher)),
@@ -141,7 +143,7 @@ impl Turns {
             return Poll::Ready(Ok(()));
         }
         while let Poll::Ready(Some(())) = receiving.poll_next_unpin(cx) {}
-        if !self.tables.grow_to(self.dispatcher.account.calls() + refused) {
+        if !self.tables.note_open(self.dispatcher.account.calls() + refused) {
             return Poll::Ready(Err(EVICTED));
         }
         if self.has_backlog || socket.has_more() {
@@ -155,19 +157,27 @@ impl Turns {
 /// h2's tables, which keep the size that they had when the most streams were open.
 struct StreamTables {
     charge: Charge,
+    /// What their own pool had no room for. It takes from that of the calls, so its client must use it or leave.
+    excess: Charge,
     streams: usize,
 }
 
 impl StreamTables {
+    fn new(account: &Arc<Account>) -> Self {
+        Self { charge: account.empty(Pool::Tables), excess: account.empty(Pool::Calls), streams: 0 }
+    }
+
     /// Charges for the tables' growth, and returns whether the connection may stay open. They have
-    /// grown already, so the charge cannot be refused.
-    fn grow_to(&mut self, streams: usize) -> bool {
-        if streams <= self.streams {
+    /// grown already, even for calls that were refused, so only closing it bounds them.
+    fn note_open(&mut self, streams: usize) -> bool {
+        self.excess.await_client(streams <= self.streams / 4);
+        let bytes = streams.saturating_sub(self.streams) * STREAM_BYTES;
+        self.streams = self.streams.max(streams);
+        if self.charge.grow(bytes).is_ok() {
             return true;
         }
-        self.charge.overdraw((streams - self.streams) * STREAM_BYTES);
-        self.streams = streams;
-        !self.charge.exceeds_hard_limit()
+        self.excess.correct_to(self.excess.bytes() + bytes);
+        streams <= FEW_STREAMS || !self.excess.is_far_overdrawn()
     }
 }
 
@@ -178,6 +188,18 @@ mod tests {
 
     use super::super::authority::{END_HEADERS, HEADERS, PREFACE, SETTINGS, frame};
     use super::*;
+
+    #[test]
+    fn the_tables_of_a_past_burst_take_nothing_from_later_calls() {
+        let account = crate::api::budget::Budget::new(2 << 30).open_account();
+        let fitting = || {
+            let calls = std::iter::from_fn(|| account.charge(Pool::Calls, 3 << 10).ok());
+            calls.collect::<Vec<_>>().len()
+        };
+        let (before, mut tables) = (fitting(), StreamTables::new(&account));
+        assert!(tables.note_open(account.streams_max()) && tables.note_open(0));
+        assert_eq!(fitting(), before);
+    }
 
     #[tokio::test]
     async fn messages_of_refused_calls_never_end_the_connection() {

@@ -13,7 +13,7 @@ use http::request::Parts;
 use super::budget::Account;
 use super::call::{Call, Outgoing};
 use super::requester::Credentials;
-use super::route::Method;
+use super::route::{self, Method};
 use super::service::Service;
 use crate::observe::calls::MethodId;
 
@@ -50,7 +50,7 @@ impl Dispatcher {
             body,
             respond,
             requester,
-            &self.account,
+            (&self.account, route::pool_of(head.uri.path())),
             has_leader,
             &self.service.metrics,
         );
@@ -64,7 +64,8 @@ impl Dispatcher {
         let method = match Method::of(head, &self.service) {
             Method::Kv(method) => method,
             Method::Other(method) => {
-                let (call, fill_inbox) = call.detach(method.is_urgent(), &self.service.metrics);
+                let pool = route::pool_of(head.uri.path());
+                let (call, fill_inbox) = call.detach(pool, &self.service.metrics);
                 receiving.push(Box::pin(fill_inbox));
                 return method.serve(&self.service, call);
             }

@@ -21,7 +21,6 @@ pub(super) struct Handler {
     serve: Serve,
     audience: Audience,
     changes_cluster: bool,
-    is_urgent: bool,
 }
 
 impl Handler {
@@ -30,7 +29,7 @@ impl Handler {
         serve: impl FnOnce(Arc<Service>, Call) -> F + Send + 'static,
     ) -> Self {
         let serve: Serve = Box::new(|service, call| Box::pin(serve(service, call)));
-        Self { serve, audience: Audience::Root, changes_cluster: false, is_urgent: false }
+        Self { serve, audience: Audience::Root, changes_cluster: false }
     }
 
     /// A method that has one small request and one reply.
@@ -56,7 +55,7 @@ impl Handler {
             let requester = call.requester().clone();
             let request = call.request().await.and_then(decode::small);
             match async { answer(Arc::clone(&service), requester, request?).await }.await {
-                Ok(reply) => call.answer(&reply),
+                Ok(reply) => call.answer(&reply, &service.metrics),
                 Err(why) => call.fail(&why, &service.metrics),
             }
         })
@@ -89,15 +88,6 @@ impl Handler {
     /// Likewise, and keeps the method for those whom a majority knows as operators.
     pub(super) fn changing_cluster(self) -> Self {
         Self { audience: Audience::CurrentOperators, ..self.taking_effect() }
-    }
-
-    /// Lets the method's requests arrive even while its connection is refused memory for others.
-    pub(super) fn urgent(self) -> Self {
-        Self { is_urgent: true, ..self }
-    }
-
-    pub(super) fn is_urgent(&self) -> bool {
-        self.is_urgent
     }
 
     pub(super) fn serve(self, service: &Arc<Service>, mut call: Call) {

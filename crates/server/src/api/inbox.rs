@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tidemark_core::Failure;
 use tokio::sync::watch;
 
-use super::budget::Charge;
+use super::budget::{Charge, Pool};
 
 /// The most that the reader takes at once, since it is charged only for the message that it reads.
 const CHUNK_BYTES_MAX: usize = 1 << 10;
@@ -28,8 +28,10 @@ pub(super) struct Inbox {
 
 struct Unread {
     bytes: VecDeque<u8>,
-    /// It covers all that has arrived since `bytes` was last empty.
+    /// It covers the capacity of `bytes`.
     charge: Charge,
+    /// Where the charge begins.
+    pool: Pool,
     /// How the client's side of the stream has ended, if it has.
     end: Option<Result<(), Failure>>,
 }
@@ -37,15 +39,13 @@ struct Unread {
 impl Inbox {
     /// Returns an inbox and the work that fills it, which the connection must poll after each turn.
     pub fn new(mut body: RecvStream, charge: Charge) -> (Self, impl Future<Output = ()> + use<>) {
-        let unread = Unread { bytes: VecDeque::new(), charge, end: None };
+        let unread = Unread { bytes: VecDeque::new(), pool: charge.pool(), charge, end: None };
         let (unread, (arrived, arrivals)) = (Arc::new(Mutex::new(unread)), watch::channel(()));
         let inbox = Self { unread: Arc::clone(&unread), arrivals };
         let fill = async move {
             let copy = async {
                 while let Some(chunk) = next_chunk(&mut body).await? {
-                    let mut unread = unread.lock();
-                    unread.charge.grow(chunk.len())?;
-                    unread.bytes.extend(&chunk[..]);
+                    unread.lock().add(&chunk)?;
                     arrived.send_replace(());
                 }
                 Ok(())
@@ -79,16 +79,35 @@ impl Inbox {
 }
 
 impl Unread {
+    fn add(&mut self, chunk: &[u8]) -> Result<(), Failure> {
+        let (length, capacity) = (self.bytes.len(), self.charge.bytes());
+        if length + chunk.len() > capacity {
+            let wanted = (length + chunk.len()).max(capacity + capacity / 4);
+            self.charge.grow(wanted - capacity)?;
+            self.bytes.reserve_exact(wanted - length);
+        }
+        self.bytes.extend(chunk);
+        // A stream takes no more requests while its client reads no replies.
+        self.charge.await_client(true);
+        Ok(())
+    }
+
     /// Returns `None` if the reader has to wait. A failure comes before any bytes that are left.
     fn take(&mut self, bytes_max: usize) -> Option<Result<Option<Bytes>, Failure>> {
         if self.bytes.is_empty() || matches!(self.end, Some(Err(_))) {
             return Some(self.end.clone()?.map(|()| None));
         }
         let chunk: Vec<u8> = self.bytes.drain(..self.bytes.len().min(bytes_max)).collect();
-        if self.bytes.is_empty() {
-            self.bytes = VecDeque::new();
-            self.charge = self.charge.another();
+        self.charge.await_client(false);
+        if self.bytes.len() <= self.charge.bytes() / 2 {
+            self.bytes.shrink_to_fit();
+            self.charge.correct_to(self.bytes.len());
         }
+        if self.bytes.is_empty() {
+            self.charge = self.charge.account().empty(self.pool);
+        }
+        self.charge.await_client(true);
+        self.charge.note_progress();
         Some(Ok(Some(chunk.into())))
     }
 }
@@ -99,4 +118,25 @@ pub(super) async fn next_chunk(body: &mut RecvStream) -> Result<Option<Bytes>, F
     let chunk = chunk.map_err(|_| Failure::Abandoned)?;
     let _ = body.flow_control().release_capacity(chunk.len());
     Ok(Some(chunk))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::budget::Budget;
+
+    #[test]
+    fn an_inbox_that_is_never_empty_is_charged_only_for_what_it_holds() {
+        let budget = Budget::new(0);
+        let charge = budget.open_account().empty(Pool::Urgent);
+        let mut unread = Unread { bytes: VecDeque::new(), pool: Pool::Urgent, charge, end: None };
+        unread.add(&vec![0; 75_000]).unwrap();
+        for _ in 0..20_000 {
+            unread.add(&[0; 1000]).unwrap();
+            unread.take(1000).unwrap().unwrap();
+            assert!((unread.bytes.capacity()..100_000).contains(&budget.held_bytes()));
+        }
+        while unread.take(1000).is_some() {}
+        assert_eq!((budget.held_bytes(), unread.bytes.capacity()), (0, 0));
+    }
 }

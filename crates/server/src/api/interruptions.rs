@@ -1,4 +1,4 @@
-//! The reasons for which the node ends a client's connection: it stops serving, or the connection hoards memory.
+//! The reasons for which the node ends a client's connection: it stops serving, or the budget evicts the connection.
 
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -9,13 +9,10 @@ use futures_util::{FutureExt, StreamExt};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 
-use super::budget::Account;
 use super::dispatch::Dispatcher;
 
-/// This is longer than any call takes at the default election timeout.
-const HOARDING_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// Time for a client that is alive to finish its calls and move to a new connection.
-const EVICTION_NOTICE: Duration = Duration::from_secs(2);
+const EVICTION_NOTICE: Duration = Duration::from_secs(1);
 pub(super) const EVICTED: &str = "memory is short, and it holds some that it does not use";
 
 /// These seldom happen, so they are polled only when they have woken the connection's task.
@@ -26,7 +23,7 @@ pub(super) struct Interruptions<'a> {
 
 enum Interruption {
     Stopping,
-    Hoarding,
+    Notice,
     Evicted,
 }
 
@@ -36,9 +33,9 @@ impl<'a> Interruptions<'a> {
         let stop = stopping.wait_for(|stopping| *stopping).map(|_| Interruption::Stopping);
         let drop_out =
             dispatcher.service.backend.status.dropped_out().map(|()| Interruption::Stopping);
-        let hoarding = until_hoarding(&dispatcher.account, timers).map(|()| Interruption::Hoarding);
+        let notice = dispatcher.account.until_evicted().map(|()| Interruption::Notice);
         Self {
-            awaited: [stop.boxed(), drop_out.boxed(), hoarding.boxed()].into_iter().collect(),
+            awaited: [stop.boxed(), drop_out.boxed(), notice.boxed()].into_iter().collect(),
             timers,
         }
     }
@@ -53,7 +50,7 @@ impl<'a> Interruptions<'a> {
         while let Poll::Ready(Some(interruption)) = self.awaited.poll_next_unpin(cx) {
             match interruption {
                 Interruption::Stopping => {}
-                Interruption::Hoarding => self.awaited.push(
+                Interruption::Notice => self.awaited.push(
                     sleep(self.timers, EVICTION_NOTICE).map(|()| Interruption::Evicted).boxed(),
                 ),
                 Interruption::Evicted => return Err(EVICTED),
@@ -61,12 +58,6 @@ impl<'a> Interruptions<'a> {
             send_away();
         }
         Ok(())
-    }
-}
-
-async fn until_hoarding(account: &Account, timers: &Handle) {
-    while !account.is_hoarding() {
-        sleep(timers, HOARDING_CHECK_INTERVAL).await;
     }
 }
 

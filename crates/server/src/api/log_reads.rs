@@ -9,7 +9,7 @@ use std::{io, thread};
 
 use parking_lot::Mutex;
 use tidemark_core::Failure;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
 
 /// After waiting so long for a read, a stream ends, and its client resumes it on another member.
@@ -20,7 +20,10 @@ type Job = Box<dyn FnOnce() + Send>;
 /// Runs one read at a time, which bounds the disk and the threads that watchers can take. Its thread
 /// starts with the first read. Nobody waits for that thread to end, because it may hang.
 #[derive(Default)]
-pub(super) struct LogReads(Mutex<Option<mpsc::Sender<Job>>>);
+pub(super) struct LogReads {
+    jobs: Mutex<Option<mpsc::Sender<Job>>>,
+    failed: Notify,
+}
 
 impl LogReads {
     /// Runs `read` on a thread that may block, unless nobody waits for it any more when its turn comes.
@@ -35,18 +38,28 @@ impl LogReads {
             }
         }));
         let done = timeout(WAIT_MAX, answered).await.ok().and_then(Result::ok);
-        done.ok_or_else(|| Failure::Unavailable("this node cannot read its log now".to_owned()))
+        done.ok_or_else(unreadable).inspect_err(|_| self.failed.notify_waiters())
+    }
+
+    /// Those who wait to make a read fail with one that hangs, or each would take as long to fail in its turn.
+    pub async fn until_one_fails(&self) -> Failure {
+        self.failed.notified().await;
+        unreadable()
     }
 
     /// Starts a thread if there is none, or if a read has panicked. If that fails, the job is dropped.
     fn send(&self, mut job: Job) {
-        let mut jobs = self.0.lock();
+        let mut jobs = self.jobs.lock();
         if let Some(jobs) = &*jobs {
             let Err(mpsc::SendError(unsent)) = jobs.send(job) else { return };
             job = unsent;
         }
         *jobs = start_thread().ok().filter(|jobs| jobs.send(job).is_ok());
     }
+}
+
+fn unreadable() -> Failure {
+    Failure::Unavailable("this node cannot read its log now".to_owned())
 }
 
 fn start_thread() -> io::Result<mpsc::Sender<Job>> {

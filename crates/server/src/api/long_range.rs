@@ -7,7 +7,6 @@
 //! measure it, and then to send it as fast as its client reads.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use prost::Message;
@@ -19,7 +18,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use super::backend::Backend;
-use super::budget::Account;
+use super::budget::{Account, Charge, Pool};
 use super::call::{Replies, Responder};
 use super::caller::{Fallback, encoded, mismatched_reply};
 use super::requester::Requester;
@@ -31,8 +30,6 @@ const PIECE_ROWS_MAX: usize = 8192;
 const MESSAGE_BYTES_MAX: usize = i32::MAX as usize;
 /// A piece whose rows are larger than was expected can take as much memory as any other reply.
 const PIECES_AT_ONCE: usize = 2;
-/// The pause when memory is short.
-const RETRY_PAUSE: Duration = Duration::from_millis(5);
 
 /// What the long ranges of one node share.
 pub(super) struct LongRanges {
@@ -82,7 +79,7 @@ async fn answer(mut pieces: Pieces<'_>, replies: &mut Replies) -> Result<(), Fai
     opening.put_u32((head.encoded_len() + rows_bytes) as u32);
     head.encode(&mut opening).expect("a vector grows as needed");
     let batch_permit = replies.batch_permit().await;
-    replies.send_batch(opening.into(), batch_permit)?;
+    replies.send_covered(opening.into(), batch_permit)?;
 
     pieces.pin(head.header.unwrap_or_default().revision);
     let mut unsent_bytes = rows_bytes;
@@ -92,9 +89,10 @@ async fn answer(mut pieces: Pieces<'_>, replies: &mut Replies) -> Result<(), Fai
             both = async { (batch_permit.await, pieces.next().await) } => both,
             () = replies.abandoned() => return Ok(()),
         };
-        let rows = rows_of(piece?.ok_or_else(changed)?).encode_to_vec();
+        let (piece, charge) = piece?.ok_or_else(changed)?;
+        let rows = rows_of(piece).encode_to_vec();
         unsent_bytes = unsent_bytes.checked_sub(rows.len()).ok_or_else(changed)?;
-        replies.send_batch(rows.into(), batch_permit)?;
+        replies.send_batch(rows.into(), charge, batch_permit)?;
     }
     Ok(())
 }
@@ -102,7 +100,7 @@ async fn answer(mut pieces: Pieces<'_>, replies: &mut Replies) -> Result<(), Fai
 /// Returns the response without its rows, and the size of those.
 async fn measure(mut pieces: Pieces<'_>) -> Result<(RangeResponse, usize), Failure> {
     let (mut head, mut rows_bytes) = (RangeResponse::default(), 0);
-    while let Some(piece) = pieces.next().await? {
+    while let Some((piece, _charge)) = pieces.next().await? {
         if head.header.is_none() {
             (head.header, head.count) = (piece.header, piece.count);
         }
@@ -167,9 +165,9 @@ impl<'a> Pieces<'a> {
         }
     }
 
-    async fn next(&mut self) -> Result<Option<RangeResponse>, Failure> {
+    async fn next(&mut self) -> Result<Option<(RangeResponse, Charge)>, Failure> {
         let Some(mut rest) = self.rest.take() else { return Ok(None) };
-        let piece = loop {
+        let (piece, charge) = loop {
             if rest.limit > 0 {
                 self.rows = self.rows.min(rest.limit as usize);
             }
@@ -201,23 +199,27 @@ impl<'a> Pieces<'a> {
         if !self.is_pinned {
             self.pin(piece.header.unwrap_or_default().revision);
         }
-        Ok(Some(piece))
+        Ok(Some((piece, charge)))
     }
 
-    async fn read(&self, range: RangeRequest) -> Result<RangeResponse, Failure> {
+    /// Reads a piece, and again if it has turned out larger than the memory that could be had for it.
+    async fn read(&self, range: RangeRequest) -> Result<(RangeResponse, Charge), Failure> {
         let LongRanges { backend, reading, .. } = self.shared;
-        let _turn = loop {
-            let turn = reading.acquire().await;
-            if self.account.affords(PIECE_BYTES) {
-                break turn;
+        let mut bytes = PIECE_BYTES;
+        loop {
+            let (mut charge, _place) = self.account.reserve_with_place(bytes, reading).await;
+            let request = if self.is_pinned { Request::Page } else { Request::Range };
+            let reply = encoded(backend.call_for(self.requester, request(range.clone())).await?)?;
+            bytes = reply.body_len();
+            if bytes > 2 * PIECE_BYTES && range.limit > 1 {
+                return Err(Refusal::RangeTooLarge.into());
             }
-            drop(turn);
-            tokio::time::sleep(RETRY_PAUSE).await;
-        };
-        let request = if self.is_pinned { Request::Page(range) } else { Request::Range(range) };
-        let reply = encoded(backend.call_for(self.requester, request).await?)?;
-        let piece = RangeResponse::decode(Bytes::from(reply.body.concat()))
-            .map_err(|_| mismatched_reply())?;
-        Ok(RangeResponse { header: Some(backend.status.header(reply.revision)), ..piece })
+            if charge.cover(Pool::Batches, bytes).is_ok() {
+                let piece = RangeResponse::decode(Bytes::from(reply.body.concat()))
+                    .map_err(|_| mismatched_reply())?;
+                let header = Some(backend.status.header(reply.revision));
+                return Ok((RangeResponse { header, ..piece }, charge));
+            }
+        }
     }
 }

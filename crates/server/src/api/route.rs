@@ -5,6 +5,7 @@ use http::request::Parts;
 use tidemark_core::Failure;
 use tidemark_etcd::{grpc, method};
 
+use super::budget::Pool;
 use super::handler::Handler;
 use super::service::Service;
 use super::services::kv::{self, Kv};
@@ -45,6 +46,21 @@ impl Method {
             Ok(None) => Self::Other(other(head, needs_leader)),
             Err(why) => Self::Other(Handler::refusing(why)),
         }
+    }
+}
+
+/// The memory that a method's calls take. Leases are renewed, and an operator can act, although their own connection
+/// floods the node.
+pub(super) fn pool_of(path: &str) -> Pool {
+    match path {
+        method::LEASE_KEEP_ALIVE
+        | method::STATUS
+        | method::MEMBER_LIST
+        | method::MEMBER_ADD
+        | method::MEMBER_PROMOTE
+        | method::MEMBER_REMOVE
+        | method::MOVE_LEADER => Pool::Urgent,
+        _ => Pool::Calls,
     }
 }
 

@@ -12,7 +12,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
 use super::audit;
-use super::budget::Budget;
+use super::budget::{Budget, Pool};
 use super::call::Call;
 use super::caller::Caller;
 use super::long_range::LongRanges;
@@ -69,8 +69,10 @@ impl Service {
         aside: Handle,
     ) -> Self {
         let scheme = |tls: bool| if tls { "https" } else { "http" };
-        let budget = Budget::new(config.memory_limit_bytes as usize / 8);
-        let backup_calls = (budget.limit_bytes() / BACKUP_REPLY_BYTES_MAX).min(BACKUP_CALLS_MAX);
+        let budget = Budget::new(config.memory_limit_bytes as usize);
+        aside.spawn(Arc::clone(&budget).evict_the_stalled());
+        let backup_calls =
+            (budget.limit_bytes(Pool::Calls) / BACKUP_REPLY_BYTES_MAX).min(BACKUP_CALLS_MAX);
         aside.spawn(super::verifiers::replace_hashes(Arc::clone(&backend)));
         aside.spawn(Arc::clone(&backend).maintain_users_mark(config.data_dir.clone()));
         Self {
@@ -170,7 +172,11 @@ impl Service {
     pub(super) fn render_metrics(&self) -> String {
         let watches = self.watches.with(|hub| hub.census());
         let mut gauges = vec![
-            ("client_connections", "Open connections of clients", self.budget.accounts() as u64),
+            (
+                "client_connections",
+                "Open connections of clients",
+                self.budget.open_accounts().len() as u64,
+            ),
             (
                 "client_memory_bytes",
                 "Held by requests, replies and watchers",

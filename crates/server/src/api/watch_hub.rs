@@ -15,12 +15,12 @@ use tidemark_kv::{Command, Compacted, GetCompacted, Request};
 use tidemark_replica::{WatchLimit, WatchRefusal};
 use tidemark_scheduler::Class;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
 use super::backend::Backend;
-use super::budget::Charge;
+use super::budget::{Account, Charge};
 use super::call::shutting_down;
 use super::caller::encoded;
 use super::log_reads::LogReads;
@@ -31,6 +31,8 @@ use super::users::Users;
 const PAUSE: Duration = Duration::from_millis(1);
 /// How long new watchers wait to learn the compacted revision.
 const COMPACTED_WAIT_MAX: Duration = Duration::from_secs(1);
+/// So many streams keep the reading thread busy with pieces, and a small read waits for no more than twice as many.
+const PIECES_AT_ONCE: usize = 2;
 
 /// A task that works for the hub.
 #[derive(Clone, Copy)]
@@ -67,6 +69,9 @@ pub(super) struct WatchHub {
     pub has_leader: watch::Sender<bool>,
     pub policy: PolicyReads,
     previous_reads: LogReads,
+    /// The places at that thread for turns in pieces. First pieces have their own, since many a turn has no other.
+    first_pieces: Semaphore,
+    later_pieces: Semaphore,
 }
 
 impl WatchHub {
@@ -79,6 +84,8 @@ impl WatchHub {
             bells: Default::default(),
             has_leader: watch::Sender::new(false),
             previous_reads: LogReads::default(),
+            first_pieces: Semaphore::new(PIECES_AT_ONCE),
+            later_pieces: Semaphore::new(PIECES_AT_ONCE),
         });
         for duty in Duty::ALL {
             streams.spawn(Arc::clone(&shared).perform(duty));
@@ -121,11 +128,10 @@ impl WatchHub {
     }
 
     /// Waits for the first event of some watches that have no client, and returns its revision, or `None` if that has been
-    /// compacted. Call this on the thread that runs the streams.
+    /// compacted. The caller accounts for the watchers. Call this on the thread that runs the streams.
     pub async fn first_event(
         &self,
         watches: &[pb::WatchCreateRequest],
-        mut charge: Charge,
     ) -> Result<Option<i64>, Failure> {
         struct Closing<'a>(&'a WatchHub, StreamId);
         impl Drop for Closing<'_> {
@@ -136,28 +142,49 @@ impl WatchHub {
         let (stream, header) = (self.open(), self.backend.status.header(0));
         let _closing = Closing(self, stream);
         for watch in watches {
-            self.with(|hub| hub.create(stream, watch, header, |bytes| charge.grow(bytes)))?;
+            self.with(|hub| hub.create(stream, watch, header, |_| Ok(())))?;
         }
         loop {
             tokio::select! {
                 why = self.failure(stream) => return Err(why),
                 () = self.turn_due(stream) => {}
             }
-            let turn = self.with(|hub| hub.take_turn(stream, header))?;
+            // The turn is dropped at once, so it needs no reservation.
+            let turn = self.with(|hub| hub.take_turn(stream, header, |_| true))?;
             if !turn.is_empty() {
                 return Ok(turn.first_revision().map(u64::cast_signed));
             }
         }
     }
 
+    /// Waits until a turn's next piece may be read, and has its `bytes`.
+    pub async fn place_for_piece(
+        &self,
+        account: &Arc<Account>,
+        bytes: usize,
+        is_first: bool,
+    ) -> Result<(Charge, SemaphorePermit<'_>), Failure> {
+        let places = if is_first { &self.first_pieces } else { &self.later_pieces };
+        tokio::select! {
+            biased;
+            why = self.previous_reads.until_one_fails() => Err(why),
+            both = account.reserve_with_place(bytes, places) => Ok(both),
+        }
+    }
+
     /// Encodes a turn that needs previous values from the disk. `charge` stands for its memory meanwhile.
-    pub async fn read_and_encode(&self, turn: Turn, charge: Charge) -> Result<Batch, Failure> {
+    pub async fn read_and_encode(
+        &self,
+        turn: Turn,
+        charge: Charge,
+    ) -> Result<(Batch, Charge), Failure> {
         self.throttle(turn.old_bytes(&self.backend.log)).await;
         let (log, store) = (self.backend.log.clone(), Arc::clone(&self.backend.store));
         let read = move || {
             (turn.read_and_encode(&PreviousValues { log: &log, state: &store.view() }), charge)
         };
-        self.previous_reads.run(read).await?.0
+        let (batch, charge) = self.previous_reads.run(read).await?;
+        Ok((batch?, charge))
     }
 
     /// Returns a revision that covers every write acknowledged so far, by a linearizable read.

@@ -48,6 +48,11 @@ pub(crate) trait Work: Send + Sync + 'static {
         false
     }
 
+    /// Whether these results take so much memory that no more may be collected.
+    fn are_large(_outputs: &[Self::Output]) -> bool {
+        false
+    }
+
     /// Delivers the results of several jobs, the first of which was submitted at `since`.
     fn deliver(&self, since: Instant, outputs: Vec<Self::Output>);
 }
@@ -320,7 +325,7 @@ impl<W: Work> Shared<W> {
                     self.wake_one();
                     self.wake_one();
                 }
-                slow || outputs.len() >= W::OUTPUTS_MAX
+                slow || outputs.len() >= W::OUTPUTS_MAX || W::are_large(&outputs)
             });
             if let Some(since) = oldest.take_if(|_| is_batch_due) {
                 self.work.deliver(since, std::mem::take(&mut outputs));

@@ -29,7 +29,7 @@ const STALLED_WAIT_MAX: Duration = Duration::from_millis(500);
 const SHORT_RANGE_COST_MAX: Cost = Cost { rows: 8192, bytes: 512 << 10 };
 /// A read of a few keys may load the largest value, but not several of them.
 const KEYS_COST_MAX: Cost = Cost { rows: 8192, bytes: 2 << 20 };
-/// A thread that has made a larger reply makes no more until that has been charged or refused, or for so long.
+/// A thread that has made more bytes of replies makes no more until those have been charged or refused, or for so long.
 const UNTAKEN_BYTES_MAX: usize = PART_BYTES_MAX;
 const UNTAKEN_WAIT_MAX: Duration = Duration::from_secs(1);
 
@@ -223,17 +223,24 @@ impl Work for ReadServer {
         self.cost_max.rows == Cost::UNLIMITED.rows
     }
 
+    fn are_large(answers: &[Self::Output]) -> bool {
+        let bytes = |answer: &Self::Output| match answer {
+            (Origin::Client(_), Ok(Reply::Encoded(reply, _))) => reply.body_len(),
+            _ => 0,
+        };
+        answers.iter().map(bytes).sum::<usize>() > UNTAKEN_BYTES_MAX
+    }
+
     /// A reply is charged to its client only when it reaches the thread of that connection.
     ///
     /// 400 clients ask for a value of 1 MiB. Many threads make those replies faster than one can refuse them, and
     /// all would be on their way at once.
     fn deliver(&self, _since: Instant, mut answers: Vec<Self::Output>) {
-        let mut channel = None;
+        let channel = Self::are_large(&answers).then(mpsc::channel::<()>);
         for answer in &mut answers {
-            if let (Origin::Client(_), Ok(Reply::Encoded(reply, reservation))) = answer
-                && reply.body_len() > UNTAKEN_BYTES_MAX
+            if let (Origin::Client(_), Ok(Reply::Encoded(_, reservation))) = answer
+                && let Some((receipt, _)) = &channel
             {
-                let (receipt, _) = channel.get_or_insert_with(mpsc::channel::<()>);
                 *reservation = Reservation::holding(receipt.clone());
             }
         }

@@ -9,7 +9,7 @@ use std::fmt;
 use fastrand::Rng;
 use prost::Message;
 use tidemark_core::Failure;
-use tidemark_core::watch::{Hub, PreviousValues, Read, StreamId, Wanted};
+use tidemark_core::watch::{Hub, PreviousValues, Read, StreamId, Turn, Wanted};
 use tidemark_etcd::grpc::Deframer;
 use tidemark_etcd::pb::{Event, RangeRequest, ResponseHeader, WatchCreateRequest, WatchResponse};
 use tidemark_kv::{History as _, MemoryState, Request, Response, Span, read};
@@ -193,16 +193,23 @@ impl Watcher {
         if self.rng.bool() {
             return Ok(Vec::new());
         }
-        let turn = self.hub.take_turn(stream, ResponseHeader::default());
-        let Ok(batch) =
-            turn.and_then(|it| it.read_and_encode(&PreviousValues { log, state: &state }))
-        else {
+        let turn = self.hub.take_turn(stream, ResponseHeader::default(), |_| true);
+        let encode = |turn| {
+            let (mut frames, mut next) = (Vec::new(), Some(Box::new(turn)));
+            while let Some(turn) = next {
+                let batch = Turn::read_and_encode(*turn, &PreviousValues { log, state: &state })?;
+                frames.extend(batch.frames);
+                next = batch.rest;
+            }
+            Ok(frames)
+        };
+        let Ok(frames) = turn.and_then(encode) else {
             // The log is corrupt here. The entry will be dropped once the scrub has found it.
             self.close();
             return Ok(Vec::new());
         };
         let (mut deframer, mut responses) = (Deframer::new(usize::MAX), Vec::new());
-        deframer.push(batch.frames.into());
+        deframer.push(frames.into());
         while let Some(message) = deframer.pop().map_err(|why| crash(format!("{why:?}")))? {
             responses.push(WatchResponse::decode(message).map_err(crash)?);
         }

@@ -19,7 +19,7 @@ use super::replies::{Replies, broken};
 use super::requests::{Body, Requests, discard};
 use super::response::{Error, Parts, Writer, json_head};
 use super::routes;
-use crate::api::budget::Charge;
+use crate::api::budget::{Charge, Pool};
 use crate::api::call::Outgoing;
 use crate::api::dispatch::Dispatcher;
 use crate::api::{probes, route};
@@ -38,9 +38,9 @@ pub(super) struct Exchange {
 impl Exchange {
     pub fn admit(bridge: &Arc<Bridge>, head: Head) -> Result<Self, Error> {
         let dispatcher @ Dispatcher { account, .. } = &*bridge.dispatcher;
-        let is_urgent = routes::grpc_path(head.uri.path()) == Some(method::LEASE_KEEP_ALIVE);
-        let mut charge = if is_urgent { account.urgent() } else { account.overdraw(0) };
-        charge.grow(EXCHANGE_BYTES).map_err(|why| refuse(dispatcher, why))?;
+        let pool = routes::grpc_path(head.uri.path()).map_or(Pool::Calls, route::pool_of);
+        let charge =
+            account.open_call(pool, EXCHANGE_BYTES).map_err(|why| refuse(dispatcher, why))?;
         Ok(Self { bridge: Arc::clone(bridge), head, charge })
     }
 
@@ -50,8 +50,8 @@ impl Exchange {
     }
 
     /// Starts a task on this thread, which ends early if the response's parts are dropped.
-    pub fn start(self, mut body: Body) -> Parts {
-        let (mut writer, parts) = Writer::new(self.charge.account());
+    pub fn start(mut self, mut body: Body) -> Parts {
+        let (mut writer, parts) = Writer::new(self.charge.another());
         tokio::spawn(async move {
             let abandoned = writer.abandoned();
             tokio::select! {
@@ -62,7 +62,7 @@ impl Exchange {
         parts
     }
 
-    async fn answer(&self, body: &mut Body, writer: &mut Writer) {
+    async fn answer(&mut self, body: &mut Body, writer: &mut Writer) {
         if matches!(self.head.uri.path(), "/version" | "/health" | "/livez" | "/readyz") {
             let service = &self.bridge.dispatcher.service;
             let (head, text) = probes::answer(Some(service), &self.head.uri).into_parts();
@@ -116,7 +116,7 @@ impl Exchange {
     }
 
     async fn call(
-        &self,
+        &mut self,
         path: &str,
         method: &MethodDescriptor,
         body: &mut Body,
@@ -124,15 +124,24 @@ impl Exchange {
     ) -> Result<(), Error> {
         let refuse = |why| refuse(&self.bridge.dispatcher, why);
         let mut requests = Requests::new(body, method.input(), self.body_charge());
+        if method.is_server_streaming() && self.charge.pool() != Pool::Urgent {
+            writer.charge = self.charge.account().empty(Pool::Batches);
+        }
         if method.is_client_streaming() {
+            self.charge.settle(0).map_err(refuse)?;
             let (response, stream) = self.bridge.call(path, &self.head.headers).await?;
             return tokio::select! {
                 Err(why) = self.send_all(requests, stream) => Err(refuse(why)),
                 outcome = receive(response, method, writer) => outcome,
             };
         }
-        let request = requests.only(&self.head.headers).await.map_err(refuse)?;
+        let request = self.charge.receive(requests.only(&self.head.headers)).await;
+        let request = request.map_err(refuse)?;
         drop(requests);
+        self.charge.await_client(false);
+        if matches!(path, method::LOCK | method::CAMPAIGN | method::OBSERVE) {
+            self.charge.settle(0).map_err(refuse)?;
+        }
         let (response, mut stream) = self.bridge.call(path, &self.head.headers).await?;
         // A call can be refused before it is read, and the response then says why.
         let _ = stream.send_data(request, true);

@@ -77,8 +77,7 @@ async fn answer(
             (first.head.take().expect("the first part has it"), frames(*first, parts))
         }
         Err(error) => {
-            let text =
-                Outgoing::new(error.to_json().into(), bridge.dispatcher.account.overdraw(0), None);
+            let text = error.to_refusal(&bridge.dispatcher.account);
             (json_head(error.http), stream::iter([Ok(Frame::data(text))]).boxed())
         }
     };

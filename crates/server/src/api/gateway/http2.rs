@@ -51,18 +51,15 @@ impl Http2Requests {
         let exchange = match Exchange::admit(&self.bridge, head) {
             Ok(exchange) => exchange,
             Err(error) => {
-                let text = error.to_json();
-                let charge = self.bridge.dispatcher.account.overdraw(text.len());
+                let text = error.to_refusal(&self.bridge.dispatcher.account);
                 let stream = respond.send_response(json_head(error.http), false);
-                let _ = stream.and_then(|mut it| {
-                    it.send_data(Outgoing::new(text.into(), charge, None), true)
-                });
+                let _ = stream.and_then(|mut it| it.send_data(text, true));
                 return false;
             }
         };
         let (inbox, fill_inbox) = Inbox::new(body, exchange.body_charge());
         receiving.push(Box::pin(fill_inbox));
-        // The inbox is charged until it is empty, so taking less than all would charge a request twice.
+        // The inbox keeps its capacity, so taking less than all would charge a request twice.
         let body = stream::try_unfold(inbox, async |mut inbox: Inbox| {
             Ok::<_, Failure>(inbox.next_up_to(usize::MAX).await?.map(|chunk| (chunk, inbox)))
         });

@@ -3,6 +3,8 @@
 //! A reply may have 2 GiB, and takes many times its size once it is decoded. So only a small message is given to
 //! the library whole. A large one is taken apart into the messages that it holds, as those arrive.
 
+use std::time::Duration;
+
 use bytes::{Buf, Bytes};
 use h2::RecvStream;
 use prost::encoding::encode_varint;
@@ -10,6 +12,7 @@ use prost_reflect::{DynamicMessage, FieldDescriptor, Kind, MessageDescriptor, Se
 use tidemark_core::Failure;
 use tidemark_etcd::{Code, Status};
 use tokio::task::yield_now;
+use tokio::time::timeout;
 
 use super::response::{Error, Writer};
 
@@ -20,6 +23,7 @@ const TURN_BYTES: usize = 32 << 10;
 /// A line of a stream is sent in parts from this size on, or from the smaller one while memory is short.
 const WHOLE_LINE_BYTES_MAX: usize = 8 << 20;
 const WHOLE_LINE_BYTES_MIN: usize = 256 << 10;
+const PIECE_WAIT_MAX: Duration = Duration::from_secs(2);
 const OPTIONS: SerializeOptions = SerializeOptions::new().use_proto_field_name(true);
 
 /// The error of a call whose reply cannot be read, although it may have taken effect.
@@ -92,9 +96,24 @@ impl<'a> Replies<'a> {
 
     /// A watcher's events of one large delete are one message, which may be larger than the node's memory.
     fn is_line_too_long(&self) -> bool {
-        let has_memory = self.writer.account().affords(TURN_BYTES);
+        let has_memory = self.writer.has_memory_for(TURN_BYTES);
         let bytes_max = if has_memory { WHOLE_LINE_BYTES_MAX } else { WHOLE_LINE_BYTES_MIN };
         self.writer.is_within_message || self.writer.text.len() > bytes_max
+    }
+
+    /// The rest of a message in pieces may be waiting for the very memory that its text so far holds. So that is sent
+    /// if the rest is long in coming.
+    async fn await_next_field(&mut self) -> Result<(), Error> {
+        if !self.source.chunk.is_empty() || self.writer.charge.bytes() == 0 {
+            return Ok(());
+        }
+        if let Ok(outcome) = Box::pin(timeout(PIECE_WAIT_MAX, self.source.has_more())).await {
+            return outcome.map(drop);
+        }
+        self.writer.is_within_message = true;
+        self.writer.send(false).await;
+        self.turn_began = 0;
+        Ok(())
     }
 
     /// Writes the fields that are messages one at a time, and then all others. The items of a list must be adjacent,
@@ -110,6 +129,7 @@ impl<'a> Replies<'a> {
         let (mut others, mut open) = (Vec::new(), None::<FieldDescriptor>);
         self.writer.text.push(b'{');
         while self.source.position < end {
+            self.await_next_field().await?;
             let (key, number) = (self.source.varint().await?, self.source.varint().await?);
             if let Some(field) = kind.get_field((key >> 3) as u32)
                 && let Kind::Message(inner) = field.kind()
@@ -124,7 +144,9 @@ impl<'a> Replies<'a> {
             match key & 7 {
                 VARINT => {}
                 LENGTH_DELIMITED => {
-                    let _arriving = self.writer.account().overdraw(number as usize);
+                    // It replaces a part of a reply that has been given memory.
+                    let mut arriving = self.writer.charge.another();
+                    arriving.correct_to(number as usize);
                     others.extend_from_slice(&self.source.take(number as usize).await?);
                 }
                 _ => return Err(broken("etcd's messages have no field of a fixed width")),

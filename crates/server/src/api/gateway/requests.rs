@@ -96,7 +96,9 @@ impl<'a> Requests<'a> {
             if end.is_some() {
                 return Ok((text, charge));
             }
-            let Some(next) = self.body.next().await else { return Ok((text, charge)) };
+            let Some(next) = charge.receive(self.body.next()).await else {
+                return Ok((text, charge));
+            };
             self.rest = next?;
         }
     }
@@ -194,7 +196,7 @@ mod tests {
 
     use super::super::routes::describe;
     use super::*;
-    use crate::api::budget::Budget;
+    use crate::api::budget::{Budget, Pool};
 
     fn body(text: &str, chunk_bytes: usize) -> Body {
         let chunks: Vec<_> =
@@ -203,7 +205,7 @@ mod tests {
     }
 
     fn requests<'a>(path: &str, body: &'a mut Body) -> Requests<'a> {
-        let charge = Budget::new(64 << 20).open_account().overdraw(0);
+        let charge = Budget::new(512 << 20).open_account().empty(Pool::Calls);
         Requests::new(body, describe(path).unwrap().input(), charge)
     }
 

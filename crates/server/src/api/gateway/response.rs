@@ -10,7 +10,7 @@ use tidemark_core::Failure;
 use tidemark_etcd::{Code, Status};
 use tokio::sync::{Semaphore, mpsc};
 
-use crate::api::budget::{Account, Charge};
+use crate::api::budget::{Account, Charge, Pool};
 use crate::api::call::{BATCHES_UNSENT_MAX, Outgoing};
 
 /// One part of a response. A response whose parts end before the last must be cut off.
@@ -69,6 +69,13 @@ impl Error {
         json!({ "error": message, "code": *code as u8, "message": message }).to_string()
     }
 
+    /// Likewise for a request that has found no memory. The limit on a connection's streams bounds these.
+    pub fn to_refusal(&self, account: &Arc<Account>) -> Outgoing {
+        let (text, mut charge) = (self.to_json(), account.empty(Pool::Calls));
+        charge.correct_to(text.len());
+        Outgoing::new(text.into(), charge, None)
+    }
+
     /// The last line of a stream.
     pub fn to_line(&self) -> String {
         let error = json!({
@@ -99,9 +106,8 @@ pub(super) struct Writer {
     pub text: Vec<u8>,
     /// Whether the last part has ended within a message.
     pub is_within_message: bool,
-    /// It covers the first `charged_bytes` of the text.
-    charge: Charge,
-    charged_bytes: usize,
+    /// It covers the text, in the pool of the replies that the text replaces.
+    pub charge: Charge,
     permits: Arc<Semaphore>,
     parts: mpsc::UnboundedSender<Box<Part>>,
 }
@@ -110,22 +116,22 @@ pub(super) struct Writer {
 pub(super) type Parts = mpsc::UnboundedReceiver<Box<Part>>;
 
 impl Writer {
-    pub fn new(account: &Arc<Account>) -> (Self, Parts) {
+    pub fn new(charge: Charge) -> (Self, Parts) {
         let (parts, receiver) = mpsc::unbounded_channel();
         let writer = Self {
             head: Some(json_head(StatusCode::OK)),
             text: Vec::new(),
             is_within_message: false,
-            charge: account.overdraw(0),
-            charged_bytes: 0,
+            charge,
             permits: Arc::new(Semaphore::new(BATCHES_UNSENT_MAX)),
             parts,
         };
         (writer, receiver)
     }
 
-    pub fn account(&self) -> &Arc<Account> {
-        self.charge.account()
+    /// Whether its connection could have `bytes` more of text.
+    pub fn has_memory_for(&self, bytes: usize) -> bool {
+        self.charge.account().affords(self.charge.pool(), bytes)
     }
 
     /// Completes once the client has gone.
@@ -136,13 +142,13 @@ impl Writer {
 
     /// Charges for the text so far. It replaces a reply that has been given memory, and cannot be refused.
     pub fn charge_text(&mut self) {
-        self.charge.overdraw(self.text.len().saturating_sub(self.charged_bytes));
-        self.charged_bytes = self.charged_bytes.max(self.text.len());
+        self.charge.correct_to(self.text.len());
     }
 
     /// Sends the text so far as one part.
     pub async fn send(&mut self, is_last: bool) {
         self.charge_text();
+        self.charge.await_client(true);
         let permit = Arc::clone(&self.permits).acquire_owned().await.expect("it is never closed");
         let mut head = self.head.take();
         if let Some(head) = head.as_mut().filter(|_| is_last) {
@@ -150,7 +156,6 @@ impl Writer {
         }
         let next = self.charge.another();
         let charge = std::mem::replace(&mut self.charge, next);
-        self.charged_bytes = 0;
         let text = Bytes::from(std::mem::take(&mut self.text).into_boxed_slice());
         let text = Outgoing::new(text, charge, Some(permit));
         drop(self.parts.send(Box::new(Part { head, text, is_last })));

@@ -80,6 +80,7 @@ async fn report_changes(
     request: &CheckRequest,
     replies: &mut Replies,
 ) -> Result<(), Failure> {
+    replies.charge.settle(0)?;
     let mut stopping = service.stopping.subscribe();
     let mut sent = ServingStatus::Unknown;
     loop {

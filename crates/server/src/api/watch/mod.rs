@@ -1,7 +1,7 @@
 //! etcd's Watch, served from the log.
 //!
 //! A watcher is only a cursor. Nothing is pushed to it and nothing queues for it: when its client
-//! has room, its stream takes a turn. So a slow watcher costs a commit nothing and holds
+//! and the budget have room, its stream takes a turn. So a slow watcher costs a commit nothing and holds
 //! two batches at most, and one that falls behind the retained log is told "compacted".
 //!
 //! The replica decides how far the log may be read, and whether this node serves watchers at all. What each stream
@@ -14,32 +14,34 @@
 mod progress;
 mod requests;
 mod rights;
+mod sending;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_core::Failure;
-use tidemark_core::watch::{BATCH_BYTES, Hub, StreamId};
+use tidemark_core::watch::{Hub, StreamId};
 use tidemark_etcd::pb::watch_request::RequestUnion;
 use tidemark_etcd::{grpc, pb};
 use tidemark_kv::auth::Policy;
 use tokio::task::yield_now;
-use tokio::time::sleep;
 
 use self::progress::Confirmations;
 use self::requests::{Asked, Asking};
 use self::rights::Rights;
-use super::call::{BatchPermit, Call, Replies, Requests, shutting_down};
+use self::sending::Reserving;
+use super::call::{Call, Replies, Requests, shutting_down};
 use super::service::Service;
 use super::{leaderless, watch_hub};
 
-/// The pause when memory is short.
-const RETRY_PAUSE: Duration = Duration::from_millis(5);
+/// What a stream takes beside its call and its watchers.
+const STREAM_BYTES: usize = 3 << 10;
 
 /// Accepts a `Watch` call, and hands it to the thread that runs every stream.
-pub(super) fn start(service: &Arc<Service>, call: Call, needs_leader: bool) {
-    if let Err(refusal) = watch_hub::access(&service.backend) {
+pub(super) fn start(service: &Arc<Service>, mut call: Call, needs_leader: bool) {
+    if let Err(refusal) =
+        watch_hub::access(&service.backend).and_then(|_| call.charge().settle(STREAM_BYTES))
+    {
         return call.fail(&refusal, &service.metrics);
     }
     let requester = call.requester().clone();
@@ -49,7 +51,7 @@ pub(super) fn start(service: &Arc<Service>, call: Call, needs_leader: bool) {
     let shared = Arc::clone(service);
     service.readers.spawn(async move {
         let (hub, id) = (&shared.watches, shared.watches.open());
-        let mut stream = Stream { service: &shared, id, replies, rights, watcher_bytes: 0 };
+        let mut stream = Stream { service: &shared, id, replies, rights, watcher_bytes: 0, reserving: None };
         let outcome = tokio::select! {
             biased;
             why = hub.failure(id) => Err(why),
@@ -69,8 +71,9 @@ struct Stream<'a> {
     id: StreamId,
     replies: Replies,
     rights: Rights,
-    /// How much of the call's charge is for its watchers. Charges of their own would each be taken for a stream.
+    /// How much of the call's charge is for its watchers.
     watcher_bytes: usize,
+    reserving: Option<Reserving>,
 }
 
 impl Stream<'_> {
@@ -91,15 +94,21 @@ impl Stream<'_> {
             }
             let batch_permit = self.replies.batch_permit();
             let turn = async {
-                hub.turn_due(id).await;
-                batch_permit.await
+                let Some(reserving) = &mut self.reserving else {
+                    hub.turn_due(id).await;
+                    return (batch_permit.await, None);
+                };
+                // The permit is free, since the turn that found no memory has sent nothing.
+                let both = (batch_permit.await, Some(reserving.await));
+                self.reserving = None;
+                both
             };
             tokio::select! {
                 asked = asking.next() => {
                     self.answer(asked?, &mut confirmations)?;
                     yield_now().await;
                 }
-                batch_permit = turn => self.take_turn(batch_permit).await?,
+                (batch_permit, reserved) = turn => self.take_turn(batch_permit, reserved).await?,
                 (due, revision) = confirmations.next() => hub.with(|hub| {
                     if due.requested {
                         hub.schedule_progress(id, revision);
@@ -173,43 +182,5 @@ impl Stream<'_> {
 
     fn header_at(&self, revision: u64) -> pb::ResponseHeader {
         self.service.backend.status.header(revision.cast_signed())
-    }
-
-    /// Sends one batch of events and reports.
-    async fn take_turn(&mut self, batch_permit: BatchPermit) -> Result<(), Failure> {
-        let (hub, id, header) = (&self.service.watches, self.id, self.header_at(0));
-        if !self.replies.account.affords(BATCH_BYTES) {
-            Box::pin(sleep(RETRY_PAUSE)).await;
-            return Ok(());
-        }
-        let mut next = Some((hub.with(|hub| hub.take_turn(id, header))?, batch_permit));
-        while let Some((turn, batch_permit)) = next.take() {
-            let batch = match turn.encode() {
-                Ok(batch) => batch,
-                Err(turn) => {
-                    let charge = self.replies.account.overdraw(turn.bytes());
-                    Box::pin(hub.read_and_encode(turn, charge)).await?
-                }
-            };
-            // No event that follows a revocation is sent, even if the store has yet to apply that.
-            let policy = hub.policy.at_least(hub.with(|hub| hub.policy_horizon(id))).await;
-            self.confirm_rights(&policy)?;
-            for watch_id in batch.ended {
-                hub.with(|hub| hub.cancel(id, watch_id, header));
-            }
-            if batch.frames.is_empty() {
-                drop(batch_permit);
-            } else {
-                self.replies.send_batch(Bytes::from(batch.frames), batch_permit)?;
-            }
-            if let Some(rest) = batch.rest {
-                let batch_permit = self.replies.batch_permit().await;
-                next = Some((*rest, batch_permit));
-            }
-        }
-        if hub.with(|hub| hub.has_turn_due(id)) {
-            yield_now().await;
-        }
-        Ok(())
     }
 }

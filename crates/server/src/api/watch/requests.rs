@@ -9,7 +9,7 @@ use tidemark_core::Failure;
 use tidemark_etcd::pb;
 use tidemark_etcd::pb::watch_request::RequestUnion;
 
-use crate::api::budget::{Account, Charge};
+use crate::api::budget::{Account, Charge, Pool};
 use crate::api::call::Requests;
 use crate::api::decode;
 use crate::api::watch_hub::WatchHub;
@@ -40,7 +40,7 @@ pub(super) struct Asking<'a> {
 
 impl<'a> Asking<'a> {
     pub fn new(requests: Requests, hub: &'a WatchHub, account: &Arc<Account>) -> Self {
-        let (requests, arriving) = (Some(requests), account.overdraw(0));
+        let (requests, arriving) = (Some(requests), account.empty(Pool::Calls));
         Self { hub, requests, arriving, arrived: Vec::new(), present: None, failure: None }
     }
 

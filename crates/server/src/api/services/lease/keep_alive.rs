@@ -13,13 +13,16 @@ use tidemark_etcd::grpc;
 use tidemark_etcd::pb::{LeaseKeepAliveRequest, LeaseKeepAliveResponse};
 use tidemark_kv::Refusal;
 
+use crate::api::budget::{Account, Charge, Pool};
 use crate::api::call::{Call, Replies, Requests, shutting_down};
 use crate::api::requester::Requester;
 use crate::api::service::Service;
 use crate::api::{audit, decode, leaderless};
 
-/// The memory that an open renewal takes.
+/// The memory that an open renewal takes. Its reply takes less.
 const RENEWAL_BYTES: usize = 256;
+/// Open renewals leave this much to the requests that arrive meanwhile, since refusing one of those ends its stream.
+const ARRIVING_BYTES: usize = 256 << 10;
 
 pub(super) async fn serve(service: Arc<Service>, call: Call, needs_leader: bool) {
     let requester = call.requester().clone();
@@ -35,18 +38,26 @@ pub(super) async fn serve(service: Arc<Service>, call: Call, needs_leader: bool)
     replies.end(&outcome.map_err(|why| if lacks_leader { Failure::NoLeader } else { why }));
 }
 
+fn charge_renewal(account: &Arc<Account>) -> Option<Charge> {
+    let has_room = |pool: &Pool| account.affords(*pool, ARRIVING_BYTES);
+    account.charge([Pool::Urgent, Pool::Calls].into_iter().find(has_room)?, RENEWAL_BYTES).ok()
+}
+
 async fn renew_all(
     service: &Service,
     requester: &Requester,
     mut requests: Requests,
     replies: &mut Replies,
 ) -> Result<(), Failure> {
+    replies.charge.settle(0)?;
     let mut open = FuturesOrdered::new();
-    let (mut arriving, mut is_receiving) = (replies.account.urgent(), true);
+    let (mut arriving, mut is_receiving) = (replies.account.empty(Pool::Urgent), true);
     let (mut first_id, mut is_shared, mut denial) = (None, false, Ok(()));
     while is_receiving || !open.is_empty() {
-        let has_room = open.is_empty()
-            || (open.len() < service.renewals.stream_share() && arriving.affords(RENEWAL_BYTES));
+        // The call's own charge covers one renewal, so the stream goes on however short memory is.
+        let may_add = !open.is_empty() && open.len() < service.renewals.stream_share();
+        let charge = may_add.then(|| charge_renewal(&replies.account)).flatten();
+        let has_room = open.is_empty() || charge.is_some();
         tokio::select! {
             request = requests.next(&mut arriving), if is_receiving && has_room => {
                 let Some(request) = request? else {
@@ -55,8 +66,7 @@ async fn renew_all(
                 };
                 let LeaseKeepAliveRequest { id } = decode::flat(request)?;
                 is_shared |= *first_id.get_or_insert(id) != id;
-                arriving = replies.account.urgent();
-                let charge = replies.account.overdraw(RENEWAL_BYTES);
+                arriving = replies.account.empty(Pool::Urgent);
                 open.push_back(service.renewals.renew(id, requester.principal()).map(move |it| (id, it, charge)));
             }
             Some(first) = open.next() => {
@@ -81,7 +91,9 @@ async fn renew_all(
                     frames.put(grpc::encode(&LeaseKeepAliveResponse { header, id, ttl }));
                 }
                 if !frames.is_empty() {
-                    replies.send_batch(frames.freeze(), batch_permit)?;
+                    // They take the place of their renewals.
+                    let charge = replies.account.empty(Pool::Urgent);
+                    replies.send_batch(frames.freeze(), charge, batch_permit)?;
                 }
                 failure?;
             }

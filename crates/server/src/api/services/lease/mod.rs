@@ -13,7 +13,6 @@ pub(in crate::api) fn method(path: &str, needs_leader: bool) -> Option<Handler> 
         method::LEASE_REVOKE => Handler::new(revoke::serve).for_anyone(),
         method::LEASE_KEEP_ALIVE => {
             Handler::new(move |service, call| keep_alive::serve(service, call, needs_leader))
-                .urgent()
                 .for_anyone()
         }
         _ => return None,

@@ -23,7 +23,7 @@ pub(super) async fn serve(service: Arc<Service>, mut call: Call) {
     match revoke(&service.backend, &call.requester().clone(), id).await {
         Ok(revision) => {
             let header = Some(service.backend.status.header(revision));
-            call.answer(&LeaseRevokeResponse { header });
+            call.answer(&LeaseRevokeResponse { header }, &service.metrics);
         }
         Err(why) => call.fail(&why, &service.metrics),
     }

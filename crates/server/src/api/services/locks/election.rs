@@ -1,6 +1,7 @@
 //! The methods of the `Election` service. An election is a lock whose holder publishes a value.
 
 use bytes::Bytes;
+use prost::Message;
 use tidemark_core::{Failure, LockError};
 use tidemark_etcd::election::{
     CampaignRequest, CampaignResponse, LeaderRequest, LeaderResponse, ProclaimRequest,
@@ -11,6 +12,7 @@ use tidemark_kv::Refusal;
 
 use super::queue::{self, if_then, is_queued};
 use super::session::Session;
+use crate::api::budget::Pool;
 
 pub(super) async fn campaign(
     session: &mut Session,
@@ -52,22 +54,33 @@ pub(super) async fn leader(
     request: LeaderRequest,
 ) -> Result<LeaderResponse, Failure> {
     let reply = leader_at(session, &request.name, None).await?;
+    session.try_reserve(Pool::Calls, reply.encoded_len())?;
     if reply.kv.is_some() { Ok(reply) } else { Err(LockError::NoLeader.into()) }
 }
 
 /// Sends the leader's row now and after each change, until the call fails. Changes that have been compacted are skipped.
 pub(super) async fn observe(session: &mut Session, request: LeaderRequest) -> Result<(), Failure> {
-    let (mut changed_at, mut sent) = (None, None);
+    let (mut changed_at, mut sent, mut lacking_bytes) = (None, None, 0);
     loop {
-        let reply = match leader_at(session, &request.name, changed_at.take()).await {
-            Err(Failure::Refused(Refusal::PastRevision | Refusal::BelowFloor)) => continue,
+        session.await_room(std::mem::take(&mut lacking_bytes)).await?;
+        let reply = match leader_at(session, &request.name, changed_at).await {
+            Err(Failure::Refused(Refusal::PastRevision | Refusal::BelowFloor)) => {
+                changed_at = None;
+                continue;
+            }
             outcome => outcome?,
         };
         let RangeRequest { mut key, mut range_end, .. } = queue::oldest(&request.name);
         if let Some(row) = &reply.kv {
             key = Bytes::copy_from_slice(&row.key);
             range_end = Bytes::new();
-            if sent.replace(row.mod_revision) != Some(row.mod_revision) {
+            if sent != Some(row.mod_revision) {
+                if session.try_reserve(Pool::Batches, reply.encoded_len()).is_err() {
+                    // The row is dropped, and read again once there is room for it.
+                    lacking_bytes = reply.encoded_len();
+                    continue;
+                }
+                sent = Some(row.mod_revision);
                 session.send(&reply).await?;
             }
         }
@@ -92,7 +105,7 @@ pub(super) async fn observe_with_leader(
 
 /// The leader at a revision, or else now. The header names the revision that is shown.
 async fn leader_at(
-    session: &Session,
+    session: &mut Session,
     name: &[u8],
     revision: Option<i64>,
 ) -> Result<LeaderResponse, Failure> {

@@ -108,7 +108,8 @@ impl Contender<'_> {
         other: Option<RequestOp>,
     ) -> Result<TxnResponse, Failure> {
         self.session.check_wanted()?;
-        let (session, place) = (&*self.session, &self.place);
+        let has_joined = self.has_joined();
+        let (session, place) = (&mut *self.session, &self.place);
         let txn = TxnRequest {
             compare: vec![is_written_at(place, seen_at)],
             success: [put(place, self.value.clone()), get(place)]
@@ -117,8 +118,7 @@ impl Contender<'_> {
                 .collect(),
             failure: vec![get(place)],
         };
-        let reply =
-            if self.has_joined() { insist(session, txn).await? } else { session.txn(txn).await? };
+        let reply = if has_joined { insist(session, txn).await? } else { session.txn(txn).await? };
         if reply.succeeded {
             self.place.rev = row(&reply, 1).ok_or(LockError::SessionExpired)?.create_revision;
             self.owned_at = (seen_at == self.owned_at.unwrap_or(0)).then(|| revision(&reply));
@@ -181,14 +181,14 @@ impl Contender<'_> {
 }
 
 /// Whether a lease has certainly not ended. Its key does not prove that: a large lease loses its keys after its end.
-async fn has_time_left(session: &Session, id: i64) -> bool {
+async fn has_time_left(session: &mut Session, id: i64) -> bool {
     let read = Command::TimeToLive(pb::LeaseTimeToLiveRequest { id, keys: false });
     let reply = session.call::<pb::LeaseTimeToLiveResponse>(Request::Command(read)).await;
     reply.is_ok_and(|(it, _)| it.ttl > 0)
 }
 
 /// Makes a transaction, and again for a while if it is refused as overload.
-async fn insist(session: &Session, txn: TxnRequest) -> Result<TxnResponse, Failure> {
+async fn insist(session: &mut Session, txn: TxnRequest) -> Result<TxnResponse, Failure> {
     for _ in 1..ATTEMPTS_MAX {
         match session.txn(txn.clone()).await {
             Err(Failure::Overloaded) => tokio::time::sleep(RETRY_PAUSE).await,

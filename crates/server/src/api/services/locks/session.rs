@@ -9,6 +9,7 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use http::request::Parts;
 use prost::Message;
+use tidemark_core::watch::watcher_bytes;
 use tidemark_core::{Failure, LockError};
 use tidemark_etcd::grpc;
 use tidemark_etcd::pb::{self, TxnRequest, TxnResponse};
@@ -17,6 +18,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::api::backend::Backend;
+use crate::api::budget::{Charge, Pool};
 use crate::api::call::{Replies, shutting_down};
 use crate::api::caller::{encoded, mismatched_reply};
 use crate::api::handler::Handler;
@@ -27,6 +29,8 @@ use crate::api::{decode, leaderless};
 
 /// What a call's task takes while it waits.
 const SESSION_BYTES: usize = 3 << 10;
+/// The keys of one queue differ in length by no more than this.
+const LEASE_DIGITS_MAX: usize = 16;
 /// The pause after an [`Undo`] that was not answered.
 const UNDO_PAUSE: Duration = Duration::from_millis(500);
 
@@ -44,11 +48,23 @@ pub(super) fn handler<Q: Message + Default + 'static, A: Message + 'static>(
             Ok(request) => request,
             Err(why) => return call.fail(&why, &service.metrics),
         };
+        if let Err(why) = call.charge().grow(SESSION_BYTES) {
+            return call.fail(&why, &service.metrics);
+        }
         let requester = call.requester().clone();
-        let Some((_, mut replies)) = call.into_stream() else { return };
-        replies.charge.overdraw(SESSION_BYTES);
+        let Some((_, replies)) = call.into_stream() else { return };
+        let (call_bytes, reserved) = (replies.charge.bytes(), replies.charge.another());
         let (thread, stopping) = (service.readers.clone(), service.stopping.subscribe());
-        let mut session = Session { service, requester, replies, stopping, deadline, undo: None };
+        let mut session = Session {
+            service,
+            requester,
+            replies,
+            stopping,
+            deadline,
+            undo: None,
+            call_bytes,
+            reserved,
+        };
         thread.spawn(async move {
             let outcome = match serve(&mut session, request).await {
                 Ok(reply) => session.send(&reply).await,
@@ -67,6 +83,10 @@ pub(super) struct Session {
     stopping: watch::Receiver<bool>,
     deadline: Option<Instant>,
     undo: Option<Undo>,
+    /// What the call is charged without a watcher.
+    call_bytes: usize,
+    /// The memory for its next reply. A reply without a value needs none, since it is no larger than the request.
+    reserved: Charge,
 }
 
 /// A transaction that takes back what a call has written. It must be safe to make at any later time, and again.
@@ -87,14 +107,18 @@ async fn call_as<A: Message + Default>(
 
 impl Session {
     /// Makes a request as the client, and returns the reply with its header.
+    ///
+    /// A read ends when the call does. A write is always awaited, so that it can be undone.
     pub async fn call<A: Message + Default>(
-        &self,
+        &mut self,
         request: Request,
     ) -> Result<(A, pb::ResponseHeader), Failure> {
-        call_as(&self.service.backend, &self.requester, request).await
+        let (backend, requester) = (Arc::clone(&self.service.backend), self.requester.clone());
+        let (is_read, answer) = (request.is_read_only(), call_as(&backend, &requester, request));
+        if is_read { self.while_wanted(Box::pin(answer)).await? } else { answer.await }
     }
 
-    pub async fn txn(&self, txn: TxnRequest) -> Result<TxnResponse, Failure> {
+    pub async fn txn(&mut self, txn: TxnRequest) -> Result<TxnResponse, Failure> {
         let (reply, header) = self.call(Request::Txn(txn)).await?;
         Ok(TxnResponse { header: Some(header), ..reply })
     }
@@ -121,6 +145,24 @@ impl Session {
         Ok(())
     }
 
+    /// Sets memory aside for the next reply, if there is that much now.
+    pub fn try_reserve(&mut self, pool: Pool, bytes: usize) -> Result<(), Failure> {
+        self.reserved.cover(pool, bytes)
+    }
+
+    /// Waits until the client has read enough for another reply, and `bytes` have been set aside for that.
+    pub async fn await_room(&mut self, bytes: usize) -> Result<(), Failure> {
+        let (account, batch_permit) =
+            (Arc::clone(&self.replies.account), self.replies.batch_permit());
+        self.reserved = self.reserved.another();
+        let room = async {
+            drop(batch_permit.await);
+            account.reserve(Pool::Batches, bytes).await
+        };
+        self.reserved = self.while_wanted(room).await?;
+        Ok(())
+    }
+
     /// Sends a reply once the client has read enough of the earlier ones.
     ///
     /// A client that has given up must not win, or nobody would release the lock until its lease ended.
@@ -129,13 +171,15 @@ impl Session {
         if self.undo.is_some() {
             self.check_wanted()?;
         }
-        self.replies.send_batch(grpc::encode(reply), batch_permit)
+        let reserved =
+            std::mem::replace(&mut self.reserved, self.replies.account.empty(Pool::Calls));
+        self.replies.send_batch(grpc::encode(reply), reserved.into_call(), batch_permit)
     }
 
     /// Ends the call, and undoes one that has failed. The node does that in its own name, since the client may have lost
     /// its right. If it cannot at once, it says so and goes on trying.
     async fn end(self, outcome: Result<(), Failure>) {
-        let Self { service, requester, replies, stopping, undo, .. } = self;
+        let Self { service, requester, mut replies, stopping, undo, reserved, .. } = self;
         let Some(undo) = undo.filter(|_| outcome.is_err()) else { return replies.end(&outcome) };
         let node = requester.as_principal(Backend::itself().principal().clone());
         let attempt = || call_as(&service.backend, &node, Request::Txn(undo.txn.clone()));
@@ -143,7 +187,7 @@ impl Session {
         if answer.as_ref().is_ok_and(|(reply, _)| (undo.has_worked)(reply)) {
             return replies.end(&outcome);
         }
-        let _charge = replies.account.overdraw(SESSION_BYTES + undo.txn.encoded_len());
+        let _charge = std::mem::replace(&mut replies.charge, reserved);
         let why = "the wait failed, and its key may stay in the queue for as long as its lease";
         replies.end(&Err(Failure::OutcomeUnknown(why.to_owned())));
         while answer.is_err() && !*stopping.borrow() {
@@ -154,12 +198,23 @@ impl Session {
 
     /// Waits for the first event of any of some watches, and returns its revision, or `None` if that is not known.
     ///
-    /// Only this wait ends when the call does. A transaction is always awaited, so that it can be undone.
+    /// The call keeps the memory of its first watchers, so that a contender never loses its place for lack of others.
     pub async fn first_event(
         &mut self,
         watches: &[pb::WatchCreateRequest],
     ) -> Result<Option<i64>, Failure> {
-        let (deadline, charge) = (self.deadline, self.replies.account.overdraw(0));
+        self.reserved = self.reserved.another();
+        let bytes = self.call_bytes + watches.iter().map(watcher_bytes).sum::<usize>();
+        if self.replies.charge.bytes() < bytes {
+            self.replies.charge.cover(Pool::Standing, bytes + LEASE_DIGITS_MAX)?;
+        }
+        let hub = Arc::clone(&self.service.watches);
+        self.while_wanted(hub.first_event(watches)).await?
+    }
+
+    /// Waits for something, unless the call ends first.
+    async fn while_wanted<T>(&mut self, awaited: impl Future<Output = T>) -> Result<T, Failure> {
+        let deadline = self.deadline;
         let late = async {
             let Some(deadline) = deadline else { return pending().await };
             sleep_until(deadline).await;
@@ -171,7 +226,7 @@ impl Session {
             // A contender keeps its place.
             why = self.requester.expired(), if self.undo.is_none() => Err(why),
             () = late => Err(LockError::DeadlineExceeded.into()),
-            revision = self.service.watches.first_event(watches, charge) => revision,
+            outcome = awaited => Ok(outcome),
         }
     }
 }
