@@ -1,8 +1,11 @@
 //! How requests find a lease's rows, and the keys that are attached to it.
 
+use bytes::Bytes;
+
 use crate::clears::Clears;
 use crate::effect::Effect;
-use crate::keys::{Row, ValueId};
+use crate::keys::{Keys, Meta, Row, ValueId, Visitor};
+use crate::refusal::Refusal;
 use crate::span::Span;
 use crate::table::{Table, attachment_key};
 
@@ -29,7 +32,45 @@ pub(crate) fn attached_key(attachment: &[u8]) -> &[u8] {
 ///
 /// Every put of a key writes its attachment too, so the two are of one age.
 pub(crate) fn is_of_hidden_key(attachment: Row<'_>, clears: &Clears) -> bool {
-    Row { key: attached_key(attachment.key), ..attachment }.hidden_at(clears).is_some()
+    let lease = attachment.key.first_chunk().copied().map_or(0, i64::from_be_bytes);
+    clears
+        .hidden_at(attached_key(attachment.key), attachment.meta.value_id().index, lease)
+        .is_some()
+}
+
+/// Those of the clients' rows that have one lease, hidden or not. A scan follows the lease's attachments, so the keys
+/// between those cost it nothing.
+pub(crate) struct OfLease<'a, K> {
+    pub keys: &'a K,
+    pub lease: i64,
+}
+
+impl<K: Keys> Keys for OfLease<'_, K> {
+    fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        assert_eq!(table, Table::Keys, "only the clients' keys have leases");
+        let Self { keys, lease } = *self;
+        let mut show = |key: &[u8]| {
+            let mut visit =
+                |row: Row<'_>| if row.meta.lease == lease { visit(row) } else { Ok(()) };
+            keys.scan(Table::Keys, Span::Key(key), &mut visit)
+        };
+        if let Span::Key(key) = span {
+            return show(key);
+        }
+        let (named, start) = (Named::alone(lease), attachment_key(lease, span.start()));
+        let end = span.end().map(|end| attachment_key(lease, end));
+        let end = end.as_deref().or(named.attachments().end());
+        let attachments = end.map_or(Span::From(&start), |end| Span::Between(&start, end));
+        keys.scan(Table::Attachments, attachments, &mut |row| show(attached_key(row.key)))
+    }
+
+    fn clears(&self) -> &Clears {
+        self.keys.clears()
+    }
+
+    fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
+        self.keys.value(key, meta)
+    }
 }
 
 /// A lease that a request names. This holds the bytes that its spans point to.

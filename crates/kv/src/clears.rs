@@ -4,6 +4,8 @@
 //!
 //! > a row in its span that an earlier entry has put counts as absent.
 //!
+//! The end of a large lease writes a clear too. That one hides only the rows which have the lease.
+//!
 //! A hidden row is still a row to everything that stores or copies the state, and keeps its value and its attachment. The
 //! effect that at last replaces it, in a sweep or a put, says when it was hidden. So its undo record is
 //! that of the delete, and it makes no second event.
@@ -21,6 +23,8 @@ use crate::table::Table;
 
 /// The key of each clear's row begins with this.
 pub(crate) const NAME_PREFIX: &[u8] = b"clear/";
+/// No clear begins while so many are open. Every lookup of a row goes through them.
+const OPEN_MAX: usize = 256;
 
 /// One large delete. This is also the value of its row.
 #[derive(Clone, PartialEq, Eq, Message)]
@@ -40,6 +44,9 @@ pub struct Clear {
     /// An entry by which all its rows were swept, or 0 while it is open.
     #[prost(uint64, tag = "5")]
     pub(crate) ended_at: u64,
+    /// The lease whose end it is. Since cluster version 11.
+    #[prost(sfixed64, optional, tag = "6")]
+    pub(crate) lease: Option<i64>,
 }
 
 impl Clear {
@@ -52,7 +59,24 @@ impl Clear {
         clear.ok().filter(|it| it.hidden_at == 0)
     }
 
-    /// The keys that were deleted.
+    /// The span in which it has deleted every key, unless it is that of a lease.
+    pub fn emptied(&self) -> Option<Span<'_>> {
+        self.lease.is_none().then(|| self.span())
+    }
+
+    /// Whether it deletes a key that had this lease when it began.
+    pub fn deletes(&self, key: &[u8], lease: i64) -> bool {
+        self.takes_keys_of(lease) && self.span().contains(key)
+    }
+
+    /// The end of a lease takes no other key.
+    ///
+    /// A hold is confirmed, and so has no lease any more. That booking would vanish with the holds around it.
+    fn takes_keys_of(&self, lease: i64) -> bool {
+        self.lease.is_none_or(|it| it == lease)
+    }
+
+    /// It has deleted no key outside this span.
     pub fn span(&self) -> Span<'_> {
         Span::new(&self.key, &self.range_end)
     }
@@ -65,9 +89,10 @@ impl Clear {
     /// A clear hides only rows that are older than itself.
     ///
     /// A voyage is deleted at entry 10, and one of its slots is sold again at 11. That booking would vanish.
-    fn hides(&self, key: &[u8], put_at: Index) -> bool {
-        mutant!(HideLaterPuts => return self.unswept().contains(key));
-        put_at.0 < self.hidden_at && self.unswept().contains(key)
+    fn hides(&self, key: &[u8], put_at: Index, lease: i64) -> bool {
+        let is_named = || self.takes_keys_of(lease) && self.unswept().contains(key);
+        mutant!(HideLaterPuts => return is_named());
+        put_at.0 < self.hidden_at && is_named()
     }
 }
 
@@ -103,14 +128,19 @@ impl Clears {
         self.0.is_none()
     }
 
+    /// Whether no other may begin.
+    pub(crate) fn is_full(&self) -> bool {
+        self.iter().count() >= OPEN_MAX
+    }
+
     /// Each clear, after the key of its row.
     pub fn iter(&self) -> impl Iterator<Item = (&Bytes, &Clear)> {
         self.0.iter().flat_map(|open| open.iter())
     }
 
     /// The first delete that has hidden the row which the entry `put_at` gave to `key`, if any has.
-    pub(crate) fn hidden_at(&self, key: &[u8], put_at: Index) -> Option<Index> {
-        let hiding = self.0.as_ref()?.values().filter(|clear| clear.hides(key, put_at));
+    pub(crate) fn hidden_at(&self, key: &[u8], put_at: Index, lease: i64) -> Option<Index> {
+        let hiding = self.0.as_ref()?.values().filter(|clear| clear.hides(key, put_at, lease));
         hiding.map(|clear| Index(clear.hidden_at)).min()
     }
 

@@ -11,6 +11,8 @@ pub struct Context {
     pub version: ClusterVersion,
     /// The time, for a write. A draft keeps the time at which it was begun.
     pub time: LeaderTime,
+    /// In a draft, the weight of keys beyond which it hides them instead of listing them. Only a draft may hide any.
+    pub listed_weight_max: Option<usize>,
 }
 
 /// What a leader knows of the time.

@@ -90,6 +90,7 @@ impl Draft {
         };
         // A prefetch would read all of a lease's keys, and the evaluation stops at those that fit an entry.
         if request.follows_attachments() {
+            let context = Context { listed_weight_max: Some(weight_max), ..context };
             let outcome = evaluate(view, view, at, request, context, meter).and_then(encode);
             return draft(outcome, None, None);
         }

@@ -34,8 +34,6 @@ use crate::{
     Refusal, Request, Response, Row, Span, Table, ValueId, View, Visible, compare, lease, revision,
 };
 
-/// A large delete is refused while so many clears are open. Every lookup of a row goes through them.
-const OPEN_CLEARS_MAX: usize = 256;
 /// Every node keeps the bounds of each clear in memory, and each round of its sweep writes them again.
 const CLEAR_BYTES_MAX: usize = 64 << 10;
 
@@ -281,7 +279,7 @@ impl<'r, K: Keys> Evaluation<'_, 'r, K> {
         if value.len() > CLEAR_BYTES_MAX {
             return Err(Refusal::WriteTooLarge);
         }
-        if hiding.clears.iter().count() >= OPEN_CLEARS_MAX {
+        if hiding.clears.is_full() {
             let is_alone = self.before.clears().is_empty();
             return Err(if is_alone { Refusal::WriteTooLarge } else { Refusal::TooManyClears });
         }

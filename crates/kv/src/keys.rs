@@ -100,7 +100,7 @@ impl<'a> Row<'a> {
 
     /// The entry of the large delete that has hidden this row of [`Table::Keys`], if one has.
     pub fn hidden_at(&self, clears: &Clears) -> Option<Index> {
-        clears.hidden_at(self.key, self.meta.value_id().index)
+        clears.hidden_at(self.key, self.meta.value_id().index, self.meta.lease)
     }
 
     /// The value of this row of `keys`.

@@ -18,6 +18,7 @@ use tidemark_etcd::pb::RangeResponse;
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
+use crate::attachments::OfLease;
 use crate::budget::{ByteBudget, ROW_OVERHEAD_BYTES};
 use crate::commands::sweep::Ended;
 use crate::metered::Metered;
@@ -26,7 +27,7 @@ use crate::range::{self, Count};
 use crate::visible::{Visible, count_around};
 use crate::{
     Clear, Clears, Cost, History, Keys, Meta, Meter, Previous, Refusal, Row, Span, Table, Undo,
-    View, Visitor, is_long, revision,
+    View, Visitor, is_long, revision, scan_while,
 };
 
 /// A scan takes the present rows in *windows*, each of which ends after so many undo records.
@@ -105,6 +106,8 @@ pub struct Past<'a, V> {
     at: Index,
     /// Those of the present clears that had begun by then.
     clears: Clears,
+    /// A scan shows only the keys of this lease, if there is one.
+    lease: Option<i64>,
 }
 
 impl<'a, V: View> Past<'a, V> {
@@ -118,11 +121,24 @@ impl<'a, V: View> Past<'a, V> {
             mutant!(HideRowsInThePast => return true);
             clear.hidden_at <= at.0
         });
-        mutant!(ReadBelowFloor => return Ok(Self { present, history, at, clears }));
+        mutant!(ReadBelowFloor => return Ok(Self { present, history, at, clears, lease: None }));
         if at < history.floor() {
             return Err(Refusal::BelowFloor);
         }
-        Ok(Self { present, history, at, clears })
+        Ok(Self { present, history, at, clears, lease: None })
+    }
+
+    /// Shows `visit` each row in `span` that `clear` has deleted, for as long as it returns true. This must be the past
+    /// just before that clear.
+    pub fn scan_deleted_by(
+        self,
+        clear: &Clear,
+        span: Span<'_>,
+        visit: impl FnMut(Row<'_>) -> Result<bool, Refusal>,
+    ) -> Result<(), Refusal> {
+        let Some(span) = span.overlap(clear.span()) else { return Ok(()) };
+        let keys = Self { lease: clear.lease, ..self };
+        scan_while(&Visible::of(&keys), (Table::Keys, span), visit).map(drop)
     }
 
     /// Shows the rows in `window`, given the undo records of its keys.
@@ -143,10 +159,15 @@ impl<'a, V: View> Past<'a, V> {
             }
             Ok(())
         };
-        self.present.scan_charging_skips(Table::Keys, window, meter, &mut |row| {
+        let mut show_present = |row: Row<'_>| {
             show_undone_before(Some(row.key), visit)?;
             if row.meta.mod_revision <= revision(self.at) { visit(row) } else { meter.charge(1, 0) }
-        })?;
+        };
+        let keys = self.present;
+        match self.lease {
+            Some(lease) => OfLease { keys, lease }.scan(Table::Keys, window, &mut show_present)?,
+            None => keys.scan_charging_skips(Table::Keys, window, meter, &mut show_present)?,
+        }
         show_undone_before(None, visit)
     }
 
@@ -156,6 +177,9 @@ impl<'a, V: View> Past<'a, V> {
     /// the slot was not sold yet.
     fn show(&self, undo: &Undo, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
         match &undo.previous {
+            Previous::Whole { meta, .. } if self.lease.is_some_and(|it| it != meta.lease) => Ok(()),
+            // A row that a clear has hidden is always described.
+            Previous::Abridged(..) if self.lease.is_some() => Ok(()),
             Previous::Whole { meta, short_value, .. } => {
                 let value = (!is_long(meta.value_len)).then_some(&short_value[..]);
                 let row = Row { key: &undo.key, meta: *meta, value };
@@ -181,6 +205,10 @@ impl<V: View> Keys for Past<'_, V> {
         meter: &Meter<'_>,
         visit: &mut Visitor<'_>,
     ) -> Result<(), Refusal> {
+        // They are wanted only to find hidden rows, and the past shows none that the present lacks.
+        if table == Table::Attachments {
+            return self.present.scan_charging_skips(table, span, meter, visit);
+        }
         assert_eq!(table, Table::Keys, "only the clients' keys have a history");
         let mut cursor = self.history.undo_records(span);
         let mut next = cursor.seek(span.start(), self.at)?;

@@ -1,8 +1,10 @@
 //! Shows the keys as clients see them, without the rows that a [clear](crate::Clear) hides.
 
 use bytes::Bytes;
+use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
+use crate::attachments::OfLease;
 use crate::key_set::KeyRanges;
 use crate::{Clears, Keys, Meta, Refusal, Span, Table, Visitor};
 
@@ -16,6 +18,24 @@ impl<'a, K: Keys> Visible<'a, &'a K> {
     /// What clients see of `keys`.
     pub fn of(keys: &'a K) -> Self {
         Self { keys, clears: keys.clears() }
+    }
+}
+
+impl<K: Keys> Visible<'_, K> {
+    /// Counts a span in which only the ends of leases hide rows. Their spans may have any number of other keys, so they
+    /// are not scanned.
+    fn count_without_ended_leases(&self, span: Span<'_>) -> Result<Option<u64>, Refusal> {
+        let Some(mut count) = self.keys.count(span)? else { return Ok(None) };
+        for (_, clear) in self.clears.iter() {
+            let Some((lease, span)) = clear.lease.zip(clear.unswept().overlap(span)) else {
+                continue;
+            };
+            OfLease { keys: &self.keys, lease }.scan(Table::Keys, span, &mut |row| {
+                count -= u64::from(row.hidden_at(self.clears) == Some(Index(clear.hidden_at)));
+                Ok(())
+            })?;
+        }
+        Ok(Some(count))
     }
 }
 
@@ -43,8 +63,8 @@ impl<K: Keys> Keys for Visible<'_, K> {
         mutant!(CountHiddenRows => return self.keys.count(span));
         count_around(
             span,
-            self.clears.iter().map(|(_, clear)| clear.unswept()),
-            |span| self.keys.count(span),
+            self.clears.iter().filter(|(_, it)| it.lease.is_none()).map(|(_, it)| it.unswept()),
+            |span| self.count_without_ended_leases(span),
             |span, visit| self.scan(Table::Keys, span, visit),
         )
     }

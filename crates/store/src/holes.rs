@@ -39,7 +39,7 @@ impl Holes {
             Write::Row(Table::Keys, key, Some(_)) if !self.0.is_empty() => self.fill(key),
             Write::Row(Table::Clears, name, Some(row)) => {
                 let clear = Clear::begun_by(Table::Clears, &row.value);
-                if let Some(Span::Between(start, end)) = clear.as_ref().map(Clear::span) {
+                if let Some(Span::Between(start, end)) = clear.as_ref().and_then(Clear::emptied) {
                     self.begin(name, start, end, index);
                 }
             }

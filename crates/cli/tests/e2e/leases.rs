@@ -97,6 +97,27 @@ async fn leases_of_any_number_of_keys_are_revoked_and_expire() {
 }
 
 #[tokio::test]
+async fn a_watcher_gets_the_end_of_a_large_lease_as_one_revision_with_previous_values() {
+    let cluster = Cluster::start(3, "--election-timeout 2s").await;
+    let mut client = cluster.nodes[cluster.follower().await].connect().await;
+    let prefix = "long/".repeat(200);
+    let id = hold(&mut client, 600, &prefix, 1500).await;
+    let sold = client.put(format!("{prefix}5"), "sold", None).await.unwrap();
+    let end = client.lease_revoke(id).await.unwrap().header().unwrap().revision();
+    let options = WatchOptions::new().with_prefix().with_prev_key();
+    let options = options.with_start_revision(sold.header().unwrap().revision() + 1);
+    let mut watch = client.watch("long/", Some(options)).await.unwrap();
+    watch.message().await.unwrap();
+    let reply = within_limit("the events", watch.message()).await.unwrap().unwrap();
+    assert_eq!(reply.events().len(), 1499);
+    for event in reply.events() {
+        assert_eq!(event.kv().unwrap().mod_revision(), end);
+        assert_eq!(event.prev_kv().unwrap().value(), b"held");
+    }
+    assert_eq!(count(&mut client, "long/").await, 1);
+}
+
+#[tokio::test]
 async fn leases_survive_a_transfer_a_restart_a_backup_and_a_recovery() {
     async fn assert_holds(cluster: &Cluster, node: usize, id: i64) {
         let options = LeaseTimeToLiveOptions::new().with_keys();

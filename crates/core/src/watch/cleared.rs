@@ -5,10 +5,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use tidemark_kv::{
-    Clear, Effect, Effects, History, Past, Refusal, Span, Table, View, Visible, remove_key,
-    scan_while,
-};
+use tidemark_kv::{Clear, Effect, Effects, History, Past, Refusal, Span, Table, View, remove_key};
 use tidemark_log::Entry;
 
 use super::events::Events;
@@ -97,7 +94,7 @@ impl Piece {
                 let rest = Span::From(if ordinal == from.ordinal { &from.key } else { &[] });
                 if let Some(span) = wanted.and_then(|it| it.overlap(rest)?.overlap(clear.span())) {
                     own.retain(|it| it.table == Table::Keys && span.contains(&it.key));
-                    scan_before(entry, state, span, |effect| {
+                    scan_deleted((entry, &clear), state, span, |effect| {
                         let is_gone = replaced.contains(&effect.key)
                             || cleared.iter().any(|it| it.span().contains(&effect.key));
                         let earlier = own.drain(..own.partition_point(|it| it.key < effect.key));
@@ -131,9 +128,9 @@ fn bytes_of(Effect { key, content, previous, .. }: &Effect, options: Options) ->
         + previous.map_or(0, |it| key.len() + it.value().1)
 }
 
-/// Shows `visit` the deletion of each key that was in `span` before `entry`, for as long as it returns true.
-fn scan_before(
-    entry: &Entry,
+/// Shows `visit` the deletion of each key in `span` by a clear of `entry`, for as long as it returns true.
+fn scan_deleted(
+    (entry, clear): (&Entry, &Clear),
     state: &impl View,
     span: Span<'_>,
     mut visit: impl FnMut(Effect) -> bool,
@@ -146,13 +143,13 @@ fn scan_before(
         return Err(unread(Refusal::FutureRevision));
     }
     let scanned = Past::new(state, entry.index - 1).and_then(|past| {
-        scan_while(&Visible::of(&past), (Table::Keys, span), |row| {
+        past.scan_deleted_by(clear, span, |row| {
             let deletion = remove_key(row, None).next().expect("the key's own effect comes first");
             Ok(visit(deletion))
         })
     });
     match scanned {
-        Ok(_) => Ok(()),
+        Ok(()) => Ok(()),
         Err(Refusal::BelowFloor | Refusal::PastRevision) => {
             let floor = state.history().map_or(entry.index, History::floor);
             Err(Unserved::Before(floor.max(entry.index) + 1))

@@ -7,7 +7,7 @@ use prost::Message;
 use tidemark_etcd::grpc::Deframer;
 use tidemark_etcd::pb::{Event, WatchResponse};
 use tidemark_kv::testing::{Requests, Serial, Twins};
-use tidemark_kv::{Effects, History, Previous, View, is_long, revision};
+use tidemark_kv::{Effects, History, Previous, Request, View, is_long, revision};
 use tidemark_log::{Config, Entry, FaultDisk, Log, Meta, Reader};
 
 use super::PreviousValues;
@@ -54,9 +54,18 @@ fn listed(model: &Serial, entry: &Entry, scope: &Scope, options: Options) -> Vec
 
 #[test]
 fn the_events_of_a_clear_are_one_response_however_many_pieces_they_take() {
+    check_clears_among(Requests::next);
+}
+
+#[test]
+fn the_end_of_a_large_lease_has_the_events_of_its_own_keys() {
+    check_clears_among(Requests::next_with_leases);
+}
+
+fn check_clears_among(next: fn(&mut Requests, i64) -> Request) {
     let (mut twins, mut requests, mut long) = (Twins::default(), Requests::new(1), 0);
     for _ in 0..15_000 {
-        _ = twins.run(&requests.next(revision(twins.hiding.state.applied().index)));
+        _ = twins.run(&next(&mut requests, revision(twins.hiding.state.applied().index)));
         if requests.rng.u8(..6) == 0 {
             twins.sweep(2);
         }

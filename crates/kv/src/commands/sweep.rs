@@ -10,9 +10,10 @@ use tidemark_formats::ClusterVersion;
 use tidemark_mutant::mutant;
 
 use super::kind::{Access, Kind, Rows};
+use crate::attachments::OfLease;
 use crate::clears::Clear;
 use crate::effect::remove_key;
-use crate::keys::{Keys, scan_while};
+use crate::keys::{Keys, Row, scan_while};
 use crate::refusal::Refusal;
 use crate::span::Span;
 use crate::table::Table;
@@ -63,7 +64,7 @@ impl Kind for FindHidden {
             return Ok(Hidden::default());
         };
         let (mut keys, mut next, mut visited, mut bytes) = (Vec::new(), None, 0, 0);
-        scan_while(rows.before, (Table::Keys, clear.unswept()), |row| {
+        let visit = |row: Row<'_>| {
             if visited == VISITED_ROWS_MAX
                 || bytes >= FOUND_BYTES_MAX
                 || keys.len() == self.keys_max as usize
@@ -77,7 +78,12 @@ impl Kind for FindHidden {
                 keys.push(Bytes::copy_from_slice(row.key));
             }
             Ok(true)
-        })?;
+        };
+        let unswept = (Table::Keys, clear.unswept());
+        match clear.lease {
+            Some(lease) => scan_while(&OfLease { keys: rows.before, lease }, unswept, visit)?,
+            None => scan_while(rows.before, unswept, visit)?,
+        };
         let note = Some(NoteSwept { name: name.clone(), hidden_at: clear.hidden_at, next });
         Ok(Hidden { keys, note, clears: clears.iter().count() as u32 })
     }
@@ -153,7 +159,7 @@ impl Kind for NoteSwept {
             return Ok(());
         }
         let mut ended = Ended::of(rows.before)?;
-        ended.add(Clear { swept_to: Bytes::new(), ended_at: rows.at.0, ..clear });
+        ended.add(Clear { swept_to: Bytes::new(), ended_at: rows.at.0, lease: None, ..clear });
         rows.remove(Table::Clears, self.name.clone());
         rows.set(Table::Settings, ENDED_KEY.into(), ended.encode_to_vec().into());
         Ok(())

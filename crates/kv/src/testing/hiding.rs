@@ -7,12 +7,17 @@ use crate::sweep::{FindHidden, Hidden, Sweep};
 use crate::{Command, Refusal, Request, Response, View, kind, read};
 
 /// The models. They have the same revisions, and must give the same answers.
-#[derive(Default)]
 pub struct Twins {
-    /// Its deletes of ranges are clears.
+    /// Its deletes of ranges and its revocations are clears.
     pub hiding: Serial,
     /// Its entries list every key. It has a void entry for each step of a sweep.
     pub listing: Serial,
+}
+
+impl Default for Twins {
+    fn default() -> Self {
+        Self { hiding: Serial::upgraded(), listing: Serial::upgraded() }
+    }
 }
 
 impl Twins {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tidemark_etcd::pb::{
     CompactionRequest, DeleteRangeRequest, KeyValue, PutRequest, RangeRequest,
 };
+use tidemark_formats::ClusterVersion;
 use tidemark_log::{Entry, Index, Term};
 
 pub use self::hiding::{Twins, round_of_sweep};
@@ -14,8 +15,8 @@ pub use self::requests::Requests;
 use crate::entry::Encoder;
 use crate::prefetch::prefetch_unprepared;
 use crate::{
-    Command, Compacted, Cost, Draft, Effect, GetCompacted, MemoryState, Meter, Outcome, Refusal,
-    Request, Response, Sequencer, Table, ValueId, View, kind, read,
+    Command, Compacted, Context, Cost, Draft, Effect, GetCompacted, MemoryState, Meter, Outcome,
+    Refusal, Request, Response, Sequencer, Table, ValueId, View, kind, read,
 };
 
 /// The largest entry that the model writes.
@@ -28,9 +29,17 @@ pub struct Serial {
     pub state: MemoryState,
     /// Every entry so far, from index 1.
     pub log: Vec<Entry>,
+    /// What its writes are evaluated in.
+    pub context: Context,
 }
 
 impl Serial {
+    /// One of the newest cluster version. The default has the oldest.
+    pub fn upgraded() -> Self {
+        let context = Context { version: ClusterVersion::NEWEST, ..Context::default() };
+        Self { context, ..Self::default() }
+    }
+
     /// The index that the next entry will take.
     pub fn next_index(&self) -> Index {
         Index(self.log.len() as u64 + 1)
@@ -74,7 +83,7 @@ impl Serial {
         if request.is_read_only() {
             return read(&self.state, request);
         }
-        let mut sequencer = Sequencer::new(self.state.applied().index, ENTRY_BYTES_MAX);
+        let mut sequencer = self.sequencer();
         // Nothing is prepared, so that this model can judge the writes that are.
         let (ticket, prefetched) = (sequencer.begin(), prefetch_unprepared(&self.state, request));
         match sequencer.evaluate(ticket, request, prefetched, self.next_index()) {
@@ -91,12 +100,19 @@ impl Serial {
         }
     }
 
+    /// A sequencer for the next entries.
+    pub fn sequencer(&self) -> Sequencer {
+        let mut sequencer = Sequencer::new(self.state.applied().index, ENTRY_BYTES_MAX);
+        sequencer.set_context(self.context);
+        sequencer
+    }
+
     fn run_as_draft(
         &mut self,
         request: &Request,
         limits: (usize, usize),
     ) -> Result<Response, Refusal> {
-        let mut sequencer = Sequencer::new(self.state.applied().index, ENTRY_BYTES_MAX);
+        let mut sequencer = self.sequencer();
         let ticket = sequencer.begin_draft(request);
         let mut draft = Draft::within(
             &self.state,

@@ -5,10 +5,12 @@ use fastrand::Rng;
 use tidemark_etcd::pb::compare::TargetUnion;
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{
-    Compare, DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest,
+    Compare, DeleteRangeRequest, LeaseGrantRequest, LeaseTimeToLiveRequest, PutRequest,
+    RangeRequest, RequestOp, TxnRequest,
 };
 
-use crate::Request;
+use crate::lease::Revoke;
+use crate::{Command, Request};
 
 /// No more than twelve, beyond which etcd's sort leaves the order of ties open.
 const KEYS: [&[u8]; 10] =
@@ -37,6 +39,22 @@ impl Requests {
             5 => Request::DeleteRange(self.delete()),
             _ => Request::Txn(self.txn(2)),
         }
+    }
+
+    /// Like [`Self::next`], but two leases are also granted, given keys and revoked.
+    pub fn next_with_leases(&mut self, now: i64) -> Request {
+        let id = self.rng.i64(1..3);
+        Request::Command(match (self.next(now), self.rng.u8(..24)) {
+            (_, 0 | 1) => Command::Grant(LeaseGrantRequest { id, ttl: 10 }),
+            (_, 2) => Command::Revoke(Revoke::new(id, false)),
+            (_, 3) => Command::TimeToLive(LeaseTimeToLiveRequest { id, keys: true }),
+            (mut request, chance) => {
+                if let (Request::Put(put), ..14) = (&mut request, chance) {
+                    put.lease = id;
+                }
+                return request;
+            }
+        })
     }
 
     fn one_in(&mut self, n: u32) -> bool {

@@ -4,18 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tidemark_etcd::pb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_etcd::pb::request_op::Request as Op;
-use tidemark_etcd::pb::{
-    Compare, DeleteRangeRequest, LeaseGrantRequest, LeaseTimeToLiveRequest, RangeRequest,
-    RequestOp, TxnRequest,
-};
-use tidemark_log::Index;
+use tidemark_etcd::pb::{Compare, DeleteRangeRequest, RangeRequest, RequestOp, TxnRequest};
 
-use crate::lease::Revoke;
 use crate::testing::{ENTRY_BYTES_MAX, Requests, Twins, everything, put, round_of_sweep};
 use crate::{
-    Command, Context, Cost, Draft, DraftReply, DraftTicket, Keys, MemoryState, Meter, Outcome,
-    Refusal, Request, Response, Sequencer, Span, Table, View, Write, kind, prefetch, revision,
-    writes_of,
+    Command, Cost, Draft, DraftReply, DraftTicket, Keys, MemoryState, Meter, Outcome, Refusal,
+    Request, Response, Sequencer, Span, Table, View, Write, kind, prefetch, revision, writes_of,
 };
 
 /// A leader whose log is that of the hiding twin, and whose state lags behind it.
@@ -27,7 +21,7 @@ struct Leader {
 
 impl Leader {
     fn new() -> Self {
-        let sequencer = Sequencer::new(Index(0), ENTRY_BYTES_MAX);
+        let sequencer = Twins::default().hiding.sequencer();
         Self { twins: Twins::default(), state: MemoryState::default(), sequencer }
     }
 
@@ -47,7 +41,7 @@ impl Leader {
 
     fn draft(&self, request: &Request, weight_max: usize) -> Draft {
         let (limits, meter) = ((ENTRY_BYTES_MAX, weight_max), Meter::new(Cost::UNLIMITED));
-        Draft::within(&self.state, request, Context::default(), limits, &meter)
+        Draft::within(&self.state, request, self.twins.hiding.context, limits, &meter)
     }
 
     fn adopt(&mut self, ticket: DraftTicket, request: &Request, mut draft: Draft) -> bool {
@@ -78,21 +72,6 @@ impl Leader {
         self.twins.level();
         true
     }
-}
-
-fn request_with_leases(requests: &mut Requests, now: i64) -> Request {
-    let id = requests.rng.i64(1..3);
-    Request::Command(match (requests.next(now), requests.rng.u8(..24)) {
-        (_, 0 | 1) => Command::Grant(LeaseGrantRequest { id, ttl: 10 }),
-        (_, 2) => Command::Revoke(Revoke::new(id, false)),
-        (_, 3) => Command::TimeToLive(LeaseTimeToLiveRequest { id, keys: true }),
-        (mut request, chance) => {
-            if let (Request::Put(put), ..14) = (&mut request, chance) {
-                put.lease = id;
-            }
-            return request;
-        }
-    })
 }
 
 fn keys_of(state: &MemoryState, table: Table) -> Vec<Vec<u8>> {
@@ -126,7 +105,7 @@ fn every_interleaving_of_clears_and_sweeps_gives_the_answers_of_plain_deletes() 
         let (mut open, mut round) = (Vec::new(), VecDeque::new());
         for _ in 0..600 {
             let now = revision(leader.twins.hiding.state.applied().index);
-            let request = request_with_leases(&mut requests, now);
+            let request = requests.next_with_leases(now);
             match requests.rng.u8(..16) {
                 0..3 => leader.apply(requests.rng.usize(..6)),
                 3..8 if !open.is_empty() => {

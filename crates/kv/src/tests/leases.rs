@@ -1,14 +1,14 @@
 //! Revocations that race with puts, leases of many keys, and the bytes of the leases' rows.
 
 use bytes::Bytes;
-use tidemark_etcd::pb::{DeleteRangeRequest, LeaseGrantRequest, PutRequest};
+use tidemark_etcd::pb::{DeleteRangeRequest, LeaseGrantRequest, PutRequest, RangeRequest};
 use tidemark_log::{Index, Term};
 
 use crate::lease::{AdvanceClock, Close, Deadline, Expire, Revoke, Revoked};
-use crate::testing::{ENTRY_BYTES_MAX, Serial, contents};
+use crate::testing::{ENTRY_BYTES_MAX, Serial, contents, everything};
 use crate::{
     Command, Context, Cost, Draft, Effects, LeaderTime, MemoryState, Meter, Outcome, Refusal,
-    Request, Response, Sequencer, Table, View, prefetch,
+    Request, Response, Sequencer, Table, View, prefetch, read,
 };
 
 fn grant(id: i64) -> Request {
@@ -91,7 +91,7 @@ fn requests_that_race_with_a_revocation_make_the_entries_of_a_serial_run() {
 }
 
 #[test]
-fn a_lease_whose_keys_exceed_an_entry_is_closed_and_then_ends_in_parts() {
+fn before_the_upgrade_a_lease_whose_keys_exceed_an_entry_is_closed_and_then_ends_in_parts() {
     for (keys, key_len) in [(2000, 1024), (13_000, 129), (50_000, 5)] {
         let mut model = Serial::default();
         model.run(&grant(7)).unwrap();
@@ -204,8 +204,7 @@ fn leases_end_together_only_if_one_transaction_could_delete_their_keys() {
     }
 }
 
-fn assert_first_step_describes_its_rows(keys: usize) {
-    let mut model = Serial::default();
+fn assert_first_step_describes_its_rows(mut model: Serial, keys: i64) {
     model.run(&grant(7)).unwrap();
     for number in 0..keys {
         let (key, value) = (number.to_string().into(), vec![0; 128].into());
@@ -214,7 +213,8 @@ fn assert_first_step_describes_its_rows(keys: usize) {
             .unwrap();
     }
     model.run(&close(7)).unwrap();
-    model.run(&revoke(7, true)).unwrap();
+    let end = model.run(&revoke(7, true)).unwrap().revision();
+    assert_eq!(count_at(&model, end - 1), keys);
     for deletion in Effects::of(model.log.last().unwrap()).on_keys() {
         let previous = deletion.unwrap().previous;
         assert!(matches!(previous, Some(crate::Previous::Whole { .. })), "a row is abridged");
@@ -223,14 +223,35 @@ fn assert_first_step_describes_its_rows(keys: usize) {
 
 #[test]
 fn a_step_that_leaves_keys_describes_the_rows_that_it_deletes() {
-    assert_first_step_describes_its_rows(30_000);
+    assert_first_step_describes_its_rows(Serial::default(), 30_000);
 }
 
-/// A known issue. These deletions fit one entry, but only without their rows.
+/// These deletions fit one entry, but only without their rows.
 #[test]
-#[should_panic(expected = "a row is abridged")]
 fn the_last_step_of_a_lease_describes_the_rows_that_it_deletes() {
-    assert_first_step_describes_its_rows(15_000);
+    assert_first_step_describes_its_rows(Serial::upgraded(), 15_000);
+}
+
+#[test]
+fn a_lease_ends_at_one_revision_whatever_the_number_and_the_length_of_its_keys() {
+    for (keys, key_len) in [(900, 16_000), (2000, 1024), (17_000, 129), (50_000, 5)] {
+        let mut model = Serial::upgraded();
+        model.run(&grant(7)).unwrap();
+        for number in 0..keys {
+            model
+                .run(&hold(format!("{number:0key_len$}"), if number == 9 { 0 } else { 7 }))
+                .unwrap();
+        }
+        let end = model.run(&revoke(7, false)).unwrap().revision();
+        assert_eq!([count_at(&model, end - 1), count_at(&model, end)], [keys, 1]);
+        model.run(&grant(7)).unwrap();
+    }
+}
+
+fn count_at(model: &Serial, revision: i64) -> i64 {
+    let count = Request::Range(RangeRequest { revision, count_only: true, ..everything() });
+    let Response::Range(range) = read(&model.state, &count).unwrap() else { panic!() };
+    range.count
 }
 
 #[test]

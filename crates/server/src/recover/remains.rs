@@ -228,7 +228,8 @@ impl Remains {
                     on_bytes(entries.iter().map(|entry| entry.payload.len()).sum());
                     for effect in entries.iter().flat_map(Effects::of).flatten() {
                         if let Some(clear) = effect.begun_clear() {
-                            lost_keys.retain(|key| !clear.span().contains(key));
+                            lost_keys
+                                .retain(|key| !clear.emptied().is_some_and(|it| it.contains(key)));
                         }
                         match (effect.table, &mut self.state) {
                             (Table::Keys, _) => _ = lost_keys.remove(&effect.key),

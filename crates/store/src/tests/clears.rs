@@ -1,10 +1,11 @@
 //! Large deletes in the store, against a model that lists every key that it deletes.
 
 use fastrand::Rng;
-use tidemark_etcd::pb::{DeleteRangeRequest, RangeRequest};
+use tidemark_etcd::pb::{DeleteRangeRequest, LeaseGrantRequest, PutRequest, RangeRequest};
+use tidemark_kv::lease::Revoke;
 use tidemark_kv::testing::{Twins, everything, put};
 use tidemark_kv::{
-    Context, Cost, Keys, Meter, Past, Request, Response, Span, Table, View, Visible,
+    Command, Context, Cost, Keys, Meter, Past, Request, Response, Span, Table, View, Visible,
     attachment_key, read, read_within, revision,
 };
 use tidemark_log::Index;
@@ -65,6 +66,44 @@ pub(super) fn hidden_rows_are_neither_shown_nor_counted(seed: u64) {
         let (view, applied) = (store.view(), store.progress().position.index);
         assert_eq!(view.clears(), twins.hiding.state.clears());
         for _ in 0..5 {
+            check(&twins, &view, applied, &mut rng);
+            check(&twins, &view, Index(rng.u64(1..=applied.0)), &mut rng);
+        }
+    }
+}
+
+#[test]
+fn the_end_of_a_large_lease_takes_only_its_keys_from_scans_and_counts() {
+    let (dir, mut rng) = (tempfile::tempdir().unwrap(), Rng::with_seed(1));
+    let (mut twins, mut store) = (Twins::default(), open(dir.path()));
+    let grant = |id| Request::Command(Command::Grant(LeaseGrantRequest { id, ttl: 60 }));
+    for id in [-1, 1] {
+        twins.run(&grant(id)).unwrap();
+    }
+    for round in 0..60 {
+        for _ in 0..60 {
+            let (key, lease) = (key(&mut rng).into(), rng.i64(-1..=1));
+            twins.run(&Request::Put(PutRequest { key, lease, ..PutRequest::default() })).unwrap();
+        }
+        let id = rng.choice([-1, 1]).unwrap();
+        twins.run(&Request::Command(Command::Revoke(Revoke::new(id, false)))).unwrap();
+        twins.run(&grant(id)).unwrap();
+        if round % 5 == 0 {
+            let (key, range_end) = (key(&mut rng).into(), key(&mut rng).into());
+            let delete = DeleteRangeRequest { key, range_end, prev_kv: false };
+            twins.run(&Request::DeleteRange(delete)).unwrap();
+        }
+        for _ in 0..rng.u8(..8) {
+            twins.sweep(15);
+        }
+        if round % 7 == 0 {
+            store.snapshot_and_wait().unwrap();
+            drop(store);
+            store = open(dir.path());
+        }
+        store.apply(&twins.hiding.log[store.progress().position.index.0 as usize..]).unwrap();
+        let (view, applied) = (store.view(), store.progress().position.index);
+        for _ in 0..10 {
             check(&twins, &view, applied, &mut rng);
             check(&twins, &view, Index(rng.u64(1..=applied.0)), &mut rng);
         }

@@ -34,7 +34,9 @@ pub fn events_of(entry: &Entry, before: &MemoryState) -> Vec<Event> {
     let mut events = Vec::new();
     for effect in Effects::of(entry).flatten() {
         if let Some(clear) = effect.begun_clear() {
-            for key in visible(before).into_keys().filter(|key| clear.span().contains(key)) {
+            for (key, _) in
+                visible(before).into_iter().filter(|(key, it)| clear.deletes(key, it.lease))
+            {
                 let kv =
                     KeyValue { key, mod_revision: revision(entry.index), ..KeyValue::default() };
                 events.push(Event {

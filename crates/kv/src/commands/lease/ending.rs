@@ -9,6 +9,7 @@ use tidemark_formats::ClusterVersion;
 use tidemark_mutant::mutant;
 
 use super::clock::{self, Clock};
+use super::hiding::{hide_keys, may_hide};
 use super::rows::{Lease, deadline_key, lease_key};
 use crate::attachments::{Named, attached_key, is_of_hidden_key};
 use crate::auth::Use;
@@ -50,7 +51,9 @@ fn remove(
 ) -> Result<Option<Bytes>, Refusal> {
     let (keys, named) = (rows.before, Named::with_keys(id));
     let mut budget = ByteBudget::new(DELETION_BYTES_MAX);
-    let mut described_budget = ByteBudget::new(DELETION_BYTES_MAX);
+    let weight_max = rows.context.listed_weight_max.filter(|_| may_hide(rows.context));
+    let mut described_budget =
+        ByteBudget::new(DELETION_BYTES_MAX.min(weight_max.unwrap_or(usize::MAX)));
     let (all, mut next) = (named.attachments(), None);
     let start = [all.start(), from].concat();
     let rest = all.end().map_or(Span::From(&start), |end| Span::Between(&start, end));
@@ -75,6 +78,9 @@ fn remove(
         })?;
         if described_budget.take(bytes).is_err() {
             next.get_or_insert_with(|| (Bytes::copy_from_slice(key), effects_before));
+            if may_hide(rows.context) {
+                return Ok(false);
+            }
         }
         if rows.effects.len() == effects_before {
             rows.effects
@@ -90,9 +96,13 @@ fn remove(
     if !from.is_empty() {
         return Ok(Some(Bytes::new()));
     }
+    remove_own_rows(rows, id, lease);
+    Ok(None)
+}
+
+fn remove_own_rows(rows: &mut Rows<'_, impl Keys>, id: i64, lease: Lease) {
     rows.remove(Table::Deadlines, deadline_key(lease.due_at, id));
     rows.remove(Table::Leases, lease_key(id));
-    Ok(None)
 }
 
 /// The size of each key that `effects` delete, with its value.
@@ -148,7 +158,7 @@ impl Deadline {
     }
 }
 
-/// Ends a lease, and deletes its keys. An open lease whose keys do not fit one entry is refused with
+/// Ends a lease, and deletes its keys. Before cluster version 11, an open lease whose keys do not fit one entry is refused with
 /// [`Refusal::WriteTooLarge`], and must first be [closed](Close).
 #[derive(Clone, PartialEq, Message)]
 pub struct Revoke {
@@ -177,7 +187,7 @@ pub struct Revoked {
     /// Whether keys may be left, so that it must be sent again.
     #[prost(bool, tag = "2")]
     pub has_more: bool,
-    /// How many keys it has deleted.
+    /// How many keys it has deleted. Only the first 100,000 are counted.
     #[prost(int64, tag = "3")]
     pub deleted: i64,
     /// The key at which the next step should begin.
@@ -208,7 +218,14 @@ impl Kind for Revoke {
             return Ok(Revoked::default());
         }
         let lease = lease.ok_or(Refusal::LeaseNotFound)?;
-        let next = remove(rows, self.id, lease, &self.from)?;
+        let from = if may_hide(rows.context) { &[][..] } else { &self.from };
+        let next = remove(rows, self.id, lease, from)?;
+        if next.is_some() && may_hide(rows.context) {
+            rows.effects.clear();
+            let deleted = hide_keys(rows, self.id)?;
+            remove_own_rows(rows, self.id, lease);
+            return Ok(Revoked { deleted, ..Revoked::default() });
+        }
         if next.is_some() && !lease.is_closed {
             return Err(Refusal::WriteTooLarge);
         }

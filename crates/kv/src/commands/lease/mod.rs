@@ -8,13 +8,14 @@
 //! | `Deadlines` | time, id | None. The leader looks at the lease then. A renewal does not move this row |
 //! | `Settings` | `lease-clock` | The cluster's clock, by which all those times are told: see `clock` |
 //!
-//! A lease normally ends in one entry, which also deletes its keys. One that has too many for that is
-//! first *closed*. It can then be neither renewed nor given a key, none of its keys can be updated,
-//! and its row goes with its last key.
+//! A lease ends in one entry, which lists its keys, or hides them if they are too many. One whose end is costly may first
+//! be *closed*. It can then be neither renewed nor given a key, and none of its keys can be updated. Before cluster
+//! version 11 nothing is hidden: a closed lease loses its keys in *steps*, and its row goes with the last.
 
 mod calls;
 mod clock;
 mod ending;
+mod hiding;
 mod repair;
 mod rows;
 

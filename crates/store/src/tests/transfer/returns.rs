@@ -157,7 +157,8 @@ pub(super) fn all_rows_are_the_donors(seed: u64) {
     let forked_entries = [0, 0, 1, 200][seed as usize % 4];
     if forked_entries > 0 {
         let ledger = cluster.ledger.lock();
-        let mut fork = Serial { state: ledger.state.clone(), log: ledger.log.clone() };
+        let mut fork =
+            Serial { state: ledger.state.clone(), log: ledger.log.clone(), ..Serial::default() };
         drop(ledger);
         for history in [&mut fork, &mut cluster.ledger.lock()] {
             history.write_row(Table::Keys, key(KEYS).into(), Some("same".into()));

@@ -1,6 +1,7 @@
 //! `LeaseRevoke`. It is answered once all of the lease's keys are gone, which may take several entries.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_core::Failure;
@@ -13,6 +14,9 @@ use crate::api::call::Call;
 use crate::api::requester::Requester;
 use crate::api::service::Service;
 use crate::api::{audit, decode};
+
+/// The pause while no further keys can be hidden.
+const SWEEP_PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) async fn serve(service: Arc<Service>, mut call: Call) {
     let id = match call.request().await.and_then(decode::flat) {
@@ -39,7 +43,9 @@ async fn revoke(backend: &Backend, who: &Requester, id: i64) -> Result<i64, Fail
         })
     };
     match step(false, Bytes::new()).await {
-        Err(Failure::Refused(Refusal::WriteTooLarge | Refusal::Contended)) => {
+        Err(Failure::Refused(
+            Refusal::WriteTooLarge | Refusal::Contended | Refusal::TooManyClears,
+        )) => {
             backend.command::<Closed>(who, Command::Close(Close { id, if_due_at: None })).await?;
         }
         // It was closed already.
@@ -53,6 +59,7 @@ async fn revoke(backend: &Backend, who: &Requester, id: i64) -> Result<i64, Fail
             Ok((Revoked { next, .. }, _)) => from = next,
             // The leader deletes the keys of a closed lease too, and its steps spoil these.
             Err(Failure::Refused(Refusal::Contended)) => {}
+            Err(Failure::Refused(Refusal::TooManyClears)) => tokio::time::sleep(SWEEP_PAUSE).await,
             Err(_) => {
                 let why = "the lease has ended, and its keys are being deleted";
                 return Err(Failure::OutcomeUnknown(why.to_owned()));

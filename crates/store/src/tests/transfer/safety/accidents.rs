@@ -178,7 +178,8 @@ impl Run {
     fn upgrade_with_a_rotten_value(&self, node: usize) {
         let (it, database) = (&self.cluster.nodes[node], self.database_of(node));
         let ledger = self.cluster.ledger.lock();
-        let mut fork = Serial { state: ledger.state.clone(), log: ledger.log.clone() };
+        let mut fork =
+            Serial { state: ledger.state.clone(), log: ledger.log.clone(), ..Serial::default() };
         drop(ledger);
         let (key, value) = self.put_everywhere();
         let other = self_checked(&mut self.cluster.rng.lock(), value.len());
@@ -216,7 +217,8 @@ impl Run {
         self.put_everywhere();
         self.store(node).abandon_transfer().unwrap();
         let ledger = cluster.ledger.lock();
-        let mut fork = Serial { state: ledger.state.clone(), log: ledger.log.clone() };
+        let mut fork =
+            Serial { state: ledger.state.clone(), log: ledger.log.clone(), ..Serial::default() };
         drop(ledger);
         fork.run(&put(key(0), self_checked(&mut cluster.rng.lock(), VALUE_BYTES as usize)))
             .unwrap();
