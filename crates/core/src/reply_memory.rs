@@ -7,12 +7,14 @@ use std::fmt::Debug;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use crate::round::ROUND_COST_MAX;
+
 /// A reply up to this size needs no reservation: the bounds on open calls cover it.
 pub const SMALL_REPLY_BYTES_MAX: usize = 4 << 10;
 /// A reply up to this size travels in one message, and a larger one in parts of this size.
 pub const PART_BYTES_MAX: usize = 128 << 10;
-/// Copying this much takes the core a few milliseconds, so a larger node allows no more.
-const UNCLAIMED_BYTES_MAX: usize = 4 << 20;
+/// The core can make one round's replies while the host takes those of the round before.
+const UNCLAIMED_BYTES_MAX: usize = 2 * ROUND_COST_MAX.bytes;
 
 /// The memory for replies that have been made and have not yet left. Clones share it.
 ///
@@ -20,7 +22,7 @@ const UNCLAIMED_BYTES_MAX: usize = 4 << 20;
 /// ones takes nothing from the others.
 #[derive(Clone, Debug)]
 pub struct ReplyMemory {
-    /// What each kind may hold. The reply that crosses the limit is still accepted.
+    /// What each of the two kinds may hold. The reply that crosses the limit is still accepted.
     limit_bytes: usize,
     one_part: Arc<AtomicUsize>,
     many_parts: Arc<AtomicUsize>,
@@ -49,7 +51,7 @@ impl ReplyMemory {
 
     /// Whether the core may itself answer one more read of this node's clients.
     pub(crate) fn has_room_for_unclaimed(&self) -> bool {
-        self.unclaimed.load(Relaxed) < self.limit_bytes.min(UNCLAIMED_BYTES_MAX)
+        self.unclaimed.load(Relaxed) < UNCLAIMED_BYTES_MAX
     }
 
     pub(crate) fn reserve_unclaimed(&self, bytes: usize) -> Reservation {

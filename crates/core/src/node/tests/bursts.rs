@@ -129,3 +129,16 @@ fn a_round_answers_only_some_of_many_reads_of_a_recent_value() {
     assert!(host.answers.len() * VALUE_BYTES <= 5 << 20, "{} replies", host.answers.len());
     host.expect_served(CALLS);
 }
+
+#[test]
+fn replies_do_not_pile_up_over_the_rounds_while_the_host_takes_none() {
+    let mut host = Host::leader_within(WIDE_OPEN);
+    host.call(Operation::of(put("slot", vec![0; VALUE_BYTES])));
+    host.run(Input::Tick);
+    host.begin_all(vec![read(1).request().clone(); CALLS]);
+    for _ in 0..CALLS {
+        host.core.poll(&mut Vec::new());
+    }
+    let replies = host.answers.len() + host.core.drain_answers().count();
+    assert!(replies * VALUE_BYTES <= 9 << 20, "{replies} replies");
+}
