@@ -123,7 +123,7 @@ fn report(salvage: &Salvage, base: Option<Position>) -> bool {
     if next.unwrap_or(Index(1)) <= mark.index {
         println!("The end is missing: the log had reached {mark}.");
     } else if salvage.is_end_unknown() {
-        println!("The end may be missing: damage hides how far the log had reached.");
+        println!("The end may be missing: damage or a crash hides how far the log had reached.");
     }
     has_gap
 }

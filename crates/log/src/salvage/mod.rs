@@ -125,7 +125,7 @@ impl Salvage {
                 }
             }
         }
-        let Inspection { synced_mark, lost_end, .. } = Log::inspect(disk.clone(), dir)?;
+        let Inspection { synced_mark, lost_end, verdict, .. } = Log::inspect(disk.clone(), dir)?;
         let lost_mark = lost_end.map(|end| end.mark).unwrap_or_default();
         let synced_mark = synced_mark.max(record.mark).max(lost_mark);
         let listed_terms = list.map(|list| list.terms);
@@ -143,7 +143,11 @@ impl Salvage {
             listed_base,
             listed_terms,
             synced_mark,
-            is_end_unknown: lost_end.is_some_and(|end| !end.is_exact),
+            is_end_unknown: lost_end.is_some_and(|end| !end.is_exact)
+                || matches!(
+                    verdict,
+                    crate::Verdict::PossiblyLost { reason: crate::Loss::CacheLost, .. }
+                ),
             sources,
             runs,
             correctable,
@@ -191,8 +195,8 @@ impl Salvage {
         &self.left_out
     }
 
-    /// Whether damage hides how far the log had reached, so that its end may be missing although the
-    /// [synced mark](Self::synced_mark) is reached.
+    /// Whether damage, or a relaxed log's crash, hides how far the log had reached. Its end may then be
+    /// missing although the [synced mark](Self::synced_mark) is reached.
     pub fn is_end_unknown(&self) -> bool {
         self.is_end_unknown
     }

@@ -26,10 +26,16 @@ struct History {
 
 /// Runs the history of this seed on an empty disk, and returns how many crashes it checked.
 pub fn run(seed: u64, disk: FaultDisk) -> Checked<u64> {
+    run_with(seed, disk, |_| {})
+}
+
+/// Likewise, after `configure` has changed the default settings.
+pub fn run_with(seed: u64, disk: FaultDisk, configure: fn(&mut Config)) -> Checked<u64> {
     let mut rng = Rng::with_seed(seed);
     disk.mount_volatile(Path::new("/run")).map_err(words)?;
     disk.set_garbling(rng.bool());
     let mut config = Config::new("/data/node/log", "/run/tidemark");
+    configure(&mut config);
     config.mode = if seed.is_multiple_of(2) { Mode::Strict } else { Mode::Relaxed };
     let examiner = Examiner { rng: rng.fork(), config, points: 0, damaged: None };
     let model = Model::new(State::default(), examiner.is_relaxed());

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
-use tidemark_log::FaultDisk;
+use tidemark_log::{Config, FaultDisk};
 
 fn setting(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |value| value.parse().expect("a number"))
@@ -29,12 +29,24 @@ fn on_every_core(work: impl Fn() + Sync) {
 
 #[test]
 fn every_promise_survives_a_crash_at_every_file_operation() {
+    check_crashes(|_| {});
+}
+
+#[test]
+fn every_promise_survives_those_crashes_with_the_servers_settings() {
+    check_crashes(|config| {
+        config.truncations_may_overtake = true;
+        config.copies_ack_mark = false;
+    });
+}
+
+fn check_crashes(configure: fn(&mut Config)) {
     let (wanted, first) = (setting("CRASH_POINTS", 300_000), setting("CRASH_SEED", 0));
     let (seeds, points) = (AtomicU64::new(first), AtomicU64::new(0));
     on_every_core(|| {
         while points.load(Relaxed) < wanted {
             let seed = seeds.fetch_add(1, Relaxed);
-            let outcome = history::run(seed, FaultDisk::new(seed));
+            let outcome = history::run_with(seed, FaultDisk::new(seed), configure);
             points.fetch_add(*outcome.as_ref().unwrap_or(&wanted), Relaxed);
             outcome.unwrap();
         }

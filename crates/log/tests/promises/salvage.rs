@@ -451,3 +451,19 @@ fn a_read_error_does_not_pass_for_an_entry_that_an_emptied_log_lacks() {
     rig.disk.set_out_of_descriptors(true);
     assert_is_not_lacking(&kept);
 }
+
+#[test]
+fn the_end_of_a_relaxed_log_is_unknown_unless_it_was_closed() {
+    for is_closed in [false, true] {
+        let mut rig = Rig::new();
+        rig.config.mode = tidemark_log::Mode::Relaxed;
+        let mut log = rig.open();
+        apply(&mut log, Op::Append(entries(1..=20)));
+        if is_closed {
+            log.close().unwrap();
+        }
+        rig.disk.crash();
+        let salvage = Salvage::scan(rig.seam(), &rig.config.dir).unwrap();
+        assert_eq!(salvage.is_end_unknown(), !is_closed);
+    }
+}
