@@ -16,7 +16,7 @@ Only the last was built. It is the server's rule, outside raft-rs: `unconfirmed.
 Version 0.1 refuses the record of an unconfirmed member as undecodable.
 
 **What it does not cover.** Two old disks at once. An emptied member beside one that has never started, which look like two founders. A candidate or leader of version 0.1.
-It lacks the server's extra rules for changes between two voters and three, and has been through no model. The adapter's random histories roll no disk back.
+It has been through no model, and a tester found [four holes](../bugs/one-old-disk-got-past-the-adapters-gate.md) in it. The adapter's random histories roll no disk back.
 One run of 150 other histories, with three fixed voters and one disk that went back at random, lost nothing. That test was not kept, since a forked `FaultDisk` may repeat its nonce, and so its tag.
 
 **openraft.** The rule needs to know who has voted, and a store never learns that. Take B and C, rebooted. If A is down and B is old, C's election must fail. If A is up and nothing is old, it must succeed.

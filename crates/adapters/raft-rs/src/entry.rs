@@ -39,3 +39,25 @@ pub(crate) fn decode(entry: Entry) -> Result<eraftpb::Entry> {
     entry.set_entry_type(entry_type.ok_or_else(undecodable)?);
     Ok(entry)
 }
+
+/// The change of membership in an entry, if it is one.
+pub(crate) fn change_in(entry: &eraftpb::Entry) -> Result<Option<eraftpb::ConfChangeV2>> {
+    use protobuf::Message;
+    let undecodable = |_| Error::Undecodable { what: format!("entry {}", entry.index) };
+    let mut change = eraftpb::ConfChangeV2::default();
+    match entry.get_entry_type() {
+        EntryType::EntryNormal => return Ok(None),
+        EntryType::EntryConfChangeV2 => {
+            change.merge_from_bytes(&entry.data).map_err(undecodable)?
+        }
+        EntryType::EntryConfChange => {
+            let mut old = eraftpb::ConfChange::default();
+            old.merge_from_bytes(&entry.data).map_err(undecodable)?;
+            let mut single =
+                eraftpb::ConfChangeSingle { node_id: old.node_id, ..Default::default() };
+            single.set_change_type(old.get_change_type());
+            change.changes.push(single);
+        }
+    }
+    Ok(Some(change))
+}

@@ -42,11 +42,13 @@
 
 mod announcement;
 mod entry;
+mod members;
 mod node;
 mod record;
 mod seed;
 mod settings;
 mod store;
+mod tally;
 mod unconfirmed;
 
 pub use node::{Node, Output};

@@ -15,6 +15,7 @@ use tidemark_log::{Config, Disk, Index, Position, Term, Ticket};
 use tidemark_log_member::generation;
 
 use crate::announcement::Announcement;
+use crate::members::Members;
 use crate::record::Standing;
 use crate::unconfirmed::{self, Gate};
 use crate::{Error, Result, Settings, Start, Store};
@@ -156,6 +157,9 @@ impl Node {
         if self.ticks.is_multiple_of(self.raft.election_timeout()) {
             self.announce();
         }
+        if !self.is_confirmed() {
+            self.gate.ask_heirs(&mut self.raw.raft);
+        }
         self.step_down_unless_voter();
         if self.raft.state == StateRole::Leader || self.may_campaign() {
             self.raw.tick();
@@ -166,7 +170,8 @@ impl Node {
     }
 
     /// As `RawNode::campaign`. It does nothing while the node is in doubt, is no voter, has entries
-    /// to persist, or has old ones to apply. [`tick`](Self::tick) campaigns once that has passed.
+    /// to persist, has old ones to apply, or is an unconfirmed sole voter that has yet to hear from its
+    /// learners. [`tick`](Self::tick) campaigns once that has passed.
     pub fn campaign(&mut self) -> raft::Result<()> {
         if self.may_campaign() { self.raw.campaign() } else { Ok(()) }
     }
@@ -211,6 +216,10 @@ impl Node {
                 return Ok(());
             }
             MessageType::MsgTimeoutNow if !self.may_campaign() => return Ok(()),
+            // It would skip the pre-vote, which keeps it from leading a term again that it has forgotten.
+            MessageType::MsgTimeoutNow if !self.is_confirmed() && self.confirmed_at.is_none() => {
+                return Ok(());
+            }
             // The leader believes that we have more than we do. Rejecting an append tells it.
             MessageType::MsgHeartbeat if message.commit > last => {
                 let Message { from, to, term, commit: index, .. } = message;
@@ -288,7 +297,7 @@ impl Node {
         let free = self.held.extract_if(.., |(ticket, _)| *ticket <= self.durable);
         let mut messages: Vec<_> = free.map(|(_, message)| message).collect();
         for message in &mut messages {
-            self.gate.put_confirmation(message);
+            self.gate.complete(message);
             if !self.is_confirmed() {
                 unconfirmed::put_tag(message, self.tag);
             }
@@ -384,7 +393,9 @@ impl Node {
         // A sole voter wins at once, and raft-rs panics unless a new leader's log is persisted.
         let is_persisted = log.persisted == log.last_index();
         let is_near = self.is_cheap_to_read(log.applied, log.committed);
-        self.doubt().is_none() && self.raft.promotable() && has_snapshot && is_persisted && is_near
+        let is_sure = self.doubt().is_none()
+            && (self.is_confirmed() || self.gate.awaited_heirs(&self.raft).is_empty());
+        is_sure && self.raft.promotable() && has_snapshot && is_persisted && is_near
     }
 
     /// Whether the entries behind `after`, up to `through`, are in memory.
@@ -445,8 +456,13 @@ impl Node {
         let Store { submitted, voted, .. } = *self.store();
         // A leader replicates beside its own sync. It waits only for its term, which matters to a
         // sole voter: that wins before its vote is durable.
-        self.held.extend(ready.take_messages().into_iter().map(|message| (voted, message)));
-        self.held.extend(ready.take_persisted_messages().into_iter().map(|m| (submitted, m)));
+        // But a learner that an election needs must never have the longer log, since it cannot campaign.
+        let (early, mut late) = (ready.take_messages(), ready.take_persisted_messages());
+        let waits = !early.is_empty() && Members::of(&self.raft).may_need_a_learner(self.raft.id);
+        let ticket = |it: &Message| if waits && !it.entries.is_empty() { submitted } else { voted };
+        self.held.extend(early.into_iter().map(|message| (ticket(&message), message)));
+        unconfirmed::ask_future_voters(&self.raft, &mut late);
+        self.held.extend(late.into_iter().map(|message| (submitted, message)));
         self.persisting.push_back((submitted, ready.number()));
 
         let snapshot = Some(ready.snapshot()).filter(|snapshot| !snapshot.is_empty()).cloned();

@@ -4,10 +4,11 @@
 //! "raft-rs2" | member u64 | commit u64 | floor | snapshot, as protobuf
 //! ```
 //!
-//! The floor is a position, `term u64 | index u64`. Two other forms are only read. "raft-rs1" names no
-//! member. "raft-rs3" has a count and that many positions before the snapshot, which are skipped.
+//! The floor is a position, `term u64 | index u64`. "raft-rs1" names no member, and is only read.
+//! While a change of membership is not known to be committed, the form is "raft-rs3". That has a count and
+//! so many positions before the snapshot, of which the last is the change's.
 //!
-//! An unconfirmed member's record begins with "raft-rsU" instead, and a replaced one's with "raft-rsR".
+//! An unconfirmed member's record begins with "raft-rsU" or "raft-rsV" instead, and a replaced one's with "raft-rsR".
 
 use bytes::{Buf, BufMut};
 use protobuf::Message;
@@ -18,6 +19,7 @@ const MAGIC: &[u8] = b"raft-rs2";
 const MAGIC_UNCONFIRMED: &[u8] = b"raft-rsU";
 const MAGIC_REPLACED: &[u8] = b"raft-rsR";
 const MAGIC_WITH_POSITIONS: &[u8] = b"raft-rs3";
+const MAGIC_UNCONFIRMED_WITH_POSITIONS: &[u8] = b"raft-rsV";
 const MAGIC_WITHOUT_MEMBER: &[u8] = b"raft-rs1";
 
 /// How far a member's word counts.
@@ -42,6 +44,8 @@ pub(crate) struct Record {
     /// The latest. Before the first, it is at index 0 and has the founding members.
     pub snapshot: Snapshot,
     pub standing: Standing,
+    /// The last change of membership that was given to the log. It may have been truncated since.
+    pub last_change: Position,
 }
 
 impl Record {
@@ -52,13 +56,21 @@ impl Record {
 
     pub fn encode(&self) -> Meta {
         let HardState { term, vote, commit, .. } = self.hard_state;
+        let is_changing = self.last_change.index.0 > commit && self.standing != Standing::Replaced;
         let mut host = Vec::from(match self.standing {
+            Standing::Confirmed if is_changing => MAGIC_WITH_POSITIONS,
+            Standing::Unconfirmed if is_changing => MAGIC_UNCONFIRMED_WITH_POSITIONS,
             Standing::Confirmed => MAGIC,
             Standing::Unconfirmed => MAGIC_UNCONFIRMED,
             Standing::Replaced => MAGIC_REPLACED,
         });
         for field in [self.member, commit, self.floor.term.0, self.floor.index.0] {
             host.put_u64_le(field);
+        }
+        if is_changing {
+            for field in [1, self.last_change.term.0, self.last_change.index.0] {
+                host.put_u64_le(field);
+            }
         }
         host.extend(self.snapshot.write_to_bytes().expect("a vector takes any message"));
         let vote = (vote != raft::INVALID_ID).then_some(vote);
@@ -70,24 +82,23 @@ impl Record {
         let (magic, mut bytes) = meta.host.split_at_checked(MAGIC.len())?;
         let mut field = || bytes.try_get_u64_le().ok();
         let (term, vote) = (meta.term.0, meta.vote.unwrap_or(raft::INVALID_ID));
-        let member = match magic {
-            MAGIC | MAGIC_UNCONFIRMED | MAGIC_REPLACED | MAGIC_WITH_POSITIONS => field()?,
-            MAGIC_WITHOUT_MEMBER => opener,
-            _ => return None,
-        };
+        let member = if magic == MAGIC_WITHOUT_MEMBER { opener } else { field()? };
         let standing = match magic {
-            MAGIC_UNCONFIRMED => Standing::Unconfirmed,
+            MAGIC | MAGIC_WITH_POSITIONS | MAGIC_WITHOUT_MEMBER => Standing::Confirmed,
+            MAGIC_UNCONFIRMED | MAGIC_UNCONFIRMED_WITH_POSITIONS => Standing::Unconfirmed,
             MAGIC_REPLACED => Standing::Replaced,
-            _ => Standing::Confirmed,
+            _ => return None,
         };
         let mut record = Self { member, standing, ..Self::default() };
         record.hard_state.term = term;
         record.hard_state.vote = vote;
         record.hard_state.commit = field()?;
         record.floor = Position { term: Term(field()?), index: Index(field()?) };
-        let count = if magic == MAGIC_WITH_POSITIONS { field()? } else { 0 };
+        let has_positions =
+            [MAGIC_WITH_POSITIONS, MAGIC_UNCONFIRMED_WITH_POSITIONS].contains(&magic);
+        let count = if has_positions { field()? } else { 0 };
         for _ in 0..count {
-            field().and(field())?;
+            record.last_change = Position { term: Term(field()?), index: Index(field()?) };
         }
         record.snapshot.merge_from_bytes(bytes).ok()?;
         Some(record)

@@ -5,9 +5,9 @@
 use std::collections::BTreeSet;
 
 use protobuf::Message;
-use raft::eraftpb::{ConfChange, ConfChangeType, ConfChangeV2, ConfState, Entry, EntryType};
+use raft::eraftpb::{ConfChange, ConfChangeType, ConfState, Entry, EntryType};
 
-use crate::{Error, Result};
+use crate::Result;
 
 /// What the membership may be once a log has been applied. A host may have refused any change in it.
 pub(crate) struct Seed {
@@ -32,21 +32,11 @@ impl Seed {
 
     /// Takes the log's next entry into account.
     pub fn note(&mut self, entry: &Entry) -> Result<()> {
-        let undecodable = |_| Error::Undecodable { what: format!("entry {}", entry.index) };
-        let changed = match entry.get_entry_type() {
-            EntryType::EntryNormal => return Ok(()),
-            EntryType::EntryConfChange => {
-                let mut change = ConfChange::default();
-                change.merge_from_bytes(&entry.data).map_err(undecodable)?;
-                vec![change.node_id]
-            }
-            EntryType::EntryConfChangeV2 => {
-                let mut change = ConfChangeV2::default();
-                change.merge_from_bytes(&entry.data).map_err(undecodable)?;
-                self.is_joint = change.enter_joint().is_some();
-                change.changes.iter().map(|it| it.node_id).collect()
-            }
-        };
+        let Some(change) = crate::entry::change_in(entry)? else { return Ok(()) };
+        if entry.get_entry_type() == EntryType::EntryConfChangeV2 {
+            self.is_joint = change.enter_joint().is_some();
+        }
+        let changed: Vec<u64> = change.changes.iter().map(|it| it.node_id).collect();
         self.is_surely_voter &= !changed.contains(&self.id);
         self.members.extend(changed);
         Ok(())

@@ -8,7 +8,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
-use raft::eraftpb::{self, ConfState, EntryType, Snapshot, SnapshotMetadata};
+use raft::eraftpb::{self, ConfChangeV2, ConfState, EntryType, Snapshot, SnapshotMetadata};
 use raft::{GetEntriesContext, RaftState, Ready, StorageError};
 use tidemark_log::{Config, Disk, Index, Position, Stats, Term, Ticket, Verdict};
 use tidemark_log_member::{MemberLog, generation};
@@ -29,6 +29,8 @@ pub struct Store {
     log: MemberLog,
     verdict: Verdict,
     pub(crate) record: Record,
+    /// What the record's last change of membership does.
+    pub(crate) last_change: ConfChangeV2,
     /// The latest operation.
     pub(crate) submitted: Ticket,
     /// The latest that changed the term or vote.
@@ -143,11 +145,12 @@ impl Store {
         let verdict = found.verdict.clone();
         let mut log = MemberLog::accept(found, record.encode(), wake)?;
         let submitted = if holds_applied { Ticket(0) } else { log.reset(applied)? };
-        let (voted, read_error, snapshot_wanted) = Default::default();
+        let (voted, last_change, read_error, snapshot_wanted) = Default::default();
         let mut store = Self {
             log,
             verdict,
             record,
+            last_change,
             submitted,
             voted,
             origin,
@@ -155,6 +158,12 @@ impl Store {
             snapshot_wanted,
             succession: None,
         };
+        let changed = store.record.last_change.index;
+        if applied.index < changed && changed <= last.index {
+            for entry in store.log.view().entries(changed, changed, 0)? {
+                store.note_change(&entry::decode(entry)?);
+            }
+        }
         if let Some(nonce) = seed_nonce {
             store.begin_cluster(generation::begin(store.record.hard_state.term, nonce)?)?;
         }
@@ -252,6 +261,7 @@ impl Store {
             // A change of membership takes effect when it is applied. A node that restarted with
             // two in its log and neither known to be committed would campaign two changes behind.
             if run[0].get_entry_type() != EntryType::EntryNormal {
+                self.note_change(&run[0]);
                 self.record.hard_state.commit = commit.min(run[0].index - 1);
                 self.save()?;
             }
@@ -260,6 +270,12 @@ impl Store {
             self.submitted = self.log.append(run.iter().map(entry::encode).collect())?;
         }
         Ok(())
+    }
+
+    /// A change that cannot be decoded changes nothing, since no host can apply it.
+    fn note_change(&mut self, entry: &eraftpb::Entry) {
+        self.record.last_change = Position { term: Term(entry.term), index: Index(entry.index) };
+        self.last_change = entry::change_in(entry).ok().flatten().unwrap_or_default();
     }
 
     /// Records that the entries up to `index`, which are durable, are committed.

@@ -2,7 +2,7 @@
 //!
 //! After a reboot, a disk that was rolled back looks exactly like an honest one, and an emptied one like
 //! a new one. So a member is *unconfirmed* from a start at which the runtime directory does not vouch for
-//! its log, until it has caught up with a leader. Its answers count only once [enough](is_enough) other
+//! its log, until it has caught up with a leader. Its answers count only once [enough](Members::is_enough) other
 //! voters have agreed, so that one of them would know whatever it has forgotten.
 //!
 //! This needs no messages of its own, and uses fields that raft-rs ignores:
@@ -12,29 +12,20 @@
 //! | Any answer | `priority` | The *tag* of an unconfirmed sender, which is new at each start |
 //! | A heartbeat and its answer | `context` | Asks whether the term has lasted until after a tag was seen |
 //! | A heartbeat | `priority`, `log_term`, `index` | The member with this tag is confirmed at this entry |
+//! | A request for a vote, and its answer | `context` | Whether it belongs to a [recount](Tally::count) |
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use raft::eraftpb::Message;
 use raft::eraftpb::MessageType::{
-    MsgAppendResponse, MsgHeartbeat, MsgHeartbeatResponse, MsgRequestPreVoteResponse,
-    MsgRequestVoteResponse,
+    MsgAppendResponse, MsgHeartbeat, MsgHeartbeatResponse, MsgRequestPreVote,
+    MsgRequestPreVoteResponse, MsgRequestVote, MsgRequestVoteResponse,
 };
-use raft::eraftpb::{ConfState, Message};
 use raft::{Raft, StateRole};
 
 use crate::Store;
-
-/// Whether the members that have `agreed` share a voter other than `suspect` with every majority, or
-/// there is no other to ask. That takes three of three, three of four, or four of five.
-///
-/// A and B commit entry 10, and B boots on a snapshot from before it. If B and C were enough, they
-/// would elect a leader without that entry.
-fn is_enough(members: &ConfState, agreed: &BTreeSet<u64>, suspect: u64) -> bool {
-    [&members.voters, &members.voters_outgoing].into_iter().all(|voters| {
-        let absent = voters.iter().filter(|id| !agreed.contains(id)).count();
-        absent == 0 || absent + usize::from(voters.contains(&suspect)) <= voters.len() / 2
-    })
-}
+use crate::members::Members;
+use crate::tally::{self, FIRST_ANSWER, RECOUNT, Tally};
 
 /// Puts an unconfirmed member's tag on a message that others would count.
 pub(crate) fn put_tag(message: &mut Message, tag: i64) {
@@ -52,12 +43,16 @@ pub(crate) fn put_tag(message: &mut Message, tag: i64) {
 /// Holds back the answers that a candidate or a leader must not count yet.
 #[derive(Debug, Default)]
 pub(crate) struct Gate {
+    /// The last term in which this member was asked whether its vote still stands.
+    recounted_term: u64,
     /// The term and the role for which all the rest was gathered.
     term: u64,
     role: StateRole,
-    /// Who has voted for this candidate, each with its tag or 0.
-    votes: BTreeMap<u64, i64>,
-    held_votes: Vec<Message>,
+    tally: Tally,
+    /// The ids and tags of the unconfirmed voters whose votes have counted.
+    electors: Vec<(u64, i64)>,
+    /// The [heirs](Self::ask_heirs) that have granted this sole voter a pre-vote.
+    content_heirs: BTreeSet<u64>,
     /// This leader's unconfirmed followers, by their ids and tags.
     suspects: BTreeMap<(u64, i64), Suspect>,
 }
@@ -87,6 +82,20 @@ impl Gate {
         self.follow(raft);
         let term = raft.term + u64::from(raft.state == StateRole::PreCandidate);
         match (raft.state, message.get_msg_type()) {
+            (_, MsgRequestVote) if message.context == RECOUNT => {
+                self.recounted_term = self.recounted_term.max(message.term);
+                vec![message]
+            }
+            (_, MsgRequestPreVote) if (message.term, message.from) == (raft.term, raft.vote) => {
+                refuse_second_campaign(raft);
+                Vec::new()
+            }
+            (StateRole::Follower, MsgRequestPreVoteResponse)
+                if !message.reject && message.term == raft.term + 1 =>
+            {
+                self.content_heirs.insert(message.from);
+                Vec::new()
+            }
             // raft-rs counts a granted pre-vote of any later term.
             (StateRole::PreCandidate, MsgRequestPreVoteResponse)
                 if !message.reject && message.term >= term =>
@@ -104,8 +113,11 @@ impl Gate {
         }
     }
 
-    /// Tells the recipient of a heartbeat at which entry it is confirmed, if that is known.
-    pub fn put_confirmation(&self, message: &mut Message) {
+    /// Tells a candidate whether a vote is a first answer, and the recipient of a heartbeat at which entry it is confirmed.
+    pub fn complete(&self, message: &mut Message) {
+        if message.get_msg_type() == MsgRequestVoteResponse && message.term != self.recounted_term {
+            message.context = FIRST_ANSWER.into();
+        }
         if message.get_msg_type() != MsgHeartbeat || message.term != self.term {
             return;
         }
@@ -124,28 +136,37 @@ impl Gate {
         if (self.term, self.role) == (raft.term, raft.state) {
             return;
         }
+        let (term, role, recounted_term) = (raft.term, raft.state, self.recounted_term);
         let before =
-            std::mem::replace(self, Self { term: raft.term, role: raft.state, ..Self::default() });
+            std::mem::replace(self, Self { term, role, recounted_term, ..Self::default() });
         if raft.state == StateRole::Leader && before.term == raft.term {
             let index = raft.raft_log.last_index();
-            let has_counted = |id| before.held_votes.iter().all(|vote| vote.from != id);
-            let tagged = before.votes.into_iter().filter(|&(id, tag)| tag != 0 && has_counted(id));
-            self.suspects.extend(tagged.map(|key| (key, Suspect::CatchingUp { index })));
+            let electors = before.electors.into_iter();
+            self.suspects.extend(electors.map(|key| (key, Suspect::CatchingUp { index })));
         }
     }
 
-    fn admit_vote(&mut self, raft: &Raft<Store>, own_tag: i64, vote: Message) -> Vec<Message> {
-        self.votes.extend([(raft.id, own_tag), (vote.from, vote.priority)]);
-        self.held_votes.push(vote);
-        let (members, agreed) =
-            (raft.prs().conf().to_conf_state(), self.votes.keys().copied().collect());
-        // A founder cannot wait for more than a majority, since the others may never have started.
-        let is_founding = raft.raft_log.last_index() == 0;
-        let counts = |(&id, &tag): (&u64, &i64)| tag == 0 || is_enough(&members, &agreed, id);
-        if is_founding || self.votes.iter().all(counts) {
-            return std::mem::take(&mut self.held_votes);
+    /// Whom an unconfirmed sole voter has yet to hear from, before it may elect itself.
+    ///
+    /// A promotes its learners B and C, and they commit a sale. A then boots on a snapshot from before
+    /// the promotions, and would sell that slot again by itself.
+    pub fn awaited_heirs(&self, raft: &Raft<Store>) -> BTreeSet<u64> {
+        &Members::of(raft).heirs_of(raft.id) - &self.content_heirs
+    }
+
+    /// Asks them for a pre-vote, which shows that they have neither a later term nor a longer log.
+    pub fn ask_heirs(&self, raft: &mut Raft<Store>) {
+        for to in self.awaited_heirs(raft) {
+            raft.msgs.push(tally::request(raft, to));
         }
-        self.held_votes.extract_if(.., |vote| own_tag == 0 && vote.priority == 0).collect()
+    }
+
+    fn admit_vote(&mut self, raft: &mut Raft<Store>, own_tag: i64, vote: Message) -> Vec<Message> {
+        let mut votes = self.tally.count(raft, own_tag, vote);
+        votes.retain(|vote| raft.prs().get(vote.from).is_some());
+        let tagged = votes.iter().filter(|vote| vote.priority != 0);
+        self.electors.extend(tagged.map(|vote| (vote.from, vote.priority)));
+        votes
     }
 
     /// A leads, and is cut off while B and C elect C and sell a slot. B then boots on a snapshot from A's
@@ -159,17 +180,16 @@ impl Gate {
         let mut is_held = false;
         for (&(id, tag), suspect) in &mut self.suspects {
             let Suspect::Waiting { agreed, held } = suspect else { continue };
-            let (question, members) = (question_about(tag), raft.prs().conf().to_conf_state());
+            let (question, members) = (question_about(tag), Members::of(raft));
             agreed.extend((answer.context == question).then_some(answer.from));
-            if is_enough(&members, agreed, id) {
+            if members.is_enough(agreed, id) {
                 admitted.append(held);
                 *suspect = Suspect::CatchingUp { index: raft.raft_log.last_index() };
             } else if (id, tag) == key {
                 is_held = true;
                 held.retain(|earlier| earlier.get_msg_type() != answer.get_msg_type());
                 held.push(answer.clone());
-                let voters = members.voters.iter().chain(&members.voters_outgoing);
-                for &to in voters.filter(|voter| !agreed.contains(voter)) {
+                for &to in members.voters().difference(agreed) {
                     let (from, term, context) = (raft.id, raft.term, question.clone().into());
                     let mut heartbeat = Message { from, to, term, context, ..Message::default() };
                     heartbeat.set_msg_type(MsgHeartbeat);
@@ -198,4 +218,26 @@ impl Gate {
 
 fn question_about(tag: i64) -> Vec<u8> {
     format!("tidemark: after {tag:x}").into_bytes()
+}
+
+/// Refuses a pre-vote for a term in which this member has voted for the sender already.
+///
+/// A leads term 5, and only E gets its entries. A boots on a snapshot from before its election. Its voters
+/// would elect it for term 5 again, and E would take its own entries for A's new ones.
+fn refuse_second_campaign(raft: &mut Raft<Store>) {
+    let (from, to, term) = (raft.id, raft.vote, raft.term);
+    let mut refusal = Message { from, to, term, reject: true, ..Message::default() };
+    refusal.set_msg_type(MsgRequestPreVoteResponse);
+    raft.msgs.push(refusal);
+}
+
+/// Copies one of these requests for a vote to each member that only the next membership makes a voter.
+pub(crate) fn ask_future_voters(raft: &Raft<Store>, messages: &mut Vec<Message>) {
+    let is_request = |it: &&Message| {
+        matches!(it.get_msg_type(), MsgRequestVote | MsgRequestPreVote) && it.context != RECOUNT
+    };
+    if let Some(request) = messages.iter().rfind(is_request).cloned() {
+        messages
+            .extend(Members::of(raft).future_voters().map(|to| Message { to, ..request.clone() }));
+    }
 }

@@ -1,5 +1,8 @@
 //! Members whose disks have gone back in time, which nothing on their machines shows.
 
+use raft::StateRole;
+use raft::eraftpb::ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
+use raft::eraftpb::{ConfChange, MessageType};
 use tidemark_log::{Disk, FaultDisk};
 use tidemark_log_raft_rs::Start;
 
@@ -91,4 +94,117 @@ fn bare_majority_founds_a_cluster_and_serves_after_a_reboot_once_it_is_vouched_f
     }
     cluster.wait().unwrap();
     assert_eq!(cluster.members[1].state, b"sold");
+}
+
+fn reach_only(cluster: &mut Cluster, members: &[usize]) {
+    for (number, member) in cluster.members.iter_mut().enumerate() {
+        member.cut_off = !members.contains(&number);
+    }
+}
+
+/// Delivers what has been sent, and then takes all that this causes, without delivering it.
+fn one_hop(cluster: &mut Cluster) {
+    let mut sent = Vec::new();
+    loop {
+        cluster.turn();
+        sent.append(&mut cluster.network);
+        if !cluster.members.iter().any(|member| member.node.is_persisting()) {
+            return cluster.network = sent;
+        }
+    }
+}
+
+/// Member 0 leads five confirmed voters.
+fn five() -> Cluster {
+    let (mut cluster, _) = running();
+    for member in [3, 4] {
+        cluster.start_new_member(member as u64 + 100);
+        cluster.change_members(0, AddNode, member);
+        cluster.wait();
+    }
+    cluster
+}
+
+/// Member 1 campaigns, and its requests have yet to be delivered.
+fn hand_over(cluster: &mut Cluster) {
+    cluster.node(0).raw_mut().transfer_leader(2);
+    while !cluster.network.iter().any(|it| it.get_msg_type() == MessageType::MsgRequestVote) {
+        one_hop(cluster);
+    }
+}
+
+#[test]
+fn old_member_elects_nobody_with_one_that_has_missed_the_commit_of_a_promotion() {
+    let (mut cluster, _) = running();
+    cluster.change_members(0, AddLearnerNode, 2);
+    let promotion = ConfChange { node_id: 3, ..ConfChange::default() };
+    cluster.node(0).raw_mut().propose_conf_change(Vec::new(), promotion).unwrap();
+    while cluster.members[0].position.get_conf_state().voters.len() < 3 {
+        one_hop(&mut cluster);
+    }
+    reach_only(&mut cluster, &[0, 2]);
+    cluster.run_until_idle();
+    let snapshot = cluster.members[0].disk.fork();
+    cluster.write(0, b"sold");
+    reach_only(&mut cluster, &[0, 1]);
+    boot_on(&mut cluster, 0, snapshot);
+    cluster.restart(1, Start::Restart, |_| {});
+    assert_eq!(cluster.wait(), None);
+    assert_heals(&mut cluster);
+}
+
+#[test]
+fn old_sole_voter_waits_for_its_learners() {
+    let (mut cluster, _) = running();
+    cluster.change_members(0, RemoveNode, 2);
+    cluster.members.pop();
+    cluster.change_members(0, AddLearnerNode, 1);
+    cluster.restart(0, Start::Restart, FaultDisk::power_loss);
+    assert_eq!(cluster.wait(), Some(0));
+    let snapshot = cluster.members[0].disk.fork();
+    cluster.change_members(0, AddNode, 1);
+    cluster.write(0, b"sold");
+    reach_only(&mut cluster, &[0]);
+    boot_on(&mut cluster, 0, snapshot);
+    assert_eq!(cluster.wait(), None);
+    assert_heals(&mut cluster);
+}
+
+#[test]
+fn vote_does_not_outlive_the_rollback_of_its_disk() {
+    let mut cluster = five();
+    let snapshot = cluster.members[2].disk.fork();
+    hand_over(&mut cluster);
+    let late: Vec<_> = cluster.network.iter().filter(|it| it.to == 4).cloned().collect();
+    reach_only(&mut cluster, &[1, 2]);
+    one_hop(&mut cluster);
+    let duplicate = cluster.network.clone();
+    cluster.run_until_idle();
+    boot_on(&mut cluster, 2, snapshot);
+    reach_only(&mut cluster, &[1, 3]);
+    cluster.network = late;
+    cluster.run_until_idle();
+    duplicate.into_iter().for_each(|vote| cluster.node(1).step(vote).unwrap());
+    assert_eq!(cluster.node(3).raft.vote, 2);
+    assert_eq!(cluster.node(1).raft.state, StateRole::Candidate);
+}
+
+#[test]
+fn old_member_does_not_lead_a_term_twice() {
+    let mut cluster = five();
+    let snapshot = cluster.members[1].disk.fork();
+    hand_over(&mut cluster);
+    while cluster.node(1).raft.state != StateRole::Leader {
+        one_hop(&mut cluster);
+    }
+    let term = cluster.node(1).raft.term;
+    reach_only(&mut cluster, &[1, 4]);
+    cluster.write(1, b"never committed");
+    boot_on(&mut cluster, 1, snapshot);
+    reach_only(&mut cluster, &[0, 1, 2, 3]);
+    cluster.run_until_idle();
+    cluster.node(1).campaign().unwrap();
+    cluster.run_until_idle();
+    cluster.elect(1);
+    assert!(cluster.node(1).raft.term > term);
 }

@@ -1,0 +1,76 @@
+//! Keeps votes from raft-rs until they are enough, even if one disk [has gone back in time](crate::unconfirmed).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use raft::eraftpb::Message;
+use raft::eraftpb::MessageType::{MsgRequestPreVote, MsgRequestVote};
+use raft::{Raft, StateRole};
+
+use crate::Store;
+use crate::members::Members;
+
+/// The context of a request that asks whether a vote still stands.
+pub(crate) const RECOUNT: &[u8] = b"tidemark: recount";
+/// The context of a vote whose sender has had no such request.
+pub(crate) const FIRST_ANSWER: &[u8] = b"tidemark: first";
+
+/// The votes, or the pre-votes, of one term.
+#[derive(Debug, Default)]
+pub(crate) struct Tally {
+    /// Each voter's latest answer.
+    granted: BTreeMap<u64, Message>,
+    asked_again: BTreeSet<u64>,
+    granted_again: BTreeMap<u64, Message>,
+}
+
+impl Tally {
+    /// Takes a granted vote, and returns all that count once they decide the election.
+    ///
+    /// B votes for A, and boots on a snapshot from before that vote. The old leader confirms it, and
+    /// they commit a sale. D's late vote would elect A without that sale. So unless one vote is enough,
+    /// the voters are asked again once there are enough, and only those answers count.
+    pub fn count(&mut self, raft: &mut Raft<Store>, own_tag: i64, vote: Message) -> Vec<Message> {
+        if self.asked_again.contains(&vote.from) && vote.context != FIRST_ANSWER {
+            self.granted_again.insert(vote.from, vote.clone());
+        }
+        self.granted.insert(vote.from, vote);
+        let deciding = deciding_votes(raft, own_tag, &self.granted);
+        if raft.state != StateRole::Candidate || deciding.len() <= 1 {
+            return deciding;
+        }
+        for &to in self.granted.keys().filter(|id| self.asked_again.insert(**id)) {
+            let context = RECOUNT.into();
+            raft.msgs.push(Message { context, ..request(raft, to) });
+        }
+        deciding_votes(raft, own_tag, &self.granted_again)
+    }
+}
+
+/// Those of the `votes` that count, if they win the election.
+fn deciding_votes(
+    raft: &Raft<Store>,
+    own_tag: i64,
+    votes: &BTreeMap<u64, Message>,
+) -> Vec<Message> {
+    let tags = || votes.values().map(|it| (it.from, it.priority)).chain([(raft.id, own_tag)]);
+    let (members, all) = (Members::of(raft), tags().map(|(id, _)| id).collect::<BTreeSet<_>>());
+    let confirmed: BTreeSet<u64> = tags().filter(|(_, tag)| *tag == 0).map(|(id, _)| id).collect();
+    // A founder cannot wait for more than a majority, since the others may never have started.
+    let is_founding = raft.raft_log.last_index() == 0;
+    let all_count =
+        is_founding || all.difference(&confirmed).all(|id| members.is_enough(&all, *id));
+    let counted = if all_count { all } else { confirmed };
+    let has_won = members.is_majority(&counted) && counted.contains(&raft.id);
+    votes.values().filter(|it| has_won && counted.contains(&it.from)).cloned().collect()
+}
+
+/// A candidate's request for a vote, or anybody else's for a pre-vote.
+pub(crate) fn request(raft: &Raft<Store>, to: u64) -> Message {
+    let is_candidate = raft.state == StateRole::Candidate;
+    let (from, term) = (raft.id, raft.term + u64::from(!is_candidate));
+    let (index, log_term) = (raft.raft_log.last_index(), raft.raft_log.last_term());
+    let mut request = Message { from, to, term, index, log_term, ..Message::default() };
+    request.priority = raft.priority;
+    request.set_msg_type(if is_candidate { MsgRequestVote } else { MsgRequestPreVote });
+    request
+}
