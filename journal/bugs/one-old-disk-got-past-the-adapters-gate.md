@@ -10,4 +10,6 @@
 | `raft-rs-old-disk-leads-a-term-twice` | Voters grant a term again to whom they have granted it | They refuse that pre-vote, and an unconfirmed member takes no hand-over, which has none | `old_member_does_not_lead_a_term_twice` |
 
 **Cost.** An election that needs more than one other vote takes one more round trip. A rebooted sole voter whose learner is gone needs `Settings::vouch_for_disk`.
-A learner cannot campaign, so one that an election needs must not have the longer log. During a promotion, and while it is the only voter, a leader therefore syncs before it sends.
+A learner cannot campaign, so one that an election needs must not have the longer log. During a promotion, a leader therefore syncs before it sends.
+
+**A wrong guess.** At first a learner refused its sole voter for any longer log. One of 200 random histories then stayed stuck, since a leader that demotes itself keeps entries that never commit.

@@ -27,6 +27,9 @@ use crate::Store;
 use crate::members::Members;
 use crate::tally::{self, FIRST_ANSWER, RECOUNT, Tally};
 
+/// The context of a sole voter's request to a learner.
+const AS_LEARNER: &[u8] = b"tidemark: as a learner";
+
 /// Puts an unconfirmed member's tag on a message that others would count.
 pub(crate) fn put_tag(message: &mut Message, tag: i64) {
     if matches!(
@@ -89,6 +92,9 @@ impl Gate {
             (_, MsgRequestPreVote) if (message.term, message.from) == (raft.term, raft.vote) => {
                 refuse_second_campaign(raft);
                 Vec::new()
+            }
+            (_, MsgRequestPreVote) if message.context == AS_LEARNER => {
+                vec![answer_as_learner(raft, message)]
             }
             (StateRole::Follower, MsgRequestPreVoteResponse)
                 if !message.reject && message.term == raft.term + 1 =>
@@ -154,10 +160,11 @@ impl Gate {
         &Members::of(raft).heirs_of(raft.id) - &self.content_heirs
     }
 
-    /// Asks them for a pre-vote, which shows that they have neither a later term nor a longer log.
+    /// Asks them for a pre-vote. One that its own log does not promote is [asked as a learner](answer_as_learner).
     pub fn ask_heirs(&self, raft: &mut Raft<Store>) {
         for to in self.awaited_heirs(raft) {
-            raft.msgs.push(tally::request(raft, to));
+            let context = if Members::of(raft).voters().contains(&to) { &[] } else { AS_LEARNER };
+            raft.msgs.push(Message { context: context.into(), ..tally::request(raft, to) });
         }
     }
 
@@ -231,10 +238,25 @@ fn refuse_second_campaign(raft: &mut Raft<Store>) {
     raft.msgs.push(refusal);
 }
 
+/// Lets a sole voter's log count as long enough, unless it lacks a commit or a change of membership.
+///
+/// A leads B, and makes itself a learner. It may keep entries that never committed, which must not hold B up.
+fn answer_as_learner(raft: &Raft<Store>, request: Message) -> Message {
+    let (log, change) = (&raft.raft_log, raft.store().record.last_change);
+    let lacks_change = (request.log_term, request.index) < (change.term.0, change.index.0);
+    if lacks_change || request.index < log.committed {
+        return request;
+    }
+    let (log_term, index) =
+        (request.log_term, request.index).max((log.last_term(), log.last_index()));
+    Message { log_term, index, ..request }
+}
+
 /// Copies one of these requests for a vote to each member that only the next membership makes a voter.
 pub(crate) fn ask_future_voters(raft: &Raft<Store>, messages: &mut Vec<Message>) {
     let is_request = |it: &&Message| {
-        matches!(it.get_msg_type(), MsgRequestVote | MsgRequestPreVote) && it.context != RECOUNT
+        matches!(it.get_msg_type(), MsgRequestVote | MsgRequestPreVote)
+            && ![RECOUNT, AS_LEARNER].contains(&&it.context[..])
     };
     if let Some(request) = messages.iter().rfind(is_request).cloned() {
         messages
