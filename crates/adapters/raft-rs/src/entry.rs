@@ -48,7 +48,7 @@ pub(crate) fn change_in(entry: &eraftpb::Entry) -> Result<Option<eraftpb::ConfCh
     match entry.get_entry_type() {
         EntryType::EntryNormal => return Ok(None),
         EntryType::EntryConfChangeV2 => {
-            change.merge_from_bytes(&entry.data).map_err(undecodable)?
+            change.merge_from_bytes(&entry.data).map_err(undecodable)?;
         }
         EntryType::EntryConfChange => {
             let mut old = eraftpb::ConfChange::default();

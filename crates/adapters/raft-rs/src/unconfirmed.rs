@@ -144,7 +144,7 @@ impl Gate {
         }
         let (term, role, recounted_term) = (raft.term, raft.state, self.recounted_term);
         let before =
-            std::mem::replace(self, Self { term, role, recounted_term, ..Self::default() });
+            std::mem::replace(self, Self { recounted_term, term, role, ..Self::default() });
         if raft.state == StateRole::Leader && before.term == raft.term {
             let index = raft.raft_log.last_index();
             let electors = before.electors.into_iter();

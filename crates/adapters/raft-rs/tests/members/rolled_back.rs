@@ -184,7 +184,9 @@ fn vote_does_not_outlive_the_rollback_of_its_disk() {
     reach_only(&mut cluster, &[1, 3]);
     cluster.network = late;
     cluster.run_until_idle();
-    duplicate.into_iter().for_each(|vote| cluster.node(1).step(vote).unwrap());
+    for vote in duplicate {
+        cluster.node(1).step(vote).unwrap();
+    }
     assert_eq!(cluster.node(3).raft.vote, 2);
     assert_eq!(cluster.node(1).raft.state, StateRole::Candidate);
 }
