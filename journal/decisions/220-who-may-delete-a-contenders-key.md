@@ -29,6 +29,7 @@ So being the last writer of a key that is not at the head proves nothing.
 | **A call that finds the key writes it only to win, never deletes it, and joins anew if the creator withdraws** | Chosen. It also replaces the rule for the head of the queue |
 
 A retry now loses its place if the first call withdraws later, as it always did if that withdrew sooner. A key whose creator's node was killed outlasts a cancelled retry, which fails with `UNKNOWN`.
-While the first `Campaign` has not withdrawn, observers can be shown its value for a moment before the retry's.
+A guest that has waited joins anew only while an earlier contender is left, which proves that nobody won with the key. Otherwise it fails with `UNAVAILABLE`.
+A `Campaign` with another value must still [write that as it joins](../bugs/a-stale-campaign-overwrote-the-winner.md). Nobody then withdraws the key.
 
 No server can tell that a cancellation has crossed a win on the wire.

@@ -263,19 +263,60 @@ async fn a_retry_joins_anew_when_the_first_call_leaves_and_can_then_leave_or_win
     call.await.unwrap().unwrap();
 }
 
+/// The first call stands for one whose cancellation was lost. Each in turn is held back until the other has won.
 #[tokio::test]
-async fn a_campaign_publishes_its_own_value_although_its_key_was_overwritten_while_it_waited() {
-    let cluster = Cluster::start(1, "").await;
-    let mut client = cluster.nodes[0].connect().await;
-    let held = lock(&client, grant(&client).await).await.unwrap().unwrap();
-    let (lease, mut candidate) = (grant(&client).await, client.election_client());
-    let campaign = tokio::spawn(async move { candidate.campaign("berth", "new", lease).await });
-    await_versions(&client, 2).await;
-    let with_lease = Some(PutOptions::new().with_lease(lease));
-    client.put(format!("berth/{lease:x}"), "given up", with_lease).await.unwrap();
-    client.unlock(held.key()).await.unwrap();
-    within_limit("the campaign", campaign).await.unwrap().unwrap();
-    assert_eq!(client.leader("berth").await.unwrap().kv().unwrap().value(), b"new");
+async fn of_two_campaigns_with_one_lease_the_later_value_stays_whichever_wins_last() {
+    let cluster = Cluster::start(3, STEADY).await;
+    let follower = &cluster.nodes[cluster.follower().await];
+    let leader = &cluster.nodes[cluster.leader().await];
+    let mut client = leader.connect().await;
+    for is_old_held_back in [true, false] {
+        let held = lock(&client, grant(&client).await).await.unwrap().unwrap();
+        let (lease, mut calls) = (grant(&client).await, Vec::new());
+        let nodes = if is_old_held_back { [follower, leader] } else { [leader, follower] };
+        for (node, value) in nodes.into_iter().zip(["given up", "new"]) {
+            let mut candidate = node.connect().await;
+            calls
+                .push(tokio::spawn(async move { candidate.campaign("berth", value, lease).await }));
+            await_waiters(node, 1).await;
+        }
+        let prompt = calls.remove(is_old_held_back.into());
+        follower.freeze();
+        client.unlock(held.key()).await.unwrap();
+        for call in [prompt, calls.remove(0)] {
+            within_limit("the campaign", call).await.unwrap().unwrap();
+            assert_eq!(client.leader("berth").await.unwrap().kv().unwrap().value(), b"new");
+            follower.thaw();
+        }
+        client.lease_revoke(lease).await.unwrap();
+    }
+}
+
+/// Each join reads the long queue, so most are still under way when the node is told to stop.
+#[tokio::test]
+async fn a_node_that_stops_during_many_joins_leaves_none_of_their_keys() {
+    let mut cluster = Cluster::start(3, STEADY).await;
+    let follower = cluster.follower().await;
+    let client = cluster.nodes[cluster.leader().await].connect().await;
+    for batch in 0..100 {
+        let puts = (0..100).map(|number| TxnOp::put(format!("berth/-{batch}-{number}"), "", None));
+        client.kv_client().txn(Txn::new().and_then(puts.collect::<Vec<_>>())).await.unwrap();
+    }
+    let joined = async || {
+        let options = GetOptions::new().with_range("berth0").with_count_only();
+        let count = async || client.kv_client().get("berth/0", Some(options.clone())).await;
+        eventually("a count", count).await.count()
+    };
+    let leases = join_all((0..400).map(|_| grant(&client))).await;
+    for leases in leases.chunks(10) {
+        let contender = cluster.nodes[follower].connect().await;
+        for lease in leases {
+            lock(&contender, *lease);
+        }
+    }
+    eventually("a join", async || (joined().await > 0).then_some(()).ok_or("there is none")).await;
+    cluster.nodes[follower].stop().await;
+    assert_eq!(joined().await, 0);
 }
 
 #[tokio::test]

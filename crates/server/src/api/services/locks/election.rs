@@ -19,7 +19,7 @@ pub(super) async fn campaign(
     request: CampaignRequest,
 ) -> Result<CampaignResponse, Failure> {
     let CampaignRequest { name, lease, value } = request;
-    match queue::acquire(session, name, lease, value).await {
+    match queue::acquire(session, name, lease, Some(value)).await {
         Ok((place, header)) => Ok(CampaignResponse { header, leader: Some(place) }),
         Err(Failure::Lock(LockError::SessionExpired)) => Err(LockError::NotLeader.into()),
         Err(why) => Err(why),

@@ -5,7 +5,6 @@ mod election;
 mod queue;
 mod session;
 
-use bytes::Bytes;
 use http::request::Parts;
 use tidemark_core::Failure;
 use tidemark_etcd::lock::{LockRequest, LockResponse, UnlockRequest, UnlockResponse};
@@ -41,8 +40,7 @@ pub(in crate::api) fn method(head: &Parts, needs_leader: bool) -> Option<Handler
 }
 
 async fn lock(session: &mut Session, request: LockRequest) -> Result<LockResponse, Failure> {
-    let (place, header) =
-        queue::acquire(session, request.name, request.lease, Bytes::new()).await?;
+    let (place, header) = queue::acquire(session, request.name, request.lease, None).await?;
     Ok(LockResponse { header, key: place.key })
 }
 

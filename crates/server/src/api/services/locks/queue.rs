@@ -5,9 +5,9 @@
 //!
 //! - A call wins only if it was the last to write the key. A client's own mutex writes it too: see [`contender_key`].
 //! - A call that gives up deletes the key only if nobody else has ever written it. The mutex of Go's client 3.4 never looks at
-//!   its key again, and would win without it. So a call that finds the key is a *guest*: it writes the key only to win, never
-//!   deletes it, and joins anew if its creator does.
-//! - A call overwrites only a row that it has seen while its client was still there: see [`write`].
+//!   its key again, and would win without it. So a call that finds the key is a *guest*: it never deletes the key, and
+//!   joins anew if its creator withdraws.
+//! - A call writes its value once, as it joins, and only over a row that it has seen while its client was still there.
 
 use std::time::Duration;
 
@@ -38,7 +38,7 @@ pub(super) async fn acquire(
     session: &mut Session,
     name: Bytes,
     mut lease: i64,
-    value: Bytes,
+    value: Option<Bytes>,
 ) -> Result<(LeaderKey, Option<ResponseHeader>), Failure> {
     if lease == 0 {
         let request = grant(pb::LeaseGrantRequest { ttl: DEFAULT_TTL_SECONDS, id: 0 });
@@ -59,9 +59,29 @@ pub(super) async fn acquire(
 struct Contender<'a> {
     session: &'a mut Session,
     place: LeaderKey,
-    value: Bytes,
+    /// What a `Campaign` publishes.
+    value: Option<Bytes>,
     /// The revision of its last write, if it had then made every write of the key.
     owned_at: Option<i64>,
+}
+
+/// How a call has entered the queue.
+enum Entrance {
+    /// It has written the key, which is at the head.
+    Won(Option<ResponseHeader>),
+    Wrote,
+    /// It has found the key as it wants it, and so has had no effect yet.
+    Found,
+}
+
+/// How a wait has ended.
+enum End {
+    Won(Option<ResponseHeader>),
+    /// The key went before its turn, or before the call had waited at all.
+    Withdrawn,
+    /// The key is gone, and another call may have won with it. The client may then have given up this one long ago, and
+    /// would never release what it won.
+    MayBeReleased,
 }
 
 impl Contender<'_> {
@@ -71,30 +91,49 @@ impl Contender<'_> {
 
     async fn win(&mut self) -> Result<Option<ResponseHeader>, Failure> {
         loop {
-            let joined = self.join().await?;
-            if row(&joined, 2).is_some_and(|oldest| oldest.key == self.place.key) {
-                return Ok(joined.header);
-            }
-            match self.wait().await {
-                Err(Failure::Lock(LockError::SessionExpired)) if !joined.succeeded => {}
-                outcome => return outcome,
+            let may_join_anew = match self.join().await? {
+                Entrance::Won(header) => return Ok(header),
+                Entrance::Wrote => false,
+                Entrance::Found => true,
+            };
+            match self.wait().await? {
+                End::Won(header) => return Ok(header),
+                End::Withdrawn if may_join_anew => {}
+                End::MayBeReleased
+                    if may_join_anew && has_time_left(self.session, self.place.lease).await =>
+                {
+                    let why = "another call with this lease has left the queue";
+                    return Err(Failure::Unavailable(why.to_owned()));
+                }
+                End::Withdrawn | End::MayBeReleased => return Err(LockError::SessionExpired.into()),
             }
         }
     }
 
-    /// Creates the key and reads the head of the queue, or else becomes a guest.
-    async fn join(&mut self) -> Result<TxnResponse, Failure> {
-        let head = range(keys_only(oldest(&self.place.name)));
-        let reply = match self.write(0, Some(head)).await {
-            // A write that reads a long queue conflicts with every other that joins it.
-            Err(Failure::Refused(Refusal::Contended)) => self.write(0, None).await?,
-            outcome => outcome?,
-        };
-        if !reply.succeeded {
-            self.place.rev = row(&reply, 0).ok_or(LockError::SessionExpired)?.create_revision;
-            self.session.undo_on_failure(self.withdrawal());
+    /// Creates the key, or else becomes a guest. A guest leaves the key alone unless it brings another value, because after
+    /// a write nobody could withdraw it.
+    async fn join(&mut self) -> Result<Entrance, Failure> {
+        let put = put(&self.place, self.value.clone().unwrap_or_default());
+        let (mut seen_at, mut head) = (0, Some(range(keys_only(oldest(&self.place.name)))));
+        loop {
+            match self.write(seen_at, put.clone(), head.clone()).await {
+                Ok(reply) if row(&reply, 2).is_some_and(|oldest| oldest.key == self.place.key) => {
+                    return Ok(Entrance::Won(reply.header));
+                }
+                Ok(reply) if reply.succeeded => return Ok(Entrance::Wrote),
+                Ok(reply) => match row(&reply, 0) {
+                    Some(own) if self.value.as_ref().is_none_or(|value| *value == own.value) => {
+                        self.place.rev = own.create_revision;
+                        self.session.undo_on_failure(self.withdrawal());
+                        return Ok(Entrance::Found);
+                    }
+                    own => seen_at = own.map_or(0, |own| own.mod_revision),
+                },
+                // A write that reads a long queue conflicts with every other that joins it.
+                Err(Failure::Refused(Refusal::Contended)) if head.is_some() => head = None,
+                Err(why) => return Err(why),
+            }
         }
-        Ok(reply)
     }
 
     /// Puts the key if its `mod_revision` is `seen_at`, and then reads it and makes any `other` read. Otherwise this only
@@ -105,6 +144,7 @@ impl Contender<'_> {
     async fn write(
         &mut self,
         seen_at: i64,
+        put: RequestOp,
         other: Option<RequestOp>,
     ) -> Result<TxnResponse, Failure> {
         self.session.check_wanted()?;
@@ -112,11 +152,8 @@ impl Contender<'_> {
         let (session, place) = (&mut *self.session, &self.place);
         let txn = TxnRequest {
             compare: vec![is_written_at(place, seen_at)],
-            success: [put(place, self.value.clone()), get(place)]
-                .into_iter()
-                .chain(other)
-                .collect(),
-            failure: vec![get(place)],
+            success: [put, get(place)].into_iter().chain(other).collect(),
+            failure: vec![range(RangeRequest { key: place.key.clone(), ..Default::default() })],
         };
         let reply = if has_joined { insist(session, txn).await? } else { session.txn(txn).await? };
         if reply.succeeded {
@@ -145,19 +182,29 @@ impl Contender<'_> {
 
     /// Each contender watches only the one before it, so a release wakes one call. A guest also watches its own key.
     ///
-    /// A win is a [write](Self::write), which is refused if the lease has ended. It is left out if reads prove that it would
+    /// A win is a [write](Self::write) that keeps the value, and is refused if the lease has ended. It is left out if reads prove that it would
     /// change nothing, because observers would be shown the winner twice.
-    async fn wait(&mut self) -> Result<Option<ResponseHeader>, Failure> {
+    async fn wait(&mut self) -> Result<End, Failure> {
         let previous = RangeRequest {
             sort_order: SortOrder::Descend.into(),
             max_create_revision: self.place.rev - 1,
             ..keys_only(oldest(&self.place.name))
         };
-        let look = if_then(is_queued(&self.place), vec![get(&self.place), range(previous)]);
+        let look = TxnRequest {
+            compare: vec![is_queued(&self.place)],
+            success: vec![get(&self.place), range(previous.clone())],
+            failure: vec![range(previous)],
+        };
+        let mut has_waited = false;
         loop {
             let seen = insist(self.session, look.clone()).await?;
-            let own = row(&seen, 0).ok_or(LockError::SessionExpired)?;
+            let own = match row(&seen, 0) {
+                Some(own) if seen.succeeded => own,
+                None if has_waited => return Ok(End::MayBeReleased),
+                _ => return Ok(End::Withdrawn),
+            };
             if let Some(previous) = row(&seen, 1) {
+                has_waited = true;
                 let deletion = |row: &KeyValue| pb::WatchCreateRequest {
                     key: row.key.clone(),
                     start_revision: revision(&seen) + 1,
@@ -169,11 +216,11 @@ impl Contender<'_> {
             } else if self.owned_at == Some(own.mod_revision)
                 && has_time_left(self.session, self.place.lease).await
             {
-                return Ok(seen.header);
+                return Ok(End::Won(seen.header));
             } else {
-                let written = self.write(own.mod_revision, None).await?;
+                let written = self.write(own.mod_revision, touch(&self.place), None).await?;
                 if written.succeeded {
-                    return Ok(written.header);
+                    return Ok(End::Won(written.header));
                 }
             }
         }
@@ -239,6 +286,12 @@ pub(super) fn if_then(condition: Compare, success: Vec<RequestOp>) -> TxnRequest
 pub(super) fn put(place: &LeaderKey, value: Bytes) -> RequestOp {
     let put =
         pb::PutRequest { key: place.key.clone(), lease: place.lease, value, ..Default::default() };
+    RequestOp { request: Some(Op::RequestPut(put)) }
+}
+
+fn touch(place: &LeaderKey) -> RequestOp {
+    let (key, lease) = (place.key.clone(), place.lease);
+    let put = pb::PutRequest { key, lease, ignore_value: true, ..Default::default() };
     RequestOp { request: Some(Op::RequestPut(put)) }
 }
 
