@@ -83,6 +83,8 @@ pub const REQUEST_BYTES_MAX: usize = 3 << 19;
 
 /// How long clients are given to hang up when the server stops. An idle one may never do so.
 const DRAIN_TIME_MAX: Duration = Duration::from_millis(500);
+/// How long contenders are given to leave their queues. A key that stays holds up all others until its lease ends.
+const WITHDRAWAL_TIME_MAX: Duration = Duration::from_secs(20);
 /// TCP looks for a client that vanished once its connection has been idle for this long.
 const KEEPALIVE_IDLE: Duration = Duration::from_mins(1);
 const DISPLACED: &str = "there are too many connections, and this one has made no call";
@@ -111,6 +113,7 @@ impl ClientListener {
 pub(crate) struct ApiServer {
     /// Tells connections and streams to end. Each holds a receiver until it has ended.
     stopping: tokio::sync::watch::Sender<bool>,
+    contenders: tokio::sync::watch::Sender<()>,
     readers: RuntimeThread,
     _other_threads: (GatewayThread, RuntimeThread, Arc<Probes>),
 }
@@ -129,7 +132,7 @@ impl ApiServer {
         let aside = RuntimeThread::start("api")?;
         let handles = (readers.handle().clone(), aside.handle().clone());
         let service = Arc::new(Service::new(config, backend, metrics, handles.0, handles.1));
-        let stopping = service.stopping.clone();
+        let (stopping, contenders) = (service.stopping.clone(), service.contenders.clone());
         let (gateway, gateway_thread) = Gateway::new(aside.handle().clone());
         let acceptor = Acceptor {
             gateway,
@@ -140,15 +143,18 @@ impl ApiServer {
         };
         probes.report_on(service);
         aside.serve(listener.client, |listener| Arc::new(acceptor).run(listener))?;
-        Ok(Self { stopping, readers, _other_threads: (gateway_thread, aside, probes) })
+        Ok(Self { stopping, contenders, readers, _other_threads: (gateway_thread, aside, probes) })
     }
 
     /// Tells clients to go elsewhere, and blocks until they all have their answers and have left, or for
-    /// half a second. It can be called again, to wait for answers that have been given since.
+    /// half a second. Contenders get longer.
+    /// It can be called again, to wait for answers that have been given since.
     pub fn drain(&self) {
         self.stopping.send_replace(true);
         let started = Instant::now();
-        while !self.stopping.is_closed() && started.elapsed() < DRAIN_TIME_MAX {
+        while (!self.stopping.is_closed() && started.elapsed() < DRAIN_TIME_MAX)
+            || (!self.contenders.is_closed() && started.elapsed() < WITHDRAWAL_TIME_MAX)
+        {
             std::thread::sleep(Duration::from_millis(2));
         }
     }

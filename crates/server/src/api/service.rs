@@ -50,6 +50,8 @@ pub(super) struct Service {
     pub(super) readers: Handle,
     /// Each connection and stream holds a receiver until it ends.
     pub(super) stopping: watch::Sender<bool>,
+    /// Each call that may have a key in the queue of a lock holds a receiver.
+    pub(super) contenders: watch::Sender<()>,
     /// The deadline of a call that names none.
     pub(super) call_timeout: Duration,
     pub(super) tick: Duration,
@@ -93,6 +95,7 @@ impl Service {
             hashing: Semaphore::new(1),
             readers,
             stopping: watch::Sender::new(false),
+            contenders: watch::Sender::new(()),
             call_timeout: config.call_timeout(),
             tick: config.tick(),
             aside,

@@ -40,6 +40,7 @@ pub(super) async fn acquire(
     mut lease: i64,
     value: Option<Bytes>,
 ) -> Result<(LeaderKey, Option<ResponseHeader>), Failure> {
+    session.hold_up_stop()?;
     if lease == 0 {
         let request = grant(pb::LeaseGrantRequest { ttl: DEFAULT_TTL_SECONDS, id: 0 });
         lease = session.call::<pb::LeaseGrantResponse>(Request::Command(request)).await?.0.id;

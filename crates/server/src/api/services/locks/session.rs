@@ -62,6 +62,7 @@ pub(super) fn handler<Q: Message + Default + 'static, A: Message + 'static>(
             stopping,
             deadline,
             undo: None,
+            contending: None,
             call_bytes,
             reserved,
         };
@@ -83,6 +84,7 @@ pub(super) struct Session {
     stopping: watch::Receiver<bool>,
     deadline: Option<Instant>,
     undo: Option<Undo>,
+    contending: Option<watch::Receiver<()>>,
     /// What the call is charged without a watcher.
     call_bytes: usize,
     /// The memory for its next reply. A reply without a value needs none, since it is no larger than the request.
@@ -127,6 +129,12 @@ impl Session {
     pub fn until_leaderless(&self) -> impl Future<Output = Failure> + use<> {
         let status = Arc::clone(&self.service.backend.status);
         leaderless::until_too_long(move || status.has_leader())
+    }
+
+    /// Keeps a stopping node running until this call has ended and been undone. Fails if the node is stopping already.
+    pub fn hold_up_stop(&mut self) -> Result<(), Failure> {
+        self.contending = Some(self.service.contenders.subscribe());
+        if *self.stopping.borrow() { Err(shutting_down()) } else { Ok(()) }
     }
 
     /// Sets what is done if the call fails from now on, or its reply comes too late.
@@ -179,7 +187,16 @@ impl Session {
     /// Ends the call, and undoes one that has failed. The node does that in its own name, since the client may have lost
     /// its right. If it cannot at once, it says so and goes on trying.
     async fn end(self, outcome: Result<(), Failure>) {
-        let Self { service, requester, mut replies, stopping, undo, reserved, .. } = self;
+        let Self {
+            service,
+            requester,
+            mut replies,
+            stopping,
+            undo,
+            contending: _contending,
+            reserved,
+            ..
+        } = self;
         let Some(undo) = undo.filter(|_| outcome.is_err()) else { return replies.end(&outcome) };
         let node = requester.as_principal(Backend::itself().principal().clone());
         let attempt = || call_as(&service.backend, &node, Request::Txn(undo.txn.clone()));
@@ -190,7 +207,7 @@ impl Session {
         let _charge = std::mem::replace(&mut replies.charge, reserved);
         let why = "the wait failed, and its key may stay in the queue for as long as its lease";
         replies.end(&Err(Failure::OutcomeUnknown(why.to_owned())));
-        while answer.is_err() && !*stopping.borrow() {
+        while answer.is_err_and(|why| why == Failure::Overloaded || !*stopping.borrow()) {
             sleep(UNDO_PAUSE).await;
             answer = attempt().await;
         }
