@@ -44,8 +44,7 @@ pub(super) fn start(service: &Arc<Service>, mut call: Call, needs_leader: bool) 
     {
         return call.fail(&refusal, &service.metrics);
     }
-    let requester = call.requester().clone();
-    let rights = Rights::new(requester.clone());
+    let rights = Rights::new(call.requester().clone());
     let Some((requests, replies)) = call.into_stream() else { return };
     let mut stopping = service.stopping.subscribe();
     let shared = Arc::clone(service);
@@ -57,7 +56,6 @@ pub(super) fn start(service: &Arc<Service>, mut call: Call, needs_leader: bool) 
             why = hub.failure(id) => Err(why),
             _ = stopping.wait_for(|stopping| *stopping) => Err(shutting_down()),
             why = leaderless::until_too_long(|| *hub.has_leader.borrow()), if needs_leader => Err(why),
-            why = requester.expired() => Err(why),
             outcome = stream.run(requests, needs_leader) => outcome,
         };
         stream.replies.end(&outcome);
@@ -137,6 +135,7 @@ impl Stream<'_> {
         let mut frames = Vec::new();
         let mut answer_one = |hub: &mut Hub, request| match request {
             RequestUnion::CreateRequest(create) => {
+                self.rights.check_login()?;
                 let present = asked.present.filter(|_| create.start_revision == 0);
                 let header = self.header_at(present.unwrap_or(shown));
                 if let Some(reason) = self.rights.objection(&policy, &create) {

@@ -1,5 +1,6 @@
 //! A watcher needs the right to read its keys, for as long as it lasts. Nobody may read a missing span.
 
+use futures_util::FutureExt;
 use tidemark_core::Failure;
 use tidemark_core::watch::{Hub, StreamId, watched_by};
 use tidemark_etcd::pb::WatchCreateRequest;
@@ -19,6 +20,13 @@ pub(super) struct Rights {
 impl Rights {
     pub fn new(requester: Requester) -> Self {
         Self { requester, checked: 0 }
+    }
+
+    /// Ends the stream at a new watcher, if its token has expired. Stock clients then log in again.
+    ///
+    /// Until then its watchers go on, as in etcd. The gRPC proxy cannot log in, and would not tell its clients of the end.
+    pub fn check_login(&self) -> Result<(), Failure> {
+        self.requester.expired().now_or_never().map_or(Ok(()), Err)
     }
 
     /// Why a new watcher is refused, in the words at which etcd's clients log in again or give up.
