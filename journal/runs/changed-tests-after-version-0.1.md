@@ -3,7 +3,7 @@
 Somebody who wrote none of these changes read those about the safety rules, the log and its adapters, mends, `DATA_LOSS`, full disks and an undecided change of members.
 The verdicts are model-labelled, and rest on reading alone. No repair has been run. In these tests, no seed changed and no time limit was raised.
 The changed tests of locks, leases, watches, reads, rights, imports and backups were not judged, and those of rescues only in part.
-Since then, `rehearsal-halts-absentee`, `flipped_table` and the log's crash test have their repairs, the change of members needs no FUSE, and the two mends have their known issue. The other repairs are still to be made.
+Since then, `rehearsal-halts-absentee`, `flipped_table`, `once-alone-boots-first-3`, `data-loss-while-a-volume-has-the-value`, and the tests of the log's crashes and of the salvage program have their repairs, the change of members needs no FUSE, and the two mends have their known issue. The other repairs are still to be made.
 
 | Test or promise | What changed | Verdict | Smallest repair, if it is milder |
 |---|---|---|---|

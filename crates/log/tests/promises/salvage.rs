@@ -149,13 +149,15 @@ fn the_program_salvages_real_files_and_refuses_to_guess_at_a_gap() {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidemark-log-salvage"));
         command.arg(at("log")).arg("--to").arg(at("new")).args(extra).output().unwrap()
     };
-    let report = String::from_utf8(run(&[]).stdout).unwrap();
+    let plain = run(&[]);
+    assert!(!plain.status.success());
+    let report = String::from_utf8(plain.stdout).unwrap();
     assert!(report.contains("Entries 1 to 1 are missing") && report.contains("--correct-bits"));
     let refused = run(&["--correct-bits"]);
     let report = String::from_utf8_lossy(&refused.stdout);
     assert!(report.contains("are missing") && report.contains("corrected in entry 1."), "{report}");
     assert!(!refused.status.success() && !at("new").exists());
-    assert!(run(&["--fill-gaps"]).status.success());
+    assert!(run(&["--fill-gaps", "--correct-bits"]).status.success());
     assert_eq!(std::fs::read(&tail).unwrap(), bytes);
     let found = examine("new");
     assert_eq!((found.terms.last().index, found.copied), (Index(2000), None));
