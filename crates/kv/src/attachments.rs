@@ -74,7 +74,7 @@ impl<K: Keys> Keys for OfLease<'_, K> {
 }
 
 /// A lease that a request names. This holds the bytes that its spans point to.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Named {
     id: [u8; 8],
     /// The id after it in the order of bytes, if there is one.

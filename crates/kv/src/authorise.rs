@@ -1,11 +1,14 @@
 //! Says which rights a request needs, and checks them against a [`Policy`].
 
+use std::cell::OnceCell;
+
 use bumpalo::Bump;
 use bytes::Bytes;
 use tidemark_log::{Entry, Index};
 use tidemark_mutant::mutant;
 
 use crate::attachments::{Named, attached_key, is_of_hidden_key};
+use crate::auth::rights::Rights;
 use crate::auth::{Holder, Policy, Principal, Use};
 use crate::changed_rows::try_changes_in;
 use crate::commands::Right;
@@ -14,10 +17,15 @@ use crate::key_set::End;
 use crate::keys::scan_while;
 use crate::op::{Op, Put, Range, Txn};
 use crate::request_ref::{Body, RequestRef};
-use crate::{Command, Effects, Keys, Meta, Refusal, Request, Row, Span, Table, Visitor, kind};
+use crate::{
+    Command, Cost, Effects, Keys, Meta, Refusal, Request, Row, Span, Table, Visitor, kind,
+};
 
 /// A user may have a thousand permissions, and a lease with one key must not take a scan for each.
 const BOUNDED_SCANS_MAX: usize = 4;
+
+/// Decoding so many bytes of a user or a role costs about as much as visiting one row.
+const POLICY_BYTES_PER_ROW: usize = 16;
 
 /// Whether a request may be made, and what that depends on besides the policy.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,21 +41,19 @@ pub(crate) enum Verdict {
 impl Verdict {
     /// Judges a request. It reads `attachments` only if the request names a lease.
     pub fn of(request: &RequestRef<'_>, policy: &Policy, attachments: &impl Keys) -> Self {
-        let verdict = judge(request, policy, attachments).unwrap_or_else(Self::Refused);
-        let reads_missing_rows = match &request.body {
-            Body::Op(op) => policy.missing_spans().are_read_by(op),
-            Body::Page(range) => policy.missing_spans().overlap(range.span()),
-            // A lease may have had keys anywhere.
-            Body::Command(Command::TimeToLive(it)) => {
-                it.keys && policy.missing_spans().overlap(Span::From(b""))
-            }
-            Body::Command(_) => false,
-        };
-        if reads_missing_rows && verdict.check().is_ok() {
-            Self::Refused(Refusal::RowsMissing)
-        } else {
-            verdict
-        }
+        Self::with_cost(request, policy, attachments).0
+    }
+
+    /// Like [`Self::of`], and also says what the search of the user's roles has cost.
+    pub fn with_cost(
+        request: &RequestRef<'_>,
+        policy: &Policy,
+        attachments: &impl Keys,
+    ) -> (Self, Cost) {
+        let mut steps = 0;
+        let verdict = judge(request, policy, attachments, &mut steps).unwrap_or_else(Self::Refused);
+        let obstacle = obstacle_to(request, policy).filter(|_| verdict.check().is_ok());
+        (obstacle.map_or(verdict, Self::Refused), Cost::of_rows(steps))
     }
 
     pub fn check(&self) -> Result<(), Refusal> {
@@ -87,7 +93,25 @@ impl CheckRoot {
     }
 }
 
-fn judge(request: &RequestRef<'_>, policy: &Policy, keys: &impl Keys) -> Result<Verdict, Refusal> {
+/// Why nobody may make this request under this policy, if that is so.
+fn obstacle_to(request: &RequestRef<'_>, policy: &Policy) -> Option<Refusal> {
+    let missing = policy.missing_spans();
+    match &request.body {
+        Body::Op(op) => missing.are_read_by(op).then_some(Refusal::RowsMissing),
+        Body::Page(range) => missing.overlap(range.span()).then_some(Refusal::RowsMissing),
+        Body::Command(Command::ChangeUsers(change)) => {
+            (change.adds() && policy.is_full()).then_some(Refusal::PolicyFull)
+        }
+        Body::Command(_) => None,
+    }
+}
+
+fn judge(
+    request: &RequestRef<'_>,
+    policy: &Policy,
+    keys: &impl Keys,
+    steps: &mut usize,
+) -> Result<Verdict, Refusal> {
     let principal = &request.principal;
     let right = if let Body::Command(it) = request.body { Some(it.right()) } else { None };
     match right {
@@ -103,14 +127,10 @@ fn judge(request: &RequestRef<'_>, policy: &Policy, keys: &impl Keys) -> Result<
     if holder.is_root() {
         return Ok(Verdict::Allowed);
     }
-    let mut check = Check { holder, leases: Vec::new() };
-    check.request(request)?;
-    for &(lease, used) in &check.leases {
-        if let Some(attachment) = first_forbidden(holder, used, lease, keys)? {
-            return Ok(Verdict::Blocked(attachment));
-        }
-    }
-    Ok(if check.leases.is_empty() { Verdict::Allowed } else { Verdict::AllowedSoFar })
+    let mut check = Check { holder, rights: Default::default(), leases: Vec::new() };
+    let verdict = check.request(request).and_then(|()| check.keys_of_leases(keys));
+    *steps = check.rights.iter().filter_map(OnceCell::get).map(Rights::steps).sum();
+    verdict
 }
 
 /// A user's read is never judged by a policy that may be stale.
@@ -123,29 +143,28 @@ fn check_is_current(request: &RequestRef<'_>) -> Result<(), Refusal> {
     if may_be_stale { Err(Refusal::UsersJustEnabled) } else { Ok(()) }
 }
 
-/// The first attachment of a lease whose key `holder` may not use.
+/// The first attachment of a lease whose key `rights` do not cover.
 ///
 /// It skips to the end of each permission that it meets, so a lease's thousandth key costs no more than its second. Its first
 /// scans also end where the next permission begins. Otherwise each put would step over every key that the lease once had.
 fn first_forbidden(
-    holder: Holder<'_>,
-    used: Use,
+    rights: &Rights<'_>,
     lease: Named,
     keys: &impl Keys,
 ) -> Result<Option<Vec<u8>>, Refusal> {
     mutant!(IgnoreKeysOfLease => return Ok(None));
     let (all, mut from, mut scans) = (lease.attachments(), &[][..], 0);
-    let mut end_of_right = holder.end_of_right(used, from);
+    let mut end_of_right = rights.end_of_right(from);
     loop {
         match end_of_right {
             None => scans += 1,
             Some(End::Open) => return Ok(None),
             Some(End::Before(end)) => {
-                (from, end_of_right) = (end, holder.end_of_right(used, end));
+                (from, end_of_right) = (end, rights.end_of_right(end));
                 continue;
             }
         }
-        let next = holder.start_of_next_right(used, from).filter(|_| scans <= BOUNDED_SCANS_MAX);
+        let next = rights.start_of_next_right(from).filter(|_| scans <= BOUNDED_SCANS_MAX);
         let (start, mut found) = ([all.start(), from].concat(), None);
         let end = next.map(|next| [all.start(), next].concat());
         let end = end.as_deref().or(all.end());
@@ -159,7 +178,7 @@ fn first_forbidden(
             Ok(false)
         })?;
         let Some(key) = found.as_deref().map(attached_key).or(next) else { return Ok(None) };
-        end_of_right = holder.end_of_right(used, key);
+        end_of_right = rights.end_of_right(key);
         if end_of_right.is_none() {
             return Ok(found);
         }
@@ -169,11 +188,28 @@ fn first_forbidden(
 /// One pass over the request of somebody who is not root.
 struct Check<'a> {
     holder: Holder<'a>,
+    /// Those for each use, once they are needed.
+    rights: [OnceCell<Rights<'a>>; 2],
     /// The leases to all of whose keys it needs a right.
     leases: Vec<(Named, Use)>,
 }
 
-impl Check<'_> {
+impl<'a> Check<'a> {
+    fn rights(&self, used: Use) -> &Rights<'a> {
+        self.rights[used as usize].get_or_init(|| self.holder.rights(used))
+    }
+
+    fn keys_of_leases(&mut self, keys: &impl Keys) -> Result<Verdict, Refusal> {
+        self.leases.sort_unstable();
+        self.leases.dedup();
+        for &(lease, used) in &self.leases {
+            if let Some(attachment) = first_forbidden(self.rights(used), lease, keys)? {
+                return Ok(Verdict::Blocked(attachment));
+            }
+        }
+        Ok(if self.leases.is_empty() { Verdict::Allowed } else { Verdict::AllowedSoFar })
+    }
+
     fn request(&mut self, request: &RequestRef<'_>) -> Result<(), Refusal> {
         let is_allowed = match &request.body {
             Body::Op(Op::Txn(txn)) => self.txn(txn),
@@ -195,7 +231,7 @@ impl Check<'_> {
     }
 
     fn range(&self, range: &Range<&[u8]>) -> bool {
-        self.holder.may(Use::Read, range.span())
+        self.rights(Use::Read).cover(range.span())
     }
 
     /// Whoever attaches a key to a lease must be able to revoke that. Otherwise a stranger's key would take
@@ -210,15 +246,15 @@ impl Check<'_> {
 
     /// A write that returns what it replaces is a read too.
     fn replace(&self, span: Span<'_>, prev_kv: bool) -> bool {
-        mutant!(PreviousRowNeedsNoRight => return self.holder.may(Use::Write, span));
-        self.holder.may(Use::Write, span) && (!prev_kv || self.holder.may(Use::Read, span))
+        mutant!(PreviousRowNeedsNoRight => return self.rights(Use::Write).cover(span));
+        self.rights(Use::Write).cover(span) && (!prev_kv || self.rights(Use::Read).cover(span))
     }
 
     /// Both branches count, at every depth. A compare is a read, since a few of them reveal any value.
     fn txn(&mut self, txn: &Txn<'_>) -> bool {
         let may_compare = txn.compare.iter().all(|compare| {
             mutant!(CompareNeedsNoRight => return true);
-            self.holder.may(Use::Read, compare.span())
+            self.rights(Use::Read).cover(compare.span())
         });
         may_compare && txn.ops().all(|op| self.op(op))
     }
@@ -271,16 +307,17 @@ pub(crate) struct SequencedPolicy {
 }
 
 impl SequencedPolicy {
-    /// Notes the entry at `index`, whose request was `judged` under some earlier view.
-    pub fn note(&mut self, index: Index, payload: &Bytes, judged: Judged<'_>) {
+    /// Notes the entry at `index`, whose request was `judged` under some earlier view. Returns what that has cost.
+    pub fn note(&mut self, index: Index, payload: &Bytes, judged: Judged<'_>) -> Cost {
         if !begins_with_policy(payload) {
-            return;
+            return Cost::default();
         }
         if self.changed_at <= judged.at {
             self.policy = judged.policy.clone();
         }
         self.changed_at = index;
         self.policy.apply_entry(index, payload);
+        Cost::of_rows(payload.len() / POLICY_BYTES_PER_ROW)
     }
 
     /// A verdict stands only if the policy has not changed since its view.
@@ -299,10 +336,12 @@ impl SequencedPolicy {
         request: &RequestRef<'_>,
         Judged { verdict, policy, at }: Judged<'_>,
         attachments: &impl Keys,
+        spend: impl FnOnce(Cost),
     ) -> Result<(), Refusal> {
         let has_changed = self.has_changed_since(at);
-        let now =
-            Verdict::of(request, if has_changed { &self.policy } else { policy }, attachments);
+        let policy = if has_changed { &self.policy } else { policy };
+        let (now, cost) = Verdict::with_cost(request, policy, attachments);
+        spend(cost);
         now.check()?;
         let lacks_rows = verdict.check().is_err() || (has_changed && now == Verdict::AllowedSoFar);
         if lacks_rows { Err(Refusal::Stale) } else { Ok(()) }

@@ -52,7 +52,9 @@ pub fn read_within(
     assert!(request.is_read_only(), "only the leader's sequencer may evaluate a write");
     let arena = Bump::new();
     let request = &RequestRef::of(request, &arena);
-    Verdict::of(request, view.policy(), view).check()?;
+    let (verdict, cost) = Verdict::with_cost(request, view.policy(), view);
+    meter.note(cost);
+    verdict.check()?;
     evaluate(view, view, view.applied().index, request, context, meter)
         .map(|it| it.answer.into_response())
 }

@@ -15,17 +15,22 @@ pub(crate) struct KeyRanges {
     ranges: BTreeMap<Vec<u8>, End>,
 }
 
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum End {
-    Before(Vec<u8>),
+/// The end of a range. `B` is how it holds bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum End<B = Vec<u8>> {
+    Before(B),
     Open,
 }
 
-impl End {
-    fn is_after(&self, key: &[u8]) -> bool {
+impl<B: AsRef<[u8]>> End<B> {
+    pub fn is_after(&self, key: &[u8]) -> bool {
+        self.borrowed() > End::Before(key)
+    }
+
+    pub fn borrowed(&self) -> End<&[u8]> {
         match self {
-            Self::Before(end) => key < &end[..],
-            Self::Open => true,
+            Self::Before(end) => End::Before(end.as_ref()),
+            Self::Open => End::Open,
         }
     }
 }
@@ -79,16 +84,12 @@ impl KeyRanges {
             || self.first_start_from(span.start()).is_some_and(|start| span.contains(start))
     }
 
-    pub fn end_of_range_with(&self, key: &[u8]) -> Option<&End> {
-        self.range_with(key).map(|(_, end)| end)
-    }
-
     fn range_with(&self, key: &[u8]) -> Option<(&[u8], &End)> {
         let (start, end) = self.ranges.range::<[u8], _>((Unbounded, Included(key))).next_back()?;
         end.is_after(key).then_some((start, end))
     }
 
-    pub fn first_start_from(&self, key: &[u8]) -> Option<&[u8]> {
+    fn first_start_from(&self, key: &[u8]) -> Option<&[u8]> {
         self.ranges.range::<[u8], _>((Included(key), Unbounded)).next().map(|(start, _)| &start[..])
     }
 }

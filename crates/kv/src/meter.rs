@@ -80,6 +80,8 @@ impl Cancellation {
 pub struct Meter<'a> {
     used: Cell<Cost>,
     limit: Cost,
+    /// The work that does not count against the limit.
+    noted: Cell<Cost>,
     cancellation: Option<&'a Cancellation>,
     on_progress: Option<&'a dyn Fn(usize)>,
 }
@@ -87,7 +89,13 @@ pub struct Meter<'a> {
 impl<'a> Meter<'a> {
     /// A meter that refuses with [`Refusal::TooCostly`] beyond `limit`.
     pub fn new(limit: Cost) -> Self {
-        Self { used: Cell::default(), limit, cancellation: None, on_progress: None }
+        Self {
+            used: Cell::default(),
+            limit,
+            noted: Cell::default(),
+            cancellation: None,
+            on_progress: None,
+        }
     }
 
     /// Makes it also refuse, with [`Refusal::Cancelled`], once the request is cancelled.
@@ -105,12 +113,17 @@ impl<'a> Meter<'a> {
 
     /// A meter like this one, on which nothing has been used.
     pub(crate) fn fresh(&self) -> Self {
-        Self { used: Cell::default(), ..*self }
+        Self { used: Cell::default(), noted: Cell::default(), ..*self }
     }
 
     /// The work so far.
     pub fn used(&self) -> Cost {
-        self.used.get()
+        self.used.get() + self.noted.get()
+    }
+
+    /// Counts work for which no request is refused, because another attempt would have to do it too.
+    pub(crate) fn note(&self, cost: Cost) {
+        self.noted.update(|noted| noted + cost);
     }
 
     /// Adds work to what has been used, and refuses if the request must stop.
@@ -122,7 +135,7 @@ impl<'a> Meter<'a> {
             on_progress(rows);
         }
         self.used.update(|used| used + Cost { rows, bytes });
-        if self.used().is_within(self.limit) { Ok(()) } else { Err(Refusal::TooCostly) }
+        if self.used.get().is_within(self.limit) { Ok(()) } else { Err(Refusal::TooCostly) }
     }
 }
 

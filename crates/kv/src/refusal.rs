@@ -4,6 +4,8 @@
 pub(crate) const KEY_BYTES_MAX: usize = 16 << 10;
 /// The longest name of a user or a role. Each of a user's requests carries its name.
 pub(crate) const NAME_BYTES_MAX: usize = 1 << 10;
+/// The memory that all users and roles may take. Every node holds them, whatever its own limit.
+pub(crate) const POLICY_MIB_MAX: usize = 32;
 
 /// A request's failure. Its `Display` text is the gRPC message; stock clients recognise errors by
 /// that text, so where etcd has the same error the text and the code are etcd's.
@@ -130,6 +132,11 @@ pub enum Refusal {
          An operator must enter them again, and run `tidemark release-spans`"
     )]
     RowsMissing,
+    #[error(
+        "tidemark: the users and roles take the {POLICY_MIB_MAX} MiB that they may; not applied. \
+         Delete some, or revoke some rights"
+    )]
+    PolicyFull,
 }
 
 impl Refusal {
@@ -182,6 +189,7 @@ impl Refusal {
         Self::TooManyClears,
         Self::RowsDiffer,
         Self::RowsMissing,
+        Self::PolicyFull,
     ];
 
     /// The number of the gRPC status code.
@@ -235,6 +243,7 @@ impl Refusal {
             | Self::RoleNotGranted
             | Self::PermissionNotGranted
             | Self::UpgradeUnfinished
+            | Self::PolicyFull
             | Self::LeaseExists => FAILED_PRECONDITION,
             Self::ValueLost | Self::RowsDiffer | Self::RowsMissing => DATA_LOSS,
             Self::PermissionDenied | Self::NotAnOperator => PERMISSION_DENIED,

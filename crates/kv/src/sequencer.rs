@@ -302,7 +302,8 @@ impl Sequencer {
                 let rows = batch.rows[number].as_ref().map_err(|refusal| *refusal);
                 let outcome = rows.and_then(|rows| self.evaluate_here(rows, &request()?, turn));
                 if let Ok(Outcome::Write { effects, .. }) = &outcome {
-                    self.policy.note(turn.index, effects, batch.judged(number));
+                    let cost = self.policy.note(turn.index, effects, batch.judged(number));
+                    self.spend(cost);
                 }
                 outcome.unwrap_or_else(|refusal| Outcome::Refused { refusal, saw })
             }
@@ -326,7 +327,8 @@ impl Sequencer {
         if self.bulk.iter().any(|(_, keys)| is_hidden(keys)) {
             return Err(Refusal::Stale);
         }
-        self.policy.confirm(&request, judged, &self.overlay.over(judged.verdict))
+        self.policy
+            .confirm(&request, judged, &self.overlay.over(judged.verdict), |it| self.spend(it))
     }
 
     /// A draft may take seconds, and must not outlive a revocation.
@@ -336,10 +338,13 @@ impl Sequencer {
         judged: Judged<'_>,
         conflicts: &Conflicts,
     ) -> Result<(), Refusal> {
+        let spend = |cost| self.spend(cost);
         match (conflicts.changes_since(judged.at), judged.verdict) {
-            (Some(above), below) => self.policy.confirm(request, judged, &Layered { above, below }),
+            (Some(above), below) => {
+                self.policy.confirm(request, judged, &Layered { above, below }, spend)
+            }
             (None, Verdict::AllowedSoFar | Verdict::Blocked(_)) => Err(Refusal::Contended),
-            (None, no_rows) => self.policy.confirm(request, judged, no_rows),
+            (None, no_rows) => self.policy.confirm(request, judged, no_rows, spend),
         }
     }
 
@@ -476,7 +481,8 @@ impl Sequencer {
             }
         };
         if let Ok(Outcome::Write { effects, .. }) = &outcome {
-            self.policy.note(next_index, effects, draft.judged());
+            let cost = self.policy.note(next_index, effects, draft.judged());
+            self.spend(cost);
         }
         outcome.unwrap_or_else(|refusal| Outcome::Refused { refusal, saw })
     }

@@ -13,11 +13,13 @@
 
 pub(crate) mod policy;
 pub(crate) mod principal;
+pub(crate) mod rights;
 pub(crate) mod rows;
 pub(crate) mod token;
 pub mod verifier;
 
-pub use self::policy::{Holder, Policy, Use};
+pub use self::policy::{Holder, Policy};
 pub use self::principal::Principal;
+pub use self::rights::Use;
 pub use self::rows::{ROOT, locked_row};
 pub use self::token::Token;

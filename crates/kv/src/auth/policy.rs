@@ -1,20 +1,25 @@
 //! The *policy* is all users and roles at one revision, in the form in which requests are checked.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use prost::Message;
-use tidemark_etcd::pb::permission::Type;
-use tidemark_mutant::mutant;
+use rpds::RedBlackTreeMapSync;
 
 use super::principal::{Principal, Proof};
+use super::rights::{Rights, Role, Use};
 use super::rows::{ROLE_PREFIX, ROOT, RoleRow, SETTINGS_KEY, Settings, USER_PREFIX, UserRow};
 use super::token::Key;
-use crate::key_set::{End, KeyRanges};
 use crate::missing_spans::MissingSpans;
-use crate::refusal::Refusal;
+use crate::refusal::{POLICY_MIB_MAX, Refusal};
 use crate::span::Span;
+
+/// The memory that a user or a role takes besides its row.
+const ROW_OVERHEAD_BYTES: usize = 320;
+/// Likewise for each permission of a role, and for each role of a user.
+const PERMISSION_BYTES: usize = 160;
+const MEMBERSHIP_BYTES: usize = 64;
 
 /// The rows of [`Table::Auth`](crate::Table::Auth). A clone is a snapshot. The default has no rows, so users are off.
 #[derive(Clone, Default)]
@@ -29,23 +34,16 @@ struct Rows {
     missing_spans: MissingSpans,
 }
 
-type ByName<T> = Arc<BTreeMap<Arc<[u8]>, Arc<T>>>;
+/// Users or roles, each with about the memory that it takes. A clone shares all that is not changed afterwards.
+#[derive(PartialEq)]
+struct ByName<T> {
+    rows: RedBlackTreeMapSync<Box<[u8]>, (T, usize)>,
+    bytes: usize,
+}
 
 struct User {
     row: UserRow,
     key: Option<Key>,
-}
-
-/// The keys that a role may read, and those that it may write.
-#[derive(Default, PartialEq)]
-struct Role([KeyRanges; 2]);
-
-/// What a request does with a key.
-#[derive(Clone, Copy)]
-#[expect(missing_docs, reason = "they are etcd's two kinds of permission")]
-pub enum Use {
-    Read,
-    Write,
 }
 
 impl Policy {
@@ -66,12 +64,20 @@ impl Policy {
             return;
         }
         let rows = Arc::make_mut(&mut self.0);
+        let bytes = ROW_OVERHEAD_BYTES + key.len() + value.map_or(0, <[u8]>::len);
         if let Some(name) = key.strip_prefix(USER_PREFIX.as_bytes()) {
             let row = value.and_then(|it| UserRow::decode(it).ok());
-            set(&mut rows.users, name, row.map(|row| User { key: Key::of(&row.hash), row }));
+            let bytes = bytes + row.as_ref().map_or(0, |it| MEMBERSHIP_BYTES * it.roles.len());
+            rows.users.set(name, row.map(|row| (User { key: Key::of(&row.hash), row }, bytes)));
         } else if let Some(name) = key.strip_prefix(ROLE_PREFIX.as_bytes()) {
-            let row = value.and_then(|it| RoleRow::decode(it).ok());
-            set(&mut rows.roles, name, row.as_ref().map(Role::of));
+            // The permissions share this one copy.
+            let row = value.and_then(|it| RoleRow::decode(Bytes::copy_from_slice(it)).ok());
+            let sized = |row: RoleRow| {
+                // The end of a single key is a copy of it, for each use.
+                let each = row.permissions.iter().map(|it| PERMISSION_BYTES + 2 * it.key.len());
+                (Role::of(&row), bytes + each.sum::<usize>())
+            };
+            rows.roles.set(name, row.map(sized));
         } else if key == MissingSpans::ROW.1 {
             rows.missing_spans = MissingSpans::of_row(value);
         } else if key == SETTINGS_KEY {
@@ -82,6 +88,11 @@ impl Policy {
     /// Whether users are on. Otherwise every client may use every key.
     pub fn is_on(&self) -> bool {
         self.0.settings.is_on()
+    }
+
+    /// Whether the users and roles take so much of each node's memory that they may not grow.
+    pub(crate) fn is_full(&self) -> bool {
+        self.0.users.bytes + self.0.roles.bytes >= POLICY_MIB_MAX << 20
     }
 
     /// The spans of keys that nobody may read.
@@ -128,28 +139,34 @@ impl Policy {
     }
 }
 
-fn set<T>(map: &mut ByName<T>, name: &[u8], value: Option<T>) {
-    match value {
-        Some(value) => Arc::make_mut(map).insert(name.into(), value.into()),
-        None => Arc::make_mut(map).remove(name),
-    };
+impl<T> ByName<T> {
+    fn get(&self, name: &[u8]) -> Option<&T> {
+        self.rows.get(name).map(|(it, _)| it)
+    }
+
+    fn values(&self) -> impl Iterator<Item = &T> {
+        self.rows.values().map(|(it, _)| it)
+    }
+
+    fn set(&mut self, name: &[u8], sized: Option<(T, usize)>) {
+        self.bytes -= self.rows.get(name).map_or(0, |(_, bytes)| *bytes);
+        self.bytes += sized.as_ref().map_or(0, |(_, bytes)| *bytes);
+        match sized {
+            Some(sized) => self.rows.insert_mut(name.into(), sized),
+            None => _ = self.rows.remove_mut(name),
+        }
+    }
 }
 
-impl Role {
-    fn of(row: &RoleRow) -> Self {
-        let mut role = Self::default();
-        for permission in &row.permissions {
-            let uses: &[Use] = match Type::try_from(permission.perm_type) {
-                Ok(Type::Read) => &[Use::Read],
-                Ok(Type::Write) => &[Use::Write],
-                Ok(Type::Readwrite) => &[Use::Read, Use::Write],
-                Err(_) => &[],
-            };
-            for &used in uses {
-                role.0[used as usize].insert(Span::new(&permission.key, &permission.range_end));
-            }
-        }
-        role
+impl<T> Clone for ByName<T> {
+    fn clone(&self) -> Self {
+        Self { rows: self.rows.clone(), bytes: self.bytes }
+    }
+}
+
+impl<T> Default for ByName<T> {
+    fn default() -> Self {
+        Self { rows: RedBlackTreeMapSync::default(), bytes: 0 }
     }
 }
 
@@ -176,36 +193,15 @@ impl<'a> Holder<'a> {
         self.user.is_some_and(|user| user.has_role(role))
     }
 
-    /// A span may be used only if its roles' permissions together cover all of it, whichever keys exist.
-    ///
-    /// Otherwise the right to one voyage's prefix would allow a delete from there to the last key.
+    /// Whether it may so use all of `span`.
     pub fn may(self, used: Use, span: Span<'_>) -> bool {
-        let mut from = span.start();
-        while let Some(end) = self.end_of_right(used, from) {
-            mutant!(CheckOnlyFirstKey => return true);
-            match (end, span) {
-                (End::Open, _) | (_, Span::Key(_)) => return true,
-                (End::Before(end), Span::Between(_, wanted)) if wanted <= &end[..] => return true,
-                (End::Before(end), _) => from = end,
-            }
-        }
-        self.is_root
+        self.is_root || self.rights(used).cover(span)
     }
 
-    /// The end of the permission that covers `key` and reaches furthest.
-    pub(crate) fn end_of_right(self, used: Use, key: &[u8]) -> Option<&'a End> {
-        self.rights(used).filter_map(|it| it.end_of_range_with(key)).max()
-    }
-
-    /// The start of the first permission that begins at `key` or later.
-    pub(crate) fn start_of_next_right(self, used: Use, key: &[u8]) -> Option<&'a [u8]> {
-        self.rights(used).filter_map(|it| it.first_start_from(key)).min()
-    }
-
-    /// The keys that each of its roles may use.
-    fn rights(self, used: Use) -> impl Iterator<Item = &'a KeyRanges> {
+    /// The keys that its roles may so use.
+    pub(crate) fn rights(self, used: Use) -> Rights<'a> {
         let names = self.user.into_iter().flat_map(|user| &user.roles);
-        names.filter_map(move |name| Some(&self.roles.get(name.as_bytes())?.0[used as usize]))
+        Rights::new(names.filter_map(|name| self.roles.get(name.as_bytes())), used)
     }
 }
 

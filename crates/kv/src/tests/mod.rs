@@ -6,6 +6,7 @@ mod drafts;
 mod effects;
 mod etcd;
 mod etcd_users;
+mod large_policies;
 mod leases;
 mod limits;
 mod overlay;

@@ -134,6 +134,12 @@ impl Change {
         name_in(&self.role_key)
     }
 
+    /// Whether it may add a user, a role or a right.
+    pub(crate) fn adds(&self) -> bool {
+        use Action::{RoleAdd, RoleGrantPermission, UserAdd, UserGrantRole};
+        matches!(self.action(), UserAdd | UserGrantRole | RoleAdd | RoleGrantPermission)
+    }
+
     /// While users are on, somebody must be able to manage them.
     fn would_depose_root(&self) -> bool {
         match self.action() {
