@@ -58,6 +58,8 @@ enum Header {
     Records { id: u64, to: DiskId, term: Term, reply_bytes: usize },
     Written { hash: Option<u64> },
     EarlyAnswer { id: u64, revision: i64, once: Sample },
+    StillWaiting { id: u64 },
+    StillWorking { id: u64 },
 }
 
 /// The failures that a leader can give. As in [`Header`], new variants go last.
@@ -136,6 +138,8 @@ impl PeerMessage {
             },
             Self::Written { hash, .. } => Header::Written { hash },
             Self::Ping(message) => Header::Ping(message),
+            Self::StillWaiting { id } => Header::StillWaiting { id },
+            Self::StillWorking { id } => Header::StillWorking { id },
             Self::Cancel { id } => Header::Cancel { id },
             Self::Part { id, .. } => Header::Part { id },
             Self::NextPart { id } => Header::NextPart { id },
@@ -237,6 +241,8 @@ impl PeerMessage {
                 return Err(WireError("a ping's padding has the wrong length"));
             }
             Header::Ping(message) => Self::Ping(message),
+            Header::StillWaiting { id } => Self::StillWaiting { id },
+            Header::StillWorking { id } => Self::StillWorking { id },
             Header::Cancel { id } => Self::Cancel { id },
             // Without the copy, the part would keep the connection's whole receive buffer alive.
             Header::Part { id } => Self::Part { id, bytes: Bytes::copy_from_slice(&bytes) },
@@ -346,6 +352,8 @@ mod tests {
             (PeerMessage::Cancel { id }, &[10, 5]),
             (PeerMessage::Part { id, bytes: "ab".into() }, &[11, 5, b'a', b'b']),
             (PeerMessage::NextPart { id }, &[12, 5]),
+            (PeerMessage::StillWaiting { id }, &[19, 5]),
+            (PeerMessage::StillWorking { id }, &[20, 5]),
         ] {
             assert_eq!(encoded(&message), bytes, "{message:?}");
             assert_eq!(encoded(&PeerMessage::decode(bytes.to_vec().into()).unwrap()), bytes);

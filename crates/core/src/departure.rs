@@ -1,6 +1,6 @@
 //! Takes a node that has been told to stop out of its cluster, so that no client sees an error.
 
-use tidemark_replica::Replica;
+use tidemark_replica::{ELECTION_TICKS, Replica};
 
 use crate::call::CALL_TICKS_MAX;
 use crate::output::Output;
@@ -8,6 +8,8 @@ use crate::router::Router;
 
 pub(crate) struct Departure {
     ticks: u64,
+    /// How much longer it would wait for a leader.
+    patience_ticks: u64,
     /// Whether the host waits for [`Output::SteppedDown`].
     is_stepping_down: bool,
 }
@@ -21,11 +23,15 @@ impl Departure {
         if !is_stepping_down {
             router.outbox().push(Output::SteppedDown);
         }
-        Self { ticks: 0, is_stepping_down }
+        Self { ticks: 0, patience_ticks: patience_ticks(replica), is_stepping_down }
     }
 
     pub fn tick(&mut self, replica: &mut Replica, router: &Router) {
         self.ticks += 1;
+        self.patience_ticks = match replica.leader() {
+            Some(_) => patience_ticks(replica),
+            None => self.patience_ticks.saturating_sub(1),
+        };
         // The first successor may have hung, or this node may have been elected since.
         hand_over(replica, router);
     }
@@ -40,11 +46,17 @@ impl Departure {
         }
     }
 
-    /// Whether open calls are still worth waiting for. They are not without a leader, as when all
+    /// Whether open calls are still worth waiting for. They are not if no leader is elected, as when all
     /// members stop at once.
     pub fn awaits_calls(&self, replica: &Replica) -> bool {
-        replica.leader().is_some() && self.ticks <= CALL_TICKS_MAX
+        (replica.leader().is_some() || self.patience_ticks > 0) && self.ticks <= CALL_TICKS_MAX
     }
+}
+
+/// A follower that loses its leader waits for an election, and for a second if that fails. A leader that is left without
+/// a successor has no majority to wait for.
+fn patience_ticks(replica: &Replica) -> u64 {
+    if replica.is_leader() { 0 } else { 4 * ELECTION_TICKS }
 }
 
 /// A voter that has just stopped still seems to answer. Writes would pause for an election timeout if

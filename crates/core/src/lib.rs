@@ -20,7 +20,7 @@
 //!
 //! # What a client can rely on
 //!
-//! Every call gets exactly one answer, and each attempt at it waits for at most [`CALL_TICKS_MAX`]. A call
+//! Every call gets exactly one answer, and each attempt at it waits for at most [`CALL_TICKS_MAX`], besides its costly work. A call
 //! is routed a second time only if it certainly has not been written. For that to hold, the host
 //! must never deliver a [`PeerMessage`] twice.
 //!

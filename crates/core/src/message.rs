@@ -36,6 +36,10 @@ pub enum PeerMessage {
     Unreadable { id: u64 },
     /// The follower no longer waits for the call.
     Cancel { id: u64 },
+    /// The follower still waits for a costly call. It says so only from cluster version 11 on.
+    StillWaiting { id: u64 },
+    /// The answer to that, if the leader still works on the call.
+    StillWorking { id: u64 },
     /// The leader sends a part of a large reply. The last part is an `Answer`.
     Part { id: u64, bytes: Bytes },
     /// The follower asks for the next part.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use tidemark_kv::EncodedResponse;
 use tidemark_log::Index;
-use tidemark_replica::Name;
+use tidemark_replica::{ELECTION_TICKS, Name};
 
 use crate::call::{Answer, CALL_TICKS_MAX, CallHandle, ChoreId, Origin, Reply};
 use crate::message::PeerMessage;
@@ -23,6 +23,8 @@ pub(crate) struct Outbox {
     chore_answers: Vec<(ChoreId, Answer)>,
     /// What is left to send of each large reply, by the node that asked and its id for the call.
     unsent: BTreeMap<(Name, u64), Unsent>,
+    /// The tick by which the latest part has probably left this node.
+    flushed_at: u64,
 }
 
 struct Unsent {
@@ -39,6 +41,7 @@ impl Outbox {
             answers: Vec::new(),
             chore_answers: Vec::new(),
             unsent: BTreeMap::new(),
+            flushed_at: 0,
         }
     }
 
@@ -96,7 +99,13 @@ impl Outbox {
     pub fn send_next_part(&mut self, to: &Name, id: u64, now: u64) {
         if let Some(Unsent { rest, reservation, .. }) = self.unsent.remove(&(to.clone(), id)) {
             self.send_part(to.clone(), id, rest, reservation, now);
+            self.flushed_at = now + ELECTION_TICKS;
         }
+    }
+
+    /// Whether some large reply has yet to leave in full.
+    pub fn is_sending_parts(&self, now: u64) -> bool {
+        !self.unsent.is_empty() || now < self.flushed_at
     }
 
     pub fn drop_reply(&mut self, to: &Name, id: u64) {

@@ -81,6 +81,7 @@ pub(crate) struct Driver {
 pub(crate) struct StopProgress {
     /// Dropped when the core has stepped down, which wakes whoever asked it to.
     stepped_down: Option<oneshot::Sender<()>>,
+    may_finish_calls: Option<watch::Sender<bool>>,
     /// Whether the driver ends once the open calls have been answered.
     is_due: bool,
 }
@@ -212,6 +213,9 @@ impl Driver {
         self.answers.gates().writes.set_room(self.core.write_room(), self.new_calls.len());
         self.answers.gates().reads.set_room(self.core.read_room(), self.new_calls.len());
         self.reporter.watch_elections(self.core.replica());
+        if let Some(may_finish_calls) = &self.stop.may_finish_calls {
+            may_finish_calls.send_replace(self.core.may_finish_calls());
+        }
         if self.stop.is_due && !self.core.awaits_calls() {
             return Break(Ok(Exit::Stopped));
         }
@@ -344,7 +348,8 @@ impl Driver {
                 return Break(Ok(Exit::Restart));
             }
             Event::SyncWanted => self.core.handle(Input::SnapshotBlocked),
-            Event::StepDown(done) => {
+            Event::StepDown { done, may_finish_calls } => {
+                self.stop.may_finish_calls = Some(may_finish_calls);
                 self.stop.stepped_down = Some(done);
                 self.core.handle(Input::StepDown);
             }

@@ -6,7 +6,7 @@
 
 use tidemark_core::NewCall;
 use tidemark_log::{Index, Notice};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::api::caller::Caller;
 use crate::mailbox::Mailbox;
@@ -34,8 +34,13 @@ pub(crate) enum Event {
     /// A snapshot of the state is waiting for the log to be durable.
     SyncWanted,
     Space(SpaceEvent),
-    /// The node is about to stop. The sender is dropped once its leadership has been passed on.
-    StepDown(oneshot::Sender<()>),
+    /// The node is about to stop.
+    StepDown {
+        /// It is dropped once the leadership has been passed on.
+        done: oneshot::Sender<()>,
+        /// It is told whether open calls are still worth waiting for, until the driver ends.
+        may_finish_calls: watch::Sender<bool>,
+    },
     /// The driver must end, once the open calls have been answered.
     Stop,
 }

@@ -87,10 +87,15 @@ impl Registration {
 
 /// Tokio cannot move a socket from under TLS, so the socket is replaced by a duplicate.
 pub(crate) fn register_with_current_runtime(stream: &mut Stream) -> io::Result<()> {
-    let socket = match stream {
-        Either::Left(socket) => socket,
-        Either::Right(tls) => tls.get_mut().0,
-    };
+    let socket = tcp_of(stream);
     *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
     Ok(())
+}
+
+/// The socket beneath any TLS.
+pub(crate) fn tcp_of(stream: &mut Stream) -> &mut TcpStream {
+    match stream {
+        Either::Left(socket) => socket,
+        Either::Right(tls) => tls.get_mut().0,
+    }
 }

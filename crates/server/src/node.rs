@@ -180,6 +180,8 @@ impl Node {
         background: Runtime,
     ) -> Result<Exit, NodeError> {
         background.spawn(self.reloader.run(hangup));
+        let (may_finish_calls, patience) = watch::channel(true);
+        let awaits_calls = || patience.has_changed().is_ok() && *patience.borrow();
         let outcome = background.block_on(async {
             tokio::select! {
                 outcome = &mut self.driver => return outcome,
@@ -187,15 +189,15 @@ impl Node {
             }
             tracing::info!("stopping");
             let (done, handed_over) = oneshot::channel();
-            self.inbox.post(Event::StepDown(done));
+            self.inbox.post(Event::StepDown { done, may_finish_calls });
             drop(tokio::time::timeout(2 * self.election_timeout, handed_over).await);
-            self.api_server.drain();
+            self.api_server.drain(awaits_calls);
             self.inbox.post(Event::Stop);
             self.driver.await
         });
         drop(self.peer_listener);
         // However the driver has ended, it has failed its open calls. Their clients must hear that.
-        self.api_server.drain();
+        self.api_server.drain(awaits_calls);
         drop(self.serving_threads);
         let readers = self.api_server.stop();
         background.shutdown_background();

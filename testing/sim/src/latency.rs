@@ -39,6 +39,8 @@ pub struct LatencyProfile {
     pub apply: Latency,
     /// Reading the state or the log on a worker thread.
     pub read: Latency,
+    /// How much longer than other reads a costly write takes.
+    pub draft_min: Time,
     /// Transferring a checkpoint from another node.
     pub fetch: Latency,
 }
@@ -54,6 +56,7 @@ impl LatencyProfile {
         unsynced_max: 2 * TICK,
         apply: Latency::QUICK,
         read: Latency::QUICK,
+        draft_min: 0,
         fetch: Latency { usual_max: 2 * TICK, ..Latency::QUICK },
     };
 
@@ -68,6 +71,7 @@ impl LatencyProfile {
             disk: latency([50, 100, 400, 1000], [0, 0, 0, 5]),
             apply: latency([50, 200, 1000, 6000], [0, 0, 10, 80]),
             read: latency([50, 200, 1000, 3000], [0, 0, 10, 80]),
+            draft_min: 0,
             fetch: latency([500, 2000, 8000, 30_000], [0; 4]),
             lost_per_mille: pick(rng, [0, 0, 0, 10, 80]),
             repeated_per_mille: pick(rng, [0, 10, 100]),

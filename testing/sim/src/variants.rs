@@ -54,7 +54,7 @@ variants! {
     Change { Add, Promote, Remove, FinishUpgrade }
     PeerMessage {
         Replica, Ping, Forward, Unreadable, Cancel, Part, NextPart, Answer, Written, NotLeader,
-        EarlyAnswer, Fence, Fenced, ReadIndexRequest, ReadIndexResponse,
+        StillWaiting, StillWorking, EarlyAnswer, Fence, Fenced, ReadIndexRequest, ReadIndexResponse,
     }
     PingMessage { Ping, Pong, Challenge, Offer }
     MessageKind {

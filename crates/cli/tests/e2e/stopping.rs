@@ -3,14 +3,17 @@
 use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use etcd_client::WatchOptions;
 use rustix::fs::{CWD, FileType, Mode, OFlags, mknodat};
 use rustix::process::Signal;
+use tidemark_etcd::pb::RangeRequest;
+use tidemark_etcd::{grpc, method};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
-use crate::bad_input::PREFACE;
+use crate::bad_input::{PREFACE, frame, headers};
 use crate::cluster::Cluster;
 use crate::node::Node;
 use crate::program::{TIDEMARK, command, eventually, run, within_limit};
@@ -44,6 +47,45 @@ async fn a_node_that_sends_its_clients_away_is_not_ready() {
     client.await_request_to_leave().await;
     assert!(!matches!(node.get("/readyz").await, Ok((200, _))));
     assert!(node.exit().await.success());
+}
+
+/// The larger reply is read in pieces, for which the node needs its driver.
+#[tokio::test]
+async fn a_stopping_node_finishes_a_reply_that_its_client_is_slow_to_read() {
+    let (data, head, window_update, end_stream, end_headers) = (0, 1, 8, 1, 4);
+    for values in [2, 72] {
+        let mut cluster = Cluster::start(1, "--election-timeout 2s").await;
+        cluster.write(values, 512 << 10).await;
+        let node = &mut cluster.nodes[0];
+        let mut client = Lingerer::connect(node).await;
+        let all = RangeRequest { key: "a".into(), range_end: "z".into(), ..Default::default() };
+        let call = [
+            frame(head, end_headers, 1, &headers(method::RANGE)),
+            frame(data, end_stream, 1, &grpc::encode(&all)),
+        ];
+        client.0.write_all(&call.concat()).await.unwrap();
+        while read_frame(&mut client.0).await.unwrap().0 != head {}
+        node.signal(Signal::TERM);
+        // A client without a call is waited for only for a second.
+        tokio::time::sleep(Duration::from_secs(2)).await;
+
+        let mut received = 0;
+        loop {
+            let (kind, _, _, payload) = read_frame(&mut client.0).await.unwrap();
+            if kind == head {
+                break;
+            } else if kind == data {
+                received += payload.len();
+                let more = (payload.len() as u32).to_be_bytes();
+                let updates = [0, 1].map(|stream| frame(window_update, 0, stream, &more));
+                // The node may be gone once all of the reply has arrived.
+                drop(client.0.write_all(&updates.concat()).await);
+            }
+        }
+        assert!(received > values * (512 << 10), "only {received} bytes came");
+        drop(client);
+        assert!(node.exit().await.success());
+    }
 }
 
 /// A seed restarts in place when `init` makes a cluster from it.

@@ -18,17 +18,19 @@
 //! or any write through a new disk, is never sent again. If no answer comes, its client is told that
 //! the outcome is unknown.
 
+mod costly;
 mod inquiry;
 mod outgoing;
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidemark_kv::{Cancellation, EncodedResponse, Receipt, kind, revision};
+use tidemark_kv::{EncodedResponse, Receipt, kind, revision};
 use tidemark_log::{Entry, Index, Position, Term};
 use tidemark_mutant::mutant;
 use tidemark_replica::{ELECTION_TICKS, Name};
 
+pub(crate) use self::costly::CostlyPeerCalls;
 use self::inquiry::Inquiry;
 pub(crate) use self::outgoing::{Envelope, Outgoing};
 use crate::call::{Answer, CALL_TICKS_MAX, Call, Origin, Reply};
@@ -39,6 +41,9 @@ use crate::reply_memory::Reservation;
 /// How long the leader keeps a forwarded call. This is less than its sender waits, so that the
 /// sender learns what is certain.
 pub(crate) const FORWARDED_TICKS_MAX: u64 = CALL_TICKS_MAX - 2 * ELECTION_TICKS;
+
+/// How often the sender of a [costly] call says that it is still waiting.
+const REMINDER_TICKS: u64 = 4 * ELECTION_TICKS;
 
 /// Numbers the requests that this node sends to the leader. The numbers start at random, so that
 /// an answer which was meant for an earlier process matches nothing, and neither does a receipt
@@ -86,12 +91,14 @@ struct Sent {
     trace: Trace,
     /// Whether the answer may have been lost, with a connection or with the node that owes it.
     may_be_lost: bool,
+    /// The tick at which it was sent.
+    since: u64,
 }
 
 /// What the log can tell of a forwarded call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Trace {
-    /// It is a write that was sent at this tick. If it has an entry, that is of this term, and lies
+    /// It is a write that was sent, or was still being worked on, at this tick. If it has an entry, that is of this term, and lies
     /// after this index and after all that has been searched.
     Traceable { sent_at: u64, term: Term, after: Index },
     /// It is the entry at this index, but the reply was too large for the receipt.
@@ -135,7 +142,15 @@ impl Forwards {
         self.heard_at.entry(to.clone()).or_insert(now);
         self.sent.insert(
             id,
-            Box::new(Sent { to, led_at: now, call, parts: Vec::new(), trace, may_be_lost: false }),
+            Box::new(Sent {
+                to,
+                led_at: now,
+                call,
+                parts: Vec::new(),
+                trace,
+                may_be_lost: false,
+                since: now,
+            }),
         );
     }
 
@@ -144,7 +159,10 @@ impl Forwards {
         let patience_ticks =
             if call.allowance.costly { CALL_TICKS_MAX / 2 } else { ELECTION_TICKS };
         let (led_at, parts, trace) = (now + patience_ticks, Vec::new(), Trace::Untraceable);
-        self.sent.insert(id, Box::new(Sent { to, led_at, call, parts, trace, may_be_lost: false }));
+        self.sent.insert(
+            id,
+            Box::new(Sent { to, led_at, call, parts, trace, may_be_lost: false, since: now }),
+        );
     }
 
     pub fn note_heard_from(&mut self, from: &Name, now: u64) {
@@ -156,6 +174,29 @@ impl Forwards {
     pub fn note_still_leading(&mut self, leader: &Name, now: u64) {
         for sent in self.sent.values_mut().filter(|sent| sent.to == *leader) {
             sent.led_at = sent.led_at.max(now);
+        }
+    }
+
+    /// The messages that are due, and that keep the work on costly calls going.
+    pub fn reminders(&self, now: u64) -> impl Iterator<Item = (Name, PeerMessage)> {
+        let is_due = move |sent: &Sent| {
+            let waited = now - sent.since;
+            sent.call.allowance.costly && waited > 0 && waited.is_multiple_of(REMINDER_TICKS)
+        };
+        let due = self.sent.iter().filter(move |(_, sent)| is_due(sent));
+        due.map(|(&id, sent)| (sent.to.clone(), PeerMessage::StillWaiting { id }))
+    }
+
+    /// A call that its recipient is still working on has its whole time again, from the next reminder on.
+    pub fn note_still_working(&mut self, from: &Name, id: u64, now: u64) {
+        let Some(sent) = self.answerable_by(from, id) else { return };
+        let next_reminder = now + REMINDER_TICKS;
+        sent.call.deadline = next_reminder + CALL_TICKS_MAX;
+        match &mut sent.trace {
+            Trace::Traceable { sent_at, .. } => *sent_at = now,
+            // Only a referral is awaited beyond the present.
+            _ if sent.led_at > now => sent.led_at = next_reminder + REMINDER_TICKS,
+            _ => {}
         }
     }
 
@@ -405,32 +446,6 @@ impl LostForward {
     }
 }
 
-/// On the leader: the means to stop the costly calls that followers have forwarded.
-#[derive(Default)]
-pub(crate) struct CostlyPeerCalls {
-    /// Each call's cancellation and deadline, by its sender and id.
-    calls: BTreeMap<(Name, u64), (Cancellation, u64)>,
-}
-
-impl CostlyPeerCalls {
-    pub fn insert(&mut self, from: &Name, id: u64, cancellation: Cancellation, deadline: u64) {
-        self.calls.insert((from.clone(), id), (cancellation, deadline));
-    }
-
-    pub fn cancel(&mut self, from: &Name, id: u64) {
-        if let Some((cancellation, _)) = self.calls.remove(&(from.clone(), id)) {
-            cancellation.cancel();
-        }
-    }
-
-    /// Work for another node ends at its deadline, even if that node can no longer cancel it.
-    pub fn cancel_expired(&mut self, now: u64) {
-        for (_, (cancellation, _)) in self.calls.extract_if(.., |_, (_, at)| *at <= now) {
-            cancellation.cancel();
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -575,16 +590,5 @@ mod tests {
         let answer = forwards.finish(&leader, 1, Ok(Reply::Encoded(last, Reservation::default())));
         let Some((_, Ok(Reply::Encoded(reply, _)), _)) = answer else { panic!("{answer:?}") };
         assert_eq!(reply.body.concat(), b"abc");
-    }
-
-    #[test]
-    fn costly_work_for_a_peer_stops_at_its_deadline() {
-        let (mut calls, cancellation) = (CostlyPeerCalls::default(), Cancellation::default());
-        calls.insert(&"n1".into(), 1, cancellation.clone(), 10);
-        calls.cancel(&"n2".into(), 1);
-        calls.cancel_expired(9);
-        assert!(!cancellation.is_cancelled());
-        calls.cancel_expired(10);
-        assert!(cancellation.is_cancelled());
     }
 }

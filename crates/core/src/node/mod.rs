@@ -247,8 +247,12 @@ impl<C: Client> Core<C> {
 
     /// After [`Input::StepDown`]: whether the host should go on for the sake of calls that are open.
     pub fn awaits_calls(&self) -> bool {
-        self.admission.has_clients()
-            && self.departure.as_ref().is_some_and(|it| it.awaits_calls(&self.replica))
+        (self.admission.has_clients() || self.router.owes_replies()) && self.may_finish_calls()
+    }
+
+    /// After [`Input::StepDown`]: whether calls are still worth waiting for, such as those whose replies the host is sending.
+    pub fn may_finish_calls(&self) -> bool {
+        self.departure.as_ref().is_some_and(|it| it.awaits_calls(&self.replica))
     }
 
     /// The memory for large replies, which [`Read::run`](crate::Read::run) needs.

@@ -48,6 +48,17 @@ impl Router {
             PeerMessage::Unreadable { id } => {
                 self.answer(Origin::Peer(from.clone(), id), Err(Refusal::Malformed.into()));
             }
+            PeerMessage::StillWaiting { id } => {
+                // Work that hangs on the disk is not worth waiting for.
+                if replica.stall().is_none()
+                    && self.costly_peer_calls.extend(from, id, self.now + FORWARDED_TICKS_MAX)
+                {
+                    self.outbox.send(from.clone(), PeerMessage::StillWorking { id });
+                }
+            }
+            PeerMessage::StillWorking { id } => {
+                self.forwards.note_still_working(from, id, self.now);
+            }
             PeerMessage::Cancel { id } => {
                 self.outbox.drop_reply(from, id);
                 self.costly_peer_calls.cancel(from, id);

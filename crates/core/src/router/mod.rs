@@ -26,7 +26,7 @@ use self::early_answers::EarlyAnswers;
 use crate::admin::{self, ChangeOutcome, LeaderTransfers};
 use crate::admission::Attempt;
 use crate::applying::Applying;
-use crate::call::{Allowance, Answer, CALL_TICKS_MAX, Call, ChoreId, Operation, Origin};
+use crate::call::{Allowance, Answer, CALL_TICKS_MAX, Call, ChoreId, Operation, Origin, Reply};
 use crate::chores::Leading;
 use crate::failure::Failure;
 use crate::forwarding::{CostlyPeerCalls, Forwards, Outgoing, RequestIds};
@@ -150,12 +150,21 @@ impl Router {
         self.proposals.len() > 0 || self.now < self.expects_forwards_until
     }
 
+    /// Whether another node waits for a costly call, or for the rest of a large reply. Its log would tell it neither.
+    pub fn owes_replies(&self) -> bool {
+        !self.costly_peer_calls.is_empty() || self.outbox.is_sending_parts(self.now)
+    }
+
     pub fn set_compaction_pressure(&mut self, pressure: f32) {
         self.writes.set_compaction_pressure(pressure);
     }
 
     /// Gives the one answer to a call, unless another member may have a revision that it needs.
     pub fn answer(&mut self, origin: Origin, answer: Answer) {
+        // The reply to a draft comes here again once it is encoded.
+        if !matches!(answer, Ok(Reply::Drafted(..))) {
+            self.costly_peer_calls.close(&origin);
+        }
         match self.past_reads.next_attempt(&origin, &answer, &self.connected) {
             Some(referral) => self.referrals.push(referral),
             None => self.outbox.answer(origin, answer, self.now),
@@ -329,8 +338,14 @@ impl Router {
         match call.origin {
             Origin::Client(_) => self.parked.push_back(call),
             Origin::Leader(_) => self.answer(call.origin, Err(Refusal::Stale.into())),
-            Origin::Peer(name, id) => self.outbox.send(name, PeerMessage::NotLeader { id }),
+            Origin::Peer(name, id) => self.send_back(name, id),
         }
+    }
+
+    /// Tells a call's sender that it has not been written.
+    fn send_back(&mut self, sender: Name, id: u64) {
+        self.costly_peer_calls.cancel(&sender, id);
+        self.outbox.send(sender, PeerMessage::NotLeader { id });
     }
 
     fn route_parked(&mut self, replica: &mut Replica) {

@@ -201,7 +201,7 @@ impl Router {
                     self.outbox.send(name, PeerMessage::Written { replies, hash });
                 }
                 Decided::Reroute(call) => self.route(replica, call),
-                Decided::Return(name, id) => self.outbox.send(name, PeerMessage::NotLeader { id }),
+                Decided::Return(name, id) => self.send_back(name, id),
             }
         }
         while let Some((name, through)) = self.fences.pop_answerable(committed.index) {

@@ -6,7 +6,9 @@
 
 use std::collections::VecDeque;
 
-use tidemark_kv::{Cost, Draft, DraftReply, DraftTicket, EncodedResponse, Meter, Sequencer, View};
+use tidemark_kv::{
+    Cost, Draft, DraftReply, DraftTicket, EncodedResponse, Meter, Request, Sequencer, View,
+};
 use tidemark_log::Index;
 
 use super::Limits;
@@ -24,6 +26,8 @@ pub struct Drafting {
     call: Call,
     ticket: DraftTicket,
     entry_bytes_max: usize,
+    /// The tick at which it went to the worker.
+    left_at: u64,
 }
 
 impl Drafting {
@@ -60,9 +64,33 @@ impl Encoding {
     }
 }
 
+/// Writes of one kind never take the last place from those of the other.
+#[derive(Clone, Copy)]
+enum Kind {
+    /// It names a few keys, or is a command such as the end of a lease. It is costly for its values or its reply.
+    Bounded,
+    /// It may scan any number of keys.
+    Unbounded,
+}
+
+impl Kind {
+    fn of(call: &Call) -> Self {
+        let is_command = matches!(call.request().body(), Request::Command(_));
+        if is_command || !call.operation.is_wide() { Self::Bounded } else { Self::Unbounded }
+    }
+}
+
+/// The writes of one kind.
+struct Lane {
+    queue: WriteQueue,
+    /// How many have a ticket.
+    begun: usize,
+}
+
 pub(super) struct Drafts {
     limits: Limits,
-    queue: WriteQueue,
+    ticks: u64,
+    lanes: [Lane; 2],
     /// The writes whose turn has come, until the state has applied what their tickets require.
     awaiting_state: VecDeque<Drafting>,
     /// How many are with a worker thread.
@@ -71,12 +99,19 @@ pub(super) struct Drafts {
 
 impl Drafts {
     pub fn new(limits: Limits) -> Self {
-        let queue = WriteQueue::new(limits.window_max, limits.queue_bytes_max);
-        Self { limits, queue, awaiting_state: VecDeque::new(), running: 0 }
+        let lane =
+            || Lane { queue: WriteQueue::new(limits.window_max, limits.queue_bytes_max), begun: 0 };
+        Self {
+            limits,
+            ticks: 0,
+            lanes: [lane(), lane()],
+            awaiting_state: VecDeque::new(),
+            running: 0,
+        }
     }
 
-    pub fn has_room(&self) -> bool {
-        self.queue.has_room_for(1)
+    pub fn has_room_for(&self, call: &Call) -> bool {
+        self.lanes[Kind::of(call) as usize].queue.has_room_for(1)
     }
 
     pub fn awaits_store(&self) -> bool {
@@ -84,7 +119,15 @@ impl Drafts {
     }
 
     pub fn push(&mut self, call: Call) {
-        self.queue.push_call(call);
+        self.lanes[Kind::of(&call) as usize].queue.push_call(call);
+    }
+
+    /// A write's time stands still while it waits behind others that are being evaluated, unless those hang.
+    pub fn tick(&mut self, has_stalled: bool) {
+        self.ticks += 1;
+        if self.running > 0 && !has_stalled {
+            self.lanes.iter_mut().for_each(|lane| lane.queue.postpone_deadlines());
+        }
     }
 
     /// Returns a write that a worker thread may now evaluate. It must come back to [`Self::finish`].
@@ -95,25 +138,46 @@ impl Drafts {
         memory: &ReplyMemory,
         round: &mut Round,
     ) -> Option<Drafting> {
-        while self.running + self.awaiting_state.len() < self.limits.drafts_max
-            && round.has_room()
+        while round.has_room()
             && sequencer.bulk_entries() < BULK_ENTRIES_MAX
-            && let Some(call) =
-                self.queue.pop_call_if(|call| memory.has_room_for(call.allowance.reply_bytes))
+            && let Some(call) = self.take_turn(memory)
         {
             let ticket = sequencer.begin_draft(call.request());
             round.spend(sequencer.take_spent());
-            let entry_bytes_max = self.limits.entry_bytes_max;
-            self.awaiting_state.push_back(Drafting { call, ticket, entry_bytes_max });
+            let (entry_bytes_max, left_at) = (self.limits.entry_bytes_max, self.ticks);
+            self.awaiting_state.push_back(Drafting { call, ticket, entry_bytes_max, left_at });
         }
         let drafting = self.awaiting_state.pop_front_if(|it| it.ticket.after() <= applied)?;
         self.running += 1;
-        Some(drafting)
+        Some(Drafting { left_at: self.ticks, ..drafting })
     }
 
-    pub fn finish(&mut self, drafting: Drafting) -> (Call, DraftTicket) {
+    /// Removes the next write for which there is a place. A kind that has none gets one beyond the limit.
+    fn take_turn(&mut self, memory: &ReplyMemory) -> Option<Call> {
+        let begun: usize = self.lanes.iter().map(|lane| lane.begun).sum();
+        let has_place = |lane: &&mut Lane| lane.begun == 0 || begun < self.limits.drafts_max;
+        self.lanes.iter_mut().filter(has_place).find_map(|lane| {
+            let call =
+                lane.queue.pop_call_if(|it| memory.has_room_for(it.allowance.reply_bytes))?;
+            lane.begun += 1;
+            Some(call)
+        })
+    }
+
+    /// The time that a write has spent with a worker does not count. Otherwise a long one would expire as it is proposed.
+    pub fn finish(
+        &mut self,
+        Drafting { mut call, ticket, left_at, .. }: Drafting,
+    ) -> (Call, DraftTicket) {
         self.running -= 1;
-        (drafting.call, drafting.ticket)
+        self.lanes[Kind::of(&call) as usize].begun -= 1;
+        call.deadline += self.ticks - left_at;
+        (call, ticket)
+    }
+
+    /// Like [`Self::finish`], for a write that no worker has begun.
+    pub fn take_back(&mut self, drafting: Drafting) -> (Call, DraftTicket) {
+        self.finish(Drafting { left_at: self.ticks, ..drafting })
     }
 
     /// Removes the waiting calls that are wanted. None of them has been written.
@@ -122,11 +186,13 @@ impl Drafts {
         mut sequencer: Option<&mut Sequencer>,
         wanted: impl Fn(&Call) -> bool,
     ) -> Vec<Call> {
-        let mut taken = self.queue.take_if(&wanted);
+        let mut taken: Vec<_> =
+            self.lanes.iter_mut().flat_map(|lane| lane.queue.take_if(&wanted)).collect();
         while let Some(drafting) = self.awaiting_state.pop_front_if(|it| wanted(&it.call)) {
             if let Some(sequencer) = &mut sequencer {
                 sequencer.abandon_draft(drafting.ticket);
             }
+            self.lanes[Kind::of(&drafting.call) as usize].begun -= 1;
             taken.push(drafting.call);
         }
         taken

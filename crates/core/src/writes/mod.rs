@@ -26,8 +26,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_kv::{
-    Context, Cost, Draft, Outcome, Prefetched, ReadTicket, RecordStart, Refusal, ResponseRef,
-    Sequencer, Source, Turn,
+    Context, Cost, Draft, DraftTicket, Outcome, Prefetched, ReadTicket, RecordStart, Refusal,
+    ResponseRef, Sequencer, Source, Turn,
 };
 use tidemark_log::{Index, Term};
 use tidemark_mutant::mutant;
@@ -83,7 +83,7 @@ pub struct Limits {
     pub overlay_bytes_max: usize,
     /// The size of the effects of one write.
     pub entry_bytes_max: usize,
-    /// The number of costly writes that are being evaluated at once.
+    /// The number of costly writes that are being evaluated at once. One more may be, so that long scans never take every place.
     pub drafts_max: usize,
     /// The size of the unsent replies. It applies once to replies of one part, and once to larger ones.
     pub reply_bytes_max: usize,
@@ -237,7 +237,7 @@ impl Writes {
     pub fn has_room_for(&self, write: &Call) -> bool {
         mutant!(UnboundedQueue => return true);
         if write.allowance.costly {
-            self.drafts.has_room()
+            self.drafts.has_room_for(write)
         } else if write.operation.is_urgent() {
             self.urgent.has_room_for(1)
         } else {
@@ -405,6 +405,7 @@ impl Writes {
 
     /// Counts a tick, and takes the batches out of the window in which some read seems to hang.
     pub fn recall_overdue(&mut self, has_stalled: bool) -> Vec<Batch> {
+        self.drafts.tick(has_stalled);
         let recalled = self.loans.tick(has_stalled);
         for batch in &recalled {
             self.end_prefetch(batch);
@@ -453,7 +454,9 @@ impl Writes {
         index: Option<Index>,
     ) -> (Call, Decision) {
         let (Some(sequencer), Some(index)) = (&mut self.sequencer, index) else {
-            return (self.abandon_draft(write), Decision::Reroute);
+            let (call, ticket) = self.drafts.finish(write);
+            self.return_draft_ticket(ticket);
+            return (call, Decision::Reroute);
         };
         let (call, ticket) = self.drafts.finish(write);
         let mut outcome =
@@ -480,11 +483,15 @@ impl Writes {
 
     /// Takes back a costly write without evaluating it.
     pub fn abandon_draft(&mut self, write: Drafting) -> Call {
-        let (call, ticket) = self.drafts.finish(write);
+        let (call, ticket) = self.drafts.take_back(write);
+        self.return_draft_ticket(ticket);
+        call
+    }
+
+    fn return_draft_ticket(&mut self, ticket: DraftTicket) {
         if let Some(sequencer) = &mut self.sequencer {
             sequencer.abandon_draft(ticket);
         }
-        call
     }
 
     /// The deadline of the oldest ordinary write in the queue.

@@ -80,6 +80,16 @@ impl WriteQueue {
         taken
     }
 
+    /// Gives each write one more tick.
+    pub fn postpone_deadlines(&mut self) {
+        for batch in &mut self.batches {
+            match batch {
+                Batch::Calls(calls, _) => calls.iter_mut().for_each(|call| call.deadline += 1),
+                Batch::Forwarded(writes) => writes.deadline += 1,
+            }
+        }
+    }
+
     fn count_in(&mut self, batch: &Batch) {
         self.writes += batch.count();
         self.bytes += batch.bytes();

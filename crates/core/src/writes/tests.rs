@@ -1,9 +1,10 @@
-use tidemark_etcd::pb::PutRequest;
+use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest};
 use tidemark_kv::{Heading, MemoryState};
 
 use super::*;
 use crate::testing::{
-    LIMITS, call, costly_write, forwarded_puts, round, state_with_long_value, write,
+    DEADLINE, LIMITS, call, clients, costly_write, forwarded_puts, round, state_with_long_value,
+    write,
 };
 
 /// The leader of term 1, with an empty state and this many writes in its queue, each in a batch of its own.
@@ -119,6 +120,29 @@ fn a_full_queue_does_not_keep_costly_writes_out() {
     let writes = leading(LIMITS.queue_max);
     assert!(!writes.has_room_for(&write(9)));
     assert!(writes.has_room_for(&costly_write(9)));
+}
+
+#[test]
+fn a_long_scan_leaves_a_place_for_a_bounded_write_and_does_not_use_up_the_time_of_the_next() {
+    let all = DeleteRangeRequest { key: "a".into(), range_end: "b".into(), prev_kv: false };
+    let scan = |client| {
+        let operation = crate::Operation::Kv(tidemark_kv::Request::DeleteRange(all.clone()).into());
+        Call { operation, ..costly_write(client) }
+    };
+    let mut writes = leading(0);
+    writes.admit(scan(1));
+    let _running = writes.next_to_draft(&mut round()).unwrap();
+    writes.admit(scan(2));
+    writes.admit(costly_write(3));
+    let bounded = writes.next_to_draft(&mut round()).expect("it waits for the scan");
+    assert_eq!(clients([writes.abandon_draft(bounded)]), [3]);
+    assert!(writes.next_to_draft(&mut round()).is_none());
+
+    for has_stalled in [false, false, true] {
+        writes.recall_overdue(has_stalled);
+    }
+    assert!(writes.take_costly(|it| it.is_expired(DEADLINE + 1)).is_empty());
+    assert_eq!(clients(writes.take_costly(|it| it.is_expired(DEADLINE + 2))), [2]);
 }
 
 #[test]

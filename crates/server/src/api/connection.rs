@@ -29,6 +29,8 @@ const STREAM_BYTES: usize = 1536;
 /// No connection is closed for opening so many streams.
 const FEW_STREAMS: usize = 5;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a connection that was sent away stays open for the sake of replies that are still on their way.
+const LINGER_TIME_MAX: Duration = Duration::from_secs(5);
 /// How long one connection may keep the driver's thread at a time.
 const TURN: Duration = Duration::from_micros(100);
 
@@ -70,17 +72,34 @@ impl Connection {
         let mut on_first_call = Some(on_first_call);
 
         let mut interruptions = Interruptions::new(&dispatcher, &mut stopping);
+        let (mut is_sent_away, mut finishing) = (false, None);
         poll_fn(|cx| {
-            interruptions.poll(cx, || turns.http2.graceful_shutdown())?;
+            interruptions.poll(cx, || {
+                is_sent_away = true;
+                turns.http2.graceful_shutdown();
+            })?;
             let turn = poll_fn(|cx| turns.take(cx, &mut receiving));
             // The turn has a budget of its own. Tokio's would end it before it had written.
             let polled = pin!(unconstrained(turn)).poll(cx);
             if let Some(on_first_call) = on_first_call.take_if(|_| turns.has_calls) {
                 on_first_call();
             }
+            if is_sent_away {
+                let has_calls = turns.http2.has_streams() || turns.socket.has_backlog();
+                finishing = has_calls.then(|| service.finishing.subscribe());
+            }
             polled
         })
-        .await
+        .await?;
+        if is_sent_away {
+            let socket = turns.socket.clone();
+            drop((turns, receiving));
+            tokio::select! {
+                () = socket.until_hung_up() => {}
+                () = sleep(&service.aside, LINGER_TIME_MAX) => {}
+            }
+        }
+        Ok(())
     }
 }
 

@@ -114,6 +114,7 @@ pub(crate) struct ApiServer {
     /// Tells connections and streams to end. Each holds a receiver until it has ended.
     stopping: tokio::sync::watch::Sender<bool>,
     contenders: tokio::sync::watch::Sender<()>,
+    finishing: tokio::sync::watch::Sender<()>,
     readers: RuntimeThread,
     _other_threads: (GatewayThread, RuntimeThread, Arc<Probes>),
 }
@@ -133,6 +134,7 @@ impl ApiServer {
         let handles = (readers.handle().clone(), aside.handle().clone());
         let service = Arc::new(Service::new(config, backend, metrics, handles.0, handles.1));
         let (stopping, contenders) = (service.stopping.clone(), service.contenders.clone());
+        let finishing = service.finishing.clone();
         let (gateway, gateway_thread) = Gateway::new(aside.handle().clone());
         let acceptor = Acceptor {
             gateway,
@@ -143,19 +145,23 @@ impl ApiServer {
         };
         probes.report_on(service);
         aside.serve(listener.client, |listener| Arc::new(acceptor).run(listener))?;
-        Ok(Self { stopping, contenders, readers, _other_threads: (gateway_thread, aside, probes) })
+        let threads = (gateway_thread, aside, probes);
+        Ok(Self { stopping, contenders, finishing, readers, _other_threads: threads })
     }
 
     /// Tells clients to go elsewhere, and blocks until they all have their answers and have left, or for
-    /// half a second. Contenders get longer.
+    /// half a second. Contenders get longer, and so do unfinished calls while the node `awaits_calls`.
     /// It can be called again, to wait for answers that have been given since.
-    pub fn drain(&self) {
+    pub fn drain(&self, awaits_calls: impl Fn() -> bool) {
         self.stopping.send_replace(true);
-        let started = Instant::now();
-        while (!self.stopping.is_closed() && started.elapsed() < DRAIN_TIME_MAX)
+        let (started, mut idle_since) = (Instant::now(), Instant::now());
+        while (!self.stopping.is_closed() && idle_since.elapsed() < DRAIN_TIME_MAX)
             || (!self.contenders.is_closed() && started.elapsed() < WITHDRAWAL_TIME_MAX)
         {
             std::thread::sleep(Duration::from_millis(2));
+            if !self.finishing.is_closed() && awaits_calls() {
+                idle_since = Instant::now();
+            }
         }
     }
 

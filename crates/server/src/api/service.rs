@@ -52,6 +52,8 @@ pub(super) struct Service {
     pub(super) stopping: watch::Sender<bool>,
     /// Each call that may have a key in the queue of a lock holds a receiver.
     pub(super) contenders: watch::Sender<()>,
+    /// A connection that has been told to end holds a receiver for as long as it has calls to finish.
+    pub(super) finishing: watch::Sender<()>,
     /// The deadline of a call that names none.
     pub(super) call_timeout: Duration,
     pub(super) tick: Duration,
@@ -96,6 +98,7 @@ impl Service {
             readers,
             stopping: watch::Sender::new(false),
             contenders: watch::Sender::new(()),
+            finishing: watch::Sender::new(()),
             call_timeout: config.call_timeout(),
             tick: config.tick(),
             aside,

@@ -8,7 +8,9 @@
 //! - It follows its connection from [one thread to another](super::placement).
 //! - It rewrites [a malformed header](super::authority) that some clients send.
 
+use std::future::poll_fn;
 use std::io::{self, IoSlice};
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -17,9 +19,10 @@ use std::time::Instant;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
 
 use super::authority::AuthorityFilter;
-use crate::moving::Registration;
+use crate::moving::{Registration, tcp_of};
 use crate::net::tls::Stream;
 
 /// The most that a corked socket collects. No account is charged for it, so it is small.
@@ -127,6 +130,40 @@ impl Socket {
     pub(super) fn has_more(&self) -> bool {
         self.0.lock().turn.has_more
     }
+
+    /// Whether the kernel has yet to deliver more than a few small frames.
+    pub(super) fn has_backlog(&self) -> bool {
+        undelivered_bytes(tcp_of(&mut self.0.lock().stream)) > UNSENT_BYTES_MIN
+    }
+
+    /// Discards what the client sends, until it closes its end.
+    ///
+    /// A client updates its window as it reads a long reply. If the socket had been closed, the kernel would answer
+    /// that with a reset, and would drop the rest of the reply.
+    pub(super) async fn until_hung_up(&self) {
+        poll_fn(|cx| {
+            let State { stream, registration, .. } = &mut *self.0.lock();
+            registration.follow(stream);
+            let mut discarded = [0; 4096];
+            loop {
+                let mut buffer = ReadBuf::new(&mut discarded);
+                let read = ready!(Pin::new(tcp_of(stream)).poll_read(cx, &mut buffer));
+                if read.is_err() || buffer.filled().is_empty() {
+                    return Poll::Ready(());
+                }
+            }
+        })
+        .await;
+    }
+}
+
+/// The bytes that have been written to a socket, and that its peer has not acknowledged. It is 0 if the system cannot say.
+#[expect(unsafe_code, reason = "rustix does not wrap this request")]
+fn undelivered_bytes(socket: &TcpStream) -> usize {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the descriptor is open, and this request writes one `int` or nothing.
+    unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+    bytes.try_into().unwrap_or_default()
 }
 
 impl State {
@@ -262,12 +299,10 @@ impl AsyncWrite for Socket {
 
 #[cfg(test)]
 mod tests {
-    use std::future::poll_fn;
     use std::io::{Read, Write};
     use std::pin::pin;
     use std::time::Duration;
 
-    use tokio::net::TcpStream;
     use tokio::time::timeout;
     use tokio_util::either::Either;
 

@@ -307,7 +307,8 @@ impl<W: Work> Shared<W> {
             state.last_activity = now;
             may_poll = W::POLLS;
             drop(state);
-            if has_backlog {
+            // The next job must not wait for the end of one that may take minutes.
+            if has_backlog || self.work.is_unbounded() {
                 self.wake_one();
             }
 
@@ -385,6 +386,17 @@ mod tests {
         }
 
         fn deliver(&self, _: Instant, _: Vec<()>) {}
+    }
+
+    #[test]
+    fn two_long_jobs_of_one_round_run_side_by_side() {
+        let helpers = (&Watchdog::default(), &Standby::start().unwrap());
+        let mut scans = Pool::new("scan", 2, Calls { is_unbounded: true }, helpers, 1);
+        let ((_resume, resumed), (report, reported)) = (mpsc::channel::<()>(), mpsc::channel());
+        scans.push(Box::new(move |_| _ = resumed.recv()));
+        scans.push(Box::new(move |_| _ = report.send(())));
+        scans.submit(Instant::now());
+        reported.recv_timeout(crate::fixture::PATIENCE).unwrap();
     }
 
     /// None of the pools may have a thread.

@@ -91,7 +91,8 @@ impl Readers {
             long_ranges: servers("read-long", few, Cost::UNLIMITED, LONG_WORK_TICKS),
             drafters: Pool::new(
                 "draft",
-                few,
+                // See `Limits::drafts_max`.
+                few + 1,
                 Drafter { store: store.clone(), mailbox: mailbox.clone() },
                 helpers,
                 LONG_WORK_TICKS,

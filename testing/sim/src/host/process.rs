@@ -331,7 +331,7 @@ impl World {
         // As in the server, it does not queue behind a client's writes, which wait for the leader that it would allow.
         let connection =
             if matches!(operation, Operation::Vouch(_)) { u64::MAX } else { connection };
-        let timeout_ticks = CALL_TICKS_MAX;
+        let timeout_ticks = CALL_TICKS_MAX + self.latency.draft_min / TICK;
         let operation = match operation {
             Operation::Kv(request) if request.is_plain_write() => Operation::of((*request).clone()),
             operation => operation,
@@ -484,7 +484,10 @@ impl World {
             }
             Output::Prefetch(it) => self.schedule_with(machine, latency.read, Work::Prefetch(it)),
             Output::Read(it) => self.schedule_with(machine, latency.read, Work::Read(it)),
-            Output::Draft(it) => self.schedule_with(machine, latency.read, Work::Draft(it)),
+            Output::Draft(it) => {
+                let delay = latency.draft_min + latency.read.draw(&mut self.rng);
+                self.schedule(machine, delay, Work::Draft(it));
+            }
             Output::Encode(encoding) => {
                 let (origin, answer) = encoding.run();
                 let served = Work::Input(Input::Served(origin, answer));

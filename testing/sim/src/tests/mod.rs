@@ -13,6 +13,7 @@ mod health;
 mod known_issues;
 mod last_write;
 mod leases;
+mod long_calls;
 mod membership;
 mod moves;
 mod mutants;

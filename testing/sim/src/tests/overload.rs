@@ -138,15 +138,8 @@ fn every_call_is_answered_by_its_deadline_although_nothing_commits() {
     heals(&Plan { backlog_bytes_max: 1, ..plan }, scenario);
 }
 
-/// Leaves the leader holding a large reply of which the follower gets no part. Then requires that
-/// the memory is free within `time` after `release`.
-fn expect_reply_dropped(
-    world: &mut World,
-    time: Time,
-    release: fn(&mut World, [usize; 3], CallId),
-) -> Checked {
-    let machines @ [leader, follower, _] = world.leader_first();
-    let memory = world.cluster().process(leader).expect("it runs").core.reply_memory();
+/// Leaves the leader holding a large reply of which the follower gets no part.
+pub fn hold_up_large_reply(world: &mut World, leader: usize, follower: usize) -> Checked<CallId> {
     world.write(leader, 30)?;
     world.network.drop_if(|_, _, message| matches!(message, PeerMessage::Part { .. }));
     let call = loop {
@@ -156,6 +149,18 @@ fn expect_reply_dropped(
             break call;
         }
     };
+    Ok(call)
+}
+
+/// Requires that the memory of such a reply is free within `time` after `release`.
+fn expect_reply_dropped(
+    world: &mut World,
+    time: Time,
+    release: fn(&mut World, [usize; 3], CallId),
+) -> Checked {
+    let machines @ [leader, follower, _] = world.leader_first();
+    let memory = world.cluster().process(leader).expect("it runs").core.reply_memory();
+    let call = hold_up_large_reply(world, leader, follower)?;
     assert!(!memory.has_room_for(usize::MAX));
     release(world, machines, call);
     world.run_for(time)?;

@@ -53,8 +53,13 @@ pub(in crate::api) async fn serve_http1(
     settings.header_read_timeout(None).max_buf_size(HEADER_BYTES_MAX as usize).writev(true);
     let mut connection = pin!(settings.serve_connection(socket, answer));
     let mut interruptions = Interruptions::new(&dispatcher, &mut stopping);
+    let mut finishing = None;
     let serve = poll_fn(|cx| {
-        interruptions.poll(cx, || connection.as_mut().graceful_shutdown())?;
+        interruptions.poll(cx, || {
+            // This closes it at once unless it has a call.
+            connection.as_mut().graceful_shutdown();
+            finishing.get_or_insert_with(|| dispatcher.service.finishing.subscribe());
+        })?;
         // Whatever goes wrong here is the other side's loss alone.
         connection.as_mut().poll(cx).map(|_| Ok(()))
     });
