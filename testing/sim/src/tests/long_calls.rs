@@ -1,4 +1,4 @@
-//! A costly call may take as long as its client waits, at any node.
+//! A costly call may take as long as its client waits, at any node. A stopping node finishes its calls.
 
 use tidemark_core::{CALL_TICKS_MAX, PeerMessage};
 use tidemark_log::Mode::Strict;
