@@ -18,7 +18,7 @@ All verdicts are model-labelled. The testers wrote none of the code, and shared 
 
 | Case | What happened |
 |---|---|
-| `tools-damage-sole` | **Open, and not traced.** With the seed 224860681, `recover` lacked no value before the damaged node was started, and 14 afterwards. That seed did not repeat it, on this build or on e78b4e9b, so it may or may not be new |
+| `tools-damage-sole` | [Traced and fixed later](../bugs/a-start-trimmed-the-last-copy-of-a-value.md). With the seed 224860681, `recover` lacked no value before the damaged node was started, and 14 afterwards. That seed did not repeat it, on this build or on e78b4e9b, so it may or may not be new |
 | `contended-large-deletes` | Its model had the wrong `prev_kv` of version 0.1. It passes with etcd's |
 | `library-soak-xfs` | A package was missing. It passes with that |
 | `record-minority` | Four deadlines were late, and one call did not require its leader, at a load average of over 100. The same seed passed on a quiet machine. The load is only the likely cause |

@@ -100,6 +100,14 @@ impl Reader {
         self.source.catalog.lock().terms.clone()
     }
 
+    /// The entry after which the log would begin, if it were [truncated](crate::Op::TruncatePrefix) with these
+    /// arguments now. It reads no file.
+    pub fn base_after_truncation(&self, through: Index, retain_bytes: u64) -> Index {
+        let catalog = self.source.catalog.lock();
+        let last_removed = catalog.removable_by((through, retain_bytes)).checked_sub(1);
+        last_removed.map_or(catalog.terms.base().index, |at| catalog.sealed[at].last)
+    }
+
     /// The term at `index`, from the base to the last written entry. It reads no file.
     pub fn term(&self, index: Index) -> Option<Term> {
         self.source.catalog.lock().terms.term(index)

@@ -514,7 +514,7 @@ impl Driver {
             Op::Append(entries) => entries.last().map(|entry| entry.index),
             _ => None,
         };
-        let ticket = match self.log.submit(op) {
+        let ticket = match self.log.submit(self.applier.limit_trim(op)) {
             Ok(ticket) => ticket,
             Err(error) => return self.handle_failure(error.into()),
         };

@@ -31,6 +31,7 @@ use crate::history::{Found, Retention};
 use crate::holes::Holes;
 use crate::migration::settle_pruning;
 use crate::parallel::both;
+use crate::recheck::Recheck;
 use crate::rocks::layout::{self, Batch};
 use crate::rocks::undo::Expiry;
 use crate::rocks::{
@@ -124,6 +125,7 @@ impl DatabaseFactory {
             holes: Mutex::default(),
             deletion_room: DeletionRoom::default(),
             trail: Mutex::default(),
+            recheck: Recheck::new(applied),
             differences: self.differences.clone(),
             holes_compacted_through: 0.into(),
             _lock: lock,
@@ -234,6 +236,7 @@ pub(crate) struct Database {
     pub deletion_room: DeletionRoom,
     /// Likewise.
     pub trail: Mutex<Trail>,
+    pub recheck: Recheck,
     pub differences: Arc<Differences>,
     /// The holes that were swept up to this entry have been compacted.
     holes_compacted_through: AtomicU64,

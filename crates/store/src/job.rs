@@ -24,7 +24,7 @@ pub(crate) struct DatabaseJob {
 }
 
 /// If it fails or panics, that counts as a failure of its database.
-type Job = fn(&Database) -> Result<(), StoreError>;
+type Job = fn(&Arc<Database>) -> Result<(), StoreError>;
 
 impl DatabaseJob {
     /// Starts the thread at once, and keeps it.

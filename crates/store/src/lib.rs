@@ -27,6 +27,7 @@
 //! | `history` | How far back past revisions can be read |
 //! | `backfill` | Adding hashes to the rows that have none |
 //! | `warming` | Keeping the tables' filters and indexes cached |
+//! | `recheck` | Which files have been read since the open, so that the log may drop their entries |
 //! | `rocks` | The rows: their encoding, RocksDB's options and the repair of its MANIFEST |
 //! | `memtable` | The records that have changed since the last snapshot |
 //! | `blobs` | Blob buffers, blob files, their garbage collection and their repair |
@@ -57,6 +58,7 @@ mod migration;
 mod page;
 mod parallel;
 mod readable;
+mod recheck;
 mod renumbering;
 mod rocks;
 mod scrub;

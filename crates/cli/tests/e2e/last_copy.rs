@@ -748,6 +748,25 @@ async fn a_node_serves_the_values_whose_slots_it_has_lost_from_its_log() {
     old.assert_nothing_is_lost().await;
 }
 
+/// The node took a snapshot as it stopped, so its next start trims the log. That has the only other copy.
+#[tokio::test]
+async fn a_start_trims_no_entry_whose_value_is_damaged_in_the_state() {
+    let mut old = Cluster::start(1, "--segment-size 2MiB --log-retain 1GiB").await;
+    old.write(30, 256 << 10).await;
+    old.nodes[0].stop().await;
+    for slots in &state_files(&old.nodes[0], "slots") {
+        flip_a_bit(slots, 22);
+    }
+    old.nodes[0].flags = old.nodes[0].flags.replace("1GiB", "2MiB");
+    old.start_all().await;
+    old.nodes[0].await_status("a trimmed log", |it| it.first_index > 10).await;
+    old.nodes[0].kill();
+
+    let mut new = with_copy_of(&old).await;
+    let preview = make_seed(&new.nodes[0]).await;
+    assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0], "{preview}");
+}
+
 struct NoPeers;
 
 impl Peers for NoPeers {

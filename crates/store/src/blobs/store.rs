@@ -19,10 +19,11 @@ use super::donor::Donor;
 use super::file::{BlobFile, BlobRead, OpenFiles};
 use super::flush::BlobFlusher;
 use super::horizon::Horizon;
-use super::list::{self, BlobList};
+use super::list::{self, BlobList, BlobRecord};
 use super::peers::{ValueReply, ValueRequest};
 use super::repair::Repair;
 use super::tombstones::BlobTombstones;
+use crate::checksum::FileInfo;
 use crate::durable;
 use crate::error::StoreError;
 use crate::slot::SlotChecker;
@@ -242,6 +243,23 @@ impl BlobStore {
         let number = list::number_of(Path::new(name));
         let path = self.catalog.path().join(name);
         number.inspect(|number| self.catalog.damage().note_damaged(*number, &path)).is_some()
+    }
+
+    /// The parts of the blob files with any entries after `after` and up to `through`.
+    pub fn files_between(&self, after: Index, through: Index) -> Vec<FileInfo> {
+        self.records_between(after, through).iter().flat_map(BlobRecord::files).collect()
+    }
+
+    /// The first entry of the first among those files that is known to be damaged.
+    pub fn first_damaged_between(&self, after: Index, through: Index) -> Option<Index> {
+        let mut records = self.records_between(after, through).into_iter();
+        records.find(|it| self.catalog.damage().is_damaged(it.number)).map(|it| it.first)
+    }
+
+    fn records_between(&self, after: Index, through: Index) -> Vec<BlobRecord> {
+        let files = self.catalog.files();
+        let later = files[files.partition_point(|file| file.last() <= after)..].iter();
+        later.take_while(|file| file.first() <= through).map(|file| file.record()).collect()
     }
 
     /// Whether [`Self::collect_garbage`] has a repair to try.

@@ -6,6 +6,7 @@ mod compare;
 mod open;
 mod replace;
 mod restore;
+mod trim;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -39,6 +40,7 @@ pub struct Store {
     compactor: DatabaseJob,
     counter: DatabaseJob,
     warmer: DatabaseJob,
+    rechecker: DatabaseJob,
     /// The newest view, which also owns the live database.
     view: RwLock<StoreView>,
     stats: Mutex<StoreStats>,

@@ -12,7 +12,7 @@ use tidemark_log::{Position, Reader};
 use super::Store;
 use crate::blobs::BlobContext;
 use crate::config::StoreConfig;
-use crate::database::{Database, DatabaseFactory, SnapshotGuard, create_empty};
+use crate::database::{DatabaseFactory, SnapshotGuard, create_empty};
 use crate::deleter::FileDeleter;
 use crate::differences::Differences;
 use crate::directory::{Generation, StateDirectory};
@@ -78,9 +78,9 @@ impl Store {
             blob_flusher: DatabaseJob::start("state-blobs", |database| database.blobs.flush_due())
                 .at(path)?,
             table_flusher: DatabaseJob::on_demand("state-tables", |it| it.rocks.flush_due()),
-            collector: DatabaseJob::start("state-collector", Database::collect_and_backfill)
+            collector: DatabaseJob::start("state-collector", |it| it.collect_and_backfill())
                 .at(path)?,
-            compactor: DatabaseJob::on_demand("state-compactor", Database::compact),
+            compactor: DatabaseJob::on_demand("state-compactor", |it| it.compact()),
             counter: DatabaseJob::on_demand("state-counter", |database| {
                 database.split_buckets();
                 Ok(())
@@ -89,6 +89,7 @@ impl Store {
                 database.warm();
                 Ok(())
             }),
+            rechecker: DatabaseJob::on_demand("state-recheck", super::trim::recheck),
             stats: Mutex::new(StoreStats { snapshot: view.applied(), ..StoreStats::default() }),
             view: RwLock::new(view),
             writer: Mutex::default(),

@@ -175,6 +175,11 @@ impl Applier {
         });
     }
 
+    /// See [`Store::limit_trim`].
+    pub fn limit_trim(&self, op: tidemark_log::Op) -> tidemark_log::Op {
+        self.store.limit_trim(op)
+    }
+
     /// Makes a checkpoint the state, unless it is older. [`Report::Installed`] or
     /// [`Report::NotInstalled`] follows.
     pub fn install(&self, staged: StagedCheckpoint) {

@@ -1,0 +1,18 @@
+# A start trimmed the last copy of a value
+
+**Found by** the outside check, once, in `tools-damage-sole`.
+
+**How it showed** A sole node had two damaged `.slots` files. `recover` lacked no value before the node was started, and 14 afterwards. Its seed did not repeat that.
+
+**Cause** We found it by reading, so it is the likely cause of that run, and the proven cause of `start-trims-the-last-copy`, which lost 511 values. A node takes a snapshot as it stops, and trims its log behind
+that only at the next start. An open checks just the sizes of the blob files, and the scrub begins after 30 s. So the log dropped the good copies before anything had read the bad ones.
+
+**Fix** Before the log is trimmed, the store reads the files that it had at its open and that hold those entries. If the log still begins at the first entry, it reads the tables too. The entries of a file that is
+known to be damaged stay until it is repaired.
+
+**What was weighed** A search of the `.values` file by the rows' hashes would need no log, but costs one hash for each byte of garbage, and helps only if the slots alone are damaged.
+Reading all that the log holds would reread up to 512 GiB after each restart, so the recheck ends after 1 GiB.
+
+**Test** `a_start_trims_no_entry_whose_value_is_damaged_in_the_state` was seen to fail first.
+
+**Cost** Up to 1 GiB of reads after a start, at the scrub's pace. A file that cannot be repaired makes the log grow until the disk is tight. A tight disk or a corrupt log is trimmed without waiting, as before.
