@@ -6,6 +6,7 @@
 //! The rows that can be read in a span are kept. Most are right, and without them every slot that was sold
 //! in the span would look free.
 
+mod logged;
 mod relations;
 mod rewrite;
 
@@ -25,6 +26,7 @@ use tidemark_kv::{
 };
 use tidemark_log::{Index, Position, Reader};
 
+use self::logged::LoggedValues;
 pub use self::rewrite::Tail;
 use crate::blobs::{BlobContext, BlobList, Copies, NO_CHECK, ReadBack, ReadableBlobs, Slot};
 use crate::config::StoreConfig;
@@ -55,8 +57,10 @@ pub struct ReadableState {
     earlier_gaps: Vec<Gap>,
     renumbering: Renumbering,
     blobs: ReadableBlobs,
-    /// It has the log, if that holds the entry which was applied last.
     context: Arc<BlobContext>,
+    logs: Vec<LoggedValues>,
+    /// The place among those of a log that has each lacking value.
+    logged: BTreeMap<ValueId, usize>,
     progress: Progress,
     faults: Vec<StoreError>,
     lost_values: Vec<LostValue>,
@@ -108,10 +112,11 @@ impl ReadableState {
             Ok::<_, StoreError>((Source::Salvaged(records), progress))
         })?;
         let Position { term, index } = progress.position;
-        let log = logs.iter().find(|log| log.term(index) == Some(term)).cloned();
+        let own_log = logs.iter().position(|log| log.term(index) == Some(term));
         let gaps = records.gaps();
         let mut may_lack_rows = gaps.iter().any(may_hide_rows);
-        if let (Source::Salvaged(records), Some(log)) = (&mut records, &log) {
+        if let (Source::Salvaged(records), Some(log)) = (&mut records, own_log.map(|at| &logs[at]))
+        {
             may_lack_rows &= !fill_gaps_from(log, index, records)?;
         }
 
@@ -119,9 +124,6 @@ impl ReadableState {
         let place = (path, context.clone());
         let blobs =
             ReadableBlobs::read(place, read_back, (&records.get(), index), &mut faults, on_bytes)?;
-        if let Some(log) = log {
-            context.log.get_or_init(|| log);
-        }
         let earlier_gaps = recorded_gaps(records.get())?;
         let renumbering = records.get().find(layout::RENUMBERING_KEY)?;
         let renumbering = renumbering.as_deref().and_then(Renumbering::decode).unwrap_or_default();
@@ -134,6 +136,8 @@ impl ReadableState {
             renumbering,
             blobs,
             context,
+            logs: logs.iter().cloned().map(LoggedValues::new).collect(),
+            logged: BTreeMap::new(),
             progress,
             faults,
             lost_values,
@@ -142,6 +146,7 @@ impl ReadableState {
             are_users_changed_later: false,
         };
         let checks = state.checks_in_rows()?;
+        state.search_logs(checks.clone(), own_log);
         state.blobs.search_own_files(&state.records.get(), checks)?;
         state.find_lost_values().map(|()| state)
     }
@@ -155,6 +160,23 @@ impl ReadableState {
         let lost_before = self.lost_values.len();
         self.find_lost_values()?;
         Ok(self.lost_values.len() < lost_before)
+    }
+
+    /// Finds the lacking values, whose rows have these `checks`, in the logs. Any log but the one that holds the entry
+    /// which was applied last may be of another history, so its value must match the hash.
+    ///
+    /// They are sought in the order of the log, since a read finds out only where its damage ends.
+    fn search_logs(&mut self, mut checks: Vec<Slot>, own_log: Option<usize>) {
+        checks.sort_by_key(|slot| slot.id);
+        for slot in checks {
+            let has_it = |at: &usize| {
+                self.logs[*at].get(slot.id).is_some_and(|value| {
+                    slot.matches(&value)
+                        || (Some(*at) == own_log && value.len() == slot.len as usize)
+                })
+            };
+            self.logged.extend((0..self.logs.len()).find(has_it).map(|at| (slot.id, at)));
+        }
     }
 
     /// The checks that the rows have of the lacking values.
@@ -180,7 +202,10 @@ impl ReadableState {
             let record = record?;
             let row = records.row(&record)?;
             let id = row.meta.value_id();
-            if lacking.get(&id).is_none_or(|len| self.value_elsewhere(id, *len).is_some()) {
+            if !lacking.contains_key(&id)
+                || self.logged.contains_key(&id)
+                || self.blobs.copy_of(id).is_some()
+            {
                 continue;
             }
             if row.hidden_at(&clears).is_some() {
@@ -195,8 +220,8 @@ impl ReadableState {
         Ok(())
     }
 
-    fn value_elsewhere(&self, id: ValueId, len: u32) -> Option<Bytes> {
-        let in_log = self.context.read_from_log(id).filter(|value| value.len() == len as usize);
+    fn value_elsewhere(&self, id: ValueId) -> Option<Bytes> {
+        let in_log = self.logged.get(&id).and_then(|at| self.logs[*at].get(id));
         in_log.or_else(|| self.blobs.copy_of(id))
     }
 

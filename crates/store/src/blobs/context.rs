@@ -5,16 +5,13 @@ use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock, Weak};
 
-use bytes::Bytes;
 use tidemark_disk::Disk;
-use tidemark_kv::{Effects, ValueId};
 use tidemark_log::{Index, Reader};
 
 use super::peers::{Answered, Peers, ValueReply, ValueRequest, Waiter};
 use crate::config::StoreConfig;
 use crate::deleter::FileDeleter;
 use crate::directory::StateDirectory;
-use crate::error::twice;
 use crate::space::FreeSpace;
 
 /// What the blobs of all of a store's databases share.
@@ -53,13 +50,6 @@ impl BlobContext {
     /// Whether a fetch into this store makes a backup. A node's store has peers.
     pub fn is_of_backup(&self) -> bool {
         self.peers.get().is_none()
-    }
-
-    /// The value with this id in the log, if that has its entry. The entry may not be committed.
-    pub fn read_from_log(&self, ValueId { index, ordinal }: ValueId) -> Option<Bytes> {
-        let log = self.log.get()?;
-        let entry = twice(|| log.entries(index, index, 0)).ok()?.pop()?;
-        Some(Effects::of(&entry).nth(ordinal as usize)?.ok()?.content?.1)
     }
 
     /// About how large the log's entries after `index` are, if it still has them all.

@@ -184,7 +184,7 @@ impl ReadableBlobs {
         &self,
         mut output: NewBlobs<'_>,
         (rows, index): (&dyn Rows, Index),
-        elsewhere: &dyn Fn(ValueId, u32) -> Option<Bytes>,
+        elsewhere: &dyn Fn(ValueId) -> Option<Bytes>,
     ) -> Result<Vec<ValueId>, StoreError> {
         let mut still_lacking = BTreeMap::new();
         for reference in rows.references().take_while(|_| !self.lacking.is_empty()) {
@@ -198,7 +198,7 @@ impl ReadableBlobs {
             let mut values = BTreeMap::new();
             let end = file.map_or(Index(u64::MAX), |file| file.last());
             while let Some((&id, &len)) = lacking.next_if(|(id, _)| id.index <= end) {
-                values.insert(id, elsewhere(id, len).map_or(Value::Lost(len), Value::Intact));
+                values.insert(id, elsewhere(id).map_or(Value::Lost(len), Value::Intact));
             }
             if let Some(file) = file {
                 if values.is_empty() && !self.unsound.contains(&file.record().number) {

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fastrand::Rng;
 use tempfile::TempDir;
-use tidemark_disk::{Fault, FaultDisk};
+use tidemark_disk::{Disk, Fault, FaultDisk};
 use tidemark_etcd::pb::{DeleteRangeRequest, KeyValue, RangeRequest};
 use tidemark_kv::{Refusal, Request, Response, ValueId, View, kind, read};
-use tidemark_log::{Config, Index, Log, Op, Position, Term};
+use tidemark_log::{Config, Index, Log, Op, Position, Reader, Term};
 
 use super::checkpoint::{back_up, fetch};
 use super::{
@@ -309,13 +309,7 @@ fn a_seed_remembers_its_first_lost_revision_until_its_cluster_begins() {
     assert_eq!(store.first_lost(), Ok(None));
 }
 
-/// The log has every row and value that the state has lost, and one of its reads fails.
-#[test]
-fn one_read_error_in_the_log_costs_a_rescue_nothing() {
-    let (model, dir) = layered_state();
-    let table = files_named(dir.path(), ".sst").pop().unwrap();
-    flip(&table, fs::metadata(&table).unwrap().len() / 2);
-    flip(&files_named(dir.path(), ".values").pop().unwrap(), 10_000);
+fn log_of(model: &Serial) -> (FaultDisk, Reader) {
     let disk = FaultDisk::new(1);
     let mut config = Config::new("/log", "/run");
     config.segment_size = 256 << 10;
@@ -324,12 +318,68 @@ fn one_read_error_in_the_log_costs_a_rescue_nothing() {
     let mut log = found.accept_stepped(meta).unwrap();
     log.submit(Op::Append(model.log.clone())).unwrap();
     log.run_until_idle();
+    (disk, log.reader())
+}
+
+/// Puts `count` keys in descending order, with long values of this `byte`.
+fn sales(count: u32, byte: u8) -> Serial {
+    let mut model = Serial::default();
+    for number in 0..count {
+        model.run(&put(key(KEYS - number), vec![byte; 200])).unwrap();
+    }
+    model
+}
+
+/// How many values a rescue with this `log` loses, if the state of `model` has none of them.
+fn values_lost_beside(model: &Serial, log: Reader) -> usize {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path());
+    store.apply(&model.log).unwrap();
+    store.snapshot_and_wait().unwrap();
+    drop(store);
+    files_named(dir.path(), ".values").iter().try_for_each(fs::remove_file).unwrap();
+    ReadableState::read(&live_database(dir.path()), &[log], &mut drop).unwrap().lost_values().len()
+}
+
+/// The disk gives only enough reads for the values behind that segment.
+#[test]
+fn a_rescue_searches_a_damaged_segment_only_once_for_all_its_values() {
+    let segment = log_of(&sales(2000, 1)).1.sealed_segment(Index(1)).unwrap();
+    let (in_first, zeroes) = (segment.last().0, vec![0; segment.bytes() as usize]);
+    let model = sales(in_first as u32 + 10, 1);
+    let (disk, log) = log_of(&model);
+    let names = disk.list("/log".as_ref()).unwrap();
+    let first = names.iter().filter(|name| name.contains(".seg")).min().unwrap();
+    disk.overwrite(&Path::new("/log").join(first), 0, &zeroes).unwrap();
+    disk.fail_for_a_while(Fault::Read, 100, u64::MAX / 2);
+    assert_eq!(values_lost_beside(&model, log) as u64, in_first);
+}
+
+#[test]
+fn a_log_that_has_lost_its_end_gives_the_values_that_match_their_rows() {
+    let model = sales(100, 1);
+    assert_eq!(values_lost_beside(&model, log_of(&sales(90, 1)).1), 10);
+    assert_eq!(values_lost_beside(&model, log_of(&sales(90, 2)).1), 100);
+}
+
+/// The log has every row and value that the state has lost, and one of its reads fails.
+#[test]
+fn one_read_error_in_the_log_costs_a_rescue_nothing() {
+    let (model, dir) = layered_state();
+    let table = files_named(dir.path(), ".sst").pop().unwrap();
+    flip(&table, fs::metadata(&table).unwrap().len() / 2);
+    flip(&files_named(dir.path(), ".values").pop().unwrap(), 10_000);
+    let (disk, log) = log_of(&model);
 
     for successes in 0..40 {
         let rescued = tempfile::tempdir().unwrap();
         // The log itself tries once more, a block at a time.
         disk.fail_for_a_while(Fault::Read, successes, 2);
-        let state = ReadableState::read(&live_database(dir.path()), &[log.reader()], &mut |_| {});
+        let state = ReadableState::read(
+            &live_database(dir.path()),
+            std::slice::from_ref(&log),
+            &mut |_| {},
+        );
         replace_state(rescued.path(), Some(&state.unwrap())).unwrap();
         let keys = contents(&open(rescued.path()).view());
         assert!(keys == contents(&model.state), "read {successes} has cost a key");
