@@ -1,11 +1,12 @@
 //! How the process uses memory and cores. `journal/decisions/020-speed-tail.md` has the stall behind each choice,
 //! and `journal/decisions/022-memory-limit.md` the overrun.
 
+use std::io;
 use std::time::Duration;
-use std::{fs, io};
 
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
+use tidemark_server::workers::headroom::resident_bytes;
 
 /// Most of what a node allocates is freed on another thread, which glibc's allocator does slowly.
 /// It replaces `malloc` too, so that what RocksDB has freed can be used again, and given back.
@@ -90,16 +91,10 @@ impl Purger {
     }
 }
 
-fn resident_bytes() -> Option<u64> {
-    let status = fs::read_to_string("/proc/self/status").ok()?;
-    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
-    Some(line.trim_end_matches("kB").trim().parse::<u64>().ok()? << 10)
-}
-
 #[cfg(test)]
 mod tests {
     use std::hint::black_box;
-    use std::thread;
+    use std::{fs, thread};
 
     use super::*;
 

@@ -36,6 +36,7 @@ use crate::peer::{Handshake, Links, PeerListener, Receiver, RosterPublisher};
 use crate::polling::Polling;
 use crate::runtime_thread::RuntimeThread;
 use crate::storage::Storage;
+use crate::workers::headroom::Headroom;
 use crate::workers::readers::Readers;
 use crate::workers::scheduling::Scheduling;
 use crate::workers::space::SpaceMonitor;
@@ -104,7 +105,7 @@ impl Node {
         reporter.publish(replica);
 
         let readers = Readers::new(
-            config.reader_threads(),
+            (config.reader_threads(), Headroom::start(config, store.block_cache(), background)),
             &store,
             &inbox.mailbox(Event::Reader),
             &watchdog,

@@ -1,6 +1,7 @@
 //! Derives the bounds of each part of a node from `--memory-limit` and the other settings.
 //!
-//! The memory limit is shared as follows. Several of the queues hold the same bytes.
+//! The memory limit is shared as follows. Several of the queues hold the same bytes. When too many parts are full
+//! at once, [`headroom`](crate::workers::headroom) takes memory back.
 //!
 //! - The state's caches and memtables get 1/2. Below 512 MiB they get less, down to 1/8 at 256 MiB,
 //!   because the largest calls do not shrink with the limit.

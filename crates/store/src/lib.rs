@@ -38,6 +38,7 @@
 
 mod backfill;
 mod blobs;
+mod block_cache;
 mod checksum;
 mod compare;
 mod config;
@@ -79,6 +80,7 @@ mod warming;
 pub use blobs::{
     Answered, DamageReport, Holding, Peers, SlotList, ValueReply, ValueRequest, Waiter,
 };
+pub use block_cache::BlockCache;
 pub use checksum::{CheckedFile, FileInfo, PIECE_BYTES};
 pub use compare::{Compared, FIRST_ROW};
 pub use config::StoreConfig;

@@ -128,6 +128,11 @@ impl Read {
         Self { origin, request, allowance, at_least: applied, patch, context, cancellation }
     }
 
+    /// Has it fail at its next step.
+    pub fn stop(&self) {
+        self.cancellation.cancel();
+    }
+
     pub(crate) fn into_call(self, deadline: u64) -> Call {
         let Self { origin, request, allowance, cancellation, .. } = self;
         Call {

@@ -39,6 +39,11 @@ impl Drafting {
         Draft::new(view, self.call.request(), self.ticket.context(), self.entry_bytes_max, &meter)
     }
 
+    /// Whether the leader makes this write for itself.
+    pub fn is_chore(&self) -> bool {
+        matches!(self.call.origin, Origin::Leader(_))
+    }
+
     pub(crate) fn call(&self) -> &Call {
         &self.call
     }

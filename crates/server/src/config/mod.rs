@@ -73,6 +73,8 @@ pub struct Config {
     pub auto_compaction_retention: Option<Duration>,
     /// The free disk space below which puts are refused, if the operator chose it.
     pub disk_reserve_bytes: Option<u64>,
+    /// `--memory-limit`, even if a test has given the caches and queues less.
+    pub resident_bytes_max: u64,
     /// What all caches and queues together may hold.
     pub memory_limit_bytes: u64,
     /// The same, less the room that a small limit must leave for costly calls. It sizes the state's
@@ -231,6 +233,7 @@ impl Config {
             history_retention: given.history_retention.unwrap_or(Duration::from_mins(10)),
             auto_compaction_retention: given.auto_compaction_retention.filter(|it| !it.is_zero()),
             disk_reserve_bytes: given.disk_reserve.map(|size| size.as_u64()),
+            resident_bytes_max: limit_bytes.max(memory_limit_bytes),
             memory_limit_bytes,
             cache_limit_bytes,
             memory_warning,

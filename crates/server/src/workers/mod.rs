@@ -8,6 +8,7 @@
 //! - `space` watches the free disk space.
 
 pub mod apply;
+pub mod headroom;
 mod pool;
 pub(crate) mod readers;
 pub mod scheduling;

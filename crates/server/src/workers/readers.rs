@@ -13,14 +13,15 @@ use std::time::{Duration, Instant};
 
 use tidemark_core::watchdog::{LONG_WORK_TICKS, SHORT_WORK_TICKS, Watchdog};
 use tidemark_core::{
-    Answer, Client, Core, Drafting, Encoding, Evaluation, Input, Origin, PART_BYTES_MAX, Read,
-    Reply, ReplyMemory, Reservation,
+    Answer, Client, Core, Drafting, Encoding, Evaluation, Failure, Input, Origin, PART_BYTES_MAX,
+    Read, Reply, ReplyMemory, Reservation,
 };
 use tidemark_kv::{Cost, Draft, Prefetched};
 use tidemark_store::Store;
 use tidemark_task::Sleeps;
 
 use crate::mailbox::Mailbox;
+use crate::workers::headroom::Headroom;
 use crate::workers::pool::{Pool, SLOW, Standby, Work};
 
 /// While the state is stalled, a job that has waited this long for a thread is taken back.
@@ -59,13 +60,13 @@ pub(crate) struct Readers {
 impl Readers {
     /// Creates the pools. `threads_max` has the size of each cheap pool, and of each costly one.
     pub fn new(
-        threads_max: [usize; 2],
+        (threads_max, headroom): ([usize; 2], Headroom),
         store: &Arc<Store>,
         mailbox: &Mailbox<ReaderEvent>,
         watchdog: &Watchdog,
         replies: &ReplyMemory,
     ) -> std::io::Result<Self> {
-        let helpers = (watchdog, &Standby::start()?);
+        let (helpers, headroom) = ((watchdog, &Standby::start()?), Arc::new(headroom));
         let prefetcher = || Prefetcher { store: store.clone(), mailbox: mailbox.clone() };
         let servers = |name, threads_max, cost_max, ticks_max| {
             let server = ReadServer {
@@ -73,6 +74,7 @@ impl Readers {
                 mailbox: mailbox.clone(),
                 replies: replies.clone(),
                 cost_max,
+                headroom: headroom.clone(),
             };
             Pool::new(name, threads_max, server, helpers, ticks_max)
         };
@@ -93,7 +95,11 @@ impl Readers {
                 "draft",
                 // See `Limits::drafts_max`.
                 few + 1,
-                Drafter { store: store.clone(), mailbox: mailbox.clone() },
+                Drafter {
+                    store: store.clone(),
+                    mailbox: mailbox.clone(),
+                    headroom: headroom.clone(),
+                },
                 helpers,
                 LONG_WORK_TICKS,
             ),
@@ -209,6 +215,28 @@ struct ReadServer {
     replies: ReplyMemory,
     /// A read that needs more fails as too costly.
     cost_max: Cost,
+    headroom: Arc<Headroom>,
+}
+
+impl ReadServer {
+    fn answer(&self, read: &Read, progress: &dyn Fn(usize)) -> Answer {
+        read.run(&self.store.view(), self.cost_max, &self.replies, progress)
+    }
+
+    fn answer_costly(&self, read: &Read, progress: &dyn Fn(usize)) -> Answer {
+        let job = self.headroom.begin_job(|| progress(0));
+        if job.lacks_room() {
+            return Err(Failure::Overloaded);
+        }
+        let answer = self.answer(read, &|rows| {
+            progress(rows);
+            job.note_step();
+            if job.lacks_room() {
+                read.stop();
+            }
+        });
+        if job.lacks_room() { Err(Failure::Overloaded) } else { answer }
+    }
 }
 
 impl Work for ReadServer {
@@ -216,7 +244,11 @@ impl Work for ReadServer {
     type Output = (Origin, Answer);
 
     fn run(&self, read: Self::Job, progress: &dyn Fn(usize)) -> Option<Self::Output> {
-        let answer = read.run(&self.store.view(), self.cost_max, &self.replies, progress);
+        let answer = if self.is_unbounded() {
+            self.answer_costly(&read, progress)
+        } else {
+            self.answer(&read, progress)
+        };
         Some((read.origin, answer))
     }
 
@@ -255,6 +287,7 @@ impl Work for ReadServer {
 
 /// Evaluates costly writes.
 struct Drafter {
+    headroom: Arc<Headroom>,
     store: Arc<Store>,
     mailbox: Mailbox<ReaderEvent>,
 }
@@ -265,6 +298,8 @@ impl Work for Drafter {
 
     /// It posts the result at once, since the next job may take long.
     fn run(&self, drafting: Self::Job, progress: &dyn Fn(usize)) -> Option<()> {
+        // Leases end on time, however short memory is.
+        let _job = (!drafting.is_chore()).then(|| self.headroom.begin_job(|| progress(0)));
         let draft = Box::new(drafting.run(&self.store.view(), progress));
         self.mailbox.post(ReaderEvent::Drafted(drafting, draft));
         None

@@ -23,10 +23,14 @@ const LEVEL_0_FILES_MERGED: u64 = 8;
 
 /// The block cache gets the memory that memtables and buffered blobs leave, less a fifth of the
 /// total for open files and compactions.
-pub(crate) fn block_cache(config: &StoreConfig) -> Cache {
+pub(crate) fn block_cache_bytes(config: &StoreConfig) -> usize {
     let others =
         config.memtable_bytes() * usize::from(MEMTABLES_MAX) + config.blob_buffer_bytes_max();
-    Cache::new_lru_cache((config.memory_bytes / 5 * 4).saturating_sub(others).max(2 * MIB))
+    (config.memory_bytes / 5 * 4).saturating_sub(others).max(2 * MIB)
+}
+
+pub(crate) fn block_cache(config: &StoreConfig) -> Cache {
+    Cache::new_lru_cache(block_cache_bytes(config))
 }
 
 /// Every open goes through this. Only an open starts RocksDB's threads, and RocksDB aborts the process if it is

@@ -18,12 +18,14 @@ use tidemark_kv::{Membership, Opening, Progress, View};
 use tidemark_log::{Index, Position};
 
 use crate::blobs::{DamageReport, Peers};
+use crate::block_cache::BlockCache;
 use crate::database::{Database, DatabaseFactory};
 use crate::deleter::FileDeleter;
 use crate::directory::StateDirectory;
 use crate::error::StoreError;
 use crate::job::DatabaseJob;
 use crate::rocks::layout::Batch;
+use crate::rocks::options::block_cache_bytes;
 use crate::scrub::Scrub;
 use crate::snapshot::{Checkpoints, StateReceiver};
 use crate::stats::StoreStats;
@@ -101,6 +103,11 @@ impl Store {
     /// The measurements of the last [`Self::poll`]. This never waits for the disk.
     pub fn stats(&self) -> StoreStats {
         *self.stats.lock()
+    }
+
+    /// The means to shrink the cache of blocks.
+    pub fn block_cache(&self) -> BlockCache {
+        BlockCache::new(self.factory.cache.clone(), block_cache_bytes(&self.factory.context.config))
     }
 
     fn database(&self) -> Arc<Database> {
