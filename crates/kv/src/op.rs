@@ -173,7 +173,7 @@ impl<B> Range<B> {
 }
 
 /// `B` is how it holds bytes.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Compare<B> {
     pub key: B,
     pub range_end: B,

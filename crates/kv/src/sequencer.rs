@@ -59,6 +59,9 @@ const OVERLAID_KEYS_MAX: usize = if cfg!(test) { 3 } else { 512 };
 /// What an entry costs besides its changes, in rows.
 const ROWS_PER_ENTRY: usize = 2;
 
+/// Each row is tried against every open clear. So many tries cost as much as the row itself.
+const CLEARS_PER_ROW: usize = 32;
+
 /// The right to have one draft adopted. Hand it back to [`Sequencer::adopt`] or
 /// [`Sequencer::abandon_draft`].
 #[derive(Debug)]
@@ -212,11 +215,12 @@ impl Sequencer {
         self.spend(Cost::of_rows(request.parts()));
     }
 
-    /// Runs `work` within [`Cost::SEQUENCER_MAX`], and counts what it has used.
-    fn metered<T>(&self, work: impl FnOnce(&Meter<'_>) -> T) -> T {
+    /// Runs `work` on these rows within [`Cost::SEQUENCER_MAX`], and counts what it has used.
+    fn metered<T>(&self, rows: &Rows, work: impl FnOnce(&Meter<'_>) -> T) -> T {
         let meter = Meter::new(Cost::SEQUENCER_MAX);
         let outcome = work(&meter);
-        self.spend(meter.used());
+        let (used, weight) = (meter.used(), 1 + rows.clears().iter().count() / CLEARS_PER_ROW);
+        self.spend(Cost { rows: used.rows * weight, ..used });
         outcome
     }
 
@@ -388,7 +392,7 @@ impl Sequencer {
         Turn { index, heading, reply_bytes_max }: Turn,
     ) -> Result<Outcome<(i64, usize)>, Refusal> {
         self.spend_on(request);
-        let Evaluated { answer, revision, effects } = self.metered(|meter| {
+        let Evaluated { answer, revision, effects } = self.metered(rows, |meter| {
             let keys = self.with_unapplied_entries(rows);
             evaluate(&keys, rows.past(), index - 1, request, self.context, meter)
         })?;
@@ -566,7 +570,7 @@ impl Sequencer {
         }
         let attempt = |rows: &Rows, changes, survey| {
             let keys = Layered { above: changes, below: rows };
-            let outcome = self.metered(|meter| {
+            let outcome = self.metered(rows, |meter| {
                 evaluate_surveyed((&keys, survey), rows.past(), saw, request, self.context, meter)
             });
             Some(outcome).filter(|it| !matches!(it, Err(Refusal::TooCostly)))

@@ -30,7 +30,7 @@ pub(crate) struct Questions {
     cuts: Vec<Bytes>,
     /// Whether each segment is in such a range. Its slot is its place here, and has the number of its keys.
     is_deleted: Vec<bool>,
-    /// Each has two further slots, for its keys and for those that fail it.
+    /// Each has two further slots, for its keys and for those that fail it. They are in order.
     compares: Vec<Compare<Bytes>>,
 }
 
@@ -43,8 +43,9 @@ impl Questions {
         cuts.dedup();
         let deleted: KeyRanges = deletes.iter().copied().collect();
         let is_deleted = cuts.iter().map(|cut| deleted.contains(cut)).collect();
-        let compares: Vec<_> =
+        let mut compares: Vec<_> =
             compares.iter().map(|it| it.map(|bytes| Bytes::copy_from_slice(bytes))).collect();
+        compares.sort_unstable();
         (cuts.len() + compares.len() > 0).then_some(Self { cuts, is_deleted, compares })
     }
 
@@ -132,9 +133,10 @@ impl Survey {
 
     /// Whether `compare` holds, if it was surveyed.
     pub fn verdict(&self, compare: &Compare<&[u8]>) -> Option<Result<bool, Refusal>> {
-        let mut compares = self.questions.compares().zip(&self.unfinished);
-        let ((slot, _), unfinished) = compares.find(|((_, it), _)| it == compare)?;
-        Some(match (self.numbers[slot], self.numbers[slot + 1], *unfinished) {
+        let Questions { cuts, compares, .. } = &self.questions;
+        let number = compares.binary_search_by(|it| it.map(Bytes::as_ref).cmp(compare)).ok()?;
+        let slot = cuts.len() + 2 * number;
+        Some(match (self.numbers[slot], self.numbers[slot + 1], self.unfinished[number]) {
             (_, 1.., _) => Ok(false),
             (.., Some(refusal)) => Err(refusal),
             (rows, ..) => Ok(rows > 0 || holds_without_keys(compare)),
