@@ -902,3 +902,12 @@ No cluster can tell an unmounted volume from a discarded one. The case now allow
 | `backup-holds-the-token-key` | Its set-up required a password's hash in the backup, which the fix removes. | It tries each hash and each verifier as the key. It still fails on version 0.1. |
 | `runbook-awaits-a-comparison-for-ever` | It required a comparison of a state that is behind every log, which only giving up that state could bring about. | The node may instead say that it cannot be compared, and its disk must then still have every sale. |
 | `a_campaign_publishes_its_own_value_although_its_key_was_overwritten_while_it_waited` | Its plain put stood for an earlier call that lands late. But no server can tell that from a later call, so it required a win to undo an acknowledged write, which etcd does not. | `of_two_campaigns_with_one_lease_the_later_value_stays_whichever_wins_last` makes two real calls, and requires the retry's value after each win, in both orders. |
+
+## New scenarios that lacked their fault
+
+Both were corrected by their author before they were first committed.
+
+| Test | What was wrong | Its replacement |
+|---|---|---|
+| `a_leader_that_receives_no_large_packets_gives_way` | It closed the stuck sender's inbound connection. TCP's timeout closes its outbound one. | It closes that one, at both ends. It fails without the fix. |
+| `a_long_write_stops_if_its_sender_no_longer_says_that_it_waits` | It was written before the message that it must drop. | It drops that too. It guards the fix, and passes without it. |

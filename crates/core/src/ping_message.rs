@@ -12,6 +12,7 @@ use crate::pace::Pace;
 #[expect(missing_docs, reason = "the variants describe their fields")]
 pub enum PingMessage {
     /// Asks for a `Pong`. It queues behind the entries, and `padding` zeroes follow it on the wire.
+    /// A leader pads its own to ask for a large one in return.
     Ping { sent: Duration, padding: usize },
     /// Answers a `Ping`.
     Pong { sent: Duration },

@@ -97,11 +97,13 @@ impl<C: Client> Core<C> {
                 router.handle_connected(replica, peer);
             }
             Input::Disconnected(peer) => {
+                policy.note_disconnected(replica, peer);
                 replica.handle_link_lost(peer);
                 router.handle_disconnected(replica, peer);
             }
             Input::Unreachable(peer, cause) => replica.handle_unreachable(peer, cause),
             Input::MessagesLost(peer) => {
+                policy.note_messages_lost();
                 replica.handle_hung_up(peer);
                 router.handle_messages_lost(replica, peer);
             }

@@ -10,6 +10,7 @@
 //!
 //! This module can only read the replica. If its advice is wrong, that costs an election.
 
+mod probe;
 mod trial;
 
 use std::time::Duration;
@@ -18,6 +19,7 @@ use tidemark_log::{Index, Term};
 use tidemark_mutant::mutant;
 use tidemark_replica::{DiskId, Member, Name, Replica};
 
+use self::probe::{PROBE_MARK, Probes};
 use self::trial::{Peers, Step, Trial};
 use crate::message::PeerMessage;
 use crate::outbox::Outbox;
@@ -36,6 +38,9 @@ const HAND_OVERS_MAX: u32 = 4;
 const PROOF_TIME: Duration = Duration::from_secs(3);
 /// How long a leader stays after a change that did not help.
 const BACK_OFF_TIME: Duration = Duration::from_mins(5);
+
+/// For so long after it has lost a connection, a leader asks for [probes](probe).
+const PROBING_TIME: Duration = Duration::from_millis(500);
 
 /// What the leader should do. Each variant lists the followers that have offered to lead.
 pub(crate) enum Advice {
@@ -60,6 +65,8 @@ pub(crate) struct SlowLeaderPolicy {
     /// When this node last won a trial, or saw a new term.
     unsettled_at: Option<Duration>,
     back_off: Option<BackOff>,
+    asks_for_probes_until: Duration,
+    probes: Probes,
 }
 
 struct Challenge {
@@ -132,6 +139,18 @@ impl SlowLeaderPolicy {
         }
     }
 
+    /// Notes that a connection from another node has ended.
+    pub fn note_messages_lost(&mut self) {
+        self.asks_for_probes_until = self.usage.at + PROBING_TIME;
+    }
+
+    /// Notes that the connection to `peer` has ended.
+    pub fn note_disconnected(&mut self, replica: &Replica, peer: &Name) {
+        if replica.leader().is_some_and(|leader| leader.name == *peer) {
+            self.probes.note_disconnected();
+        }
+    }
+
     /// Follows the replica's tick. The caller acts on the advice before it proposes any write.
     pub fn tick(
         &mut self,
@@ -143,13 +162,15 @@ impl SlowLeaderPolicy {
         if std::mem::replace(&mut self.tenure, tenure) != tenure {
             self.samples = Samples::default();
             self.challenge = None;
+            self.probes = Probes::default();
             self.unsettled_at = Some(now);
         }
         if self.samples.last_at().is_none_or(|last| now >= last + SAMPLE_INTERVAL) {
             self.samples.push(self.usage);
             // With fewer than three voters, every majority includes the slow node.
             if replica.is_leader() && peers(replica).all >= 2 {
-                broadcast(replica, outbox, |_| PingMessage::Ping { sent: now, padding: 0 });
+                let padding = usize::from(now < self.asks_for_probes_until);
+                broadcast(replica, outbox, |_| PingMessage::Ping { sent: now, padding });
                 self.challenge_if_slow(replica, has_overdue_write, outbox);
             }
         }
@@ -203,16 +224,23 @@ impl SlowLeaderPolicy {
         message: PingMessage,
     ) {
         let Some(peer) = other_voters(replica).find(|voter| voter.name == *from) else { return };
+        let is_leaders = replica.leader().is_some_and(|leader| leader.disk == peer.disk);
         match message {
-            PingMessage::Ping { sent, .. } => {
-                outbox.send(from.clone(), PeerMessage::Ping(PingMessage::Pong { sent }));
+            PingMessage::Ping { sent, padding } => {
+                if !(is_leaders && self.probes.are_lost()) {
+                    outbox.send(from.clone(), PeerMessage::Ping(PingMessage::Pong { sent }));
+                }
+                if is_leaders && let Some(probe) = self.probes.next(padding > 0, self.usage.at) {
+                    outbox.send(from.clone(), PeerMessage::Ping(probe));
+                }
             }
+            PingMessage::Pong { sent: PROBE_MARK } => self.probes.note_answer(),
             PingMessage::Pong { sent } if replica.is_leader() => {
                 self.samples.note_pong(sent, self.usage.at, peers(replica).needed);
             }
             PingMessage::Pong { sent } => self.continue_trial(replica, outbox, from, sent),
             PingMessage::Challenge { since, pace } => {
-                if replica.leader().is_some_and(|leader| leader.disk == peer.disk) {
+                if is_leaders {
                     self.contest.take_if(|it| (&it.leader, it.since) != (from, since));
                     let new =
                         || Contest { leader: from.clone(), since, pace, wins: 0, trial: None };

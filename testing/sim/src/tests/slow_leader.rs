@@ -1,12 +1,17 @@
 //! A slow leader gives way, and leadership stays where it is when every node would be as slow.
 
-use tidemark_core::{CpuShares, Failure, Limits};
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use tidemark_core::{CpuShares, Failure, Limits, PeerMessage};
 use tidemark_log::Mode::Strict;
 use tidemark_mutant::Mutant;
 
 use super::scenario::{A_WHILE, Scenario, breaks, heals};
 use crate::agenda::{TICK, Time};
 use crate::clients::{CallId, RequestKind};
+use crate::host::process::Work;
 use crate::machine::AMPLE_CPU;
 use crate::network::Uplink;
 use crate::plan::Plan;
@@ -109,6 +114,50 @@ fn a_leader_whose_entries_reach_nobody_gives_way() {
             world.network.drop_if(move |from, _, message| from == leader && message.is_bulk());
         };
         expect_it_to_give_way(world, lose_bulk)
+    });
+}
+
+/// Loses the large messages on some links, and ends each such connection after a second, as TCP's timeout does.
+/// Only one follower has clients. Returns whether the leader has stayed for ten seconds.
+fn stays_without_large_packets(
+    world: &mut World,
+    is_lost: fn([usize; 2], [usize; 2]) -> bool,
+) -> Checked<bool> {
+    let [leader, follower, ..] = world.leader_first::<5>();
+    let (term, stuck) = (world.node(leader).term(), Rc::new(RefCell::new(BTreeSet::new())));
+    let noted = Rc::clone(&stuck);
+    world.network.drop_if(move |from, to, message| {
+        let is_lost = is_lost([from, to], [follower, leader])
+            && (message.weight() > 1400 || matches!(message, PeerMessage::Forward { .. }));
+        noted.borrow_mut().extend(is_lost.then_some((from, to)));
+        is_lost
+    });
+    for _ in 0..10 {
+        write_for(world, follower, SECOND)?;
+        for (from, to) in stuck.take() {
+            world.schedule(from, 0, Work::OutboundClosed(to));
+            world.schedule(to, 0, Work::InboundClosed(from));
+        }
+    }
+    Ok(world.leader() == Some(leader) && world.node(leader).term() == term)
+}
+
+#[test]
+fn a_leader_that_receives_no_large_packets_gives_way() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let stays = stays_without_large_packets(world, |[_, to], [_, leader]| to == leader)?;
+        require!(!stays, Liveness, "the node that gets no writes still leads");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_follower_that_can_send_no_large_packets_deposes_nobody() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let stays =
+            stays_without_large_packets(world, |[from, _], [follower, _]| from == follower)?;
+        require!(stays, Liveness, "a sound leader has given way");
+        Ok(())
     });
 }
 

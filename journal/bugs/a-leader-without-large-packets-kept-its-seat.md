@@ -1,0 +1,17 @@
+# A leader that received no large packets kept its seat
+
+**Found by** a tester of the core, who dropped the packets of over 1,400 bytes that were sent to the leader.
+
+**How it showed.** For the 60 s of the case, every write through the other four nodes failed. All five were ready, and none logged a warning.
+
+**Cause.** Forwarded writes timed their connections out. Pings, statuses and acknowledgements are small, and passed on each new connection. The leader judged itself by those, and by the writes that had reached it.
+
+**Fix.** A leader that has lost a connection asks each follower for a ping of 16 KiB. A follower that loses two connections in a row with such a ping unanswered logs that, and stops answering the leader's pings.
+If most do, the leader gives way by the existing rule, to a follower that has shown that its own large packets arrive. No message is new.
+
+We did not count a ping that is only late, since overload would then look like this fault. Nor is one follower's word enough, since the fault may be its own.
+
+**Tests.** `a_leader_that_receives_no_large_packets_gives_way` fails without the fix. Its first version [was wrong](../runs/tests-that-were-wrong.md#new-scenarios-that-lacked-their-fault). `a_follower_that_can_send_no_large_packets_deposes_nobody` is its control.
+In `half-dead-link-large-in`, service resumes after 5 s.
+
+**Cost.** Each follower sends 16 KiB whenever the leader loses a connection.
