@@ -1,9 +1,14 @@
-# A past read is called "compacted" while the member that has it is down
+# A past read was called "compacted" while the member that had it was down
 
-**Open.** The tester of the core found it, in `past-read-is-compacted-for-a-moment`.
+**Found by** the tester of the core, in `past-read-is-compacted-for-a-moment`.
 
-**How it shows** Two of three nodes have just fetched their states, and the third restarts. A revision that is seconds old is "compacted", and readable again once that node is back.
+**How it showed** Two of three nodes had just fetched their states, and the third restarted. A revision that was seconds old was "compacted", and readable again once that node was back.
 
-**Cause** A node asks only the members that it is connected to, and takes silence for a refusal.
+**Cause** A node asked only the members that it was connected to, and took silence for a refusal.
 
-**Why it is not fixed** Answering `UNAVAILABLE` instead would hide every true compaction for as long as any member is down, and clients would never list again. A node must know whether a revision is older than the retention, and a fetched state does not say. Nothing has been tried.
+**Fix** Such a read now fails with `UNAVAILABLE`. Doing that always would hide every true compaction while any member is down, and clients would never list again.
+So a node still says "compacted" if its own marks of time show that the revision is older than the retention.
+
+**Test** `a_recent_revision_is_not_called_compacted_while_the_member_that_has_it_is_down`, which failed before the fix.
+
+**Cost** A fetched, restored or repaired state has no such marks for ten minutes. While a member is down, that node then says `UNAVAILABLE` of expired revisions too, unless a `Compact` covers them.

@@ -50,6 +50,11 @@ pub trait History {
     /// The oldest revision that can be read. It is no higher than the view's own.
     fn floor(&self) -> Index;
 
+    /// Every revision before this one is older than the retention. It is below the floor if the history was cut short.
+    fn retained_from(&self) -> Index {
+        self.floor()
+    }
+
     /// A cursor over the undo records of the keys in `span`.
     fn undo_records(&self, span: Span<'_>) -> Box<dyn UndoCursor + '_>;
 

@@ -107,6 +107,15 @@ impl Retention {
         if self.keeps_history() { self.floor.min(applied) } else { applied }
     }
 
+    /// Where the floor would be if only time had raised it. A new database does not know the age of any revision.
+    pub fn retained_from(&self, applied: Index) -> Index {
+        match self.marks.front() {
+            _ if !self.keeps_history() => applied,
+            Some(oldest) if self.marks.len() >= MARKS_PER_WINDOW as usize => *oldest,
+            _ => Index(0),
+        }
+    }
+
     pub fn raise_floor(&mut self, index: Index) {
         self.has_changed |= index > self.floor && self.keeps_history();
         self.floor = self.floor.max(index);
@@ -181,6 +190,8 @@ mod tests {
             }
             let kept = second - retention.floor(Index(second)).0;
             assert!((second.min(600)..630).contains(&kept), "{kept} s are kept after {second} s");
+            let retained = second - retention.retained_from(Index(second)).0;
+            assert!((second.min(590)..=kept).contains(&retained), "{retained} s after {second} s");
         }
     }
 

@@ -39,6 +39,7 @@ struct Inner {
     progress: Progress,
     /// The oldest revision that it can read.
     floor: Index,
+    retained_from: Index,
     /// It cannot read the revisions before this one either, although it has their values.
     undo_lacks_through: Index,
     renumbering: Arc<Renumbering>,
@@ -74,6 +75,7 @@ impl StoreView {
         let retention = database.retention.lock();
         let (floor, undo_lacks_through) =
             (retention.floor(progress.position.index), retention.undo_lacks_through);
+        let retained_from = retention.retained_from(progress.position.index);
         drop(retention);
         database.blobs.horizon().pin(pinned_index(floor, progress));
         let counted = database.rocks.counted_view();
@@ -83,6 +85,7 @@ impl StoreView {
             database,
             progress,
             floor,
+            retained_from,
             undo_lacks_through,
             renumbering,
             policy,
@@ -331,6 +334,10 @@ impl UndoCursor for AroundHoles<'_> {
 impl History for StoreView {
     fn floor(&self) -> Index {
         self.0.floor
+    }
+
+    fn retained_from(&self) -> Index {
+        self.0.retained_from
     }
 
     fn undo_records(&self, span: Span<'_>) -> Box<dyn UndoCursor + '_> {

@@ -11,7 +11,7 @@ use tidemark_etcd::{Answers, Client, grpc, method, pb};
 use crate::catch_up::{SHORT_LOG, trim_past};
 use crate::cluster::Cluster;
 use crate::node::Node;
-use crate::program::{TIME_LIMIT, assert_says, etcdctl, eventually};
+use crate::program::{TIME_LIMIT, assert_says, etcdctl, eventually, within_limit};
 
 fn client_of(address: &str) -> Client {
     Client::new(address).with_timeout(TIME_LIMIT)
@@ -255,6 +255,51 @@ async fn a_list_is_paged_through_every_member_after_a_crash_and_a_transfer_until
         let refusal = etcdctl(&node.client, &format!("get seat/a --rev {}", then - 1)).await;
         assert_says(&refusal.unwrap_err(), "required revision has been compacted");
     }
+}
+
+/// Returns a revision from before the nodes 1 and 2 fetched their states.
+async fn cluster_with_one_history() -> (Cluster, i64) {
+    let mut cluster = Cluster::start(3, SHORT_LOG).await;
+    let then = put(&client_of(&cluster.nodes[0].client), "seat/a", vec![1]).await;
+    for node in [1, 2] {
+        let last = put(&client_of(&cluster.nodes[0].client), "seat/a", vec![2]).await;
+        cluster.nodes[node].stop().await;
+        trim_past(&mut cluster, last.cast_unsigned() + 10).await;
+        cluster.start_all().await;
+        cluster.assert_nothing_is_lost().await;
+    }
+    (cluster, then)
+}
+
+#[tokio::test]
+async fn a_recent_revision_is_not_called_compacted_while_the_member_that_has_it_is_down() {
+    let (mut cluster, then) = cluster_with_one_history().await;
+    cluster.nodes[0].stop().await;
+    let client = client_of(&cluster.nodes[cluster.leader().await].client);
+    let get = pb::RangeRequest { key: "seat/a".into(), revision: then, ..Default::default() };
+    let read: Result<pb::RangeResponse, _> = client.call(method::RANGE, &get).await;
+    let why = read.unwrap_err().to_string();
+    assert!(!why.contains("compacted"), "{why}");
+    cluster.start_all().await;
+    assert_eq!(list(&[client], then).await[0].value, [1][..]);
+}
+
+#[tokio::test]
+async fn a_watch_may_start_at_the_revision_of_a_fetched_state() {
+    let (mut cluster, _) = cluster_with_one_history().await;
+    let fetched = (cluster.nodes[2].status().await.first_index - 1).cast_signed();
+    cluster.write(1, 1).await;
+    let mut firsts = Vec::new();
+    for node in [0, 2] {
+        let options = etcd_client::WatchOptions::new().with_all_keys().with_start_revision(fetched);
+        let mut watch = cluster.nodes[node].connect().await.watch("", Some(options)).await.unwrap();
+        watch.message().await.unwrap();
+        let reply = within_limit("an event", watch.message()).await.unwrap().unwrap();
+        assert!(!reply.canceled(), "{reply:?}");
+        let first = reply.events()[0].kv().unwrap();
+        firsts.push((first.key().to_vec(), first.mod_revision()));
+    }
+    assert_eq!(firsts[0], firsts[1]);
 }
 
 #[tokio::test]

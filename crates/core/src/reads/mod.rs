@@ -20,7 +20,7 @@ mod shown;
 use std::sync::Arc;
 
 use tidemark_kv::{
-    Cancellation, Context, Cost, EncodedResponse, Meter, Patch, Refusal, Request, View,
+    Cancellation, Context, Cost, EncodedResponse, History, Meter, Patch, Refusal, Request, View,
     read_within, revision,
 };
 use tidemark_log::Index;
@@ -30,6 +30,7 @@ use tidemark_replica::Replica;
 pub(crate) use self::apply_waits::{ApplyWaits, Overdue, is_worth_waiting_for};
 pub(crate) use self::confirmations::{Confirmations, Waiter};
 pub(crate) use self::past_reads::PastReads;
+use self::past_reads::history_missing;
 pub(crate) use self::requests::{ReadIndexRequests, Resolution};
 pub(crate) use self::shown::ShownByPeers;
 use crate::call::{Allowance, Answer, Call, Operation, Origin, Reply};
@@ -181,7 +182,16 @@ impl Read {
     }
 
     fn answer_from(&self, view: &impl View, memory: &ReplyMemory, meter: &Meter<'_>) -> Answer {
-        let response = read_within(view, &self.request, self.context, meter)?;
+        let is_retained =
+            |it: &dyn History| revision(it.retained_from()) <= self.request.highest_revision();
+        let response = match (read_within(view, &self.request, self.context, meter), &self.origin) {
+            (Err(Refusal::BelowFloor), Origin::Client(_))
+                if view.history().is_some_and(is_retained) =>
+            {
+                return Err(history_missing());
+            }
+            (outcome, _) => outcome?,
+        };
         match self.origin {
             // The API server reserves the memory, and refuses the read if it has none.
             Origin::Client(_) | Origin::Leader(_) => {

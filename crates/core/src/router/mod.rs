@@ -160,12 +160,12 @@ impl Router {
     }
 
     /// Gives the one answer to a call, unless another member may have a revision that it needs.
-    pub fn answer(&mut self, origin: Origin, answer: Answer) {
+    pub fn answer(&mut self, origin: Origin, mut answer: Answer) {
         // The reply to a draft comes here again once it is encoded.
         if !matches!(answer, Ok(Reply::Drafted(..))) {
             self.costly_peer_calls.close(&origin);
         }
-        match self.past_reads.next_attempt(&origin, &answer, &self.connected) {
+        match self.past_reads.next_attempt(&origin, &mut answer, &self.connected) {
             Some(referral) => self.referrals.push(referral),
             None => self.outbox.answer(origin, answer, self.now),
         }
@@ -190,7 +190,7 @@ impl Router {
         };
         let deadline = self.now + CALL_TICKS_MAX;
         let call = Call { origin, operation, deadline, allowance, cancellation, term: None };
-        self.past_reads.note_call(handle, &call);
+        self.past_reads.note_call(handle, &call, replica);
         self.route(replica, call);
     }
 
