@@ -27,4 +27,3 @@ These notes are model-labelled. They come from reading the code, and are untried
 ## Clients
 
 - **Kept values** need a revision that is larger than one log entry.
-- **A watch from the present is "compacted".** Three tries with a return or a new disk in an idle cluster did not show it. The checkpoint must be of the very last entry. A transfer would have to bring that entry too.

@@ -74,19 +74,20 @@ impl Node {
 
         let (applied, applied_watch) = watch::channel(replica.applied().0);
         let (watch_limit, watched_limit) = watch::channel(replica.watch_limit());
+        let roster = RosterPublisher::new(replica);
+        let handshake = Handshake::new(config, replica.identity(), tls.clone(), roster.subscribe());
         let backend = Backend {
             calls: inbox.mailbox(Event::Call),
             status: status.clone(),
             applied: applied_watch,
             watch_limit: watched_limit,
             log: log.reader(),
+            handshake: handshake.clone(),
             store: store.clone(),
             scheduler: scheduler.clone(),
             logged_policy: LoggedPolicy::default(),
             users_mark: UsersMark::read(&config.data_dir)?,
         };
-        let roster = RosterPublisher::new(replica);
-        let handshake = Handshake::new(config, replica.identity(), tls.clone(), roster.subscribe());
         let catch_up = CatchUp::start(
             config,
             &handshake,

@@ -322,15 +322,17 @@ impl<Owner> Passes<Owner> {
                 }
             }
             Read::Compacted { first } => {
-                let passes = self.passes_within(0..=first - 1);
+                // The host may get the entry just before its log elsewhere, but only once that is wanted.
+                let end = (first - 1).max(wanted.from + 1);
+                let passes = self.passes_within(0..=end - 1);
                 for id in self.cursors_of(&passes) {
-                    if self.given_through(id) + 1 < first {
+                    if self.given_through(id) + 1 < end {
                         self.leave(id);
                         self.notices.push((id, Notice::Compacted { first }));
                     }
                 }
                 // Only the live pass can have cursors that start beyond it.
-                self.all[LIVE].next = self.all[LIVE].next.max(first.min(self.limit + 1));
+                self.all[LIVE].next = self.all[LIVE].next.max(end.min(self.limit + 1));
             }
         }
     }

@@ -61,11 +61,20 @@ impl Wanted {
             }
             Err(why) => return Err(unreadable(why)),
         };
-        let payload_bytes: usize = entries.iter().map(|entry| entry.payload.len()).sum();
-        *old_bytes += if log.is_old(Index(self.from)) { payload_bytes } else { 0 };
-        let mut events = Events::with_capacity(payload_bytes + 64 * entries.len());
+        *old_bytes += if log.is_old(Index(self.from)) { payload_bytes(&entries) } else { 0 };
+        self.read_from(&entries)
+    }
+
+    /// The first entry that it wants.
+    pub fn first(self) -> Index {
+        Index(self.from)
+    }
+
+    /// Like [`Self::read`], given the first of the entries.
+    pub fn read_from(self, entries: &[Entry]) -> Result<Read, Failure> {
+        let mut events = Events::with_capacity(payload_bytes(entries) + 64 * entries.len());
         let mut clears = Vec::new();
-        for entry in &entries {
+        for entry in entries {
             let mut begun = Vec::new();
             for effect in Effects::of(entry).for_watchers() {
                 let effect = effect.map_err(unreadable)?;
@@ -87,6 +96,10 @@ impl Wanted {
             entries.iter().rfind(|it| tidemark_kv::changes_policy(it)).map_or(0, |it| it.index.0);
         Ok(Read::Changes(Arc::new(changes)))
     }
+}
+
+fn payload_bytes(entries: &[Entry]) -> usize {
+    entries.iter().map(|entry| entry.payload.len()).sum()
 }
 
 /// Clients resume such a watch on another member, from where it had come.

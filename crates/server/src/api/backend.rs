@@ -24,6 +24,7 @@ use super::requester::Requester;
 use super::users::{Users, UsersMark};
 use crate::mailbox::Mailbox;
 use crate::observe::shared_status::SharedStatus;
+use crate::peer::Handshake;
 
 /// The node as the API server sees it.
 ///
@@ -38,6 +39,7 @@ pub(crate) struct Backend {
     /// How far watchers may read the log, or why they may not read it.
     pub watch_limit: watch::Receiver<Result<WatchLimit, WatchRefusal>>,
     pub log: Reader,
+    pub handshake: Handshake,
     pub store: Arc<Store>,
     /// Limits backups, and watchers that read old entries.
     pub scheduler: Scheduler,

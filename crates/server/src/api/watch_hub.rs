@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_core::Failure;
-use tidemark_core::watch::{Batch, Hub, PreviousValues, StreamId, Turn, Wanted};
+use tidemark_core::watch::{Batch, Hub, PreviousValues, Read, StreamId, Turn, Wanted};
 use tidemark_etcd::pb;
 use tidemark_kv::{Command, Compacted, GetCompacted, Request};
-use tidemark_replica::{WatchLimit, WatchRefusal};
+use tidemark_replica::{ClusterVersion, WatchLimit, WatchRefusal};
 use tidemark_scheduler::Class;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
@@ -26,6 +26,7 @@ use super::caller::encoded;
 use super::log_reads::LogReads;
 use super::policy_reads::PolicyReads;
 use super::users::Users;
+use crate::peer::base_entry;
 
 /// Under load, watchers get what came in this long in one response.
 const PAUSE: Duration = Duration::from_millis(1);
@@ -246,12 +247,28 @@ impl WatchHub {
             (wanted.read(&log, &mut old_bytes), old_bytes)
         });
         match read.await {
-            Ok((read, old_bytes)) => {
+            Ok((mut read, old_bytes)) => {
+                if let Ok(Read::Compacted { .. }) = read {
+                    read = Box::pin(self.read_base(wanted)).await.unwrap_or(read);
+                }
                 self.with(|hub| hub.handle_read(wanted, read));
                 self.throttle(old_bytes).await;
             }
             Err(why) => self.with(|hub| hub.handle_hung_read(wanted, why)),
         }
+    }
+
+    /// Reads the entry just before the log from another member, if that is the one wanted and any has it.
+    async fn read_base(&self, wanted: Wanted) -> Option<Result<Read, Failure>> {
+        let Backend { log, status, handshake, .. } = &*self.backend;
+        let base = log.terms().base();
+        if base.index != wanted.first() || status.membership().version < ClusterVersion::SECOND {
+            return None;
+        }
+        Some(match base_entry::fetch(handshake, base).await {
+            Ok(entry) => wanted.read_from(&[entry?]),
+            Err(why) => Err(Failure::Unavailable(format!("no other member answers: {why}"))),
+        })
     }
 
     async fn throttle(&self, old_bytes: usize) {

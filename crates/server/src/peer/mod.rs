@@ -15,6 +15,7 @@
 //! `lifeline` and `acceptor` show a follower at once that its leader has been killed.
 
 mod acceptor;
+pub(crate) mod base_entry;
 pub(crate) mod catch_up;
 pub(crate) mod comparison;
 mod frame;
