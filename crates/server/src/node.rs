@@ -88,14 +88,8 @@ impl Node {
             logged_policy: LoggedPolicy::default(),
             users_mark: UsersMark::read(&config.data_dir)?,
         };
-        let catch_up = CatchUp::start(
-            config,
-            &handshake,
-            (&log.reader(), &store),
-            &scheduler,
-            inbox.mailbox(Event::CatchUp),
-            background,
-        );
+        let (files, results) = ((&backend.log, &store), inbox.mailbox(Event::CatchUp));
+        let catch_up = CatchUp::start(config, &handshake, files, &scheduler, results, background);
         let sources = StatusSources {
             store: store.clone(),
             catch_up: catch_up.clone(),

@@ -1,5 +1,7 @@
 //! `Compact` ends the history that watches can reach, with the answers that etcd gives.
 
+use std::time::Duration;
+
 use tidemark_cluster::{ClusterSpec, System};
 use tidemark_etcd::pb::watch_request::RequestUnion;
 use tidemark_etcd::{Answers, CallError, Client, method, pb};
@@ -70,6 +72,18 @@ async fn compactions_and_watches_get_the_answers_that_etcd_gives() {
     for node in &cluster.nodes {
         assert_eq!(compact_under_a_watch(&client_of(&node.client)).await, expected);
     }
+}
+
+#[tokio::test]
+async fn a_distant_node_serves_no_watch_from_before_an_acknowledged_compaction() {
+    let (cluster, network) = Cluster::start_on_links("--election-timeout 5s").await;
+    let distant = cluster.follower().await;
+    let [near, far] =
+        [cluster.leader().await, distant].map(|it| client_of(&cluster.nodes[it].client));
+    let (first, second) = (put(&far).await, put(&far).await);
+    network.change_links_to(distant, |link| link.delay = Duration::from_millis(500));
+    compact(&near, second).await.unwrap();
+    assert_eq!(next(&mut watch(&far, first).await).await, compacted(second));
 }
 
 async fn await_compaction(node: &Node, start: i64, at_least: i64) {

@@ -1,10 +1,9 @@
 //! Every watch stream of one node, and the passes over the log that their watchers share.
 //!
-//! The caller has four duties, none of which should wait for another:
+//! The caller has three duties, none of which should wait for another:
 //!
 //! - Make the [live](Hub::wanted_live) reads, and the [old](Hub::choose_old_read) ones.
 //! - [Step](Hub::step) the passes whenever they can go on from memory.
-//! - [Release](Hub::release) the watchers that wait to hear of the last compaction.
 //! - Let each stream [take a turn](Hub::take_turn) when it has one due, and its client has room.
 
 use std::collections::BTreeSet;
@@ -28,16 +27,12 @@ use crate::failure::Failure;
 
 /// What a watcher takes beside its keys, with its places in the index and in its stream.
 const WATCHER_BYTES: usize = 640;
-/// How many watchers one call of [`Hub::close`] or [`Hub::release`] deals with.
+/// How many watchers one call of [`Hub::close`] deals with.
 const WATCHERS_AT_ONCE: usize = 512;
 
 /// An open stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StreamId(usize);
-
-/// The watchers that were created before some moment, and wait to hear of the last compaction.
-#[derive(Clone, Copy, Debug)]
-pub struct Held(u64);
 
 /// What a hub serves, for the metrics.
 pub struct Census {
@@ -73,9 +68,8 @@ pub struct Hub {
     streams: Slab<Stream>,
     /// The streams that are to be woken when the live pass has reached a revision.
     alarms: BTreeSet<(u64, usize)>,
-    /// The cursors of the held watchers, each after the number of times that [`Self::held`] had been called.
-    held: BTreeSet<(u64, usize)>,
-    holdings: u64,
+    /// No new watcher may start before this revision.
+    compacted: u64,
     /// The last entry that has been read and that changes users or roles.
     policy_changed_at: u64,
 }
@@ -87,8 +81,7 @@ impl Hub {
             passes: Passes::new(memory_bytes_max),
             streams: Slab::new(),
             alarms: BTreeSet::new(),
-            held: BTreeSet::new(),
-            holdings: 0,
+            compacted: 0,
             policy_changed_at: 0,
         }
     }
@@ -191,41 +184,12 @@ impl Hub {
         self.alarms.extend(alarm.map(|revision| (revision, stream)));
     }
 
-    /// Whether any watcher waits to hear of the last compaction.
-    pub fn has_held(&self) -> bool {
-        !self.held.is_empty()
-    }
-
-    /// Call this before the compacted revision is read for the watchers that wait for it.
-    pub fn held(&mut self) -> Option<Held> {
-        self.holdings += 1;
-        self.has_held().then_some(Held(self.holdings))
-    }
-
-    /// Starts some of the held watchers, or ends those that begin before the revision of the last `Compact`.
-    /// Returns whether that was all of them.
+    /// Says the revision of the last `Compact`, for the watchers that are created next.
     ///
-    /// A later `Compact` ends no watcher. One that follows the log's end is always a little behind, and
+    /// It ends no open watcher. One that follows the log's end is always a little behind, and
     /// would otherwise be cancelled by a compaction at the present revision, which in etcd it is not.
-    pub fn release(&mut self, Held(holdings): Held, compacted: u64) -> bool {
-        for _ in 0..WATCHERS_AT_ONCE {
-            let Some(&(holding, cursor)) = self.held.range(..(holdings, 0)).next() else {
-                return true;
-            };
-            self.held.remove(&(holding, cursor));
-            let watcher = &mut self.passes.cursors[cursor].owner;
-            let starts_too_early = watcher.floor + 1 < compacted;
-            watcher.phase = if starts_too_early {
-                Phase::Compacted { first: compacted }
-            } else {
-                Phase::Running
-            };
-            self.streams[watcher.stream].enqueue(watcher);
-            if !starts_too_early {
-                self.passes.join(cursor);
-            }
-        }
-        false
+    pub fn set_compacted(&mut self, revision: u64) {
+        self.compacted = revision;
     }
 
     /// Counts what it serves, in constant time.
@@ -268,8 +232,6 @@ impl Hub {
     /// Answers a request for a watcher. The header's revision is the present one. `charge` is
     /// given the watcher's size in bytes, and may refuse it.
     ///
-    /// A watcher that names its revision is [held](Self::held). Its client need not wait for that.
-    ///
     /// A failure must end the stream. Python's client takes a response that is both `created` and
     /// `canceled` for a success, and then waits for ever. So only etcd's own two refusals have that form.
     pub fn create(
@@ -298,8 +260,8 @@ impl Hub {
         let has_filter = |wanted| request.filters().any(|filter| filter == wanted);
         let phase = match request.start_revision {
             ..0 => Phase::Compacted { first: 1 },
-            0 => Phase::Running,
-            1.. => Phase::Held { holding: self.holdings },
+            1.. if floor + 1 < self.compacted => Phase::Compacted { first: self.compacted },
+            0.. => Phase::Running,
         };
         let watcher = Watcher {
             stream: stream_id.0,
@@ -321,7 +283,6 @@ impl Hub {
             (Bytes::copy_from_slice(key), Bytes::copy_from_slice(&request.range_end));
         let cursor = self.passes.insert(Scope { key, range_end }, floor + 1, watcher);
         match phase {
-            Phase::Held { holding } => _ = self.held.insert((holding, cursor)),
             Phase::Running => self.passes.join(cursor),
             Phase::Compacted { .. } => stream.enqueue(&mut self.passes.cursors[cursor].owner),
         }
@@ -380,9 +341,6 @@ impl Hub {
     ) -> Option<WatchResponse> {
         let stream = &mut self.streams[stream.0];
         let cursor = *stream.cursors.get(&id)?;
-        if let Phase::Held { holding } = self.passes.cursors[cursor].owner.phase {
-            self.held.remove(&(holding, cursor));
-        }
         let sent = not_beyond(header, self.passes.given_through(cursor));
         stream.remove(id, &mut self.passes);
         self.tell_streams();

@@ -31,7 +31,7 @@ mod taking;
 mod tests;
 mod turn;
 
-pub use self::hub::{Census, Held, Hub, StreamId, watched_by, watcher_bytes};
+pub use self::hub::{Census, Hub, StreamId, watched_by, watcher_bytes};
 pub use self::previous::PreviousValues;
 pub use self::reading::{Read, Wanted};
 pub use self::turn::{Batch, Need, Turn};

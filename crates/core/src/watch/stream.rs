@@ -43,10 +43,6 @@ pub(super) struct Watcher {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Phase {
-    /// It waits to hear whether it starts before the compacted revision, from a read that begins after this many.
-    Held {
-        holding: u64,
-    },
     Running,
     /// Its client has yet to be told that nothing before this revision can be watched.
     Compacted {

@@ -70,11 +70,6 @@ impl Node {
         self.hub.create(stream, request, at(self.limit), |_| Ok(())).unwrap()
     }
 
-    fn release(&mut self, compacted: u64) {
-        let Some(held) = self.hub.held() else { return };
-        while !self.hub.release(held, compacted) {}
-    }
-
     fn read(&mut self, Wanted { from, through, .. }: Wanted) -> Read {
         if from < self.first {
             return Read::Compacted { first: self.first };
@@ -89,7 +84,6 @@ impl Node {
 
     /// Moves every pass as far as it can go without a turn of any stream.
     fn move_passes(&mut self) {
-        self.release(0);
         loop {
             while self.hub.can_step() {
                 self.hub.step();
@@ -218,7 +212,7 @@ fn no_event_is_skipped_or_repeated_and_no_report_of_progress_lies() {
                     Vec::from_iter(node.hub.cancel(stream, rng.i64(0..30), at(node.limit))),
                     seen,
                 ),
-                9..12 => node.release(0),
+                9..12 => {}
                 12..18 => node.hub.step(),
                 choice @ 18..34 => match &mut reading[choice as usize % 2] {
                     done @ Some(_) => {
@@ -357,7 +351,6 @@ fn a_read_that_fails_ends_only_the_streams_that_need_it() {
     let (behind, live) = (node.hub.open(), node.hub.open());
     node.create(behind, &watch("slot/5", 1));
     node.create(live, &watch("slot/101", 0));
-    node.release(0);
     node.hub.step();
     let wanted = node.hub.choose_old_read().unwrap();
     node.hub.handle_read(wanted, Err(Failure::Overloaded));
@@ -374,7 +367,6 @@ fn an_old_read_that_hangs_ends_every_stream_that_waits_for_one_and_no_other() {
         node.create(stream, &watch("slot/101", start));
         stream
     });
-    node.release(0);
     node.hub.step();
     let wanted = node.hub.choose_old_read().unwrap();
     node.hub.handle_hung_read(wanted, Failure::Overloaded);
@@ -385,17 +377,17 @@ fn an_old_read_that_hangs_ends_every_stream_that_waits_for_one_and_no_other() {
 }
 
 #[test]
-fn a_compaction_ends_only_the_watchers_that_were_created_before_it_was_read_and_start_before_it() {
+fn a_compaction_ends_only_the_watchers_that_are_created_after_it_and_start_before_it() {
     let mut node = Node::new(one_slot_each, 100, 1 << 20);
     let stream = node.hub.open();
+    node.create(stream, &watch("slot/60", 10));
+    node.hub.set_compacted(50);
     node.create(stream, &watch("slot/50", 49));
     node.create(stream, &watch("slot/50", 50));
-    let held = node.hub.held().unwrap();
-    node.create(stream, &watch("slot/60", 10));
-    assert!(node.hub.release(held, 50) && node.hub.has_held());
     let summary = |it: pb::WatchResponse| (it.watch_id, it.compact_revision, it.events.len());
-    let responses: Vec<_> = node.drain(stream).into_iter().map(summary).collect();
-    assert_eq!(responses, [(1, 0, 1), (2, 0, 1), (0, 50, 0)]);
+    let mut responses: Vec<_> = node.drain(stream).into_iter().map(summary).collect();
+    responses.sort_unstable();
+    assert_eq!(responses, [(0, 0, 1), (1, 50, 0), (2, 0, 1)]);
 }
 
 #[test]

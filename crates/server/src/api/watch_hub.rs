@@ -11,27 +11,26 @@ use parking_lot::Mutex;
 use tidemark_core::Failure;
 use tidemark_core::watch::{Batch, Hub, PreviousValues, Read, StreamId, Turn, Wanted};
 use tidemark_etcd::pb;
-use tidemark_kv::{Command, Compacted, GetCompacted, Request};
+use tidemark_kv::auth::Principal;
+use tidemark_kv::{Command, Compacted, GetCompacted};
 use tidemark_replica::{ClusterVersion, WatchLimit, WatchRefusal};
 use tidemark_scheduler::Class;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 use tokio::task::yield_now;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::backend::Backend;
 use super::budget::{Account, Charge};
 use super::call::shutting_down;
-use super::caller::encoded;
 use super::log_reads::LogReads;
 use super::policy_reads::PolicyReads;
+use super::shared_read::SharedRead;
 use super::users::Users;
 use crate::peer::base_entry;
 
 /// Under load, watchers get what came in this long in one response.
 const PAUSE: Duration = Duration::from_millis(1);
-/// How long new watchers wait to learn the compacted revision.
-const COMPACTED_WAIT_MAX: Duration = Duration::from_secs(1);
 /// So many streams keep the reading thread busy with pieces, and a small read waits for no more than twice as many.
 const PIECES_AT_ONCE: usize = 2;
 
@@ -42,12 +41,10 @@ enum Duty {
     ReadLive,
     ReadOld,
     Step,
-    Release,
 }
 
 impl Duty {
-    const ALL: [Self; 5] =
-        [Self::RelayLimit, Self::ReadLive, Self::ReadOld, Self::Step, Self::Release];
+    const ALL: [Self; 4] = [Self::RelayLimit, Self::ReadLive, Self::ReadOld, Self::Step];
 
     fn is_due(self, hub: &Hub) -> bool {
         match self {
@@ -55,7 +52,6 @@ impl Duty {
             Self::ReadLive => hub.wanted_live().is_some(),
             Self::ReadOld => hub.wants_old_read(),
             Self::Step => hub.can_step(),
-            Self::Release => hub.has_held(),
         }
     }
 }
@@ -69,6 +65,7 @@ pub(super) struct WatchHub {
     /// Whether the node has a leader. It is kept up to date only while a stream is open.
     pub has_leader: watch::Sender<bool>,
     pub policy: PolicyReads,
+    compacted: SharedRead,
     previous_reads: LogReads,
     /// The places at that thread for turns in pieces. First pieces have their own, since many a turn has no other.
     first_pieces: Semaphore,
@@ -78,7 +75,11 @@ pub(super) struct WatchHub {
 impl WatchHub {
     /// Starts the tasks on `streams`, the thread that is to run the streams.
     pub fn start(backend: Arc<Backend>, memory_bytes_max: usize, streams: &Handle) -> Arc<Self> {
+        let reader = Arc::clone(&backend);
+        let (compacted, task) = SharedRead::new(move || read_compacted(Arc::clone(&reader)));
+        streams.spawn(task);
         let shared = Arc::new(Self {
+            compacted,
             policy: PolicyReads::start(Arc::clone(&backend), streams),
             backend,
             hub: Mutex::new(Hub::new(memory_bytes_max)),
@@ -197,6 +198,20 @@ impl WatchHub {
         })
     }
 
+    /// Returns the revision of the last `Compact`, by a linearizable read.
+    ///
+    /// A node that cannot make one goes by what its store has applied. The log's events are right either way. So watches
+    /// resume during an overload or an election, and on a node that is cut off.
+    pub async fn compacted_revision(&self) -> u64 {
+        let mut limit = self.backend.watch_limit.clone();
+        let read = tokio::select! {
+            biased;
+            _ = limit.wait_for(|it| !it.is_ok_and(WatchLimit::has_leader)) => None,
+            read = self.compacted.get() => read.ok(),
+        };
+        read.unwrap_or_else(|| self.backend.store.compacted().0)
+    }
+
     /// Whether users are on, or this node cannot tell.
     pub fn may_have_users(&self) -> bool {
         self.backend.users() != Users::Off
@@ -211,7 +226,6 @@ impl WatchHub {
                 Duty::ReadLive => self.read(|hub| hub.wanted_live(), &reads).await,
                 Duty::ReadOld => self.read(Hub::choose_old_read, &reads).await,
                 Duty::Step => self.with(Hub::step),
-                Duty::Release => self.release().await,
             }
             yield_now().await;
         }
@@ -276,30 +290,12 @@ impl WatchHub {
             self.backend.scheduler.take_async(Class::Watch, old_bytes, sleep).await;
         }
     }
+}
 
-    async fn release(&self) {
-        let Some(held) = self.hub.lock().held() else { return };
-        let read = timeout(COMPACTED_WAIT_MAX, self.compacted_revision()).await.ok().flatten();
-        let compacted = read.unwrap_or_else(|| self.backend.store.compacted().0);
-        while !self.with(|hub| hub.release(held, compacted)) {
-            yield_now().await;
-        }
-    }
-
-    /// Returns the revision of the last `Compact`, by a serializable read. That covers every one which this node has
-    /// applied or acknowledged.
-    ///
-    /// A node that cannot tell goes by what its store has applied. The log's events are right either way. So watches
-    /// resume during an overload or an election, and on a node that has restarted and has no leader yet.
-    async fn compacted_revision(&self) -> Option<u64> {
-        let status = &self.backend.status;
-        if !status.has_replayed() && !status.has_leader() {
-            return None;
-        }
-        let read = Request::Command(Command::GetCompacted(GetCompacted {}));
-        let reply = encoded(self.backend.call_for(&Backend::itself(), read).await.ok()?).ok()?;
-        Some(reply.decode_body::<Compacted>()?.revision.cast_unsigned())
-    }
+async fn read_compacted(backend: Arc<Backend>) -> Result<u64, Failure> {
+    let node = Backend::itself().as_principal(Principal::operator().confirmed());
+    let read = backend.command::<Compacted>(&node, Command::GetCompacted(GetCompacted {}));
+    Ok(read.await?.0.revision.cast_unsigned())
 }
 
 /// How far streams may read the log now, or the error with which they must end.

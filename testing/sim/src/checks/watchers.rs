@@ -161,9 +161,6 @@ impl Watcher {
 
     /// Lets some of the hub's tasks run.
     fn move_passes(&mut self, log: &Reader) {
-        if let Some(held) = self.hub.held() {
-            self.hub.release(held, 0);
-        }
         if self.rng.u8(..4) > 0 {
             self.read(self.hub.wanted_live(), log);
         }

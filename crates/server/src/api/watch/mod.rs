@@ -136,7 +136,7 @@ impl Stream<'_> {
         let mut answer_one = |hub: &mut Hub, request| match request {
             RequestUnion::CreateRequest(create) => {
                 self.rights.check_login()?;
-                let present = asked.present.filter(|_| create.start_revision == 0);
+                let present = asked.revisions.present.filter(|_| create.start_revision == 0);
                 let header = self.header_at(present.unwrap_or(shown));
                 if let Some(reason) = self.rights.objection(&policy, &create) {
                     return Ok(Some(hub.deny(id, &create, header, &reason)));
@@ -154,6 +154,7 @@ impl Stream<'_> {
             }
         };
         let outcome = hub.with(|hub| {
+            hub.set_compacted(asked.revisions.compacted);
             for (request, _charge) in asked.requests {
                 if let Some(reply) = answer_one(hub, request)? {
                     grpc::encode_into(&mut frames, &reply, &[]);

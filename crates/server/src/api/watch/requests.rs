@@ -20,8 +20,16 @@ const AT_ONCE_MAX: usize = 256;
 /// Requests that are ready to be answered.
 pub(super) struct Asked {
     pub requests: Vec<(RequestUnion, Charge)>,
-    /// The present revision, if any of them is for a watcher that starts "now".
+    pub revisions: Revisions,
+}
+
+/// What new watchers must know of the cluster.
+#[derive(Clone, Copy)]
+pub(super) struct Revisions {
+    /// The present revision, if any of them starts "now".
     pub present: Option<u64>,
+    /// That of the last `Compact`, or zero if none of them names its start.
+    pub compacted: u64,
 }
 
 /// The requests of one stream.
@@ -33,7 +41,7 @@ pub(super) struct Asking<'a> {
     arriving: Charge,
     arrived: Vec<(RequestUnion, Charge)>,
     /// No further request is taken while those that have arrived wait for this.
-    present: Option<BoxFuture<'a, Result<u64, Failure>>>,
+    reading: Option<BoxFuture<'a, Result<Revisions, Failure>>>,
     /// What was wrong with the request after those, which are answered first.
     failure: Option<Failure>,
 }
@@ -41,7 +49,7 @@ pub(super) struct Asking<'a> {
 impl<'a> Asking<'a> {
     pub fn new(requests: Requests, hub: &'a WatchHub, account: &Arc<Account>) -> Self {
         let (requests, arriving) = (Some(requests), account.empty(Pool::Calls));
-        Self { hub, requests, arriving, arrived: Vec::new(), present: None, failure: None }
+        Self { hub, requests, arriving, arrived: Vec::new(), reading: None, failure: None }
     }
 
     /// Waits for the next requests. Cancelling this loses nothing.
@@ -52,7 +60,7 @@ impl<'a> Asking<'a> {
     ///
     /// Unless users are known to be off, every new watch waits for that, so that it is judged by the present policy.
     pub async fn next(&mut self) -> Result<Asked, Failure> {
-        if self.present.is_none() {
+        if self.reading.is_none() {
             self.failure.take().map_or(Ok(()), Err)?;
             self.receive().await?;
             for _ in 1..AT_ONCE_MAX {
@@ -62,17 +70,27 @@ impl<'a> Asking<'a> {
                     break;
                 }
             }
-            let needs_majority = |(request, _): &_| matches!(request, RequestUnion::CreateRequest(it) if it.start_revision == 0 || self.hub.may_have_users());
-            if self.arrived.iter().any(needs_majority) {
-                self.present = Some(Box::pin(self.hub.present_revision()));
-            }
+            self.reading = Some(self.read_revisions());
         }
-        let present = match &mut self.present {
-            Some(read) => Some(read.await?),
-            None => None,
-        };
-        self.present = None;
-        Ok(Asked { requests: std::mem::take(&mut self.arrived), present })
+        let revisions = self.reading.as_mut().expect("it was just set").await?;
+        self.reading = None;
+        Ok(Asked { requests: std::mem::take(&mut self.arrived), revisions })
+    }
+
+    fn read_revisions(&self) -> BoxFuture<'a, Result<Revisions, Failure>> {
+        let mut starts = self.arrived.iter().filter_map(|(request, _)| match request {
+            RequestUnion::CreateRequest(create) => Some(create.start_revision),
+            _ => None,
+        });
+        let hub = self.hub;
+        let needs_majority = starts.clone().any(|start| start == 0 || hub.may_have_users());
+        let names_start = starts.any(|start| start > 0);
+        Box::pin(async move {
+            Ok(Revisions {
+                present: if needs_majority { Some(hub.present_revision().await?) } else { None },
+                compacted: if names_start { hub.compacted_revision().await } else { 0 },
+            })
+        })
     }
 
     async fn receive(&mut self) -> Result<(), Failure> {
