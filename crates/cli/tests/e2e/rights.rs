@@ -135,6 +135,21 @@ async fn connections_without_a_login_keep_no_user_out() {
 }
 
 #[tokio::test]
+async fn connections_from_before_users_were_on_keep_no_user_out() {
+    let cluster = Cluster::start(3, "").await;
+    let at = &cluster.nodes[0].client;
+    let strangers: Vec<_> = (0..300).map(|_| Client::new(at)).collect();
+    for stranger in &strangers {
+        let _ = stranger.status().await;
+    }
+    assert!(Client::new(at).status().await.is_err(), "the port is not full");
+    turn_users_on(&cluster.nodes[1]).await;
+    let root = || Client::new(at).with_login("root:secret".parse().ok());
+    let read = pb::RangeRequest { key: "a".into(), ..Default::default() };
+    eventually("a read", async || root().range(&read).await).await;
+}
+
+#[tokio::test]
 async fn no_file_holds_the_hash_of_a_password() {
     let cluster = Cluster::start(1, "").await;
     turn_users_on(&cluster.nodes[0]).await;

@@ -189,13 +189,18 @@ struct Acceptor {
 impl Acceptor {
     async fn run(self: Arc<Self>, listener: TcpListener) {
         let mut stopping = self.service.stopping.subscribe();
-        // A connection can be displaced by a newer one until it makes a call. While users are on, that must be as a user.
+        // A connection can be displaced by a newer one until it makes a call. While users are on, that must be as a present user.
         let pool = ConnectionPool::new(self.connections_max);
+        let mut reviewed_changes = 0;
         for number in 0.. {
             let (socket, from) = tokio::select! {
                 accepted = accept(&listener) => accepted,
                 _ = stopping.wait_for(|stopping| *stopping) => return,
             };
+            let changes = self.service.backend.store.policy().changes();
+            if pool.is_full() && std::mem::replace(&mut reviewed_changes, changes) != changes {
+                pool.review_pins();
+            }
             let Some(slot) = pool.admit(from.ip()) else {
                 log_refusal(
                     from,
@@ -232,8 +237,9 @@ impl Acceptor {
         let (slot, principal) = (Arc::new(slot), self.tls.principal(&stream));
         let (held, backend) = (Arc::downgrade(&slot), Arc::clone(&self.service.backend));
         let pin_for = move |principal: &Principal| {
-            if let Some(slot) = held.upgrade().filter(|_| !backend.is_stranger(principal)) {
-                slot.pin();
+            if let Some(slot) = held.upgrade() {
+                let (backend, principal) = (Arc::clone(&backend), principal.clone());
+                slot.pin(move || !backend.is_stranger(&principal));
             }
         };
         let requester = Requester::new(principal.clone(), number, Some(from));

@@ -8,8 +8,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
@@ -25,6 +23,13 @@ struct Table<S> {
     next_id: u64,
     /// The slots that may be evicted. Ids rise, so each source's first is its oldest.
     evictable: BTreeMap<S, BTreeMap<u64, Arc<Notify>>>,
+    pinned: BTreeMap<u64, Pin<S>>,
+}
+
+struct Pin<S> {
+    source: S,
+    eviction: Arc<Notify>,
+    is_deserved: Box<dyn Fn() -> bool + Send>,
 }
 
 /// One connection's share of a pool. Serve the connection inside [`Slot::hold`].
@@ -33,12 +38,17 @@ pub(crate) struct Slot<S: Ord> {
     source: S,
     id: u64,
     eviction: Arc<Notify>,
-    is_pinned: AtomicBool,
 }
 
 impl<S: Ord + Clone> ConnectionPool<S> {
     pub fn new(capacity: usize) -> Self {
-        let table = Table { capacity, used: 0, next_id: 0, evictable: BTreeMap::new() };
+        let table = Table {
+            capacity,
+            used: 0,
+            next_id: 0,
+            evictable: BTreeMap::new(),
+            pinned: BTreeMap::new(),
+        };
         Self(Arc::new(Mutex::new(table)))
     }
 
@@ -47,6 +57,19 @@ impl<S: Ord + Clone> ConnectionPool<S> {
     pub fn small(capacity: usize) -> Self {
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         Self::new(capacity.min((descriptors / 32).max(16) as usize))
+    }
+
+    pub fn is_full(&self) -> bool {
+        let table = self.0.lock();
+        table.used >= table.capacity
+    }
+
+    /// Lets the pinned slots be evicted again that no longer deserve their pins.
+    pub fn review_pins(&self) {
+        let Table { pinned, evictable, .. } = &mut *self.0.lock();
+        for (id, pin) in pinned.extract_if(.., |_, pin| !(pin.is_deserved)()) {
+            evictable.entry(pin.source).or_default().insert(id, pin.eviction);
+        }
     }
 
     /// Takes a slot for a new connection, and evicts another connection if the pool is full.
@@ -60,7 +83,7 @@ impl<S: Ord + Clone> ConnectionPool<S> {
         table.next_id += 1;
         table.used += 1;
         table.evictable.entry(source.clone()).or_default().insert(id, eviction.clone());
-        Some(Slot { table: self.0.clone(), source, id, eviction, is_pinned: false.into() })
+        Some(Slot { table: self.0.clone(), source, id, eviction })
     }
 }
 
@@ -103,11 +126,20 @@ impl<S: Ord> Slot<S> {
         }
     }
 
-    /// From now on the slot is never evicted. It is cheap to call this again.
-    pub fn pin(&self) {
-        if !self.is_pinned.load(Relaxed) && self.table.lock().take(&self.source, self.id).is_some()
-        {
-            self.is_pinned.store(true, Relaxed);
+    /// Keeps the slot from being evicted if that `is_deserved`, until a [review](ConnectionPool::review_pins) finds otherwise.
+    pub fn pin(&self, is_deserved: impl Fn() -> bool + Send + 'static)
+    where
+        S: Clone,
+    {
+        if !is_deserved() {
+            return;
+        }
+        let mut table = self.table.lock();
+        if table.pinned.contains_key(&self.id) || table.take(&self.source, self.id).is_some() {
+            let (source, eviction) = (self.source.clone(), Arc::clone(&self.eviction));
+            table
+                .pinned
+                .insert(self.id, Pin { source, eviction, is_deserved: Box::new(is_deserved) });
         }
     }
 }
@@ -115,7 +147,7 @@ impl<S: Ord> Slot<S> {
 impl<S: Ord> Drop for Slot<S> {
     fn drop(&mut self) {
         let mut table = self.table.lock();
-        if *self.is_pinned.get_mut() || table.take(&self.source, self.id).is_some() {
+        if table.pinned.remove(&self.id).is_some() || table.take(&self.source, self.id).is_some() {
             table.used -= 1;
         }
     }
@@ -145,8 +177,8 @@ mod tests {
         let pool = ConnectionPool::new(1);
         let evicted = pool.admit("a").unwrap();
         let pinned = pool.admit("a").unwrap();
-        evicted.pin();
-        pinned.pin();
+        evicted.pin(|| true);
+        pinned.pin(|| true);
         drop(evicted);
         assert!(pool.admit("b").is_none());
         assert!(!is_evicted(&pinned));
