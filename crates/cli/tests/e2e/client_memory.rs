@@ -207,6 +207,16 @@ async fn a_burst_of_reads_of_a_recent_value_stays_within_the_memory_limit() {
 
 #[tokio::test]
 async fn the_scans_of_an_election_end_when_their_callers_hang_up() {
+    assert_abandoned_scans_end(method::LEADER).await;
+}
+
+#[tokio::test]
+async fn the_scans_of_a_lock_end_when_their_callers_hang_up() {
+    assert_abandoned_scans_end(method::LOCK).await;
+}
+
+/// The requests of both methods begin with the name.
+async fn assert_abandoned_scans_end(path: &'static str) {
     let cluster = Cluster::start(1, SMALLEST).await;
     let (node, mut client) = (&cluster.nodes[0], cluster.nodes[0].connect().await);
     for first in (0..300_000).step_by(125) {
@@ -216,7 +226,7 @@ async fn the_scans_of_an_election_end_when_their_callers_hang_up() {
     }
     let impatient = connect(node).with_timeout(Duration::from_secs(1));
     let request = grpc::encode(&LeaderRequest { name: "e".into() });
-    join_all((0..2000).map(|_| impatient.call_framed(method::LEADER, request.clone()))).await;
+    join_all((0..2000).map(|_| impatient.call_framed(path, request.clone()))).await;
     drop(impatient);
     // All those scans would take minutes.
     await_gauge(node, "client_memory_bytes", |bytes| bytes < 64 << 10).await;

@@ -18,7 +18,7 @@ use tidemark_store::Store;
 use tokio::sync::{oneshot, watch};
 
 use super::audit;
-use super::caller::{Caller, encoded, mismatched_reply};
+use super::caller::{Caller, Terms, encoded, mismatched_reply};
 use super::logged_policy::LoggedPolicy;
 use super::requester::Requester;
 use super::users::{Users, UsersMark};
@@ -103,7 +103,7 @@ impl Backend {
     /// Makes an operator's call, whose rights its handler has checked, and logs it.
     pub async fn operate(&self, who: &Requester, operation: Operation) -> Answer {
         let what = format!("{operation:?}");
-        let answer = self.post(Self::itself().connection(), operation).await;
+        let answer = self.post(Self::itself().connection(), operation, Terms::default()).await;
         audit::note_change(who, what, &answer);
         answer
     }
@@ -134,9 +134,17 @@ impl Backend {
 
     /// Makes a request with the rights of `requester`, and within the share of its connection.
     pub async fn call_for(&self, requester: &Requester, request: Request) -> Answer {
+        self.call_on(Terms::default(), requester, request).await
+    }
+
+    pub async fn call_on(&self, terms: Terms, requester: &Requester, request: Request) -> Answer {
         self.check(requester.principal(), &request)?;
-        self.post(requester.connection(), self.operation(requester.principal().clone(), request))
-            .await
+        self.post(
+            requester.connection(),
+            self.operation(requester.principal().clone(), request),
+            terms,
+        )
+        .await
     }
 
     /// Makes the checks that are due before a request goes to the driver.
@@ -159,13 +167,13 @@ impl Backend {
     }
 
     /// Hands an operation to the driver. It checks no right, and logs nothing.
-    pub async fn post(&self, connection: u64, operation: Operation) -> Answer {
+    pub async fn post(&self, connection: u64, operation: Operation, terms: Terms) -> Answer {
         // A write that the driver has received may commit even though it is never answered.
         let failure =
             if operation.is_read() { Failure::Unavailable } else { Failure::OutcomeUnknown };
         let (answer, answered) = oneshot::channel();
         self.calls.post(NewCall {
-            client: Caller::Task(answer),
+            client: Caller::Task(answer, terms),
             connection,
             operation,
             allowance: Allowance::default(),

@@ -15,15 +15,20 @@ use crate::observe::metrics::Metrics;
 use crate::observe::shared_status::SharedStatus;
 use crate::observe::slow_log::{Answered, Subject};
 
-#[expect(
-    clippy::large_enum_variant,
-    reason = "nearly every call is a client's, and a box would cost each an allocation"
-)]
 pub(crate) enum Caller {
     /// A client of the `KV` service. The driver queues the answer on its connection.
     Stream(Stream),
     /// A task of this node, which makes a call as a part of some other method.
-    Task(oneshot::Sender<Answer>),
+    Task(oneshot::Sender<Answer>, Terms),
+}
+
+/// What a task attaches to its call.
+#[derive(Default)]
+pub(crate) struct Terms {
+    /// It stands for the request, which the core may have for longer than the task waits.
+    pub(super) _charge: Option<Charge>,
+    /// Whether the call is refused as overload, and has no effect, if it turns out to be costly.
+    pub(super) must_be_cheap: bool,
 }
 
 /// Takes over a call whose range has turned out to be too large for an ordinary reply.
@@ -85,7 +90,7 @@ impl Caller {
         let Stream { responder, is_write, subject, began, reserved, fallback, witness, .. } =
             match self {
                 Self::Stream(stream) => stream,
-                Self::Task(sender) => return drop(sender.send(answer)),
+                Self::Task(sender, _) => return drop(sender.send(answer)),
             };
         let (method, took) = (responder.method, now.saturating_duration_since(began));
         let outcome = answer.and_then(encoded);
@@ -129,14 +134,17 @@ impl Client for Caller {
         match self {
             Self::Stream(stream) => stream.responder.is_abandoned(waker),
             // A poll finds nothing while the driver's task has used up its budget with tokio.
-            Self::Task(sender) => {
+            Self::Task(sender, _) => {
                 sender.is_closed() || sender.poll_closed(&mut Context::from_waker(waker)).is_ready()
             }
         }
     }
 
     fn reserve_reply(&mut self, bytes: usize) -> bool {
-        let Self::Stream(stream) = self else { return true };
+        let stream = match self {
+            Self::Stream(stream) => stream,
+            Self::Task(_, terms) => return !terms.must_be_cheap,
+        };
         stream.reserved = None;
         stream.reserved = stream.responder.charge.account().charge(Pool::Calls, bytes).ok();
         stream.reserved.is_some()

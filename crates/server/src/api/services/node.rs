@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tidemark_core::{Failure, Operation, Reply};
 
 use crate::api::backend::Backend;
+use crate::api::caller::Terms;
 use crate::api::handler::Handler;
 use crate::api::requester::Requester;
 use crate::api::service::Service;
@@ -44,7 +45,8 @@ async fn init(
         tidemark_replica::InitRequest { token, unused_index, from_seed: request.from_seed };
     let (backend, init) = (&service.backend, Operation::Init(request));
     service.is_founding.fetch_or(!backend.status.membership().is_established(), Relaxed);
-    let outcome = backend.post(Backend::itself().connection(), init.clone()).await;
+    let outcome =
+        backend.post(Backend::itself().connection(), init.clone(), Terms::default()).await;
     if let Ok(Reply::Members(membership)) = &outcome {
         backend.status.note_membership(membership);
         // Anybody can repeat the call that created the cluster, which changes nothing.

@@ -130,8 +130,12 @@ impl Contender<'_> {
                     }
                     own => seen_at = own.map_or(0, |own| own.mod_revision),
                 },
-                // A write that reads a long queue conflicts with every other that joins it.
-                Err(Failure::Refused(Refusal::Contended)) if head.is_some() => head = None,
+                // A write that reads a long queue is costly, and conflicts with every other that joins it.
+                Err(Failure::Overloaded | Failure::Refused(Refusal::Contended))
+                    if head.is_some() =>
+                {
+                    head = None;
+                }
                 Err(why) => return Err(why),
             }
         }
@@ -149,14 +153,20 @@ impl Contender<'_> {
         other: Option<RequestOp>,
     ) -> Result<TxnResponse, Failure> {
         self.session.check_wanted()?;
-        let has_joined = self.has_joined();
+        let (has_joined, reads_queue) = (self.has_joined(), other.is_some());
         let (session, place) = (&mut *self.session, &self.place);
         let txn = TxnRequest {
             compare: vec![is_written_at(place, seen_at)],
             success: [put, get(place)].into_iter().chain(other).collect(),
             failure: vec![range(RangeRequest { key: place.key.clone(), ..Default::default() })],
         };
-        let reply = if has_joined { insist(session, txn).await? } else { session.txn(txn).await? };
+        let reply = if has_joined {
+            insist(session, txn).await?
+        } else if reads_queue {
+            session.cheap_txn(txn).await?
+        } else {
+            session.txn(txn).await?
+        };
         if reply.succeeded {
             self.place.rev = row(&reply, 1).ok_or(LockError::SessionExpired)?.create_revision;
             self.owned_at = (seen_at == self.owned_at.unwrap_or(0)).then(|| revision(&reply));

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::api::backend::Backend;
 use crate::api::budget::{Charge, Pool};
 use crate::api::call::{Replies, shutting_down};
-use crate::api::caller::{encoded, mismatched_reply};
+use crate::api::caller::{Terms, encoded, mismatched_reply};
 use crate::api::handler::Handler;
 use crate::api::requester::Requester;
 use crate::api::service::Service;
@@ -101,8 +101,9 @@ async fn call_as<A: Message + Default>(
     backend: &Backend,
     requester: &Requester,
     request: Request,
+    terms: Terms,
 ) -> Result<(A, pb::ResponseHeader), Failure> {
-    let reply = encoded(backend.call_for(requester, request).await?)?;
+    let reply = encoded(backend.call_on(terms, requester, request).await?)?;
     let body = A::decode(Bytes::from(reply.body.concat())).map_err(|_| mismatched_reply())?;
     Ok((body, backend.status.header(reply.revision)))
 }
@@ -116,8 +117,23 @@ impl Session {
         request: Request,
     ) -> Result<(A, pb::ResponseHeader), Failure> {
         let (backend, requester) = (Arc::clone(&self.service.backend), self.requester.clone());
-        let (is_read, answer) = (request.is_read_only(), call_as(&backend, &requester, request));
-        if is_read { self.while_wanted(Box::pin(answer)).await? } else { answer.await }
+        if !request.is_read_only() {
+            return call_as(&backend, &requester, request, Terms::default()).await;
+        }
+        // It has a few copies of the names in the call's own request.
+        let mut charge = self.replies.account.empty(Pool::Calls);
+        charge.correct_to(request.encoded_len());
+        let terms = Terms { _charge: Some(charge), ..Terms::default() };
+        self.while_wanted(Box::pin(call_as(&backend, &requester, request, terms))).await?
+    }
+
+    /// Makes a write that is refused as overload if it is costly. Nothing could end its scan if its client left.
+    pub async fn cheap_txn(&mut self, txn: TxnRequest) -> Result<TxnResponse, Failure> {
+        let (request, terms) =
+            (Request::Txn(txn), Terms { must_be_cheap: true, ..Terms::default() });
+        let (reply, header) =
+            call_as(&self.service.backend, &self.requester, request, terms).await?;
+        Ok(TxnResponse { header: Some(header), ..reply })
     }
 
     pub async fn txn(&mut self, txn: TxnRequest) -> Result<TxnResponse, Failure> {
@@ -199,7 +215,8 @@ impl Session {
         } = self;
         let Some(undo) = undo.filter(|_| outcome.is_err()) else { return replies.end(&outcome) };
         let node = requester.as_principal(Backend::itself().principal().clone());
-        let attempt = || call_as(&service.backend, &node, Request::Txn(undo.txn.clone()));
+        let attempt =
+            || call_as(&service.backend, &node, Request::Txn(undo.txn.clone()), Terms::default());
         let mut answer = attempt().await;
         if answer.as_ref().is_ok_and(|(reply, _)| (undo.has_worked)(reply)) {
             return replies.end(&outcome);
