@@ -14,4 +14,5 @@ mod pages;
 mod prefetch;
 mod prepared;
 mod recent;
+mod reprieve;
 mod rights;
