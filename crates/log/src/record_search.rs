@@ -16,6 +16,8 @@ pub(crate) struct Record {
     pub payload: Range<usize>,
     /// One flipped bit had to be corrected.
     pub corrected: bool,
+    /// That bit, counted from the start of the payload, if it lay in there.
+    pub corrected_payload_bit: Option<usize>,
 }
 
 /// The records in `bytes`, which began at `file_offset` in their segment. Bits that are corrected
@@ -62,8 +64,13 @@ fn header_at(bytes: &[u8], at: usize, salt: Salt) -> Option<Header> {
 
 fn intact_at(bytes: &[u8], at: usize, salt: Salt) -> Option<Record> {
     let Header { position, kind, len } = header_at(bytes, at, salt)?;
-    let record =
-        Record { position, kind, payload: at + record::HEADER..at + len, corrected: false };
+    let record = Record {
+        position,
+        kind,
+        payload: at + record::HEADER..at + len,
+        corrected: false,
+        corrected_payload_bit: None,
+    };
     record::is_intact(&bytes[at..at + len], salt).then_some(record)
 }
 
@@ -87,7 +94,8 @@ fn correct_at(
         if record.is_none() {
             bytes[at + bit / 8] ^= 1 << (bit % 8);
         }
-        record.map(|record| Record { corrected: true, ..record })
+        let corrected_payload_bit = bit.checked_sub(record::HEADER * 8);
+        record.map(|record| Record { corrected: true, corrected_payload_bit, ..record })
     })
 }
 

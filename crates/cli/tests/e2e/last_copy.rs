@@ -470,6 +470,18 @@ async fn a_recovery_does_not_take_heavier_damage_to_a_long_value_for_one_flipped
     assert_eq!(unserved(&mut new, &old, &preview).await.len(), 10, "{preview}");
 }
 
+/// The entry's head has the hash of that value.
+#[tokio::test]
+async fn a_recovery_corrects_a_bit_in_a_long_value_of_the_last_entry() {
+    let old = killed_survivor(1000).await;
+    let mut new = with_copy_of(&old).await;
+    let log = new.nodes[0].data_dir.join("log");
+    let (file, offset) = files_with(&log, &old.acknowledged["key/000039"].1[..32]).remove(0);
+    flip_a_bit(&file, offset);
+    let preview = make_seed(&new.nodes[0]).await;
+    assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0], "{preview}");
+}
+
 /// The damaged entry is the log's last, or the one after it cannot be read.
 #[tokio::test]
 async fn a_recovery_believes_no_corrected_bit_that_no_later_entry_vouches_for() {

@@ -51,6 +51,7 @@ pub struct Salvage {
     sources: Vec<Source>,
     runs: Vec<Run>,
     correctable: Vec<Index>,
+    corrected_payload_bits: Vec<(Position, usize)>,
     takes_corrections: bool,
     left_out: Vec<PathBuf>,
     payload_bytes_max: usize,
@@ -103,10 +104,13 @@ impl Salvage {
         }
         let mut found = Vec::<Run>::new();
         let mut payload_bytes_max = 0;
+        let mut corrected_payload_bits = Vec::new();
         for (number, source) in sources.iter().enumerate() {
             for record in source.read(&*disk)?.1 {
                 let Position { term, index } = record.position;
                 payload_bytes_max = payload_bytes_max.max(record.payload.len());
+                corrected_payload_bits
+                    .extend(record.corrected_payload_bit.map(|bit| (record.position, bit)));
                 match found.last_mut() {
                     Some(run)
                         if (run.source, run.term, run.last + 1) == (number, term, index)
@@ -151,6 +155,7 @@ impl Salvage {
             sources,
             runs,
             correctable,
+            corrected_payload_bits,
             takes_corrections: false,
             left_out,
             payload_bytes_max,
@@ -187,6 +192,12 @@ impl Salvage {
     /// The entries in which one bit was corrected.
     pub fn corrected(&self) -> &[Index] {
         if self.takes_corrections { &self.correctable } else { &[] }
+    }
+
+    /// Which bit in the payload of a correctable entry is flipped, counting the lowest bit of each byte first. It is
+    /// `None` if that bit lies outside the payload.
+    pub fn corrected_bit(&self, entry: Position) -> Option<usize> {
+        self.corrected_payload_bits.iter().find(|(it, _)| *it == entry).map(|(_, bit)| *bit)
     }
 
     /// The files in `cut-off` that were not read, because the log has gone on without their entries

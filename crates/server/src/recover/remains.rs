@@ -333,7 +333,7 @@ impl Remains {
         };
         let mut log = Log::inspect(Arc::new(RealDisk), &dir)?;
         for &index in salvage.corrected() {
-            if index > kept.index && !is_vouched_for(&log, index)? {
+            if index > kept.index && !is_vouched_for(salvage, &log, index)? {
                 log.terms.truncate_suffix(index);
             }
         }
@@ -488,19 +488,32 @@ fn read_tail(
     })
 }
 
-/// Whether the next entry links to the one that the salvage has made of the bad record at `index`.
+/// Whether a hash proves the entry that `salvage` has made of the bad record at `index`, and has written to `log`.
 ///
 /// A sector of a 256 KiB entry turns to noise. Once in 2,000 times its checksum is then that of one flipped
-/// bit. If that correction were believed, the noise would be served as a part of the value. Only a link can
-/// tell the two apart, so without one the loss begins at that entry.
-fn is_vouched_for(log: &Inspection, index: Index) -> Result<bool, tidemark_log::Error> {
-    if index >= log.terms.last().index {
+/// bit. If that correction were believed, the noise would be served as a part of the value. Only the next entry's
+/// link can tell the two apart, or the hash of the long key or value that has the bit.
+fn is_vouched_for(
+    salvage: &Salvage,
+    log: &Inspection,
+    index: Index,
+) -> Result<bool, tidemark_log::Error> {
+    let last = log.terms.last().index;
+    if index > last {
         return Ok(false);
     }
-    let entries = log.reader.entries(index, index + 1, usize::MAX)?;
-    let [corrected, next] = &entries[..] else { return Ok(false) };
-    Ok(link::split(&next.payload).0 == Some(link::hash_of(corrected))
-        && !has_corrupt_body(corrected.kind, &corrected.payload))
+    let entries = log.reader.entries(index, last.min(index + 1), usize::MAX)?;
+    let corrected = &entries[0];
+    let is_linked = |next: &Entry| link::split(&next.payload).0 == Some(link::hash_of(corrected));
+    let mends_body = |bit: usize| {
+        let mut found = corrected.payload.to_vec();
+        found.get_mut(bit / 8).into_iter().for_each(|byte| *byte ^= 1 << (bit % 8));
+        has_corrupt_body(corrected.kind, &found)
+            && link::hash_of_parts(corrected.kind, &found) == link::hash_of(corrected)
+    };
+    Ok(!has_corrupt_body(corrected.kind, &corrected.payload)
+        && (entries.get(1).is_some_and(is_linked)
+            || salvage.corrected_bit(corrected.position()).is_some_and(mends_body)))
 }
 
 /// The last membership that a state has applied, if that can be read.
