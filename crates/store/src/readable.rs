@@ -276,6 +276,28 @@ impl ReadableState {
         Ok(false)
     }
 
+    /// Whether it lacks the last change that `log` has among the entries which it has applied.
+    pub fn lacks_last_change_of(&self, log: &Reader) -> Result<bool, StoreError> {
+        let shared = (log.terms().base().index.0 + 1..=self.progress.position.index.0).rev();
+        let mut entries = shared.map_while(|it| log.entries(Index(it), Index(it), 0).ok()?.pop());
+        let Some(Ok(effect)) = entries.find_map(|it| Effects::of(&it).last()) else {
+            return Ok(false);
+        };
+        let key = layout::row_key(effect.table, &effect.key).into_boxed_slice();
+        // A rescue has changed a seed's rows, and a later change may be in a gap.
+        if self.first_lost()?.is_some() {
+            return Ok(false);
+        }
+        let record = self.records().find(&key)?.map(|bytes| (key, bytes));
+        let row = record.as_ref().map(|it| self.records().row(it)).transpose()?;
+        Ok(match (row, effect.content) {
+            (Some(row), Some((meta, value))) => {
+                row.meta.value_id() != meta.value_id() || row.value.is_some_and(|it| it != value)
+            }
+            (row, content) => row.is_some() != content.is_some(),
+        })
+    }
+
     /// Whether a later membership may have been in a block that could not be read, now or by an earlier rescue.
     pub fn may_have_lost_membership(&self) -> bool {
         [&self.gaps, &self.earlier_gaps]
@@ -306,6 +328,14 @@ impl ReadableState {
     /// Tells it that an entry of its [`Tail`] changes users or roles.
     pub fn note_later_change_of_users(&mut self) {
         self.are_users_changed_later = true;
+    }
+
+    /// Tells it the `losses` before its cluster began, in order. Call it before [`Self::note_seed`]. That matters
+    /// if it has lost the record of the revisions which earlier recoveries moved.
+    pub fn note_earlier_losses(&mut self, losses: &[RangeInclusive<Index>]) {
+        if matches!(&self.records, Source::Salvaged(it) if it.may_lack_renumbering()) {
+            self.renumbering.plan_beyond_known(losses);
+        }
     }
 
     /// Tells it that its cluster began at `next`, from a seed that ended at `last` and reported a loss from
@@ -350,6 +380,11 @@ impl ReadableState {
     /// first key of each table is known, and none is the sign of users. One whose log has given back every row keeps them.
     pub fn loses_users(&self) -> Result<bool, StoreError> {
         Ok(self.may_lack_rows_of(Table::Auth) && self.may_have_had_users()?)
+    }
+
+    /// Whether a rescue may lengthen some leases, or drop one that has left no trace.
+    pub fn may_lack_leases(&self) -> bool {
+        self.may_lack_rows_of(Table::Leases)
     }
 
     fn may_lack_rows_of(&self, table: Table) -> bool {

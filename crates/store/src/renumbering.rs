@@ -8,6 +8,8 @@
 //! client has seen. They keep their order, and end just before the new cluster's first revision. Rows and blob
 //! files stay as they are: the state records the shift, and adds it to each row that it shows.
 
+use std::ops::RangeInclusive;
+
 use prost::encoding::encode_varint;
 use tidemark_kv::{Meta, revision};
 use tidemark_log::Index;
@@ -49,6 +51,17 @@ impl Renumbering {
         if !self.0.iter().any(|shift| shift.by > 0 && shift.last >= last) {
             self.plan(first);
             self.begin_cluster(last, next);
+        }
+    }
+
+    /// Plans to move the writes from the first of these `losses` on that no known shift accounts for. A recovery may
+    /// have moved them, and back at their old revisions they would pass for the writes that it lost.
+    pub fn plan_beyond_known(&mut self, losses: &[RangeInclusive<Index>]) {
+        let is_known = |loss: &RangeInclusive<Index>| {
+            self.0.iter().any(|it| it.by > 0 && it.last + it.by >= *loss.end())
+        };
+        if let Some(loss) = losses.iter().find(|loss| !is_known(loss)) {
+            self.plan(*loss.start());
         }
     }
 

@@ -69,7 +69,8 @@ pub struct Preview {
 /// What an operator has agreed to lose, beyond the writes that the disk never had and any lost values.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Consent {
-    /// The last revision that is kept. If it is not given, the disk must hold all that it ever reached.
+    /// The last revision that is kept. If it is not given, the disk must hold all that it ever reached, and
+    /// its state must be known to be its own.
     pub after: Option<Index>,
     /// The number of spans of keys in which rows cannot be read.
     pub missing_spans: usize,
@@ -251,7 +252,8 @@ impl Preview {
     /// What the operator must name to accept the loss. An earlier preview, from before some corruption,
     /// may have promised more.
     pub fn consent_needed(&self) -> Consent {
-        let after = self.reached().map(|_| self.seed.last.index);
+        let is_in_doubt = self.reached().is_some() || self.remains.is_unproven;
+        let after = is_in_doubt.then_some(self.seed.last.index);
         Consent { after, missing_spans: self.remains.missing_spans().len() }
     }
 
@@ -375,6 +377,12 @@ impl Preview {
             writeln!(
                 f,
                 "EXCEPT ALL USERS AND ROLES, since some cannot be read. Only the operator's certificate will be admitted."
+            )?;
+        }
+        if self.remains.state.as_ref().is_some_and(ReadableState::may_lack_leases) {
+            writeln!(
+                f,
+                "Some leases may be unreadable. Each gets the longest TTL that it can have had, or is gone if nothing names it."
             )?;
         }
         let spans = self.remains.missing_spans();

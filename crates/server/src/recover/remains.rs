@@ -269,7 +269,8 @@ impl Remains {
         if !self.has_log_identity
             && !shared.is_empty()
             && terms.term(self.applied.index) == Some(self.applied.term)
-            && has_row_of_another_history(state, log, shared)?
+            && (has_row_of_another_history(state, log, shared)?
+                || state.lacks_last_change_of(log)?)
         {
             return Ok(true);
         }
@@ -441,12 +442,16 @@ impl Remains {
 
     /// Tells the state how its cluster was made from a seed, by the `saved` membership or else by its own.
     pub fn note_seed(&mut self, saved: Option<&Membership>) {
+        let Some(state) = &mut self.state else { return };
         let mut known = saved.into_iter().chain(self.memberships.iter().rev().flatten());
-        let seeded = known.find_map(|it| Some((it, it.seeded?)));
-        if let (Some(state), Some((membership, lineage))) = (&mut self.state, seeded)
+        if known.clone().all(|it| it.cluster.is_none()) {
+            state.note_earlier_losses(&[Index(1)..=self.kept.index]);
+        } else if let Some((membership, lineage)) = known.find_map(|it| Some((it, it.seeded?)))
             && self.kept.index >= lineage.first_index
         {
             let (last, next) = (lineage.seed_last.index, lineage.first_index);
+            let earlier = membership.losses.iter().filter(|loss| loss.through < next);
+            state.note_earlier_losses(&earlier.map(|it| it.from..=it.through).collect::<Vec<_>>());
             let loss = membership.losses.iter().find(|loss| loss.through + 1 >= next);
             state.note_seed(loss.map_or(last + 1, |loss| loss.from), last, next);
         }

@@ -26,7 +26,9 @@ use tidemark_disk::RealDisk;
 use tidemark_mutant::mutant;
 
 use super::contents::Contents;
-use super::layout::{Gap, clear_keys, may_hold, parts_around_clears, span_list_keys};
+use super::layout::{
+    Gap, RENUMBERING_KEY, clear_keys, may_hold, parts_around_clears, span_list_keys,
+};
 use super::manifest::{self, ListedTable};
 use super::records::{Record, Records};
 use super::table::{Piece, Table, Version};
@@ -44,6 +46,8 @@ pub(crate) struct SalvagedRecords {
     gaps: RefCell<BTreeSet<Gap>>,
     /// See [`Self::lacks_a_first_key`].
     lacks_a_first_key: Cell<bool>,
+    /// See [`Self::may_lack_renumbering`].
+    may_lack_renumbering: Cell<bool>,
     /// The [labels](super::label) of the tables, as far as they can be read.
     labels: BTreeSet<Vec<u8>>,
     /// The latest versions of some keys, from elsewhere. They take the place of those in the tables.
@@ -58,6 +62,7 @@ impl SalvagedRecords {
         let files = durable::list(&RealDisk, path)?;
         let listed = listed_tables(path, &files)?;
         let gaps = listed.is_none().then(|| (Box::default(), BEYOND_ALL_KEYS.into()));
+        let may_lack_renumbering = listed.is_none().into();
         let tables = listed.map_or_else(|| unlisted_tables(&files), Ok)?;
         let gaps = RefCell::new(gaps.into_iter().collect());
         let label = |table: &ListedTable| open_table(path, table)?.label();
@@ -68,6 +73,7 @@ impl SalvagedRecords {
             tables,
             gaps,
             lacks_a_first_key: false.into(),
+            may_lack_renumbering,
             labels,
             known: BTreeMap::new(),
             may_know_older: false,
@@ -82,6 +88,11 @@ impl SalvagedRecords {
     /// Whether some table's first key can be read neither there nor in the MANIFEST.
     pub fn lacks_a_first_key(&self) -> bool {
         self.lacks_a_first_key.get()
+    }
+
+    /// Whether the latest record of moved revisions may be lost together with its copy.
+    pub fn may_lack_renumbering(&self) -> bool {
+        self.may_lack_renumbering.get()
     }
 
     pub fn labels(&self) -> impl Iterator<Item = &[u8]> {
@@ -198,6 +209,9 @@ impl<'a> Cursor<'a> {
         let Some(mut copies) = copies.or((contents < Contents::Anything).then(Vec::new)) else {
             if span_list_keys().iter().any(|key| may_hold(&gap, key)) {
                 gaps.insert((clear_keys().start, clear_keys().end));
+            }
+            if may_hold(&gap, RENUMBERING_KEY) {
+                self.records.may_lack_renumbering.set(true);
             }
             gaps.insert(gap);
             return Ok(Vec::new());

@@ -362,6 +362,23 @@ fn a_log_that_has_lost_its_end_gives_the_values_that_match_their_rows() {
     assert_eq!(values_lost_beside(&model, log_of(&sales(90, 2)).1), 100);
 }
 
+/// The state has no row by which the other log could be told from its own.
+#[test]
+fn a_state_that_has_deleted_its_keys_lacks_the_last_change_of_another_log() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), sales(1, 1));
+    model.write_row(tidemark_kv::Table::Keys, key(KEYS), None);
+    model.append(kind::EMPTY, Bytes::new());
+    let store = open(dir.path());
+    store.apply(&model.log).unwrap();
+    store.snapshot_and_wait().unwrap();
+    drop(store);
+    let state = ReadableState::read(&live_database(dir.path()), &[], &mut drop).unwrap();
+    let other = log_of(&sales(5, 1)).1;
+    assert_eq!(state.is_contradicted_by(&other, Index(1)..=Index(3)), Ok(false));
+    assert_eq!(state.lacks_last_change_of(&other), Ok(true));
+    assert_eq!(state.lacks_last_change_of(&log_of(&model).1), Ok(false));
+}
+
 /// The log has every row and value that the state has lost, and one of its reads fails.
 #[test]
 fn one_read_error_in_the_log_costs_a_rescue_nothing() {

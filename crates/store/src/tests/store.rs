@@ -365,3 +365,32 @@ fn a_rescue_moves_no_revision_back_although_the_record_of_the_shift_is_bad() {
         assert!(contents(&open(dir.path()).view()).unwrap() == expected, "{has_later_table}");
     }
 }
+
+/// Two recoveries have moved revisions, and every table with a record of the first is gone.
+#[test]
+fn no_write_gets_its_contested_revision_back_although_an_earlier_shift_is_lost() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut model, store) = (Serial::default(), open(dir.path()));
+    store.apply(&model.fill(&mut Rng::with_seed(10), 50)).unwrap();
+    store.snapshot_and_wait().unwrap();
+    for (first_lost, next) in [(31, 1051), (1052, 3000)] {
+        store.note_first_lost(Index(first_lost), Index(first_lost)).unwrap();
+        store.skip_to(Position { term: Term(next), index: Index(next) }, "members".into()).unwrap();
+    }
+    drop(store);
+    let [live, _] = crate::ReadableState::databases_in(dir.path()).unwrap();
+    let live = live.unwrap();
+    super::files_named(&live, ".sst")[1..].iter().try_for_each(std::fs::remove_file).unwrap();
+
+    for knows_losses in [false, true] {
+        let mut readable = crate::ReadableState::read(&live, &[], &mut |_| {}).unwrap();
+        if knows_losses {
+            readable.note_earlier_losses(&[Index(31)..=Index(1050), Index(1052)..=Index(2999)]);
+        }
+        readable.note_seed(Index(1052), Index(1051), Index(3000));
+        let rescued = tempfile::tempdir().unwrap();
+        crate::replace_state(rescued.path(), Some(&readable)).unwrap();
+        let rows = contents(&open(rescued.path()).view()).unwrap();
+        assert_eq!(rows.iter().any(|it| (31..=50).contains(&it.mod_revision)), !knows_losses);
+    }
+}
