@@ -23,3 +23,9 @@ calls the new code, so it cannot be run without it. Nor can `only_the_sole_voter
 
 **Cost** A node saves what is committed every few seconds, and when it is told to stop. If the seed was killed under load, the acknowledged writes of those seconds keep their values, but show new revisions. Both
 revisions lie in `possible_loss`. The state of such a cluster has one more record, which is part of version 3 of its format.
+
+## If every copy of an earlier shift is lost
+
+Each table's properties now repeat the record too. If that copy is lost as well, the rescue moves every write from the first reported loss on that no known shift accounts for, and all writes if no membership can be read.
+Those revisions change, within `possible_loss`, but none is a contested one again. `no_write_gets_its_contested_revision_back_although_an_earlier_shift_is_lost` shows the result with that rule and without.
+A table of version 0.1 has no such copy, and is taken for one that had no record, so this rule misses a bad block in it.

@@ -21,3 +21,7 @@
 The other rows of leases do no harm when they are older. An older clock is behind, and every lease counts as renewed at its time. An older attachment is checked against its key. An older key is in a missing span.
 
 **Test** `a_lease_whose_id_was_used_before_gets_its_whole_ttl_whichever_block_is_lost`, `only_rows_that_are_known_to_be_the_latest_limit_a_lease`
+
+## A lease that has left no trace
+
+No fix is possible: its id is one of 2^64, and is in no byte that can be read. The preview now says that leases may be gone. `a_lease_without_keys_outlasts_any_bad_block` is expected to fail.

@@ -13,3 +13,8 @@
 **Tests** `a_recovery_joins_no_state_to_the_log_of_another_cluster` was seen to fail without the fix.
 
 **Cost** None. A log that no longer has that index is still judged by the position alone.
+
+## If the log has been trimmed
+
+One of the state's rows that names an entry of the log must be in that entry. Since there may be no such row, the log's last change among the applied entries must now be in the state too.
+`a_state_that_has_deleted_its_keys_lacks_the_last_change_of_another_log` shows that only the second rule catches its case. A log that shares no change with the state leaves nothing to compare.

@@ -17,3 +17,10 @@ The same damage there was served as a value, and the preview named no loss. A co
 
 **Cost** In those three places, one flipped bit now costs what two always did: that entry and all later ones. The preview says so, `--after` is needed, and the log is set aside.
 Nothing on the disk tells that bit from heavier damage, so to keep the entry is to risk a value that nobody wrote.
+
+## A bit in a long value needs no link
+
+"Nothing on the disk" was too strong. An entry's head has the hash of each long key and value. If the corrected bit makes one of those match, it is proved, and the rest of the record then passes its checksum as any other does.
+`a_recovery_corrects_a_bit_in_a_long_value_of_the_last_entry` was seen to fail first.
+
+For a bit in the head, no fix is possible. A flipped bit in one entry and the mimicking damage to another give the same bytes, and no hash of the last entry is stored anywhere.

@@ -6,6 +6,7 @@ use tidemark_log::Index;
 
 use crate::auth::Principal;
 use crate::lease::{AdvanceClock, Close, Deadline, Due, Expire, Expiries, FindDue, Revoke};
+use crate::sweep::{FindHidden, Hidden, Sweep};
 use crate::testing::{Serial, contents, put};
 use crate::{Command, Keys, MemoryState, Request, Response, Table, read};
 
@@ -73,7 +74,7 @@ fn a_contested_expiry_is_left_out_unless_a_later_write_rests_on_it() {
     assert_eq!(due(&state), deadlines[..1]);
     assert_eq!(keys(&recovered(&model, expired_at + 1)), keys(&model.state));
 
-    let mut later = Serial { state, log: model.log.clone() };
+    let mut later = Serial { state, log: model.log.clone(), ..Serial::default() };
     run(&mut later, Command::Expire(Expire { deadlines: deadlines[..1].to_vec() }));
     assert_eq!(keys(&later.state), keys(&model.state));
 }
@@ -90,4 +91,30 @@ fn a_large_lease_is_reprieved_after_any_step_of_its_end() {
         assert!(keys(&state) == held && keys(&model.state) != held);
         assert_eq!(due(&state), deadlines);
     }
+}
+
+#[test]
+fn a_lease_whose_keys_were_hidden_is_reprieved_after_any_round_of_their_sweep() {
+    let mut model = Serial::default();
+    model.context.version = tidemark_formats::ClusterVersion::SECOND;
+    model.context.listed_weight_max = Some(1000);
+    hold(&mut model, 1, 5, (100..200).map(|number| number.to_string()));
+    let (deadlines, mut held) = (pass_time(&mut model), keys(&model.state));
+    run(&mut model, Command::Close(Close { id: 1, if_due_at: Some(deadlines[0].at) }));
+    run(&mut model, Command::Revoke(Revoke::new(1, true)));
+    model.run(&put("199", "bob")).unwrap();
+    held[99].1 = 0;
+    for _ in 0..3 {
+        let find = Request::Command(Command::FindHidden(FindHidden { keys_max: 40 }));
+        let Ok(Response::Command(reply)) = read(&model.state, &find.by(Principal::operator()))
+        else {
+            panic!()
+        };
+        let Hidden { keys: found, note, .. } = reply.decode_body().unwrap();
+        run(&mut model, Command::Sweep(Sweep { keys: found }));
+        run(&mut model, Command::NoteSwept(note.unwrap()));
+        let state = recovered(&model, Index(1));
+        assert!(keys(&state) == held && state.clears().is_empty());
+    }
+    assert!(model.state.clears().is_empty());
 }

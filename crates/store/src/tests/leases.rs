@@ -153,3 +153,18 @@ fn a_lease_whose_id_was_used_before_gets_its_whole_ttl_whichever_block_is_lost()
 fn a_rescue_does_not_take_the_rows_of_leases_for_a_sign_of_users() {
     check_each_rescue(&[TTL_SECONDS; LEASES], |view| assert!(!view.policy().is_on()));
 }
+
+/// A known issue. Its row and its deadline are in one block, and nothing else has its id.
+#[test]
+#[should_panic(expected = "the lease is gone")]
+fn a_lease_without_keys_outlasts_any_bad_block() {
+    let (state, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+    model.run(&Request::Command(Command::Grant(LeaseGrantRequest { id: 1, ttl: 60 }))).unwrap();
+    let store = open(state.path());
+    store.apply(&model.log).unwrap();
+    store.snapshot_and_wait().unwrap();
+    drop(store);
+    rescue_each_block(state.path(), |_, view| {
+        assert!(!keys_in(view, Table::Leases).is_empty(), "the lease is gone");
+    });
+}
