@@ -10,6 +10,15 @@
 | `raft-rs-old-disk-leads-a-term-twice` | Voters grant a term again to whom they have granted it | They refuse that pre-vote, and an unconfirmed member takes no hand-over, which has none | `old_member_does_not_lead_a_term_twice` |
 
 **Cost.** An election that needs more than one other vote takes one more round trip. A rebooted sole voter whose learner is gone needs `Settings::vouch_for_disk`.
-A learner cannot campaign, so one that an election needs must not have the longer log. During a promotion, a leader therefore syncs before it sends.
+A learner cannot campaign, so one that an election needs must not have the longer log. During a change of members, and while it is the only voter, a leader therefore syncs before it sends.
 
 **A wrong guess.** At first a learner refused its sole voter for any longer log. One of 200 random histories then stayed stuck, since a leader that demotes itself keeps entries that never commit.
+
+**A tester of these fixes** got past two of them.
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| `raft-rs-recount-spans-a-rollback` | A disk that was rolled back during the recount gave a new vote, beside stale answers | Only the starts that gave the first votes count | `recount_takes_no_answer_from_a_later_start` |
+| `raft-rs-restarted-learner-drops-a-sale`, `raft-rs-sole-voter-leads-a-term-twice` | A learner judged by its commit index, which a restart lowers, and by a vote that it never casts | It judges by whether the sole voter has led the term of its last entry | `old_sole_voter_waits_while_a_restarted_learner_has_what_it_forgot` |
+
+`raft-rs-old-disk-from-before-any-learner` stays. That disk knows no other member, and so sees just what a cluster that never grew does.

@@ -42,6 +42,7 @@
 
 mod announcement;
 mod entry;
+mod heirs;
 mod members;
 mod node;
 mod record;

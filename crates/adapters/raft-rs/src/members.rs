@@ -53,8 +53,7 @@ impl Members {
 
     /// Whether an election may come to need a member that does not know itself as a voter.
     pub fn may_need_a_learner(&self, leader: u64) -> bool {
-        self.future_voters().next().is_some()
-            || !(self.next_voters.is_empty() || self.heirs_of(leader).is_empty())
+        !(self.next_voters.is_empty() && self.heirs_of(leader).is_empty())
     }
 
     /// Whether raft-rs would be content with the members that have `agreed`.

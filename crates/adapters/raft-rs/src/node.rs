@@ -197,6 +197,7 @@ impl Node {
             outcome = self.step_admitted(admitted);
         }
         self.gate.follow(&self.raw.raft);
+        crate::heirs::concede(&mut self.raw.raft);
         outcome
     }
 

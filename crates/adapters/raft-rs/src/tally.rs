@@ -17,9 +17,9 @@ pub(crate) const FIRST_ANSWER: &[u8] = b"tidemark: first";
 /// The votes, or the pre-votes, of one term.
 #[derive(Debug, Default)]
 pub(crate) struct Tally {
-    /// Each voter's latest answer.
+    /// Each voter's latest answer before the recount.
     granted: BTreeMap<u64, Message>,
-    asked_again: BTreeSet<u64>,
+    is_recounting: bool,
     granted_again: BTreeMap<u64, Message>,
 }
 
@@ -29,20 +29,28 @@ impl Tally {
     /// B votes for A, and boots on a snapshot from before that vote. The old leader confirms it, and
     /// they commit a sale. D's late vote would elect A without that sale. So unless one vote is enough,
     /// the voters are asked again once there are enough, and only those answers count.
+    ///
+    /// They count only from the starts that gave the first ones. Otherwise B could help to elect a later
+    /// leader, forget that, and complete a recount whose other answers are stale.
     pub fn count(&mut self, raft: &mut Raft<Store>, own_tag: i64, vote: Message) -> Vec<Message> {
-        if self.asked_again.contains(&vote.from) && vote.context != FIRST_ANSWER {
-            self.granted_again.insert(vote.from, vote.clone());
+        if self.is_recounting {
+            let is_same_start =
+                self.granted.get(&vote.from).is_some_and(|it| it.priority == vote.priority);
+            if is_same_start && vote.context != FIRST_ANSWER {
+                self.granted_again.insert(vote.from, vote);
+            }
+            return deciding_votes(raft, own_tag, &self.granted_again);
         }
         self.granted.insert(vote.from, vote);
         let deciding = deciding_votes(raft, own_tag, &self.granted);
         if raft.state != StateRole::Candidate || deciding.len() <= 1 {
             return deciding;
         }
-        for &to in self.granted.keys().filter(|id| self.asked_again.insert(**id)) {
-            let context = RECOUNT.into();
-            raft.msgs.push(Message { context, ..request(raft, to) });
+        self.is_recounting = true;
+        for &to in self.granted.keys() {
+            raft.msgs.push(Message { context: RECOUNT.into(), ..request(raft, to) });
         }
-        deciding_votes(raft, own_tag, &self.granted_again)
+        Vec::new()
     }
 }
 

@@ -23,12 +23,9 @@ use raft::eraftpb::MessageType::{
 };
 use raft::{Raft, StateRole};
 
-use crate::Store;
 use crate::members::Members;
-use crate::tally::{self, FIRST_ANSWER, RECOUNT, Tally};
-
-/// The context of a sole voter's request to a learner.
-const AS_LEARNER: &[u8] = b"tidemark: as a learner";
+use crate::tally::{FIRST_ANSWER, RECOUNT, Tally};
+use crate::{Store, heirs};
 
 /// Puts an unconfirmed member's tag on a message that others would count.
 pub(crate) fn put_tag(message: &mut Message, tag: i64) {
@@ -89,12 +86,14 @@ impl Gate {
                 self.recounted_term = self.recounted_term.max(message.term);
                 vec![message]
             }
-            (_, MsgRequestPreVote) if (message.term, message.from) == (raft.term, raft.vote) => {
-                refuse_second_campaign(raft);
-                Vec::new()
-            }
-            (_, MsgRequestPreVote) if message.context == AS_LEARNER => {
-                vec![answer_as_learner(raft, message)]
+            (_, MsgRequestPreVote) => {
+                let is_to_heir = message.context == heirs::QUESTION;
+                let mut request =
+                    if is_to_heir { heirs::consider(raft, message) } else { Some(message) };
+                if let Some(request) = request.take_if(|it| it.term == raft.term) {
+                    refuse_second_campaign(raft, request.from);
+                }
+                Vec::from_iter(request)
             }
             (StateRole::Follower, MsgRequestPreVoteResponse)
                 if !message.reject && message.term == raft.term + 1 =>
@@ -160,11 +159,9 @@ impl Gate {
         &Members::of(raft).heirs_of(raft.id) - &self.content_heirs
     }
 
-    /// Asks them for a pre-vote. One that its own log does not promote is [asked as a learner](answer_as_learner).
     pub fn ask_heirs(&self, raft: &mut Raft<Store>) {
         for to in self.awaited_heirs(raft) {
-            let context = if Members::of(raft).voters().contains(&to) { &[] } else { AS_LEARNER };
-            raft.msgs.push(Message { context: context.into(), ..tally::request(raft, to) });
+            raft.msgs.push(heirs::question(raft, to));
         }
     }
 
@@ -227,36 +224,22 @@ fn question_about(tag: i64) -> Vec<u8> {
     format!("tidemark: after {tag:x}").into_bytes()
 }
 
-/// Refuses a pre-vote for a term in which this member has voted for the sender already.
+/// Refuses a pre-vote for a term that has begun already.
 ///
 /// A leads term 5, and only E gets its entries. A boots on a snapshot from before its election. Its voters
 /// would elect it for term 5 again, and E would take its own entries for A's new ones.
-fn refuse_second_campaign(raft: &mut Raft<Store>) {
-    let (from, to, term) = (raft.id, raft.vote, raft.term);
+fn refuse_second_campaign(raft: &mut Raft<Store>, to: u64) {
+    let (from, term) = (raft.id, raft.term);
     let mut refusal = Message { from, to, term, reject: true, ..Message::default() };
     refusal.set_msg_type(MsgRequestPreVoteResponse);
     raft.msgs.push(refusal);
-}
-
-/// Lets a sole voter's log count as long enough, unless it lacks a commit or a change of membership.
-///
-/// A leads B, and makes itself a learner. It may keep entries that never committed, which must not hold B up.
-fn answer_as_learner(raft: &Raft<Store>, request: Message) -> Message {
-    let (log, change) = (&raft.raft_log, raft.store().record.last_change);
-    let lacks_change = (request.log_term, request.index) < (change.term.0, change.index.0);
-    if lacks_change || request.index < log.committed {
-        return request;
-    }
-    let (log_term, index) =
-        (request.log_term, request.index).max((log.last_term(), log.last_index()));
-    Message { log_term, index, ..request }
 }
 
 /// Copies one of these requests for a vote to each member that only the next membership makes a voter.
 pub(crate) fn ask_future_voters(raft: &Raft<Store>, messages: &mut Vec<Message>) {
     let is_request = |it: &&Message| {
         matches!(it.get_msg_type(), MsgRequestVote | MsgRequestPreVote)
-            && ![RECOUNT, AS_LEARNER].contains(&&it.context[..])
+            && ![RECOUNT, heirs::QUESTION].contains(&&it.context[..])
     };
     if let Some(request) = messages.iter().rfind(is_request).cloned() {
         messages

@@ -210,3 +210,40 @@ fn old_member_does_not_lead_a_term_twice() {
     cluster.elect(1);
     assert!(cluster.node(1).raft.term > term);
 }
+
+#[test]
+fn old_sole_voter_waits_while_a_restarted_learner_has_what_it_forgot() {
+    for is_later_term in [false, true] {
+        let (mut cluster, _) = running();
+        cluster.change_members(0, RemoveNode, 2);
+        cluster.members.pop();
+        cluster.change_members(0, AddLearnerNode, 1);
+        let snapshot = cluster.members[0].disk.fork();
+        if is_later_term {
+            cluster.restart(0, Start::Restart, |_| {});
+            cluster.wait().unwrap();
+        }
+        cluster.write(0, b"sold");
+        cluster.restart(1, Start::Restart, |_| {});
+        boot_on(&mut cluster, 0, snapshot);
+        assert_eq!(cluster.wait(), None);
+    }
+}
+
+#[test]
+fn recount_takes_no_answer_from_a_later_start() {
+    let (mut cluster, snapshot) = running();
+    cluster.restart(0, Start::Restart, FaultDisk::power_loss);
+    cluster.run_until_idle();
+    cluster.node(0).campaign().unwrap();
+    while !cluster.network.iter().any(|it| it.context.ends_with(b"recount")) {
+        one_hop(&mut cluster);
+    }
+    let late: Vec<_> = cluster.network.extract_if(.., |it| it.to == 2).collect();
+    cluster.run_until_idle();
+    boot_on(&mut cluster, 1, snapshot);
+    cluster.network = late;
+    cluster.run_until_idle();
+    assert_eq!(cluster.node(1).raft.vote, 1);
+    assert_eq!(cluster.node(0).raft.state, StateRole::Candidate);
+}
