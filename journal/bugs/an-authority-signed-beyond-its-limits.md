@@ -6,7 +6,7 @@
 
 **Cause.** rustls takes a listed certificate for a trust anchor, which has no limits. We filtered the anchors only by their expiry and `CA:TRUE`.
 
-**Fix.** The filter is gone. Each path that is found must now keep all the limits of its anchor.
+**Fix.** The filter is gone. Each path that is found must now keep all the limits of its anchor. A tester of that fix found that an intermediate's key usage was ignored too (`intermediate-signs-without-the-key-usage`), and it now counts.
 
 **Test.** `an_authority_vouches_only_within_its_limits`, `limits-of-an-authority-are-ignored`.
 

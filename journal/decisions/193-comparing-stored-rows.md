@@ -20,7 +20,7 @@ The operator decides by deleting a file. That needs no new call, rights or major
 **Cost** A state's first pass is limited only by the scheduler. Later ones fetch 128 kB/s from each member, or the tables' size in three hours if that is more. Applying notes one hash for each entry, in 1 MiB.
 `harbor` ran for 40 s at 40,000 writes/s on tmpfs and 32 cores, in turn with e78b4e9b. Its p99 was 2.16, 2.29 and 2.91 ms at e833e542, against 3.62, 2.30 and 2.37. Those runs began empty, so they do not show a first pass over a large state.
 
-**What it leaves** A node learns of a difference when its own pass gets there, or some seconds after a member whose rows differ from its own has found it. A difference among users or clears raises the alarm, but each node goes on judging by its own copy in memory.
-A sound node that returns from behind the log cannot tell a row that its donor has lost from one that was deleted meanwhile, because nothing records deletes for that long.
+**What it leaves** A node learns of a difference when its own pass gets there, or some seconds after another member has found it. A difference among users or clears raises the alarm, but each node goes on judging by its own copy in memory.
+A sound node that returns from behind the log cannot tell a row that its donor has lost from one that was deleted meanwhile, if it was away for longer than the history. Within that, the donor's undo records could tell, as a tester pointed out. That is not built.
 
 **Tests** `crates/store/src/tests/compare.rs`. `upgrade-finds-a-wrong-minority` and `upgrade-finds-a-wrong-majority` have the real version 0.1 do the damage, and follow the runbook. Each run of the fault runner and of the recorder ends with a whole comparison.

@@ -83,6 +83,9 @@ impl Listed {
         let covers = |it: &ObjectIdentifier| [purpose.1, ANY_EXTENDED_KEY_USAGE].contains(it);
         self.certificate == path.end_entity().der()
             || (self.may_sign
+                && path
+                    .intermediate_certificates()
+                    .all(|it| Self::new(it.der().into_owned()).is_ok_and(|it| it.may_sign))
                 && self.validity.contains(&now.as_secs())
                 && self.intermediates_max.is_none_or(|max| intermediates <= max.into())
                 && self.purposes.as_ref().is_none_or(|all| all.iter().any(covers)))

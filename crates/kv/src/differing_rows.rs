@@ -1,4 +1,4 @@
-//! Keeps writes away from the rows that a node knows to differ between members.
+//! Keeps requests away from the rows that a node knows to differ between members.
 
 use std::borrow::Cow;
 
@@ -10,7 +10,7 @@ use crate::request_ref::{Body, RequestRef};
 use crate::{Refusal, Request, Span};
 
 impl Request {
-    /// Refuses a write that names a key whose row `differs` between members, before it goes to the leader.
+    /// Refuses a request that names a key whose row `differs` between members, before it can go to the leader.
     ///
     /// This node knows that the leader lacks a sale, and the leader does not. It would sell that slot again.
     pub fn check_rows_agree(
@@ -21,7 +21,12 @@ impl Request {
         let arena = Bump::new();
         let request =
             RequestRef { principal: Cow::Borrowed(principal), ..RequestRef::of(self, &arena) };
-        if self.is_read_only() || !matches!(request.body, Body::Op(op) if op.names(&differs)) {
+        let names_one = match request.body {
+            Body::Op(op) => op.names(&differs),
+            Body::Page(range) => differs(range.span()),
+            Body::Command(_) => false,
+        };
+        if !names_one {
             return Ok(());
         }
         // Whoever has no right to a key must not learn that it exists.

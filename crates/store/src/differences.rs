@@ -21,6 +21,8 @@ use crate::error::{At, StoreError};
 use crate::rocks::layout::{LIST, ROW, split_row_key};
 
 const FILE: &str = "DIFFERENCES";
+/// Ends the description of a row whose difference this node has not seen for itself.
+const ADOPTED: &str = ": another member lists it";
 /// Beyond this size, neighbouring ranges are joined. The rows between them are then refused too.
 const BYTES_MAX: usize = if cfg!(test) { 16 << 10 } else { 8 << 20 };
 
@@ -85,13 +87,37 @@ impl Differences {
         member: &str,
         found: BTreeMap<Vec<u8>, [String; 2]>,
     ) -> Result<(), StoreError> {
+        self.extend(found.into_iter().map(|(key, [ours, theirs])| {
+            let description = format!("{}: {ours} here, and {theirs} on {member}", name_of(&key));
+            ([key.clone(), key], description)
+        }))
+    }
+
+    /// The first and the last key of each range.
+    pub fn all(&self) -> Vec<[Vec<u8>; 2]> {
+        self.ranges
+            .read()
+            .0
+            .iter()
+            .map(|(last, (first, _))| [first.clone(), last.clone()])
+            .collect()
+    }
+
+    /// Adds ranges of another member's list.
+    pub fn adopt(&self, ranges: &[[Vec<u8>; 2]]) -> Result<(), StoreError> {
+        self.extend(ranges.iter().map(|it| (it.clone(), format!("{}{ADOPTED}", name_of(&it[0])))))
+    }
+
+    fn extend(&self, new: impl Iterator<Item = ([Vec<u8>; 2], String)>) -> Result<(), StoreError> {
         let mut is_saved = self.is_saved.lock();
         let mut ranges = self.ranges.write();
-        for (key, [ours, theirs]) in found {
-            if ranges.reaching(&key).is_none_or(|(first, _)| *first > *key) {
-                let name = name_of(&key);
-                let description = format!("{name}: {ours} here, and {theirs} on {member}");
-                ranges.add(key.clone(), key, description);
+        for ([first, last], description) in new {
+            let is_new = ranges.reaching(&last).is_none_or(|(start, _)| *start > *first);
+            let says_more = ranges.0.get(&last).is_some_and(|(start, known)| {
+                *start == first && known.ends_with(ADOPTED) && !description.ends_with(ADOPTED)
+            });
+            if is_new || says_more {
+                ranges.add(first, last, description);
                 *is_saved = false;
             }
         }

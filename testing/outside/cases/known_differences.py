@@ -1,5 +1,6 @@
 """What the tools and requests do with rows that are known to differ. RELEASED_BINARY is version 0.1."""
 
+import json
 import os
 import re
 import signal
@@ -123,13 +124,16 @@ def awaits_for_ever(rig: Rig) -> str:
             lambda: f"no member has finished: {[has_compared(it) for it in nodes]}. {away.http('/readyz')}")
     if not gives_up():
         return "all have compared"
+    away.stop(signal.SIGTERM)
+    require(until(lambda: all(b.name in json.loads(a.http("/status")[1])["rows_compared_at"] for a, b in ((first, last), (last, first))), 70),
+            "the other two have not finished")
     stop(nodes, signal.SIGTERM)
     recover = ("recover", away.dir, "--runtime-dir", away.runtime, "--accept-loss")
     if consent := re.search(r"--after (\d+)", rig.tool(*recover)[1]):
         control(rig.attempt(*recover, "--after", consent[1]), "its disk makes no seed")
     away.among([away]).start()
     rig.tool("init", "--from-seed", "--endpoints", away.address)
-    require(not sold.keys() - busy_slots(serving([away])[0]).keys(), "its disk has lost sales")
+    require(not sold.items() - busy_slots(serving([away])[0]).items(), "its disk has lost sales")
     return "it says so, and has kept its sales"
 
 
@@ -147,6 +151,7 @@ def leader_is_told(rig: Rig) -> str:
     until(lambda: differing_rows(leader) >= differing_rows(nodes[0]), 30)
     resold = [it for it in lost[:5] + lost[-5:] if (reply := leader.etcd.claim(it, "bob")) and reply.one(2)]
     require(not resold, f"the followers list {differing_rows(nodes[0])} differing rows, and the leader sold {len(resold)} of 10 again")
+    require(all("DATA_LOSS" in str(leader.etcd.claim(it, "bob")) for it in lost[:5] + lost[-5:]) == rig.armed, "the refusal is not DATA_LOSS")
     return f"the leader lists {differing_rows(leader)} differing rows"
 
 

@@ -7,6 +7,9 @@ use crate::cluster::Cluster;
 use crate::node::Node;
 use crate::program::{assert_says, etcdctl};
 
+/// With this flag no member tells the others of its list, which version 0.1 would not hear either.
+const UNSHARED: &str = "--scrub-rate 0";
+
 /// Restarts a node with the key `b` on its list.
 async fn raise_alarm(node: &mut Node) {
     node.stop().await;
@@ -17,7 +20,7 @@ async fn raise_alarm(node: &mut Node) {
 
 #[tokio::test]
 async fn a_follower_passes_on_no_write_of_a_row_that_it_knows_to_differ() {
-    let mut cluster = Cluster::start(3, "").await;
+    let mut cluster = Cluster::start(3, UNSHARED).await;
     let follower = cluster.follower().await;
     raise_alarm(&mut cluster.nodes[follower]).await;
     for write in ["put b sold", "del b", "del a c"] {
@@ -28,7 +31,7 @@ async fn a_follower_passes_on_no_write_of_a_row_that_it_knows_to_differ() {
 
 #[tokio::test]
 async fn a_node_takes_no_state_while_any_member_knows_of_a_difference_and_says_so() {
-    let mut cluster = Cluster::start(3, SHORT_LOG).await;
+    let mut cluster = Cluster::start(3, &format!("{SHORT_LOG} {UNSHARED}")).await;
     cluster.fill_and_stop().await;
     cluster.start_all().await;
     raise_alarm(&mut cluster.nodes[0]).await;
@@ -42,4 +45,14 @@ async fn a_node_takes_no_state_while_any_member_knows_of_a_difference_and_says_s
     fs::remove_file(cluster.nodes[0].data_dir.join("state/DIFFERENCES")).unwrap();
     cluster.nodes[2].await_status("service", |it| it.ready).await;
     cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn every_member_refuses_a_row_that_one_of_them_lists() {
+    let mut cluster = Cluster::start(3, "").await;
+    raise_alarm(&mut cluster.nodes[0]).await;
+    for node in &cluster.nodes {
+        node.await_status("the alarm", |it| it.differing_rows == 1).await;
+        assert_says(&etcdctl(&node.client, "put b sold").await.unwrap_err(), "differ");
+    }
 }

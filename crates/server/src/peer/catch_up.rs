@@ -94,7 +94,7 @@ impl CatchUp {
             passes_file: config.state_dir().join(PASSES_FILE),
         });
         let passes = comparison.passes.clone();
-        runtime.spawn(comparison.clone().run());
+        runtime.spawn(comparison.run());
         Self {
             passes,
             runtime: runtime.clone(),
@@ -105,7 +105,6 @@ impl CatchUp {
             transfer,
             read_threads: Arc::default(),
             state_server: StateServer {
-                comparison,
                 handshake: handshake.clone(),
                 store: store.clone(),
                 scheduler: scheduler.clone(),

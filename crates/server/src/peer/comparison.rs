@@ -1,8 +1,7 @@
 //! Has the store [compare](Store::compare) its rows with those of every other member, page by page and for ever.
 //!
-//! Each node does so for itself, so none has to be believed about a difference. A member that does not answer
-//! holds up only the pass over its own rows. The first pass of a state is as fast as the scheduler allows.
-//! A node that knows of differences tells the others where to look.
+//! Each node does so for itself, and tells the others what it finds. A member that does not answer holds up only
+//! the pass over its own rows. The first pass of a state is as fast as the scheduler allows.
 
 use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
@@ -11,7 +10,7 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidemark_replica::{DiskId, Name};
+use tidemark_replica::DiskId;
 use tidemark_scheduler::{Class, Scheduler};
 use tidemark_store::{Compared, FIRST_ROW, Page, StateReply, StateRequest, Store, StoreView};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -60,7 +59,7 @@ impl Passes {
     }
 }
 
-pub(crate) struct Comparison {
+pub(super) struct Comparison {
     pub handshake: Handshake,
     pub store: Arc<Store>,
     pub scheduler: Scheduler,
@@ -78,8 +77,15 @@ impl Comparison {
             *self.passes.lock() = serde_json::from_slice(&json).unwrap_or_default();
         }
         let (mut tasks, mut saved_at) = (HashMap::new(), Instant::now());
+        let mut is_alarmed = false;
         loop {
             sleep(POLL).await;
+            let alarm = alarm(&self.store);
+            if !std::mem::replace(&mut is_alarmed, alarm.is_some())
+                && let Some(alarm) = alarm
+            {
+                tracing::error!("{alarm}");
+            }
             let (is_released, state) = (self.is_released().await, self.store.source());
             if is_released || self.passes.lock().state != state {
                 tasks.clear();
@@ -99,7 +105,7 @@ impl Comparison {
                     let link = || Link::new(member.clone(), Purpose::Values);
                     let mut tasks = tokio::task::JoinSet::new();
                     tasks.spawn(self.clone().follow(link(), state, scrub));
-                    tasks.spawn(self.clone().point_out_differences(link()));
+                    tasks.spawn(self.clone().report_differences(link()));
                     tasks
                 });
             }
@@ -126,31 +132,31 @@ impl Comparison {
         is_released
     }
 
-    /// Has a member compare each row that this node knows to differ, and all again whenever there are more.
+    /// Tells a member of each row that this node knows to differ, and of all again whenever their number changes.
     ///
     /// The leader lacks a sale, and its own pass is an hour from that key. Meanwhile it would sell the slot again.
-    async fn point_out_differences(self: Arc<Self>, link: Link) {
+    async fn report_differences(self: Arc<Self>, link: Link) {
         let mut told = 0;
         loop {
             sleep(POLL).await;
-            let (known, mut from) = (self.store.differing_rows(), FIRST_ROW.to_vec());
-            while let Some(key) = self.store.first_difference(&from).filter(|_| known != told) {
-                let request = framed(&StateRequest::Compare(key.clone().into()).encode());
-                match link.call(&self.handshake, &request).await {
-                    Ok((StateReply::Compare(end), _)) if end > key => from = end.into(),
-                    _ => sleep(RETRY_PAUSE).await,
-                }
+            let known = self.store.differing_rows();
+            if known == told || self.send_reports(&link).await {
+                told = known;
+            } else {
+                sleep(RETRY_PAUSE).await;
             }
-            told = known;
         }
     }
 
-    /// Answers that call of a `member`.
-    pub async fn look_at(&self, member: (DiskId, Name, String), from: &[u8]) -> StateReply {
-        match self.compare_page(&Link::new(member, Purpose::Values), from).await {
-            Some((next, _)) => StateReply::Compare(next.unwrap_or(BEYOND_ALL.to_vec()).into()),
-            None => StateReply::Declined("it cannot compare those rows now".to_owned()),
+    /// Returns whether the member has saved them all.
+    async fn send_reports(&self, link: &Link) -> bool {
+        for report in self.store.reports_of_differences() {
+            let reply = link.call(&self.handshake, &framed(&report.encode())).await;
+            if !matches!(reply, Ok((StateReply::Differences, _))) {
+                return false;
+            }
         }
+        true
     }
 
     /// Makes one pass after another over a member's rows.
@@ -217,12 +223,7 @@ impl Comparison {
         page: Arc<Page>,
     ) -> Option<Compared> {
         let (store, name) = (self.store.clone(), link.name.to_string());
-        let known = store.differing_rows();
-        let compared = blocking::run(move || store.compare(&name, &earlier, &from, &page)).await;
-        if let Some(alarm) = alarm(&self.store).filter(|_| known == 0) {
-            tracing::error!("{alarm}");
-        }
-        compared.ok()?.ok()
+        blocking::run(move || store.compare(&name, &earlier, &from, &page)).await.ok()?.ok()
     }
 }
 

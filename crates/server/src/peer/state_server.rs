@@ -5,12 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_replica::{DiskId, Name};
 use tidemark_scheduler::{Class, Scheduler};
 use tidemark_store::{StateReply, StateRequest, Store};
 use tokio::time::timeout;
 
-use super::comparison::Comparison;
 use super::frame::{Frames, invalid};
 use super::handshake::{Handshake, Purpose};
 use super::roster::Peer;
@@ -24,7 +22,6 @@ const IDLE_MAX: Duration = Duration::from_mins(1);
 /// The answering end.
 #[derive(Clone)]
 pub(crate) struct StateServer {
-    pub comparison: Arc<Comparison>,
     pub handshake: Handshake,
     pub store: Arc<Store>,
     pub scheduler: Scheduler,
@@ -38,27 +35,18 @@ impl StateServer {
         while let Ok(request) = receive(&mut stream, &mut frames, IDLE_MAX).await {
             let request =
                 StateRequest::decode(&request).ok_or_else(|| invalid("a request is malformed"))?;
-            let member = self.check_partner(peer)?;
+            self.check_partner(peer)?;
             if let StateRequest::Summary { at_least: Some(_), .. } = request {
                 tracing::info!("sending the state to {}", peer.name);
             }
             let reply =
-                while_saying_so(&mut stream, self.answer(member, request, purpose), SILENCE_MAX)
-                    .await?;
+                while_saying_so(&mut stream, self.answer(request, purpose), SILENCE_MAX).await?;
             timeout(IDLE_MAX, send(&mut stream, &reply)).await??;
         }
         Ok(())
     }
 
-    async fn answer(
-        &self,
-        member: (DiskId, Name, String),
-        request: StateRequest,
-        purpose: Purpose,
-    ) -> io::Result<Bytes> {
-        if let StateRequest::Compare(from) = &request {
-            return Ok(framed(&Box::pin(self.comparison.look_at(member, from)).await.encode()));
-        }
+    async fn answer(&self, request: StateRequest, purpose: Purpose) -> io::Result<Bytes> {
         let store = self.store.clone();
         let reply = blocking::run(move || {
             let reply = match store.check_rows_agree() {
@@ -81,11 +69,11 @@ impl StateServer {
     }
 
     /// Ids are easy to guess, so without this check a removed member could read every value.
-    fn check_partner(&self, peer: &Peer) -> io::Result<(DiskId, Name, String)> {
+    fn check_partner(&self, peer: &Peer) -> io::Result<()> {
         let partners = self.handshake.roster.borrow().value_partners(self.handshake.disk);
         let is_peer = |(disk, name, _): &_| *disk == peer.disk && *name == peer.name;
-        if let Some(member) = partners.into_iter().flatten().find(is_peer) {
-            return Ok(member);
+        if partners.iter().flatten().any(is_peer) {
+            return Ok(());
         }
         let why = format!("{} is not a member that this node gives its state to", peer.name);
         Err(io::Error::new(io::ErrorKind::PermissionDenied, why))

@@ -68,8 +68,8 @@ pub enum StateRequest {
         /// The last that is wanted.
         last: Index,
     },
-    /// The asking member knows that this record differs between members. Compare a page from there with its own now.
-    Compare(Bytes),
+    /// These ranges of records, by their first and last keys, are known to differ between members.
+    Differences(Vec<[Vec<u8>; 2]>),
 }
 
 /// The reply to a [`StateRequest`].
@@ -85,8 +85,7 @@ pub enum StateReply {
     RawFiles(Listing),
     Rows(RowReply),
     Entries(Vec<Entry>),
-    /// The rows before this key have been compared.
-    Compare(Bytes),
+    Differences,
     /// The donor cannot help now, for this reason.
     Declined(String),
 }
@@ -143,9 +142,15 @@ impl StateRequest {
             Self::Release(checkpoint, suspect) => {
                 put(&mut out, &[4, checkpoint, optional(suspect)]);
             }
-            Self::Page(ref from) | Self::Compare(ref from) => {
-                let kind = if matches!(self, Self::Page(_)) { 5 } else { 20 };
-                put(&mut out, &[kind, from.len() as u64]);
+            Self::Differences(ref ranges) => {
+                put(&mut out, &[20, ranges.len() as u64]);
+                for key in ranges.as_flattened() {
+                    put(&mut out, &[key.len() as u64]);
+                    out.extend_from_slice(key);
+                }
+            }
+            Self::Page(ref from) => {
+                put(&mut out, &[5, from.len() as u64]);
                 out.extend_from_slice(from);
             }
             Self::RawFiles(checkpoint) => put(&mut out, &[6, checkpoint]),
@@ -167,9 +172,18 @@ impl StateRequest {
         if kind == 0 {
             return ValueRequest::decode(bytes).map(|request| Self::Values(first, request));
         }
-        if kind == 5 || kind == 20 {
-            let request = if kind == 5 { Self::Page } else { Self::Compare };
-            return (bytes.len() as u64 == first).then(|| request(Bytes::copy_from_slice(bytes)));
+        if kind == 5 {
+            return (bytes.len() as u64 == first)
+                .then(|| Self::Page(Bytes::copy_from_slice(bytes)));
+        }
+        if kind == 20 {
+            let mut key = || {
+                let [len] = numbers(&mut bytes)?;
+                bytes.split_off(..len as usize).map(<[u8]>::to_vec)
+            };
+            let ranges: Option<Vec<_>> =
+                (0..first).map(|_| Some([key()?, key()?]).filter(|it| it.is_sorted())).collect();
+            return ranges.filter(|_| bytes.is_empty()).map(Self::Differences);
         }
         if kind == 6 {
             return bytes.is_empty().then_some(Self::RawFiles(first));
@@ -209,7 +223,7 @@ impl StateReply {
             Self::Checkpoint(listing) => [&[2], &listing.encode()[..]].concat(),
             Self::Piece(bytes) => [&[3], &bytes[..]].concat(),
             Self::Released => vec![4],
-            Self::Compare(end) => [&[20], &end[..]].concat(),
+            Self::Differences => vec![20],
             Self::Page(page) => encode_page(page),
             Self::Entries(entries) => encode_entries(entries),
             Self::RawFiles(listing) => [&[7], &listing.encode()[..]].concat(),
@@ -253,7 +267,7 @@ impl StateReply {
                 Self::Page(Page { progress, records: Vec::new(), end: rest.to_vec() })
             }
             10 => Self::Entries(decode_entries(rest)?),
-            20 => Self::Compare(Bytes::copy_from_slice(rest)),
+            20 => Self::Differences,
             _ => return None,
         })
     }

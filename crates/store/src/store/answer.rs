@@ -81,7 +81,10 @@ impl Store {
                 StateReply::Rows(reply.inspect_err(check_table)?)
             }
             StateRequest::Page(ref from) => StateReply::Page(self.view().page(from)),
-            StateRequest::Compare(_) => return Err(StoreError::donor("it cannot ask for pages")),
+            StateRequest::Differences(ref ranges) => {
+                self.factory.differences.adopt(ranges)?;
+                StateReply::Differences
+            }
             StateRequest::Entries { first, last } => {
                 StateReply::Entries(logged_entries(&self.factory, first, last)?)
             }

@@ -4,10 +4,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use super::Store;
+use crate::StateRequest;
 use crate::compare::{Compared, Found, compare};
 use crate::error::StoreError;
 use crate::page::Page;
 use crate::view::StoreView;
+
+/// The most that a number takes in a request.
+const LENGTH_BYTES_MAX: usize = 10;
 
 impl Store {
     /// Why a state is neither given nor replaced. Members recognise these words in each other's replies.
@@ -38,9 +42,19 @@ impl Store {
         self.factory.differences.count()
     }
 
-    /// The key of the first such record from `start` on.
-    pub fn first_difference(&self, start: &[u8]) -> Option<Vec<u8>> {
-        self.factory.differences.first_from(start)
+    /// The requests that tell another member of those rows.
+    pub fn reports_of_differences(&self) -> Vec<StateRequest> {
+        let (mut reports, mut room) = (Vec::<Vec<_>>::new(), 0);
+        for range in self.factory.differences.all() {
+            let bytes = range[0].len() + range[1].len() + 2 * LENGTH_BYTES_MAX;
+            if bytes > room {
+                reports.push(Vec::new());
+                room = StateRequest::BYTES_MAX - 2 * LENGTH_BYTES_MAX;
+            }
+            room = room.saturating_sub(bytes);
+            reports.last_mut().expect("the first range has begun one").push(range);
+        }
+        reports.into_iter().map(StateRequest::Differences).collect()
     }
 
     /// The file that lists those rows.

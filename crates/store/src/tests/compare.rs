@@ -207,3 +207,21 @@ fn a_return_keeps_a_row_that_its_donor_has_lost() {
     }
     assert_eq!(super::records_of(&sound, FIRST_ROW[0]).len(), 10, "the last copy is gone");
 }
+
+#[test]
+fn a_member_refuses_the_rows_of_which_it_is_told_and_later_describes_them() {
+    let (_dirs, [sound, wrong], _) = pair(1000, 8);
+    lose(&wrong, [0, 500, 999].into_iter());
+    pass(&sound, &wrong);
+    let tell = || {
+        for report in sound.reports_of_differences() {
+            let report = crate::StateRequest::decode(&report.encode()).unwrap();
+            assert_eq!(wrong.answer(&report), crate::StateReply::Differences);
+        }
+        assert_eq!(refused(&wrong, 1000), [0, 500, 999]);
+        std::fs::read_to_string(wrong.differences_file()).unwrap()
+    };
+    assert!(tell().contains("key \"slot00500\": another member lists it"));
+    pass(&wrong, &sound);
+    assert!(tell().contains("key \"slot00500\": nothing here"));
+}

@@ -450,15 +450,15 @@ mod tests {
 
     #[test]
     fn an_authority_vouches_only_within_its_limits() {
-        let verdicts = |limit: fn(&mut CertificateParams)| {
+        let verdicts_with = |limit: fn(&mut CertificateParams), is_for_root: bool| {
             let [root_key, middle_key, key] = [(); 3].map(|()| KeyPair::generate().unwrap());
-            let [mut root, middle] = ["root", "middle"].map(|name| {
+            let [mut root, mut middle] = ["root", "middle"].map(|name| {
                 let mut params = CertificateParams::default();
                 params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
                 params.distinguished_name.push(rcgen::DnType::CommonName, name);
                 params
             });
-            limit(&mut root);
+            limit(if is_for_root { &mut root } else { &mut middle });
             let listed = root.self_signed(&root_key).unwrap();
             let chain = middle.signed_by(&middle_key, &Issuer::new(root, &root_key)).unwrap();
             let shown = CertificateParams::new(["app".to_owned()]).unwrap();
@@ -470,6 +470,8 @@ mod tests {
                 file.verify_for_server(shown.der(), &chain, now).is_ok(),
             ]
         };
+        let verdicts = |limit| verdicts_with(limit, true);
+        assert_eq!(verdicts_with(|it| it.key_usages = vec![DigitalSignature], false), [false; 2]);
         assert_eq!(verdicts(|it| it.serial_number = Some(vec![0x7f; 30].into())), [true; 2]);
         assert_eq!(verdicts(|it| it.is_ca = IsCa::Ca(BasicConstraints::Constrained(1))), [true; 2]);
         assert_eq!(
