@@ -911,3 +911,4 @@ Both were corrected by their author before they were first committed.
 |---|---|---|
 | `a_leader_that_receives_no_large_packets_gives_way` | It closed the stuck sender's inbound connection. TCP's timeout closes its outbound one. | It closes that one, at both ends. It fails without the fix. |
 | `a_long_write_stops_if_its_sender_no_longer_says_that_it_waits` | It was written before the message that it must drop. | It drops that too. It guards the fix, and passes without it. |
+| `raft-rs-recount-spans-a-rollback` | Its set-up needed a recount of every voter, and the fix asks only the first that suffice. | B's and D's votes arrive first. It still fails without the fix. |

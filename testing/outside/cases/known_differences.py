@@ -131,6 +131,7 @@ def awaits_for_ever(rig: Rig) -> str:
     recover = ("recover", away.dir, "--runtime-dir", away.runtime, "--accept-loss")
     if consent := re.search(r"--after (\d+)", rig.tool(*recover)[1]):
         control(rig.attempt(*recover, "--after", consent[1]), "its disk makes no seed")
+    list_of(away).unlink(missing_ok=True)
     away.among([away]).start()
     rig.tool("init", "--from-seed", "--endpoints", away.address)
     require(not sold.items() - busy_slots(serving([away])[0]).items(), "its disk has lost sales")

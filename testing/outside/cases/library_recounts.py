@@ -26,6 +26,7 @@ def recount_spans_a_rollback(rig, count):
         d.tell("transfer", x.id)
     unsent = {}
     while network.queue:
+        network.queue.sort(key=lambda it: it[1] not in (d.id, x.id, b.id))
         _, to, _, body = message = network.queue.pop(0)
         if RECOUNT in body and to != d.id:
             unsent[to] = message
@@ -39,7 +40,7 @@ def recount_spans_a_rollback(rig, count):
     sold = control("slot-7=alice" in b.state().values() and b.state(), "no sale")
     network.members[x.id], network.cut_off = x, {it.id for it in [d, *beside_d]}
     b.stop(), forgets(rig, b, "restart", old)
-    network.queue += [unsent[it.id] for it in [b, *beside_x]]
+    network.queue += [unsent[it.id] for it in [b, *beside_x] if it.id in unsent]
     network.deliver()
     return sells_once(sold, [x, b, *beside_x])
 
