@@ -12,7 +12,7 @@ Both counted towards the limit, so the listing stopped early. Without its duplic
 A donor shows nobody the waypoints that version 0.1 has left in it, so a receiver of that version compares all rows too. Removing them at each start was the other option, but needs a write, and a snapshot before the first checkpoint.
 
 **Test** `a_return_misses_no_put_among_keys_that_have_two_versions_in_one_table`, `a_return_misses_no_delete_among_keys_that_have_two_versions_in_one_table`, `a_return_replaces_old_rows_that_have_gone_wrong`, `a_receiver_of_version_0_1_is_shown_no_waypoint`. All four fail on e78b4e9b, so it missed deletes too.
-The seeded test of returns now has short values, several levels, and compactions under open views. It caught the bug on e78b4e9b in only one of two runs. The test that a return reads few rows went with the shortcut, as did its three mutants. A return must now replace a bad block among the old rows, which it used to leave to the scrub.
+The seeded test of returns now has short values, several levels, and compactions under open views. It [catches the bug on e78b4e9b in every run](../runs/seeded-returns-on-version-0.1.md). The test that a return reads few rows went with the shortcut, as did its three mutants. A return must now replace a bad block among the old rows, which it used to leave to the scrub.
 
 **Cost** Decision 154 measured 29 s without the shortcut and 5 s with it, at 118 million rows. That was not measured again.
 

@@ -59,5 +59,4 @@ All verdicts are model-labelled. The testers wrote none of the code, and shared 
 - No tester has seen how a large lease ends (827ca62f), the larger disk reserve (57f12084), a mend from another member's log (51127a01), or the fixes that answered the testers.
 - Most new Rust tests of backups, rescues and imports were not run without their fixes, and nor were the unit tests of leases, watches and rights. Outside cases had shown those bugs.
 - Some fixes have only an outside case: the question to all members before a fetch, the spans that outlast dropped users, and the leader with a hung disk. Taking an authority with a long serial number has no test.
-- The seeded test of returns caught the bug of version 0.1 in only one of two runs.
 - The main job has not run through returns and a replaced disk with millions of keys.

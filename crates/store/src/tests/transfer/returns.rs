@@ -3,9 +3,11 @@
 use rust_rocksdb::WaitForCompactOptions;
 use tidemark_kv::Table;
 
-use super::updates::{delete, put_keys, shared_records, update};
+use super::updates::{delete, put_keys, shared_records, shared_records_in, update};
 use super::*;
+use crate::database::open_rows;
 use crate::rocks::layout::{Batch, row_key};
+use crate::rocks::options::block_cache;
 use crate::varint;
 
 /// A value of this length lies in its row, so no check of the blobs notices if that row is wrong.
@@ -13,13 +15,17 @@ const SHORT: usize = 120;
 
 /// Both nodes have their keys in many small tables, and a few in newer ones.
 fn with_old_tables(seed: u64, keys: usize) -> Cluster {
+    with_old_tables_of([4 * keys as u64; 2], seed, keys)
+}
+
+fn with_old_tables_of(table_bytes: [u64; 2], seed: u64, keys: usize) -> Cluster {
     let cluster = Cluster::new(seed);
     put_keys(&cluster, (0..keys).filter(|it| it % 8 > 0), SHORT);
     put_keys(&cluster, (0..keys).step_by(8), 200);
-    for node in 0..2 {
+    for (node, bytes) in table_bytes.into_iter().enumerate() {
         cluster.settle(node).unwrap();
         let database = cluster.nodes[node].store().view().database().clone();
-        database.rocks.set_table_file_bytes(4 * keys as u64);
+        database.rocks.set_table_file_bytes(bytes);
         database.rocks.compact_all();
     }
     for _ in 0..2 {
@@ -37,14 +43,18 @@ fn compact(cluster: &Cluster, node: usize, numbers: Range<usize>) {
 }
 
 /// Merges a node's newest tables into a level above its old ones, as happens in a large state. Returns how many
-/// levels below the first have tables.
+/// levels below the first have tables. No later flush starts a compaction, which would race with the test.
 fn merge_above_old_tables(cluster: &Cluster, node: usize) -> usize {
     let view = cluster.nodes[node].store().view();
     let db = view.database().rocks.db();
-    let shape =
-        [("max_bytes_for_level_base", "262144"), ("level0_file_num_compaction_trigger", "1")];
+    let shape = [
+        ("max_bytes_for_level_base", "262144"),
+        ("level0_file_num_compaction_trigger", "1"),
+        ("disable_auto_compactions", "false"),
+    ];
     db.set_options(&shape).unwrap();
     db.wait_for_compact(&WaitForCompactOptions::default()).unwrap();
+    db.set_options(&[("disable_auto_compactions", "true")]).unwrap();
     let tables = db.live_files().unwrap();
     (1..7).filter(|level| tables.iter().any(|table| table.level == *level)).count()
 }
@@ -138,22 +148,36 @@ fn a_return_replaces_a_bad_block_among_the_old_rows() {
     assert!(receiver.scrub());
 }
 
-/// Leaves the donor with several versions of some keys in one table.
-fn overwrite_under_open_views(cluster: &Cluster, rng: &mut Rng, keys: usize) {
-    let (first, mut views) = (rng.usize(..keys), Vec::new());
+/// Leaves the donor with several versions of these keys in one table. Returns how many levels have merged tables.
+fn overwrite_under_open_views(cluster: &Cluster, rng: &mut Rng, keys: Range<usize>) -> usize {
+    let mut views = Vec::new();
     for _ in 0..rng.usize(2..4) {
-        put_keys(cluster, (first..first + 400).filter(|it| it % 8 > 0), 8);
+        put_keys(cluster, keys.clone().filter(|it| it % 8 > 0), 8);
         cluster.settle(1).unwrap();
         views.push(cluster.nodes[1].store().view());
     }
-    merge_above_old_tables(cluster, 1);
-    drop(views);
+    merge_above_old_tables(cluster, 1)
+}
+
+/// Checks the rows that node 0 would have if it returned now, and leaves it as it is.
+fn rehearse_return(cluster: &Cluster) {
+    let staged = cluster.fetch(0, &cluster.wire(&[1])).unwrap();
+    let fetched = open_rows(&staged.files, &config(), &block_cache(&config())).unwrap();
+    assert!(shared_records_in(&fetched) == shared_records(&cluster.nodes[1]), "the rows differ");
+    drop((fetched, staged));
+    cluster.nodes[0].store().abandon_transfer().unwrap();
 }
 
 /// The donor puts, deletes, compacts and restarts. The receiver may have had another history, for long or briefly.
+///
+/// Most compactions of a range leave one level and one version of each key, where little can go wrong. So each
+/// history begins with several of both, and a return is rehearsed whenever the donor has just got them. The first
+/// overwrites span many old tables, so it does not matter where those end.
 pub(super) fn all_rows_are_the_donors(seed: u64) {
     const KEYS: usize = 4000;
-    let (cluster, mut rng) = (with_old_tables(seed, KEYS), Rng::with_seed(seed));
+    // Tables of one size would all end at the same keys or all just apart, by the chance of each database's random id.
+    let cluster = with_old_tables_of([16_000, 56_000], seed, KEYS);
+    let mut rng = Rng::with_seed(seed);
     let forked_entries = [0, 0, 1, 200][seed as usize % 4];
     if forked_entries > 0 {
         let ledger = cluster.ledger.lock();
@@ -174,11 +198,18 @@ pub(super) fn all_rows_are_the_donors(seed: u64) {
             node.store().snapshot_and_wait().unwrap();
         }
     }
+    assert!(
+        overwrite_under_open_views(&cluster, &mut Rng::with_seed(!seed), KEYS / 4..KEYS * 3 / 4)
+            > 1
+    );
+    rehearse_return(&cluster);
     for _ in 0..rng.usize(1..8) {
         let first = rng.usize(..KEYS);
         let numbers = first..first + [1, 1, 30, 300][rng.usize(..4)];
         if rng.bool() {
-            overwrite_under_open_views(&cluster, &mut rng, KEYS);
+            let first = rng.usize(..KEYS);
+            overwrite_under_open_views(&cluster, &mut rng, first..first + 400);
+            rehearse_return(&cluster);
         }
         match rng.u8(..3) {
             0 => put_keys(&cluster, numbers.clone(), [8, 200][rng.usize(..2)]),

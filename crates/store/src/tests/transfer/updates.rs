@@ -41,7 +41,7 @@ fn missed_bytes(cluster: &Cluster) -> u64 {
 }
 
 /// The backfill's place is left out, since each node goes on with that by itself.
-fn shared_records_in(db: &DB) -> Vec<Record> {
+pub(super) fn shared_records_in(db: &DB) -> Vec<Record> {
     let records = db.with_prefixes(SHARED_KEYS.start[0]..SHARED_KEYS.end[0]).map(Result::unwrap);
     records.filter(|(key, _)| **key != *BACKFILL_KEY).collect()
 }
