@@ -13,3 +13,10 @@
 
 **Cost** Two more kinds of answer in version 7 of the peer protocol. If the only possible copy of a value is on a sector that stays bad,
 transfers and backups without `--local` wait at it until its key is overwritten or deleted. They used to go on without it.
+
+## A transfer waited for its own bad sector
+
+An installation deletes the old state, so a node waited for ever if that might hold a last copy and could not be read. After two such tries, it now sets the old state aside by hard links, and goes on with the value missing.
+Repairs look there too, so the value comes back if the sector does. `a_transfer_sets_aside_an_own_copy_that_stays_unreadable_and_goes_on` was seen to fail first. The old state takes room until an operator deletes it.
+
+**Still open** It still waits if the copy is in a log, or in a file that the transfer has replaced. A backup without `--local` still waits too.

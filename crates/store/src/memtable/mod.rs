@@ -37,6 +37,8 @@ pub(crate) struct Memtable {
     index: Arc<HashIndex>,
     runs: Runs,
     bytes: usize,
+    /// The part of `bytes` that later versions of the same keys have replaced.
+    replaced_bytes: usize,
     bytes_max: usize,
 }
 
@@ -53,6 +55,7 @@ impl Memtable {
             index: Arc::new(HashIndex::new(bytes_max / BYTES_PER_SLOT + 1, bytes_max)),
             runs: Runs::default(),
             bytes: 0,
+            replaced_bytes: 0,
             bytes_max,
         }
     }
@@ -75,6 +78,9 @@ impl Memtable {
             let offset = arena.bytes().len() as Offset;
             let found = hash.map(|hash| (hash, self.index.find(arena, version.key, hash)));
             let earlier = found.map_or(NOWHERE, |(_, (_, earlier))| earlier);
+            if earlier != NOWHERE {
+                self.replaced_bytes += Version::at(arena.bytes(), earlier).len() + OVERHEAD_BYTES;
+            }
             self.appender.append([&earlier.to_le_bytes(), version.body()]);
             if let Some((hash, (place, _))) = found {
                 self.index.set(place, hash, offset);
@@ -91,6 +97,11 @@ impl Memtable {
         self.bytes
     }
 
+    /// About the size of its table, which has only the latest version of each key.
+    pub fn table_bytes(&self) -> usize {
+        self.bytes - self.replaced_bytes
+    }
+
     pub fn view(&self) -> MemtableView {
         let arena = self.appender.arena().clone();
         MemtableView {
@@ -99,6 +110,7 @@ impl Memtable {
             index: self.index.clone(),
             runs: self.runs.all().cloned().collect(),
             bytes: self.bytes,
+            table_bytes: self.table_bytes(),
         }
     }
 }
@@ -116,6 +128,8 @@ pub(crate) struct MemtableView {
     /// The versions from here on are later than this view.
     end: Offset,
     bytes: usize,
+    /// See [`Memtable::table_bytes`].
+    pub table_bytes: usize,
 }
 
 impl MemtableView {

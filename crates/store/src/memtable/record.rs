@@ -66,7 +66,7 @@ impl<'a> Version<'a> {
         &self.bytes[size_of::<Offset>()..self.len()]
     }
 
-    fn len(&self) -> usize {
+    pub(super) fn len(&self) -> usize {
         self.value_end() + if self.has(HAS_INDEX) { size_of::<Index>() } else { 0 }
     }
 

@@ -305,6 +305,11 @@ impl Rocks {
         self.layers.lock().bytes()
     }
 
+    /// About how much a flush of all memtables would write.
+    pub fn unflushed_bytes(&self) -> u64 {
+        self.layers.lock().unflushed_bytes()
+    }
+
     /// The progress that would survive a crash now.
     pub fn snapshot_progress(&self) -> Result<Progress, StoreError> {
         snapshot_progress(&self.db, &self.path)

@@ -89,6 +89,12 @@ impl Layers {
         std::mem::replace(&mut self.tables, tables)
     }
 
+    /// About the size of the tables that all memtables will become.
+    pub fn unflushed_bytes(&self) -> u64 {
+        let sealed = self.sealed.iter().map(|(memtable, _)| memtable.table_bytes);
+        sealed.chain(self.active.as_ref().map(Memtable::table_bytes)).sum::<usize>() as u64
+    }
+
     /// The memory of all memtables, and of the one that takes the writes.
     pub fn bytes(&self) -> (u64, u64) {
         let active = self.active.as_ref().map_or(0, Memtable::bytes);

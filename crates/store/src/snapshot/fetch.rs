@@ -8,6 +8,7 @@
 //!
 //! A node that has sound rows copies no table. It [updates](super::update) its own before it completes the values.
 //! If they turn out to be damaged or of another history, it goes on as if it had none.
+//! Only the size of a copy is known beforehand, so a node without room asks for that, and then makes one.
 //!
 //! The result is a new database, most of whose files are links. The old state is left as it is.
 //! Each step goes on only while the disk has room for all that is still to come.
@@ -26,11 +27,13 @@ use super::call::Summary;
 use super::donors::{Donors, LiveValues, REQUESTS_MAX, Session};
 use super::incoming::{Incoming, StagedCheckpoint, StateReceiver};
 use super::listing::{Listing, is_of_blobs, is_table};
+use super::setbacks::Setbacks;
 use super::update::Update;
 use crate::blobs::{BlobContext, BlobStore, Mirror, Survey, WrittenFiles};
 use crate::database::{DatabaseFactory, ReadOnlyDatabase};
 use crate::durable;
 use crate::error::{At, StoreError};
+use crate::format::format_like;
 use crate::rocks::scan::replaced_blobs;
 use crate::rocks::{Rocks, link_snapshot, options};
 
@@ -96,14 +99,18 @@ pub(crate) fn fetch(
     };
     let place = receiver.begin_fetch(plan.history, own.is_none())?;
     let session = Session::new(donors, own, plan.takes_what_there_is);
-    let mirror = Mirror::open(&place.values, &factory.context, written)?;
-    let fetch = Fetch { session, plan, factory, mirror, held, kept_bytes: receiver.kept_bytes() };
+    let mut mirror = Mirror::open(&place.values, &factory.context, written)?;
+    let (setbacks, kept_bytes) = (&receiver.setbacks, receiver.kept_bytes());
+    if let Some(values) = held.values {
+        mirror.is_held_aside = setbacks.keep_old_state(|| set_aside(values, &factory.context))?;
+    }
+    let fetch = Fetch { session, plan, factory, mirror, held, setbacks, kept_bytes };
     let summary = fetch.copy_values()?;
 
     let target = &place.database;
     let assembled = fetch.session.with_checkpoint(plan.at_least, |listing| {
         refuse_names_of_blobs(&listing)?;
-        if let Some(rows) = fetch.base_for(summary) {
+        if let Some(rows) = fetch.base_for(Summary { later_bytes: 0, ..summary }) {
             match fetch.update(rows, &listing, target) {
                 Err(error) if is_of_base(&error) => {
                     tracing::warn!("copying all tables, since the old rows are of no use: {error}");
@@ -127,6 +134,15 @@ pub(crate) fn fetch(
     });
     drop(fetch);
     receiver.end_fetch(place, checked)
+}
+
+/// Keeps the old state beyond the installation. That reads nothing, and a repair still looks there for its value.
+fn set_aside(values: &BlobStore, context: &BlobContext) -> Result<(), StoreError> {
+    context.directory.link_aside(values.path(), format_like(context.directory.root()))?;
+    tracing::error!(
+        "this disk cannot read what may be the last copy of a value; setting the old state aside, and going on without it"
+    );
+    Ok(())
 }
 
 /// Whether it is known that each of the new rows has its value.
@@ -158,8 +174,17 @@ struct Fetch<'a> {
     factory: &'a DatabaseFactory,
     mirror: Mirror,
     held: Held<'a>,
+    setbacks: &'a Setbacks,
     /// The size of the tables that earlier tries have left. Each is used, or deleted before others arrive.
     kept_bytes: u64,
+}
+
+impl Drop for Fetch<'_> {
+    fn drop(&mut self) {
+        if self.mirror.awaits_held_copy() {
+            self.setbacks.note_unread_copy();
+        }
+    }
 }
 
 impl Fetch<'_> {
@@ -215,12 +240,15 @@ impl Fetch<'_> {
     ///
     /// An update writes a deletion for each row that is gone, which can be as large as the row. So a nearly full
     /// disk takes a copy if most rows are gone.
-    fn base_for(&self, Summary { table_bytes, .. }: Summary) -> Option<&Rocks> {
+    fn base_for(&self, summary: Summary) -> Option<&Rocks> {
+        let table_bytes = summary.table_bytes;
         let few_bytes = UPDATED_TABLES_MAX * self.factory.context.config.table_file_bytes();
         self.held.rows.filter(|rows| {
             let own_bytes = rows.property("rocksdb.live-sst-files-size");
-            let needs_copy =
-                table_bytes < own_bytes / 2 && self.require_room(2 * own_bytes).is_err();
+            let needs_copy = (table_bytes < own_bytes / 2
+                && self.require_room(2 * own_bytes).is_err())
+                || (self.setbacks.has_lacked_room()
+                    && self.require_room(self.copy_bytes(summary)).is_ok());
             own_bytes > 0 && !needs_copy && table_bytes <= few_bytes.max(4 * own_bytes)
         })
     }
@@ -243,15 +271,19 @@ impl Fetch<'_> {
         // A compaction would write second copies of the tables that the old state still has.
         rocks.pause_compactions(!free_space.fits(self.plan.room_for(2 * listing.bytes())));
 
-        let too_little_room = |_| StoreError::NoRoom { bytes: listing.bytes() };
         let update = Update {
             session,
             rocks: &rocks,
             indexes: rocks.snapshot_progress()?.position.index..index,
             config,
-            require_room: &|bytes| self.require_room(bytes).map_err(too_little_room),
+            require_room: &|bytes| self.require_room(bytes + rocks.unflushed_bytes()),
         };
-        let referenced = update.run(&survey.tally())?;
+        let referenced = update.run(&survey.tally()).map_err(|error| match error {
+            StoreError::NoRoom { .. } | StoreError::Full { .. } => {
+                self.ask_for_room(listing.bytes())
+            }
+            error => error,
+        })?;
         let replaced = |first, last| replaced_blobs(rocks.db(), first, last);
         let garbage = session.keeping_alive(|| {
             survey.compare_with_rows(referenced, &replaced)?;
@@ -339,16 +371,30 @@ impl Fetch<'_> {
     fn begin_values(&self, summary: Summary, begun_bytes: u64) -> Result<(), StoreError> {
         let left_bytes = self.left_bytes(summary);
         self.session.donors.note_progress(summary.snapshot, left_bytes);
+        let bytes = self.copy_bytes(summary).max(left_bytes).saturating_add(begun_bytes);
         self.require_room(left_bytes.saturating_add(begun_bytes))
+            .map_err(|_| self.ask_for_room(bytes))
+    }
+
+    /// Asks for the `bytes` of a copy. Later tries make one if it fits, since an update may need any multiple of that.
+    fn ask_for_room(&self, bytes: u64) -> StoreError {
+        self.setbacks.note_lack_of_room();
+        StoreError::NoRoom { bytes }
     }
 
     fn left_bytes(&self, summary: Summary) -> u64 {
-        let table_bytes = match self.base_for(summary) {
+        match self.base_for(summary) {
             // This is a guess: a row seldom takes half as much as its blob.
-            Some(_) => summary.table_bytes.min(summary.later_bytes / 2),
-            None => summary.table_bytes.saturating_sub(self.kept_bytes),
-        };
-        summary.later_bytes.saturating_add(table_bytes)
+            Some(_) => {
+                summary.later_bytes.saturating_add(summary.table_bytes.min(summary.later_bytes / 2))
+            }
+            None => self.copy_bytes(summary),
+        }
+    }
+
+    /// What is still to come if the donor's tables are copied.
+    fn copy_bytes(&self, summary: Summary) -> u64 {
+        summary.later_bytes.saturating_add(summary.table_bytes.saturating_sub(self.kept_bytes))
     }
 
     fn require_room(&self, bytes: u64) -> Result<(), StoreError> {

@@ -26,6 +26,7 @@ use tidemark_disk::RealDisk;
 use tidemark_kv::Progress;
 
 use super::listing::{LISTING, Listing};
+use super::setbacks::Setbacks;
 use crate::checksum::{FileInfo, digest};
 use crate::database::DatabaseFactory;
 use crate::deleter::FileDeleter;
@@ -86,11 +87,12 @@ pub(crate) struct StateReceiver {
     directory: StateDirectory,
     deleter: Arc<FileDeleter>,
     is_claimed: Arc<AtomicBool>,
+    pub setbacks: Setbacks,
 }
 
 impl StateReceiver {
     pub fn new(directory: StateDirectory, deleter: Arc<FileDeleter>) -> Self {
-        Self { directory, deleter, is_claimed: Arc::default() }
+        Self { directory, deleter, is_claimed: Arc::default(), setbacks: Setbacks::default() }
     }
 
     /// Deletes what an unfinished transfer left, unless one is running.
@@ -99,6 +101,7 @@ impl StateReceiver {
             return Ok(());
         }
         let _claim = self.claim()?;
+        self.setbacks.forget();
         self.deleter.delete(&self.directory.incoming())
     }
 

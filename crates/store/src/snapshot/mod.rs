@@ -29,6 +29,7 @@ mod listing;
 mod mend;
 mod raw;
 mod restore;
+mod setbacks;
 mod sketch;
 mod update;
 mod window;

@@ -216,6 +216,7 @@ impl Store {
     /// Switches to a newly committed generation. If this fails, a restart may find either database,
     /// so the old one is marked as failed and is not written again.
     fn replace(&self, committed: Result<Generation, StoreError>) -> Result<(), StoreError> {
+        self.receiver.setbacks.forget();
         let old = self.database();
         let opened = committed.and_then(|live| open_view(&self.factory, &live));
         let view = opened.inspect_err(|error| drop(old.rocks.fail(error.clone())))?;

@@ -214,6 +214,43 @@ fn a_node_without_room_keeps_its_whole_state_and_asks_once_for_what_it_has_misse
     cluster.assert_nothing_leaks(0..1);
 }
 
+/// The donor's tables are compressed, so they say little of what an update writes.
+#[test]
+fn the_room_that_a_node_asks_for_is_enough_whatever_it_has_missed() {
+    const ROWS: usize = 6000;
+    let name = |number| key(number) + &"-".repeat(1000);
+    let write = |cluster: &Cluster, numbers: Range<usize>, len| {
+        numbers.for_each(|it| drop(cluster.ledger.lock().run(&put(name(it), vec![1; len]))));
+    };
+    // The keys that are put, the length of their values, and the keys that are deleted.
+    let misses = [(0..ROWS, 9, 0), (0..ROWS, 200, 0), (ROWS..2 * ROWS, 9, 0), (0..1, 9, ROWS / 3)];
+    for (numbers, len, deleted) in misses {
+        for is_damaged in [false, true] {
+            println!("puts of {len} bytes to {numbers:?}, {deleted} deletes, damage: {is_damaged}");
+            let cluster = Cluster::new(1);
+            let compact = |node: usize| {
+                cluster.settle(node).unwrap();
+                cluster.nodes[node].store().view().database().rocks.compact_all();
+            };
+            write(&cluster, 0..ROWS, 8);
+            compact(0);
+            write(&cluster, numbers.clone(), len);
+            (0..deleted).for_each(|it| super::updates::delete(&cluster, it..it + 1));
+            compact(1);
+            let node = &cluster.nodes[0];
+            cluster.stop(0);
+            if is_damaged {
+                fs::remove_file(&node.files("/db-", "MANIFEST")[0]).unwrap();
+            }
+            assert_eq!(cluster.start(0), !is_damaged);
+            let await_deletions =
+                || eventually("an empty trash", || node.files("/trash", "").is_empty());
+            await_deletions();
+            asks_once(&cluster, node.used_bytes(), await_deletions);
+        }
+    }
+}
+
 /// Only the comparison with the checkpoint's list shows that those files are of no use.
 #[test]
 fn a_node_without_room_asks_once_for_all_the_blob_files_that_it_has_lost() {
