@@ -84,7 +84,7 @@ impl StoreStats {
             compacted_bytes: rocks.compacted_bytes(),
             buffered_blob_bytes: backlog.buffered_bytes,
             replaced_bytes: blobs.replaced_bytes(),
-            snapshot_space_bytes: backlog.buffered_bytes + backlog.memtable_bytes,
+            snapshot_space_bytes: backlog.buffered_bytes + rocks.unflushed_bytes(),
             memtable_filling: active_bytes > config.memtable_bytes() as u64 / 2,
             flushed_blobs: blobs.flushed_through(),
             flush_began,

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use tidemark_etcd::pb::DeleteRangeRequest;
-use tidemark_kv::Request;
+use tidemark_kv::{Request, Table};
 
 use super::{History, Serial, open, put};
 use crate::{FetchPlan, Store};
@@ -88,4 +88,22 @@ fn the_room_that_a_state_asks_for_takes_the_deletion_of_all_its_keys() {
     let log_bytes: usize = model.log[KEYS..].iter().map(|entry| entry.payload.len()).sum();
     let taken_bytes = log_bytes as u64 + store.stats().table_bytes - before.table_bytes;
     assert!((before.compaction_space_bytes..room_bytes).contains(&taken_bytes), "{taken_bytes}");
+}
+
+/// Renewals do this. If their snapshot seemed not to fit, the log could never give its room back.
+#[test]
+fn a_snapshot_of_overwritten_rows_needs_room_only_for_their_last_versions() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+    for number in 0..2000 {
+        model.write_row(Table::Deadlines, format!("{}", number % 100).into(), Some("row".into()));
+    }
+    let store = open(dir.path());
+    let [at_first, at_last] = [&model.log[..100], &model.log[100..]].map(|entries| {
+        entries.chunks(100).for_each(|batch| drop(store.apply(batch).unwrap()));
+        store.poll().unwrap()
+    });
+    assert!(at_last.snapshot_space_bytes < 2 * at_first.snapshot_space_bytes);
+    store.snapshot_and_wait().unwrap();
+    let written_bytes = store.poll().unwrap().table_bytes - at_last.table_bytes;
+    assert!((1..=at_last.snapshot_space_bytes).contains(&written_bytes), "{written_bytes}");
 }
