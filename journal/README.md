@@ -172,6 +172,7 @@ the next number.
 | 220 | [Who may delete a contender's key](decisions/220-who-may-delete-a-contenders-key.md) | Only a call that can prove that nobody has won with it. |
 | 230 | [Rows store verifiers](decisions/230-rows-store-verifiers.md) | What is stored of a new password makes no token. |
 | 240 | [Unconfirmed members under raft-rs](decisions/240-unconfirmed-members-under-raft-rs.md) | No quorum rests on one rebooted disk. |
+| 275 | [A floor for catching up](decisions/275-a-floor-for-catching-up.md) | A full node measures the room for its vote by itself. |
 
 ## Run logs
 

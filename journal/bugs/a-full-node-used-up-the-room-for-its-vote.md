@@ -16,11 +16,6 @@ and its log could record no vote. An election after a reboot needs all three.
 
 **Cost** Such a node waits for room even if the deletes among those entries might have freed enough in time.
 
-## What is still open
-
-The leader counts in whole segments, so a backlog within about one segment of the limit can still use up the disk. So can the first entries of a process that is needed as soon as it
-starts, before the leader has answered. A node without any room cannot vote, and says how much room it needs.
-
 ## The last stretch
 
 A tester of the fixes found a wider gap. `full-disk-last-stretch` showed it in about one run of five. A trace of the full node showed these steps:
@@ -32,3 +27,9 @@ A tester of the fixes found a wider gap. `full-disk-last-stretch` showed it in a
 Two fixes were tried, and the case still failed with each. One kept the leader's answer for as long as the `NOSPACE` alarm lasts. The other also left the ballast out of the room.
 
 A node that has raised the alarm now takes at most a sixteenth of its free space of a backlog in each tick. On a busy machine, the case failed in six runs of six before that, and passed in six of six after.
+
+## The floor
+
+The leader counts in whole segments, and a process may be needed before the leader has answered. So a backlog could still take all the ballast, as `backlog-takes-the-room-for-a-vote` showed before the fix.
+A node now [takes no backlog at its floor](../decisions/275-a-floor-for-catching-up.md), which it measures by itself. Unit tests in `fitness.rs` and `space/mod.rs` cover the rule, and only the case covers the measurement.
+Entries that have yet to commit, such as deletes, may still go below the floor.

@@ -41,7 +41,6 @@ All verdicts are model-labelled. The testers wrote none of the code, and shared 
 - A removal may take away a value's last good copy.
 - A node that missed `auth enable` may lack the record that users were on, after it returns.
 - A hung donor adds about 20 s to a transfer, although another is there.
-- If another program takes all free space for 3 s, heavy renewals make the nodes restart again and again.
 - `init --from-seed` accepts `--user root` with an application's certificate, which the manual rules out.
 - A backup that gets SIGINT or SIGTERM leaves `partial-backup-*` behind.
 - `upgrade finish` succeeds while the members' rows differ.

@@ -1,0 +1,15 @@
+# A hidden quota raised no alarm
+
+**Found by** A review of the manual's limits.
+
+**How it showed** A node's writes failed for lack of space while `statvfs` showed plenty. It raised no `NOSPACE` alarm, and named no amount.
+
+**Cause** Only `statvfs` counted.
+
+**Fix** While its trial write is refused for lack of space, a node counts its disk as full.
+
+**Test** Only the case `hidden-quota-raises-the-alarm`, which was seen to fail first. It injects the errors, and uses no real quota.
+
+**Cost** None.
+
+**Still open** No reserve lies before such a quota, so deletes stop too. That needs `quotactl_fd`, and a kernel with quotas to test it. On a Btrfs that another program had filled, deletes, a restart and the ballast all worked before this fix too (`full-btrfs`). ZFS and volumes with snapshots are untried.
