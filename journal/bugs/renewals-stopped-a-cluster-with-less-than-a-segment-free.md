@@ -16,3 +16,7 @@ The case was seen to fail first. The Rust tests were not run without their fixes
 **Cost** Small segments and more transfers on a full disk. A node may still stall for 10 s and restart, because the last eighth of the ballast is released only for that.
 
 **Still open** The case still fails, since it allows one restart. Renewals went on in three runs of three, but in each some node restarted twice, and in two runs one then waited for room.
+After a restart with 1 MiB free, the log can take that room before the first snapshot is due. A node that awaits a fetch can also fill its disk with the log that it follows.
+
+We tried a snapshot every 100 ms in the last 2 MiB. One run of three passed, and one still left a node waiting. More snapshots now seemed to fail while the other program took the space, which also costs a restart, so we left that out.
+A fix needs a flush that waits for room instead of failing the state, and appends that leave the room for a snapshot.
