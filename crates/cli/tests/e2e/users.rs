@@ -210,6 +210,21 @@ async fn a_watch_whose_token_has_ended_is_told_to_resume() {
 }
 
 #[tokio::test]
+async fn a_proxys_watch_whose_token_has_ended_gets_the_one_error_that_it_passes_on() {
+    let cluster = with_users(1).await;
+    let client = sales(&cluster.nodes[0]);
+    let start_revision = client.put(&put("slot/1")).await.unwrap().header.unwrap().revision;
+    let create = json!({"create_request": {
+        "key": base64("slot/1"), "start_revision": start_revision, "prev_kv": true, "progress_notify": true
+    }});
+    let mut stream =
+        Curl::new(&cluster.nodes[0].client, "-H Authorization:ended").stream("watch", &create);
+    let [created, canceled] = [stream.next().await, stream.next().await].map(|it| it.to_string());
+    assert!(created.contains("created") && !created.contains("canceled"), "{created}");
+    assert!(canceled.contains("compact_revision") && !canceled.contains("events"), "{canceled}");
+}
+
+#[tokio::test]
 async fn rights_survive_a_new_disk_a_lost_majority_a_recovery_and_a_restore() {
     let mut cluster = with_users(3).await;
     let assert_rights = async |node: &Node| {

@@ -134,12 +134,16 @@ impl Stream<'_> {
         self.confirm_rights(&policy)?;
         let mut frames = Vec::new();
         let mut answer_one = |hub: &mut Hub, request| match request {
-            RequestUnion::CreateRequest(create) => {
+            RequestUnion::CreateRequest(mut create) => {
                 self.rights.check_login()?;
                 let present = asked.revisions.present.filter(|_| create.start_revision == 0);
                 let header = self.header_at(present.unwrap_or(shown));
                 if let Some(reason) = self.rights.objection(&policy, &create) {
-                    return Ok(Some(hub.deny(id, &create, header, &reason)));
+                    if !self.rights.may_be_stranded_proxy(&policy, &create) {
+                        return Ok(Some(hub.deny(id, &create, header, &reason)));
+                    }
+                    // Such a watcher is cancelled as "compacted" before any event.
+                    create.start_revision = -1;
                 }
                 let charge =
                     |bytes| self.replies.charge.grow(bytes).map(|()| self.watcher_bytes += bytes);

@@ -36,6 +36,16 @@ impl Rights {
         Some(format!("rpc error: code = {:?} desc = {why}", why.code()))
     }
 
+    /// Whether a new watcher's token has ended, and it has the options that etcd's gRPC proxy always sets.
+    ///
+    /// The proxy cannot log in again, and passes on no cancellation but "compacted". After any other, its clients would wait for
+    /// events for ever.
+    pub fn may_be_stranded_proxy(&self, policy: &Policy, request: &WatchCreateRequest) -> bool {
+        request.prev_kv
+            && request.progress_notify
+            && self.check(policy, watched_by(request)) == Err(Refusal::InvalidToken)
+    }
+
     /// Ends the stream if any watcher has lost its right. If others have not, it ends as `UNAVAILABLE`. Stock clients
     /// then resume each watcher, and only those without the right are refused.
     pub fn confirm(&mut self, policy: &Policy, hub: &Hub, stream: StreamId) -> Result<(), Failure> {
