@@ -10,6 +10,7 @@ use tidemark_replica::{DiskId, Electorate, Message, MessageKind, ReadBounds, Sam
 use crate::call::{Allowance, Answer, Operation, Reply};
 use crate::ping_message::PingMessage;
 use crate::replies::Replies;
+use crate::reply_memory::PART_BYTES_MAX;
 
 /// About the most memory that a message holds besides its payload, with what it has boxed.
 const OVERHEAD_BYTES: usize = 312;
@@ -71,6 +72,10 @@ impl PeerMessage {
             Self::Replica(message) => message.is_bulk(),
             Self::Ping(message) => message.is_bulk(),
             Self::Forward { .. } | Self::Cancel { .. } | Self::EarlyAnswer { .. } => true,
+            Self::Part { bytes, .. } => bytes.len() > PART_BYTES_MAX,
+            Self::Answer { answer: Ok(Reply::Encoded(reply, _)), .. } => {
+                reply.body_len() > PART_BYTES_MAX
+            }
             _ => false,
         }
     }

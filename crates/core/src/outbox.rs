@@ -2,7 +2,8 @@
 //!
 //! A large reply for another node goes there in parts, each of which that node asks for. So it
 //! never delays a heartbeat by more than one part, and neither node's core handles more than one
-//! part at a time.
+//! part at a time. The parts for a distant node grow, or a reply would move at 128 KiB for each round trip. Those go on
+//! the bulk connection.
 
 use std::collections::BTreeMap;
 
@@ -16,6 +17,11 @@ use crate::output::Output;
 use crate::reply_memory::{PART_BYTES_MAX, Reservation};
 use crate::writes::Encoding;
 
+/// A piece of a long range fits.
+const GROWN_PART_BYTES_MAX: usize = 10 * PART_BYTES_MAX;
+/// Parts grow while one takes at most this long. The other node waits an election timeout for each.
+const GROWING_TICKS_MAX: u64 = ELECTION_TICKS / 3;
+
 pub(crate) struct Outbox {
     outputs: Vec<Output>,
     /// The answers to this node's own clients.
@@ -23,6 +29,9 @@ pub(crate) struct Outbox {
     chore_answers: Vec<(ChoreId, Answer)>,
     /// What is left to send of each large reply, by the node that asked and its id for the call.
     unsent: BTreeMap<(Name, u64), Unsent>,
+    /// The size of the next part for each node that has asked for one.
+    part_bytes: BTreeMap<Name, usize>,
+    part_bytes_max: usize,
     /// The tick by which the latest part has probably left this node.
     flushed_at: u64,
 }
@@ -30,17 +39,20 @@ pub(crate) struct Outbox {
 struct Unsent {
     rest: EncodedResponse,
     reservation: Reservation,
-    /// The tick at which it is dropped, if the next part has not been asked for.
-    expires: u64,
+    /// The tick at which its last part was sent.
+    sent_at: u64,
 }
 
 impl Outbox {
-    pub fn new() -> Self {
+    /// `reply_bytes_max` is the replies' share of a connection's queue.
+    pub fn new(reply_bytes_max: usize) -> Self {
         Self {
             outputs: Vec::new(),
             answers: Vec::new(),
             chore_answers: Vec::new(),
             unsent: BTreeMap::new(),
+            part_bytes: BTreeMap::new(),
+            part_bytes_max: (reply_bytes_max / 2).clamp(PART_BYTES_MAX, GROWN_PART_BYTES_MAX),
             flushed_at: 0,
         }
     }
@@ -97,7 +109,11 @@ impl Outbox {
 
     /// Sends the next part of a reply, unless the reply has been dropped.
     pub fn send_next_part(&mut self, to: &Name, id: u64, now: u64) {
-        if let Some(Unsent { rest, reservation, .. }) = self.unsent.remove(&(to.clone(), id)) {
+        if let Some(Unsent { rest, reservation, sent_at }) = self.unsent.remove(&(to.clone(), id)) {
+            let bytes = self.part_bytes.entry(to.clone()).or_insert(PART_BYTES_MAX);
+            let is_distant = (1..=GROWING_TICKS_MAX).contains(&(now - sent_at));
+            *bytes = if is_distant { 2 * *bytes } else { *bytes / 2 }
+                .clamp(PART_BYTES_MAX, self.part_bytes_max);
             self.send_part(to.clone(), id, rest, reservation, now);
             self.flushed_at = now + ELECTION_TICKS;
         }
@@ -110,14 +126,16 @@ impl Outbox {
 
     pub fn drop_reply(&mut self, to: &Name, id: u64) {
         self.unsent.remove(&(to.clone(), id));
+        self.part_bytes.remove(to);
     }
 
     pub fn drop_replies_to(&mut self, name: &Name) {
         self.unsent.retain(|(to, _), _| to != name);
+        self.part_bytes.remove(name);
     }
 
     pub fn drop_expired_replies(&mut self, now: u64) {
-        self.unsent.retain(|_, unsent| unsent.expires > now);
+        self.unsent.retain(|_, unsent| unsent.sent_at + CALL_TICKS_MAX > now);
     }
 
     /// Sends the first part of `reply`, which is all of it unless it is large.
@@ -129,10 +147,11 @@ impl Outbox {
         reservation: Reservation,
         now: u64,
     ) {
+        let part_bytes = self.part_bytes.get(&to).copied().unwrap_or(PART_BYTES_MAX);
         let message = match &mut reply.body[..] {
-            [body] if body.len() > PART_BYTES_MAX => {
-                let bytes = body.split_to(PART_BYTES_MAX);
-                let unsent = Unsent { rest: reply, reservation, expires: now + CALL_TICKS_MAX };
+            [body] if body.len() > part_bytes => {
+                let bytes = body.split_to(part_bytes);
+                let unsent = Unsent { rest: reply, reservation, sent_at: now };
                 self.unsent.insert((to.clone(), id), unsent);
                 PeerMessage::Part { id, bytes }
             }
@@ -153,7 +172,7 @@ mod tests {
 
     /// An outbox that has begun to send `body` to `n2` at tick 0, as the answer to its call 5.
     fn sending(body: Vec<u8>, memory: &ReplyMemory) -> Outbox {
-        let (mut outbox, reservation) = (Outbox::new(), memory.reserve(body.len()));
+        let (mut outbox, reservation) = (Outbox::new(usize::MAX), memory.reserve(body.len()));
         let reply = EncodedResponse { revision: 9, body: vec![body.into()] };
         outbox.answer(Origin::Peer("n2".into(), 5), Ok(Reply::Encoded(reply, reservation)), 0);
         outbox
@@ -181,6 +200,21 @@ mod tests {
         };
         received.extend(last.body.concat());
         assert!(received == body && last.revision == 9 && memory.has_room_for(body.len()));
+    }
+
+    #[test]
+    fn parts_grow_for_a_distant_node_and_shrink_for_a_near_or_a_slow_one() {
+        let (mut outbox, mut now) = (sending(vec![0; 16 << 20], &ReplyMemory::new(1)), 0);
+        let slow = GROWING_TICKS_MAX + 1;
+        for (ticks, units) in [(0, 1), (2, 2), (2, 4), (2, 8), (2, 10), (slow, 5), (1, 10), (0, 5)]
+        {
+            now += ticks;
+            outbox.send_next_part(&"n2".into(), 5, now);
+            let Some(Output::Send(_, message)) = outbox.outputs.pop() else { panic!() };
+            assert_eq!(message.is_bulk(), units > 1);
+            let PeerMessage::Part { bytes, .. } = message else { panic!() };
+            assert_eq!(bytes.len(), units * PART_BYTES_MAX);
+        }
     }
 
     #[test]

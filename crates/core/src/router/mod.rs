@@ -114,7 +114,7 @@ impl Router {
             request_ids: RequestIds::new(seed),
             costly_peer_calls: CostlyPeerCalls::default(),
             transfers: LeaderTransfers::new(),
-            outbox: Outbox::new(),
+            outbox: Outbox::new(limits.reply_bytes_max),
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use tidemark_core::status::MemberStatus;
-use tidemark_core::{Allowance, Answer, Failure, NewCall, Operation, Reply};
+use tidemark_core::{Answer, Failure, NewCall, Operation, Reply};
 use tidemark_etcd::pb;
 use tidemark_kv::auth::{Policy, Principal};
 use tidemark_kv::users::GetStatus;
@@ -173,10 +173,10 @@ impl Backend {
             if operation.is_read() { Failure::Unavailable } else { Failure::OutcomeUnknown };
         let (answer, answered) = oneshot::channel();
         self.calls.post(NewCall {
+            allowance: terms.allowance,
             client: Caller::Task(answer, terms),
             connection,
             operation,
-            allowance: Allowance::default(),
             timeout_ticks: u64::MAX,
         });
         answered.await.unwrap_or_else(|_| Err(failure("this node is shutting down".to_owned())))

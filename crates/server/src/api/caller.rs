@@ -3,7 +3,7 @@
 use std::task::{Context, Waker};
 use std::time::Instant;
 
-use tidemark_core::{Answer, Client, Failure, Reply};
+use tidemark_core::{Allowance, Answer, Client, Failure, Reply};
 use tidemark_kv::{EncodedResponse, Refusal};
 use tokio::sync::oneshot;
 
@@ -29,6 +29,8 @@ pub(crate) struct Terms {
     pub(super) _charge: Option<Charge>,
     /// Whether the call is refused as overload, and has no effect, if it turns out to be costly.
     pub(super) must_be_cheap: bool,
+    /// What the first attempt may use. A task that raises this must itself bound the number of its calls.
+    pub(super) allowance: Allowance,
 }
 
 /// Takes over a call whose range has turned out to be too large for an ordinary reply.

@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::{BufMut, Bytes};
 use prost::Message;
-use tidemark_core::Failure;
+use tidemark_core::{Allowance, Failure};
 use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
 use tidemark_etcd::pb::{RangeRequest, RangeResponse};
 use tidemark_kv::{Refusal, Request};
@@ -20,12 +20,14 @@ use tokio::sync::Semaphore;
 use super::backend::Backend;
 use super::budget::{Account, Charge, Pool};
 use super::call::{Replies, Responder};
-use super::caller::{Fallback, encoded, mismatched_reply};
+use super::caller::{Fallback, Terms, encoded, mismatched_reply};
 use super::requester::Requester;
 
 /// The size that each piece aims for, going by the rows of the one before.
 const PIECE_BYTES: usize = 1 << 20;
 const PIECE_ROWS_MAX: usize = 8192;
+/// Each attempt with less would cost two round trips, if another member reads the piece.
+const PIECE_ALLOWANCE: Allowance = Allowance { costly: true, reply_bytes: 2 * PIECE_BYTES };
 /// No client can decode a longer message.
 const MESSAGE_BYTES_MAX: usize = i32::MAX as usize;
 /// A piece whose rows are larger than was expected can take as much memory as any other reply.
@@ -209,7 +211,9 @@ impl<'a> Pieces<'a> {
         loop {
             let (mut charge, _place) = self.account.reserve_with_place(bytes, reading).await;
             let request = if self.is_pinned { Request::Page } else { Request::Range };
-            let reply = encoded(backend.call_for(self.requester, request(range.clone())).await?)?;
+            let terms = Terms { allowance: PIECE_ALLOWANCE, ..Terms::default() };
+            let reply =
+                encoded(backend.call_on(terms, self.requester, request(range.clone())).await?)?;
             bytes = reply.body_len();
             if bytes > 2 * PIECE_BYTES && range.limit > 1 {
                 return Err(Refusal::RangeTooLarge.into());
