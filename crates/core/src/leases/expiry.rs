@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_kv::lease::{
-    AdvanceClock, Close, Closed, Deadline, Due, Expire, FindDue, Revoke, Revoked,
+    AdvanceClock, Close, Closed, Deadline, Due, Expire, Expired, FindDue, Revoke, Revoked,
 };
 use tidemark_kv::{Command, Refusal, Request};
 use tidemark_log::Index;
@@ -217,7 +217,11 @@ impl Work {
                     self.closed.entry(*id).or_default();
                 }
             }
-            _ => self.batch_len = (self.batch_len + 1).min(BATCH_MAX),
+            _ => {
+                let fitting = body::<Expired>(answer).and_then(|it| it.fitting);
+                let len_max = fitting.map_or(BATCH_MAX, |it| (it as usize).clamp(1, BATCH_MAX));
+                self.batch_len = (self.batch_len + 1).min(len_max);
+            }
         }
         self.round.open -= 1;
     }
@@ -287,5 +291,20 @@ mod tests {
         work.handle_answer(&step, &Err(Failure::Overloaded));
         let close = Close { id: large.id, if_due_at: Some(large.at) };
         assert_eq!(work.next_command(), Some(Command::Close(close)));
+    }
+
+    #[test]
+    fn batches_do_not_outgrow_what_may_share_an_entry() {
+        let round = Round { open: 100, ..Round::default() };
+        let mut work = Work { batch_len: 1, round, ..Work::default() };
+        for (fitting, expected) in [(Some(4), 4), (Some(0), 1), (None, 21)] {
+            let body = vec![prost::Message::encode_to_vec(&Expired { fitting }).into()];
+            let reply = tidemark_kv::EncodedResponse { revision: 1, body };
+            let answer = Ok(Reply::Encoded(reply, crate::Reservation::default()));
+            for _ in 0..20 {
+                work.handle_answer(&Command::Expire(Expire::default()), &answer);
+            }
+            assert_eq!(work.batch_len, expected);
+        }
     }
 }

@@ -291,10 +291,18 @@ pub struct Expire {
     pub deadlines: Vec<Deadline>,
 }
 
+/// The answer to [`Expire`].
+#[derive(Clone, PartialEq, Message)]
+pub struct Expired {
+    /// How many deadlines like these one batch could have. It is absent if they had no keys.
+    #[prost(uint64, optional, tag = "2")]
+    pub fitting: Option<u64>,
+}
+
 impl Kind for Expire {
     const SINCE: ClusterVersion = ClusterVersion(10);
     const ACCESS: Access = Access::Write;
-    type Reply = ();
+    type Reply = Expired;
 
     fn needs(&self) -> Vec<(Table, Span<'_>)> {
         vec![clock::ROW]
@@ -304,7 +312,7 @@ impl Kind for Expire {
         self.deadlines.iter().map(|deadline| Named::with_keys(deadline.id)).collect()
     }
 
-    fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<(), Refusal> {
+    fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<Expired, Refusal> {
         let clock = Clock::read(rows)?;
         let (mut ended, mut deleted, mut bytes) = (0, 0, 0);
         for deadline in &self.deadlines {
@@ -321,7 +329,9 @@ impl Kind for Expire {
                 return Err(Refusal::TooCostly);
             }
         }
-        Ok(())
+        let fitting = [(SHARED_DELETIONS_MAX, deleted), (SHARED_BYTES_MAX, bytes)]
+            .map(|(limit, used)| (limit * self.deadlines.len()).checked_div(used));
+        Ok(Expired { fitting: fitting.into_iter().flatten().min().map(|it| it as u64) })
     }
 }
 
