@@ -297,6 +297,11 @@ impl Node {
         let output = self.take_ready().map(|ready| self.handle_ready(ready)).transpose()?;
         let free = self.held.extract_if(.., |(ticket, _)| *ticket <= self.durable);
         let mut messages: Vec<_> = free.map(|(_, message)| message).collect();
+        // A request for votes counts on the vote for itself, which a beaten candidate gives up.
+        messages.retain(|it| {
+            it.get_msg_type() != MessageType::MsgRequestVote
+                || (it.term, it.from) == (self.raft.term, self.raft.vote)
+        });
         for message in &mut messages {
             self.gate.complete(message);
             if !self.is_confirmed() {
