@@ -23,7 +23,7 @@ All verdicts are model-labelled. The testers wrote none of the code, and shared 
 | `library-soak-xfs` | A package was missing. It passes with that |
 | `record-minority` | Four deadlines were late, and one call did not require its leader, at a load average of over 100. The same seed passed on a quiet machine. The load is only the likely cause |
 | `record-all-features-full-rate` | No verdict, since the machine was too busy for the full rate |
-| `tools-walk-from-old` | Its set-up gives `--from-seed` to the build of e089171, which lacks that flag. It is not mended |
+| `tools-walk-from-old` | Its set-up gives `--from-seed` to the build of e089171, which lacks that flag. It was mended later |
 
 `record-rolling-upgrade` from the real e78b4e9b passed at c7aa3569. At 0bb8a1d5 it rolled both ways and finished, and then **failed**: `upgrade finish` ended every token, and the recorder's clients never log in again. So its record was not checked. That is a known issue.
 
