@@ -109,8 +109,8 @@ fn check_leases(state: &ReadableState) -> anyhow::Result<()> {
 
 /// A node that has fallen behind follows the leader's log at once, and fetches the state before it meanwhile.
 fn was_fetching_state(dir: &Path) -> bool {
-    let has_files = |name| dir.join(name).read_dir().is_ok_and(|mut it| it.next().is_some());
-    has_files("log/emptied") || has_files("state/incoming")
+    dir.join("log/emptied").read_dir().is_ok_and(|mut it| it.next().is_some())
+        || dir.join("state/incoming").exists()
 }
 
 fn check_log(log: &Inspection) -> Result<Vec<String>, FormatError> {

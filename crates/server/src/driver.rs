@@ -472,8 +472,9 @@ impl Driver {
             }
 
             Output::Log { op, ticket } => {
-                let is_reset = matches!(op, Op::Reset(_));
-                if !self.held_ops.is_empty() || (is_reset && self.catch_up.keep_entries()) {
+                if !self.held_ops.is_empty()
+                    || matches!(op, Op::Reset(base) if self.catch_up.keep_entries(base.index))
+                {
                     self.held_ops.push((op, ticket));
                 } else {
                     self.submit(op, ticket, now)?;

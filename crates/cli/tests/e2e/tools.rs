@@ -288,3 +288,26 @@ async fn verify_calls_neither_an_unfinished_fetch_nor_an_unfinished_restore_dama
     std::fs::write(dir.join("RESTORING"), "").unwrap();
     assert_says(&verify().await, "run `tidemark restore` again");
 }
+
+/// The others have lost their states, so the node follows the leader's log and finds no donor.
+#[tokio::test]
+async fn verify_calls_no_node_damaged_whose_fetch_has_yet_to_begin() {
+    let mut cluster = Cluster::start(3, crate::catch_up::SHORT_LOG).await;
+    cluster.write(1, 10).await;
+    cluster.assert_nothing_is_lost().await;
+    let away = cluster.follower().await;
+    cluster.nodes.rotate_left(away);
+    let last = cluster.nodes[0].status().await.durable_index;
+    cluster.nodes[0].stop().await;
+    crate::catch_up::trim_past(&mut cluster, last + 5).await;
+    for node in &mut cluster.nodes[1..] {
+        node.stop().await;
+        fs::remove_dir_all(node.data_dir.join("state")).unwrap();
+    }
+    cluster.nodes.iter_mut().for_each(crate::node::Node::start);
+    let node = &mut cluster.nodes[0];
+    node.await_status("the leader's log", |it| it.durable_index > last + 5).await;
+    node.stop().await;
+    let said = tidemark(&format!("verify {}", node.data_dir.display())).await.unwrap_err();
+    assert_says(&said, "intact, but incomplete");
+}

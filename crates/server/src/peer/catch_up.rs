@@ -137,18 +137,28 @@ impl CatchUp {
         read_and_post(&self.read_threads, &self.runtime, read, post);
     }
 
-    /// Starts to [keep](Reader::keep_emptied) the entries that only the log has, if there are any.
-    /// Returns whether it did.
+    /// Starts to [keep](Reader::keep_emptied) the entries that only the log has, before it is reset to `base`, and
+    /// to note on disk if that leaves the state behind. Returns whether there is anything to do.
     ///
     /// It never gives up. A value may have rotted on every other member without anyone having read it. A
     /// node that emptied its log for want of a few blocks would then delete the last copy.
-    pub fn keep_entries(&self) -> bool {
+    pub fn keep_entries(&self, base: Index) -> bool {
         let (log, store) = (self.log.clone(), self.state_server.store.clone());
         let (terms, events) = (log.terms(), self.events.clone());
-        if terms.last().index <= store.snapshot_position().index.max(terms.base().index) {
+        let snapshot = store.snapshot_position().index;
+        let has_entries = terms.last().index > snapshot.max(terms.base().index);
+        if !has_entries && base <= snapshot {
             return false;
         }
         self.runtime.spawn(async move {
+            if base > snapshot {
+                // Only the words of `verify` depend on this.
+                let store = store.clone();
+                let _ = blocking::run(move || store.expect_fetch()).await;
+            }
+            if !has_entries {
+                return events.post(CatchUpEvent::EntriesKept);
+            }
             loop {
                 let (log, snapshot) = (log.clone(), store.snapshot_position().index);
                 let keep = move || log.keep_emptied(snapshot).map_err(|error| error.to_string());

@@ -125,6 +125,13 @@ impl Store {
         Backup::of_database(&path, Listing { id, source, cluster_version, progress, files })
     }
 
+    /// Leaves the trace by which `verify` tells a node that is about to fetch a state from one that has lost its own.
+    pub fn expect_fetch(&self) -> Result<(), StoreError> {
+        let (disk, path) = (self.directory.disk(), self.directory.incoming());
+        disk.create_dir_all(&path).map_err(|error| StoreError::io(&path, &error))?;
+        crate::durable::sync_dir(&**disk, self.directory.root())
+    }
+
     /// Deletes what an unfinished transfer has left. It fails if a transfer is running.
     pub fn abandon_transfer(&self) -> Result<(), StoreError> {
         self.receiver.abandon_transfer()
