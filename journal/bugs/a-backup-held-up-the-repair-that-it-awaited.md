@@ -13,4 +13,5 @@ lacks none, the repair goes ahead.
 **Tests** `a_donor_repairs_a_slot_although_its_peers_have_collected_beyond_its_checkpoint` and
 `an_open_view_holds_up_the_rebuilding_of_slots_only_if_it_needs_one_that_the_peers_have_collected` in the store. Both were seen to fail without the fix.
 
-**Cost** None. If the key of the damaged slot is itself overwritten after the checkpoint, the peers may no longer list its old value. That backup still fails, and the next one succeeds.
+**Cost** None. If the key of the damaged slot is itself overwritten after the checkpoint, the peers may no longer list its old value. That backup used to fail. It now asks for a later checkpoint, up to three in all, and keeps the values that it has.
+`a_backup_takes_a_later_checkpoint_if_the_values_of_one_cannot_be_listed` tests that with a donor whose answers are replaced, and was not run without the fix.

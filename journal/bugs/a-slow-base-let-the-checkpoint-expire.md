@@ -12,4 +12,5 @@ still failed if a single file took 60 s.
 **Tests** `a_backup_uses_its_checkpoint_while_one_step_is_held_up` and `one-slow-base-file` failed with the first fix alone. `slow-base-copy` was meant to hold up
 five files for 16 s each, but its shim held the first for all 80 s. The shim is mended, and the case still fails without either fix.
 
-**Cost** If the backup's disk hangs during that copy, the node keeps the checkpoint and collects no garbage, until the command is ended or the node runs short of space.
+**What that broke** If the backup's disk hung during the copy, the node kept the checkpoint, and collected no garbage. The thread now stops once the backup's files have not grown for five minutes, so the node is free
+after eleven at most. `a_copy_goes_on_until_it_has_added_nothing_for_minutes` tests that rule. No test hangs a real backup's disk for so long.

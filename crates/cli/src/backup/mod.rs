@@ -7,6 +7,7 @@
 
 mod lost_rows;
 mod source;
+mod work_dir;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -70,8 +71,12 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         let _lock = DirectoryLock::take(&dir)?;
         return take(args, &dir, &backup);
     }
-    let dir = tempfile::Builder::new().prefix("partial-backup-").tempdir_in(parent);
-    take(args, dir.with_context(cannot_write)?.path(), &backup)
+    tidemark_task::require_threads(1)?;
+    let dir = work_dir::create_in(parent).with_context(cannot_write)?;
+    let outcome = take(args, dir.path(), &backup);
+    // After a signal, an error would only speak of the files that it has removed.
+    drop(work_dir::hold_off_removal());
+    outcome
 }
 
 /// Takes a backup under `work`, checks it, and renames it to `backup`.
@@ -93,9 +98,11 @@ fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
     let lost_rows = LostRows::of(&taken)?;
     let revision = taken.listing().progress.position.index;
     let is_rescued = taken.path().starts_with(work.join(RESCUE));
+    let naming = work_dir::hold_off_removal();
     // This fails if another run has finished under the same name meanwhile.
     fs::rename(taken.path(), backup)
         .with_context(|| format!("cannot give the backup the name {}", backup.display()))?;
+    drop(naming);
     File::open(backup.join(".."))?.sync_all()?;
     let is_whole = lost_values.is_empty() && lost_rows.is_empty();
     if args.resume && (is_resumed || is_rescued) && !is_whole {

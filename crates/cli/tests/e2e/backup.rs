@@ -477,3 +477,24 @@ async fn rows_that_are_known_to_differ_are_mentioned_and_keep_no_restore_out_aft
     cluster.start_new("--from-seed").await;
     cluster.assert_nothing_is_lost().await;
 }
+
+/// The node does not answer, so the backup cannot end by itself.
+#[tokio::test]
+async fn a_backup_that_is_told_to_stop_leaves_no_files() {
+    let dir = tempfile::tempdir().unwrap();
+    for signal in ["TERM", "INT"] {
+        let node = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let line = format!(
+            "backup --endpoints {} {}/new",
+            node.local_addr().unwrap(),
+            dir.path().display()
+        );
+        let mut backup = command(TIDEMARK, &line).spawn().unwrap();
+        let _call = node.accept().await.unwrap();
+        run(&mut command("kill", &format!("-{signal} {}", backup.id().unwrap())), "")
+            .await
+            .unwrap();
+        assert!(!backup.wait().await.unwrap().success());
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0, "{signal}");
+    }
+}

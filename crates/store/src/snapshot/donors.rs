@@ -130,16 +130,20 @@ impl<'a> Session<'a> {
         outcome
     }
 
-    /// Keeps the checkpoint from expiring while `task` runs, however long that asks nothing of the donor.
+    /// Keeps the checkpoint from expiring while `task` runs, however long that asks nothing of the donor. Before
+    /// each request it checks that the task `goes_on`.
     pub fn keeping_alive<T>(
         &self,
+        mut goes_on: impl FnMut() -> bool + Send,
         task: impl FnOnce() -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
         thread::scope(|scope| {
             let (_running, ended) = channel::<()>();
             let no_values = StateRequest::Values(self.checkpoint, ValueRequest::Values(Vec::new()));
             let keep_alive = move || {
-                while ended.recv_timeout(KEEP_ALIVE_PAUSE) == Err(RecvTimeoutError::Timeout) {
+                while ended.recv_timeout(KEEP_ALIVE_PAUSE) == Err(RecvTimeoutError::Timeout)
+                    && goes_on()
+                {
                     // If the donor is gone, the next request of the fetch says so.
                     let _ = self.ask(&no_values);
                 }
@@ -327,7 +331,11 @@ impl ValueSource for LiveValues<'_> {
                 _ => thread::sleep(REPAIR_PAUSE),
             }
         }
-        Err(StoreError::donor("it cannot list its values"))
+        Err(if self.at.is_some() {
+            unlisted_checkpoint()
+        } else {
+            StoreError::donor("it cannot list its values")
+        })
     }
 
     fn fetch(&self, mut slots: &[Slot], take: TakeValue<'_>) -> Result<(), StoreError> {
@@ -350,6 +358,12 @@ fn fits_unchecked(slot: &Slot, value: &[u8]) -> bool {
 
 fn no_thread(error: &std::io::Error) -> StoreError {
     StoreError::NoThread { detail: tidemark_task::refusal(error).to_string() }
+}
+
+/// A donor has lost the slot of a value that was replaced after its checkpoint, and its peers have collected that.
+/// A later checkpoint does not need it.
+pub(crate) fn unlisted_checkpoint() -> StoreError {
+    StoreError::donor("it cannot list its values as of its checkpoint")
 }
 
 pub(super) fn unexpected() -> StoreError {

@@ -16,6 +16,7 @@
 use std::fs::{self, File};
 use std::io::{BufReader, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use tidemark_disk::RealDisk;
 use tidemark_kv::ValueId;
@@ -28,6 +29,7 @@ use super::donors::{Donors, LiveValues, REQUESTS_MAX, Session};
 use super::incoming::{Incoming, StagedCheckpoint, StateReceiver};
 use super::listing::{Listing, is_of_blobs, is_table};
 use super::setbacks::Setbacks;
+use super::stall::Growth;
 use super::update::Update;
 use crate::blobs::{BlobContext, BlobStore, Mirror, Survey, WrittenFiles};
 use crate::database::{DatabaseFactory, ReadOnlyDatabase};
@@ -285,10 +287,13 @@ impl Fetch<'_> {
             error => error,
         })?;
         let replaced = |first, last| replaced_blobs(rocks.db(), first, last);
-        let garbage = session.keeping_alive(|| {
-            survey.compare_with_rows(referenced, &replaced)?;
-            self.complete_values(survey, 0, target)
-        })?;
+        let garbage = session.keeping_alive(
+            || true,
+            || {
+                survey.compare_with_rows(referenced, &replaced)?;
+                self.complete_values(survey, 0, target)
+            },
+        )?;
         drop(rocks);
         garbage.write_tombstones(self.factory, index, target)?;
         Ok(Listing { files: self.open_result(listing, target)?.all_files()?, ..*listing })
@@ -336,8 +341,12 @@ impl Fetch<'_> {
         let survey = self.mirror.survey(self.held.values, index);
         let complete = || self.complete_values(survey, table_bytes, target);
         // A backup's base may be on another file system, so that each link is a slow copy.
-        let garbage =
-            if base.is_some() { self.session.keeping_alive(complete) } else { complete() }?;
+        let garbage = if base.is_some() {
+            let mut growth = Growth::of(self.factory.context.directory.incoming(), Instant::now());
+            self.session.keeping_alive(|| growth.goes_on(Instant::now()), complete)
+        } else {
+            complete()
+        }?;
 
         self.session.donors.note_progress(index, incoming.missing_bytes());
         let in_base = incoming.listing().names_shared_with(base.map(Backup::listing));

@@ -31,6 +31,7 @@ mod raw;
 mod restore;
 mod setbacks;
 mod sketch;
+mod stall;
 mod update;
 mod window;
 
@@ -38,6 +39,7 @@ pub use self::backup::Backup;
 pub use self::call::{StateReply, StateRequest, Summary};
 pub use self::changes::{Changes, RowReply, RowRequest};
 pub(crate) use self::checkpoint::Checkpoints;
+pub(crate) use self::donors::unlisted_checkpoint;
 pub use self::donors::{Donors, REQUESTS_MAX};
 pub use self::fetch::FetchPlan;
 pub(crate) use self::fetch::{Fetcher, Held, fetch};

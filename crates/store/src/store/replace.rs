@@ -17,8 +17,12 @@ use crate::format::{format_like, raise_format_file};
 use crate::rocks::options::block_cache;
 use crate::snapshot::{
     self, Backup, Donors, FetchPlan, Fetcher, Held, Incoming, Listing, Mending, StagedCheckpoint,
+    unlisted_checkpoint,
 };
 use crate::stats::StoreStats;
+
+/// A backup asks for so many checkpoints, if its donor cannot list their values.
+const BACKUP_TRIES_MAX: usize = 3;
 
 impl Store {
     /// Fetches a state from `donors`, for [`Self::install`]. This blocks, for hours if need be.
@@ -99,15 +103,20 @@ impl Store {
         let open = |base: &Backup| BlobStore::of_backup(base.path(), store.factory.context.clone());
         let held = base.map(open).transpose()?;
         let held = Held { values: held.as_ref(), rows: None, backup: base };
-        let (read_back, staged) = ReadBack::during(|written| {
-            snapshot::fetch(
-                &store.receiver,
-                (donors, Fetcher::Backup(written)),
-                plan,
-                held,
-                &store.factory,
-            )
-        });
+        let fetch = || {
+            ReadBack::during(|written| {
+                snapshot::fetch(
+                    &store.receiver,
+                    (donors, Fetcher::Backup(written)),
+                    plan,
+                    held,
+                    &store.factory,
+                )
+            })
+        };
+        let mut tries = std::iter::repeat_with(fetch).take(BACKUP_TRIES_MAX);
+        let ended = tries.find(|(_, staged)| staged.as_ref().err() != Some(&unlisted_checkpoint()));
+        let (read_back, staged) = ended.ok_or_else(unlisted_checkpoint)?;
         let staged = staged?;
         Ok(Backup::of_database(&staged.files, staged.listing)?.having(read_back))
     }

@@ -440,3 +440,24 @@ fn a_restore_leaves_the_garbage_of_a_backup_out_and_refuses_a_damaged_value() {
     let refusal = open(dirs[1].path()).restore(&backup, &mut drop).unwrap_err();
     assert!(refusal.is_damage(), "{refusal}");
 }
+
+/// A slot is damaged, and its key is overwritten after the first checkpoint.
+#[test]
+fn a_backup_takes_a_later_checkpoint_if_the_values_of_one_cannot_be_listed() {
+    let (model, store, _dir) = filled();
+    let (first, work) = (std::sync::OnceLock::new(), tempfile::tempdir().unwrap());
+    let donor = Answering(|request: &StateRequest| {
+        match request {
+            StateRequest::Checkpoint(id, _) => _ = first.set(*id),
+            StateRequest::Values(id, ValueRequest::Slots { .. }) if first.get() == Some(id) => {
+                return StateReply::Values(crate::ValueReply::Slots(crate::Holding::Collected));
+            }
+            _ => {}
+        }
+        store.answer(request)
+    });
+    assert_restores(
+        &Store::back_up(&donor, FetchPlan::default(), None, work.path()).unwrap(),
+        &model,
+    );
+}
