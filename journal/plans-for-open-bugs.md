@@ -13,10 +13,8 @@ These notes are model-labelled. They come from reading the code, and are untried
 
   Step 3 is a new safety rule, since a log grows without a leader, perhaps after its node has voted in a later term or has testified to what it never synced. It needs the model, the simulator and a mutant.
   Correcting single bits before the open needs no rule and would pass `a-flip-in-each-last-segment`, but would leave every bad sector as it is.
-- **No database opens.** `SalvagedRecords` is exact outside its gaps, so a node could serve pages from `damaged/`, and mend that by asking for its gaps. It would need a seek, since it now reads each table from its start.
-  That heals a bad filter, or a lost table in a low level of a large state. It does not heal the likelier damage to a small one: a lost table of level 0, or the block with the progress, leaves
-  the state's index and hash unknown, so no row of it can be proved current. Each table's label would have to repeat the progress first.
-  `a_member_mends_although_no_state_opens` spoils only a footer's last byte, which leaves no gap, so it must be made stricter with any fix.
+- **No database says how far it has applied.** [A mend](bugs/no-database-opened.md) then has no row that is proved current. If each table's properties repeated the progress, as they do the clears, one bad block would not do that.
+  A lost newest table would still. The state before it could serve, if neither the collector nor the log has gone beyond that.
 
 ## Histories
 

@@ -8,7 +8,7 @@ use crate::rocks::{Purpose, Record};
 use crate::view::StoreView;
 
 /// A page ends once it is this large.
-const PAGE_BYTES: usize = if cfg!(test) { 2 << 10 } else { 256 << 10 };
+pub(crate) const PAGE_BYTES: usize = if cfg!(test) { 2 << 10 } else { 256 << 10 };
 /// Where the last page ends. That leaves out the counts, which are of the tables alone.
 pub(crate) const LAST_END: &[u8] = &[LIST];
 /// The search for a bad block ends at a bound of this length. The key of an undo record can have half as much.

@@ -492,3 +492,38 @@ async fn a_flipped_bit_in_a_table_on_every_node_heals_unaided() {
         tidemark(&format!("verify {}", node.data_dir.display())).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_removed_member_supplies_the_last_copy_of_a_value_once_it_is_added_again() {
+    let mut cluster = Cluster::start(3, SHORT_LOG).await;
+    cluster.fill_and_stop().await;
+    (0..2).for_each(|node| cluster.corrupt(node, &key(3)));
+    cluster.nodes[..2].iter_mut().for_each(Node::start);
+    let mut client = cluster.nodes[cluster.leader().await].connect().await;
+    let members = eventually("the members", async || client.member_list().await).await;
+    let holder = members.members().iter().find(|it| it.name() == cluster.nodes[2].name).unwrap();
+    eventually("the removal", async || client.member_remove(holder.id()).await).await;
+    for node in 0..2 {
+        cluster.get_once(node, &key(3)).await.unwrap_err();
+        cluster.nodes[node].await_status("the loss", |it| it.lost_values == 1).await;
+    }
+    let urls = holder.peer_urls().to_vec();
+    eventually("the addition", async || client.member_add(urls.clone(), None).await).await;
+    cluster.nodes[2].start();
+    for node in 0..3 {
+        cluster.await_value(node, &key(3)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_cluster_heals_although_no_state_opens() {
+    let mut cluster = Cluster::start(3, SHORT_LOG).await;
+    cluster.fill_and_stop().await;
+    for node in &cluster.nodes {
+        let table = state_files(node, "sst").into_iter().max().unwrap();
+        flip_a_bit(&table, table.metadata().unwrap().len() - 1);
+    }
+    cluster.start_all().await;
+    cluster.assert_nothing_is_lost().await;
+    assert!(cluster.nodes.iter().any(|node| node.messages().contains("the state is mended")));
+}

@@ -150,13 +150,17 @@ impl Transfer {
     /// Returns once a damaged state for which there was no donor has been [mended](Store::mend). Short tries
     /// take at most a fifth of the time.
     pub async fn until_state_is_mended(self: Arc<Self>) {
-        let is_due = || self.lacks_donor.load(Relaxed) && self.store.is_damaged();
+        let is_due = async || {
+            let store = self.store.clone();
+            let is_damaged = move || store.is_damaged() || store.may_mend_unopened();
+            self.lacks_donor.load(Relaxed) && blocking::run(is_damaged).await.unwrap_or(false)
+        };
         let (mut pause, mut reported) = (MENDING_PAUSE, None);
         loop {
-            let was_due = is_due();
+            let was_due = is_due().await;
             tokio::time::sleep(pause).await;
             pause = MENDING_PAUSE;
-            if !(was_due && is_due()) {
+            if !(was_due && is_due().await) {
                 continue;
             }
             let link = |partner| Arc::new(Link::new(partner, Purpose::Transfer));

@@ -27,7 +27,7 @@ use tidemark_mutant::mutant;
 
 use super::contents::Contents;
 use super::layout::{
-    Gap, RENUMBERING_KEY, clear_keys, may_hold, parts_around_clears, span_list_keys,
+    Gap, PROGRESS_KEY, RENUMBERING_KEY, clear_keys, may_hold, parts_around_clears, span_list_keys,
 };
 use super::manifest::{self, ListedTable};
 use super::records::{Record, Records};
@@ -48,6 +48,9 @@ pub(crate) struct SalvagedRecords {
     lacks_a_first_key: Cell<bool>,
     /// See [`Self::may_lack_renumbering`].
     may_lack_renumbering: Cell<bool>,
+    /// The highest sequence number of a record of the progress: one that can be read, and one that may be in a gap.
+    read_progress: Option<u64>,
+    lost_progress: Cell<Option<u64>>,
     /// The [labels](super::label) of the tables, as far as they can be read.
     labels: BTreeSet<Vec<u8>>,
     /// The latest versions of some keys, from elsewhere. They take the place of those in the tables.
@@ -63,6 +66,7 @@ impl SalvagedRecords {
         let listed = listed_tables(path, &files)?;
         let gaps = listed.is_none().then(|| (Box::default(), BEYOND_ALL_KEYS.into()));
         let may_lack_renumbering = listed.is_none().into();
+        let lost_progress = listed.is_none().then_some(u64::MAX).into();
         let tables = listed.map_or_else(|| unlisted_tables(&files), Ok)?;
         let gaps = RefCell::new(gaps.into_iter().collect());
         let label = |table: &ListedTable| open_table(path, table)?.label();
@@ -74,15 +78,25 @@ impl SalvagedRecords {
             gaps,
             lacks_a_first_key: false.into(),
             may_lack_renumbering,
+            read_progress: None,
+            lost_progress,
             labels,
             known: BTreeMap::new(),
             may_know_older: false,
         };
+        let mut read_progress = None;
         for table in &salvaged.tables {
-            let mut cursor = Cursor::new(&salvaged, table);
-            while cursor.next_version()?.is_some() {}
+            let mut cursor = Cursor::new(&salvaged, table, &[]);
+            while let Some(Version { key, sequence, .. }) = cursor.next_version()? {
+                read_progress = read_progress.max((*key == *PROGRESS_KEY).then_some(sequence));
+            }
         }
-        Ok(salvaged)
+        Ok(Self { read_progress, ..salvaged })
+    }
+
+    /// Whether no gap can hold a later record of the progress than the one that can be read.
+    pub fn has_latest_progress(&self) -> bool {
+        self.read_progress > self.lost_progress.get()
     }
 
     /// Whether some table's first key can be read neither there nor in the MANIFEST.
@@ -93,6 +107,10 @@ impl SalvagedRecords {
     /// Whether the latest record of moved revisions may be lost together with its copy.
     pub fn may_lack_renumbering(&self) -> bool {
         self.may_lack_renumbering.get()
+    }
+
+    pub fn table_bytes(&self) -> u64 {
+        self.tables.iter().map(|table| table.size).sum()
     }
 
     pub fn labels(&self) -> impl Iterator<Item = &[u8]> {
@@ -148,6 +166,8 @@ fn open_table(database: &Path, table: &ListedTable) -> Result<Table, StoreError>
 struct Cursor<'a> {
     records: &'a SalvagedRecords,
     listed: &'a ListedTable,
+    /// It may leave out the versions before this key.
+    from: Box<[u8]>,
     table: Option<Table>,
     block: std::vec::IntoIter<Version>,
     /// The last key of the last block that could be read.
@@ -156,11 +176,12 @@ struct Cursor<'a> {
 }
 
 impl<'a> Cursor<'a> {
-    fn new(records: &'a SalvagedRecords, listed: &'a ListedTable) -> Self {
+    fn new(records: &'a SalvagedRecords, listed: &'a ListedTable, from: &[u8]) -> Self {
         let reached = listed.first.clone();
         Self {
             records,
             listed,
+            from: from.into(),
             table: None,
             block: Vec::new().into_iter(),
             reached,
@@ -168,13 +189,20 @@ impl<'a> Cursor<'a> {
         }
     }
 
+    fn open(&self) -> Result<Table, StoreError> {
+        let mut table = open_table(&self.records.path, self.listed)?;
+        if self.listed.first < self.from {
+            table.seek(&self.from)?;
+        }
+        Ok(table)
+    }
+
     fn next_version(&mut self) -> Result<Option<Version>, StoreError> {
         let next = self.block.next();
         if next.is_some() || self.has_ended {
             return Ok(next);
         }
-        let opened =
-            self.table.take().map_or_else(|| open_table(&self.records.path, self.listed), Ok);
+        let opened = self.table.take().map_or_else(|| self.open(), Ok);
         let (mut table, mut has_skipped) = (opened?, false);
         let mut versions = loop {
             match table.next_piece()? {
@@ -204,6 +232,9 @@ impl<'a> Cursor<'a> {
         }
         let (gap, mut gaps) =
             ((self.reached.clone(), resumed.into()), self.records.gaps.borrow_mut());
+        if may_hold(&gap, PROGRESS_KEY) {
+            self.records.lost_progress.update(|it| it.max(Some(self.listed.sequences[1])));
+        }
         let contents = Contents::of_table(&self.listed.last, self.listed.sequences);
         let copies = table.far_reaching_versions()?;
         let Some(mut copies) = copies.or((contents < Contents::Anything).then(Vec::new)) else {
@@ -247,9 +278,9 @@ struct Merge<'a> {
 }
 
 impl Merge<'_> {
-    fn next_within(&mut self, prefixes: &Range<u8>) -> Result<Option<Record>, StoreError> {
+    fn next_within(&mut self, keys: &Range<Box<[u8]>>) -> Result<Option<Record>, StoreError> {
         while let Some(Reverse(Head { key, source, kind, .. })) = self.heads.pop() {
-            if key.first() >= Some(&prefixes.end) {
+            if key >= keys.end {
                 break;
             }
             if let Some(Version { key, sequence, value }) =
@@ -263,7 +294,7 @@ impl Merge<'_> {
             }
             self.passed = Some(key.clone());
             if let HeadKind::Put(value) = kind
-                && key.first() >= Some(&prefixes.start)
+                && key >= keys.start
             {
                 return Ok(Some((key, value)));
             }
@@ -272,8 +303,9 @@ impl Merge<'_> {
     }
 }
 
-impl Records for SalvagedRecords {
-    fn with_prefixes(&self, prefixes: Range<u8>) -> Stream<'_, Record> {
+impl SalvagedRecords {
+    /// The records with these `keys`, in order.
+    pub fn within(&self, keys: Range<Box<[u8]>>) -> Stream<'_, Record> {
         let mut merge = Merge { sources: Vec::new(), heads: BinaryHeap::new(), passed: None };
         let mut add = |key, versions| {
             let (sequence, source) = (Reverse(u64::MAX), merge.sources.len());
@@ -284,13 +316,18 @@ impl Records for SalvagedRecords {
             Ok(Version { key: key.clone(), sequence: u64::MAX - 1, value: value.clone() })
         });
         add(Box::default(), Box::new(known) as Stream<'_, Version>);
-        for table in self.tables.iter().filter(|table| table.last.first() >= Some(&prefixes.start))
-        {
-            let mut cursor = Cursor::new(self, table);
+        for table in self.tables.iter().filter(|table| table.last >= keys.start) {
+            let mut cursor = Cursor::new(self, table, &keys.start);
             let versions = std::iter::from_fn(move || cursor.next_version().transpose());
             add(table.first.clone(), Box::new(versions));
         }
-        Box::new(std::iter::from_fn(move || merge.next_within(&prefixes).transpose()))
+        Box::new(std::iter::from_fn(move || merge.next_within(&keys).transpose()))
+    }
+}
+
+impl Records for SalvagedRecords {
+    fn with_prefixes(&self, prefixes: Range<u8>) -> Stream<'_, Record> {
+        self.within([prefixes.start].into()..[prefixes.end].into())
     }
 
     fn path(&self) -> &Path {

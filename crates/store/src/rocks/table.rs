@@ -91,6 +91,23 @@ impl Table {
         Ok(Some(block.as_deref().and_then(versions_in).map_or(Piece::Unreadable, Piece::Block)))
     }
 
+    /// Passes over most of the blocks before `key`. Unless it passes over none, the next piece has just been read.
+    pub fn seek(&mut self, key: &[u8]) -> Result<(), StoreError> {
+        let mut untried = 0..self.blocks.len();
+        while !untried.is_empty() {
+            let place = untried.start.midpoint(untried.end);
+            let block = self.blocks[place].map(|handle| self.block(handle)).transpose()?.flatten();
+            let versions = block.as_deref().and_then(versions_in).unwrap_or_default();
+            if versions.first().is_some_and(|first| *first.key < *key) {
+                self.blocks.truncate(place + 1);
+                untried.end = place;
+            } else {
+                untried.start = place + 1;
+            }
+        }
+        Ok(())
+    }
+
     /// Its [label](super::label), if it has one that can be read.
     pub fn label(&mut self) -> Result<Option<Vec<u8>>, StoreError> {
         self.property(LABEL_NAME)

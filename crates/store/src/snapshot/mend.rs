@@ -14,7 +14,7 @@
 //!   The hash proves the entries too, so those that our log has trimmed may come from any member's.
 //!
 //! RocksDB's iterator stops at a bad block of any table, and never passes over it. So a page lacks no key,
-//! and has no version that a bad block has replaced.
+//! and has no version that a bad block has replaced. A database that does not even open gives [such pages](super::unopened) too.
 
 use std::cell::{Cell, RefCell};
 use std::path::Path;
@@ -26,7 +26,9 @@ use tidemark_mutant::mutant;
 
 use super::call::{StateReply, StateRequest};
 use super::donors::Donors;
-use crate::database::{Database, DatabaseFactory, create_rows};
+use super::unopened::Unopened;
+use crate::blobs::{BlobList, BlobStore};
+use crate::database::{DatabaseFactory, create_rows};
 use crate::error::{At, StoreError};
 use crate::page::{LAST_END, Page};
 use crate::rocks::layout::Batch;
@@ -38,10 +40,39 @@ const LOG_BYTES_MAX: usize = if cfg!(test) { 1 << 10 } else { 1 << 20 };
 /// A reply has at most so many entries, however short they are.
 const ENTRIES_MAX: usize = 1 << 15;
 
+/// A damaged state, which applies nothing more.
+#[derive(Clone, Copy)]
+pub(crate) enum Damaged<'a> {
+    Live(&'a StoreView),
+    Unopened(&'a Unopened),
+}
+
+impl Damaged<'_> {
+    fn progress(self) -> Progress {
+        match self {
+            Self::Live(view) => view.progress(),
+            Self::Unopened(it) => it.progress,
+        }
+    }
+
+    fn page(self, from: &[u8]) -> Page {
+        match self {
+            Self::Live(view) => view.page(from),
+            Self::Unopened(it) => it.page(from),
+        }
+    }
+
+    fn cluster_version(self) -> ClusterVersion {
+        match self {
+            Self::Live(view) => view.database().cluster_version(),
+            Self::Unopened(it) => it.cluster_version,
+        }
+    }
+}
+
 /// One try to mend a state.
 pub(crate) struct Mending<'a> {
-    /// The damaged state, which applies nothing more.
-    pub view: &'a StoreView,
+    pub own: Damaged<'a>,
     pub members: &'a dyn Donors,
     pub factory: &'a DatabaseFactory,
     /// Is asked before each page whether to go on.
@@ -55,12 +86,11 @@ pub(crate) struct Mending<'a> {
 impl Mending<'_> {
     /// Writes the mended database into the new directory `target`.
     pub fn write(&self, target: &Path) -> Result<(), StoreError> {
-        let (database, progress) = (self.view.database(), self.view.progress());
         let (config, cache) = (&self.factory.context.config, &self.factory.cache);
-        let index = progress.position.index;
-        self.check_that_it_could_work(database)?;
+        let index = self.own.progress().position.index;
+        self.check_that_it_could_work()?;
         // The new state is durable further than the old one, so the log must be too.
-        if !(self.factory.guard)(index) {
+        if matches!(self.own, Damaged::Live(_)) && !(self.factory.guard)(index) {
             return Err(StoreError::donor("the log cannot be made durable"));
         }
 
@@ -72,17 +102,29 @@ impl Mending<'_> {
         rocks.flush_and_wait()?;
         drop(rocks);
 
-        database.blobs.link_into(target)?;
+        if let Damaged::Live(view) = self.own {
+            view.database().blobs.link_into(target)?;
+        } else {
+            let (context, path) = (&self.factory.context, self.factory.context.directory.damaged());
+            let list = BlobList::load(&**context.disk(), &path, index)?;
+            BlobStore::open_listed(&path, list, context.clone())?.link_into(target)?;
+        }
         // A member deletes the tombstones of the values that it has collected, which may still be here.
         let orphans = self.factory.orphans_of(target)?;
         self.factory.add_tombstones(target, orphans.into_iter().map(Ok), index)
     }
 
     /// A try can take as long as the tables are large, so a hopeless one is not begun.
-    fn check_that_it_could_work(&self, database: &Database) -> Result<(), StoreError> {
-        let bytes = database.rocks.property("rocksdb.live-sst-files-size");
+    fn check_that_it_could_work(&self) -> Result<(), StoreError> {
+        let bytes = match self.own {
+            Damaged::Live(view) => view.database().rocks.property("rocksdb.live-sst-files-size"),
+            Damaged::Unopened(it) => it.table_bytes(),
+        };
         if !self.factory.context.free_space.fits(bytes) {
             return Err(StoreError::NoRoom { bytes });
+        }
+        if matches!(self.own, Damaged::Unopened(it) if it.is_whole()) {
+            return Ok(());
         }
         // This page is beyond all records, so it only says how far its member is.
         self.page_from_members(&[u8::MAX], |_| true).map(drop)
@@ -90,10 +132,10 @@ impl Mending<'_> {
 
     /// Returns the progress of each earlier state from which a page was taken.
     fn copy_records(&self, rocks: &Rocks) -> Result<Vec<Progress>, StoreError> {
-        let own = self.view.progress();
+        let own = self.own.progress();
         let (mut from, mut earlier, mut batch) = (Vec::new(), Vec::new(), Batch::default());
         while (self.is_wanted)() {
-            let mut page = self.view.page(&from);
+            let mut page = self.own.page(&from);
             if !page.goes_on_from(&from) {
                 page = self.page_from_members(&from, |page| page.goes_on_from(&from))?;
             }
@@ -155,7 +197,7 @@ impl Mending<'_> {
 
     /// Applies the entries after the `earlier` states, and last writes our own progress.
     fn write_entries_again(&self, rocks: &Rocks, earlier: &[Progress]) -> Result<(), StoreError> {
-        let (own, mut batch) = (self.view.progress(), Batch::default());
+        let (own, mut batch) = (self.own.progress(), Batch::default());
         let write = |batch: &Batch| rocks.write(batch, own.position.index);
         let behind = earlier.iter().filter(|it| it.position.index < own.position.index);
         if let Some(&earliest) = behind.min_by_key(|it| it.position.index) {
@@ -173,7 +215,7 @@ impl Mending<'_> {
         member: usize,
         take: impl Fn(&Batch) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
-        let (own, mut batch, mut member) = (self.view.progress(), Batch::default(), member);
+        let (own, mut batch, mut member) = (self.own.progress(), Batch::default(), member);
         while progress.position.index < own.position.index && (self.is_wanted)() {
             let entries = self.entries_from(progress.position.index + 1, &mut member)?;
             let mut all_writes = Vec::new();
@@ -196,9 +238,9 @@ impl Mending<'_> {
 
     /// Some of the entries from `first` on that we have applied. `member` is asked first, and is then the one that gave them.
     fn entries_from(&self, first: Index, member: &mut usize) -> Result<Vec<Entry>, StoreError> {
-        let last = self.view.progress().position.index;
+        let last = self.own.progress().position.index;
         let own = logged_entries(self.factory, first, last);
-        if own.is_ok() || self.view.database().cluster_version() < ClusterVersion::SECOND {
+        if own.is_ok() || self.own.cluster_version() < ClusterVersion::SECOND {
             return own;
         }
         let are_wanted = |entries: &[Entry]| {

@@ -32,6 +32,7 @@ mod restore;
 mod setbacks;
 mod sketch;
 mod stall;
+mod unopened;
 mod update;
 mod window;
 
@@ -46,6 +47,8 @@ pub(crate) use self::fetch::{Fetcher, Held, fetch};
 pub(crate) use self::incoming::StateReceiver;
 pub use self::incoming::{Incoming, IncomingFile, StagedCheckpoint};
 pub use self::listing::Listing;
+pub(crate) use self::mend::Damaged;
 pub(crate) use self::mend::{Mending, logged_entries};
 pub use self::raw::copy_raw_files;
 pub(crate) use self::restore::{BackupDonor, copy_files};
+pub(crate) use self::unopened::Unopened;

@@ -80,11 +80,13 @@ impl Store {
                     .ok_or_else(given_up)?;
                 StateReply::Rows(reply.inspect_err(check_table)?)
             }
-            StateRequest::Page(ref from) => StateReply::Page(self.view().page(from)),
             StateRequest::Differences(ref ranges) => {
                 self.factory.differences.adopt(ranges)?;
                 StateReply::Differences
             }
+            StateRequest::Page(ref from) => StateReply::Page(
+                self.unopened().map_or_else(|| self.view().page(from), |it| it.page(from)),
+            ),
             StateRequest::Entries { first, last } => {
                 StateReply::Entries(logged_entries(&self.factory, first, last)?)
             }

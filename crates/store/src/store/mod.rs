@@ -55,6 +55,8 @@ pub struct Store {
     factory: DatabaseFactory,
     /// The file in `damaged/` that kept that database from opening, if the disk would not read it.
     unread_at_open: Option<PathBuf>,
+    /// What can be read of that database, once a mend has looked at it.
+    unopened: std::sync::OnceLock<Option<crate::snapshot::Unopened>>,
 }
 
 impl Drop for Store {

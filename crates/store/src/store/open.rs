@@ -99,6 +99,7 @@ impl Store {
             deleter,
             factory,
             unread_at_open: None,
+            unopened: OnceLock::new(),
         })
     }
 

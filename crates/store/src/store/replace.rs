@@ -13,11 +13,11 @@ use crate::config::StoreConfig;
 use crate::database::{ReadOnlyDatabase, create_empty};
 use crate::directory::Generation;
 use crate::error::StoreError;
-use crate::format::{format_like, raise_format_file};
+use crate::format::{cluster_version_in, format_like, raise_format_file};
 use crate::rocks::options::block_cache;
 use crate::snapshot::{
-    self, Backup, Donors, FetchPlan, Fetcher, Held, Incoming, Listing, Mending, StagedCheckpoint,
-    unlisted_checkpoint,
+    self, Backup, Damaged, Donors, FetchPlan, Fetcher, Held, Incoming, Listing, Mending,
+    StagedCheckpoint, Unopened, unlisted_checkpoint,
 };
 use crate::stats::StoreStats;
 
@@ -52,8 +52,24 @@ impl Store {
         self.database().rocks.check().is_err_and(|error| error.is_damage())
     }
 
+    /// Whether a database that failed to open is kept, and a mend may get more from it than the state has. This reads the disk.
+    pub fn may_mend_unopened(&self) -> bool {
+        (self.unopened.get().is_none() || self.unopened().is_some())
+            && self.directory.has_damaged() == Ok(true)
+    }
+
+    /// That database, if a mend has read it, and it is ahead of the state.
+    pub(super) fn unopened(&self) -> Option<&Unopened> {
+        self.unopened
+            .get()?
+            .as_ref()
+            .filter(|it| it.progress.position.index > self.progress().position.index)
+    }
+
     /// Replaces a damaged state by a sound one at the same index, with the rows that it cannot read from
     /// `members`. This blocks for as long as it takes to copy the tables, unless `is_wanted` says no.
+    ///
+    /// If it mends a database that had failed to open, that becomes the state at the next open.
     pub fn mend(
         &self,
         members: &dyn Donors,
@@ -61,8 +77,17 @@ impl Store {
     ) -> Result<(), StoreError> {
         self.check_rows_agree()?;
         let (view, target) = (self.view(), self.directory.new_database());
+        if self.unopened.get().is_none() && self.directory.has_damaged()? {
+            let version = cluster_version_in(self.directory.root());
+            let read = Unopened::read(&self.directory.damaged(), version)?;
+            self.unopened.get_or_init(|| read);
+        }
+        let unopened = self.unopened();
         // Only a failed state stands still, and a fetch may replace that at any moment.
         let is_current = || {
+            if unopened.is_some() {
+                return self.unopened().is_some();
+            }
             self.is_damaged()
                 && Arc::ptr_eq(view.database(), &self.database())
                 && view.progress() == self.progress()
@@ -70,7 +95,7 @@ impl Store {
         let is_wanted = &|| is_wanted() && is_current();
         self.directory.throw_away(&target)?;
         let mending = Mending {
-            view: &view,
+            own: unopened.map_or(Damaged::Live(&view), Damaged::Unopened),
             members,
             factory: &self.factory,
             is_wanted,
@@ -82,7 +107,9 @@ impl Store {
             if !is_current() {
                 return Err(StoreError::donor("the state has changed meanwhile"));
             }
-            self.replace(self.directory.commit(&target))
+            let committed = self.directory.commit(&target);
+            // A sound live state may be given its next entries at any moment.
+            if unopened.is_some() { committed.map(drop) } else { self.replace(committed) }
         });
         self.deleter.delete(&target)?;
         mended

@@ -243,27 +243,92 @@ fn no_entries_are_taken_from_a_log_of_another_history() {
     assert_eq!(model.assert_prefix(&ahead.store), SAVED as u64 + 150);
 }
 
-/// A known issue. Each has lost the footer of another table.
+/// A member whose state does not open, because of a table's footer. It has these `flips` too, each at a
+/// percentage of a table's records.
+fn unopened(entries: &[Entry], tables: usize, flips: &[(usize, u64)]) -> Member {
+    let dir = tempfile::tempdir().unwrap();
+    let (log, path) = (open_log(dir.path()), dir.path().join("state"));
+    log.append(entries.to_vec()).unwrap();
+    eventually("the log", || log.reader().terms().last().index.0 == entries.len() as u64);
+    let store = open(&path);
+    for batch in entries.chunks(SNAPSHOT_ENTRIES).take(tables) {
+        store.apply(batch).unwrap();
+        store.snapshot_and_wait().unwrap();
+    }
+    drop(store);
+    let tables = files_named(&path, ".sst");
+    let size = |table: usize| fs::metadata(&tables[table]).unwrap().len();
+    for &(table, percent) in flips {
+        let bytes = crate::rocks::records_bytes_of(&tables[table], size(table)).unwrap().unwrap();
+        flip(&tables[table], (bytes - 1) * percent / 100);
+    }
+    flip(&tables[0], size(0) - 1);
+    let (store, damage) =
+        Store::open_or_discard(&path, StoreConfig::small(), Arc::new(|_| true)).unwrap();
+    assert!(damage.is_some() && store.may_mend_unopened());
+    store.share_segments_of(log.reader());
+    Member { store, log, dir }
+}
+
+fn assert_reopens_whole(model: &Serial, Member { store, dir, .. }: Member) {
+    drop(store);
+    let path = dir.path().join("state");
+    assert_eq!(model.assert_prefix(&open(&path)), SAVED as u64);
+    verify_state(&path, |_| {}).unwrap();
+}
+
 #[test]
-#[should_panic(expected = "neither can mend")]
+fn a_state_that_does_not_open_needs_nobody_if_all_its_records_can_be_read() {
+    let model = history(1);
+    let member = unopened(&model.log, 3, &[]);
+    member.mend(&[]).unwrap();
+    assert_reopens_whole(&model, member);
+}
+
+#[test]
 fn a_member_mends_although_no_state_opens() {
     let model = history(1);
-    let members = [0, 1].map(|table| {
-        let dir = tempfile::tempdir().unwrap();
-        let (log, path) = (open_log(dir.path()), dir.path().join("state"));
-        let store = open(&path);
-        for batch in model.log[..SAVED].chunks(SNAPSHOT_ENTRIES) {
-            store.apply(batch).unwrap();
-            store.snapshot_and_wait().unwrap();
+    let behind = unopened(&model.log, 2, &[(0, 15)]);
+    behind.mend(&[]).unwrap_err();
+    for table in 0..3 {
+        for percent in [55, 65, 75] {
+            let member = unopened(&model.log, 3, &[(table, percent)]);
+            member.mend(&[]).unwrap_err();
+            behind.mend(&[&member]).unwrap_err();
+            member.mend(&[&behind]).unwrap();
+            assert_reopens_whole(&model, member);
         }
-        drop(store);
-        let table = &files_named(&path, ".sst")[table];
-        flip(table, fs::metadata(table).unwrap().len() - 1);
-        let (store, damage) =
-            Store::open_or_discard(&path, StoreConfig::small(), Arc::new(|_| true)).unwrap();
-        assert!(damage.is_some());
-        Member { store, log, dir }
-    });
-    let [one, other] = members.each_ref();
+    }
+}
+
+/// Its older tables have an earlier progress, which would not be that of its rows.
+fn without_its_progress(model: &Serial) -> Member {
+    let member = unopened(&model.log, 3, &[]);
+    let newest = files_named(&member.dir.path().join("state/damaged"), ".sst").pop().unwrap();
+    let bytes = fs::read(&newest).unwrap();
+    let membership = bytes.windows(8).position(|it| it == b"members ").unwrap() as u64;
+    // The progress follows the membership, perhaps in the next block.
+    for offset in [membership, membership + 45] {
+        flip(&newest, offset);
+    }
+    member
+}
+
+#[test]
+fn a_state_that_does_not_open_gives_no_page_without_its_latest_progress() {
+    let member = without_its_progress(&history(1));
+    member.mend(&[]).unwrap_err();
+    let StateReply::Page(page) = member.store.answer(&StateRequest::Page("k".into())) else {
+        panic!()
+    };
+    assert!(page.records.is_empty() && !member.store.may_mend_unopened());
+}
+
+/// A known issue. Each has lost the block that says how far it has applied.
+#[test]
+#[should_panic(expected = "neither can mend")]
+fn a_member_mends_although_no_state_has_its_progress() {
+    let model = history(1);
+    let [one, other] = &[(); 2].map(|()| without_its_progress(&model));
     assert!(one.mend(&[other]).is_ok() || other.mend(&[one]).is_ok(), "neither can mend");
 }
