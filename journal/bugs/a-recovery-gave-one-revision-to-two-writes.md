@@ -28,4 +28,3 @@ revisions lie in `possible_loss`. The state of such a cluster has one more recor
 
 Each table's properties now repeat the record too. If that copy is lost as well, the rescue moves every write from the first reported loss on that no known shift accounts for, and all writes if no membership can be read.
 Those revisions change, within `possible_loss`, but none is a contested one again. `no_write_gets_its_contested_revision_back_although_an_earlier_shift_is_lost` shows the result with that rule and without.
-A table of version 0.1 has no such copy, and is taken for one that had no record, so this rule misses a bad block in it.

@@ -14,3 +14,13 @@
 `nothing_is_read_or_sold_in_a_missing_span_until_the_operator_releases_it` were each seen to fail first.
 
 **Cost** To delete a key before the release, an operator puts it with a lease, and revokes that. If version 0.1 has also run `init`, it has erased the seed's record, and nothing can refuse those spans.
+
+## Two finds by a tester of that fix
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `old-seeds-spans-are-forgotten-by-a-second-rescue`: a double sale | A table of version 0.1 copies only its clears, and passed for one without a list | A property marks the wider copy. Without it, a disk that may be a rescued seed gets a span of all keys |
+| `span-from-the-first-key-stops-backups`: backups and `MemberList` gave `DATA_LOSS` | They learnt the present revision by reading the key `\0` | They read an empty range |
+
+Both cases failed first. `a_copy_of_the_clears_alone_does_not_show_that_a_seed_had_no_spans` and `a_cluster_that_refuses_all_keys_still_gives_a_backup` were not run without the fixes.
+A second run of an interrupted rescue of version 0.1's tables may now name that span too, and so ask for consent again.

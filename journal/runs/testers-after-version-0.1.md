@@ -38,7 +38,7 @@ All verdicts are model-labelled. The testers wrote none of the code, and shared 
 
 ## Leads
 
-- A removal may take away a value's last good copy.
+- A removal may take away a value's last good copy. It deletes nothing, though: `a_removed_member_supplies_the_last_copy_of_a_value_once_it_is_added_again`.
 - A node that missed `auth enable` may lack the record that users were on, after it returns.
 - A hung donor adds about 20 s to a transfer, although another is there.
 - `init --from-seed` accepts `--user root` with an application's certificate, which the manual rules out.

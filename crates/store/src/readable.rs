@@ -330,10 +330,27 @@ impl ReadableState {
         self.are_users_changed_later = true;
     }
 
+    /// Tells it that it may be a seed which a rescue has made. If the record of that rescue's gaps may be lost, all
+    /// keys are then in doubt.
+    pub fn note_may_be_rescued_seed(&mut self) -> Result<(), StoreError> {
+        if self.earlier_gaps.is_empty()
+            && self.may_lack(layout::GAPS_KEY)
+            && (self.may_lack(layout::FIRST_LOST_KEY)
+                || self.records().find(layout::FIRST_LOST_KEY)?.is_some())
+        {
+            self.earlier_gaps.push((layout::clear_keys().start, layout::clear_keys().end));
+        }
+        Ok(())
+    }
+
+    fn may_lack(&self, key: &[u8]) -> bool {
+        matches!(&self.records, Source::Salvaged(it) if it.may_lack(key))
+    }
+
     /// Tells it the `losses` before its cluster began, in order. Call it before [`Self::note_seed`]. That matters
     /// if it has lost the record of the revisions which earlier recoveries moved.
     pub fn note_earlier_losses(&mut self, losses: &[RangeInclusive<Index>]) {
-        if matches!(&self.records, Source::Salvaged(it) if it.may_lack_renumbering()) {
+        if self.may_lack(layout::RENUMBERING_KEY) {
             self.renumbering.plan_beyond_known(losses);
         }
     }

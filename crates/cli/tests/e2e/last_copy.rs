@@ -999,3 +999,16 @@ async fn nothing_is_read_or_sold_in_a_missing_span_until_the_operator_releases_i
     assert_eq!(client.get("key/000151", None).await.unwrap().count(), 0);
     assert_eq!(client.get(LOST, None).await.unwrap().kvs()[0].value(), b"ada");
 }
+
+#[tokio::test]
+async fn a_cluster_that_refuses_all_keys_still_gives_a_backup() {
+    let mut new = with_copy_of(&survivor().await).await;
+    for (path, _) in contents(&new.nodes[0].data_dir.join("state")) {
+        if path.to_str().unwrap().contains("MANIFEST") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    assert_says(&make_seed(&new.nodes[0]).await, "from the first key through the last key");
+    new.start_new("").await;
+    back_up(&new, &new.dir.path().join("backup")).await.unwrap();
+}

@@ -124,10 +124,10 @@ impl Backend {
     }
 
     /// Returns a revision that covers every write acknowledged so far, by making a linearizable
-    /// read.
+    /// read. Its range is empty, since a read of any key may be refused.
     pub async fn latest_revision(&self) -> Result<u64, Failure> {
-        let key = Bytes::from_static(b"\0");
-        let read = pb::RangeRequest { key, count_only: true, ..Default::default() };
+        let [key, range_end] = [b"\x01"; 2].map(|it| Bytes::from_static(it));
+        let read = pb::RangeRequest { key, range_end, count_only: true, ..Default::default() };
         let reply = self.call_for(&Self::itself(), Request::Range(read)).await?;
         Ok(encoded(reply)?.revision.cast_unsigned())
     }

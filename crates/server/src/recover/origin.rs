@@ -34,6 +34,8 @@ pub(super) struct OwnCluster {
     ids: Vec<u64>,
     /// How it began, if it may have begun with another cluster's tables.
     seeded: Option<Lineage>,
+    /// Whether the node is a seed that reports a loss from the first revision, as one with missing spans does.
+    is_seed_of_a_rescue: bool,
 }
 
 /// What one membership says of the state in which it was found.
@@ -53,17 +55,22 @@ impl OwnCluster {
         Self {
             ids: ids.into_iter().flatten().collect(),
             seeded: identity.membership.seeded.or(of_seed),
+            is_seed_of_a_rescue: seed.is_some_and(|it| it.first_lost == Index(1)),
         }
     }
 
     /// For a node that tells only its cluster's id. No other cluster then passes for an earlier one of its own.
     pub fn with_id(id: Option<u64>) -> Self {
-        Self { ids: id.into_iter().collect(), seeded: None }
+        Self { ids: id.into_iter().collect(), seeded: None, is_seed_of_a_rescue: false }
     }
 
     /// Whether the log still says which cluster it is of. If not, any state is the node's own.
     pub fn is_known(&self) -> bool {
         !self.ids.is_empty()
+    }
+
+    pub fn may_be_rescued_seed(&self) -> bool {
+        self.is_seed_of_a_rescue || !self.is_known()
     }
 
     pub fn judge(&self, state: &ReadableState) -> Result<Origin, StoreError> {
@@ -141,7 +148,7 @@ mod tests {
         let stranger = claim(1, 9, 9);
         let seed_last = Position { term: Term(1), index: Index(50) };
         let seeded = Some(Lineage { root: 1, first_index: Index(1000), seed_last });
-        let cluster = OwnCluster { ids: vec![2], seeded };
+        let cluster = OwnCluster { ids: vec![2], seeded, is_seed_of_a_rescue: false };
         for (row, (claims, applied, has_gap, expected)) in [
             (&[first, own][..], 1010, true, Own),
             (&[first], 1010, true, Unproven),

@@ -107,7 +107,10 @@ impl Remains {
         let (mut candidates, mut faults, mut foreign) = (Vec::new(), Vec::new(), None);
         for (path, is_live) in [(live, true), (damaged, false)] {
             let Some(path) = path else { continue };
-            let state = ReadableState::read(&path, &readers, on_bytes)?;
+            let mut state = ReadableState::read(&path, &readers, on_bytes)?;
+            if cluster.may_be_rescued_seed() {
+                state.note_may_be_rescued_seed()?;
+            }
             let origin = cluster.judge(&state)?;
             if let Origin::Foreign(cluster_id) = origin {
                 foreign = Some((path, Some(cluster_id)));

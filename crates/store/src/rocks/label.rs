@@ -26,6 +26,8 @@ use super::view::RecordView;
 pub(super) const LABEL_NAME: &[u8] = b"tidemark.membership";
 /// The name of the copy of the far-reaching records.
 pub(super) const COPY_NAME: &[u8] = b"tidemark.clears";
+/// The name of a property which says that the copy has more than the clears.
+pub(super) const WIDE_COPY_NAME: &[u8] = b"tidemark.copies";
 /// A larger copy is left out, since RocksDB keeps the properties of open tables in memory.
 const COPY_BYTES_MAX: usize = 1 << 20;
 
@@ -52,7 +54,11 @@ extern "C" fn tidemark_note_table_key() {
 
 /// Copies the far-reaching records of every table that is written with these `options`.
 pub(super) fn copy_far_reaching_records(options: &mut Options) {
-    let ranges = far_reaching_keys();
+    Label::named(WIDE_COPY_NAME, options).set(b"far-reaching");
+    copy_records(options, &far_reaching_keys());
+}
+
+fn copy_records(options: &mut Options, ranges: &[std::ops::Range<Box<[u8]>>]) {
     let bounds = ranges.iter().flat_map(|range| [&range.start, &range.end]);
     let (bounds, lens): (Vec<_>, Vec<_>) = bounds.map(|key| (key.as_ptr(), key.len())).unzip();
     // SAFETY: the options are borrowed mutably, and the name and the keys are copied.
@@ -80,7 +86,11 @@ unsafe impl Sync for Label {}
 impl Label {
     /// Labels every table that a flush, a compaction or an `SstFileWriter` writes with these `options`.
     pub fn add_to(options: &mut Options) -> Self {
-        let (name, len) = (LABEL_NAME.as_ptr(), LABEL_NAME.len());
+        Self::named(LABEL_NAME, options)
+    }
+
+    fn named(name: &[u8], options: &mut Options) -> Self {
+        let (name, len) = (name.as_ptr(), name.len());
         // SAFETY: the options are borrowed mutably, and the name is copied.
         Self(unsafe { tidemark_label_add(options.as_raw_ptr(), name, len) })
     }
@@ -140,6 +150,29 @@ mod tests {
         assert_eq!(labels_in(dir.path()), [b"new", b"old"]);
         open().compact_all();
         assert_eq!(labels_in(dir.path()), [b"new"]);
+    }
+
+    #[test]
+    fn a_copy_of_the_clears_alone_does_not_show_that_a_seed_had_no_spans() {
+        for is_old in [true, false] {
+            let (dir, mut options) = (tempfile::tempdir().unwrap(), new_options());
+            if is_old {
+                copy_records(&mut options, &[crate::rocks::layout::clear_keys()]);
+            } else {
+                copy_far_reaching_records(&mut options);
+            }
+            let db = DB::open(&options, dir.path()).unwrap();
+            db.put("o", "").and_then(|()| db.put("z", "")).and_then(|()| db.flush()).unwrap();
+            let table = dir.path().join(&db.live_files().unwrap()[0].name[1..]);
+            drop(db);
+            let mut bytes = std::fs::read(&table).unwrap();
+            bytes[3] ^= 1;
+            std::fs::write(table, bytes).unwrap();
+            let mut state = crate::ReadableState::read(dir.path(), &[], &mut drop).unwrap();
+            assert_eq!(state.missing_spans(), []);
+            state.note_may_be_rescued_seed().unwrap();
+            assert_eq!(state.missing_spans().iter().any(|it| it.contains(b"sold")), is_old);
+        }
     }
 
     #[test]

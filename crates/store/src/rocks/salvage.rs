@@ -26,9 +26,7 @@ use tidemark_disk::RealDisk;
 use tidemark_mutant::mutant;
 
 use super::contents::Contents;
-use super::layout::{
-    Gap, PROGRESS_KEY, RENUMBERING_KEY, clear_keys, may_hold, parts_around_clears, span_list_keys,
-};
+use super::layout::{Gap, PROGRESS_KEY, clear_keys, may_hold, parts_around_clears, span_list_keys};
 use super::manifest::{self, ListedTable};
 use super::records::{Record, Records};
 use super::table::{Piece, Table, Version};
@@ -46,8 +44,8 @@ pub(crate) struct SalvagedRecords {
     gaps: RefCell<BTreeSet<Gap>>,
     /// See [`Self::lacks_a_first_key`].
     lacks_a_first_key: Cell<bool>,
-    /// See [`Self::may_lack_renumbering`].
-    may_lack_renumbering: Cell<bool>,
+    /// The gaps whose far-reaching records have no copy.
+    uncopied_gaps: RefCell<BTreeSet<Gap>>,
     /// The highest sequence number of a record of the progress: one that can be read, and one that may be in a gap.
     read_progress: Option<u64>,
     lost_progress: Cell<Option<u64>>,
@@ -65,7 +63,6 @@ impl SalvagedRecords {
         let files = durable::list(&RealDisk, path)?;
         let listed = listed_tables(path, &files)?;
         let gaps = listed.is_none().then(|| (Box::default(), BEYOND_ALL_KEYS.into()));
-        let may_lack_renumbering = listed.is_none().into();
         let lost_progress = listed.is_none().then_some(u64::MAX).into();
         let tables = listed.map_or_else(|| unlisted_tables(&files), Ok)?;
         let gaps = RefCell::new(gaps.into_iter().collect());
@@ -75,9 +72,9 @@ impl SalvagedRecords {
         let salvaged = Self {
             path: path.to_owned(),
             tables,
+            uncopied_gaps: RefCell::clone(&gaps),
             gaps,
             lacks_a_first_key: false.into(),
-            may_lack_renumbering,
             read_progress: None,
             lost_progress,
             labels,
@@ -104,9 +101,9 @@ impl SalvagedRecords {
         self.lacks_a_first_key.get()
     }
 
-    /// Whether the latest record of moved revisions may be lost together with its copy.
-    pub fn may_lack_renumbering(&self) -> bool {
-        self.may_lack_renumbering.get()
+    /// Whether the latest far-reaching record with this `key` may be lost together with its copy.
+    pub fn may_lack(&self, key: &[u8]) -> bool {
+        self.uncopied_gaps.borrow().iter().any(|gap| may_hold(gap, key))
     }
 
     pub fn table_bytes(&self) -> u64 {
@@ -237,12 +234,12 @@ impl<'a> Cursor<'a> {
         }
         let contents = Contents::of_table(&self.listed.last, self.listed.sequences);
         let copies = table.far_reaching_versions()?;
+        if copies.is_none() || !table.has_wide_copy()? {
+            self.records.uncopied_gaps.borrow_mut().extend(contents.parts_of(&gap));
+        }
         let Some(mut copies) = copies.or((contents < Contents::Anything).then(Vec::new)) else {
             if span_list_keys().iter().any(|key| may_hold(&gap, key)) {
                 gaps.insert((clear_keys().start, clear_keys().end));
-            }
-            if may_hold(&gap, RENUMBERING_KEY) {
-                self.records.may_lack_renumbering.set(true);
             }
             gaps.insert(gap);
             return Ok(Vec::new());

@@ -20,7 +20,7 @@ use prost::encoding::decode_varint;
 use tidemark_disk::{Disk, File, OpenMode, RealDisk};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::label::{COPY_NAME, LABEL_NAME};
+use super::label::{COPY_NAME, LABEL_NAME, WIDE_COPY_NAME};
 use crate::durable::read_exact;
 use crate::error::{StoreError, twice, unless_bad};
 use crate::varint::numbers;
@@ -116,6 +116,11 @@ impl Table {
     /// All its versions of far-reaching records, if it has a [copy](super::label) of them that can be read.
     pub fn far_reaching_versions(&mut self) -> Result<Option<Vec<Version>>, StoreError> {
         Ok(self.property(COPY_NAME)?.as_deref().and_then(versions_in))
+    }
+
+    /// Whether that copy is known to cover all of them. That of version 0.1 has only the clears.
+    pub fn has_wide_copy(&mut self) -> Result<bool, StoreError> {
+        Ok(self.property(WIDE_COPY_NAME)?.is_some())
     }
 
     fn property(&mut self, name: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
