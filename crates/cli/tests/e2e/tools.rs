@@ -289,7 +289,7 @@ async fn verify_calls_neither_an_unfinished_fetch_nor_an_unfinished_restore_dama
     assert_says(&verify().await, "run `tidemark restore` again");
 }
 
-/// The others have lost their states, so the node follows the leader's log and finds no donor.
+/// The others know of a row that differs, so the node follows the leader's log and is given no state.
 #[tokio::test]
 async fn verify_calls_no_node_damaged_whose_fetch_has_yet_to_begin() {
     let mut cluster = Cluster::start(3, crate::catch_up::SHORT_LOG).await;
@@ -302,7 +302,7 @@ async fn verify_calls_no_node_damaged_whose_fetch_has_yet_to_begin() {
     crate::catch_up::trim_past(&mut cluster, last + 5).await;
     for node in &mut cluster.nodes[1..] {
         node.stop().await;
-        fs::remove_dir_all(node.data_dir.join("state")).unwrap();
+        fs::write(node.data_dir.join("state/DIFFERENCES"), "a key\t6b62\t6b62\n").unwrap();
     }
     cluster.nodes.iter_mut().for_each(crate::node::Node::start);
     let node = &mut cluster.nodes[0];
