@@ -879,6 +879,7 @@ No seed changed, and no limit was raised.
 | Those in `e2e/last_copy.rs`, `an_old_majority_halts_for_a_seed_that_has_lost_its_log_and_its_membership`, and the outside cases that read after a rescue | They required reads in a missing span to be answered at once. | They release the spans first, and then make the same checks. `missing-span-sells-again` does not release. |
 | `tools-damage` | It required an open cluster although the `MANIFEST` and a table were lost, so that nothing proved users to be off. | If the preview then announces the lock, it requires that. |
 | `tools-walk-from-old` | Its set-up gave `init --from-seed` to the build of e089171, which lacks that flag. | That build gets a plain `init`. Every check is as it was. |
+| `old-seeds-spans-are-forgotten-by-a-second-rescue` | It awaited the node by reading a key, which a span of all keys rightly refuses. | It awaits a put. The claim must still not succeed, and must now also get a verdict. |
 | `rescue-leaves-holds-without-a-lease` | Its set-up required holds to be back although their lease had been revoked. | Only the disarmed run requires that. No hold may be left, as before. |
 
 ## Tests that required a node to ignore evidence

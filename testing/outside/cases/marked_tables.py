@@ -29,8 +29,10 @@ def old_seed_is_damaged(rig: Rig) -> str:
     flip(*control(places, "the record of the span is in no table")[0])
     words = look(rig, n)
     make_seed(rig, n)
-    rig.boot([n], releases_spans=False)
+    rig.found(start([n]), releases_spans=False)
+    control(until(lambda: n.etcd.put("any", "put"), 40), n.says)
     spans, claim = rig.tool("release-spans", "--endpoints", n.address, keep=500)[1], n.etcd.claim(SOLD, "bob")
+    control(claim or "rescue" in repr(claim), f"the claim got no verdict: {claim}")
     require(not (claim and claim.one(2)), f"bob bought the sold {SOLD}. release-spans: {spans} Preview: {words[-700:]}")
     return f"refused: {claim}"
 
