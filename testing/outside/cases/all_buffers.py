@@ -1,6 +1,7 @@
 """Every buffer that clients can grow, all at once."""
-import base64, contextlib, json, os, socket, struct, threading, time
+import base64, contextlib, http.client, json, os, struct, threading, time
 from cases import case
+from cases.large_replies import post, text
 from cases.stress_finds import Wire, charged, gauge, within
 from etcd import *
 from rig import *
@@ -45,12 +46,7 @@ def all_buffers(rig, limit):
         (wire := Wire(n)).call(KV + "Put", [b""], ends=False)
         wire.socket.sendall(wire.frame(0, 0, wire.last, struct.pack(">BI", 0, MB)) + wire.frame(0, 0, wire.last, bytes(16_000)) * 33)
         return wire.socket
-    def as_json(path, request):
-        body, connection = json.dumps(request), socket.create_connection((n.ip, CLIENT), 60)
-        connection.sendall(f"POST /v3/{path} HTTP/1.1\r\nHost: node\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
-        return connection
-    def prefix(name):
-        return {"key": base64.b64encode(name + b"/").decode(), "range_end": base64.b64encode(name + b"0").decode()}
+    feed = {"key": text("feed/"), "range_end": text("feed0")}
     def stall(open_one):
         held = []
         while not over.wait(20 / limit):
@@ -71,8 +67,8 @@ def all_buffers(rig, limit):
         nodes[2].resume()
         over.wait(4)
     stalls = [lambda: unread(KV + "Range", span("large/00"), 2), lambda: unread(KV + "Range", span("feed/0"), 500), unfinished,
-              lambda: unread(WATCH, encode((1, span("feed/", (6, 1)))), 2), lambda: as_json("kv/range", prefix(b"feed")),
-              lambda: as_json("watch", {"create_request": prefix(b"feed")}), lambda: unread(WATCH, encode((1, encode((1, "a"), (2, "b"), (6, 1)))), 2)]
+              lambda: unread(WATCH, encode((1, span("feed/", (6, 1)))), 2), lambda: post(n, "kv/range", feed),
+              lambda: post(n, "watch", {"create_request": feed}), lambda: unread(WATCH, encode((1, encode((1, "a"), (2, "b"), (6, 1)))), 2)]
     steps = [fill_and_delete, pause_follower, lambda client: client.flood("KV/Put", [encode((1, f"feed/{i}"), (2, value)) for i in range(4)], 20),
              lambda client: client.flood("KV/Range", [encode((1, "a"), (2, "b"))] * 2, 20), lambda client: client.flood("KV/Range", [span("large/")] * 2, 20)]
     _watching = [idle_watches(i) for i in range(limit // 22)]
@@ -85,3 +81,29 @@ def all_buffers(rig, limit):
     over.set()
     each(threading.Thread.join, threads)
     return within(nodes, limit)
+
+
+@case("prompt-watchers-share-scarce-memory")
+def prompt_watchers(rig):
+    """On a node of 256 MiB, 30 gRPC watchers on ten connections and ten JSON watchers ask for `prev_kv`, and read promptly. Twelve values of
+    1 MB are put twice and deleted at once, which is far more than the node has for unsent events. Each must get every event, in order,
+    on the stream that it began with. Disarmed, the values have 1 KB."""
+    n, = rig.cluster(1, memory_limit="256MiB", log_retain="256MiB")
+    size, first = 10**6 if rig.armed else 1000, insist(n.etcd.put, "start", "x").revision()
+    clients, got = [Client(n.address) for _ in range(10)], [[] for _ in range(40)]
+    def by_grpc(client, events):
+        for reply in client.channel.stream_stream(WATCH)(iter([encode((1, span("w/", (3, first), (6, 1))))])):
+            events += [it.sub(2).one(1) for it in Message(reply).subs(11)]
+    def by_json(events):
+        create = {"key": text("w/"), "range_end": text("w0"), "start_revision": first, "prev_kv": True}
+        (response := http.client.HTTPResponse(post(n, "watch", {"create_request": create}))).begin()
+        for line in response:
+            events += [base64.b64decode(it["kv"]["key"]) for it in json.loads(line)["result"].get("events", [])]
+    for i, events in enumerate(got):
+        background(by_grpc, clients[i % 10], events) if i < 30 else background(by_json, events)
+    keys = [b"w/%02d" % i for i in range(12)]
+    for key in keys * 2:
+        require(n.etcd.put(key, os.urandom(size)), "a put was refused")
+    insist(n.etcd.delete, "w/")
+    require(until(lambda: all(it == keys * 3 for it in got), 120), lambda: f"of 36 events, they got {[len(it) for it in got]}. The node counts {charged(n)} MiB")
+    return within([n], 256)
