@@ -10,4 +10,4 @@
 
 **Tests.** `a_stalled_watcher_is_closed_and_nobody_else_notices`, `watches_beyond_the_limit_are_refused_and_take_no_room_from_calls` and the budget's unit tests. The cases `stalled-*-cuts-off-others`, `stalled-client-evicts-lock-waiters` and `watches-*-their-limit-*` pass. Each test of the real program was written after the fix, and was seen to fail on version 0.1.
 
-**Cost.** A client that holds much of a nearly full pool is now closed after a pause of 2 to 3 s, where it had 10 to 20 s.
+**Cost.** The first version [harmed steady readers](the-pool-of-batches-harmed-steady-readers.md). A client that reads nothing is closed for less memory than before: from 16 MiB of events in all, and not 128.

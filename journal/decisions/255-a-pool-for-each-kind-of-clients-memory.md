@@ -26,4 +26,4 @@ The other options were judged by reasoning, and were not built:
 
 **What still overdraws.** `Charge::correct_to` is for memory that exists already: the reply to a write, JSON that replaces a reply, a backup's reply, and h2's tables. Each caller says what bounds it.
 
-**Cost.** The pools add up to 27% of `--memory-limit`, where the one budget had 12.5% and could be overdrawn without limit. The code grew, although the plan was that it would shrink.
+**Cost.** The pools add up to 29% of `--memory-limit`, where the one budget had 12.5% and could be overdrawn without limit. The code grew, although the plan was that it would shrink.

@@ -6,7 +6,7 @@
 //! - The state's caches and memtables get 1/2. Below 512 MiB they get less, down to 1/8 at 256 MiB,
 //!   because the largest calls do not shrink with the limit.
 //! - Calls with their requests and replies get 1/8, watchers and waiters 1/16, and the API server's four smaller pools
-//!   11/128 together. `api/budget/pool.rs` has those.
+//!   13/128 together. `api/budget/pool.rs` has those.
 //! - The buffers of the clients' connections get 1/8.
 //! - Admitted calls get 1/16, of which their requests may take 3/8. Serializable reads may add 1/128.
 //! - The leader's queue, and the queue of each peer connection, get 1/32 each.

@@ -63,7 +63,7 @@ impl Buf for Outgoing {
 
     fn advance(&mut self, bytes: usize) {
         self.frames.advance(bytes);
-        self.charge.note_progress();
+        self.charge.note_sent(bytes);
     }
 }
 

@@ -107,7 +107,6 @@ impl Unread {
             self.charge = self.charge.account().empty(self.pool);
         }
         self.charge.await_client(true);
-        self.charge.note_progress();
         Some(Ok(Some(chunk.into())))
     }
 }

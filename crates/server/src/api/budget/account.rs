@@ -3,8 +3,8 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use parking_lot::Mutex;
 use tidemark_core::Failure;
@@ -21,9 +21,8 @@ pub(in crate::api) struct Account {
     /// A connection has one place in each pool's line, however many of its streams wait.
     lines: PerPool<Line>,
     calls: AtomicUsize,
-    /// Whether its client has read or sent any of what is awaited, since this was last asked.
-    has_moved: AtomicBool,
-    pub(super) silent_looks: AtomicUsize,
+    /// What its client has taken in this period.
+    sent_bytes: AtomicUsize,
     pub(super) evicted: SetOnce<()>,
 }
 
@@ -51,8 +50,7 @@ impl Account {
             holdings: Default::default(),
             lines: Default::default(),
             calls: 0.into(),
-            has_moved: false.into(),
-            silent_looks: 0.into(),
+            sent_bytes: 0.into(),
             evicted: SetOnce::new(),
         }
     }
@@ -150,12 +148,13 @@ impl Account {
         *self.holdings[pool as usize].lock()
     }
 
-    pub(super) fn take_has_moved(&self) -> bool {
-        self.has_moved.swap(false, Relaxed)
+    pub(super) fn sent_bytes(&self) -> usize {
+        self.sent_bytes.load(Relaxed)
     }
 
     /// All that awaits the client now is overdue from now on.
     pub(super) fn begin_period(&self) {
+        self.sent_bytes.store(0, Relaxed);
         for mut holding in self.holdings.iter().map(Mutex::lock) {
             holding.overdue_bytes = holding.awaiting_bytes;
             holding.period += 1;
@@ -287,7 +286,7 @@ impl Charge {
         }
         drop(holding);
         self.account.pools[self.pool].release(bytes);
-        if matches!(self.pool, Pool::Batches | Pool::Turns) {
+        if self.pool.is_for_streams() {
             self.account.lines[self.pool as usize].changed.notify_one();
         }
     }
@@ -313,17 +312,15 @@ impl Charge {
             let polled = arrival.as_mut().poll(cx);
             if polled.is_pending() {
                 self.await_client(true);
-            } else if self.awaits_since.is_some() && self.bytes > 0 {
-                self.note_progress();
             }
             polled
         })
         .await
     }
 
-    /// The client has read or sent some of what is awaited.
-    pub fn note_progress(&self) {
-        self.account.has_moved.store(true, Relaxed);
+    /// The client has taken some of a reply.
+    pub fn note_sent(&self, bytes: usize) {
+        self.account.sent_bytes.fetch_add(bytes, Relaxed);
     }
 }
 

@@ -8,6 +8,11 @@ use tokio::sync::{Mutex, Notify};
 
 /// The pools are never smaller than for this limit, so that a few of the largest requests fit.
 const MEMORY_BYTES_MIN: usize = 64 << 20;
+/// [`Pool::Batches`] has half as much again for the connections that then hold no more than this. So an event with an
+/// ordinary value does not wait for the watchers of large ones.
+const MODEST_BYTES_MAX: usize = 136 << 10;
+/// See [`Usage::take_in_line`]. It is a prime, since sizes are often round.
+const COHORTS: usize = 61;
 
 /// A kind of memory. Whoever waits for [`Self::Batches`] may hold [`Self::Turns`], and never the other way round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +34,11 @@ pub(in crate::api) enum Pool {
 impl Pool {
     pub const ALL: [Self; 6] =
         [Self::Calls, Self::Urgent, Self::Standing, Self::Batches, Self::Turns, Self::Tables];
+
+    /// Whether streams wait for it, where calls would be refused.
+    pub(super) fn is_for_streams(self) -> bool {
+        matches!(self, Self::Batches | Self::Turns)
+    }
 
     /// The pool has one in so many bytes of `--memory-limit`.
     fn divisor(self) -> usize {
@@ -74,6 +84,7 @@ impl Pools {
             pool,
             limit_bytes: memory_limit_bytes.max(MEMORY_BYTES_MIN) / pool.divisor(),
             held_bytes: 0.into(),
+            cohorts: std::array::from_fn(|_| Mutex::default()),
             line: Mutex::default(),
             awaited_bytes: 0.into(),
             released: Notify::new(),
@@ -94,7 +105,8 @@ pub(super) struct Usage {
     pool: Pool,
     pub limit_bytes: usize,
     held_bytes: AtomicUsize,
-    /// Those who wait for room are served in order. The first holds this.
+    cohorts: [Mutex<()>; COHORTS],
+    /// The firsts of the cohorts are served in order. The first of them holds this.
     line: Mutex<()>,
     /// What the first waits for, which nobody else may take.
     awaited_bytes: AtomicUsize,
@@ -113,8 +125,10 @@ impl Usage {
 
     fn fits(&self, taken_bytes: usize, own_bytes: usize, bytes: usize) -> bool {
         let needed_bytes = self.room_for(bytes) + self.pool.left_free_bytes(own_bytes);
+        let is_modest = self.pool == Pool::Batches && own_bytes + bytes <= MODEST_BYTES_MAX;
+        let limit_bytes = self.limit_bytes + if is_modest { self.limit_bytes / 2 } else { 0 };
         own_bytes + bytes <= self.pool.guaranteed_bytes()
-            || taken_bytes + needed_bytes <= self.limit_bytes
+            || taken_bytes + needed_bytes <= limit_bytes
     }
 
     /// The largest reply does not shrink with the pool. So half of a pool is room for one allocation of any size.
@@ -133,6 +147,9 @@ impl Usage {
     }
 
     /// Waits in line, and takes `bytes` once they are free. If this is cancelled, it has taken nothing.
+    ///
+    /// 1,500 paused watchers wait for one event, and each eviction hands its memory to the next few. They all ask for the
+    /// same size. So those of one size are a *cohort* with one place in line, and another watcher waits for one eviction.
     pub async fn take_in_line(&self, bytes: usize) {
         struct Awaiting<'a>(&'a AtomicUsize);
         impl Drop for Awaiting<'_> {
@@ -140,6 +157,7 @@ impl Usage {
                 self.0.store(0, SeqCst);
             }
         }
+        let _first_of_cohort = self.cohorts[bytes % COHORTS].lock().await;
         let _first = self.line.lock().await;
         let _awaiting = Awaiting(&self.awaited_bytes);
         self.awaited_bytes.store(self.room_for(bytes), SeqCst);

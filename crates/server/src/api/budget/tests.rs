@@ -1,6 +1,7 @@
 use std::pin::pin;
 
-use futures_util::FutureExt;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use tokio::sync::Semaphore;
 
 use super::eviction::LOOKS_PER_PERIOD;
@@ -166,13 +167,41 @@ fn a_client_that_always_has_much_to_read_and_reads_it_is_not_evicted() {
 }
 
 #[test]
-fn a_full_pool_evicts_the_silent_sooner_than_the_slow() {
+fn a_client_that_reads_slowly_and_in_steps_is_not_evicted_but_one_that_only_trickles_is() {
     let budget = budget();
-    let (slow, silent) = (unread(&budget, 32 * MIB), unread(&budget, 20 * MIB));
-    for number in 1..=3 {
-        assert!(!is_evicted(&silent));
-        slow.note_progress();
-        look(&budget, [number]);
+    let (slow, trickling) = (unread(&budget, 32 * MIB), unread(&budget, 20 * MIB));
+    for period in 0..5 {
+        slow.note_sent(2 * MIB);
+        trickling.note_sent(1000);
+        look(&budget, (1..=LOOKS_PER_PERIOD).map(|it| period * LOOKS_PER_PERIOD + it));
     }
-    assert!(is_evicted(&silent) && !is_evicted(&slow));
+    assert!(is_evicted(&trickling) && !is_evicted(&slow));
+}
+
+#[test]
+fn the_watchers_of_one_large_event_have_one_place_in_line_and_hold_up_no_ordinary_event() {
+    let budget = budget();
+    let mut held = fill(&budget, Pool::Batches);
+    let accounts: Vec<_> = (0..100).map(|_| budget.open_account()).collect();
+    let sizes = std::iter::repeat_n(MIB, 99).chain([MIB - 1]);
+    let mut waiting: FuturesUnordered<_> =
+        accounts.iter().zip(sizes).map(|(it, bytes)| it.reserve(Pool::Batches, bytes)).collect();
+    let mut served = || (0..10).filter_map(|_| waiting.next().now_or_never()?).collect::<Vec<_>>();
+    assert!(served().is_empty());
+    assert!(budget.open_account().charge(Pool::Batches, 2 * 66_000).is_ok());
+    held.truncate(held.len() - 2);
+    assert!(served().iter().any(|it| it.bytes() == MIB - 1));
+}
+
+#[test]
+fn urgent_calls_beside_a_full_pool_are_bounded_on_each_connection_and_on_all() {
+    let budget = Budget::new(0);
+    let (account, calls_bytes) = (budget.open_account(), budget.limit_bytes(Pool::Calls));
+    let _flood = account.charge(Pool::Calls, calls_bytes).unwrap();
+    let own = take_all(&account, Pool::Urgent, 256 << 10);
+    assert_eq!(own.len(), 2);
+    let _others: Vec<_> =
+        (0..100).flat_map(|_| take_all(&budget.open_account(), Pool::Urgent, 64 << 10)).collect();
+    assert_eq!(budget.held_bytes(), calls_bytes + calls_bytes / 8);
+    assert!(account.charge(Pool::Urgent, 1).is_err());
 }

@@ -20,9 +20,8 @@ use super::response::{Error, Writer};
 const WHOLE_BYTES_MAX: usize = 16 << 10;
 /// After this much text, other calls get their turns.
 const TURN_BYTES: usize = 32 << 10;
-/// A line of a stream is sent in parts from this size on, or from the smaller one while memory is short.
+/// A line of a stream is sent in parts from this size on.
 const WHOLE_LINE_BYTES_MAX: usize = 8 << 20;
-const WHOLE_LINE_BYTES_MIN: usize = 256 << 10;
 const PIECE_WAIT_MAX: Duration = Duration::from_secs(2);
 const OPTIONS: SerializeOptions = SerializeOptions::new().use_proto_field_name(true);
 
@@ -96,9 +95,7 @@ impl<'a> Replies<'a> {
 
     /// A watcher's events of one large delete are one message, which may be larger than the node's memory.
     fn is_line_too_long(&self) -> bool {
-        let has_memory = self.writer.has_memory_for(TURN_BYTES);
-        let bytes_max = if has_memory { WHOLE_LINE_BYTES_MAX } else { WHOLE_LINE_BYTES_MIN };
-        self.writer.is_within_message || self.writer.text.len() > bytes_max
+        self.writer.is_within_message || self.writer.text.len() > WHOLE_LINE_BYTES_MAX
     }
 
     /// The rest of a message in pieces may be waiting for the very memory that its text so far holds. So that is sent

@@ -129,11 +129,6 @@ impl Writer {
         (writer, receiver)
     }
 
-    /// Whether its connection could have `bytes` more of text.
-    pub fn has_memory_for(&self, bytes: usize) -> bool {
-        self.charge.account().affords(self.charge.pool(), bytes)
-    }
-
     /// Completes once the client has gone.
     pub fn abandoned(&self) -> impl Future<Output = ()> + use<> {
         let parts = self.parts.clone();
