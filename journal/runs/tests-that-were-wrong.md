@@ -904,6 +904,8 @@ No cluster can tell an unmounted volume from a discarded one. The case now allow
 | `backup-holds-the-token-key` | Its set-up required a password's hash in the backup, which the fix removes. | It tries each hash and each verifier as the key. It still fails on version 0.1. |
 | `runbook-awaits-a-comparison-for-ever` | It required a comparison of a state that is behind every log, which only giving up that state could bring about. | The node may instead say that it cannot be compared, and its disk must then still have every sale. |
 | `a_campaign_publishes_its_own_value_although_its_key_was_overwritten_while_it_waited` | Its plain put stood for an earlier call that lands late. But no server can tell that from a later call, so it required a win to undo an acknowledged write, which etcd does not. | `of_two_campaigns_with_one_lease_the_later_value_stays_whichever_wins_last` makes two real calls, and requires the retry's value after each win, in both orders. |
+| `only_a_connection_that_sits_on_scarce_memory_is_hoarding` | It required that any old charge of 1 MiB gets its connection closed once another has used half of the budget, which was the bug. | `only_the_largest_of_those_who_do_not_read_are_evicted` and `a_client_that_always_has_much_to_read_and_reads_it_is_not_evicted`. |
+| `an_urgent_charge_grows_a_little_on_a_connection_that_holds_the_whole_budget` | Its mechanism was replaced by a pool. The first replacement lost the full pool and both bounds, as a tester found. | `urgent_calls_beside_a_full_pool_are_bounded_on_each_connection_and_on_all`. The bound on all is half of the old one. The other is now for a connection and not for a charge. |
 
 ## New scenarios that lacked their fault
 

@@ -205,3 +205,20 @@ fn urgent_calls_beside_a_full_pool_are_bounded_on_each_connection_and_on_all() {
     assert_eq!(budget.held_bytes(), calls_bytes + calls_bytes / 8);
     assert!(account.charge(Pool::Urgent, 1).is_err());
 }
+
+/// See KNOWN-ISSUES.md.
+#[test]
+#[should_panic(expected = "it waits for a further eviction")]
+fn a_watcher_waits_for_one_eviction_however_many_of_the_same_event_are_paused() {
+    let budget = budget();
+    let mut held: Vec<_> = (0..64).map(|_| unread(&budget, MIB)).collect();
+    let accounts: Vec<_> = (0..100).map(|_| budget.open_account()).collect();
+    let mut waiting: Vec<_> =
+        accounts.iter().map(|it| Box::pin(it.reserve(Pool::Batches, MIB))).collect();
+    assert!(waiting.iter_mut().all(|it| it.now_or_never().is_none()));
+    look(&budget, 1..=2 * LOOKS_PER_PERIOD);
+    held.retain(|it| !is_evicted(it));
+    let served: Vec<_> = waiting.iter_mut().map(FutureExt::now_or_never).collect();
+    assert!(served[0].is_some());
+    assert!(served[99].is_some(), "it waits for a further eviction");
+}
