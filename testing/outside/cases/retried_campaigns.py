@@ -1,0 +1,116 @@
+"""Campaigns that are given up and repeated, and watches whose token has expired. With CONTROL_ETCD=PROGRAM, they go to a real etcd."""
+
+import signal
+import time
+
+import grpc
+from cases import case
+from cases.clients_finds import ELECTION, call, grant, three
+from cases.lasting_logins import PROXY, Deployment
+from cases.stale_campaigns import Link
+from etcd import Client, LoggedIn, Message, Watch, encode
+from rig import Node, Rig, control, insist, require, sh, until
+
+
+def campaign(client: Client, lease: int, value: str, timeout: float | None = None) -> grpc.Future:
+    return client.channel.unary_unary(ELECTION + "Campaign").future(encode((1, "e"), (2, lease), (3, value)), timeout=timeout)
+
+
+def require_own_value(n: Node, holder: grpc.Future, last: grpc.Future) -> str:
+    insist(call, n, ELECTION + "Resign", encode((1, Message(holder.result()).one(2))))
+    last.result(20)
+    time.sleep(1)
+    reply = call(n, ELECTION + "Leader", encode((1, "e")))
+    shown = reply and reply.sub(2).one(5)
+    require(shown == b"new", f"the campaign with b'new' has won, and Leader shows {shown!r}")
+    return "Leader shows the winner's value"
+
+
+@case("late-campaign-replaces-the-retrys-value")
+def late_campaign(rig: Rig) -> str:
+    """A call with "old" times out at a paused node, and its cancellation is lost. The retry with "new" waits at another node.
+    The first node resumes (disarmed: it is killed). When the retry wins, the election must show "new"."""
+    leader, first, second = three(rig)
+    (holder := campaign(leader.etcd, grant(leader, 600), "holder")).result(10)
+    lease, link = grant(leader, 600), Link(first.ip)
+    insist((far := Client(link.address)).get, "nothing")
+    first.pause()
+    old = campaign(far, lease, "old", 1)
+    time.sleep(0.5)
+    link.down.set()
+    control(old.exception(), "the first call has won")
+    last = campaign(second.etcd, lease, "new")
+    time.sleep(1)
+    first.resume() if rig.armed else first.stop()
+    time.sleep(4)
+    return require_own_value(second, holder, last)
+
+
+@case("stale-guest-writes-its-value-again")
+def stale_guest(rig: Rig) -> str:
+    """Two calls with "old" wait. The node of the second is paused, and the client cancels both, of which that node never hears.
+    It campaigns with "new". The node resumes (disarmed: it is killed). When the last call wins, the election must show "new"."""
+    leader, first, second = three(rig)
+    (holder := campaign(leader.etcd, grant(leader, 600), "holder")).result(10)
+    lease, link = grant(leader, 600), Link(first.ip)
+    creator = campaign(leader.etcd, lease, "old")
+    time.sleep(1)
+    guest = campaign(Client(link.address), lease, "old")
+    time.sleep(1)
+    first.pause()
+    link.down.set()
+    control(creator.cancel() and guest.cancel(), "a call has ended")
+    time.sleep(1)
+    last = campaign(second.etcd, lease, "new")
+    time.sleep(1)
+    first.resume() if rig.armed else first.stop()
+    time.sleep(4)
+    return require_own_value(second, holder, last)
+
+
+@case("cancelled-retry-stays-in-the-election")
+def cancelled_retry(rig: Rig) -> str:
+    """Nothing fails. Each of 40 candidates cancels its call, at once campaigns with another value (disarmed: the same), and later cancels that
+    too. None may stay in the queue."""
+    leader, first, _ = three(rig)
+    campaign(leader.etcd, grant(leader, 600), "holder").result(10)
+    for i in range(40):
+        lease = grant(leader, 600)
+        old = campaign(first.etcd, lease, "old")
+        time.sleep(0.1)
+        old.cancel()
+        node, value = ((first, "same node"), (leader, "other node"))[i % 2]
+        new = campaign(node.etcd, lease, value if rig.armed else "old")
+        time.sleep(0.1)
+        new.cancel()
+    time.sleep(3)
+    left = sorted(insist(leader.etcd.get, "e/").rows().values())[1:]
+    require(not left, f"{len(left)} of 40 candidates have cancelled all their calls, and are still queued: {left}")
+    return "all have left"
+
+
+@case("proxied-watch-is-silent-after-a-day-and-a-restart", restarts=True)
+@case("proxied-watch-after-a-day-and-another-watch", restarts=False)
+def proxied_watch(rig: Rig, restarts: bool) -> str:
+    """A client watches through the proxy for 26 hours (disarmed: 20). Then the nodes are restarted in turn, or it asks for another watch.
+    The first watch must show the next sale, or end."""
+    site, client = Deployment(rig), Client(PROXY)
+    sh("etcdctl", f"--endpoints={site.direct}", *site.user, "user", "add", "ada:secret")
+    tokens = [insist(client.call, "Auth/Authenticate", encode((1, name), (2, "secret"))).one(2) for name in ["root", *["ada"] * 15]]
+    client.channel = LoggedIn(client.channel, tokens[0].decode())
+    watch = Watch(client, "slot/")
+    control(until(lambda: site.put("slot/1") or watch.events, 10), "the watch shows nothing")
+    site.let_hours_pass(26 if rig.armed else 20)
+    sh("etcdctl", f"--endpoints={site.direct}", *site.user, "role", "add", "unrelated")
+    site.put("slot/2")
+    require(until(lambda: ("slot/2", b"sold") in watch.events, 10), "the watch has not outlasted its token")
+    for n in site.nodes * restarts:
+        n.stop(signal.SIGTERM)
+        n.start()
+        time.sleep(4)
+    if not restarts:
+        Watch(client, "other/")
+        time.sleep(2)
+    site.put("slot/3")
+    require(until(lambda: ("slot/3", b"sold") in watch.events or watch.ended, 20), "the watch is open, and has missed a sale for 20 s")
+    return watch.ended or "the watch shows the sale"
