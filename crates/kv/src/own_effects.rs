@@ -59,8 +59,11 @@ impl Changes for OwnEffects<'_> {
         span: Span<'_>,
         meter: &Meter<'_>,
     ) -> Result<impl Iterator<Item = (&[u8], Shown<'_>)>, Refusal> {
-        assert_eq!((table, self.indexed), (Table::Keys, self.list.len()), "the keys are indexed");
-        let places = self.places.range::<[u8], _>(span.bounds());
+        assert_eq!(self.indexed, self.list.len(), "the keys are indexed");
+        // A count follows attachments to hidden rows. A request adds none of those, so its own changes need not show.
+        assert!(matches!(table, Table::Keys | Table::Attachments), "an operation reads no others");
+        let places =
+            self.places.range::<[u8], _>(span.bounds()).take_while(|_| table == Table::Keys);
         let changes: Vec<_> =
             places.map(|(&key, &place)| (key, Shown(self.list[place].content))).collect();
         meter.charge(changes.len(), 0)?;

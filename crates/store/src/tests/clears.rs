@@ -110,6 +110,27 @@ fn the_end_of_a_large_lease_takes_only_its_keys_from_scans_and_counts() {
     }
 }
 
+/// Only a request with thousands of keys beyond its page asks for the stored count.
+#[test]
+fn a_request_counts_many_keys_while_an_ended_lease_is_swept() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut twins, store) = (Twins::default(), open(dir.path()));
+    twins.run(&Request::Command(Command::Grant(LeaseGrantRequest { id: 1, ttl: 60 }))).unwrap();
+    for number in 0..5000 {
+        let (key, lease) = (number.to_string().into(), number % 2);
+        twins.run(&Request::Put(PutRequest { key, lease, ..PutRequest::default() })).unwrap();
+    }
+    let revoke = Request::Command(Command::Revoke(Revoke::new(1, false)));
+    let end = twins.run(&revoke).unwrap().revision();
+    twins.run(&put("7", "sold")).unwrap();
+    while twins.sweep(900) {
+        store.apply(&twins.hiding.log[store.progress().position.index.0 as usize..]).unwrap();
+        for revision in [0, end - 1, end] {
+            twins.check(&store.view(), RangeRequest { limit: 1, revision, ..everything() });
+        }
+    }
+}
+
 #[test]
 fn a_page_beyond_swept_keys_is_cheap_before_and_after_their_compaction() {
     let dir = tempfile::tempdir().unwrap();
