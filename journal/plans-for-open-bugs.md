@@ -24,4 +24,7 @@ These notes are model-labelled. They come from reading the code, and are untried
 
 ## Clients
 
-- **Kept values** need a revision that is larger than one log entry.
+- **Kept values** need a put that names its old value instead of carrying it. A row's value is found by the entry that put it, and clears, returns and the collector take that entry for the row's age. So the row needs a second id, in a new format of the state.
+  Watchers would have to fetch such a value from the history. Larger entries would not fit the smallest segment.
+- **A watcher that resumes across a large delete** needs the sweep's entries not to count towards `--log-retain`, which would then no longer bound the log.
+- **A waiter on full disks** needs a read that tells a closed lease from one with under 2 s left. It could then win without a put.

@@ -6,7 +6,9 @@
 
 **Cause** An earlier fix had each winner write its own value again. A call could so take effect twice.
 
-**Fix** A call writes its value once, as it joins. Its win keeps the row's value. The put that the earlier fix was aimed at cannot land late, since it is conditional.
+**Fix** A call writes its value once, as it joins. Its win keeps the row's value. The tester of this fix found that a guest which joined anew could still overwrite a newer call's key (`stale-guest-writes-its-value-again`). It now leaves that key's value alone.
+
+**Still open** A call that its node first reads after the retry has joined, with no cancellation, is just what a newer call would be: `late-campaign-replaces-the-retrys-value`. The earlier fix won that race only if the retry wrote last.
 
 **Test** `of_two_campaigns_with_one_lease_the_later_value_stays_whichever_wins_last`, which failed before the fix. It replaces a test that [required the bug](../runs/tests-that-were-wrong.md).
 

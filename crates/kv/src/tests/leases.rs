@@ -226,7 +226,14 @@ fn a_step_that_leaves_keys_describes_the_rows_that_it_deletes() {
     assert_first_step_describes_its_rows(Serial::default(), 30_000);
 }
 
-/// These deletions fit one entry, but only without their rows.
+/// A known issue. Version 0.1 cannot hide a lease's keys, and a second step would split their revision.
+#[test]
+#[should_panic(expected = "PastRevision")]
+fn before_the_upgrade_the_last_step_of_a_lease_describes_its_rows() {
+    assert_first_step_describes_its_rows(Serial::default(), 15_000);
+}
+
+/// These deletions fit one entry, but only without their rows. So they are hidden, and keep their history.
 #[test]
 fn the_last_step_of_a_lease_describes_the_rows_that_it_deletes() {
     assert_first_step_describes_its_rows(Serial::upgraded(), 15_000);

@@ -123,7 +123,11 @@ impl Contender<'_> {
                 }
                 Ok(reply) if reply.succeeded => return Ok(Entrance::Wrote),
                 Ok(reply) => match row(&reply, 0) {
-                    Some(own) if self.value.as_ref().is_none_or(|value| *value == own.value) => {
+                    // A call that joins anew is older than whichever has made that key.
+                    Some(own)
+                        if self.has_joined()
+                            || self.value.as_ref().is_none_or(|value| *value == own.value) =>
+                    {
                         self.place.rev = own.create_revision;
                         self.session.undo_on_failure(self.withdrawal());
                         return Ok(Entrance::Found);
