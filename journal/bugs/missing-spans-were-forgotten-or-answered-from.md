@@ -24,3 +24,5 @@
 
 Both cases failed first. `a_copy_of_the_clears_alone_does_not_show_that_a_seed_had_no_spans` and `a_cluster_that_refuses_all_keys_still_gives_a_backup` were not run without the fixes.
 A second run of an interrupted rescue of version 0.1's tables may now name that span too, and so ask for consent again.
+
+A later merge dropped the refusal of a lease's keys. Another tester found that, and it is back.

@@ -99,6 +99,10 @@ fn obstacle_to(request: &RequestRef<'_>, policy: &Policy) -> Option<Refusal> {
     match &request.body {
         Body::Op(op) => missing.are_read_by(op).then_some(Refusal::RowsMissing),
         Body::Page(range) => missing.overlap(range.span()).then_some(Refusal::RowsMissing),
+        // A lease may have had keys anywhere.
+        Body::Command(Command::TimeToLive(it)) => {
+            (it.keys && missing.overlap(Span::From(b""))).then_some(Refusal::RowsMissing)
+        }
         Body::Command(Command::ChangeUsers(change)) => {
             (change.adds() && policy.is_full()).then_some(Refusal::PolicyFull)
         }
