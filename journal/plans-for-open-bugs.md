@@ -28,3 +28,12 @@ These notes are model-labelled. They come from reading the code, and are untried
   Watchers would have to fetch such a value from the history. Larger entries would not fit the smallest segment.
 - **A watcher that resumes across a large delete** needs the sweep's entries not to count towards `--log-retain`, which would then no longer bound the log.
 - **A waiter on full disks** needs a read that tells a closed lease from one with under 2 s left. It could then win without a put.
+
+## Rescues
+
+None of these was attempted.
+
+- **One peer's wrong last copy.** A read that has lost its slot does not get the hash in its row. `BlobRead` would have to carry it, and a peer's list of slots would have to be compared with the rows. For a row without a hash,
+  a `.values` file that passes its checksum and lacks the peer's bytes would refute them. If that file is damaged too, nothing tells a wrong last copy from a right one.
+- **A second recovery on slow clocks.** Refusing a clock that is behind the seed's data would not catch it: the seed is older than both recoveries, and knows nothing of the first. It would also keep a cluster that once had a fast clock from ever being recovered.
+- **A value of state format 2 that was damaged everywhere** gives an error, and has no test. Believing its CRC [gave wrong values](bugs/a-backup-took-another-buyers-record-from-its-base.md).

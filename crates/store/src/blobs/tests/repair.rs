@@ -333,6 +333,17 @@ fn a_node_that_has_lost_a_slot_believes_no_peer_alone_while_another_could_answer
     cluster.assert_repairs(0);
 }
 
+/// A known issue. Every member has answered, and none contradicts that peer.
+#[test]
+#[should_panic(expected = "a wrong value")]
+fn a_node_that_has_lost_a_slot_believes_no_wrong_last_copy() {
+    let cluster = Cluster::filled();
+    cluster.node(0).corrupt_slot(value(3), 0);
+    cluster.node(2).corrupt(value(3));
+    cluster.node(1).is_lying = true;
+    assert_eq!(cluster.node(0).refused(), [value(3)]);
+}
+
 #[test]
 fn slots_are_not_rebuilt_from_the_list_of_one_peer_that_has_applied_another_value() {
     let (mut cluster, mut other) = (Cluster::filled(), Cluster::filled());
