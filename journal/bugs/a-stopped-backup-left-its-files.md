@@ -8,4 +8,4 @@
 
 **Fix** A thread removes it at either signal, and then ends the process by that signal. A lock keeps the backup from getting its name meanwhile. This costs one thread. SIGKILL still leaves the directory.
 
-**Test** `a_backup_that_is_told_to_stop_leaves_no_files`
+**Test** `a_backup_that_is_told_to_stop_leaves_no_files` fails with the program from before the fix.

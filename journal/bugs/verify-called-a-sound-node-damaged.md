@@ -9,4 +9,4 @@ has no entries to keep, and its fetch makes its first file only later.
 
 **Fix** The node creates `state/incoming` before it resets its log. This costs one sync of a directory.
 
-**Tests** `verify-calls-a-sound-node-damaged` showed it by chance. `verify_calls_no_node_damaged_whose_fetch_has_yet_to_begin` holds the fetch back.
+**Tests** `verify-calls-a-sound-node-damaged` showed it by chance. `verify_calls_no_node_damaged_whose_fetch_has_yet_to_begin` holds the fetch back, and fails with the program from before the fix.
