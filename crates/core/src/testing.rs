@@ -147,6 +147,7 @@ pub fn replica_config(seed: u64) -> Config {
         retain_bytes: 1 << 20,
         pin_bytes_max: 1 << 20,
         recent_bytes_max: 1 << 20,
+        uncommitted_extra_bytes: 0,
         backlog_bytes_max: 1 << 20,
         lag_entries_max: 1024,
         seed,

@@ -52,6 +52,8 @@ pub struct Config {
     pub pin_bytes_max: u64,
     /// How much of the log's end is kept in memory.
     pub recent_bytes_max: usize,
+    /// How much more is kept of the entries that the host has yet to be given as committed.
+    pub uncommitted_extra_bytes: usize,
     /// How much may wait for this node's disk, or for a majority, before new entries are refused.
     pub backlog_bytes_max: usize,
     /// A node this many entries behind is *far behind*.

@@ -65,6 +65,7 @@ fn config(mode: Mode, nodes: u64) -> Config {
         retain_bytes: 1000,
         pin_bytes_max: 500,
         recent_bytes_max: 1000,
+        uncommitted_extra_bytes: 0,
         backlog_bytes_max: 1000,
         lag_entries_max: 2,
         seed: 0,

@@ -10,7 +10,8 @@
 //! - The buffers of the clients' connections get 1/8.
 //! - Admitted calls get 1/16, of which their requests may take 3/8. Serializable reads may add 1/128.
 //! - The leader's queue, and the queue of each peer connection, get 1/32 each.
-//! - The log's recent entries, its backlog, the overlay and the applier's queue get 1/64 each.
+//! - The log's recent entries, its backlog, the overlay and the applier's queue get 1/64 each. Uncommitted
+//!   entries may add 1/32.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
@@ -150,6 +151,8 @@ impl Config {
             retain_bytes: self.log_retain_bytes,
             pin_bytes_max: self.log_retain_bytes.max(64 * MIB as u64),
             recent_bytes_max: self.memory_limit_bytes as usize / 64,
+            // A leader's backlog, and the one before it, of whose commit this node may not have heard.
+            uncommitted_extra_bytes: 2 * self.queue_bytes_max(),
             backlog_bytes_max: self.queue_bytes_max(),
             lag_entries_max: 10_000,
             seed,

@@ -62,6 +62,7 @@ pub struct Plan {
     pub retain_bytes: u64,
     pub pin_bytes_max: u64,
     pub recent_bytes_max: usize,
+    pub uncommitted_extra_bytes: usize,
     pub backlog_bytes_max: usize,
     pub lag_entries_max: u64,
     /// How much more log than `retain_bytes` a disk with ample room can afford.
@@ -116,6 +117,7 @@ impl Plan {
             segment_size: 4 << 10,
             retain_bytes: 1 << 30,
             recent_bytes_max: 1 << 20,
+            uncommitted_extra_bytes: 0,
             backlog_bytes_max: 1 << 20,
             lag_entries_max: 64,
             limits: Self::limits(64, 64),
@@ -151,6 +153,7 @@ impl Plan {
             retain_bytes: pick(rng, [0, 0, 8 << 10, 1 << 30]),
             pin_bytes_max: pick(rng, [0, 8 << 10, 1 << 30]),
             recent_bytes_max: pick(rng, [0, 2 << 10, 1 << 20]),
+            uncommitted_extra_bytes: 0,
             backlog_bytes_max: pick(rng, [2 << 10, 1 << 20, 1 << 20]),
             lag_entries_max: pick(rng, [4, 16, 64]),
             limits: Limits {

@@ -28,10 +28,21 @@ impl Replica {
             return;
         }
         cx.raft.acknowledge_own_log(cx.durability.acknowledgeable());
-        cx.raft.evict(cx.durability.written(), cx.config.recent_bytes_max);
+        self.evict_written();
         self.commit_as_leader();
         self.end_doubt_if_caught_up();
         self.reconcile();
+    }
+
+    /// An entry stays in memory until the host has been given it as committed, within a bound.
+    ///
+    /// The host searches those entries for its forwarded writes. If it missed one, and the leader was then lost, it
+    /// could not tell what had become of any of them.
+    fn evict_written(&mut self) {
+        let cx = &mut self.cx;
+        let (written, bytes_max) = (cx.durability.written(), cx.config.recent_bytes_max);
+        cx.raft.evict(written.min(self.state.requested()), bytes_max);
+        cx.raft.evict(written, bytes_max + cx.config.uncommitted_extra_bytes);
     }
 
     /// Asks the log to sync now, for a host that waits to take a snapshot of the state.

@@ -218,6 +218,11 @@ impl StateTracker {
         self.hung_through = index;
     }
 
+    /// The last entry that the host has been told to apply.
+    pub fn requested(&self) -> Index {
+        self.requested
+    }
+
     /// Tells the host to apply whatever has been committed.
     pub fn poll(&mut self, cx: &mut Context, target: Option<CatchUpTarget>) {
         // An initial member that has never restarted has shown nothing that it could go back on.

@@ -259,6 +259,7 @@ impl World {
             retain_bytes: plan.retain_bytes,
             pin_bytes_max: plan.pin_bytes_max,
             recent_bytes_max: plan.recent_bytes_max,
+            uncommitted_extra_bytes: plan.uncommitted_extra_bytes,
             backlog_bytes_max: plan.backlog_bytes_max,
             lag_entries_max: plan.lag_entries_max,
             seed: self.rng.u64(..),

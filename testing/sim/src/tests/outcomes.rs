@@ -174,6 +174,23 @@ pub fn a_follower_that_lags_searches_up_to_the_cutoff_before_it_sends_a_write_ag
     heals(&Plan { costly_every: Some(1), ..Plan::plain(Strict, 3) }, scenario);
 }
 
+/// Its entry is written and uncommitted when the leader stops, and there is no room for recent entries.
+#[test]
+fn a_follower_finds_its_receipt_although_it_keeps_no_committed_entry_in_memory() {
+    let plan =
+        Plan { recent_bytes_max: 0, uncommitted_extra_bytes: 1 << 20, ..Plan::plain(Strict, 5) };
+    heals(&plan, |world| {
+        let [leader, follower, ..] = world.leader_first::<5>();
+        world
+            .network
+            .drop_if(move |from, to, it| from == leader && to != follower && is_append(it));
+        let call = world.request(follower, RequestKind::Put);
+        world.run_for(2 * TICK)?;
+        world.inject(Fault::Pause { machine: leader, lasts: A_WHILE })?;
+        all_succeed(world, [call])
+    });
+}
+
 fn ends_unknown(world: &mut World, call: CallId) -> Checked {
     let answer = world.answer_to(call)?;
     let is_unknown = matches!(answer, Err(Failure::OutcomeUnknown(_)));
