@@ -37,3 +37,8 @@ None of these was attempted.
   a `.values` file that passes its checksum and lacks the peer's bytes would refute them. If that file is damaged too, nothing tells a wrong last copy from a right one.
 - **A second recovery on slow clocks.** Refusing a clock that is behind the seed's data would not catch it: the seed is older than both recoveries, and knows nothing of the first. It would also keep a cluster that once had a fast clock from ever being recovered.
 - **A value of state format 2 that was damaged everywhere** gives an error, and has no test. Believing its CRC [gave wrong values](bugs/a-backup-took-another-buyers-record-from-its-base.md).
+
+## Load
+
+- **A starved node lets writes time out.** [They wait in the clients' sockets](runs/bounded-rounds.md#the-unexplained-elections-and-failures-of-version-01), where admission cannot see them. A connection could note since when it has not drained its socket, and the node could
+  refuse writes without decoding them while most busy connections are far behind. One greedy connection is always behind, so it must not count alone. No rule helps once reading and refusing take all the CPU.
