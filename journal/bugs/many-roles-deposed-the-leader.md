@@ -17,3 +17,5 @@ The limit is checked against the policy in memory, because a count in a row woul
 The cases are `grants-depose-leaders`, `one-txn-of-a-user-with-many-roles`, `holds-of-a-user-with-many-roles` and `roles-pass-memory-limit`.
 
 **Cost.** The limit is about 55,000 roles of one prefix. A user's request makes one or two small allocations more. The crate `rpds` is new.
+
+**A regression.** This fix overwrote a new rule by which no lease lists its keys while a span is missing. A tester found that with `span-answers-a-leases-keys`, and the rule is back.
