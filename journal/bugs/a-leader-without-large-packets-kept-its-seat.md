@@ -6,7 +6,7 @@
 
 **Cause.** Forwarded writes timed their connections out. Pings, statuses and acknowledgements are small, and passed on each new connection. The leader judged itself by those, and by the writes that had reached it.
 
-**Fix.** A leader that has lost a connection asks each follower for a ping of 16 KiB. A follower that loses two connections in a row with such a ping unanswered logs that, and stops answering the leader's pings.
+**Fix.** A leader that loses one node's connection twice within 10 s asks each follower for a ping of 16 KiB. A follower that loses two connections in a row with such a ping unanswered logs that, and stops answering the leader's pings.
 If most do, the leader gives way by the existing rule, to a follower that has shown that its own large packets arrive. No message is new.
 
 We did not count a ping that is only late, since overload would then look like this fault. Nor is one follower's word enough, since the fault may be its own.
@@ -14,4 +14,7 @@ We did not count a ping that is only late, since overload would then look like t
 **Tests.** `a_leader_that_receives_no_large_packets_gives_way` fails without the fix. Its first version [was wrong](../runs/tests-that-were-wrong.md#new-scenarios-that-lacked-their-fault). `a_follower_that_can_send_no_large_packets_deposes_nobody` is its control.
 In `half-dead-link-large-in`, service resumes after 5 s.
 
-**Cost.** Each follower sends 16 KiB whenever the leader loses a connection.
+**Cost.** Each follower sends 16 KiB whenever the leader asks.
+
+**A regression.** At first any lost connection called for probes. A tester showed that a planned stop then stalled short writes for good, and caused elections, where followers could send no large packets and had needed none (`probes-stall-small-writes`).
+One stop no longer does that. A crash loop, or a long write through such a follower, still can. Probes would need a connection of their own.

@@ -103,7 +103,7 @@ impl<C: Client> Core<C> {
             }
             Input::Unreachable(peer, cause) => replica.handle_unreachable(peer, cause),
             Input::MessagesLost(peer) => {
-                policy.note_messages_lost();
+                policy.note_messages_lost(peer);
                 replica.handle_hung_up(peer);
                 router.handle_messages_lost(replica, peer);
             }

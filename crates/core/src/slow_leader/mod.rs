@@ -13,6 +13,8 @@
 mod probe;
 mod trial;
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use tidemark_log::{Index, Term};
@@ -42,6 +44,9 @@ const BACK_OFF_TIME: Duration = Duration::from_mins(5);
 /// For so long after it has lost a connection, a leader asks for [probes](probe).
 const PROBING_TIME: Duration = Duration::from_millis(500);
 
+/// A connection that ends so long after the same node's last may have timed out. Its two connections end closer together.
+const RELAPSE_TIME: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(10);
+
 /// What the leader should do. Each variant lists the followers that have offered to lead.
 pub(crate) enum Advice {
     /// Send one of them the rest of the log, and then ask it to campaign.
@@ -66,6 +71,8 @@ pub(crate) struct SlowLeaderPolicy {
     unsettled_at: Option<Duration>,
     back_off: Option<BackOff>,
     asks_for_probes_until: Duration,
+    /// When each node's connection last ended, if that was lately.
+    lost_at: BTreeMap<Name, Duration>,
     probes: Probes,
 }
 
@@ -139,9 +146,16 @@ impl SlowLeaderPolicy {
         }
     }
 
-    /// Notes that a connection from another node has ended.
-    pub fn note_messages_lost(&mut self) {
-        self.asks_for_probes_until = self.usage.at + PROBING_TIME;
+    /// Notes that a connection from another node has ended. Only one that keeps ending calls for probes.
+    ///
+    /// Where large packets are lost and none is needed, a probe stalls writes that would succeed. So a member that
+    /// merely stops must cause none.
+    pub fn note_messages_lost(&mut self, peer: &Name) {
+        let now = self.usage.at;
+        self.lost_at.retain(|_, at| now <= *at + RELAPSE_TIME.end);
+        if self.lost_at.insert(peer.clone(), now).is_some_and(|at| at + RELAPSE_TIME.start <= now) {
+            self.asks_for_probes_until = now + PROBING_TIME;
+        }
     }
 
     /// Notes that the connection to `peer` has ended.

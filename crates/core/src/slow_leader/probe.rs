@@ -1,7 +1,7 @@
 //! On a follower: finds out whether large packets reach the leader.
 //!
 //! A path with a wrong MTU loses only those. Forwarded writes then time their connections out, while pings and
-//! acknowledgements pass on each new one. So a leader that has lost a connection asks all its followers for a
+//! acknowledgements pass on each new one. So a leader that keeps losing a connection asks all its followers for a
 //! *probe*, which is a large ping. A follower whose probes keep being lost stops answering the leader's pings. If most
 //! do, the leader gives way like any other whose writes time out.
 
