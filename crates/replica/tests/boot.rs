@@ -35,6 +35,7 @@ fn config(mode: Mode) -> Config {
         retain_bytes: 0,
         pin_bytes_max: 0,
         recent_bytes_max: 0,
+        uncommitted_extra_bytes: 0,
         backlog_bytes_max: 0,
         lag_entries_max: 0,
         seed: 1,

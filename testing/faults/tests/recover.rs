@@ -229,6 +229,7 @@ fn replica_config() -> tidemark_replica::Config {
         retain_bytes: 0,
         pin_bytes_max: 0,
         recent_bytes_max: 0,
+        uncommitted_extra_bytes: 0,
         backlog_bytes_max: 0,
         lag_entries_max: 0,
         seed: 0,
