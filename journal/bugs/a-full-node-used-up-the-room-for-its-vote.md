@@ -1,5 +1,7 @@
 # A full node used up the room for its vote, and a reboot then stopped the cluster
 
+**The fix of b4a358d9 that is described here was undone,** so the bug is open. A tester showed that a follower at its floor took no backlog although that fitted, so a full cluster with one member down served no delete.
+
 **Cases** `full-disk-restart-reboot`, `full-disk-reboot-reboot`, `full-disk-stall-reboot`
 
 **Found by** a tester of the fixes.

@@ -1,5 +1,7 @@
 # A hidden quota raised no alarm
 
+**The fix of b4a358d9 that is described here was undone,** so the bug is open. A tester showed that the node kept its whole ballast and took no delete, which it had done before.
+
 **Found by** A review of the manual's limits.
 
 **How it showed** A node's writes failed for lack of space while `statvfs` showed plenty. It raised no `NOSPACE` alarm, and named no amount.

@@ -16,7 +16,7 @@ transfers and backups without `--local` wait at it until its key is overwritten 
 
 ## A transfer waited for its own bad sector
 
-An installation deletes the old state, so a node waited for ever if that might hold a last copy and could not be read. After two such tries, it now sets the old state aside by hard links, and goes on with the value missing.
-Repairs look there too, so the value comes back if the sector does. `a_transfer_sets_aside_an_own_copy_that_stays_unreadable_and_goes_on` was seen to fail first. The old state takes room until an operator deletes it.
+An installation deletes the old state, so a node waits for ever if that might hold a last copy and could not be read.
 
-**Still open** It still waits if the copy is in a log, or in a file that the transfer has replaced. A backup without `--local` still waits too.
+**An attempt was undone** (fcce1c21). After two tries, the node set the old state aside by hard links, and went on. A tester showed that every node then called the value lost, and that a backup ended without it,
+because an unreadable copy that is set aside counts as lacking. It should count as unreadable for the peers, but not for the node's own fetch.

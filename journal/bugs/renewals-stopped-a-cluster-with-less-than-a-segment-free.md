@@ -1,5 +1,7 @@
 # Renewals stopped a cluster that had less than a segment free
 
+**The fix of b4a358d9 that is described here was undone,** so the bug is open. It came with [a floor](../decisions/275-a-floor-for-catching-up.md) that stopped deletes. The log's limit on a segment's growth (6783ed67) went with it. Only the price of a snapshot stays corrected.
+
 **Found by** A tester, as a lead. A developer made it repeat.
 
 **How it showed** Another program took all free space for 3 s, and with it seven eighths of each ballast (`heavy-renewals-on-taken-disks`). The nodes restarted until the ballast was gone, and then renewed nothing. Nearly all of their logs was garbage.

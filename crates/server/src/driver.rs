@@ -270,10 +270,7 @@ impl Driver {
         self.core.handle(Input::CallsRefused(self.answers.gates().take_full()));
         self.core.handle(Input::Tick);
         let has_caught_up = self.core.replica().has_caught_up();
-        let refuses_puts = self.core.replica().refuses_puts();
-        self.catch_up
-            .transfer
-            .update(self.space.latest().fetch_reserve_bytes(refuses_puts), has_caught_up);
+        self.catch_up.transfer.update(self.space.latest().fetch_reserve_bytes(), has_caught_up);
         let replica = self.core.replica();
         self.catch_up.transfer.set_lacks_donor(
             !replica.has_complete_state()

@@ -3,7 +3,7 @@
 //! Both conditions pass, and neither harms what is already written, so the refused call can be
 //! repeated. A failed fsync is different: it is never repeated, and never counts as a shortage.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use super::Engine;
@@ -11,16 +11,12 @@ use crate::{Error, Result};
 
 /// The pause between two attempts at a call that was refused.
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
-/// No segment is ended for its growth before it has this size, since each costs a head and a save of the list.
-const GROWTH_BYTES_MIN: u64 = 128 << 10;
 
-/// The switches by which a log's owner steers its response to a shortage.
+/// The two switches by which a log's owner steers its response to a shortage.
 #[derive(Debug, Default)]
 pub(crate) struct ShortagePolicy {
     writer_may_wait: AtomicBool,
     host_needs_space: AtomicBool,
-    /// How far a segment may grow if its space is not reserved. It is 0 until the host sets a limit.
-    growth_bytes_max: AtomicU64,
 }
 
 impl ShortagePolicy {
@@ -31,15 +27,6 @@ impl ShortagePolicy {
 
     pub fn set_host_needs_space(&self, needs_space: bool) {
         self.host_needs_space.store(needs_space, Ordering::SeqCst);
-    }
-
-    pub fn limit_growth(&self, bytes: u64) {
-        self.growth_bytes_max.store(bytes.max(GROWTH_BYTES_MIN), Ordering::Relaxed);
-    }
-
-    /// Whether a segment of this size ends now, if its space is not reserved.
-    pub fn has_grown_enough(&self, bytes: u64) -> bool {
-        (1..=bytes).contains(&self.growth_bytes_max.load(Ordering::Relaxed))
     }
 
     pub fn host_needs_space(&self) -> bool {

@@ -158,8 +158,7 @@ impl Writer {
         Ok(())
     }
 
-    /// Switches to the next segment before this batch, if that makes its fsync cheaper, offsets the log, or lets a
-    /// truncation free a nearly full disk.
+    /// Switches to the next segment before this batch, if that makes its fsync cheaper or offsets the log.
     fn leave_tail_early(&mut self, engine: &Engine, batch_bytes: u64) -> Result<()> {
         let Some(tail) = self.tail.as_ref().filter(|_| batch_bytes > 0) else { return Ok(()) };
         let config = &engine.config;
@@ -175,13 +174,7 @@ impl Writer {
         let offsets = !self.is_offset
             && (tail.room() as f64) < config.segment_size as f64 * engine.turn.lock().offset;
         self.is_offset |= offsets;
-        let is_outgrown =
-            !tail.is_reserved && engine.shortage.has_grown_enough(tail.open.segment.end);
-        if straddles
-            || offsets
-            || is_outgrown
-            || (tail.is_in_unwritten_blocks() && next_is_better())
-        {
+        if straddles || offsets || (tail.is_in_unwritten_blocks() && next_is_better()) {
             self.roll(engine, tail.open.segment.last + 1)?;
         }
         Ok(())

@@ -389,7 +389,7 @@ impl Replica {
             return self.handle_contradiction(how);
         }
         let is_leader = self.is_leader();
-        self.state.truncate_log(&mut self.cx, &self.fitness, is_leader);
+        self.state.truncate_log(&mut self.cx, self.fitness.space(), is_leader);
         if is_leader && self.fitness.is_snapshot_due_for_full_member(&self.cx) {
             self.cx.actions.push(Action::SnapshotState);
         }

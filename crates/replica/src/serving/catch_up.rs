@@ -18,7 +18,6 @@ use crate::protocol::health::Space;
 use crate::safety::quorum::{Voice, is_quorum};
 use crate::saved::doubt::CatchUpTarget;
 use crate::saved::membership::Member;
-use crate::serving::fitness::Fitness;
 
 /// How far along the state is, as the host has reported it.
 pub(crate) struct StateTracker {
@@ -245,7 +244,7 @@ impl StateTracker {
     }
 
     /// Drops what is no longer needed from the front of the log. A leader keeps more for followers.
-    pub fn truncate_log(&self, cx: &mut Context, fitness: &Fitness, is_leader: bool) {
+    pub fn truncate_log(&self, cx: &mut Context, space: Space, is_leader: bool) {
         let base = cx.log().base().index;
         // The state has everything that corrupt entries held, so dropping them is the repair.
         let is_corrupt = self.corrupt_through > base;
@@ -259,7 +258,7 @@ impl StateTracker {
         if through <= base || cx.durability.stuck_ticks() >= ELECTION_TICKS {
             return;
         }
-        let retains = !is_corrupt && fitness.space() == Space::Ample;
+        let retains = !is_corrupt && space == Space::Ample;
         let affordable_bytes = cx.config.retain_bytes.saturating_add(self.extra_log_bytes);
         let mut retain_bytes = if retains { affordable_bytes } else { 0 };
         if is_leader
@@ -267,7 +266,7 @@ impl StateTracker {
             && let Some(pinned) = lowest_matched(cx).filter(|pinned| *pinned < through)
         {
             cx.durability.truncate_prefix(pinned, retain_bytes, &mut cx.actions);
-            retain_bytes = retain_bytes.saturating_add(fitness.pin_bytes(cx));
+            retain_bytes = retain_bytes.saturating_add(pin_bytes(cx, space));
         }
         cx.durability.truncate_prefix(through, retain_bytes, &mut cx.actions);
     }
@@ -337,6 +336,17 @@ pub(crate) fn safe_to_skip(cx: &Context, state: &StateTracker) -> Option<Positio
         status.is_intact().then_some(status.progress.durable_commit)
     })?;
     cx.log().position(held.min(cx.raft.commit_index()))
+}
+
+/// How much more log a leader keeps for its slowest follower. A leader that is short of space keeps
+/// only enough for one that is a moment behind.
+///
+/// C's disk is full, so it answers but takes no entries. If A kept the log for C until its own disk
+/// was full too, no majority would have room, and no delete would give any back.
+fn pin_bytes(cx: &Context, space: Space) -> u64 {
+    let affordable_bytes =
+        if space == Space::Ample { u64::MAX } else { cx.config.recent_bytes_max as u64 };
+    cx.config.pin_bytes_max.min(affordable_bytes)
 }
 
 /// The lowest index that a follower which answers has acknowledged to this leader.

@@ -12,8 +12,6 @@ use crate::saved::membership::{Member, Membership};
 
 /// How long the others may fail to commit before a full node joins in: 1.2 s by default.
 const SIT_OUT_TICKS_MAX: u64 = 4 * ELECTION_TICKS;
-/// A full leader keeps at most so many rations of a backlog for a follower. That is a quarter of its free space.
-const PINNED_RATIONS_MAX: u64 = 4;
 
 /// This node's own health, as the host has reported it, and whether the cluster gets on.
 #[derive(Default)]
@@ -101,9 +99,7 @@ impl Fitness {
     /// for two election timeouts before it sent more, and so again after each ration.
     pub fn asks_again(&mut self, cx: &Context) -> bool {
         mutant!(DropAppendsSilently => return false);
-        !self.is_sitting_out(cx)
-            && self.backlog_ration != Some(0)
-            && std::mem::take(&mut self.has_dropped_append)
+        !self.is_sitting_out(cx) && std::mem::take(&mut self.has_dropped_append)
     }
 
     /// Charges entries that have committed without this node to its ration. Returns whether it takes them.
@@ -113,21 +109,6 @@ impl Fitness {
         let Some(left) = self.backlog_ration else { return true };
         self.backlog_ration = Some(left.saturating_sub(bytes() as u64));
         left > 0
-    }
-
-    /// How much more log a leader keeps for its slowest follower. A leader that is short of space keeps
-    /// only enough for one that is a moment behind.
-    ///
-    /// C's disk is full, so it answers but takes no entries. If A kept the log for C until its own disk
-    /// was full too, no majority would have room, and no delete would give any back.
-    pub fn pin_bytes(&self, cx: &Context) -> u64 {
-        let moment_bytes = cx.config.recent_bytes_max as u64;
-        let affordable_bytes = match (self.space, self.backlog_ration) {
-            (Space::Ample, _) => u64::MAX,
-            (Space::Critical, Some(ration)) => moment_bytes.min(PINNED_RATIONS_MAX * ration),
-            _ => moment_bytes,
-        };
-        cx.config.pin_bytes_max.min(affordable_bytes)
     }
 
     /// A full member asks its leader how large the state is, and deletes show in that only after a snapshot.
@@ -266,18 +247,6 @@ mod tests {
         assert!(!fitness.is_sitting_out(&cx));
         fitness.set_lacks_room_for_log(true);
         assert!(fitness.is_sitting_out(&cx));
-    }
-
-    #[test]
-    fn a_node_without_a_ration_takes_no_backlog_asks_for_none_and_keeps_none_for_others() {
-        let (cx, mut fitness) = (context(Mode::Strict, 3), Fitness::default());
-        fitness.set_space(Space::Critical);
-        fitness.set_backlog_ration(Some(0));
-        assert!(fitness.takes_append(&cx, false, || 9), "deletes go on");
-        assert!(!fitness.takes_append(&cx, true, || 9) && !fitness.asks_again(&cx));
-        assert_eq!(fitness.pin_bytes(&cx), 0);
-        fitness.set_backlog_ration(Some(1));
-        assert!(fitness.asks_again(&cx) && fitness.takes_append(&cx, true, || 9));
     }
 
     #[test]

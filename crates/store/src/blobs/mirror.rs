@@ -23,7 +23,6 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -65,9 +64,6 @@ pub(crate) struct Mirror {
     /// How many of its files the list on disk lacks. Whoever adds a file holds this lock.
     unlisted_files: Mutex<usize>,
     written: Option<WrittenFiles>,
-    /// Whether the held files are also set aside, so that they outlast the installation.
-    pub is_held_aside: bool,
-    awaits_held_copy: AtomicBool,
 }
 
 impl Mirror {
@@ -81,18 +77,7 @@ impl Mirror {
         disk.create_dir_all(path).at(path)?;
         let list = adopt_unlisted(path, BlobList::read(disk, path).unwrap_or_default(), context)?;
         let blobs = BlobStore::open_listed(path, list, context.clone())?;
-        Ok(Self {
-            blobs,
-            unlisted_files: 0.into(),
-            written,
-            is_held_aside: false,
-            awaits_held_copy: false.into(),
-        })
-    }
-
-    /// Whether it has failed for a value that a held file may have, and cannot give.
-    pub fn awaits_held_copy(&self) -> bool {
-        self.awaits_held_copy.load(Relaxed)
+        Ok(Self { blobs, unlisted_files: 0.into(), written })
     }
 
     /// The directories in which the mirror in `path` has blob files.
@@ -272,10 +257,9 @@ impl Mirror {
                     missing if catalog.context().is_of_backup() => {
                         self.write_hole(writer, slot, &missing)
                     }
-                    _ if holding == Holding::Unreadable || copies.unread(slot).next().is_some() => {
-                        self.check_copies_stay(copies.unread(slot), held)?;
-                        self.write_hole(writer, slot, &Holding::Unreadable)
-                    }
+                    _ if copies.may_have(slot) => Err(StoreError::donor(
+                        "it lacks a value that this disk cannot read for now",
+                    )),
                     missing => {
                         let copy = copies.any(slot.id, slot.len).filter(|_| !slot.has_check());
                         let missing = copy.map_or(missing, Holding::Unconfirmed);
@@ -304,27 +288,6 @@ impl Mirror {
             written.add(file.clone());
         }
         Ok(Some(file))
-    }
-
-    /// Fails unless the files that may have a value, and are `unread`, all outlast the installation. If there are
-    /// none, the unread copy is in a log.
-    ///
-    /// Alice's record has rotted on every donor, and this disk has a passing fault. If the fetch simply went on, the
-    /// installation would delete the last copy.
-    fn check_copies_stay<'a>(
-        &self,
-        unread: impl Iterator<Item = &'a Path>,
-        held: Option<&BlobStore>,
-    ) -> Result<(), StoreError> {
-        let mut unread = unread.peekable();
-        if unread.peek().is_some() && unread.all(|file| file.parent() == held.map(BlobStore::path))
-        {
-            if self.is_held_aside {
-                return Ok(());
-            }
-            self.awaits_held_copy.store(true, Relaxed);
-        }
-        Err(StoreError::donor("it lacks a value that this disk cannot read for now"))
     }
 
     /// Makes every file so far outlast a crash.

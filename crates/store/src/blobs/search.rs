@@ -39,11 +39,9 @@ impl Copies {
         self.intact(id, len).next()
     }
 
-    /// The files that may have this value, and cannot be read for now.
-    pub(super) fn unread(&self, slot: Slot) -> impl Iterator<Item = &Path> {
-        let unread =
-            self.0.iter().filter(move |it| it.get(slot.id, slot.len) == Holding::Unreadable);
-        unread.map(|it| it.file.values_path())
+    /// Whether a file that may have this value cannot be read for now.
+    pub(super) fn may_have(&self, slot: Slot) -> bool {
+        self.0.iter().any(|file| file.get(slot.id, slot.len) == Holding::Unreadable)
     }
 
     /// The value that has the hash in `slot`.

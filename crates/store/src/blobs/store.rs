@@ -315,11 +315,6 @@ impl BlobStore {
         self.catalog.files().iter().map(bytes).sum()
     }
 
-    /// The directory of its files.
-    pub fn path(&self) -> &Path {
-        self.catalog.path()
-    }
-
     /// Whether `name` is one of the two files of a blob file that has not been collected.
     pub fn has_file(&self, name: &str) -> bool {
         let number = super::list::number_of(Path::new(name));

@@ -238,22 +238,24 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    /// Looks on the receiver's own disk for the `values` that the donors have not given. The last try also gives
-    /// a copy that nothing can vouch for, as unconfirmed, and says which values that disk cannot read.
+    /// Looks on the receiver's own disk for the `values` that the donors have not given. Returns whether it
+    /// has none of those that are still lacking, not even one that it cannot read for now. The last try
+    /// also gives a copy that nothing can vouch for, as unconfirmed.
     fn fetch_from_own_disk(
         &self,
         slots: &[Slot],
         values: &mut [Holding<Bytes>],
         is_last_try: bool,
-    ) {
+    ) -> bool {
         let is_wanted = |value: &Holding<_>| matches!(value, Holding::Lacking | Holding::Lost);
         let wanted: Vec<_> = slots.iter().zip(values).filter(|(_, it)| is_wanted(it)).collect();
-        let Some(own) = self.own.filter(|_| !wanted.is_empty()) else { return };
+        let Some(own) = self.own.filter(|_| !wanted.is_empty()) else { return false };
         let request = ValueRequest::Values(wanted.iter().map(|(it, _)| (it.id, it.len)).collect());
         let holdings = match own.ask(0, &StateRequest::Values(0, request)) {
             Ok(StateReply::Values(ValueReply::Values(holdings))) => holdings,
             _ => vec![Holding::Unreadable; wanted.len()],
         };
+        let mut has_none = true;
         for ((slot, value), holding) in wanted.into_iter().zip(holdings) {
             match holding {
                 Holding::Intact(bytes) | Holding::Unconfirmed(bytes) if slot.matches(&bytes) => {
@@ -265,19 +267,18 @@ impl<'a> Session<'a> {
                 Holding::Unconfirmed(ref bytes) if fits_unchecked(slot, bytes) => {
                     *value = if is_last_try { holding } else { Holding::Lacking };
                 }
-                Holding::Unreadable => {
-                    *value = if is_last_try { holding } else { Holding::Lacking }
-                }
+                Holding::Unreadable => (*value, has_none) = (Holding::Lacking, false),
                 _ => {}
             }
         }
+        has_none
     }
 
     /// Fetches values that fit in one request, from the donor whose turn it is if it has them.
     ///
     /// A node goes on without a value that no donor has repaired in time, and looks for it later as the donors
-    /// do. The member that is awaited may be the very disk that this node replaces. A value that its own disk
-    /// may have is given as unreadable, and the mirror decides.
+    /// do. The member that is awaited may be the very disk that this node replaces. But it never goes on while
+    /// its own disk may have the value, since the installation deletes that copy.
     fn fetch_batch(&self, slots: &[Slot]) -> Result<Vec<Holding<Bytes>>, StoreError> {
         let mut values = vec![Holding::Lacking; slots.len()];
         let (count, turn) = (self.donors.count(), self.turns.fetch_add(1, Relaxed));
@@ -288,9 +289,8 @@ impl<'a> Session<'a> {
                     fetched => fetched?,
                 }
             }
-            self.fetch_from_own_disk(slots, &mut values, tries == REPAIR_TRIES);
-            if !values.contains(&Holding::Lacking) || (self.own.is_some() && tries == REPAIR_TRIES)
-            {
+            let has_none = self.fetch_from_own_disk(slots, &mut values, tries == REPAIR_TRIES);
+            if !values.contains(&Holding::Lacking) || (has_none && tries == REPAIR_TRIES) {
                 return Ok(values);
             }
             if self.takes_what_there_is && tries >= HASTY_REPAIR_TRIES {

@@ -35,7 +35,6 @@ use crate::blobs::{BlobContext, BlobStore, Mirror, Survey, WrittenFiles};
 use crate::database::{DatabaseFactory, ReadOnlyDatabase};
 use crate::durable;
 use crate::error::{At, StoreError};
-use crate::format::format_like;
 use crate::rocks::scan::replaced_blobs;
 use crate::rocks::{Rocks, link_snapshot, options};
 
@@ -101,11 +100,8 @@ pub(crate) fn fetch(
     };
     let place = receiver.begin_fetch(plan.history, own.is_none())?;
     let session = Session::new(donors, own, plan.takes_what_there_is);
-    let mut mirror = Mirror::open(&place.values, &factory.context, written)?;
+    let mirror = Mirror::open(&place.values, &factory.context, written)?;
     let (setbacks, kept_bytes) = (&receiver.setbacks, receiver.kept_bytes());
-    if let Some(values) = held.values {
-        mirror.is_held_aside = setbacks.keep_old_state(|| set_aside(values, &factory.context))?;
-    }
     let fetch = Fetch { session, plan, factory, mirror, held, setbacks, kept_bytes };
     let summary = fetch.copy_values()?;
 
@@ -136,15 +132,6 @@ pub(crate) fn fetch(
     });
     drop(fetch);
     receiver.end_fetch(place, checked)
-}
-
-/// Keeps the old state beyond the installation. That reads nothing, and a repair still looks there for its value.
-fn set_aside(values: &BlobStore, context: &BlobContext) -> Result<(), StoreError> {
-    context.directory.link_aside(values.path(), format_like(context.directory.root()))?;
-    tracing::error!(
-        "this disk cannot read what may be the last copy of a value; setting the old state aside, and going on without it"
-    );
-    Ok(())
 }
 
 /// Whether it is known that each of the new rows has its value.
@@ -179,14 +166,6 @@ struct Fetch<'a> {
     setbacks: &'a Setbacks,
     /// The size of the tables that earlier tries have left. Each is used, or deleted before others arrive.
     kept_bytes: u64,
-}
-
-impl Drop for Fetch<'_> {
-    fn drop(&mut self) {
-        if self.mirror.awaits_held_copy() {
-            self.setbacks.note_unread_copy();
-        }
-    }
 }
 
 impl Fetch<'_> {

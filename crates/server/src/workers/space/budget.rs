@@ -59,11 +59,6 @@ impl Budget {
         self.ballast_bytes
     }
 
-    /// What a running node can write, if its ballast now has `ballast_bytes`. The last eighth is for a restart.
-    pub fn usable_bytes(self, free_bytes: u64, ballast_bytes: u64) -> u64 {
-        (free_bytes + ballast_bytes).saturating_sub(self.ballast_bytes / 8)
-    }
-
     /// Classifies `free_bytes`, which must not count space that was released from the ballast.
     ///
     /// The level improves on `before` only once it is passed by a margin, so that the alarm does

@@ -48,8 +48,6 @@ const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
 const RECLAIM_AFTERWARDS: Duration = Duration::from_secs(30);
 /// What a node needs free to open its log and its state, and to go on writing small entries.
 const WORKING_BYTES: u64 = 1 << 20;
-/// Catching up leaves this much, so that the node can still take one more append, restart and vote.
-const FLOOR_BYTES: u64 = 3 * WORKING_BYTES;
 /// An exhausted node restarts no sooner than this after its last start.
 const UPTIME_MIN: Duration = Duration::from_secs(2);
 
@@ -82,9 +80,6 @@ pub(crate) struct Reading {
     state_free_bytes: u64,
     /// The size of a copy of this node's state.
     copy_bytes: u64,
-    /// Whether a backlog would take the disk below the floor, with the snapshot that is due and all ballast but the
-    /// last eighth.
-    is_at_floor: bool,
     /// The most that a fetch could bring, with half of the ballast.
     fetch_room_bytes: u64,
     /// The most missed log that could fit, with half of the ballast. It includes one segment, because the
@@ -113,24 +108,16 @@ impl Reading {
 
     /// How much of a backlog a node that has raised the alarm may take in one tick. Several ticks may pass
     /// until the next measurement, and the state may copy what the log has taken.
-    ///
-    /// At the floor it takes none, whatever the leader has said of its size. A log that waits for room records no vote.
     pub fn backlog_ration(self) -> Option<u64> {
-        let bytes = if self.is_at_floor { 0 } else { self.free_bytes / 16 + 1 };
-        (!self.space.has_room_for_puts()).then_some(bytes)
+        (!self.space.has_room_for_puts()).then_some(self.free_bytes / 16 + 1)
     }
 
     /// The reserve of which a fetch must leave a quarter free.
     ///
     /// A damaged state can give up neither garbage nor history, so only a fetch frees that space. The ballast
     /// then counts towards the quarter. Enough is left that the fetch does not release any of it.
-    ///
-    /// The quarter is for the puts that arrive meanwhile. So a node that has lost it, in a cluster that `refuses_puts`,
-    /// does not wait to get it back.
-    pub fn fetch_reserve_bytes(self, refuses_puts: bool) -> u64 {
-        let is_lost = refuses_puts && self.space == Space::Critical;
-        let wanted_bytes = if is_lost { 0 } else { self.base_reserve_bytes };
-        let uncovered = wanted_bytes.saturating_sub(4 * self.ballast_for_fetch_bytes);
+    pub fn fetch_reserve_bytes(self) -> u64 {
+        let uncovered = self.base_reserve_bytes.saturating_sub(4 * self.ballast_for_fetch_bytes);
         uncovered.max(8 * WORKING_BYTES).min(self.base_reserve_bytes)
     }
 
@@ -197,7 +184,6 @@ impl SpaceMonitor {
             store: Arc::downgrade(store),
             events,
             started: Instant::now(),
-            is_refused_room: false,
             reclaim_at: Instant::now(),
             short_until: Instant::now(),
         };
@@ -257,8 +243,6 @@ struct Worker {
     store: Weak<Store>,
     events: Mailbox<SpaceEvent>,
     started: Instant,
-    /// The last trial write found no room, although `statvfs` shows some. A quota can do that.
-    is_refused_room: bool,
     reclaim_at: Instant,
     /// The store is told that space is short until this time.
     short_until: Instant,
@@ -285,9 +269,8 @@ impl Worker {
     }
 
     fn measure(&mut self, monitor: &SpaceMonitor) {
-        let hidden_bytes = if self.is_refused_room { u64::MAX } else { 0 };
-        let [log_disk, state_disk] = [self.config.log_dir(), self.config.state_dir()]
-            .map(|dir| measure_disk(&dir).map(|disk| disk.after(hidden_bytes)));
+        let (log_disk, state_disk) =
+            (measure_disk(&self.config.log_dir()), measure_disk(&self.config.state_dir()));
         let Some(store) = self.store.upgrade() else { return };
         let (config, stats) = (&self.config, store.stats());
         let budget_of = |disk: Disk| {
@@ -311,12 +294,12 @@ impl Worker {
         if space < Space::Critical && missing_bytes > 0 {
             self.ballast.fill(budget.ballast_bytes());
         }
-        // Space comes back only after a snapshot, so there must be room for one.
-        let snapshot_bytes = stats.snapshot_space_bytes - unwritten_bytes;
+        // Space comes back only after a snapshot, so there must be room for one. The last eighth
+        // of the ballast is for a restart.
         if space == Space::Critical
-            && !self.is_refused_room
-            && free_bytes < WORKING_BYTES + fetch_bytes + snapshot_bytes
-            && budget.usable_bytes(0, self.ballast.bytes()) > 0
+            && free_bytes
+                < WORKING_BYTES + fetch_bytes + stats.snapshot_space_bytes - unwritten_bytes
+            && self.ballast.bytes() > budget.ballast_bytes() / 8
         {
             self.ballast.release_half();
         }
@@ -326,9 +309,6 @@ impl Worker {
             self.short_until = Instant::now() + RECLAIM_AFTERWARDS;
         }
         store.set_free_space(state_free_bytes, Instant::now() < self.short_until);
-        // The log needs room for the segment that it fills, and for two that wait for a snapshot.
-        let log_free_bytes = log_disk.unwrap_or(disk).free_bytes;
-        self.log.upgrade().inspect(|log| log.limit_segment_growth(log_free_bytes / 4));
         let extra_log_bytes =
             self.extra_log_bytes(budget.spare_bytes(free_bytes), stats.disk_bytes);
         let reading = Reading {
@@ -342,11 +322,9 @@ impl Worker {
             ballast_for_fetch_bytes: if awaits_fetch { self.ballast.bytes() } else { 0 },
             state_free_bytes,
             copy_bytes: stats.copy_bytes,
-            is_at_floor: space == Space::Critical
-                && budget.usable_bytes(free_bytes, self.ballast.bytes())
-                    < FLOOR_BYTES + snapshot_bytes,
-            fetch_room_bytes: (state_free_bytes + spare_ballast_bytes).saturating_sub(FLOOR_BYTES),
-            log_room_bytes: log_free_bytes
+            fetch_room_bytes: (state_free_bytes + spare_ballast_bytes)
+                .saturating_sub(3 * WORKING_BYTES),
+            log_room_bytes: (log_disk.unwrap_or(disk).free_bytes)
                 .saturating_add(self.ballast.bytes() / 2 + self.config.segment_bytes),
             extra_log_bytes,
             log_outweighs_state: retention::log_outweighs_state(
@@ -373,10 +351,8 @@ impl Worker {
 
     /// Tells the driver if an exhausted node could restart now. `statvfs` knows nothing of quotas
     /// or of file descriptors, so this also tries a write.
-    ///
-    /// Under a quota the ballast stays. A node that restarted on it would see plenty of room, and use it up at once.
-    fn check_room_to_restart(&mut self, reading: Reading) {
-        let tried = if reading.free_bytes < WORKING_BYTES && !self.is_refused_room {
+    fn check_room_to_restart(&self, reading: Reading) {
+        let tried = if reading.free_bytes < WORKING_BYTES {
             Err(io::ErrorKind::StorageFull.into())
         } else {
             try_write(&self.config.data_dir).and_then(|()| try_write(&self.config.state_dir()))
@@ -386,14 +362,7 @@ impl Worker {
                 self.events.post(SpaceEvent::RoomFound);
             }
             Err(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
-                let disks =
-                    [self.config.log_dir(), self.config.state_dir()].map(|it| measure_disk(&it));
-                let plenty_bytes = reading.no_alarm_bytes.max(FLOOR_BYTES);
-                self.is_refused_room =
-                    disks.iter().all(|it| it.is_some_and(|it| it.free_bytes >= plenty_bytes));
-                if !self.is_refused_room {
-                    self.ballast.release_half();
-                }
+                self.ballast.release_half();
             }
             _ => {}
         }
@@ -504,28 +473,10 @@ mod tests {
         let monitor = SpaceMonitor { latest: disk.into(), ..SpaceMonitor::default() };
         assert!(monitor.make_room_for(Some(state)));
         let plan = tidemark_store::FetchPlan {
-            reserve_bytes: disk.fetch_reserve_bytes(false),
+            reserve_bytes: disk.fetch_reserve_bytes(),
             ..Default::default()
         };
         assert!(plan.room_for(table_bytes) <= disk.state_free_bytes);
-    }
-
-    #[test]
-    fn a_node_of_a_full_cluster_fetches_a_small_state_and_takes_no_backlog_at_its_floor() {
-        let disk = Reading {
-            space: Space::Critical,
-            free_bytes: 5 << 20,
-            base_reserve_bytes: 48 << 20,
-            ..Reading::default()
-        };
-        let fits = |refuses_puts| {
-            let reserve_bytes = disk.fetch_reserve_bytes(refuses_puts);
-            let plan = tidemark_store::FetchPlan { reserve_bytes, ..Default::default() };
-            plan.room_for(300 << 10) <= disk.free_bytes
-        };
-        assert!(fits(true) && !fits(false));
-        assert!(disk.backlog_ration() > Some(0));
-        assert_eq!(Reading { is_at_floor: true, ..disk }.backlog_ration(), Some(0));
     }
 
     #[test]

@@ -739,36 +739,6 @@ fn a_transfer_keeps_an_own_copy_that_it_cannot_read_for_now_although_the_donor_c
     cluster.install(0, &wire);
 }
 
-/// The values' file is a symbolic link, so that each hard link to it fails and recovers alike.
-#[test]
-fn a_transfer_sets_aside_an_own_copy_that_stays_unreadable_and_goes_on() {
-    let cluster = Cluster::with_keys(20, 0..NODES);
-    cluster.put(20..21, 1..NODES);
-    cluster.nodes[1..].iter().for_each(|node| node.corrupt(&cluster.value_of(7)));
-    let (node, elsewhere) = (&cluster.nodes[0], directory_in_memory());
-    let (path, sectors) = (node.files("/db-", ".values").remove(0), elsewhere.path().join("file"));
-    cluster.stop(0);
-    fs::rename(&path, &sectors).unwrap();
-    std::os::unix::fs::symlink(&sectors, &path).unwrap();
-    cut_short(&sectors);
-    node.is_cut_off.store(true, SeqCst);
-    cluster.start(0);
-    let undo = make_unreachable(&sectors);
-
-    let staged = (0..3).find_map(|_| cluster.fetch(0, &cluster.wire(&[1])).ok());
-    assert_eq!(node.store().install(staged.expect("it still waits")), Ok(true));
-    assert_eq!(cluster.unreadable(0).len(), 1);
-
-    undo();
-    node.is_cut_off.store(false, SeqCst);
-    eventually("the last copy is found again", || {
-        let read = |node: &Node| get(&node.store().view(), &key(7).into()).ok().flatten();
-        cluster.nodes.iter().for_each(|node| drop(node.store().collect_garbage_now()));
-        let found: Vec<_> = cluster.nodes.iter().filter_map(read).map(|kv| kv.value).collect();
-        found == vec![cluster.value_of(7); NODES]
-    });
-}
-
 /// Without its slots, the values of the damaged state are neither used nor offered.
 #[test]
 fn a_damaged_state_that_may_have_a_lost_value_is_set_aside_and_not_deleted() {
