@@ -192,7 +192,7 @@ impl<'a> ChangePlanner<'a> {
         }
     }
 
-    /// A voter that has the state is removed only if a majority of the rest has it too. A follower that fetches the
+    /// A voter that may have the state is removed only if a majority of the rest has it too. A follower that fetches the
     /// state has [skipped](crate::serving::catch_up::safe_to_skip) entries on the ground that a majority has them.
     ///
     /// D and E are fetching. If B and C were removed, A's disk would have the only copy of every earlier write.
@@ -208,8 +208,10 @@ impl<'a> ChangePlanner<'a> {
             _ if voter.disk == cx.disk() => state.is_complete(cx),
             status => status.is_some_and(|it| it.has_complete_state),
         };
-        if has_state(removed) && next.voters().filter(|it| has_state(it)).count() < next.majority()
-        {
+        // A voter that is stopped or has halted may have it too.
+        let is_unknown = !cx.is_up(removed) && !cx.peers.is_gone(removed, cx.now);
+        let copies_left = next.voters().filter(|it| has_state(it)).count();
+        if (is_unknown || has_state(removed)) && copies_left < next.majority() {
             return Err(ChangeError::WouldLoseCopies);
         }
         Ok(())
