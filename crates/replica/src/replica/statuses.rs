@@ -173,6 +173,10 @@ impl Replica {
             if lost_millis.is_some() || witnessed.process == self.rollback.process() {
                 self.give_up_own_proposals();
             }
+            let (starts, committed) = (&self.cx.identity.starts, self.cx.durable_commit());
+            if rollback::has_committed_since(starts, committed, witnessed) {
+                self.cx.note_other_history();
+            }
             let why = format!("this disk is an old copy: {from} remembers it further along");
             self.rejoin(Rejoin::NewId, &why);
         } else if let Some(millis) = lost_millis {

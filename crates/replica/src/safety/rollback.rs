@@ -56,10 +56,20 @@ pub(crate) fn exposes(cx: &Context, status: &PeerStatus) -> bool {
 
 /// Whether a sender that this node [exposes] has committed entries since it was rolled back.
 pub(crate) fn has_gone_on_since(cx: &Context, status: &PeerStatus) -> bool {
-    let Some(seen) = testimony(cx, status.stamp.disk) else { return false };
-    let mut unseen = status.starts.iter().filter(|it| it.process != seen.process);
-    let first = unseen.find(|it| it.opens.saturating_add(1) >= seen.opens).or(status.starts.last());
-    first.is_some_and(|start| status.progress.durable_commit > start.durable_commit)
+    testimony(cx, status.stamp.disk).is_some_and(|seen| {
+        has_committed_since(&status.starts, status.progress.durable_commit, seen)
+    })
+}
+
+/// Whether a disk with these starts, which has forgotten what was `seen` of it, has committed entries since.
+pub(crate) fn has_committed_since(
+    starts: &[DurableProgress],
+    committed: Index,
+    seen: DurableProgress,
+) -> bool {
+    let mut unseen = starts.iter().filter(|it| it.process != seen.process);
+    let first = unseen.find(|it| it.opens.saturating_add(1) >= seen.opens).or(starts.last());
+    first.is_some_and(|start| committed > start.durable_commit)
 }
 
 pub(crate) struct RollbackDetector {

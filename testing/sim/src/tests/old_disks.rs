@@ -628,7 +628,7 @@ fn no_node_halts_although_a_term_is_left_only_in_the_leaders_state() {
     });
 }
 
-/// Two of three are rolled back and adopted, and go on. Returns the first revision that a seed of the third would report.
+/// Two of three are rolled back and adopted, and go on. Returns the latest first revision that a seed of any would report.
 fn first_lost_after_meeting_another_history(mutant: Option<Mutant>) -> Checked<Index> {
     let _activation = tidemark_mutant::activate(mutant);
     let world = &mut World::new(Plan::plain(Strict, 3));
@@ -650,9 +650,13 @@ fn first_lost_after_meeting_another_history(mutant: Option<Mutant>) -> Checked<I
     }
     world.restart(&[witness], Stop::PowerLoss, &[])?;
     world.run_for(A_WHILE)?;
-    let (identity, last) = (world.disks[witness].saved_identity().unwrap(), world.last(witness));
-    assert_eq!(identity.halt, None);
-    Ok(identity.first_uncertain(&tidemark_log::Terms::new(last), last, last))
+    let first_lost = |machine: usize| {
+        let (identity, last) =
+            (world.disks[machine].saved_identity().unwrap(), world.last(machine));
+        assert_eq!(identity.halt, None);
+        identity.first_uncertain(&tidemark_log::Terms::new(last), last, last)
+    };
+    Ok(old.map(first_lost).into_iter().fold(first_lost(witness), Ord::max))
 }
 
 #[test]
