@@ -4,6 +4,7 @@
 //! make an empty ledger, in which every slot is free again. A data directory that was deleted on purpose,
 //! or a new disk at the same place, is still on a volume, and so holds up nothing.
 
+use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -44,13 +45,27 @@ impl VolumeRecords {
     /// Records the present volume. A place that cannot be written is left out, since the node works without it.
     pub fn save(&self) {
         for file in self.files.iter().filter(|_| self.mount_point.parent().is_some()) {
-            let saved = (file.parent().map_or(Ok(()), fs::create_dir_all))
-                .and_then(|()| fs::write(file, self.mount_point.as_os_str().as_bytes()));
-            if let Err(error) = saved {
+            if let Err(error) = replace(file, self.mount_point.as_os_str().as_bytes()) {
                 tracing::info!("the log's volume is not recorded in {}: {error}", file.display());
             }
         }
     }
+}
+
+/// A power cut or a full disk leaves either the old record or the new one.
+fn replace(file: &Path, record: &[u8]) -> io::Result<()> {
+    let file = std::path::absolute(file)?;
+    let dir = file.parent().expect("a record is in a folder");
+    if fs::read(&file).is_ok_and(|known| known == record) {
+        return Ok(());
+    }
+    let new_dirs = dir.ancestors().take_while(|it| !it.exists()).count();
+    fs::create_dir_all(dir)?;
+    let mut draft = tempfile::NamedTempFile::new_in(dir)?;
+    draft.write_all(record)?;
+    draft.as_file().sync_all()?;
+    draft.persist(&file)?;
+    dir.ancestors().take(new_dirs + 1).try_for_each(|it| fs::File::open(it)?.sync_all())
 }
 
 /// A folder that outlasts a reboot: the one that systemd provides, or else the user's own.
@@ -85,6 +100,17 @@ mod tests {
         assert_eq!(on("/srv/ledger/log").missing_volume(), None);
         fs::remove_file(&files[0]).unwrap();
         assert_eq!(on("/srv").missing_volume(), None, "the remedy");
+    }
+
+    #[test]
+    fn a_record_is_never_overwritten_in_place() {
+        let dir = tempfile::tempdir().unwrap();
+        let (file, old) = (dir.path().join("record"), dir.path().join("old"));
+        let on = |path: &str| VolumeRecords { files: vec![file.clone()], mount_point: path.into() };
+        on("/srv/a").save();
+        fs::hard_link(&file, &old).unwrap();
+        on("/srv/b").save();
+        assert_eq!([&old, &file].map(|it| fs::read_to_string(it).unwrap()), ["/srv/a", "/srv/b"]);
     }
 
     #[test]
