@@ -252,6 +252,8 @@ impl Keys for StoreView {
                 let Some(bytes) = self.get(&key)? else { return Ok(()) };
                 return visit(self.row(&key, &bytes)?);
             }
+            // A backup asks for the revision with such a span, and should itself meet any damage and name it.
+            Span::Between(start, end) if start >= end => return Ok(()),
             Span::Between(_, end) => row_key(table, end),
             Span::From(_) => table_end(table),
         };
