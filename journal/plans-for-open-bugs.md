@@ -11,14 +11,14 @@ These notes are model-labelled. They come from reading the code, and are untried
      A gap at the very end needs an exact ack mark, whose term and index the giver's log must have.
   3. The replica appends them only if its log still ends where the open left it, and only up to the ack mark. It acknowledges nothing, and stays in doubt. `allows_vote_for` then elects it.
 
-  Step 3 is a new safety rule, since a log grows without a leader, perhaps after its node has voted in a later term or has testified to what it never synced. It needs the model, the simulator and a mutant.
+  [One attempt](decisions/250-a-log-grows-without-a-leader.md) has failed. Step 3 is a new safety rule, since a log grows without a leader, perhaps after its node has voted in a later term or has testified to what it never synced. It needs the model, the simulator and a mutant.
   Correcting single bits before the open needs no rule and would pass `a-flip-in-each-last-segment`, but would leave every bad sector as it is.
 - **No database says how far it has applied.** [A mend](bugs/no-database-opened.md) then has no row that is proved current. If each table's properties repeated the progress, as they do the clears, one bad block would not do that.
   A lost newest table would still. The state before it could serve, if neither the collector nor the log has gone beyond that.
 
 ## Histories
 
-- **A holder drops a commit that it had not saved.** Saving the identity more often only narrows the 2.1 s, and stalls appends. The ack mark's block could carry the commit for free, with one more write when the log falls idle. The last round trip would remain.
+- **A holder drops a commit that it had not saved.** [A patch](decisions/251-the-commit-in-the-ack-mark.md) exists, and five of the simulator's tests must be understood first.
 - **Two leaders in one promotion.** A confirmed third that does not know of its promotion holds only entries that open terms, since a write follows that commit. So `awaited_third` could ignore it. The model has no such entries, and needs them first.
 - **One clock jumps.** With two of five down, two sound members and one whose clock jumped see just what two restored members and a sound one do. Disbelieving one peer would lose that protection.
 

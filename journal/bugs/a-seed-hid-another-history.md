@@ -11,3 +11,6 @@
 **Test.** The simulator's `a_witness_that_has_met_another_history_makes_a_seed_that_reports_it`, with the mutant `ForgetOtherHistory`.
 
 **Cost.** Such a recovery renumbers every write, also if the old copy had only caught up with the same history.
+
+**The other side.** A later tester recovered from a rolled-back disk instead, whose seed reported too little (`outdated-seed-reports-too-small-a-loss`). A disk that is exposed, and has committed since its rollback, now saves the same record.
+The test above checks all three disks, and was extended with the fix. A second holder that returns only after the old copies have given up their ids still records nothing.

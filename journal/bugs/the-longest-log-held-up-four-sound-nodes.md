@@ -8,6 +8,6 @@ This is open.
 
 **Cause** By [decision 200](../decisions/200-evidence-makes-a-node-wait.md), rebooted voters wait without limit while a longer log answers. They cannot tell its entries from ones that two rolled-back disks have lost.
 
-**Fix** None yet. The wait stays, because the limit that it replaced lost acknowledged writes. An untried idea is to let the others copy the longer tail, where its holder can still read.
+**Fix** None yet. The wait stays, because the limit that it replaced lost acknowledged writes. [Copying the longer tail](../decisions/250-a-log-grows-without-a-leader.md) ended the wait after 3.1 s, but lost writes elsewhere.
 
 **Test** `longest-log-hangs` and `longest-log-has-no-room`, which are expected to fail.
