@@ -14,5 +14,4 @@ mod pages;
 mod prefetch;
 mod prepared;
 mod recent;
-mod reprieve;
 mod rights;

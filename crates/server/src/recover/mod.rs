@@ -614,8 +614,7 @@ impl fmt::Display for Preview {
         if self.contested.is_some() {
             writeln!(
                 f,
-                "- each kept write that is not known to have committed gets a new revision. A lease's \
-                 expiry among them is left out"
+                "- each kept write that is not known to have committed gets a new revision"
             )?;
         }
         write!(f, "The new cluster will report a possible loss from revision {}.", seed.first_lost)

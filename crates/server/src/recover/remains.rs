@@ -20,10 +20,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tempfile::TempDir;
-use tidemark_kv::lease::{Expiries, Reprieve};
 use tidemark_kv::{Effects, MissingSpans, Table, has_corrupt_body, kind, link};
 use tidemark_log::{
-    Config, Entry, Index, Inspection, Log, Mode, Position, Reader, RealDisk, Salvage, Term, Terms,
+    Config, Index, Inspection, Log, Mode, Position, Reader, RealDisk, Salvage, Term, Terms,
 };
 use tidemark_replica::{ClusterConfig, Halt, Identity, Lineage, Membership, WINDOW_DEFAULT};
 use tidemark_store::{
@@ -373,14 +372,15 @@ impl Remains {
         log: &Reader,
         mut unsure: Option<(Index, Index)>,
     ) -> Result<Store, NodeError> {
-        let reprieve = unsure
-            .map(|(_, contested)| self.reprieve(log, contested))
-            .transpose()?
-            .unwrap_or_default();
         let Self { state, sequels, applied, kept, is_usable_as_it_is, .. } = self;
-        let mut tail = read_tail(log, &sequels, applied.index, kept.index).map(|mut entries| {
-            entries.iter_mut().flatten().for_each(|entry| reprieve.amend(entry));
-            entries
+        let mut next = applied.index + 1;
+        let mut tail = std::iter::from_fn(|| {
+            let (begun, later) = sequels.split_at(sequels.partition_point(|it| it.after < next));
+            let reader = begun.last().map_or(log, |it| &it.reader);
+            let through = later.first().map_or(kept.index, |it| it.after);
+            let entries =
+                (next <= kept.index).then(|| reader.entries(next, through, APPLY_BYTES_MAX))?;
+            Some(entries.inspect(|entries| next = next + entries.len() as u64))
         });
         if let Some(mut state) = state.filter(|_| !is_usable_as_it_is) {
             if let Some((first_lost, contested)) = unsure.take() {
@@ -400,22 +400,6 @@ impl Remains {
             store.apply(&entries?)?;
         }
         Ok(store)
-    }
-
-    /// Finds the expiries among the kept entries from `contested` on.
-    fn reprieve(&self, log: &Reader, contested: Index) -> Result<Reprieve, NodeError> {
-        if self.kept.index < contested.max(self.applied.index + 1) {
-            return Ok(Reprieve::default());
-        }
-        let mut expiries = Expiries::new(contested);
-        self.state.iter().try_for_each(|state| state.show_leases(&mut expiries))?;
-        for entries in read_tail(log, &self.sequels, self.applied.index, self.kept.index) {
-            for entry in entries? {
-                expiries.note_entry(&entry).map_err(StoreError::from)?;
-            }
-        }
-        Ok(expiries
-            .reprieve(self.state.iter().flat_map(ReadableState::lost_values).map(|it| &it.key)))
     }
 
     /// Takes the sequel from the copy of the log in `aside`, if it is one of that log's emptied ones.
@@ -477,23 +461,6 @@ impl Remains {
     pub fn missing_spans(&self) -> Vec<KeySpan> {
         self.state.as_ref().map(ReadableState::missing_spans).unwrap_or_default()
     }
-}
-
-/// Reads the entries after `applied` and up to `last`, from `log` and then from its `sequels`.
-fn read_tail(
-    log: &Reader,
-    sequels: &[Sequel],
-    applied: Index,
-    last: Index,
-) -> impl Iterator<Item = Result<Vec<Entry>, tidemark_log::Error>> {
-    let mut next = applied + 1;
-    std::iter::from_fn(move || {
-        let (begun, later) = sequels.split_at(sequels.partition_point(|it| it.after < next));
-        let reader = begun.last().map_or(log, |it| &it.reader);
-        let through = later.first().map_or(last, |it| it.after);
-        let entries = (next <= last).then(|| reader.entries(next, through, APPLY_BYTES_MAX))?;
-        Some(entries.inspect(|entries| next = next + entries.len() as u64))
-    })
 }
 
 /// Whether a hash proves the entry that `salvage` has made of the bad record at `index`, and has written to `log`.

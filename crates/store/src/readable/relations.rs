@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Buf;
-use tidemark_kv::lease::{Age, Expiries, Repair};
+use tidemark_kv::lease::{Age, Repair};
 use tidemark_kv::{Table, attachment_key};
 
 use super::{ReadableState, clears_in};
@@ -11,17 +11,6 @@ use crate::error::{At, StoreError};
 use crate::rocks::layout::{OTHER_ROW, ROW, row_key, split_row_key};
 
 impl ReadableState {
-    /// Shows `expiries` the rows of its leases, and their clock.
-    pub fn show_leases(&self, expiries: &mut Expiries) -> Result<(), StoreError> {
-        for record in self.records().with_prefix(OTHER_ROW) {
-            let record = record?;
-            if let Some((table, key)) = split_row_key(&record.0) {
-                expiries.note_row(table, key, self.records().row(&record)?.value);
-            }
-        }
-        Ok(())
-    }
-
     /// The leases that will never end, or that have a key which will outlast them. It finds none if a table is damaged.
     pub fn broken_leases(&self) -> Result<BTreeSet<i64>, StoreError> {
         let (records, mut broken) = (self.records(), BTreeSet::new());

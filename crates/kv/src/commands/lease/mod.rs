@@ -17,12 +17,10 @@ mod clock;
 mod ending;
 mod hiding;
 mod repair;
-mod reprieve;
 mod rows;
 
 pub use self::calls::{RENEWALS_MAX, Renew, Renewed};
 pub use self::clock::{AdvanceClock, GRACE_MILLIS};
 pub use self::ending::{Close, Closed, Deadline, Due, Expire, Expired, FindDue, Revoke, Revoked};
 pub use self::repair::{Age, Repair};
-pub use self::reprieve::{Expiries, Reprieve};
 pub(crate) use self::rows::{check_not_closed, check_open, is_closing};
