@@ -479,7 +479,8 @@ fn is_vouched_for(
     }
     let entries = log.reader.entries(index, last.min(index + 1), usize::MAX)?;
     let corrected = &entries[0];
-    let is_linked = |next: &Entry| link::split(&next.payload).0 == Some(link::hash_of(corrected));
+    let is_linked =
+        |next: &tidemark_log::Entry| link::split(&next.payload).0 == Some(link::hash_of(corrected));
     let mends_body = |bit: usize| {
         let mut found = corrected.payload.to_vec();
         found.get_mut(bit / 8).into_iter().for_each(|byte| *byte ^= 1 << (bit % 8));
