@@ -172,7 +172,13 @@ the next number.
 | 220 | [Who may delete a contender's key](decisions/220-who-may-delete-a-contenders-key.md) | Only a call that can prove that nobody has won with it. |
 | 230 | [Rows store verifiers](decisions/230-rows-store-verifiers.md) | What is stored of a new password makes no token. |
 | 240 | [Unconfirmed members under raft-rs](decisions/240-unconfirmed-members-under-raft-rs.md) | No quorum rests on one rebooted disk. |
-| 275 | [A floor for catching up](decisions/275-a-floor-for-catching-up.md) | A full node measures the room for its vote by itself. |
+| 250 | [A log grows without a leader](decisions/250-a-log-grows-without-a-leader.md) | Left out: it made a recovery lose writes. |
+| 251 | [The commit in the ack mark](decisions/251-the-commit-in-the-ack-mark.md) | Held back until five tests are understood. |
+| 255 | [A pool for each kind of clients memory](decisions/255-a-pool-for-each-kind-of-clients-memory.md) | Memory is reserved before it is used. |
+| 260 | [A round counts its work](decisions/260-a-round-counts-its-work.md) | A round has a bound on its work. |
+| 265 | [A recovery reprieves leases](decisions/265-a-recovery-reprieves-leases.md) | Undone: it gave a lock two holders. |
+| 270 | [A large lease hides its keys](decisions/270-a-large-lease-hides-its-keys.md) | One small entry hides all its keys. |
+| 275 | [A floor for catching up](decisions/275-a-floor-for-catching-up.md) | Undone: it stopped deletes in a full cluster. |
 
 ## Run logs
 
@@ -240,6 +246,7 @@ These record measurements and test runs in the order in which they were made, th
 | [An attack on returns, backups and rescues](runs/attack-on-returns-and-rescues.md) | Long keys kept a node from returning, and a rescue had three bugs. Two are still partly open. |
 | [The promises of version 0.1](runs/review-of-the-promises-of-version-0.1.md) | Where its documents contradicted each other, or had dropped a promise. |
 | [Changed tests after version 0.1](runs/changed-tests-after-version-0.1.md) | A second reader's verdicts, and the repairs that are left. |
+| [A second set of testers](runs/a-second-set-of-testers.md) | Their finds, the fixes that were undone, and what is still unchecked. |
 | [Testers after version 0.1](runs/testers-after-version-0.1.md) | What they found and what held, their leads, and what has not been checked. |
 | [An attempt to break invitations, lifelines and recalled batches](runs/attack-on-invitations-lifelines-and-recalls.md) | No lost write or wrong answer. Invitations panicked, and a thread swallowed signals. Both are fixed. |
 | [Trying to break deletes, users, locks and JSON](runs/attacks-on-deletes-users-locks-and-json.md) | The bugs that were found, and what held. |

@@ -16,6 +16,8 @@ These notes are model-labelled. They come from reading the code, and are untried
 - **No database says how far it has applied.** [A mend](bugs/no-database-opened.md) then has no row that is proved current. If each table's properties repeated the progress, as they do the clears, one bad block would not do that.
   A lost newest table would still. The state before it could serve, if neither the collector nor the log has gone beyond that.
 
+- **A return from a donor that has lost a row.** While the donor's history covers the absence, a row that it has really deleted has an undo record, and a lost one has none. A tester saw those records outlive the log. Beyond the history, nothing tells the two apart.
+
 ## Histories
 
 - **A holder drops a commit that it had not saved.** [A patch](decisions/251-the-commit-in-the-ack-mark.md) exists, and five of the simulator's tests must be understood first.

@@ -6,8 +6,8 @@
 
 **Cause** A recovery applies every entry that it can read, and restarts only the leases that are left.
 
-**Fix** The disk cannot tell whether that expiry committed, so the recovery [leaves it out](../decisions/265-a-recovery-reprieves-leases.md).
+**Fix** None; it is open. The disk cannot tell whether that expiry committed. [Leaving it out](../decisions/265-a-recovery-reprieves-leases.md) was tried, and was worse.
 
-**Tests** `recovery-keeps-an-uncommitted-expiry` failed before. The tests in `kv/src/tests/reprieve.rs` call the new code, so they cannot be run without it.
+**Test** `recovery-keeps-an-uncommitted-expiry`, an expected failure.
 
-**Cost** A lease that really expired in the last seconds before a crash lasts one more TTL. A recovery reads its log's tail once more.
+**Cost** None.

@@ -1,5 +1,7 @@
 # 265. A recovery leaves out the expiries that may not have committed
 
+**This was built (d7f93205), and undone.** Winning a lock writes nothing, so the recovery brought back an earlier holder beside its successor (`recovery-gives-a-lock-two-holders`). It also took a late revocation for an expiry (`recovery-undoes-a-late-revocation`). A tester found both.
+
 ## The problem
 
 A recovery keeps the entries that are not known to have committed, since a client may have been told that they had. Nobody is promised an expiry, though, and another leader
