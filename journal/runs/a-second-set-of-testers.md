@@ -39,8 +39,18 @@ Three regressions stay, because the old bugs were worse: `probes-outlast-one-lon
 - `--memory-limit` was shown only by peak resident memory, and not under a cgroup. At 256 MiB the peak was 242.
 - Many open bugs have no test, or only a case that `make test` does not run.
 
+## What the fixes cost
+
+`tidemark-perf scenario harbor` and `whole-job` ran with `--seconds 20` at 40,000 writes/s, on tmpfs and 32 quiet cores, for the two commits in turn. No run had a wrong answer or an election. Each cell has the p99 of writes, in ms.
+
+| Commit | `harbor` | `whole-job`, first part | `whole-job`, second part |
+|---|---|---|---|
+| e78b4e9b | 2.06, 1.77, 1.73 | 3.38, 2.83, 3.07 | 6.56, 3.55, 4.22 |
+| f118a4bb | 2.10, 1.70, 2.05 | 3.50, 2.80, 3.28 | 4.25, 4.13, 3.98 |
+
 ## Leads
 
+- **A possible loss.** A sole voter is rolled back to when its log held a promotion that it did not know as committed. `sole_voter::awaited` then accepts the other's membership. The model in the patch of decision 250 found that. One seed of a scenario in the simulator lost nothing, which does not refute it.
 - Four buffers have no bound in bytes: memtables that a costly write keeps, counts of very long keys, the list of lost values, and members' inbound messages.
 - An alarmed follower does not check the keys of a `LeaseRevoke` that it passes on to version 0.1.
 - `Observe` and long ranges may not handle the new error for a history that is on a member which is down.

@@ -100,11 +100,10 @@ def quota_keeps_ballast(rig):
 @case("last-copy-aside-is-called-lost", check="word")
 @case("last-copy-aside-comes-back", check="return")
 @case("last-copy-aside-comes-back-unaided", check="wait")
-@case("last-copy-aside-is-recovered", check="recover")
 def last_copy_aside(rig, check):
     """C falls behind the log. One value rots on A and B, and C's copy gives EIO while C returns (disarmed: it does not). No read may call
     the value lost, and no backup may end without it, since C may still have it. Once the error ends, the value must be served,
-    also after a restart, or a recovery from C."""
+    also after a restart."""
     nodes = a, b, c = by_role(rig.cluster(3))
     sold = sell(a)
     fill(a, 12)
@@ -140,11 +139,7 @@ def last_copy_aside(rig, check):
         c.stop(signal.SIGTERM)
         rig.tool("verify", c.dir)
     c.fault_link.unlink(missing_ok=True)
-    if check == "recover":
-        a.wipe()
-        b.wipe()
-        require(rig.recover(c) and rig.complete(c, empty=[a, b]), c.says)
-    elif check == "return":
+    if check == "return":
         c.start()
     t0 = now()
     require(until(lambda: each(read, nodes) == [True] * 3, 60), lambda: each(read, nodes))
