@@ -39,6 +39,21 @@ Three regressions stay, because the old bugs were worse: `probes-outlast-one-lon
 - `--memory-limit` was shown only by peak resident memory, and not under a cgroup. At 256 MiB the peak was 242.
 - Many open bugs have no test, or only a case that `make test` does not run.
 
+## The outside check
+
+The cases of `make outside` ran on f118a4bb, in two parts, beside `make test`. It **failed**: 684 passed, 27 failed as expected, one that may fail did not, one had not ended when they were counted, and these eleven remained.
+
+| Case | What happened |
+|---|---|
+| `tools-damage`, `tools-damage-started` | **Open.** With the seeds 583029926 and 309700481, `recover` refused the consent that its preview had asked for. In the one that was read, an earlier run had been interrupted, and it also wanted `--after`. That probably came with dd4b2cf7 |
+| `tools-members`, `tools-members-relaxed` | With the seeds 453420874 and 480655278, a rebooted sole voter waited for nodes that its settings named. That looks like the cost of [decision 200](../decisions/200-evidence-makes-a-node-wait.md), and was not traced |
+| `record-minority` | Three deadlines were late, with the seed 568514. It failed so in the last check too, and passed then on a quiet machine |
+| `etcd-differential` | etcd 3.4 itself panicked, and it died in a second run too |
+| `last-copy-aside-is-recovered` | It needs a fix that was undone, and was removed with that |
+| `record-all-features-full-rate`, `many-keys-through-faults`, `witness-without-log-trimmed`, `backlog-takes-the-room-for-a-vote` | Their set-ups failed, so they gave no verdict |
+
+`record-rolling-upgrade`, `finish-while-one-goes-back` and `go-back-after-a-recovery` passed from the real e78b4e9b.
+
 ## What the fixes cost
 
 `tidemark-perf scenario harbor` and `whole-job` ran with `--seconds 20` at 40,000 writes/s, on tmpfs and 32 quiet cores, for the two commits in turn. No run had a wrong answer or an election. Each cell has the p99 of writes, in ms.
@@ -54,7 +69,6 @@ Three regressions stay, because the old bugs were worse: `probes-outlast-one-lon
 - Four buffers have no bound in bytes: memtables that a costly write keeps, counts of very long keys, the list of lost values, and members' inbound messages.
 - An alarmed follower does not check the keys of a `LeaseRevoke` that it passes on to version 0.1.
 - `Observe` and long ranges may not handle the new error for a history that is on a member which is down.
-- `tools-damage-sole`, seed 659684919: after an interrupted `recover`, the second asked for another consent.
 - Of two holders that expose a rolled-back majority, only the first records the other history.
 - Under injected errors, a node three times said that its directory was in use by another process.
 - A raw `backup --local` of a node without a state ran at 650 KiB/s.
