@@ -1,11 +1,12 @@
-# The deterministic simulator: see docs/testing.md. `make test` runs the first 6,000 seeds.
+# The deterministic simulator: see docs/testing.md. `make test` runs the first 6,000 seeds, and 1,024 that mix all features.
 
-SIM_SEED ?= 0
+# From this seed on, any 512 seeds in a row have every mix of features.
+SIM_SEED ?= 10000000000
 SIM_SEEDS ?= 100000
 
 .PHONY: sim-soak sim-mutants
 
-# About half an hour of one core. After a change to commits or reads, also run it with SIM_SEED=1000000.
+# About three hours of one core.
 sim-soak: build
 	target/release/tidemark-sim --seed $(SIM_SEED) --seeds $(SIM_SEEDS)
 

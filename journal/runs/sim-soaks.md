@@ -167,3 +167,15 @@ In 42025 the operator's request to vouch waited behind a client's writes on the 
 | 5,190,000 to 5,191,499 | Upgrades, leases, and checkpoints for empty disks | None |
 
 The first three rows ran on the replica of `e57e2416` or just before it, and the others on `36530340`. No seed lost a write or gave a wrong answer.
+
+## With every mix of features
+
+Users, large deletes, late acknowledgements and upgrades each had a range of seeds, so no run had two of them, and the default soak had none. From 10,000,000,000 on, nine bits of a seed now choose its features, and `make sim-soak` starts there.
+All lower seeds replay as before. A user now also makes the large deletes.
+
+Two checks had never met users beside large deletes, and were wrong. Neither failure was the product's.
+
+| Seeds | What was wrong | Its replacement |
+|---|---|---|
+| 67 of the first 1,024, such as 10000000025 | The check of hidden rows read them without a login, and panicked at the refusal | It reads as the operator |
+| 10000000542 and 10000006015 | The model of rights counted a deleted key among those of a lease until it was swept, and so expected a renewal to be refused | It counts the keys that clients can see. That is as strict, since a refusal for a deleted key now fails |

@@ -43,6 +43,40 @@ pub const FIRST_CLEARING_SEED: u64 = 4_000_000;
 /// In these seeds, the operator upgrades machines, takes them back, and finishes the upgrade.
 pub const SEEDS_WITH_UPGRADES: std::ops::Range<u64> = 5_000_000..6_000_000;
 
+/// From this seed on, the low bits of a seed choose its features, so that each meets all the others.
+/// The ranges above stay as they are, because tests and the journal name seeds in them.
+pub const FIRST_MIXED_SEED: u64 = 10_000_000_000;
+
+/// What only some runs have. Its number is the bit that turns it on in a mixed seed. The two lowest bits
+/// choose the [`Compactor`].
+#[derive(Clone, Copy)]
+enum Feature {
+    Leases = 2,
+    Users,
+    Clears,
+    PastReads,
+    LateAcks,
+    Upgrades,
+    HeavyLog,
+}
+
+impl Feature {
+    fn is_in(self, seed: u64) -> bool {
+        if seed >= FIRST_MIXED_SEED {
+            return seed >> self as u32 & 1 == 1;
+        }
+        match self {
+            Self::Leases => seed / FIRST_LEASING_SEED % 2 == 1,
+            Self::Users => SEEDS_WITH_USERS.contains(&seed),
+            Self::Clears => (FIRST_CLEARING_SEED..SEEDS_WITH_USERS.start).contains(&seed),
+            Self::PastReads => seed >= FIRST_PAST_READING_SEED && (seed / 10_000).is_multiple_of(2),
+            Self::LateAcks => seed / FIRST_LATE_ACK_SEED == 1,
+            Self::Upgrades => SEEDS_WITH_UPGRADES.contains(&seed),
+            Self::HeavyLog => seed / FIRST_HEAVY_LOG_SEED % 2 == 1,
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 #[expect(clippy::struct_excessive_bools, reason = "they are independent choices")]
 pub struct Plan {
@@ -95,11 +129,11 @@ pub struct Plan {
 
 impl Plan {
     pub fn reads_the_past(&self) -> bool {
-        self.seed >= FIRST_PAST_READING_SEED && (self.seed / 10_000).is_multiple_of(2)
+        Feature::PastReads.is_in(self.seed)
     }
 
     pub fn has_clears(&self) -> bool {
-        (FIRST_CLEARING_SEED..SEEDS_WITH_USERS.start).contains(&self.seed)
+        Feature::Clears.is_in(self.seed)
     }
 
     /// A cluster with a healthy network and generous limits, for a scenario to start from.
@@ -142,10 +176,10 @@ impl Plan {
                 .get(seed as usize % 4)
                 .copied()
                 .filter(|_| seed >= FIRST_COMPACTING_SEED),
-            log_outweighs_state: seed / FIRST_HEAVY_LOG_SEED % 2 == 1,
-            has_users: SEEDS_WITH_USERS.contains(&seed),
-            has_upgrades: SEEDS_WITH_UPGRADES.contains(&seed),
-            has_leases: seed / FIRST_LEASING_SEED % 2 == 1,
+            log_outweighs_state: Feature::HeavyLog.is_in(seed),
+            has_users: Feature::Users.is_in(seed),
+            has_upgrades: Feature::Upgrades.is_in(seed),
+            has_leases: Feature::Leases.is_in(seed),
             mode: pick(rng, [Mode::Strict, Mode::Relaxed]),
             initial_members: pick(rng, [1, 3, 3, 3, 3, 3, 3, 5, 5, 5]),
             spares: pick(rng, [0, 0, 0, 1, 2]),
@@ -175,12 +209,15 @@ impl Plan {
             extra_log_bytes: pick(rng, [0, 0, 0, 16 << 10]),
             unreadable_per_mille: pick(rng, [0, 0, 0, 50]),
         };
-        if plan.has_clears() {
-            let limits = Limits { entry_bytes_max: 1500, ..plan.limits };
-            let value_bytes_max = plan.value_bytes_max.min(300);
-            return Self { limits, value_bytes_max, keys: 6, costly_every: Some(2), ..plan };
-        }
-        if seed / FIRST_LATE_ACK_SEED == 1 { plan.with_late_acks(rng) } else { plan }
+        let plan = if plan.has_clears() { plan.with_clears() } else { plan };
+        if Feature::LateAcks.is_in(seed) { plan.with_late_acks(rng) } else { plan }
+    }
+
+    /// A delete of three keys then counts as a large one.
+    fn with_clears(self) -> Self {
+        let limits = Limits { entry_bytes_max: 1500, ..self.limits };
+        let value_bytes_max = self.value_bytes_max.min(300);
+        Self { limits, value_bytes_max, keys: 6, costly_every: Some(2), ..self }
     }
 
     /// Many calls then begin after a follower has answered a write, and before the leader has committed it.

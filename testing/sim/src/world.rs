@@ -389,7 +389,7 @@ impl World {
                 let id = self.calls.next_id();
                 let request = self.clients.draw_large_delete(id, &mut self.rng);
                 detail!("call {id} to n{machine}: a large delete");
-                self.call(machine, Operation::Kv(Arc::new(request)));
+                self.call_as_tenant(machine, request);
             }
             let id = self.request(machine, kind);
             if let Some(patience) = Clients::draw_patience(&mut self.rng) {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tidemark_etcd::pb::event::EventType;
 use tidemark_etcd::pb::{Event, KeyValue, RangeRequest};
+use tidemark_kv::auth::Principal;
 use tidemark_kv::{Effects, Keys, MemoryState, Request, Response, Span, read, revision};
 use tidemark_log::Entry;
 
@@ -14,7 +15,8 @@ use crate::violation::{Checked, require};
 
 fn visible(state: &MemoryState) -> BTreeMap<Bytes, KeyValue> {
     let all = RangeRequest { key: "\0".into(), range_end: "\0".into(), ..RangeRequest::default() };
-    let Ok(Response::Range(all)) = read(state, &Request::Range(all)) else {
+    let Ok(Response::Range(all)) = read(state, &Request::Range(all).by(Principal::operator()))
+    else {
         unreachable!("memory can be read")
     };
     all.kvs.into_iter().map(|kv| (kv.key.clone(), kv)).collect()

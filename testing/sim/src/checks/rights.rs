@@ -5,7 +5,7 @@ use prost::Message;
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{Permission, TxnRequest};
 use tidemark_kv::auth::{Principal, Token};
-use tidemark_kv::{Command, Keys, MemoryState, Request, Span, Table};
+use tidemark_kv::{Command, Keys, MemoryState, Request, Span, Table, Visible};
 
 #[derive(Clone, PartialEq, Message)]
 struct Settings {
@@ -121,11 +121,11 @@ impl Rights<'_> {
         })
     }
 
+    /// A key that a large delete has hidden is gone, although its rows are stored until the sweep.
     fn cover_lease(&self, kind: i32, id: i64) -> bool {
         let mut is_covered = true;
-        let scanned = self.state.scan(Table::Attachments, Span::From(&[]), &mut |row| {
-            let key = row.key.strip_prefix(&id.to_be_bytes());
-            is_covered &= key.is_none_or(|key| self.cover(kind, key, &[]));
+        let scanned = Visible::of(self.state).scan(Table::Keys, Span::From(&[]), &mut |row| {
+            is_covered &= row.meta.lease != id || self.cover(kind, row.key, &[]);
             Ok(())
         });
         scanned.expect("memory can be read");

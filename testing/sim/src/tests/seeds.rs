@@ -1,7 +1,9 @@
 //! The first seeds of the soak, and the determinism that makes a seed worth reporting.
 
+use std::collections::BTreeSet;
+
 use crate::coverage::CoverageMark;
-use crate::plan::SEEDS_WITH_UPGRADES;
+use crate::plan::{FIRST_MIXED_SEED, Plan, SEEDS_WITH_UPGRADES};
 use crate::run::{simulate, simulate_traced};
 use crate::soak::Soak;
 
@@ -23,6 +25,27 @@ fn random_runs_keep_every_promise_and_reach_every_rare_branch() {
     assert_eq!(soak.coverage.variants.missing(), ["Change::FinishUpgrade"]);
     let missing = upgrades.coverage.variants.missing();
     assert!(missing.is_empty(), "no run exercised {missing:?}");
+}
+
+#[test]
+fn every_mix_of_features_keeps_every_promise() {
+    let seeds = FIRST_MIXED_SEED..FIRST_MIXED_SEED + 1024;
+    let mix = |it: Plan| {
+        [
+            it.compactor.is_some(),
+            it.has_leases,
+            it.has_users,
+            it.has_clears(),
+            it.reads_the_past(),
+            it.latency.late_ack_max.is_some(),
+            it.has_upgrades,
+            it.log_outweighs_state,
+        ]
+    };
+    let mixes: BTreeSet<_> = seeds.clone().map(|seed| mix(Plan::draw(seed, None))).collect();
+    assert_eq!(mixes.len(), 1 << 8);
+    let soak = Soak::run(seeds, None, threads(), 1, |_| {});
+    assert!(soak.failures.is_empty(), "replay with `tidemark-sim --seed`: {:#?}", soak.failures);
 }
 
 /// This is easy to break: raft-rs, for one, draws election timeouts from the thread's own generator.
