@@ -10,19 +10,16 @@ outside: build
 		$(MAKE) next-version && $(MAKE) build && \
 		OLD_BINARY=$$old RELEASED_BINARY=$$released NEXT_BINARY=$(CURDIR)/target/next-version/tidemark $(OUTSIDE) --out out/outside
 
-# The case of every open bug, which must still fail. `make test` runs this once it has built the binary.
+# The cases that show an open bug or a documented exception every time. Each must still fail, and for its reason.
+# `make test` runs this once it has built the binary.
 known-issues:
-	@if [ ! -s testing/outside/lists/open ]; then \
-		echo "No outside case shows an open bug."; \
-	elif [ "$$(id -u)" = 0 ] && unshare --net --mount --pid --fork --mount-proc mount -t tmpfs tmpfs /run; then \
-		$(OUTSIDE) --out out/known-issues $$(cat testing/outside/lists/open); \
+	@if [ "$$(id -u)" = 0 ] && unshare --net --mount --pid --fork --mount-proc mount -t tmpfs tmpfs /run; then \
+		$(OUTSIDE) --out out/known-issues $$(cut -d' ' -f1 testing/outside/lists/open testing/outside/lists/exceptions); \
 	else \
 		echo "NOT RUN: the expected failures of the known issues, which need root and namespaces" | tee -a $${TESTS_NOT_RUN:-/dev/null}; \
 	fi
 
 lint-known-issues:
-	@for case in $$(cat testing/outside/lists/open); do \
-		grep -qF "\`$$case\`" KNOWN-ISSUES.md || { echo "KNOWN-ISSUES.md does not describe $$case"; exit 1; }; \
-	done
+	@python3 testing/outside/expected.py
 
 lint check: lint-known-issues
