@@ -252,9 +252,17 @@ impl Preview {
     /// What the operator must name to accept the loss. An earlier preview, from before some corruption,
     /// may have promised more.
     pub fn consent_needed(&self) -> Consent {
-        let is_in_doubt = self.reached().is_some() || self.remains.is_unproven;
+        let is_in_doubt = self.reached().is_some() || self.is_origin_in_doubt();
         let after = is_in_doubt.then_some(self.seed.last.index);
         Consent { after, missing_spans: self.remains.missing_spans().len() }
+    }
+
+    /// Whether the disk cannot say whose state it has, and the operator has yet to accept that. A seed that ends
+    /// where an earlier run left it has been accepted, although a rescue may since have dropped the proof.
+    fn is_origin_in_doubt(&self) -> bool {
+        let earlier = self.recovery.identity.seed.as_ref();
+        let was_accepted = earlier.is_some_and(|it| it.last == self.seed.last);
+        (self.remains.is_unproven || !self.is_cluster_known) && !was_accepted
     }
 
     /// Makes the directory a seed, unless that would lose anything else than `consent` says.
@@ -627,7 +635,7 @@ mod tests {
     use tidemark_replica::{ClusterConfig, Member, Membership, WINDOW_DEFAULT};
 
     use super::*;
-    use crate::fixture::history;
+    use crate::fixture::{Home, history};
 
     /// The preview of a disk with twenty entries that are not known to have committed, in a cluster whose
     /// only voter has the disk 1.
@@ -661,6 +669,26 @@ mod tests {
         let before = std::fs::read(file.path()).unwrap();
         preview.accept_loss(Consent { after: None, missing_spans: 0 }).unwrap();
         assert_eq!(std::fs::read(file.path()).unwrap(), before);
+    }
+
+    /// The rescued state has missing spans and no membership, so by itself it could be any cluster's.
+    #[test]
+    fn a_second_recovery_takes_the_consent_that_the_first_has_asked_for() {
+        let home = Home::new();
+        let store = home.store();
+        for entries in history(200, 200).chunks(100) {
+            store.apply(entries).unwrap();
+            store.snapshot_and_wait().unwrap();
+        }
+        drop(store);
+        std::fs::write(&home.files(&[".sst"])[0], "").unwrap();
+        let preview = || {
+            Recovery::open(home.path(), &home.path().join("run")).unwrap().preview(|_| {}).unwrap()
+        };
+        let consent = preview().consent_needed();
+        preview().accept_loss(consent).unwrap();
+        assert!(preview().remains.is_unproven);
+        preview().accept_loss(consent).unwrap();
     }
 
     #[test]
