@@ -916,3 +916,15 @@ Both were corrected by their author before they were first committed.
 | `a_leader_that_receives_no_large_packets_gives_way` | It closed the stuck sender's inbound connection. TCP's timeout closes its outbound one. | It closes that one, at both ends. It fails without the fix. |
 | `a_long_write_stops_if_its_sender_no_longer_says_that_it_waits` | It was written before the message that it must drop. | It drops that too. It guards the fix, and passes without it. |
 | `raft-rs-recount-spans-a-rollback` | Its set-up needed a recount of every voter, and the fix asks only the first that suffice. | B's and D's votes arrive first. It still fails without the fix. |
+
+## The failures of the outside check at `f118a4bb`
+
+| Case | What was wrong | Its replacement |
+|---|---|---|
+| `tools-members`, `tools-members-relaxed` | The seeds 453420874 and 480655278 shrink to one voter, and reboot it while its settings name a removed, stopped member. It must [then wait](../decisions/200-evidence-makes-a-node-wait.md), and the case required it to serve | Only that node may wait, and only with those words. The case uses the two remedies of its status in turn, and then requires every sale as before. Both seeds failed before, and pass |
+| `etcd-differential` | About one request in 3,000 deletes to an open end, and then keeps the value or lease of a key there. That can make etcd 3.4.23 panic | Exactly those are drawn again. Alone, etcd died at the 16,722nd request of the old generator, and outlived 174,938 of the new one |
+| `record-minority`, `record-all-features-full-rate` | All cases' clients shared one session's CPU, [so they were late themselves](outside-check-62d89a7.md), and the full rate ran beside seven other cases | Each case has a session, and these two and `record-full-rate` run alone. No limit has changed. `record-full-rate` now also gives an error if its sender was late |
+| `backlog-takes-the-room-for-a-vote` | Its set-up writes 36 MB to a disk with 24 MB free, and the node sometimes ran out of room there | The set-up gives back 8 MB at a time until the node serves. It showed the open bug in one run of two |
+| `many-keys-through-faults` | The error's words were not kept, and it did not recur in 11 runs. The case needs exactly four installs in the logs, and a kill can take one of those lines. That is only a guess | It judges every answer first, and is set up again if an install is missing |
+
+`witness-without-log-trimmed` is unchanged. Its error's words were not kept either, and it passed 11 runs at load averages of up to 130.

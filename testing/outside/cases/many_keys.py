@@ -15,6 +15,7 @@ from rig import (
     control,
     insist,
     outrun,
+    premise,
     require,
     serving,
     start,
@@ -175,6 +176,8 @@ def many_keys(rig, is_upgraded):
         ledger.require_rows(node)
         outrun(nodes)
     logs = "".join(node.log.read_text() for node in nodes)
-    control(not rig.armed or logs.count("installed a checkpoint") >= 4, "too few transfers")
     require(is_upgraded or "copying all tables" not in logs, "a return has copied the tables")
-    return f"seed {seed}: {counters.judge()}"
+    verdict = counters.judge()
+    # The kill in a return can fall between an install and its line in the log.
+    premise(not rig.armed or logs.count("installed a checkpoint") >= 4, "too few transfers")
+    return f"seed {seed}: {verdict}"

@@ -95,7 +95,7 @@ class Probes(Run):
     more_roles = ("probe",)
 
 
-@case("record-minority")
+@case("record-minority", runs_alone=True)
 def minority(rig):
     """As record-5-strict, with no node paused, and some cut off for longer than any call may wait. Each call must end within five ticks
     of its deadline, which its client leaves to the node. A node that is cut off must refuse calls and end watches that require a leader."""
@@ -112,10 +112,10 @@ def minority(rig):
     return run.verdict()
 
 
-@case("record-full-rate")
+@case("record-full-rate", runs_alone=True)
 def full_rate(rig, kind=Run):
     """As record-5-strict, with the default sizes of memory and segments, while 40,000 writes/s are offered. The cluster need not keep up.
-    It needs 16 cores and 30 GB."""
+    It needs 16 cores and 30 GB, and says nothing unless the load was sent on time."""
     run = kind(rig, 5, "strict", megabytes=1700, segment_size=None, log_retain="256MiB", background_rate=None)
     run.play(ALL_FAULTS, "--rate=40000 --keys=50000 --connections=50 --threads=3", between=lambda: time.sleep(3))
     totals = re.search(r"for (\d+) s\n +writes +(\d+)/s.*\n(?: +of (\d+),)?", run.benches[0][0].read_text())
@@ -123,4 +123,7 @@ def full_rate(rig, kind=Run):
     offered = run.crossed["writes/s offered"] = writes // seconds or run.crossed["writes/s acknowledged"]  # no total is given if none failed
     verdict = run.verdict()
     control(offered > 39000, f"the load was not offered: {verdict}")
+    late = float(re.search(r"late by p50 ([\d.]+)", run.benches[0][0].read_text())[1])
+    verdict = f"the sender was {late} ms late at p50; {verdict}"
+    control(late < 100, f"the machine is too slow: {verdict}")
     return verdict

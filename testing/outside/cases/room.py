@@ -15,6 +15,16 @@ def room(n):
     return shutil.disk_usage(n.disk).free >> 10, (n.dir / "ballast").stat().st_size >> 10
 
 
+def give_room_until_it_serves(n):
+    """In small steps, so that it cannot reserve another segment."""
+    other = n.disk / "other"
+    for _ in range(12):
+        if until(n.serves, 2):
+            return
+        os.truncate(other, other.stat().st_size - 8 * MB)
+    serving([n])
+
+
 @case("heavy-renewals-on-taken-disks")
 def heavy_renewals(rig):
     """Another program takes all free space of three disks for 3 s, and keeps it, while 2,000 leases are renewed as fast as possible.
@@ -60,7 +70,7 @@ def backlog_near_the_limit(rig):
         for _ in range(4):  # It uses up the segments that it has reserved, and the other program takes them.
             c.squeeze(24)
             churn(a, 36)
-        serving([c])
+            give_room_until_it_serves(c)
         c.squeeze(2)
     before = starts(c)
     fill(a, 100)
