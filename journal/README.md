@@ -255,6 +255,7 @@ These record measurements and test runs in the order in which they were made, th
 | [The outside check at `9d264df`](runs/outside-check-9d264df.md) | After those fixes: no wrong answer, no loss beyond `possible_loss`, and no new bug. One case's set-up did not work. |
 | [New outside cases for version 0.1](runs/outside-cases-for-version-0.1.md) | Leases, history and rights held under faults at 40,000 writes/s. The import had two bugs, since fixed. |
 | [The outside check at `e9cc2c4`](runs/outside-check-e9cc2c4.md) | The last check of version 0.1. No wrong answer, and no loss beyond `possible_loss`. `make faults-peak` did not pass: one run had no leader for 39 s on an overloaded machine, and the other outgrew its memory. |
+| [The peak run reaches a verdict](runs/the-peak-run-reaches-a-verdict.md) | The mounted disks took the memory, and each scan or transfer lengthened the next. The run now changes clusters. |
 | [The promises before version 0.1](runs/promises-before-version-0.1.md) | The list whose numbers the earlier outside checks cite. |
 | [Tidemark, etcd and the floor at `84ff2b0`](runs/results-at-84ff2b0/README.md) | Latency against load, when a write waited for one fsync. |
 | [What was known about scale at `9d264df`](runs/scale-at-9d264df.md) | Sparse states up to 2 TB, real ones up to 10 GB, and the arithmetic of sizing a node. |

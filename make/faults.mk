@@ -2,6 +2,7 @@
 # Each takes SEED, and leaves timelines and reports under out/.
 
 SEED ?= 0
+PEAK_WRITES ?= 4000000
 FAULTS := target/release/tidemark-faults
 
 .PHONY: faults faults-peak faults-churn faults-soak fleet many-files upgrade-test
@@ -11,11 +12,10 @@ faults: build
 	$(FAULTS) run --seed $(SEED) --runs 8 --jobs 4
 	$(FAULTS) run --seed $(SEED) --runs 8 --jobs 4 --scenario old-majority-wakes,tables-rot-everywhere --out out/faults-extra
 
-# Every scenario in both modes at 40,000 writes/s. It runs on 8 cores. The runner holds the five
-# disks in memory, garbage included, and a record of every request. A run has taken from 15 GB to
-# over 32 GB, so give it 64 GB.
+# Every scenario in both modes at 40,000 writes/s. It needs 12 idle cores and 45 GB, because the
+# runner holds the five disks in memory. A cluster is judged and replaced once it has PEAK_WRITES.
 faults-peak: build
-	$(FAULTS) run --seed $(SEED) --runs 2 --jobs 1 --rate 40000 --out out/faults-peak
+	$(FAULTS) run --seed $(SEED) --runs 2 --jobs 1 --rate 40000 --cluster-writes $(PEAK_WRITES) --out out/faults-peak
 
 # Every scenario in both modes, with large values that are soon replaced, and three more about those.
 faults-churn: build

@@ -928,3 +928,10 @@ Both were corrected by their author before they were first committed.
 | `many-keys-through-faults` | The error's words were not kept, and it did not recur in 11 runs. The case needs exactly four installs in the logs, and a kill can take one of those lines. That is only a guess | It judges every answer first, and is set up again if an install is missing |
 
 `witness-without-log-trimmed` is unchanged. Its error's words were not kept either, and it passed 11 runs at load averages of up to 130.
+
+## The peak run
+
+| Test | What was wrong | Its replacement |
+|---|---|---|
+| `rot-everywhere` | Its five scans came in turn, and each was longer than the last, without bound at 40,000 writes/s. | They run at once, to one end. The limit for a page is the same. |
+| `make faults-peak` | One cluster outgrew the runner's memory, so nothing was judged. | [It changes clusters](the-peak-run-reaches-a-verdict.md) after 4 million writes. Late scenarios so meet smaller states. |

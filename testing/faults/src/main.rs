@@ -3,6 +3,11 @@
 use clap::Parser;
 use tidemark_faults::{fleet, runner};
 
+/// The mounted disks are millions of pages, which one thread allocates and another frees. glibc
+/// keeps freed pages in the arena of the first.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs real clusters under load and faults, and checks what their clients saw.
 #[derive(Parser)]
 #[command(version)]

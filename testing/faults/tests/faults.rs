@@ -69,6 +69,18 @@ fn every_promise_is_kept_while_segments_are_shared_collected_and_used_again() {
 }
 
 #[test]
+fn a_run_that_changes_clusters_judges_each_and_plays_every_scenario_once() {
+    let out = out_dir("clusters");
+    let arguments = "run --runs 1 --rate 500 --cluster-writes 1 --scenario kill,pause";
+    assert_passes(&mut runner(&out, arguments));
+    let summary = fs::read(out.join("summary.json")).unwrap();
+    let reports: Vec<Report> = serde_json::from_slice(&summary).unwrap();
+    let mut played: Vec<Vec<_>> = reports.iter().map(|it| it.scenarios.keys().collect()).collect();
+    played.sort();
+    assert_eq!(played, [["kill"], ["pause"]]);
+}
+
+#[test]
 fn a_server_that_acknowledges_before_it_syncs_is_caught_losing_writes() {
     if can_mount("catching an early acknowledgement") {
         let arguments = "run --runs 1 --rate 1000 --disks lying --scenario all-lose-power";

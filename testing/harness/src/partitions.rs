@@ -19,7 +19,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::runtime::runtime;
+use crate::runtime::network_runtime;
 
 /// The faults that are in force. Every proxy watches this.
 #[derive(Default)]
@@ -67,7 +67,7 @@ impl Partitions {
     ) -> std::io::Result<()> {
         let listener = std::net::TcpListener::bind(listen)?;
         listener.set_nonblocking(true)?;
-        let _entered = runtime().enter();
+        let _entered = network_runtime().enter();
         let listener = TcpListener::from_std(listener)?;
         let state = self.state.subscribe();
         self.proxies.spawn(async move {

@@ -27,6 +27,7 @@ pub(super) fn run(args: &Args) -> Result<()> {
         scenarios: Vec::new(),
         duration: Some(Duration::from_secs(args.seconds)),
         respite: Duration::from_secs(RESPITE_SECONDS),
+        cluster_writes: None,
         dir: runner::run_dir(&args.out, args.settings(cluster).seed),
     });
     let plans: Vec<_> = plans.collect();

@@ -21,7 +21,7 @@ pub use self::report::{Counts, Report, Summary};
 pub use self::timeline::Timeline;
 use crate::check::{Promise, Violation, Violations, check};
 use crate::history::{Clock, History, Operation, Time};
-use crate::load::{Load, REGISTERS, Sizes};
+use crate::load::{Load, REGISTERS, Reader, Sizes};
 
 /// How long a cluster with a healthy majority may take to acknowledge a write. This does not test
 /// speed. It only tells "slow" from "never", also on a busy machine.
@@ -171,18 +171,10 @@ impl Run {
         let healthy = self.violations.count() == 0;
         let time_limit = if healthy { SERVICE_LIMIT } else { Duration::from_secs(2) };
         let reader = self.monitor.reports().leader().unwrap_or(0);
-        let local = (0..self.http.len()).map(|node| (node, true));
-        let scans = std::thread::scope(|scope| {
-            let load = &self.load;
-            let scan =
-                |(node, local)| scope.spawn(move || (node, load.scan(node, local, time_limit)));
-            let scans: Vec<_> = [(reader, false)].into_iter().chain(local).map(scan).collect();
-            scans.into_iter().map(|scan| scan.join().expect("a scan panicked")).collect::<Vec<_>>()
-        });
-        for (node, scan) in scans {
-            if let Err(error) = scan
-                && healthy
-            {
+        let local = (0..self.http.len()).map(Reader::Local);
+        let readers: Vec<_> = local.chain([Reader::Cluster(reader)]).collect();
+        for (node, error) in self.load.scan(&readers, time_limit) {
+            if healthy {
                 let description = format!("{} cannot be read at the end: {error}", node_name(node));
                 self.report_violation(Promise::Heals, &description);
             }

@@ -21,7 +21,7 @@ const STAGGER: Duration = Duration::from_millis(100);
 /// repeat each such run alone.
 pub(super) fn play_all(plans: &[RunPlan], jobs: usize, out: &Path) -> Result<()> {
     raise_open_files_limit();
-    let (next, start) = (AtomicUsize::new(0), Instant::now());
+    let (next, done, start) = (AtomicUsize::new(0), &AtomicUsize::new(0), Instant::now());
     // For each run, what it is doing, and how many writes it has had acknowledged.
     let current: Mutex<BTreeMap<usize, (String, u64)>> = Mutex::default();
     let (finished, inbox) = mpsc::channel::<(&RunPlan, Result<Report>)>();
@@ -37,9 +37,12 @@ pub(super) fn play_all(plans: &[RunPlan], jobs: usize, out: &Path) -> Result<()>
                     let progress = |what: &str, writes| {
                         current.lock().insert(number, (what.to_owned(), writes));
                     };
-                    let report = plan.play(&progress);
+                    let judged = |report| drop(finished.send((plan, Ok(report))));
+                    if let Err(error) = plan.play(&progress, &judged) {
+                        let _ = finished.send((plan, Err(error)));
+                    }
                     current.lock().remove(&number);
-                    let _ = finished.send((plan, report));
+                    done.fetch_add(1, Relaxed);
                 }
             });
         }
@@ -56,7 +59,7 @@ pub(super) fn play_all(plans: &[RunPlan], jobs: usize, out: &Path) -> Result<()>
                     failed.push(plan);
                 }
                 Err(RecvTimeoutError::Timeout) => {
-                    let (done, seconds) = (reports.len(), start.elapsed().as_secs());
+                    let (done, seconds) = (done.load(Relaxed), start.elapsed().as_secs());
                     let (all, bad) = (plans.len(), failed.len());
                     let now = under_way(&current.lock());
                     eprintln!("[{seconds:>4} s] {done} of {all} done, {bad} failed; {now}");

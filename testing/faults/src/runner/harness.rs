@@ -16,7 +16,9 @@ use tidemark_harness::partitions::Partitions;
 use super::damage::Corruption;
 use super::inspection::Inspections;
 use super::isolation::OpenIsolations;
+use super::vitals::Vitals;
 use crate::check::Promise;
+use crate::load::Reader;
 use crate::run::{RECOVERY_LIMIT, Run, RunSettings, SERVICE_LIMIT};
 
 /// Every scenario is written for five nodes.
@@ -82,6 +84,7 @@ pub(super) struct Harness {
     /// For each node, whether a bit was ever flipped in one of its segments.
     pub log_is_corrupt: [bool; NODES],
     pub inspections: Inspections,
+    pub vitals: Vitals,
 }
 
 impl Harness {
@@ -95,8 +98,10 @@ impl Harness {
             mount.set_sync_time(SYNC_TIME);
             mounts.push(mount);
         }
+        let run = Run::begin(settings, cluster.nodes(), &cluster.spec().dir)?;
         Ok(Self {
-            run: Run::begin(settings, cluster.nodes(), &cluster.spec().dir)?,
+            vitals: Vitals::start(&run.timeline),
+            run,
             machines: Machines { partitions: Partitions::new(&cluster)?, cluster, mounts },
             rng,
             process_states: [ProcessState::Stopped; NODES],
@@ -185,6 +190,17 @@ impl Harness {
             return Err(self.report_violation(Promise::Heals, &description));
         }
         self.run.timeline.note("  it serves");
+        Ok(())
+    }
+
+    /// Requires these nodes to give every key from their own states, each page within `time_limit`.
+    pub fn expect_every_key(&mut self, nodes: &[usize], time_limit: Duration) -> Result<()> {
+        let readers: Vec<_> = nodes.iter().copied().map(Reader::Local).collect();
+        if let Some((node, error)) = self.run.load.scan(&readers, time_limit).first() {
+            let description = format!("{} cannot read a key: {error}", node_name(*node));
+            return Err(self.report_violation(Promise::Heals, &description));
+        }
+        self.run.timeline.note(format!("  every key was read from {}", names(nodes)));
         Ok(())
     }
 

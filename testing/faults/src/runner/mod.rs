@@ -17,6 +17,8 @@ mod machines;
 mod network;
 mod plan;
 mod scenarios;
+mod schedule;
+mod vitals;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -54,6 +56,12 @@ pub struct Args {
     /// Leave the cluster alone for up to this many seconds before each scenario
     #[arg(long, default_value_t = 0)]
     pub respite: u64,
+    // Off by default, so that one cluster meets every fault. It bounds the runner's memory: each
+    // transfer lets the load enlarge the state, and so lengthens the next. Turn it on at high rates.
+    // See journal/runs/the-peak-run-reaches-a-verdict.md.
+    /// Judge a cluster once it has this many writes, and play the remaining scenarios on a new one
+    #[arg(long)]
+    pub cluster_writes: Option<u64>,
     /// Play only these scenarios
     #[arg(long, alias = "story", value_delimiter = ',', value_parser = PossibleValuesParser::new(scenario_names()))]
     pub scenario: Vec<String>,
@@ -134,6 +142,7 @@ pub fn run(args: &Args) -> Result<()> {
             disks,
             scenarios: args.scenario.clone(),
             duration: args.seconds.map(Duration::from_secs),
+            cluster_writes: args.cluster_writes,
             dir: run_dir(&args.out, seed),
             respite: Duration::from_secs(args.respite),
         }

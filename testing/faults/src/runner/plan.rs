@@ -1,4 +1,4 @@
-//! Plays one cluster's run. Scenarios come in a shuffled order, the cluster must recover after
+//! Plays one run. Scenarios come in a shuffled order, the cluster must recover after
 //! each, and the history is checked at the end.
 
 use std::path::PathBuf;
@@ -7,15 +7,14 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use clap::builder::PossibleValue;
-use fastrand::Rng;
 use tidemark_cluster::{ClusterSpec, System, node_name, remove_dir_if_present};
 use tidemark_harness::mount::{self, BlobEvent};
 
 use super::damage;
 use super::harness::{ALL, Harness, NODES, PromiseBroken};
 use super::scenarios::{EXTRA_SCENARIOS, Needs, SCENARIOS, Scenario, bootstrap};
+use super::schedule::Schedule;
 use crate::check::Promise;
-use crate::history::Time;
 use crate::load::Sizes;
 use crate::run::{RECOVERY_LIMIT, Report, RunSettings};
 
@@ -48,15 +47,37 @@ pub struct RunPlan {
     pub duration: Option<Duration>,
     /// The longest extra time for which the cluster is left alone before each scenario.
     pub respite: Duration,
+    /// A cluster that has acknowledged this many writes is judged, and leaves the remaining
+    /// scenarios to a new one.
+    pub cluster_writes: Option<u64>,
     /// This directory is emptied, and then holds the timeline, the report and the nodes' output.
+    /// Those of further clusters lie beside it, with the extensions 2, 3 and so on.
     pub dir: PathBuf,
 }
 
 impl RunPlan {
-    /// Plays the run, telling `progress` what is going on. An error means that it could not be set
-    /// up.
-    pub fn play(&self, progress: &dyn Fn(&str, u64)) -> Result<Report> {
-        let playlist = self.playlist()?;
+    /// Plays the run, telling `progress` what is going on, and gives `judged` each cluster's report.
+    /// An error means that a cluster could not be set up.
+    pub fn play(&self, progress: &dyn Fn(&str, u64), judged: &dyn Fn(Report)) -> Result<()> {
+        let mut schedule = Schedule::new(self.playlist()?, self.settings.seed, self.duration);
+        let mut plan = self.clone();
+        for next_cluster in 2.. {
+            let report = plan.play_on_new_cluster(&mut schedule, progress)?;
+            let has_failed = report.violation_count > 0;
+            judged(report);
+            if has_failed || schedule.is_over() {
+                break;
+            }
+            plan.dir = self.dir.with_extension(next_cluster.to_string());
+        }
+        Ok(())
+    }
+
+    fn play_on_new_cluster(
+        &self,
+        schedule: &mut Schedule,
+        progress: &dyn Fn(&str, u64),
+    ) -> Result<Report> {
         self.clear_dir()?;
         let spec = ClusterSpec {
             binary: self.binary.clone(),
@@ -67,8 +88,9 @@ impl RunPlan {
             ..ClusterSpec::new(self.settings.system, std::path::absolute(&self.dir)?)
         };
         let mut harness = Harness::new(spec, self.settings, self.disks != Disks::Plain)?;
-        let played = self.play_scenarios(&mut harness, playlist, progress);
+        let played = self.play_scenarios(&mut harness, schedule, progress);
         report_runner_failure(&mut harness, played);
+        harness.note_vitals();
 
         progress("reading every key", harness.run.load.progress().writes);
         harness.run.read_everything();
@@ -122,6 +144,7 @@ impl RunPlan {
             ("disks", name(self.disks.to_possible_value())),
             ("seconds", self.duration.map(seconds)),
             ("respite", (!self.respite.is_zero()).then(|| seconds(self.respite))),
+            ("cluster-writes", self.cluster_writes.map(|it| it.to_string())),
             ("scenario", (!self.scenarios.is_empty()).then(|| self.scenarios.join(","))),
             ("system", (system != System::Tidemark).then(|| system.to_string())),
         ];
@@ -164,7 +187,7 @@ impl RunPlan {
     fn play_scenarios(
         &self,
         harness: &mut Harness,
-        mut playlist: Vec<&Scenario>,
+        schedule: &mut Schedule,
         progress: &dyn Fn(&str, u64),
     ) -> Result<()> {
         progress("bootstrap", 0);
@@ -176,7 +199,6 @@ impl RunPlan {
             // etcd never syncs the names of its directories, and counts on the journal for that.
             ALL.into_iter().try_for_each(|node| damage::sync_names(harness.data_dir(node)))?;
         }
-        let start = harness.run.clock.now();
         if self.disks == Disks::Lying {
             // The disks must not lie before the nodes have set up their files, or those would come
             // back as empty disks.
@@ -185,32 +207,22 @@ impl RunPlan {
             // On a starved machine there may be no leader until the first fault, and so nothing to lose.
             harness.expect_service()?;
         }
-        let mut order_rng = Rng::with_seed(self.settings.seed);
-        loop {
-            order_rng.shuffle(&mut playlist);
-            for scenario in &playlist {
-                if self.is_over(harness, start) {
-                    return Ok(());
-                }
-                // A scenario's choices do not depend on how many the ones before it drew.
-                harness.rng = order_rng.fork();
-                progress(scenario.name, harness.run.load.progress().writes);
-                harness.run.timeline.note(format!("scenario: {}", scenario.name));
-                harness.wait(100..400 + self.respite.as_millis() as u64)?;
-                (scenario.play)(harness)?;
-                harness.run.load.set_paused(false);
-                let recovery = harness.heal()?;
-                harness.run.report.recoveries_ms.push(recovery.as_secs_f64() * 1e3);
-                *harness.run.report.scenarios.entry(scenario.name.to_owned()).or_default() += 1;
-            }
-            if self.duration.is_none() {
-                return Ok(());
+        for (scenario, rng) in schedule {
+            harness.rng = rng;
+            progress(scenario.name, harness.run.load.progress().writes);
+            harness.run.timeline.note(format!("scenario: {}", scenario.name));
+            harness.wait(100..400 + self.respite.as_millis() as u64)?;
+            (scenario.play)(harness)?;
+            harness.run.load.set_paused(false);
+            let recovery = harness.heal()?;
+            harness.note_vitals();
+            harness.run.report.recoveries_ms.push(recovery.as_secs_f64() * 1e3);
+            *harness.run.report.scenarios.entry(scenario.name.to_owned()).or_default() += 1;
+            if self.cluster_writes.is_some_and(|it| harness.run.load.progress().writes >= it) {
+                break;
             }
         }
-    }
-
-    fn is_over(&self, harness: &Harness, start: Time) -> bool {
-        self.duration.is_some_and(|duration| harness.run.clock.since(start) >= duration)
+        Ok(())
     }
 }
 

@@ -204,11 +204,7 @@ pub(super) fn corruption(harness: &mut Harness) -> Result<()> {
     } else if damage == Damage::CorruptState {
         // Reading every key shows whether it is served.
         harness.start(&[node])?;
-        if let Err(error) = harness.run.load.scan(node, true, RECOVERY_LIMIT) {
-            let description =
-                format!("{} cannot be read after corruption: {error}", node_name(node));
-            return Err(harness.report_violation(Promise::Heals, &description));
-        }
+        harness.expect_every_key(&[node], RECOVERY_LIMIT)?;
     }
     Ok(())
 }
@@ -231,12 +227,8 @@ pub(super) fn corruption_everywhere(harness: &mut Harness) -> Result<()> {
         }
     }
     harness.expect_service()?;
-    for node in harness.shuffled_nodes() {
-        if let Err(error) = harness.run.load.scan(node, true, SERVICE_LIMIT) {
-            let description = format!("{} cannot read a key: {error}", node_name(node));
-            return Err(harness.report_violation(Promise::Heals, &description));
-        }
-    }
+    let nodes = harness.shuffled_nodes();
+    harness.expect_every_key(&nodes, SERVICE_LIMIT)?;
     // A crash may come in the middle of a repair.
     let [node, ..] = harness.shuffled_nodes();
     harness.crash(&[node])?;
