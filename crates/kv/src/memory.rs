@@ -126,8 +126,8 @@ impl History for MemoryState {
         Box::new(self.undo_records.iter().filter(is_kept).collect::<Vec<_>>())
     }
 
-    fn long_values(&self, rows: &[Meta]) -> Result<Vec<Bytes>, Refusal> {
-        let value = |meta: &Meta| {
+    fn long_values(&self, rows: &[(&[u8], Meta)]) -> Result<Vec<Bytes>, Refusal> {
+        let value = |(_, meta): &(_, Meta)| {
             let found = self.long_values.iter().rfind(|(id, _)| *id == meta.value_id());
             found.map(|(_, value)| value.clone()).ok_or(Refusal::StateUnreadable)
         };

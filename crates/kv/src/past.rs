@@ -258,7 +258,7 @@ impl<V: View> Keys for Past<'_, V> {
     }
 
     fn values(&self, rows: &[(&[u8], Meta)]) -> Result<Vec<Bytes>, Refusal> {
-        let long = rows.iter().map(|&(_, meta)| meta).filter(|meta| is_long(meta.value_len));
+        let long = rows.iter().copied().filter(|(_, meta)| is_long(meta.value_len));
         let mut long = self.history.long_values(&long.collect::<Vec<_>>())?.into_iter();
         let value = |&(key, meta): &(&[u8], Meta)| {
             let value = if is_long(meta.value_len) {

@@ -65,7 +65,7 @@ pub trait History {
     }
 
     /// The [long](is_long) values of these rows. Each must have been current at the floor or later.
-    fn long_values(&self, rows: &[Meta]) -> Result<Vec<Bytes>, Refusal>;
+    fn long_values(&self, rows: &[(&[u8], Meta)]) -> Result<Vec<Bytes>, Refusal>;
 }
 
 /// Finds undo records, which are ordered by their keys and then by their entries.

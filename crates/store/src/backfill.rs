@@ -70,7 +70,8 @@ fn add_hash(rocks: &Rocks, blobs: &BlobStore, key: &[u8], old: &[u8]) -> Result<
         return Ok(());
     }
     let (meta, mut value) = (row.meta, Bytes::new());
-    blobs.read(&mut [BlobRead { id: meta.value_id(), len: meta.value_len, value: &mut value }])?;
+    let wanted = BlobRead { id: meta.value_id(), len: meta.value_len, value: &mut value };
+    blobs.read(&mut [wanted], &|_| Ok(NO_CHECK))?;
     let (blob_check, mut new) = (Some(meta.value_id().check_of(&value)), Vec::new());
     layout::encode_row(&Content { meta, value, blob_check }, &mut new);
     rocks.replace_if_unchanged(key, Some(old), &new)

@@ -1,18 +1,20 @@
 //! Reads the state as it was at one applied position.
 
+use std::cell::LazyCell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_kv::auth::Policy;
 use tidemark_kv::{
     Clears, Cost, History, Keys, Membership, Meta, Meter, Opening, Progress, Refusal, Row, Span,
-    Table, Undo, UndoCursor, View, Visitor,
+    Table, Undo, UndoCursor, ValueId, View, Visitor,
 };
 use tidemark_log::{Index, Position};
 use tidemark_mutant::mutant;
 
 use crate::StoreError;
-use crate::blobs::{BlobRead, is_blob};
+use crate::blobs::{BlobRead, NO_CHECK, is_blob};
 use crate::database::Database;
 use crate::holes::Holes;
 use crate::renumbering::Renumbering;
@@ -214,6 +216,15 @@ impl StoreView {
         Ok(Row { meta: self.0.renumbering.show(row.meta), ..row })
     }
 
+    /// The hash in the row of `key`, if that still has the blob `id`.
+    fn check_in_row(&self, key: &[u8], id: ValueId) -> Result<u64, StoreError> {
+        let key = row_key(Table::Keys, key);
+        let Some(bytes) = self.get(&key)? else { return Ok(NO_CHECK) };
+        let (row, check) =
+            layout::decode_row_and_check(&key, &bytes).ok_or_else(|| self.corrupt_record())?;
+        Ok(if row.meta.value_id() == id { check } else { NO_CHECK })
+    }
+
     fn corrupt_record(&self) -> StoreError {
         let database = self.database();
         database
@@ -304,7 +315,10 @@ impl Keys for StoreView {
             }
         }
         let database = self.database();
-        database.blobs.read(&mut wanted).map_err(|error| database.rocks.fail_read(error))?;
+        let keys: LazyCell<BTreeMap<_, _>, _> =
+            LazyCell::new(|| rows.iter().map(|&(key, meta)| (meta.value_id(), key)).collect());
+        let read = database.blobs.read(&mut wanted, &|id| self.check_in_row(keys[&id], id));
+        read.map_err(|error| database.rocks.fail_read(error))?;
         Ok(values)
     }
 }
@@ -363,8 +377,8 @@ impl History for StoreView {
             .count((span, at), holes, meter, &|error| self.database().rocks.fail_read(error).into())
     }
 
-    fn long_values(&self, rows: &[Meta]) -> Result<Vec<Bytes>, Refusal> {
-        // A blob is found by its id alone.
-        self.values(&rows.iter().map(|meta| (&[][..], *meta)).collect::<Vec<_>>())
+    fn long_values(&self, rows: &[(&[u8], Meta)]) -> Result<Vec<Bytes>, Refusal> {
+        // A blob is found by its id, even if its key now has another.
+        self.values(rows)
     }
 }

@@ -45,7 +45,8 @@ fn listed(model: &Serial, entry: &Entry, scope: &Scope, options: Options) -> Vec
         else {
             return is_wanted.then_some(event);
         };
-        let long = is_long(meta.value_len).then(|| model.state.long_values(&[meta]).unwrap());
+        let long =
+            is_long(meta.value_len).then(|| model.state.long_values(&[(&[], meta)]).unwrap());
         let value = long.map_or(short_value, |mut it| it.remove(0));
         is_wanted.then(|| Event { prev_kv: Some(meta.key_value(key, value)), ..event })
     };

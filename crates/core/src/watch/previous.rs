@@ -41,7 +41,7 @@ impl<V: View> PreviousValues<'_, V> {
         }
         let unread =
             |why| Failure::Unavailable(format!("a previous value cannot be read ({why:?})"));
-        Ok(history.long_values(&[meta]).map_err(unread).map_err(Unserved::Failed)?.remove(0))
+        Ok(history.long_values(&[(&[], meta)]).map_err(unread).map_err(Unserved::Failed)?.remove(0))
     }
 
     fn logged_value(&self, ValueId { index, ordinal }: ValueId) -> Result<Bytes, Unserved> {

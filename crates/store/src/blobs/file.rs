@@ -35,6 +35,9 @@ pub(crate) struct BlobRead<'a> {
     pub value: &'a mut Bytes,
 }
 
+/// Gives the hash that a blob's row has of it, or else [`NO_CHECK`](crate::slot::NO_CHECK).
+pub(crate) type CheckInRow<'a> = &'a dyn Fn(ValueId) -> Result<u64, StoreError>;
+
 /// A `.values` file and its `.slots` file. Neither changes once it has been written.
 pub(super) struct BlobFile {
     disk: Arc<dyn Disk>,

@@ -132,6 +132,15 @@ impl SlotList {
         Some(self)
     }
 
+    /// Replaces its checks by those that `others` have for the same values.
+    pub(super) fn prefer_checks_of(&mut self, others: &[(ValueId, u32, u64)]) {
+        for &(id, _, check) in others.iter().filter(|(.., check)| *check != NO_CHECK) {
+            if let Ok(at) = self.slots.binary_search_by_key(&id, |(id, ..)| *id) {
+                self.slots[at].2 = check;
+            }
+        }
+    }
+
     /// Whether it is in order, and can be the answer to a request for `ids`.
     pub(super) fn fits(&self, ids: &RangeInclusive<ValueId>) -> bool {
         ids.contains(&self.through)

@@ -7,13 +7,14 @@
 //! | Our copy | A peer has it | Every member lacks it | Some member is silent, cannot read it, or has collected it |
 //! |---|---|---|---|
 //! | Corrupt | Copies the peer's | Copies ours, which stays corrupt, and records the value as lost | Stops, and is tried again |
-//! | Without a slot | Copies the one that matches a peer's slot or our row, or else that [two peers agree on](Claims) | Writes zeroes, records the value as lost, and keeps the old file aside | Stops, and is tried again |
+//! | Without a slot | Copies the one that matches our row or a peer's slot, or else that [two peers agree on](Claims) | Writes zeroes, records the value as lost, and keeps the old file aside | Stops, and is tried again |
 //! | Absent | Copies the peer's | Stops, and records the value as lost | Stops, and is tried again |
 //! | Unreadable | Copies the peer's | Stops, and is tried again | Stops, and is tried again |
 //!
 //! A value that has been replaced up to the horizon is garbage, and no rewrite reads it. So
 //! overwriting or deleting its key ends every case.
 
+use std::cell::LazyCell;
 use std::collections::btree_map::Entry;
 use std::ops::ControlFlow::{Break, Continue};
 use std::ops::RangeInclusive;
@@ -25,12 +26,12 @@ use tidemark_mutant::mutant;
 
 use super::catalog::{BlobCatalog, Location};
 use super::damage::{Fate, Relisted};
-use super::file::{BlobFile, BlobRead};
+use super::file::{BlobFile, BlobRead, CheckInRow};
 use super::peers::{Answered, Holding, SlotList, ValueReply, ValueRequest, Waiter, fitting};
 use super::salvage::{OwnCopy, Salvage, SalvagedSlots, SlotTable};
 use super::tombstones::BlobTombstones;
 use crate::error::StoreError;
-use crate::slot::{Slot, id_after};
+use crate::slot::{NO_CHECK, Slot, id_after};
 
 /// A value to get.
 #[derive(Clone, Copy)]
@@ -56,6 +57,19 @@ impl Wanted {
             is_slot_sound: table.is_sound,
             may_have_slot: table.has_unreadable_part,
             is_relisted: false,
+        }
+    }
+
+    /// Takes the `check` in its row, if that has one, in place of a slot that is gone or may be wrong.
+    ///
+    /// Our slot is damaged, C's copy has rotted, and B's memory is bad. No peer contradicts what B sends.
+    fn rely_on_row(&mut self, check: u64) {
+        if check != NO_CHECK {
+            let own = self.slot.filter(|slot| slot.check() == check);
+            let offset = own.map_or(u32::MAX, |slot| slot.offset);
+            self.is_relisted = self.is_unlisted();
+            self.slot = Some(Slot::with_check(self.id, offset, self.len, check));
+            self.is_slot_sound = true;
         }
     }
 
@@ -163,7 +177,12 @@ pub(super) struct Repair<'a> {
 /// For any thread.
 impl Repair<'_> {
     /// Reads the `wanted` blobs of `file`, after an ordinary read of them has failed.
-    pub fn read(&self, file: &BlobFile, wanted: &mut [BlobRead<'_>]) -> Result<(), StoreError> {
+    pub fn read(
+        &self,
+        file: &BlobFile,
+        wanted: &mut [BlobRead<'_>],
+        check_in_row: CheckInRow<'_>,
+    ) -> Result<(), StoreError> {
         let damage = self.catalog.damage();
         let refusal = |id: ValueId, fate| match fate {
             Fate::Lost => StoreError::ValueLost { revision: id.index.0 },
@@ -184,6 +203,9 @@ impl Repair<'_> {
         if let Some(Wanted { id, .. }) = values.iter().find(|it| it.is_absent()) {
             // The rows and the blob files do not belong together, which no single value can mend.
             return Err(StoreError::damaged(file.slots_path(), format!("{id:?} has no slot")));
+        }
+        for it in values.iter_mut().filter(|it| it.sound_slot().is_none()) {
+            it.rely_on_row(check_in_row(it.id)?);
         }
         for (got, wanted) in self.get(&salvage, &values, Waiter::Client)?.into_iter().zip(wanted) {
             *wanted.value = got.map_err(|missing| refusal(wanted.id, missing.fate))?;
@@ -371,8 +393,10 @@ impl Repair<'_> {
         if let Entry::Vacant(place) = relisted.entry(number) {
             let salvaged = Salvage::open(self.catalog, file)?.slots()?;
             let newest = self.catalog.buffered_through();
+            let referenced = LazyCell::new(|| tombstones.referenced(&file.ids()));
             let complete = |index| {
-                let listed = fill_gaps(file, &salvaged, &mut |ids| self.list(ids, index));
+                let list = &mut |ids: &_| self.list(ids, index, &|| referenced.as_deref().ok());
+                let listed = fill_gaps(file, &salvaged, list);
                 listed.map(|slots| (index, slots))
             };
             let (index, slots) = match complete(horizon).or_else(|_| complete(newest)) {
@@ -446,7 +470,14 @@ impl Repair<'_> {
     }
 
     /// Has the peers list the first blobs among `ids` that are live at `horizon` or later.
-    fn list(&self, ids: &RangeInclusive<ValueId>, horizon: Index) -> Result<SlotList, Fate> {
+    ///
+    /// Unless two of them agree on every hash, those that are `referenced` by our rows count. That reads all rows.
+    fn list<'r>(
+        &self,
+        ids: &RangeInclusive<ValueId>,
+        horizon: Index,
+        referenced: &dyn Fn() -> Option<&'r [(ValueId, u32, u64)]>,
+    ) -> Result<SlotList, Fate> {
         let request = ValueRequest::Slots { ids: ids.clone(), horizon };
         let (mut list, mut claims) = (Err(Fate::Lost), Claims(Vec::<SlotList>::new()));
         let answered =
@@ -466,7 +497,13 @@ impl Repair<'_> {
                 if list.is_ok() { Break(()) } else { Continue(()) }
             });
         let fate = |fate| if answered == Answered::NotByAll { Fate::Pending } else { fate };
-        list.or_else(|so_far| claims.undisputed(answered, SlotList::merge).ok_or(fate(so_far)))
+        let is_agreed = list.is_ok();
+        let mut list = list
+            .or_else(|so_far| claims.undisputed(answered, SlotList::merge).ok_or(fate(so_far)))?;
+        if list.slots.iter().any(|(.., check)| !is_agreed || *check == NO_CHECK) {
+            list.prefer_checks_of(referenced().ok_or(Fate::Pending)?);
+        }
+        Ok(list)
     }
 }
 

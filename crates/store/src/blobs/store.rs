@@ -16,7 +16,7 @@ use super::collect::{Collector, Run};
 use super::context::BlobContext;
 use super::damage::{DamageReport, Fate, KnownDamage};
 use super::donor::Donor;
-use super::file::{BlobFile, BlobRead, OpenFiles};
+use super::file::{BlobFile, BlobRead, CheckInRow, OpenFiles};
 use super::flush::BlobFlusher;
 use super::horizon::Horizon;
 use super::list::{self, BlobList, BlobRecord};
@@ -138,7 +138,11 @@ impl BlobStore {
 
     /// Reads blobs that the rows of an open view refer to. Blobs that were written together are read
     /// together. One that is bad is fetched from a peer, which blocks.
-    pub fn read(&self, mut wanted: &mut [BlobRead<'_>]) -> Result<(), StoreError> {
+    pub fn read(
+        &self,
+        mut wanted: &mut [BlobRead<'_>],
+        check_in_row: CheckInRow<'_>,
+    ) -> Result<(), StoreError> {
         wanted.sort_unstable_by_key(|wanted| wanted.id);
         while let Some(id) = wanted.first().map(|wanted| wanted.id) {
             let missing = || StoreError::damaged(self.catalog.path(), format!("{id:?} is missing"));
@@ -151,7 +155,7 @@ impl BlobStore {
                     let count = wanted.partition_point(|wanted| wanted.id.index <= file.last());
                     let wanted = &mut wanted[..count];
                     if self.open_files.keep_open(&file).and_then(|()| file.read(wanted)).is_err() {
-                        Repair { catalog: &self.catalog }.read(&file, wanted)?;
+                        Repair { catalog: &self.catalog }.read(&file, wanted, check_in_row)?;
                     }
                     count
                 }

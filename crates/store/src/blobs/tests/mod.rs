@@ -42,12 +42,21 @@ enum Source {
 #[derive(Clone, Default)]
 struct MemoryTombstones {
     replaced_by: RefCell<BTreeMap<ValueId, Index>>,
-    /// The length of each blob that was ever applied and has not been replaced.
-    live: RefCell<BTreeMap<ValueId, u32>>,
+    /// The length and the hash of each blob that was ever applied and has not been replaced.
+    live: RefCell<BTreeMap<ValueId, (u32, u64)>>,
+    /// Without this, the rows are like those that an earlier build wrote.
+    have_rows_hashes: bool,
     copied_bytes: Cell<u64>,
     is_snapshot_requested: Cell<bool>,
     /// While this is set, a scan acts as if the tombstones of later entries had yet to be written.
     written_through: Arc<Mutex<Option<Index>>>,
+}
+
+impl MemoryTombstones {
+    fn check_in_row(&self, id: ValueId) -> u64 {
+        let row = self.live.borrow().get(&id).copied().filter(|_| self.have_rows_hashes);
+        row.map_or(super::NO_CHECK, |(_, check)| check)
+    }
 }
 
 impl BlobTombstones for MemoryTombstones {
@@ -61,8 +70,7 @@ impl BlobTombstones for MemoryTombstones {
         &self,
         ids: &RangeInclusive<ValueId>,
     ) -> Result<Vec<(ValueId, u32, u64)>, StoreError> {
-        // These are like rows that an earlier build wrote.
-        let blob = |(id, len): (&ValueId, &u32)| (*id, *len, super::NO_CHECK);
+        let blob = |(&id, &(len, _)): (&ValueId, &(u32, u64))| (id, len, self.check_in_row(id));
         Ok(self.live.borrow().range(ids.clone()).map(blob).collect())
     }
 
@@ -161,11 +169,8 @@ fn blobs_of(rows: &MemoryState) -> Vec<(Meta, Bytes)> {
 fn verify_blobs(blobs: &BlobStore, rows: &MemoryState) -> Result<(), StoreError> {
     for (meta, expected) in blobs_of(rows) {
         let mut value = Bytes::new();
-        blobs.read(&mut [BlobRead {
-            id: meta.value_id(),
-            len: meta.value_len,
-            value: &mut value,
-        }])?;
+        let wanted = BlobRead { id: meta.value_id(), len: meta.value_len, value: &mut value };
+        blobs.read(&mut [wanted], &|_| Ok(super::NO_CHECK))?;
         assert!(value == expected, "a wrong blob passed its checksum: {meta:?}");
     }
     Ok(())
@@ -263,8 +268,11 @@ fn buffer_of(tombstones: &MemoryTombstones, entries: &[Entry]) -> BlobBuffer {
                 tombstones.replaced_by.borrow_mut().insert(id, entry.index);
                 tombstones.live.borrow_mut().remove(&id);
             }
-            if let Write::Row(_, _, Some(Content { meta, blob_check: Some(_), .. })) = write {
-                tombstones.live.borrow_mut().insert(meta.value_id(), meta.value_len as u32);
+            if let Write::Row(_, _, Some(Content { meta, blob_check: Some(check), .. })) = write {
+                tombstones
+                    .live
+                    .borrow_mut()
+                    .insert(meta.value_id(), (meta.value_len as u32, check));
             }
             buffer.add_write(entry, &write);
         }

@@ -126,7 +126,8 @@ impl Node {
     fn read(&self, meta: Meta) -> Result<Bytes, StoreError> {
         let mut value = Bytes::new();
         let (id, len) = (meta.value_id(), meta.value_len);
-        self.blobs.read(&mut [BlobRead { id, len, value: &mut value }])?;
+        let check_in_row = |id| Ok(self.tombstones.check_in_row(id));
+        self.blobs.read(&mut [BlobRead { id, len, value: &mut value }], &check_in_row)?;
         Ok(value)
     }
 
@@ -333,10 +334,43 @@ fn a_node_that_has_lost_a_slot_believes_no_peer_alone_while_another_could_answer
     cluster.assert_repairs(0);
 }
 
-/// A known issue. Every member has answered, and none contradicts that peer.
+#[test]
+fn a_node_that_has_lost_a_slot_believes_no_wrong_last_copy() {
+    for byte in 0..SLOT_BYTES as u64 {
+        let cluster = Cluster::filled();
+        cluster.node(0).tombstones.have_rows_hashes = true;
+        cluster.node(0).corrupt(value(3));
+        cluster.node(0).corrupt_slot(value(3), byte);
+        cluster.node(2).corrupt(value(3));
+        cluster.node(1).is_lying = true;
+        assert_eq!(cluster.node(0).refused(), [value(3)]);
+        cluster.node(0).collect();
+        assert_eq!(cluster.node(0).refused(), [value(3)]);
+        cluster.node(1).is_lying = false;
+        cluster.assert_repairs(0);
+    }
+}
+
+#[test]
+fn slots_are_not_rebuilt_from_the_only_list_if_our_rows_have_other_hashes() {
+    let (mut cluster, mut other) = (Cluster::filled(), Cluster::filled());
+    cluster.model.run(&put("20", vec![1; 300])).unwrap();
+    other.model.run(&put("20", vec![2; 300])).unwrap();
+    cluster.node(1).apply_up_to(&other.model.log, usize::MAX);
+    cluster.catch_up();
+    cluster.node(0).tombstones.have_rows_hashes = true;
+    for node in [0, 2] {
+        cluster.node(node).corrupt_slot(value(20), 0);
+    }
+    cluster.node(0).scrub();
+    assert_eq!(cluster.node(0).collect().damaged_files, 0);
+    assert_eq!(cluster.node(0).refused(), [value(20)]);
+}
+
+/// A known issue. Every member has answered, and neither they nor our row contradict that peer.
 #[test]
 #[should_panic(expected = "a wrong value")]
-fn a_node_that_has_lost_a_slot_believes_no_wrong_last_copy() {
+fn a_node_that_has_lost_its_only_hash_believes_no_wrong_last_copy() {
     let cluster = Cluster::filled();
     cluster.node(0).corrupt_slot(value(3), 0);
     cluster.node(2).corrupt(value(3));

@@ -1045,3 +1045,21 @@ fn a_damaged_slot_among_equal_values_costs_no_value() {
         assert_eq!([0, 1].map(|node| cluster.unreadable(node).len()), [0, 0], "slot {slot}");
     }
 }
+
+#[test]
+fn a_row_refutes_the_only_copy_of_a_value_whose_slot_is_lost() {
+    let cluster = Cluster::with_history(1, Duration::from_mins(10));
+    cluster.put(0..2, 0..2);
+    cluster.stop(0);
+    flip(&cluster.nodes[0].files("/db-", ".slots")[0], 0);
+    cluster.nodes[1].is_lying.store(true, SeqCst);
+    cluster.start(0);
+    for revision in [1, 0] {
+        let range = RangeRequest { key: key(0).into(), revision, ..RangeRequest::default() };
+        let refusal = read(&cluster.nodes[0].store().view(), &Request::Range(range)).err();
+        assert!(
+            matches!(refusal, Some(Refusal::ValueLost | Refusal::StateUnreadable)),
+            "{refusal:?}"
+        );
+    }
+}
