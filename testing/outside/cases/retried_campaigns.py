@@ -46,6 +46,24 @@ def late_campaign(rig: Rig) -> str:
     return require_own_value(second, holder, last)
 
 
+@case("late-campaign-arrives-after-the-win")
+def later_campaign(rig: Rig) -> str:
+    """A call with "old" reaches a paused node, and its cancellation is lost. The retry with "new" wins at another node.
+    The first node resumes (disarmed: it is killed). The election must go on showing "new"."""
+    leader, first, second = three(rig)
+    lease, link = grant(leader, 600), Link(first.ip)
+    insist((far := Client(link.address)).get, "nothing")
+    first.pause()
+    old = campaign(far, lease, "old")
+    time.sleep(2)
+    link.down.set()
+    control(old.cancel(), "the first call has ended")
+    insist(call, second, ELECTION + "Campaign", encode((1, "e"), (2, lease), (3, "new")))
+    first.resume() if rig.armed else first.stop()
+    require(not until(lambda: b"old" in insist(second.etcd.get, "e/").rows().values(), 20), "the call that was given up has replaced the winner's value")
+    return "the winner's value stays"
+
+
 @case("stale-guest-writes-its-value-again")
 def stale_guest(rig: Rig) -> str:
     """Two calls with "old" wait. The node of the second is paused, and the client cancels both, of which that node never hears.

@@ -1,0 +1,20 @@
+# A guest writes only to win
+
+[Decision 220](220-who-may-delete-a-contenders-key.md) had one exception: a `Campaign` that found its lease's key with another value wrote its own at once, as etcd's does.
+That write could not be taken back, which caused [two bugs](../bugs/a-campaign-that-failed-left-its-value.md).
+
+| Option | Verdict |
+|---|---|
+| A call that fails puts the earlier value back | The creator can no longer prove that only it has written the key, so nobody withdraws it |
+| Every winner writes its own value again | Tried before. A stale call [overwrote a proclamation](../bugs/a-stale-campaign-overwrote-the-winner.md) |
+| Refuse a second value for one key | A candidate whose first node was killed could never retry with another value |
+| **No exception: a call writes only to create the key or to win** | Chosen, and the only one that was built |
+
+A win never replaces a value that was written after its call arrived. Such a call fails with `UNKNOWN`, so no call succeeds with another's value.
+
+## What no server can fix
+
+Take two runs. In the first, a client sends Campaign(x) to node A, wins, and then sends Campaign(y) to node B. etcd's API requires that the election shows y.
+In the second, it sends Campaign(y) to B first. The network delays that call and loses its cancellation. The client sends Campaign(x) to A and wins, and the first call then arrives.
+A request has only a name, a lease and a value, and gRPC's deadline counts from its arrival. So the nodes get the same bytes at the same times in both runs, and must show y in the second too.
+A put that was given up can land late in the same way. `late-campaign-arrives-after-the-win` shows this.
