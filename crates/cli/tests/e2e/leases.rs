@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use etcd_client::{
     Client, EventType, GetOptions, LeaseTimeToLiveOptions, PutOptions, Txn, TxnOp, WatchOptions,
 };
+use futures_util::future::join_all;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::backup::back_up;
@@ -240,6 +241,27 @@ async fn a_second_revocation_is_answered_only_once_the_keys_are_gone() {
         }
     };
     _ = tokio::join!(first.revoke(id), within_limit("the revocation", second));
+}
+
+/// The puts spoil the revocations' drafts, so that they close the lease first.
+#[tokio::test]
+async fn of_racing_revocations_of_a_busy_lease_only_one_succeeds() {
+    let cluster = Cluster::start(1, "").await;
+    let mut client = cluster.nodes[0].connect().await;
+    for _ in 0..3 {
+        let id = hold(&mut client, 600, "hold/", 30_000).await;
+        let put = async |_| loop {
+            _ = client.kv_client().put("hold/0", "", Some(PutOptions::new().with_lease(id))).await;
+        };
+        let revoke = async |_| client.lease_client().revoke(id).await;
+        let outcomes = tokio::select! {
+            _ = join_all((0..8).map(put)) => unreachable!(),
+            outcomes = within_limit("the revocations", join_all((0..8).map(revoke))) => outcomes,
+        };
+        assert!(outcomes.iter().flatten().count() <= 1, "{outcomes:?}");
+        let failures = outcomes.iter().filter_map(|it| it.as_ref().err());
+        assert!(failures.filter(|it| it.to_string().contains("not found")).count() < 8);
+    }
 }
 
 #[tokio::test]

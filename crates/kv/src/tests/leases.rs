@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidemark_etcd::pb::{DeleteRangeRequest, LeaseGrantRequest, PutRequest, RangeRequest};
 use tidemark_log::{Index, Term};
 
-use crate::lease::{AdvanceClock, Close, Deadline, Expire, Revoke, Revoked};
+use crate::lease::{AdvanceClock, Close, Closed, Deadline, Expire, Revoke, Revoked};
 use crate::testing::{ENTRY_BYTES_MAX, Serial, contents, everything};
 use crate::{
     Command, Context, Cost, Draft, Effects, LeaderTime, MemoryState, Meter, Outcome, Refusal,
@@ -146,6 +146,23 @@ fn close(id: i64) -> Request {
 }
 
 #[test]
+fn only_one_command_finds_a_lease_open_and_ends_it() {
+    let mut model = Serial::default();
+    let mut run = |request| match model.run(&request) {
+        Ok(Response::Command(reply)) => reply,
+        other => panic!("{other:?}"),
+    };
+    for closings in [0, 2] {
+        run(grant(7));
+        for earlier in 0..closings {
+            assert_eq!(run(close(7)).decode_body::<Closed>().unwrap().was_closed, earlier > 0);
+        }
+        let revoked: Revoked = run(revoke(7, false)).decode_body().unwrap();
+        assert_eq!(revoked.was_closed, closings > 0);
+    }
+}
+
+#[test]
 fn a_key_of_a_closed_lease_cannot_be_updated_even_by_a_put_that_was_read_before_the_closing() {
     let update =
         Request::Put(PutRequest { key: "a".into(), ignore_lease: true, ..PutRequest::default() });
@@ -275,7 +292,7 @@ fn steps_go_on_where_the_last_ended_and_the_lease_outlasts_any_keys_before_that(
         assert_eq!(model.run(&grant(-1)), Err(Refusal::LeaseExists));
         let step = Request::Command(Command::Revoke(Revoke { id: -1, is_closed: true, from }));
         let Ok(Response::Command(reply)) = model.run(&step) else { panic!() };
-        let Revoked { has_more, deleted, next } = reply.decode_body().unwrap();
+        let Revoked { has_more, deleted, next, .. } = reply.decode_body().unwrap();
         assert_eq!((deleted, has_more), expected);
         from = next;
     }

@@ -193,6 +193,9 @@ pub struct Revoked {
     /// The key at which the next step should begin.
     #[prost(bytes = "bytes", tag = "4")]
     pub next: Bytes,
+    /// Whether the lease had been closed before.
+    #[prost(bool, tag = "5")]
+    pub was_closed: bool,
 }
 
 impl Kind for Revoke {
@@ -218,19 +221,25 @@ impl Kind for Revoke {
             return Ok(Revoked::default());
         }
         let lease = lease.ok_or(Refusal::LeaseNotFound)?;
+        let was_closed = lease.is_closed;
         let from = if may_hide(rows.context) { &[][..] } else { &self.from };
         let next = remove(rows, self.id, lease, from)?;
         if next.is_some() && may_hide(rows.context) {
             rows.effects.clear();
             let deleted = hide_keys(rows, self.id)?;
             remove_own_rows(rows, self.id, lease);
-            return Ok(Revoked { deleted, ..Revoked::default() });
+            return Ok(Revoked { deleted, was_closed, ..Revoked::default() });
         }
         if next.is_some() && !lease.is_closed {
             return Err(Refusal::WriteTooLarge);
         }
         let deleted = (deleted_sizes(rows.effects).count() as u64).cast_signed();
-        Ok(Revoked { has_more: next.is_some(), deleted, next: next.unwrap_or_default() })
+        Ok(Revoked {
+            has_more: next.is_some(),
+            deleted,
+            next: next.unwrap_or_default(),
+            was_closed,
+        })
     }
 }
 
@@ -251,6 +260,9 @@ pub struct Closed {
     /// Whether the lease is closed now.
     #[prost(bool, tag = "2")]
     pub is_closed: bool,
+    /// Whether it had been closed before.
+    #[prost(bool, tag = "3")]
+    pub was_closed: bool,
 }
 
 impl Kind for Close {
@@ -279,7 +291,7 @@ impl Kind for Close {
         if let Some(lease) = lease {
             postpone(rows, id, Lease { is_closed: true, ..lease }, clock.now + CLOSED_MILLIS);
         }
-        Ok(Closed { is_closed: lease.is_some() })
+        Ok(Closed { is_closed: lease.is_some(), was_closed: lease.is_some_and(|it| it.is_closed) })
     }
 }
 

@@ -34,6 +34,9 @@ pub(super) async fn serve(service: Arc<Service>, mut call: Call) {
 }
 
 /// Returns the revision at which the lease was gone.
+///
+/// Only the call that removes or closes an open lease succeeds. One that finds it closed is told that there is no such
+/// lease, once that is true.
 async fn revoke(backend: &Backend, who: &Requester, id: i64) -> Result<i64, Failure> {
     let step = async |is_closed, from| {
         let outcome =
@@ -42,19 +45,23 @@ async fn revoke(backend: &Backend, who: &Requester, id: i64) -> Result<i64, Fail
             audit::note_keys(who, format_args!("LeaseRevoke {id:x}"), it.deleted);
         })
     };
-    match step(false, Bytes::new()).await {
+    let was_closed = match step(false, Bytes::new()).await {
         Err(Failure::Refused(
             Refusal::WriteTooLarge | Refusal::Contended | Refusal::TooManyClears,
         )) => {
-            backend.command::<Closed>(who, Command::Close(Close { id, if_due_at: None })).await?;
+            let close = Command::Close(Close { id, if_due_at: None });
+            backend.command::<Closed>(who, close).await?.0.was_closed
         }
-        // It was closed already.
-        Ok((Revoked { has_more: true, .. }, _)) => {}
+        Ok((Revoked { has_more: true, .. }, _)) => true,
+        Ok((Revoked { was_closed: true, .. }, _)) => return Err(Refusal::LeaseNotFound.into()),
         outcome => return outcome.map(|(_, revision)| revision),
-    }
+    };
     let mut from = Bytes::new();
     loop {
         match step(true, from.clone()).await {
+            Ok((Revoked { has_more: false, .. }, _)) if was_closed => {
+                return Err(Refusal::LeaseNotFound.into());
+            }
             Ok((Revoked { has_more: false, .. }, revision)) => return Ok(revision),
             Ok((Revoked { next, .. }, _)) => from = next,
             // The leader deletes the keys of a closed lease too, and its steps spoil these.
