@@ -30,6 +30,22 @@ async fn a_follower_passes_on_no_write_of_a_row_that_it_knows_to_differ() {
 }
 
 #[tokio::test]
+async fn a_follower_passes_on_no_revocation_of_a_lease_whose_key_it_knows_to_differ() {
+    let mut cluster = Cluster::start(3, &format!("{UNSHARED} --election-timeout 2s")).await;
+    let follower = cluster.follower().await;
+    let mut client = cluster.nodes[follower].connect().await;
+    let (node, mut leases) = (&mut cluster.nodes[follower], Vec::new());
+    for key in ["a", "b"] {
+        let lease = client.lease_grant(3600, None).await.unwrap().id();
+        etcdctl(&node.client, &format!("put {key} held --lease {lease:x}")).await.unwrap();
+        leases.push(format!("lease revoke {lease:x}"));
+    }
+    raise_alarm(node).await;
+    etcdctl(&node.client, &leases[0]).await.unwrap();
+    assert_says(&etcdctl(&node.client, &leases[1]).await.unwrap_err(), "differ");
+}
+
+#[tokio::test]
 async fn a_node_takes_no_state_while_any_member_knows_of_a_difference_and_says_so() {
     let mut cluster = Cluster::start(3, &format!("{SHORT_LOG} {UNSHARED}")).await;
     cluster.fill_and_stop().await;

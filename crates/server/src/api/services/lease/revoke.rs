@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_core::Failure;
-use tidemark_etcd::pb::{LeaseRevokeRequest, LeaseRevokeResponse};
+use tidemark_etcd::pb::{
+    LeaseRevokeRequest, LeaseRevokeResponse, LeaseTimeToLiveRequest, LeaseTimeToLiveResponse,
+};
+use tidemark_formats::ClusterVersion;
 use tidemark_kv::lease::{Close, Closed, Revoke, Revoked};
-use tidemark_kv::{Command, Refusal};
+use tidemark_kv::{Command, Refusal, Span};
 
 use crate::api::backend::Backend;
 use crate::api::call::Call;
@@ -38,6 +41,7 @@ pub(super) async fn serve(service: Arc<Service>, mut call: Call) {
 /// Only the call that removes or closes an open lease succeeds. One that finds it closed is told that there is no such
 /// lease, once that is true.
 async fn revoke(backend: &Backend, who: &Requester, id: i64) -> Result<i64, Failure> {
+    check_keys_agree(backend, who, id).await?;
     let step = async |is_closed, from| {
         let outcome =
             backend.command::<Revoked>(who, Command::Revoke(Revoke { id, is_closed, from })).await;
@@ -73,4 +77,26 @@ async fn revoke(backend: &Backend, who: &Requester, id: i64) -> Result<i64, Fail
             }
         }
     }
+}
+
+/// Refuses to revoke a lease that has a key whose row this node knows to differ between members. A leader of
+/// version 0.1 has not heard of that, and would delete the row before the operator has decided.
+async fn check_keys_agree(backend: &Backend, who: &Requester, id: i64) -> Result<(), Failure> {
+    if backend.store.differing_rows() == 0 {
+        return Ok(());
+    }
+    let read = |keys| Command::TimeToLive(LeaseTimeToLiveRequest { id, keys });
+    // Whoever is no user is told only that. A user needs no right to read the keys.
+    backend.command::<()>(who, read(false)).await?;
+    let differs = match backend.command(&Backend::itself(), read(true)).await {
+        Ok((LeaseTimeToLiveResponse { keys, .. }, _)) => {
+            let view = backend.store.view();
+            keys.iter().any(|key| view.differs_in(Span::Key(key)))
+        }
+        Err(Failure::Refused(Refusal::RangeTooLarge | Refusal::RowsMissing)) => {
+            backend.status.membership().version < ClusterVersion::SECOND
+        }
+        Err(why) => return Err(why),
+    };
+    if differs { Err(Refusal::RowsDiffer.into()) } else { Ok(()) }
 }
