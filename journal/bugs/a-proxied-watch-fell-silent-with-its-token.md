@@ -11,7 +11,7 @@
 A changed password must end a watch, or a thief would keep it. The proxy passes on only a cancellation that says "compacted". That names the wrong cause, but it is an error, and the list that follows it names the right one.
 So a watcher with an ended token gets that if it has both `prev_kv` and `progress_notify`, as the proxy's always do. Other watchers get the refusal at which clients log in again.
 
-**What is still open.** The proxy also drops "permission denied", which we have promised to a watcher that loses its right.
+**What was left open.** The proxy also [drops "permission denied"](a-proxied-watch-fell-silent-without-its-right.md), which we have promised to a watcher that loses its right.
 The same tester saw that the proxy renews no lease while users are on, probably because it sends no token.
 
 **Test.** `proxied-watch-is-silent-after-a-day` and `proxied-watch-is-silent-after-a-new-password`. `a_proxys_watch_whose_token_has_ended_gets_the_one_error_that_it_passes_on` was written with the fix.

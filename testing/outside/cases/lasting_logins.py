@@ -90,3 +90,20 @@ def proxied_watch_after_a_password(rig: Rig) -> str:
     site.put("slot/2")
     require(until(lambda: "slot/2" in shown.read_text() or watcher.poll() is not None, 20), "the watch is open, and has missed a sale for 20 s")
     return f"the watcher says {shown.read_text()[-50:]!r}"
+
+
+@case("proxied-watch-is-silent-after-a-revocation")
+def proxied_watch_after_a_revocation(rig: Rig) -> str:
+    """`etcdctl --user watch` goes through the proxy, and its user loses the role (disarmed: keeps it). It must end (disarmed: show the next sale)."""
+    site = Deployment(rig)
+    as_root = ["etcdctl", f"--endpoints={site.direct}", *site.user]
+    for words in ("user add ada:secret", "role add reader", "role grant-permission reader read slot/ --prefix", "user grant-role ada reader"):
+        sh(*as_root, *words.split())
+    watcher, shown = site.spawn("watcher", "etcdctl", f"--endpoints={PROXY}", "--user=ada:secret", "--keepalive-time=1h", "watch", "--prefix", "slot/")
+    control(until(lambda: site.put("slot/1") or "slot/1" in shown.read_text(), 10), shown.read_text)
+    if rig.armed:
+        sh(*as_root, "user", "revoke-role", "ada", "reader")
+    site.put("slot/2")
+    require(until(lambda: "slot/2" in shown.read_text() or watcher.poll() is not None, 20), "the watch is open, and has missed a sale for 20 s")
+    require(("slot/2" in shown.read_text()) != rig.armed, shown.read_text)
+    return f"the watcher says {shown.read_text()[-50:]!r}"

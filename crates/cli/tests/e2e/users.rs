@@ -225,6 +225,36 @@ async fn a_proxys_watch_whose_token_has_ended_gets_the_one_error_that_it_passes_
 }
 
 #[tokio::test]
+async fn a_proxys_watch_that_loses_its_right_is_resumed_and_gets_the_error_that_it_passes_on() {
+    let cluster = with_users(1).await;
+    let client = sales(&cluster.nodes[0]);
+    let watch_from = async |start_revision| {
+        let create = pb::WatchCreateRequest {
+            key: "fare".into(),
+            start_revision,
+            prev_kv: true,
+            progress_notify: true,
+            ..Default::default()
+        };
+        let request = pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
+        client.stream_framed(method::WATCH, grpc::encode(&request)).await.unwrap()
+    };
+    let mut stream = watch_from(0).await;
+    let revision = next(&mut stream).await.unwrap().header.unwrap().revision;
+    as_root(&cluster.nodes[0], "role revoke-permission seller fare").await;
+    as_root(&cluster.nodes[0], "put fare 9").await;
+    assert_says(&format!("{:?}", next(&mut stream).await.unwrap_err()), "Unavailable");
+
+    let mut resumed = watch_from(revision).await;
+    assert!(!next(&mut resumed).await.unwrap().canceled);
+    let end = next(&mut resumed).await.unwrap();
+    assert!(end.canceled && end.compact_revision > 0 && end.events.is_empty(), "{end:?}");
+    assert_says(&end.cancel_reason, DENIED);
+    let again = next(&mut watch_from(end.compact_revision).await).await.unwrap();
+    assert_says(&again.cancel_reason, DENIED);
+}
+
+#[tokio::test]
 async fn rights_survive_a_new_disk_a_lost_majority_a_recovery_and_a_restore() {
     let mut cluster = with_users(3).await;
     let assert_rights = async |node: &Node| {

@@ -28,7 +28,7 @@ use tokio::task::yield_now;
 
 use self::progress::Confirmations;
 use self::requests::{Asked, Asking};
-use self::rights::Rights;
+use self::rights::{FIRST_REVISION, Rights};
 use self::sending::Reserving;
 use super::call::{Call, Replies, Requests, shutting_down};
 use super::service::Service;
@@ -134,33 +134,38 @@ impl Stream<'_> {
         self.confirm_rights(&policy)?;
         let mut frames = Vec::new();
         let mut answer_one = |hub: &mut Hub, request| match request {
-            RequestUnion::CreateRequest(mut create) => {
+            RequestUnion::CreateRequest(create) => {
                 self.rights.check_login()?;
                 let present = asked.revisions.present.filter(|_| create.start_revision == 0);
                 let header = self.header_at(present.unwrap_or(shown));
-                if let Some(reason) = self.rights.objection(&policy, &create) {
-                    if !self.rights.may_be_stranded_proxy(&policy, &create) {
-                        return Ok(Some(hub.deny(id, &create, header, &reason)));
-                    }
-                    // Such a watcher is cancelled as "compacted" before any event.
-                    create.start_revision = -1;
+                let Some(cancel_reason) = self.rights.objection(&policy, &create) else {
+                    let charge = |bytes| {
+                        self.replies.charge.grow(bytes).map(|()| self.watcher_bytes += bytes)
+                    };
+                    return Ok(vec![hub.create(id, &create, header, charge)?]);
+                };
+                if !self.rights.may_be_stranded_proxy(&policy, &create) {
+                    return Ok(vec![hub.deny(id, &create, header, &cancel_reason)]);
                 }
-                let charge =
-                    |bytes| self.replies.charge.grow(bytes).map(|()| self.watcher_bytes += bytes);
-                hub.create(id, &create, header, charge).map(Some)
+                // It is gone again before it can take a turn.
+                let created = hub.create(id, &create, header, |_| Ok(()))?;
+                let compacted = hub.cancel(id, created.watch_id, header).map(|it| {
+                    pb::WatchResponse { compact_revision: FIRST_REVISION, cancel_reason, ..it }
+                });
+                Ok([created].into_iter().chain(compacted).collect())
             }
             RequestUnion::CancelRequest(cancel) => {
-                Ok(hub.cancel(id, cancel.watch_id, self.header_at(shown)))
+                Ok(Vec::from_iter(hub.cancel(id, cancel.watch_id, self.header_at(shown))))
             }
             RequestUnion::ProgressRequest(_) => {
                 confirmations.request();
-                Ok(None)
+                Ok::<_, Failure>(Vec::new())
             }
         };
         let outcome = hub.with(|hub| {
             hub.set_compacted(asked.revisions.compacted);
             for (request, _charge) in asked.requests {
-                if let Some(reply) = answer_one(hub, request)? {
+                for reply in answer_one(hub, request)? {
                     grpc::encode_into(&mut frames, &reply, &[]);
                 }
             }

@@ -10,6 +10,9 @@ use tidemark_kv::{Refusal, Span};
 use crate::api::audit;
 use crate::api::requester::{Requester, login_ended};
 
+/// What a refusal in the form of "compacted" names.
+pub(super) const FIRST_REVISION: i64 = 1;
+
 /// The rights of one stream.
 pub(super) struct Rights {
     requester: Requester,
@@ -36,18 +39,19 @@ impl Rights {
         Some(format!("rpc error: code = {:?} desc = {why}", why.code()))
     }
 
-    /// Whether a new watcher's token has ended, and it has the options that etcd's gRPC proxy always sets.
+    /// Whether a watcher that is refused may be one that etcd's gRPC proxy resumes. The proxy always sets two options.
     ///
-    /// The proxy cannot log in again, and passes on no cancellation but "compacted". After any other, its clients would wait for
-    /// events for ever.
+    /// It passes on no cancellation but "compacted". After any other, its clients would wait for events for ever.
+    /// A client that then asks again from [`FIRST_REVISION`], or from now, is told that it lacks the right.
     pub fn may_be_stranded_proxy(&self, policy: &Policy, request: &WatchCreateRequest) -> bool {
+        let has_ended_token = self.check(policy, watched_by(request)) == Err(Refusal::InvalidToken);
         request.prev_kv
             && request.progress_notify
-            && self.check(policy, watched_by(request)) == Err(Refusal::InvalidToken)
+            && (request.start_revision > FIRST_REVISION || has_ended_token)
     }
 
-    /// Ends the stream if any watcher has lost its right. If others have not, it ends as `UNAVAILABLE`. Stock clients
-    /// then resume each watcher, and only those without the right are refused.
+    /// Ends the stream if any watcher has lost its right. If others have not, or its client may be the proxy, it ends as
+    /// `UNAVAILABLE`. Stock clients then resume each watcher, and only those without the right are refused.
     pub fn confirm(&mut self, policy: &Policy, hub: &Hub, stream: StreamId) -> Result<(), Failure> {
         if std::mem::replace(&mut self.checked, policy.changes()) == policy.changes() {
             return Ok(());
@@ -59,6 +63,9 @@ impl Rights {
                 Err(Failure::Unavailable("a watch of this stream has lost its right".to_owned()))
             }
             Some(Refusal::InvalidToken) => Err(login_ended()),
+            Some(refusal) if hub.may_be_proxy(stream) => {
+                Err(Failure::Unavailable(refusal.to_string()))
+            }
             Some(refusal) => Err(refusal.into()),
         }
     }
