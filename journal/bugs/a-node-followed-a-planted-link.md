@@ -10,4 +10,4 @@
 
 **Tests.** `a_directory_in_a_shared_place_is_used_only_if_no_other_user_can_write_to_it` tests the new check. The case shows that a node makes it.
 
-**Cost.** Another user can keep such a node from starting, until it is given `--runtime-dir`.
+**Cost.** Another user could then [keep such a node from starting](another-user-kept-a-node-from-starting.md).

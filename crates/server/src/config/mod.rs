@@ -6,15 +6,14 @@
 mod address;
 mod exposure;
 mod memory;
+mod private_directory;
 mod settings;
 #[cfg(test)]
 mod tests;
 mod url;
 
 use std::fmt;
-use std::fs;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -22,7 +21,6 @@ pub use address::Address;
 use bytesize::{ByteSize, GIB, MIB};
 pub(crate) use exposure::Port;
 use rustix::fs::Access;
-use rustix::process::getuid;
 use serde::{Deserialize, Serialize};
 pub use settings::Settings;
 use tidemark_log::{Disk, RealDisk};
@@ -330,14 +328,15 @@ pub fn default_runtime_dir(data_dir: &Path) -> Result<PathBuf, ConfigError> {
     } else if let Some(session) = session.filter(|dir| is_usable(dir)) {
         session.join("tidemark")
     } else {
-        let shared = PathBuf::from(format!("/dev/shm/tidemark-{}", getuid().as_raw()));
+        let shared = Path::new("/dev/shm");
         require!(
-            RealDisk.is_in_memory(&shared),
+            RealDisk.is_in_memory(shared),
             "none of /run, $XDG_RUNTIME_DIR and /dev/shm is a tmpfs that this user can write to: \
              mount one, and give it as --runtime-dir"
         );
-        claim_directory(&shared)?;
-        shared
+        private_directory::claim(shared, &runtime_folder(data_dir)).map_err(|why| {
+            ConfigError(format!("cannot make a directory in /dev/shm: {why}: give --runtime-dir"))
+        })?
     };
     Ok(root.join(runtime_folder(data_dir)))
 }
@@ -377,25 +376,6 @@ fn runtime_folder(data_dir: &Path) -> String {
     let hash =
         crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, data_dir.as_os_str().as_bytes());
     format!("{}-{hash:016x}", data_dir.file_name().unwrap_or_default().display())
-}
-
-/// Creates a directory in a place where every user may, or checks that only this user can write to it.
-///
-/// Another user creates it first, and puts a link where the node's file will be. The node would then
-/// overwrite whichever of its own files that link names.
-fn claim_directory(path: &Path) -> Result<(), ConfigError> {
-    const OTHERS_MAY_WRITE: u32 = 0o022;
-    // If this fails, the check says so.
-    let _ = fs::DirBuilder::new().mode(0o700).create(path);
-    let is_ours = fs::symlink_metadata(path).is_ok_and(|it| {
-        it.is_dir() && it.uid() == getuid().as_raw() && it.mode() & OTHERS_MAY_WRITE == 0
-    });
-    require!(
-        is_ours,
-        "{} is not a private directory of this user: give --runtime-dir",
-        path.display()
-    );
-    Ok(())
 }
 
 fn required<T>(value: Option<T>, flag: &str) -> Result<T, ConfigError> {

@@ -87,7 +87,7 @@ fn every_spelling_of_a_data_directory_has_the_same_runtime_directory() {
     let of = |dir: &str| default_runtime_dir(&root.path().join(dir)).unwrap();
     std::os::unix::fs::symlink(root.path(), root.path().join("link")).unwrap();
     let before_creation = of("link/data/n1/");
-    fs::create_dir_all(root.path().join("data/n1")).unwrap();
+    std::fs::create_dir_all(root.path().join("data/n1")).unwrap();
     std::os::unix::fs::symlink("data/n1", root.path().join("alias")).unwrap();
     for spelling in ["data/n1", "data/n1/", "data//n1/.", "data/n1/../n1", "link/data/n1", "alias"]
     {
@@ -171,26 +171,6 @@ fn flags_override_the_file() {
     assert!(with("range-count = 'skip'").unwrap_err().to_string().contains("has been removed"));
     assert!(with("log-retian = 1").unwrap_err().to_string().contains("log-retian"));
     assert!(with("join = true\n= 1").unwrap_err().to_string().contains("line 2"));
-}
-
-#[test]
-fn a_directory_in_a_shared_place_is_used_only_if_no_other_user_can_write_to_it() {
-    use std::os::unix::fs::{PermissionsExt, chown, symlink};
-
-    let shared = tempfile::tempdir().unwrap();
-    let (ours, link) = (shared.path().join("ours"), shared.path().join("link"));
-    claim_directory(&ours).unwrap();
-    claim_directory(&ours).unwrap();
-    symlink(&ours, &link).unwrap();
-    claim_directory(&link).unwrap_err();
-
-    fs::set_permissions(&ours, fs::Permissions::from_mode(0o777)).unwrap();
-    claim_directory(&ours).unwrap_err();
-    fs::set_permissions(&ours, fs::Permissions::from_mode(0o700)).unwrap();
-    // Only root can give a directory away.
-    if chown(&ours, Some(getuid().as_raw() + 1), None).is_ok() {
-        claim_directory(&ours).unwrap_err();
-    }
 }
 
 #[test]
