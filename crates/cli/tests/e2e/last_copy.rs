@@ -981,8 +981,8 @@ async fn nothing_is_read_or_sold_in_a_missing_span_until_the_operator_releases_i
         ] {
             assert_says(&refusal.to_string(), "a rescue could not read");
         }
-        let watched = client.watch(LOST, None).await.unwrap().message().await.unwrap().unwrap();
-        assert_says(watched.cancel_reason(), "a rescue could not read");
+        let watched = client.watch(LOST, None).await.unwrap().message().await.unwrap_err();
+        assert_says(&watched.to_string(), "a rescue could not read");
         assert_eq!(client.get("key/000001", None).await.unwrap().count(), 1);
         assert_says(&node.status().await.warnings.concat(), "1 missing spans");
     }

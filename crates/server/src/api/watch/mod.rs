@@ -23,6 +23,7 @@ use tidemark_core::Failure;
 use tidemark_core::watch::{Hub, StreamId};
 use tidemark_etcd::pb::watch_request::RequestUnion;
 use tidemark_etcd::{grpc, pb};
+use tidemark_kv::Refusal;
 use tidemark_kv::auth::Policy;
 use tokio::task::yield_now;
 
@@ -138,13 +139,19 @@ impl Stream<'_> {
                 self.rights.check_login()?;
                 let present = asked.revisions.present.filter(|_| create.start_revision == 0);
                 let header = self.header_at(present.unwrap_or(shown));
-                let Some(cancel_reason) = self.rights.objection(&policy, &create) else {
+                let Some(why) = self.rights.objection(&policy, &create) else {
                     let charge = |bytes| {
                         self.replies.charge.grow(bytes).map(|()| self.watcher_bytes += bytes)
                     };
                     return Ok(vec![hub.create(id, &create, header, charge)?]);
                 };
+                // At these words etcd's clients log in again, or give up.
+                let cancel_reason = format!("rpc error: code = {:?} desc = {why}", why.code());
                 if !self.rights.may_be_stranded_proxy(&policy, &create) {
+                    // A refusal that etcd lacks must end the stream: see `Hub::create`.
+                    if why == Refusal::RowsMissing.into() {
+                        return Err(why);
+                    }
                     return Ok(vec![hub.deny(id, &create, header, &cancel_reason)]);
                 }
                 // It is gone again before it can take a turn.
@@ -159,7 +166,7 @@ impl Stream<'_> {
             }
             RequestUnion::ProgressRequest(_) => {
                 confirmations.request();
-                Ok::<_, Failure>(Vec::new())
+                Ok(Vec::new())
             }
         };
         let outcome = hub.with(|hub| {

@@ -32,11 +32,11 @@ impl Rights {
         self.requester.expired().now_or_never().map_or(Ok(()), Err)
     }
 
-    /// Why a new watcher is refused, in the words at which etcd's clients log in again or give up.
-    pub fn objection(&self, policy: &Policy, request: &WatchCreateRequest) -> Option<String> {
+    /// Why a new watcher is refused.
+    pub fn objection(&self, policy: &Policy, request: &WatchCreateRequest) -> Option<Failure> {
         let why = Failure::from(self.check(policy, watched_by(request)).err()?);
         audit::note_failure(&self.requester, format_args!("Watch {}", watched_by(request)), &why);
-        Some(format!("rpc error: code = {:?} desc = {why}", why.code()))
+        Some(why)
     }
 
     /// Whether a watcher that is refused may be one that etcd's gRPC proxy resumes. The proxy always sets two options.
