@@ -30,4 +30,4 @@ Five nodes on tmpfs, the load and the flood shared 20 cores. Each cell is one ru
 The last run hashed less than the one before it, so we do not know why it was slower.
 
 **What remains:** a flood with the victim's address and user, which also makes a new connection for each guess, cannot be told from the victim. Each of the victim's tries then has only a chance.
-And during a flood of made-up names, the time that a refusal takes shows whether a name is a user's.
+And during a flood of made-up names, the time that a refusal took [showed whether a name is a user's](../bugs/a-refusals-time-showed-a-user.md).

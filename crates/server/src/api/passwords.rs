@@ -2,6 +2,9 @@
 //!
 //! Logins are checked one at a time, with a rest after each, so that no flood of them slows the writes. The least
 //! suspect goes first, so that a flood waits behind everybody else. See journal/decisions/177-a-queue-for-logins.md.
+//!
+//! In a flood that order depends on whether a name is a user's. So a wrong password that has waited beside others there
+//! is answered just like a login whose turn never came.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -16,7 +19,7 @@ use tidemark_core::Failure;
 use tidemark_kv::auth::verifier;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep, sleep_until, timeout, timeout_at};
 
 use crate::blocking;
 
@@ -33,6 +36,8 @@ const REST_STEP: Duration = Duration::from_millis(50);
 const REST_MAX: Duration = Duration::from_secs(1);
 /// Wrong passwords are forgotten once none has followed a rest for this long.
 const CALM: Duration = Duration::from_secs(2);
+/// So many recent wrong passwords are a flood. Checking them takes about 2 s.
+const FLOOD: u32 = 8;
 /// How many right passwords are remembered, and how many wrong ones are counted.
 const REMEMBERED_MAX: usize = 4096;
 /// This gets a quarter of a core that another thread keeps busy. At 19 a login would take over 3 s there,
@@ -42,6 +47,7 @@ const NICE: i32 = 5;
 /// A password that a client has shown.
 #[derive(Clone)]
 pub(super) struct Attempt {
+    pub name_digest: [u8; 32],
     pub password: String,
     /// The hash or the verifier that the user's row stores. If it is empty, the answer takes as long, and is no.
     pub hash: String,
@@ -53,9 +59,17 @@ pub(super) struct Attempt {
 /// The hash of a password, if that is right.
 type Verdict = Result<Option<String>, Failure>;
 
+/// What the time of a login's turn tells.
+#[derive(Clone, Copy, PartialEq)]
+enum Turn {
+    TellsNothing,
+    MayShowUser,
+}
+
 struct Login {
     attempt: Attempt,
-    verdict: oneshot::Sender<Verdict>,
+    verdict: oneshot::Sender<(Verdict, Turn)>,
+    turn: Turn,
     /// It is refused unless its turn has come by then.
     deadline: Instant,
 }
@@ -97,10 +111,20 @@ impl Passwords {
     ///
     /// Even a remembered password waits for its turn. Otherwise a quick answer would tell a right guess from
     /// the wrong ones that wait, and guesses could be made at any rate.
-    pub async fn verify(&self, attempt: Attempt) -> Verdict {
-        let (verdict, given) = oneshot::channel();
-        let _ = self.logins.send(Login { attempt, verdict, deadline: Instant::now() + WAIT_MAX });
-        given.await.unwrap_or(Err(Failure::Overloaded))
+    pub async fn verify(&self, attempt: Attempt, note_wrong: impl FnOnce()) -> Verdict {
+        let ((verdict, given), deadline) = (oneshot::channel(), Instant::now() + WAIT_MAX);
+        let _ = self.logins.send(Login { attempt, verdict, turn: Turn::TellsNothing, deadline });
+        let Ok(Ok((verdict, turn))) = timeout_at(deadline.into(), given).await else {
+            return Err(Failure::Overloaded);
+        };
+        if verdict == Ok(None) {
+            note_wrong();
+            if turn == Turn::MayShowUser {
+                sleep_until(deadline.into()).await;
+                return Err(Failure::Overloaded);
+            }
+        }
+        verdict
     }
 }
 
@@ -116,13 +140,18 @@ async fn serve(mut arrivals: mpsc::UnboundedReceiver<Login>) {
         }
         waiting.extend(std::iter::from_fn(|| arrivals.try_recv().ok()));
         waiting.retain(|login| now < login.deadline);
+        if wrong.is_flood() && waiting.len() > 1 {
+            for login in &mut waiting {
+                login.turn = Turn::MayShowUser;
+            }
+        }
         let Some(next) = wrong.least_suspect(waiting.iter().map(|it| &it.attempt)) else {
             continue;
         };
-        let Login { attempt, verdict, .. } = waiting.remove(next);
+        let Login { attempt, verdict, turn, .. } = waiting.remove(next);
         let outcome = right.check(attempt.clone()).await;
         let is_wrong = outcome == Ok(None);
-        let _ = verdict.send(outcome);
+        let _ = verdict.send((outcome, turn));
         if is_wrong {
             sleep(wrong.add(attempt)).await;
             rested = Instant::now();
@@ -135,14 +164,31 @@ async fn serve(mut arrivals: mpsc::UnboundedReceiver<Login>) {
 struct Wrong {
     count: u32,
     by_address: BTreeMap<Option<IpAddr>, u32>,
-    /// All names that are not users count as one, so that making names up gains nothing.
+    /// The digests of the names that have failed, until there is a flood.
+    by_name: BTreeMap<[u8; 32], u32>,
+    /// In a flood, all names that are not users count as one, so that making names up gains nothing.
     by_hash: BTreeMap<String, u32>,
 }
 
 impl Wrong {
+    fn is_flood(&self) -> bool {
+        self.count >= FLOOD
+    }
+
+    fn of_user(&self, attempt: &Attempt) -> Option<&u32> {
+        if self.is_flood() {
+            self.by_hash.get(&attempt.hash)
+        } else {
+            self.by_name.get(&attempt.name_digest)
+        }
+    }
+
     /// Counts one, and returns how long to rest after it.
     fn add(&mut self, attempt: Attempt) -> Duration {
         *self.by_address.entry(attempt.from).or_default() += 1;
+        if !self.is_flood() {
+            *self.by_name.entry(attempt.name_digest).or_default() += 1;
+        }
         *self.by_hash.entry(attempt.hash).or_default() += 1;
         self.count += 1;
         (REST_STEP * self.count).min(REST_MAX)
@@ -152,7 +198,7 @@ impl Wrong {
     /// the first attempts of a flood's connections look like anybody's.
     fn least_suspect<'a>(&self, waiting: impl Iterator<Item = &'a Attempt>) -> Option<usize> {
         let suspicion = |&(at, it): &(usize, &Attempt)| {
-            (self.by_address.get(&it.from), self.by_hash.get(&it.hash), it.earlier, Reverse(at))
+            (self.by_address.get(&it.from), self.of_user(it), it.earlier, Reverse(at))
         };
         waiting.enumerate().min_by_key(suspicion).map(|(at, _)| at)
     }
@@ -213,7 +259,8 @@ mod tests {
 
     fn attempt(password: &str, hash: &str, host: u8, earlier: u64) -> Attempt {
         let from = Some([127, 0, 0, host].into());
-        Attempt { password: password.into(), hash: hash.into(), from, earlier }
+        let name_digest = Sha256::digest(hash).into();
+        Attempt { name_digest, password: password.into(), hash: hash.into(), from, earlier }
     }
 
     #[tokio::test]
@@ -222,7 +269,7 @@ mod tests {
             (Passwords::start(&Handle::current()), "p".repeat(PASSWORD_BYTES_MAX));
         let hash = passwords.hash(longest.clone()).await.unwrap();
         let verify = async |password: &str, hash: &str| {
-            passwords.verify(attempt(password, hash, 1, 0)).await.unwrap().is_some()
+            passwords.verify(attempt(password, hash, 1, 0), || ()).await.unwrap().is_some()
         };
         assert!(verify(&longest, &hash).await && verify(&longest, &hash).await);
         assert!(
@@ -239,7 +286,7 @@ mod tests {
         let passwords = Passwords::start(&Handle::current());
         assert!(matches!(passwords.hash(String::new()).await, Err(Failure::Invalid(_))));
         let set_earlier = bcrypt::hash("", 4).unwrap();
-        assert_eq!(passwords.verify(attempt("", &set_earlier, 1, 0)).await, Ok(None));
+        assert_eq!(passwords.verify(attempt("", &set_earlier, 1, 0), || ()).await, Ok(None));
     }
 
     #[test]
@@ -254,6 +301,38 @@ mod tests {
         }
     }
 
+    #[test]
+    fn until_there_is_a_flood_a_made_up_name_has_the_same_turn_as_a_users() {
+        let mut wrong = Wrong::default();
+        wrong.add(attempt("", "", 1, 0));
+        for hash in ["", "app"] {
+            let probe = Attempt { name_digest: [7; 32], ..attempt("", hash, 1, 0) };
+            assert_eq!(wrong.least_suspect([&probe, &attempt("", "", 1, 0)].into_iter()), Some(0));
+        }
+    }
+
+    #[tokio::test]
+    async fn in_a_flood_a_users_wrong_password_is_refused_like_a_made_up_name() {
+        let (passwords, app) =
+            (Passwords::start(&Handle::current()), bcrypt::hash("a", 4).unwrap());
+        let checked = Semaphore::new(0);
+        let guess = async |_| loop {
+            _ = passwords.verify(attempt("x", "", 1, 0), || checked.add_permits(1)).await;
+        };
+        let probe = async |hash| {
+            let start = Instant::now();
+            (passwords.verify(attempt("x", hash, 1, 1), || ()).await, start.elapsed() >= WAIT_MAX)
+        };
+        let probes = async {
+            drop(checked.acquire_many(FLOOD).await);
+            tokio::join!(probe(""), probe(&app))
+        };
+        tokio::select! {
+            _ = futures_util::future::join_all((0..50).map(guess)) => unreachable!(),
+            (made_up, users) = probes => assert_eq!(made_up, users),
+        }
+    }
+
     #[tokio::test]
     async fn a_login_amid_a_thousand_wrong_ones_waits_for_one_of_them() {
         let (logins, arrivals) = mpsc::unbounded_channel();
@@ -262,13 +341,14 @@ mod tests {
             let attempt = attempt("r", if number == 500 { &root } else { &app }, 1, 0);
             let (verdict, given) = oneshot::channel();
             let deadline = Instant::now() + Duration::from_hours(1);
-            assert!(logins.send(Login { attempt, verdict, deadline }).is_ok());
+            let turn = Turn::TellsNothing;
+            assert!(logins.send(Login { attempt, verdict, turn, deadline }).is_ok());
             given
         };
         let verdicts: FuturesUnordered<_> = (0..=1000).map(log_in).collect();
         tokio::spawn(serve(arrivals));
         let first: Vec<_> =
-            verdicts.map(|it| it.unwrap().unwrap().is_some()).take(2).collect().await;
+            verdicts.map(|it| it.unwrap().0.unwrap().is_some()).take(2).collect().await;
         assert!(first.contains(&true));
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use prost::Message;
+use sha2::{Digest, Sha256};
 use tidemark_core::Failure;
 use tidemark_etcd::{method, pb};
 use tidemark_kv::auth::{Principal, verifier};
@@ -151,12 +152,14 @@ async fn log_in(
         Some(outcome) => outcome?.0,
         None => Login::under(&backend.last_known_policy().await?, &name)?,
     };
-    let attempt = Attempt { password, hash: hash.clone(), from: who.address(), earlier };
-    let shown = service.passwords.verify(attempt).await?;
-    let Some(token) = shown.and_then(|shown| issue_token(&name, &hash, &shown, epoch)) else {
-        audit::note_failed_login(&who, Some(&name[..]).filter(|_| !hash.is_empty()));
-        return Err(Refusal::LoginFailed.into());
-    };
+    let name_digest = Sha256::digest(&name).into();
+    let attempt =
+        Attempt { name_digest, password, hash: hash.clone(), from: who.address(), earlier };
+    let note_wrong =
+        || audit::note_failed_login(&who, Some(&name[..]).filter(|_| !hash.is_empty()));
+    let shown = service.passwords.verify(attempt, note_wrong).await?;
+    let token = shown.and_then(|shown| issue_token(&name, &hash, &shown, epoch));
+    let token = token.ok_or(Refusal::LoginFailed)?;
     who.note_login(&token);
     Ok(pb::AuthenticateResponse { header: Some(service.header()), token })
 }
