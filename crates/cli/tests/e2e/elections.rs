@@ -402,6 +402,31 @@ async fn a_waiter_does_not_win_while_its_lease_is_losing_its_keys() {
     assert_says(&waiter.await.unwrap().unwrap_err().to_string(), "mutex: session is expired");
 }
 
+/// A full disk would refuse the write. A busy machine may let so short a lease end, and the test then begins again.
+#[tokio::test]
+async fn a_waiter_wins_without_a_write_however_little_time_its_lease_has_left() {
+    let cluster = Cluster::start(1, "").await;
+    let mut client = cluster.nodes[0].connect().await;
+    let version = eventually("a win in time", async || {
+        let held = lock(&client, grant(&client).await).await.unwrap().unwrap();
+        let lease = client.lease_grant(2, None).await.unwrap().id();
+        let (waiter, key) = (lock(&client, lease), format!("berth/{lease:x}"));
+        while !waiter.is_finished() && client.get(&*key, None).await.unwrap().count() == 0 {}
+        while client.lease_time_to_live(lease, None).await.unwrap().ttl() > 0 {}
+        client.unlock(held.key()).await.unwrap();
+        waiter.await.unwrap().map_err(drop)?;
+        client
+            .get(key, None)
+            .await
+            .unwrap()
+            .kvs()
+            .first()
+            .map(etcd_client::KeyValue::version)
+            .ok_or(())
+    });
+    assert_eq!(version.await, 1);
+}
+
 /// The observer's node is frozen until all the changes have been made.
 #[tokio::test]
 async fn an_observer_skips_no_leader_after_a_large_delete() {

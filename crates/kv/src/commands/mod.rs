@@ -134,6 +134,8 @@ commands! {
     FindDue(lease::FindDue) = 39,
     /// A step of the clock by which leases end.
     AdvanceClock(lease::AdvanceClock) = 40,
+    /// A read of whether a lease has not ended.
+    CheckOpen(lease::CheckOpen) = 44,
     /// Any call of etcd's `Auth` service that writes.
     ChangeUsers(users::Change) = 64,
     /// etcd's `Auth.AuthStatus`.

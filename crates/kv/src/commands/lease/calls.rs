@@ -10,7 +10,7 @@ use tidemark_etcd::pb::{
 use tidemark_formats::ClusterVersion;
 
 use super::clock::{self, Clock, LEAD_MILLIS_MAX};
-use super::rows::Lease;
+use super::rows::{Lease, check_open};
 use crate::attachments::{Named, attached_key, is_of_hidden_key};
 use crate::auth::Use;
 use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX};
@@ -148,6 +148,36 @@ impl Kind for LeaseTimeToLiveRequest {
             })?;
         }
         Ok(reply)
+    }
+}
+
+/// Is refused unless a lease could take a key. Its time to live does not tell: that is 0 both just before and after its closing.
+#[derive(Clone, PartialEq, Message)]
+pub struct CheckOpen {
+    /// The lease.
+    #[prost(sfixed64, tag = "1")]
+    pub id: i64,
+}
+
+impl Kind for CheckOpen {
+    const SINCE: ClusterVersion = ClusterVersion::SECOND;
+    const ACCESS: Access = Access::Read;
+    type Reply = ();
+
+    fn right(&self) -> Right<'_> {
+        Right::User
+    }
+
+    fn needs(&self) -> Vec<(Table, Span<'_>)> {
+        Vec::new()
+    }
+
+    fn leases(&self) -> Vec<Named> {
+        vec![Named::alone(self.id)]
+    }
+
+    fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<(), Refusal> {
+        check_open(rows.before, self.id)
     }
 }
 

@@ -19,7 +19,7 @@ mod hiding;
 mod repair;
 mod rows;
 
-pub use self::calls::{RENEWALS_MAX, Renew, Renewed};
+pub use self::calls::{CheckOpen, RENEWALS_MAX, Renew, Renewed};
 pub use self::clock::{AdvanceClock, GRACE_MILLIS};
 pub use self::ending::{Close, Closed, Deadline, Due, Expire, Expired, FindDue, Revoke, Revoked};
 pub use self::repair::{Age, Repair};

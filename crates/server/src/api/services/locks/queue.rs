@@ -22,7 +22,7 @@ use tidemark_etcd::pb::watch_create_request::FilterType;
 use tidemark_etcd::pb::{
     self, Compare, KeyValue, RangeRequest, RequestOp, ResponseHeader, TxnRequest, TxnResponse,
 };
-use tidemark_kv::{Command, Refusal, Request, contender_key};
+use tidemark_kv::{Refusal, Request, contender_key};
 
 use super::session::{Session, Undo};
 use crate::api::services::kv::grant;
@@ -103,7 +103,7 @@ impl Contender<'_> {
                 End::Won(header) => return Ok(header),
                 End::Withdrawn if may_join_anew => {}
                 End::MayBeReleased
-                    if may_join_anew && has_time_left(self.session, self.place.lease).await =>
+                    if may_join_anew && self.session.is_open(self.place.lease).await =>
                 {
                     let why = "another call with this lease has left the queue";
                     return Err(Failure::Unavailable(why.to_owned()));
@@ -222,7 +222,7 @@ impl Contender<'_> {
                 let watched = [previous].into_iter().chain(self.owned_at.is_none().then_some(own));
                 self.session.first_event(&watched.map(deletion).collect::<Vec<_>>()).await?;
             } else if self.owned_at == Some(own.mod_revision)
-                && has_time_left(self.session, self.place.lease).await
+                && self.session.is_open(self.place.lease).await
             {
                 return Ok(End::Won(seen.header));
             } else {
@@ -254,13 +254,6 @@ impl Contender<'_> {
         }
         self.write(seen_at, put(&self.place, value), None).await
     }
-}
-
-/// Whether a lease has certainly not ended. Its key does not prove that: a large lease loses its keys after its end.
-async fn has_time_left(session: &mut Session, id: i64) -> bool {
-    let read = Command::TimeToLive(pb::LeaseTimeToLiveRequest { id, keys: false });
-    let reply = session.call::<pb::LeaseTimeToLiveResponse>(Request::Command(read)).await;
-    reply.is_ok_and(|(it, _)| it.ttl > 0)
 }
 
 /// Makes a transaction, and again for a while if it is refused as overload.

@@ -13,7 +13,9 @@ use tidemark_core::watch::watcher_bytes;
 use tidemark_core::{Failure, LockError};
 use tidemark_etcd::grpc;
 use tidemark_etcd::pb::{self, TxnRequest, TxnResponse};
-use tidemark_kv::Request;
+use tidemark_formats::ClusterVersion;
+use tidemark_kv::lease::CheckOpen;
+use tidemark_kv::{Command, Request};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -139,6 +141,18 @@ impl Session {
     pub async fn txn(&mut self, txn: TxnRequest) -> Result<TxnResponse, Failure> {
         let (reply, header) = self.call(Request::Txn(txn)).await?;
         Ok(TxnResponse { header: Some(header), ..reply })
+    }
+
+    /// Whether a lease has certainly not ended. Its key does not prove that: a large lease loses its keys after its end.
+    pub async fn is_open(&mut self, id: i64) -> bool {
+        if self.service.backend.status.membership().version >= ClusterVersion::SECOND {
+            let read = Command::CheckOpen(CheckOpen { id });
+            return self.call::<()>(Request::Command(read)).await.is_ok();
+        }
+        // The read may go to a leader of version 0.1.
+        let read = Command::TimeToLive(pb::LeaseTimeToLiveRequest { id, keys: false });
+        let reply = self.call::<pb::LeaseTimeToLiveResponse>(Request::Command(read)).await;
+        reply.is_ok_and(|(it, _)| it.ttl > 0)
     }
 
     /// Waits until the node has had no leader for too long.
