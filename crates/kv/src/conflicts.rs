@@ -29,6 +29,8 @@ pub(crate) struct Conflicts {
     surveyed: Option<(Drift, Recorded)>,
     /// Whether the last effect has swept a key with a lease. The next then detaches that, which concerns no request.
     awaits_detachment: bool,
+    /// The last entry that changed the row of a named lease.
+    last_of_lease: Index,
 }
 
 impl Conflicts {
@@ -40,6 +42,7 @@ impl Conflicts {
             surveyed: questions
                 .map(|it| (Drift::new(it, after), Recorded::new(&beside, request, after))),
             awaits_detachment: false,
+            last_of_lease: after,
         }
     }
 
@@ -50,9 +53,13 @@ impl Conflicts {
         if std::mem::replace(&mut self.awaits_detachment, effect.is_sweep() && had_lease) {
             return;
         }
-        if self.all.record(index, entry, effect)
-            && let Some((drift, beside)) = &mut self.surveyed
-        {
+        if !self.all.record(index, entry, effect) {
+            return;
+        }
+        if effect.table == Table::Leases {
+            self.last_of_lease = index;
+        }
+        if let Some((drift, beside)) = &mut self.surveyed {
             beside.record(index, entry, effect);
             if effect.table == Table::Keys {
                 drift.record(index, effect);
@@ -62,6 +69,10 @@ impl Conflicts {
 
     /// Notes an entry that changes too many keys to go through them.
     pub fn record_bulk(&mut self, index: Index, keys: &Footprint) {
+        let lists = |span| keys.listed.overlaps((Table::Leases, span));
+        if self.all.named.get(&Table::Leases).is_some_and(|named| named.spans().any(lists)) {
+            self.last_of_lease = index;
+        }
         let mut named = self.all.named.iter();
         if named.any(|(&table, named)| named.spans().any(|span| keys.overlaps((table, span)))) {
             self.all.last = index;
@@ -76,6 +87,11 @@ impl Conflicts {
     /// Whether the named keys are still as a view at `at` shows them.
     pub fn none_since(&self, at: Index) -> bool {
         self.all.last <= at
+    }
+
+    /// Whether the rows of the named leases are, whatever has become of their keys.
+    pub fn none_to_leases_since(&self, at: Index) -> bool {
+        self.last_of_lease <= at
     }
 
     /// A layer that brings a view at `at` up to date, unless too much has changed.

@@ -6,12 +6,37 @@
 use prost::Message;
 use tidemark_log::Index;
 
-use crate::draft::DraftEffects;
+use crate::conflicts::Conflicts;
+use crate::draft::{DraftEffects, closed_lease_of};
 use crate::layer::Layer;
-use crate::lease::{Revoke, Revoked};
-use crate::request_ref::{Body, RequestRef};
+use crate::lease::Revoked;
+use crate::request_ref::RequestRef;
 use crate::table::attachment_key;
-use crate::{Command, Draft, DraftReply, Effects, EncodedResponse, Response, Table, revision};
+use crate::{Draft, DraftReply, Effects, EncodedResponse, Response, Table, revision};
+
+/// Makes the draft of a step hide its lease's keys, if too much has changed to list them. Returns whether it may then be
+/// adopted as it is.
+///
+/// A clear takes whichever keys have the lease when it begins. A closed lease gains none, so the drafted span still has them all.
+pub(crate) fn resort_to_hiding(
+    request: &RequestRef<'_>,
+    draft: &mut Draft,
+    conflicts: &Conflicts,
+) -> bool {
+    if closed_lease_of(request).is_none()
+        || !conflicts.none_to_leases_since(draft.at)
+        || conflicts.changes_since(draft.at).is_some()
+    {
+        return false;
+    }
+    if let Some(hiding) = &mut draft.hiding
+        && let Ok(listing) = &mut draft.outcome
+    {
+        // The long one is dropped with the draft, on another thread.
+        std::mem::swap(hiding, listing);
+    }
+    draft.outcome.as_ref().is_ok_and(|(effects, _)| effects.keys.hides_rows())
+}
 
 /// The draft's outcome after the entry `saw`, without the keys that `changes` have detached. Returns `None` if the
 /// request is no such step, or its lease has changed.
@@ -23,9 +48,7 @@ pub(crate) fn without_detached_keys(
     changes: &Layer,
     saw: Index,
 ) -> Option<(DraftEffects, DraftReply)> {
-    let Body::Command(&Command::Revoke(Revoke { id, is_closed: true, .. })) = request.body else {
-        return None;
-    };
+    let id = closed_lease_of(request)?;
     if changes.get(Table::Leases, &id.to_be_bytes()).is_some() {
         return None;
     }

@@ -18,11 +18,14 @@ use crate::authorise::{Judged, Verdict};
 use crate::entry::Encoder;
 use crate::evaluate::{Evaluated, evaluate, evaluate_surveyed};
 use crate::key_set::Footprint;
+use crate::lease::{Revoke, may_hide};
 use crate::metered::Metered;
 use crate::prefetch::{Needs, Rows, fetch_rows};
-use crate::request_ref::RequestRef;
+use crate::request_ref::{Body, RequestRef};
 use crate::survey::Survey;
-use crate::{Context, Cost, DraftReply, Effect, Meter, Refusal, Request, View, Visible, revision};
+use crate::{
+    Command, Context, Cost, DraftReply, Effect, Meter, Refusal, Request, View, Visible, revision,
+};
 
 /// Ranges that would fill this share of an entry are not short. They are hidden if that saves a contended draft.
 const SHORT_SHARE: usize = 8;
@@ -39,6 +42,8 @@ pub struct Draft {
     pub(crate) rows: Option<Rows>,
     /// A survey of its ranges and all else that it read, if those ranges are not short and the sequencer has the time.
     pub(crate) surveyed: Option<(Survey, Rows)>,
+    /// If `outcome` lists many keys of a closed lease: the outcome that hides them instead.
+    pub(crate) hiding: Option<(DraftEffects, DraftReply)>,
     verdict: Verdict,
     policy: Policy,
 }
@@ -76,6 +81,7 @@ impl Draft {
             outcome,
             rows,
             surveyed,
+            hiding: None,
             verdict,
             policy,
         };
@@ -90,9 +96,17 @@ impl Draft {
         };
         // A prefetch would read all of a lease's keys, and the evaluation stops at those that fit an entry.
         if request.follows_attachments() {
-            let context = Context { listed_weight_max: Some(weight_max), ..context };
-            let outcome = evaluate(view, view, at, request, context, meter).and_then(encode);
-            return draft(outcome, None, None);
+            let listing = |weight_max| {
+                let context = Context { listed_weight_max: Some(weight_max), ..context };
+                evaluate(view, view, at, request, context, meter).and_then(encode)
+            };
+            let outcome = listing(weight_max);
+            let is_long =
+                outcome.as_ref().is_ok_and(|(it, _)| it.payload.len() > weight_max / SHORT_SHARE);
+            let may_need_hiding =
+                is_long && closed_lease_of(request).is_some() && may_hide(context);
+            let hiding = may_need_hiding.then(|| listing(0).ok()).flatten();
+            return Self { hiding, ..draft(outcome, None, None) };
         }
         let attempt = |survey: Option<&Survey>| match fetch_rows(view, request, survey, meter) {
             Ok(rows) => {
@@ -130,6 +144,14 @@ impl Draft {
     /// entry 10 it does not find its own key, but as entry 15 it must.
     pub(crate) fn may_follow(&self, saw: Index) -> bool {
         saw == self.at || self.named_revision.is_none_or(|named| revision(saw) + 1 < named)
+    }
+}
+
+/// The lease of which `request` is a step.
+pub(crate) fn closed_lease_of(request: &RequestRef<'_>) -> Option<i64> {
+    match request.body {
+        Body::Command(&Command::Revoke(Revoke { id, is_closed: true, .. })) => Some(id),
+        _ => None,
     }
 }
 

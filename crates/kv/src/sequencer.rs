@@ -37,7 +37,7 @@ use crate::authorise::{Judged, SequencedPolicy, Verdict};
 use crate::changed_rows::{Change, changes_in};
 use crate::chunks::Chunks;
 use crate::conflicts::Conflicts;
-use crate::contended_step::without_detached_keys;
+use crate::contended_step::{resort_to_hiding, without_detached_keys};
 use crate::context::Context;
 use crate::draft::DraftEffects;
 use crate::entry::Encoder;
@@ -478,6 +478,9 @@ impl Sequencer {
         let outcome = match conflicts.and_then(confirm) {
             Err(refusal) => Err(refusal),
             Ok(conflicts) if conflicts.none_since(draft.at) && draft.may_follow(saw) => {
+                self.adopt_unchanged(draft, next_index, reply_bytes_max)
+            }
+            Ok(conflicts) if resort_to_hiding(request, draft, &conflicts) => {
                 self.adopt_unchanged(draft, next_index, reply_bytes_max)
             }
             Ok(conflicts) => {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use tidemark_etcd::pb::{DeleteRangeRequest, LeaseGrantRequest, PutRequest, RangeRequest};
+use tidemark_formats::ClusterVersion;
 use tidemark_log::{Index, Term};
 
 use crate::lease::{AdvanceClock, Close, Closed, Deadline, Expire, Revoke, Revoked};
@@ -320,4 +321,53 @@ fn a_closed_lease_ends_although_other_writes_take_its_keys_during_the_draft() {
     let Outcome::Write { effects, response } = adopted else { panic!("{adopted:?}") };
     assert_eq!(Ok(response.finish()), model.run(&step));
     assert_eq!(effects, model.log.last().unwrap().payload);
+}
+
+/// The first size is listed if nothing interferes, and the second is hidden anyway.
+#[test]
+fn a_closed_lease_ends_whatever_happens_during_the_draft_unless_its_own_row_changes() {
+    let key = |number: usize| format!("{number:0200}");
+    let confirmations = || (0..1100).map(|number| hold(key(number), 0));
+    for keys in [2000, 6000] {
+        let large_delete = Request::DeleteRange(DeleteRangeRequest {
+            key: "other".into(),
+            range_end: "others".into(),
+            prev_kv: false,
+        });
+        for (meanwhile, left) in [
+            (vec![large_delete], Some(0)),
+            (confirmations().collect(), Some(1101)),
+            (confirmations().chain([revoke(7, true)]).collect(), None),
+        ] {
+            let mut model = Serial::upgraded();
+            let holds = (0..keys).map(|number| hold(key(number), 7));
+            for request in [grant(7), hold("other", 0)].into_iter().chain(holds).chain([close(7)]) {
+                model.run(&request).unwrap();
+            }
+            let mut sequencer = Sequencer::new(model.state.applied().index, ENTRY_BYTES_MAX);
+            sequencer
+                .set_context(Context { version: ClusterVersion::SECOND, ..Context::default() });
+            let draft =
+                |sequencer: &mut Sequencer, model: &Serial, request: &Request, weight_max| {
+                    let (ticket, meter) =
+                        (sequencer.begin_draft(request), Meter::new(Cost::UNLIMITED));
+                    let limits = (ENTRY_BYTES_MAX, weight_max);
+                    (Draft::within(&model.state, request, ticket.context(), limits, &meter), ticket)
+                };
+            let step = revoke(7, true);
+            let (mut of_step, ticket) = draft(&mut sequencer, &model, &step, ENTRY_BYTES_MAX);
+            for request in &meanwhile {
+                let (mut other, ticket) = draft(&mut sequencer, &model, request, 0);
+                sequencer.adopt(ticket, request, &mut other, model.next_index(), usize::MAX);
+                model.run_hiding(request).unwrap();
+            }
+            let adopted =
+                sequencer.adopt(ticket, &step, &mut of_step, model.next_index(), usize::MAX);
+            let outcome = effects_of(adopted).map(|effects| {
+                model.append(crate::kind::EFFECTS, effects.unwrap());
+                count_at(&model, 0)
+            });
+            assert_eq!(outcome, left.ok_or(Refusal::Contended));
+        }
+    }
 }

@@ -18,7 +18,7 @@ const COUNTED_MAX: i64 = 100_000;
 const BOUND_BYTES_MAX: usize = if cfg!(test) { 1 } else { 128 };
 
 /// Whether every member knows such a clear. Version 0.1 would hide every key in its span.
-pub(super) fn may_hide(context: Context) -> bool {
+pub(crate) fn may_hide(context: Context) -> bool {
     context.version >= ClusterVersion::SECOND
 }
 

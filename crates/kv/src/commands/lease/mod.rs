@@ -22,5 +22,6 @@ mod rows;
 pub use self::calls::{CheckOpen, RENEWALS_MAX, Renew, Renewed};
 pub use self::clock::{AdvanceClock, GRACE_MILLIS};
 pub use self::ending::{Close, Closed, Deadline, Due, Expire, Expired, FindDue, Revoke, Revoked};
+pub(crate) use self::hiding::may_hide;
 pub use self::repair::{Age, Repair};
 pub(crate) use self::rows::{check_not_closed, check_open, is_closing};
