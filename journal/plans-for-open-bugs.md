@@ -4,15 +4,6 @@ These notes are model-labelled. They come from reading the code, and are untried
 
 ## Healing
 
-- **A different bad entry in each last segment.** An open ends each log at its bad record, and keeps the later ones in `cut-off/`. So each log ends below its ack mark, and nobody gets a vote.
-  The node with the shortest log lacks only entries that the others' logs still have. It could put its own log together again:
-  1. While it is in doubt and knows no leader, it salvages its cut-off records, and asks the members for the gaps with `StateRequest::Entries`.
-  2. It believes those only if their links lead from its last entry to its own next intact record, and their bodies match their heads. A link does not cover the term, so the terms on both sides must be equal, or the giver must also have the entry after the gap.
-     A gap at the very end needs an exact ack mark, whose term and index the giver's log must have.
-  3. The replica appends them only if its log still ends where the open left it, and only up to the ack mark. It acknowledges nothing, and stays in doubt. `allows_vote_for` then elects it.
-
-  [One attempt](decisions/250-a-log-grows-without-a-leader.md) has failed. Step 3 is a new safety rule, since a log grows without a leader, perhaps after its node has voted in a later term or has testified to what it never synced. It needs the model, the simulator and a mutant.
-  Correcting single bits before the open needs no rule and would pass `a-flip-in-each-last-segment`, but would leave every bad sector as it is.
 - **No database says how far it has applied.** [A mend](bugs/no-database-opened.md) then has no row that is proved current. If each table's properties repeated the progress, as they do the clears, one bad block would not do that.
   A lost newest table would still. The state before it could serve, if neither the collector nor the log has gone beyond that.
 

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crate::format::head::{Point, Points};
-use crate::format::list::{Kept, List, LostEnd, Segment, SegmentId};
+use crate::format::list::{self, Kept, List, LostEnd, Segment, SegmentId};
 use crate::spare::{SegmentFile, Spare};
 use crate::{Config, Error, Index, Position, Result, Stats, Terms};
 
@@ -109,12 +109,8 @@ impl Catalog {
 
     /// Notes that the log goes on without the entries that repairs have cut off. Returns their segments.
     pub fn abandon_kept(&mut self) -> Vec<SegmentId> {
-        let abandoned = self.kept.iter().filter(|kept| kept.was_listed && !kept.is_abandoned);
-        let abandoned = abandoned.map(|kept| kept.id).collect();
-        self.kept.iter_mut().for_each(|kept| kept.is_abandoned = true);
-        self.kept.retain(Kept::is_needed);
         self.lost_end = None;
-        abandoned
+        list::abandon(&mut self.kept)
     }
 
     /// The length of the list if every segment were sealed, and one more and `new_terms` were added.

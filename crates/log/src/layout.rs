@@ -44,6 +44,15 @@ pub(crate) fn cut_off_name(number: u64, salt: u64) -> String {
     format!("{}.{salt:016x}", segment_name(number))
 }
 
+/// A [staged tail](crate::Reader::stage_tail), which is valid only while the list has this epoch.
+pub(crate) fn staged_tail_path(dir: &Path, epoch: u64) -> PathBuf {
+    dir.join(format!("tail.{epoch}"))
+}
+
+pub(crate) fn is_staged_tail(name: &str) -> bool {
+    name.strip_prefix("tail.").is_some_and(|epoch| epoch.parse::<u64>().is_ok())
+}
+
 /// Low enough that counting on from any number found on disk cannot overflow.
 pub(crate) const SEGMENT_NUMBER_MAX: u64 = 1 << 62;
 

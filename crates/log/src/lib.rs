@@ -79,7 +79,7 @@ pub use open::{Copied, Found, Inspection, Loss, Tail, Verdict};
 pub use position::{Index, Position, Term};
 pub use reader::Reader;
 pub use runtime::Unvouched;
-pub use salvage::{KeptLog, Salvage};
+pub use salvage::{Cut, KeptLog, Salvage};
 pub use shared_segment::{SealedSegment, SegmentPart};
 pub use stats::{Histogram, Stats};
 #[cfg(feature = "test-util")]

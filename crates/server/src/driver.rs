@@ -11,7 +11,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use tidemark_core::watchdog::Watchdog;
 use tidemark_core::{CLOCK_INTERVAL_MAX, Core, Health, Input, NewCall, Output};
-use tidemark_log::{Log, Mode, Notice, Op, Ticket};
+use tidemark_log::{Cut, Log, Mode, Notice, Op, Ticket};
 use tidemark_replica::{Stall, Waiting, WatchLimit, WatchRefusal};
 use tidemark_store::StagedCheckpoint;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -22,6 +22,7 @@ use crate::api::placement::Answers;
 use crate::cpu_time::ThreadCpu;
 use crate::error::{Exit, NodeError};
 use crate::event::Event;
+use crate::lost_tail::{Outline, may_take_back};
 use crate::observe::metrics::{Metrics, Stage};
 use crate::observe::reporter::StatusReporter;
 use crate::observe::stage_timer::StageTimer;
@@ -347,6 +348,9 @@ impl Driver {
                 tracing::warn!("the state is mended with other members' rows; reopening it");
                 return Break(Ok(Exit::Restart));
             }
+            Event::CatchUp(CatchUpEvent::TailIsStaged(cut, tail)) => {
+                self.handle_tail(cut, &tail)?;
+            }
             Event::SyncWanted => self.core.handle(Input::SnapshotBlocked),
             Event::StepDown { done, may_finish_calls } => {
                 self.stop.may_finish_calls = Some(may_finish_calls);
@@ -364,6 +368,19 @@ impl Driver {
             Event::Stop => self.stop.is_due = true,
         }
         Continue(())
+    }
+
+    /// Restarts if the next boot will attach the staged tail, unless there is a leader to send those entries.
+    fn handle_tail(&self, cut: Cut, tail: &Outline) -> Flow {
+        let replica = self.core.replica();
+        if replica.leader().is_some()
+            || self.log.reader().cut() != Some(cut)
+            || !may_take_back(replica.identity(), replica.term(), tail)
+        {
+            return Continue(());
+        }
+        tracing::warn!("other members had the bad entries of this log; reopening it");
+        Break(Ok(Exit::Restart))
     }
 
     fn handle_peer_event(&mut self, event: PeerEvent, now: Instant) {

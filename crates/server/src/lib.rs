@@ -70,6 +70,7 @@ mod fixture;
 pub mod formats;
 mod gate;
 mod host;
+mod lost_tail;
 mod mailbox;
 mod moving;
 pub mod net;

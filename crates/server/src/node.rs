@@ -90,6 +90,7 @@ impl Node {
         };
         let (files, results) = ((&backend.log, &store), inbox.mailbox(Event::CatchUp));
         let catch_up = CatchUp::start(config, &handshake, files, &scheduler, results, background);
+        replica.identity().doubt.ack_mark().inspect(|mark| catch_up.restore_tail(*mark));
         let sources = StatusSources {
             store: store.clone(),
             catch_up: catch_up.clone(),

@@ -119,6 +119,7 @@ impl LogDirectory for DataDirectory<'_> {
         let found = self.log.examine();
         self.corruptions += u64::from(shows_damage(&found));
         let mut found = found?;
+        crate::lost_tail::attach(&mut found);
         name_unnamed_seed(&mut found, self.config.for_replica(0).name);
         guard_old_seed(&mut found, || {
             !self.store().is_ok_and(|store| store.is_seed_with_missing_spans() == Ok(false))

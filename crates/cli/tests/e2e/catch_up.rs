@@ -181,11 +181,9 @@ async fn a_cluster_heals_a_different_bad_entry_in_the_same_segment_of_each_log()
     cluster.assert_nothing_is_lost().await;
 }
 
-/// An open bug. Opening a log cuts its last segment at the first bad record, so every node is in doubt.
-#[tokio::test]
-#[should_panic(expected = "they wait for an operator")]
-async fn a_cluster_heals_a_different_bad_entry_in_the_last_segment_of_each_log() {
-    let mut cluster = Cluster::start(3, LONG_LOG).await;
+/// Opening a log cuts its last segment at the first bad record, so every node is in doubt.
+async fn with_bad_last_segments(bad_keys: &[&[usize]]) -> Cluster {
+    let mut cluster = Cluster::start(bad_keys.len() as u16, LONG_LOG).await;
     cluster.write(20, 1000).await;
     cluster.assert_nothing_is_lost().await;
     for node in &cluster.nodes {
@@ -193,8 +191,35 @@ async fn a_cluster_heals_a_different_bad_entry_in_the_last_segment_of_each_log()
         node.await_status("the writes", |it| it.applied_index >= last).await;
     }
     cluster.nodes.iter_mut().for_each(Node::kill);
-    (0..3).for_each(|node| flip_in_log(&cluster, node, 5 + 5 * node));
+    for (node, keys) in bad_keys.iter().enumerate() {
+        for key in *keys {
+            flip_in_log(&cluster, node, *key);
+        }
+    }
+    cluster
+}
+
+#[tokio::test]
+async fn a_cluster_heals_a_different_bad_entry_in_the_last_segment_of_each_log() {
+    let mut cluster = with_bad_last_segments(&[&[5], &[10], &[15]]).await;
+    cluster.start_all().await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn a_cluster_heals_bad_entries_whose_only_good_copies_were_cut_off() {
+    let mut cluster = with_bad_last_segments(&[&[2, 11, 12], &[4, 12, 13], &[6, 11, 13]]).await;
+    cluster.start_all().await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+/// An open bug, which KNOWN-ISSUES.md describes.
+#[tokio::test]
+#[should_panic(expected = "they wait for an operator")]
+async fn two_voters_heal_a_different_bad_entry_in_each_last_segment() {
+    let mut cluster = with_bad_last_segments(&[&[5], &[10]]).await;
     cluster.nodes.iter_mut().for_each(Node::start);
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
     let gives_up = |it: &Status| it.waiting.as_ref().is_some_and(|it| it.contains("on no disk"));
     let status = cluster.nodes[0].await_status("an outcome", |it| it.ready || gives_up(it)).await;
     assert!(status.ready, "they wait for an operator");

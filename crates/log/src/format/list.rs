@@ -69,6 +69,17 @@ impl Kept {
     }
 }
 
+/// Notes that the log no longer needs the entries in the `kept` segments, and returns those that it did.
+pub(crate) fn abandon(kept: &mut Vec<Kept>) -> Vec<SegmentId> {
+    let abandoned = kept.iter().filter(|kept| kept.was_listed && !kept.is_abandoned);
+    let abandoned = abandoned.map(|kept| kept.id).collect();
+    for kept in kept.iter_mut() {
+        kept.is_abandoned = true;
+    }
+    kept.retain(Kept::is_needed);
+    abandoned
+}
+
 /// How far a log had reached before damage took its end. A repair lowers every mark, and a later
 /// salvage would otherwise report the shortened log as whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

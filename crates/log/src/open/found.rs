@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tidemark_disk::{Disk, Lock};
 
+use super::staged_tail::StagedTail;
 use super::survey::Survey;
 use super::verdict::{self, Evidence, Verdict};
 use crate::error::Context;
@@ -14,7 +15,7 @@ use crate::format::list;
 use crate::format::meta::{self, MetaRecord};
 use crate::mirrored::{Access, MirroredFile};
 use crate::runtime::{self, RuntimeCopy, Unvouched};
-use crate::{Config, Error, Log, Meta, Notice, Position, Result, Terms, layout};
+use crate::{Config, Entry, Error, Log, Meta, Notice, Position, Result, Terms, layout};
 
 /// A sign that the directory is an old copy, which may have forgotten entries and votes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,6 +102,8 @@ pub(super) struct RepairPlan {
     pub exact_mark: Option<Position>,
     /// The highest epoch of the list that the runtime directory remembers.
     pub remembered_epoch: u64,
+    /// The tail that the host wants attached.
+    pub staged_tail: Option<StagedTail>,
 }
 
 impl Found {
@@ -194,6 +197,7 @@ impl Found {
             damaged,
             exact_mark,
             remembered_epoch,
+            staged_tail: None,
         };
         Ok(Self {
             fresh: false,
@@ -234,6 +238,7 @@ impl Found {
             damaged,
             exact_mark: Some(Position::default()),
             remembered_epoch: 0,
+            staged_tail: None,
         };
         let (meta, terms) = Default::default();
         Self {
@@ -263,6 +268,22 @@ impl Found {
     pub fn accept(self, meta: Meta, on_notice: impl FnMut(Notice) + Send + 'static) -> Result<Log> {
         let (engine, writer, lock) = self.plan.repair(meta, Box::new(drop))?;
         Log::start(engine, writer, lock, on_notice)
+    }
+
+    /// Adds the tail that the last process has [staged](crate::Reader::stage_tail) to [`terms`](Self::terms), if the
+    /// host `allows` its entries. Returns whether it did. Accepting the log then makes that durable, atomically.
+    ///
+    /// A tail is left out if it is not whole, or if the log has been changed, damaged or copied since.
+    pub fn attach_tail(&mut self, allows: impl FnOnce(&[Entry]) -> bool) -> bool {
+        let plan = &mut self.plan;
+        if plan.damaged || self.copied.is_some() {
+            return false;
+        }
+        let staged = StagedTail::read(&*plan.disk, &plan.config.dir, &plan.survey.list);
+        let Some((tail, _)) = staged.filter(|(_, entries)| allows(entries)) else { return false };
+        self.terms = tail.terms.clone();
+        plan.staged_tail = Some(tail);
+        true
     }
 
     /// Makes this a log of its own once it is accepted. It then shares no file in the runtime

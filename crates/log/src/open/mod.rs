@@ -6,6 +6,7 @@ mod cut_off;
 mod found;
 mod inspection;
 mod repair;
+mod staged_tail;
 mod survey;
 mod verdict;
 

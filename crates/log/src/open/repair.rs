@@ -6,6 +6,7 @@
 //! 3. Save a list in which the prefix is sealed and nothing is open. Whatever lay behind a tear is
 //!    now outside the log for good, and new entries go to a new segment under a new salt.
 //!    If the log is damaged, that list also names the segments that are kept for a salvage.
+//!    If the host has attached a staged tail, that list ends with it.
 //! 4. Lower the runtime mark to the end of the prefix, and supersede other copies of the log.
 //! 5. Put the kept segments into `cut-off/`, as far as the disk allows.
 //!
@@ -19,8 +20,9 @@ use std::path::Path;
 use tidemark_disk::{Disk, Lock, OpenMode};
 
 use super::found::RepairPlan;
+use super::survey::Survey;
 use super::verdict::Loss;
-use super::{aside, cut_off};
+use super::{aside, cut_off, staged_tail};
 use crate::catalog::Catalog;
 use crate::cuts::Cuts;
 use crate::engine::{self, Engine, Listener, SegmentAllocator, Writer};
@@ -45,6 +47,7 @@ impl RepairPlan {
             damaged,
             exact_mark,
             remembered_epoch,
+            staged_tail,
         } = self;
         let dir = &config.dir;
         meta.validate()?;
@@ -77,6 +80,10 @@ impl RepairPlan {
         let mut cuts = Cuts::open(&disk, dir, &survey.list)?;
         cuts.record(&torn, survey.list.terms.last().index)?;
         cuts.take_back(&survey.list.sealed)?;
+        match staged_tail {
+            Some(tail) => tail.attach(&*disk, dir, &mut survey, &mut cuts)?,
+            None => staged_tail::discard(&*disk, dir),
+        }
 
         let list = &mut survey.list;
         let old_epoch = list.epoch.max(remembered_epoch);
@@ -115,16 +122,7 @@ impl RepairPlan {
         if cut_off::hand_over(&*disk, dir, &mut survey.list) {
             survey.list_files.save(&survey.list.encode())?;
         }
-        for (id, points) in &survey.indexes {
-            let path = layout::segment_path(dir, id.number);
-            if is_shared(&*disk, &path) {
-                continue;
-            }
-            let file = disk.open(&path, OpenMode::Write).context("open", &path)?;
-            // A reader can rebuild an index for which there is no room.
-            let written = file.write_at(head::INDEX_OFFSET, &points.encode(id.salt));
-            unless_shortage(written.context("write", &path))?;
-        }
+        write_indexes(&*disk, dir, &survey)?;
         if let Some(last) = survey.list.sealed.last()
             && survey.list.kept_in_place().all(|number| number != last.id.number)
         {
@@ -140,7 +138,22 @@ impl RepairPlan {
     }
 }
 
-/// A allocator that knows every file outside the list as free.
+/// Writes the indexes of the segments that were scanned.
+fn write_indexes(disk: &dyn Disk, dir: &Path, survey: &Survey) -> Result<()> {
+    for (id, points) in &survey.indexes {
+        let path = layout::segment_path(dir, id.number);
+        if is_shared(disk, &path) {
+            continue;
+        }
+        let file = disk.open(&path, OpenMode::Write).context("open", &path)?;
+        // A reader can rebuild an index for which there is no room.
+        let written = file.write_at(head::INDEX_OFFSET, &points.encode(id.salt));
+        unless_shortage(written.context("write", &path))?;
+    }
+    Ok(())
+}
+
+/// An allocator that knows every file outside the list as free.
 fn allocator(
     disk: &dyn Disk,
     dir: &Path,

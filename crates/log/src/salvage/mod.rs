@@ -1,5 +1,6 @@
 //! Recovers the entries behind damage, for a member that has no peer to ask.
 
+mod cut_tail;
 mod kept_log;
 mod runs;
 
@@ -15,7 +16,7 @@ use crate::bad_blocks::BadBlocks;
 use crate::cuts::Cuts;
 use crate::emptied::{self, Emptied};
 use crate::error::Context;
-use crate::format::list::{self, List};
+use crate::format::list::{self, Kept, List};
 use crate::format::meta::{self, MetaRecord};
 use crate::format::{BLOCK, Salt, head, record};
 use crate::mirrored::{Access, MirroredFile};
@@ -23,6 +24,7 @@ use crate::{
     Config, Entry, Error, Index, Inspection, Log, Meta, Position, Result, Terms, layout,
     record_search,
 };
+pub use cut_tail::Cut;
 pub use kept_log::KeptLog;
 use runs::Run;
 
@@ -363,10 +365,7 @@ fn find_sources(
             add(layout::segment_path(dir, id.number), Some(id.salt), unsealed.clone());
         }
         for kept in list.kept.iter().filter(|kept| !kept.is_abandoned) {
-            let mut path = kept.cut_off_path(dir);
-            if kept.is_in_place && disk.stat(&path).is_err() {
-                path = layout::segment_path(dir, kept.id.number);
-            }
+            let path = path_of(kept, disk, dir);
             let salt = if kept.was_listed { Some(kept.id.salt) } else { read_salt(disk, &path)? };
             // Its copy of the log's last entry shows whether it continues this log.
             let last = if kept.was_listed { kept.last } else { uncut(salt) };
@@ -383,6 +382,13 @@ fn find_sources(
         }
     }
     Ok(sources)
+}
+
+/// Where a kept segment's file is now.
+fn path_of(kept: &Kept, disk: &dyn Disk, dir: &Path) -> PathBuf {
+    let moved = kept.cut_off_path(dir);
+    let is_in_place = kept.is_in_place && disk.stat(&moved).is_err();
+    if is_in_place { layout::segment_path(dir, kept.id.number) } else { moved }
 }
 
 /// What the last repair by an earlier build left in `cut-off`, if the log still ends where that

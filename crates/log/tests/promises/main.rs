@@ -16,6 +16,7 @@ mod salvage;
 mod segments;
 mod shared_segments;
 mod shortages;
+mod staged_tails;
 mod threads;
 mod waiting;
 mod whole_flushes;

@@ -6,7 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_log::{Entry, Index, Reader};
+use tidemark_log::{Cut, Entry, Index, Position, Reader};
 use tidemark_replica::DiskId;
 use tidemark_scheduler::{Class, Scheduler};
 use tidemark_store::{StagedCheckpoint, Store};
@@ -14,11 +14,13 @@ use tokio::runtime::Handle;
 
 use crate::blocking;
 use crate::config::Config;
+use crate::lost_tail::Outline;
 use crate::mailbox::Mailbox;
 use crate::peer::Handshake;
 use crate::peer::comparison::{Comparison, PASSES_FILE, Passes};
 use crate::peer::read_threads::ReadThreads;
 use crate::peer::state_server::StateServer;
+use crate::peer::tail;
 use crate::peer::transfer::Transfer;
 use crate::peer::values::ValueClient;
 
@@ -47,6 +49,8 @@ pub(crate) enum CatchUpEvent {
     StateIsReadable,
     /// The damaged state has been replaced by a sound one, which a restart takes up.
     StateIsMended,
+    /// The entries that damage has cut off the log there are whole again, and a restart can attach them.
+    TailIsStaged(Cut, Outline),
 }
 
 /// Starts catch-up work, whose results arrive as [`CatchUpEvent`]s.
@@ -110,6 +114,13 @@ impl CatchUp {
                 scheduler: scheduler.clone(),
             },
         }
+    }
+
+    /// Starts to get back the entries up to the ack `mark`, if damage has cut them off the log.
+    pub fn restore_tail(&self, mark: Position) {
+        let events = self.events.clone();
+        let offer = move |cut, tail| events.post(CatchUpEvent::TailIsStaged(cut, tail));
+        self.runtime.spawn(tail::restore(self.handshake.clone(), self.log.clone(), mark, offer));
     }
 
     /// Reads entries from index `from` for a follower, as many up to `through` as fit in `bytes_max`.

@@ -11,7 +11,7 @@
 //! `outbound` dials and `inbound` accepts. Both begin with a `handshake`, in which `roster` checks
 //! the peer's certificate and `occupants` checks that the peer is not a copy of a member.
 //! `receiver` says which thread reads. `catch_up` and `transfer` help a member that has fallen behind.
-//! `comparison` looks for rows that differ between members.
+//! `comparison` looks for rows that differ between members, and `tail` for the bad entries of a log that was cut.
 //! `lifeline` and `acceptor` show a follower at once that its leader has been killed.
 
 mod acceptor;
@@ -33,6 +33,7 @@ mod riders;
 mod roster;
 pub(crate) mod state_call;
 mod state_server;
+mod tail;
 pub(crate) mod transfer;
 pub(crate) mod values;
 

@@ -5,7 +5,7 @@
 //! ```text
 //! request = 0 checkpoint value_request | 1 after at_least | 2 checkpoint at_least
 //!         | 3 checkpoint file offset   | 4 checkpoint suspect+1 | 5 key_len key | 6 checkpoint
-//!         | 7 row_request | 8 first last
+//!         | 7 row_request | 8 first last | 30 first last
 //! reply   = 0 value_reply | 1 snapshot value_bytes later_bytes table_bytes log_bytes+1
 //!         | 2 listing     | 3 bytes | 4 | 5 reason
 //!         | 6 term index hash is_last (key_len value_len key value)* | 7 listing | 8 row_reply
@@ -63,6 +63,14 @@ pub enum StateRequest {
     Rows(RowRequest),
     /// The first entries of the log among these, for a member that mends its state. They need not be committed.
     Entries {
+        /// The first that is wanted.
+        first: Index,
+        /// The last that is wanted.
+        last: Index,
+    },
+    /// The first entries among these that the log has, or had until damage cut them off. They may have gaps.
+    /// They are for a member that can prove which of them its own log had. Version 0.1 hangs up on this.
+    HeldEntries {
         /// The first that is wanted.
         first: Index,
         /// The last that is wanted.
@@ -155,6 +163,7 @@ impl StateRequest {
             }
             Self::RawFiles(checkpoint) => put(&mut out, &[6, checkpoint]),
             Self::Entries { first, last } => put(&mut out, &[8, first.0, last.0]),
+            Self::HeldEntries { first, last } => put(&mut out, &[30, first.0, last.0]),
             Self::Rows(ref request) => {
                 out.push(7);
                 request.encode(&mut out);
@@ -199,6 +208,7 @@ impl StateRequest {
             },
             4 => Self::Release(first, second.checked_sub(1)),
             8 => Self::Entries { first: Index(first), last: Index(second) },
+            30 => Self::HeldEntries { first: Index(first), last: Index(second) },
             _ => return None,
         };
         bytes.is_empty().then_some(request)

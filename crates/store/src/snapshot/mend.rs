@@ -21,7 +21,7 @@ use std::path::Path;
 
 use tidemark_formats::ClusterVersion;
 use tidemark_kv::{Progress, writes_of};
-use tidemark_log::{Entry, Index};
+use tidemark_log::{Entry, Index, Reader};
 use tidemark_mutant::mutant;
 
 use super::call::{StateReply, StateRequest};
@@ -239,7 +239,7 @@ impl Mending<'_> {
     /// Some of the entries from `first` on that we have applied. `member` is asked first, and is then the one that gave them.
     fn entries_from(&self, first: Index, member: &mut usize) -> Result<Vec<Entry>, StoreError> {
         let last = self.own.progress().position.index;
-        let own = logged_entries(self.factory, first, last);
+        let own = logged_entries(self.factory, Reader::entries, first, last);
         if own.is_ok() || self.own.cluster_version() < ClusterVersion::SECOND {
             return own;
         }
@@ -260,11 +260,12 @@ impl Mending<'_> {
 /// The first entries of this node's log from `first` to `last`.
 pub(crate) fn logged_entries(
     factory: &DatabaseFactory,
+    read: fn(&Reader, Index, Index, usize) -> tidemark_log::Result<Vec<Entry>>,
     first: Index,
     last: Index,
 ) -> Result<Vec<Entry>, StoreError> {
     let log = factory.context.log.get().ok_or_else(|| StoreError::donor("there is no log"))?;
-    let mut entries = log.bulk().entries(first, last, LOG_BYTES_MAX).map_err(StoreError::donor)?;
+    let mut entries = read(&log.bulk(), first, last, LOG_BYTES_MAX).map_err(StoreError::donor)?;
     entries.truncate(ENTRIES_MAX);
     Ok(entries)
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidemark_kv::View;
-use tidemark_log::Index;
+use tidemark_log::{Index, Reader};
 
 use super::Store;
 use crate::database::Database;
@@ -88,8 +88,14 @@ impl Store {
                 self.unopened().map_or_else(|| self.view().page(from), |it| it.page(from)),
             ),
             StateRequest::Entries { first, last } => {
-                StateReply::Entries(logged_entries(&self.factory, first, last)?)
+                StateReply::Entries(logged_entries(&self.factory, Reader::entries, first, last)?)
             }
+            StateRequest::HeldEntries { first, last } => StateReply::Entries(logged_entries(
+                &self.factory,
+                Reader::held_entries,
+                first,
+                last,
+            )?),
             StateRequest::RawFiles(id) => StateReply::RawFiles(self.checkpoints.create_raw(
                 id,
                 &self.database(),
