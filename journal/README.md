@@ -250,6 +250,7 @@ These record measurements and test runs in the order in which they were made, th
 | [Changed tests after version 0.1](runs/changed-tests-after-version-0.1.md) | A second reader's verdicts, and the repairs that are left. |
 | [A second set of testers](runs/a-second-set-of-testers.md) | Their finds, the fixes that were undone, and what is still unchecked. |
 | [Sorting the expected failures](runs/sorting-the-expected-failures.md) | Which cases of open bugs CI runs, and why not the others. |
+| [Outside cases that were made strict again](runs/outside-cases-made-strict-again.md) | Staging clusters, real waits, and the bound on a relaxed loss. |
 | [Testers after version 0.1](runs/testers-after-version-0.1.md) | What they found and what held, their leads, and what has not been checked. |
 | [An attempt to break invitations, lifelines and recalled batches](runs/attack-on-invitations-lifelines-and-recalls.md) | No lost write or wrong answer. Invitations panicked, and a thread swallowed signals. Both are fixed. |
 | [Trying to break deletes, users, locks and JSON](runs/attacks-on-deletes-users-locks-and-json.md) | The bugs that were found, and what held. |

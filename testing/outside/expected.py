@@ -6,6 +6,7 @@ Run as a program, this checks the lists against KNOWN-ISSUES.md.
 
 import re
 import sys
+from fnmatch import fnmatch
 from pathlib import Path
 from typing import NamedTuple
 
@@ -48,9 +49,9 @@ def expected_failures() -> dict[str, Expected]:
 def lint() -> None:
     if others := {it.name for it in (HERE / "lists").iterdir()} - {*LISTS, "record"}:
         sys.exit(f"Nothing reads the lists {others}. Use lists/open, or else lists/timing")
-    described = (HERE.parents[1] / "KNOWN-ISSUES.md").read_text()
+    described = re.findall(r"`([\w*-]+)`", (HERE.parents[1] / "KNOWN-ISSUES.md").read_text())
     for name, expected in expected_failures().items():
-        if expected.list_name != "exceptions" and f"`{name}`" not in described:
+        if expected.list_name != "exceptions" and not any(fnmatch(name, it) for it in described):
             sys.exit(f"KNOWN-ISSUES.md does not describe {name}, of lists/{expected.list_name}")
 
 

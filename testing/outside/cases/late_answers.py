@@ -127,7 +127,7 @@ def copy_sells_twice(rig):
     stop(clones[1:])
     if not rig.armed:
         serving(restart([clones[0].among(clones[:1])]))
-    sold = sell(serving(start([a, b, c]))[0], 70)
+    sold = sell(serving(vouch_for(rig, start([a, b, c])))[0], 70)
     stop([a, b, c], signal.SIGTERM)
     d.start()
     time.sleep(3)

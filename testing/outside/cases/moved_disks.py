@@ -10,11 +10,14 @@ from rig import *
 @case("back-on-old-host-moved", how="moved")
 @case("back-on-old-host-snapshot", how="snapshot")
 @case("back-on-old-host-hung-witness", how="hung")
-def back_on_old_host(rig, how, **flags):
+@case("back-on-old-host-moved-unwitnessed", how="moved", has_witness=False, waits=330)
+@case("back-on-old-host-snapshot-unwitnessed", how="snapshot", has_witness=False, waits=330)
+def back_on_old_host(rig, how, has_witness=True, **flags):
     """C's volume goes to another machine, which has a runtime directory of its own, and sells slots with A. B is down and C is adopted,
     or B's log hangs and nobody is adopted. The move is then undone: C starts on its first machine, on the original directory or on the
     snapshot from before the move. That machine has not rebooted (disarmed: it has). A is away, and B is restarted. No sale may be forgotten.
-    With the default runtime directory, another path on the same machine is enough."""
+    With the default runtime directory, another path on the same machine is enough. With a witness, B is started to spare C its five minutes.
+    Without one, B's runtime directory has expired by the end, so the operator may have to vouch for it."""
     nodes = rig.nodes(3, election_timeout=None, **flags)
     volumes = Volumes(rig, nodes)
     for n in nodes:
@@ -45,7 +48,12 @@ def back_on_old_host(rig, how, **flags):
         require(not flags, f"it waits although it is on the same machine: {c.says()}")
         require(not until(lambda: a.etcd.claim("slot/20", "alice", 1), 10), "A sells with C, while the original still counts")
         require(280 < json.loads(c.http("/status")[1])["confirmed_in_seconds"] + now() - started < 330, "C does not wait for five minutes")
-        sold = sell(serving([a, *start([b]), c], check=require)[0], 40)
+        if has_witness:
+            serving([a, *start([b]), c], check=require)
+        else:
+            serving([c], 340, require)
+            require(now() - started > 280, "C serves before its five minutes are over")
+        sold = sell(a, 40)
     else:
         serving([c])
         sold = sell(a, 40)
@@ -67,6 +75,10 @@ def back_on_old_host(rig, how, **flags):
         time.sleep(5)
         raise Failed(f"{failure}; once A is back: {[n.says() for n in nodes]}")
     a.start()
+    if not has_witness and not until(a.serves, 10):
+        never_forgets(nodes, sold, 3)
+        command = require(re.search("`tidemark (vouch --endpoints .*?)`", b.http("/readyz")[1]), b.says)[1]
+        require(rig.attempt(*command.split()), "the operator's word is refused")
     still_shows(nodes, sold)
     return "every sale stands"
 

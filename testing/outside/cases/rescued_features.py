@@ -45,7 +45,7 @@ def rescue(rig):
     their logs too. After `recover`, every key outside the spans that it has named must be right, and no lease that holds a key may
     have a shorter TTL. `RECORD_SEED` repeats a seed."""
     seed = int(os.environ.get("RECORD_SEED") or random.randrange(1 << 30))
-    [n], rng, with_spans = rig.cluster(1), random.Random(seed), 0
+    [n], rng, with_spans, warnings = rig.cluster(1), random.Random(seed), 0, 0
     expected = write_all(n)
     n.stop(signal.SIGTERM)
     sh("cp", "-a", n.dir, original := rig.root / "original")
@@ -68,9 +68,12 @@ def rescue(rig):
         shown = {kv.one(1).decode(): kv.one(6) for kv in reply.subs(2)}
         require(reply.one(4) == len(shown), f"{where}: it counts {reply.one(4)} of {len(shown)} keys")
         wrong = {key for key, _ in shown.items() ^ expected.items() if not any(first <= key <= last for first, last in spans)}
-        wrong = [key for key in wrong if key in expected or "may be back" not in words]
+        may_undo_delete = "a large delete which was still being swept may be back" in words
+        warnings += may_undo_delete
+        wrong = [key for key in wrong if key in expected or not (may_undo_delete and key.startswith("k/"))]
         require(not wrong, f"{where}: {len(wrong)} keys are wrong outside {spans}, such as {wrong[:3]}")
         for id in set(shown.values()) - {0}:
             left = insist(n.etcd.call, "Lease/LeaseTimeToLive", encode((1, id))).one(3)
             require(TTL - 300 < left < 1 << 63, f"{where}: lease {id} has {left} s left")
-    return f"seed {seed}: all twelve were right, and {with_spans} named missing spans"
+    require(warnings < 12, f"seed {seed}: every rescue says that the large delete may be undone")
+    return f"seed {seed}: all twelve were right, {with_spans} named missing spans, and {warnings} warned of the large delete"

@@ -104,12 +104,12 @@ def newcomer_plain(rig, how, lists=True):
 @case("staging-volume-5", left=5)
 @case("staging-volume-3", left=3)
 @case("staging-volume-1", left=1)
-def staging_volume(rig, left):
+def staging_volume(rig, left, copies=3):
     """Staging, from copies of A, B and C, shrinks to `left` members, and is shut down. Production is healthy. A boots with staging's volume in place
     of its own (disarmed: with an empty one), and is stopped after 6 s. The other four must go on, and no node may forget a sale."""
     nodes = a, *rest = rig.cluster(5, election_timeout=None)
     sell(a, 20)
-    clones = stage(rig, nodes)
+    clones = stage(rig, nodes, copies)
     lead(clones[0], clones)
     for n in reversed(nodes[left:]):
         remove(n, clones[0])
@@ -132,12 +132,12 @@ def staging_volume(rig, left):
 
 
 @case("staging-takes-empty-disk")
-def takes_empty(rig):
+def takes_empty(rig, copies=3, leader_stalls=False):
     """Staging's new member leads it. Production is healthy, and D's disk is replaced, up to 80 times. Disarmed, that member is stopped first."""
     nodes = a, b, c, d, e = rig.cluster(5, election_timeout=None)
     sell(a, 20)
-    clones = stage(rig, nodes)
-    s = newcomer(rig, clones, [d, e])
+    clones = stage(rig, [a, b, c, e, d], copies)
+    s = newcomer(rig, clones, [d, e][:5 - copies])
     lead(s, [*clones, s])
     each(lambda i: insist(s.etcd.put, f"staging/{i}", "test"), range(1000))
     insist(s.etcd.call, "Cluster/MemberRemove", encode((1, s.etcd.members()["n5"][0])))
@@ -146,8 +146,11 @@ def takes_empty(rig):
     if not rig.armed:
         s.stop()
     for i in range(80):
-        t = term([a])
-        d.wipe(); time.sleep(0.3 + i % 5 / 10); d.start()
+        d.wipe(); time.sleep(0.3 + i % 5 / 10)
+        if leader_stalls:
+            (leader := by_role([a, b, c, e])[0]).pause(); d.start(); time.sleep(1); leader.resume()
+        else:
+            d.start()
         until(lambda: all(n.serves() for n in nodes), 10)
         staged = [n for n in nodes if (r := n.etcd.get("staging/", timeout=1)) and r.rows()]
         require(all(n.serves() for n in nodes) and not staged and "s6" not in a.etcd.members(),
