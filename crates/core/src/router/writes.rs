@@ -218,7 +218,7 @@ impl Router {
             return;
         }
         self.writes.note_applied(replica.applied());
-        let time = leader_time(replica, self.stopwatch.millis());
+        let time = leader_time(replica, self.stopwatch.read_for_leases(replica.committed().index));
         self.writes.set_context(Context { time, ..context_of(replica) });
         if !replica.has_room() || self.writes.is_too_far_ahead(replica.next_index()) {
             return;
@@ -240,10 +240,15 @@ impl Router {
     fn carry_out(&mut self, replica: &mut Replica, call: Call, decision: Decision) {
         match decision {
             Decision::Propose(effects, reply) => {
-                if let Operation::Kv(request) = &call.operation
-                    && matches!(request.body(), Request::Command(Command::Grant(_)))
-                {
-                    self.last_grant = replica.next_index();
+                if let Operation::Kv(request) = &call.operation {
+                    let index = replica.next_index();
+                    match request.body() {
+                        Request::Command(Command::Grant(_)) => self.last_grant = index,
+                        Request::Command(Command::AdvanceClock(_)) => {
+                            self.stopwatch.note_advance(index);
+                        }
+                        _ => {}
+                    }
                 }
                 self.proposals.push(replica.propose(effects), call, reply);
             }

@@ -11,6 +11,8 @@ macro_rules! leases {
             CountLeadersTimeAgain,
             /// A leader takes a jump of its clock for time that has passed.
             CountClockJumps,
+            /// Advances of the leases' clock add up although none of them commits.
+            CountTimeWithoutCommits,
             /// Every election gives every lease its whole TTL again.
             RestartLeasesAtElection,
             /// Leases keep their deadlines although renewals may have been lost.

@@ -134,6 +134,25 @@ fn a_lease_outlasts_a_time_in_which_nobody_could_renew_it() {
     });
 }
 
+/// The hang outlasts many calls, so the leader proposes many advances of the clock.
+#[test]
+pub fn a_lease_loses_under_two_seconds_however_long_nothing_commits() {
+    let scenario: Scenario = |world| {
+        grant(world, 0, 4)?;
+        world.run_for(SECOND / 2)?;
+        world.hang_syncs(&[0], 40 * SECOND)?;
+        world.run_for(40 * SECOND)?;
+        world.write(0, 1)?;
+        world.run_for(SECOND + SECOND / 2)?;
+        require!(!has_ended(world), Leases, "the lease's time ran while the disk hung");
+        world.run_for(2 * SECOND)?;
+        require!(has_ended(world), Liveness, "the lease's time has not gone on");
+        Ok(())
+    };
+    heals(&plan(Strict, 1), scenario);
+    breaks(Promise::Leases, Mutant::CountTimeWithoutCommits, &plan(Strict, 1), scenario);
+}
+
 #[test]
 pub fn a_clock_that_jumps_ahead_ends_no_lease_early() {
     let scenario: Scenario = |world| {

@@ -22,9 +22,10 @@ pub(super) const KEY: &[u8] = b"lease-clock";
 /// What a command that reads the clock needs.
 pub(super) const ROW: (Table, Span<'static>) = (Table::Settings, Span::Key(KEY));
 
-/// The clock stops this far ahead of its stored value. So it stops while nothing can be written, which is
-/// when no lease can be renewed either.
-pub(super) const LEAD_MILLIS_MAX: u64 = 1000;
+/// The clock stops this far ahead of its committed value. So it stops while nothing can be written, which is
+/// when no lease can be renewed either. A command also sees rows that have not committed, so the leader must stop its
+/// [`LeaderTime`] too.
+pub const LEAD_MILLIS_MAX: u64 = 1000;
 
 /// A lease lasts this much longer than its TTL. That covers a jump of a leader's clock which is too small
 /// to be noticed.

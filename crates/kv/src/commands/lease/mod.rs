@@ -20,7 +20,7 @@ mod repair;
 mod rows;
 
 pub use self::calls::{CheckOpen, RENEWALS_MAX, Renew, Renewed};
-pub use self::clock::{AdvanceClock, GRACE_MILLIS};
+pub use self::clock::{AdvanceClock, GRACE_MILLIS, LEAD_MILLIS_MAX};
 pub use self::ending::{Close, Closed, Deadline, Due, Expire, Expired, FindDue, Revoke, Revoked};
 pub(crate) use self::hiding::may_hide;
 pub use self::repair::{Age, Repair};

@@ -7,6 +7,9 @@ use crate::tests::leases;
 pub(super) fn scenario_test(mutant: Mutant) -> fn() {
     match mutant {
         Mutant::CountClockJumps => leases::a_clock_that_jumps_ahead_ends_no_lease_early,
+        Mutant::CountTimeWithoutCommits => {
+            leases::a_lease_loses_under_two_seconds_however_long_nothing_commits
+        }
         Mutant::RestartLeasesAtElection => {
             leases::a_lease_ends_although_there_is_an_election_every_second
         }
