@@ -6,7 +6,7 @@
 
 **Cause** A recovery applies every entry that it can read, and restarts only the leases that are left.
 
-**Fix** None; it is open. The disk cannot tell whether that expiry committed. [Leaving it out](../decisions/265-a-recovery-reprieves-leases.md) was tried, and was worse.
+**Fix** None; it is open. The disk cannot tell whether that expiry committed. [Leaving it out](../decisions/265-a-recovery-reprieves-leases.md) was tried, and was worse. [A twin case](../decisions/286-a-recovery-keeps-every-expiry.md) shows that no rule can be right.
 
 **Test** `recovery-keeps-an-uncommitted-expiry`, an expected failure.
 
