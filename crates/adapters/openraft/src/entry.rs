@@ -4,6 +4,7 @@ use std::io;
 
 use openraft::RaftTypeConfig;
 use openraft::entry::RaftEntry;
+use openraft::type_config::alias::LogIdOf;
 use tidemark_log::{Entry, Position};
 
 use crate::codec::{self, Encoding};
@@ -27,4 +28,19 @@ pub(crate) fn decode<C: RaftTypeConfig>(entry: &Entry) -> Result<C::Entry> {
         kind => return Err(undecodable(format!("its kind is {kind}"))),
     };
     codec::decode(&entry.payload, encoding).map_err(|cause| undecodable(cause.to_string()))
+}
+
+/// The id of the entry before `first` if `first` shows it, and otherwise its own.
+///
+/// A leader begins with a blank entry, and a cluster with a membership. Any other entry follows one of the same leader.
+pub(crate) fn earliest_known_id<C: RaftTypeConfig>(first: &C::Entry) -> LogIdOf<C> {
+    let id = first.log_id();
+    let encoded =
+        codec::encode(first).ok().zip(codec::encode(&C::Entry::new_blank(id.clone())).ok());
+    let is_write =
+        first.get_membership().is_none() && encoded.is_some_and(|(it, blank)| it != blank);
+    match id.index().checked_sub(1) {
+        Some(before) if is_write => LogIdOf::<C>::new(id.leader_id, before),
+        _ => id,
+    }
 }

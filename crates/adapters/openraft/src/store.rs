@@ -16,7 +16,7 @@ use tidemark_log::{Config, Disk, Index, Stats, Ticket, Verdict};
 use tidemark_log_member::{MemberLog, generation};
 use tokio::sync::watch;
 
-use crate::entry::{decode, encode};
+use crate::entry::{decode, earliest_known_id, encode};
 use crate::has_run::HasRun;
 use crate::record::{Record, place, term_of};
 use crate::{Doubt, Error, Health, LogReader, Result, Start};
@@ -35,7 +35,7 @@ pub struct LogStore<C: RaftTypeConfig> {
     log: MemberLog,
     verdict: Verdict,
     record: Record<C>,
-    /// The first entry at the open, if a salvage has left out entries before it that were not purged.
+    /// What counts as purged, if a salvage has left out entries that were not.
     salvaged_from: Option<LogIdOf<C>>,
     reader: LogReader<C>,
     doubt_over: watch::Sender<bool>,
@@ -159,7 +159,7 @@ impl<C: RaftTypeConfig> LogStore<C> {
             && let Some(first) =
                 store.log.view().entries(base.index + 1, base.index + 1, 0)?.first()
         {
-            store.salvaged_from = Some(decode::<C>(first)?.log_id());
+            store.salvaged_from = Some(earliest_known_id::<C>(&decode::<C>(first)?));
         }
 
         if store.record.floor.is_some() {
@@ -227,7 +227,7 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
     async fn get_log_state(&mut self) -> io::Result<LogState<C>> {
         let end = self.log.view().last().index.0;
         let last = self.reader.try_get_log_entries(end.saturating_sub(1)..end).await?.pop();
-        // openraft needs the id of the entry before those that it may read. The entry itself stays.
+        // openraft needs the id of the entry before those that it may read.
         let last_purged_log_id = self.record.purged.clone().max(self.salvaged_from.clone());
         let last_log_id = last.map(|entry| entry.log_id()).or(last_purged_log_id.clone());
         Ok(LogState { last_purged_log_id, last_log_id })

@@ -17,15 +17,20 @@ use crate::{entry, new_disk, open, open_sound};
 const APPLIED: u64 = 30;
 const LAST: u64 = 60;
 
-/// Entries 0 to [`LAST`] of term 1, none of them purged.
-async fn fill(store: &mut LogStore<Types>) {
-    store.save_vote(&Vote::new_committed(1, 1)).await.unwrap();
-    store.blocking_append((0..=LAST).map(|index| entry(1, index))).await.unwrap();
+/// Entries 0 to [`LAST`], none of them purged. Those up to [`APPLIED`] are of term 1, and the rest of `term`.
+async fn fill(store: &mut LogStore<Types>, term: u64) {
+    let mut entries: Vec<_> =
+        (0..=LAST).map(|it| entry(if it > APPLIED { term } else { 1 }, it)).collect();
+    if term > 1 {
+        entries[APPLIED as usize + 1].payload = openraft::EntryPayload::Blank;
+    }
+    store.save_vote(&Vote::new_committed(term, 1)).await.unwrap();
+    store.blocking_append(entries).await.unwrap();
 }
 
-async fn salvaged(base: u64) -> LogStore<Types> {
+async fn salvaged(base: u64, term: u64) -> LogStore<Types> {
     let disk = new_disk(1);
-    fill(&mut open_sound(&disk, Start::New)).await;
+    fill(&mut open_sound(&disk, Start::New), term).await;
     let (disk, config) = (Arc::new(disk), Config::new("/new", "/run/new"));
     let salvage = Salvage::scan(disk.clone(), Path::new("/log")).unwrap();
     let base = Position { term: Term(0), index: Index(base) };
@@ -54,17 +59,28 @@ async fn assert_starts_with_the_rest(mut store: LogStore<Types>) {
 
 #[tokio::test]
 async fn member_starts_on_a_log_that_was_salvaged_from_within_its_snapshot() {
-    for base in [23, APPLIED] {
-        assert_starts_with_the_rest(salvaged(base).await).await;
+    for base in [23, APPLIED, APPLIED + 1] {
+        assert_starts_with_the_rest(salvaged(base, 1).await).await;
     }
 }
 
 #[tokio::test]
-async fn log_that_was_salvaged_from_behind_the_snapshot_needs_a_purge_and_no_gap() {
-    for base in [APPLIED + 1, APPLIED + 2] {
-        assert!(start(salvaged(base).await).await.is_err());
+async fn member_does_not_start_with_a_gap_behind_its_snapshot() {
+    for term in [1, 2] {
+        assert!(start(salvaged(APPLIED + 2, term).await).await.is_err());
     }
-    let mut store = salvaged(APPLIED + 1).await;
+}
+
+/// This is an open bug, which KNOWN-ISSUES.md describes.
+#[tokio::test]
+#[should_panic(expected = "behind the purged logs")]
+async fn member_starts_on_a_salvaged_log_that_begins_with_a_new_leader() {
+    assert_starts_with_the_rest(salvaged(APPLIED + 1, 2).await).await;
+}
+
+#[tokio::test]
+async fn purge_joins_a_snapshot_to_a_salvaged_log_that_begins_with_a_new_leader() {
+    let mut store = salvaged(APPLIED + 1, 2).await;
     store.purge(entry(1, APPLIED).log_id).await.unwrap();
     assert_starts_with_the_rest(store).await;
 }
