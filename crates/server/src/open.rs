@@ -165,6 +165,7 @@ impl Storage for DataDirectory<'_> {
     }
 
     fn accept(&mut self, found: Found, start: &Start) -> Result<Log, NodeError> {
+        crate::recover::clock::check_at_start(&start.identity, std::time::SystemTime::now())?;
         // As a copy of its old cluster, it could pass on entries that never committed, or lack rows.
         if start.identity.seed.is_none() && self.store()?.first_lost()?.is_some() {
             return Err(NodeError::Refused(

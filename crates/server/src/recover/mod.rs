@@ -11,6 +11,7 @@
 //! crash the node is as it was, or is a seed that `init` refuses until its state has got that far. Either
 //! way the command can be run again, and reports the same loss.
 
+pub(crate) mod clock;
 pub mod local_backup;
 mod origin;
 mod remains;

@@ -33,6 +33,7 @@ pub fn restore(
     config: &Config,
     on_bytes: impl FnMut(usize) + Send,
 ) -> Result<(), NodeError> {
+    super::clock::check_against_backup(backup.path(), std::time::SystemTime::now())?;
     let created = config.data_dir.ancestors().take_while(|it| !it.exists()).count();
     let _lock = DirectoryLock::take(&config.data_dir)?;
     formats::check_data_dir(&config.data_dir, Entries::Newest)?;

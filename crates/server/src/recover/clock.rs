@@ -1,0 +1,67 @@
+//! Refuses a time of day that is plainly too early to begin a recovered cluster at.
+//!
+//! The new revisions begin at the time of day. A machine boots in 1970, and a backup is restored on it. Its
+//! revisions would lie below those of an earlier recovery, whose writes its `possible_loss` would then miss.
+
+use std::path::Path;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use tidemark_replica::Identity;
+
+use super::refused;
+use crate::error::NodeError;
+
+/// From 1970 to 2026, before which no build of this program existed. A constant keeps builds reproducible.
+const BEFORE_ANY_BUILD: Duration = Duration::from_hours(20_454 * 24);
+/// An archive that stores no time zone can move a file's date by up to this much.
+const DATE_ERROR_MAX: Duration = Duration::from_hours(26);
+
+/// A seed that has yet to begin its cluster does not start before 2026. `init` compares the others' clocks with its.
+pub(crate) fn check_at_start(identity: &Identity, now: SystemTime) -> Result<(), NodeError> {
+    if identity.seed.is_some() && identity.mode().is_none() && now < UNIX_EPOCH + BEFORE_ANY_BUILD {
+        return Err(refused(
+            "this machine's clock shows a year before 2026. The revisions of a recovered cluster begin at \
+             the time of day, so set the clock right, and start this seed again",
+        ));
+    }
+    Ok(())
+}
+
+/// No backup is restored before the date of its directory, if that has one.
+pub(super) fn check_against_backup(backup: &Path, now: SystemTime) -> Result<(), NodeError> {
+    if backup.metadata().and_then(|it| it.modified()).is_ok_and(|it| it > now + DATE_ERROR_MAX) {
+        return Err(refused(&format!(
+            "this machine's clock is over a day behind the date of {}. The revisions of a restored cluster \
+             begin at the time of day, so set the clock right. If it is right, `touch` that directory",
+            backup.display()
+        )));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_log::Position;
+    use tidemark_replica::{DiskId, Seed};
+
+    use super::*;
+    use crate::recover::remains::unknown_membership;
+
+    #[test]
+    fn an_early_clock_stops_only_a_seed_that_has_no_cluster_yet() {
+        let mut identity = Identity::blank("n1".into(), DiskId(1), true);
+        check_at_start(&identity, UNIX_EPOCH).unwrap();
+        identity.seed = Seed::of_state(&unknown_membership(), Position::default());
+        check_at_start(&identity, UNIX_EPOCH).unwrap_err();
+        check_at_start(&identity, SystemTime::now()).unwrap();
+        identity.membership = unknown_membership();
+        check_at_start(&identity, UNIX_EPOCH).unwrap();
+    }
+
+    #[test]
+    fn a_backup_is_not_restored_days_before_it_was_taken() {
+        let (backup, now) = (tempfile::tempdir().unwrap(), SystemTime::now());
+        check_against_backup(backup.path(), now - Duration::from_hours(14)).unwrap();
+        check_against_backup(backup.path(), now - Duration::from_hours(48)).unwrap_err();
+    }
+}
