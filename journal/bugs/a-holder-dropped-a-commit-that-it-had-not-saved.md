@@ -1,7 +1,5 @@
 # The last holder dropped a commit that it had not saved
 
-**This is open.** The fix below was built, and is [held back](../decisions/251-the-commit-in-the-ack-mark.md).
-
 **Found by** the simulator, and on real processes by a tester of the known bugs: `holder-drops-unsaved-commit`.
 
 **How it showed.** Three of five nodes sold 20 slots, and the power failed. Two booted on snapshots, and went on with the other two. The third returned, and let them overwrite the only copy without an alarm.

@@ -1,7 +1,5 @@
 # A sole voter missed an old copy of its last segment
 
-**This is open.** The fix below was built, and is [held back](../decisions/251-the-commit-in-the-ack-mark.md).
-
 **Found by** a tester of the library. Its fix was switched off in the server.
 
 **How it showed.** The last segment went back to an earlier state, with the ack marks in it. After a reboot the log opened as clean, and the node sold the later slots again.

@@ -1,6 +1,6 @@
 # 250: A log may grow without a leader
 
-**This was built, and left out because it lost writes.** [The patch](250-a-log-grows-without-a-leader.patch) goes on top of [that of 251](251-the-commit-in-the-ack-mark.md). A tester found two faults:
+**This was built, and left out because it lost writes.** [The patch](250-a-log-grows-without-a-leader.patch) is kept. A tester found two faults:
 
 - The first append after an open gives up the entries in `cut-off/`. After an extension that did not heal, `recover` kept 40 of 60 sales, where it keeps all without it (`recovery-after-a-*`).
 - Damaged logs took a deposed leader's uncommitted end, and then never healed (`two-damaged-logs-take-a-deposed-leaders-end`).

@@ -937,3 +937,10 @@ Both were corrected by their author before they were first committed.
 | `make faults-peak` | One cluster outgrew the runner's memory, so nothing was judged. | [It changes clusters](the-peak-run-reaches-a-verdict.md) after 4 million writes. Late scenarios so meet smaller states. |
 | `of_two_campaigns_with_one_lease_the_later_value_stays_whichever_wins_last` | It required that a call succeeds while the key has another call's value. | Each call that succeeds must show its own value, the overtaken one must fail, and the later value must stay as before. |
 | `stale-campaign-overwrites-the-winner`, `stale-campaign-undoes-a-proclamation` | Their set-up waited for the retry's value to be written before its turn. | It waits 3 s for that, and requires only that the retry is still open. Their verdict is unchanged. |
+
+## Changes that came with the commit in the ack mark
+
+|---|---|---|
+| `witness_returns` | A status outlived the rollback of its sender, and exposed that disk. | The two machines stay off for two ticks. |
+| `nodes_stay_ready_while_they_are_idle_or_far_away_or_sync_slowly` | Appends could overtake each other. | They keep their order. |
+| The simulator's `await_expiries` | It required leases to end although a sole voter's state was damaged. | It has the excuse of the earlier stages: the disks are beyond repair, and a node says so. |

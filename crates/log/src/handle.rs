@@ -56,6 +56,17 @@ impl Handle {
         self.submit(Op::Sync)
     }
 
+    /// Says how far the host knows the log to be committed. That goes to the disk with the next ack mark, at no
+    /// cost, or soon after the next [`Op::Sync`]. An open gives it back as [`Found::commit`](crate::Found::commit).
+    pub fn set_commit(&self, commit: Position) {
+        self.shared.engine.advice.lock().commit = commit;
+    }
+
+    /// Suspends or resumes [`Config::copies_ack_mark`], for a host that only sometimes has peers to ask.
+    pub fn set_skips_mark_copy(&self, skips: bool) {
+        self.shared.engine.advice.lock().skips_mark_copy = skips;
+    }
+
     /// A reader for any thread. It does not keep the log open.
     pub fn reader(&self) -> Reader {
         self.shared.engine.reader.clone()

@@ -5,7 +5,7 @@ use std::sync::mpsc::Receiver;
 use tidemark_disk::Lock;
 
 use crate::engine::{Engine, NextStep, Writer};
-use crate::{Config, Notice, Op, Reader, Result, Stats, Ticket};
+use crate::{Config, Notice, Op, Position, Reader, Result, Stats, Ticket};
 
 /// One piece of work that a [`Log`](crate::Log) does on one of its threads. Any order is safe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,6 +106,11 @@ impl SteppedLog {
     /// [`Log`](crate::Log) does every second.
     pub fn note_running(&self) {
         self.engine.attempt(|| self.engine.note_running());
+    }
+
+    /// See [`Handle::set_commit`](crate::Handle::set_commit).
+    pub fn set_commit(&self, commit: Position) {
+        self.engine.advice.lock().commit = commit;
     }
 
     /// See [`Handle::reader`](crate::Handle::reader).

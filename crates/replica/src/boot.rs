@@ -143,6 +143,7 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
         tracing::warn!("nothing vouches for the disk. {complaint}");
     }
     recall_opening(&mut identity, &state);
+    recall_commit(&mut identity, found);
     note_verdict(config.mode, found, &mut identity);
     rollback::note_start(&mut identity, process, (term, vote.is_some()), found.terms.last().index);
     let has_lost_time = rejoin == Some(Rejoin::Unconfirmed);
@@ -224,6 +225,7 @@ pub fn adopt(found: &Found, mut identity: Identity) -> Result<(DiskId, Meta), Ad
     identity.adopted_in_boot = Some(found.boot_id);
     // Opening the log repairs its tail, so the next start would not see the damage.
     identity.doubt.enter(Doubt::ack_mark_for(found, mode));
+    recall_commit(&mut identity, found);
     Ok((identity.disk, Meta { term, vote, host: identity.encode() }))
 }
 
@@ -270,6 +272,7 @@ pub fn resume(found: &Found, mut identity: Identity) -> Result<Meta, ResumeError
         identity.doubt.note_reboot();
     }
     note_verdict(mode, found, &mut identity);
+    recall_commit(&mut identity, found);
     identity.seed_heard = None;
     Ok(Meta { host: identity.encode(), ..found.meta.clone() })
 }
@@ -299,6 +302,20 @@ fn recall_opening(identity: &mut Identity, state: &StateFound) {
     mutant!(ForgetOpeningWithLog => return);
     if let Some(opening) = state.opening.filter(|_| identity.mode() == Some(Mode::Strict)) {
         identity.openings.note(opening.term, opening.hash);
+    }
+}
+
+/// A strict node takes the commit that its ack mark has carried, which is later than the one in its identity.
+///
+/// A, B and C sell a slot, and the power fails. B and C boot on snapshots, and go on with D and E. If A took the
+/// sale for uncommitted, it would let their leader overwrite the only copy, and tell nobody.
+fn recall_commit(identity: &mut Identity, found: &Found) {
+    mutant!(ForgetCommitInMark => return);
+    let is_strict_member = identity.mode() == Some(Mode::Strict) && identity.seed.is_none();
+    let later = found.commit.filter(|it| it.index > identity.committed.index);
+    if let Some(commit) = later.filter(|_| is_strict_member) {
+        identity.committed = commit;
+        identity.history.extend(&found.terms, commit);
     }
 }
 

@@ -8,6 +8,7 @@
 //! # The host's duties
 //!
 //! - Submit every [`Action::Log`] to the log, in order, and assert that it gets the expected ticket.
+//! - Before those, give the log [`Replica::commit_for_log`].
 //! - Take a snapshot of the state only up to [`Replica::durable_commit`].
 //! - Send to a name only at that name's address. Messages may be lost, repeated or reordered.
 //! - On [`Action::Restart`], close everything and go through [`boot()`] again.

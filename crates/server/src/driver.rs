@@ -190,6 +190,8 @@ impl Driver {
 
         let mut outputs = std::mem::take(&mut self.outputs);
         self.core.poll(&mut outputs);
+        self.log.set_commit(self.core.replica().commit_for_log());
+        self.log.set_skips_mark_copy(self.core.replica().has_voters_to_ask());
         self.roster.update(self.core.replica());
         for output in outputs.drain(..) {
             self.perform(output, now)?;

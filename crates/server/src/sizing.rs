@@ -94,8 +94,6 @@ impl Config {
         let mut config = tidemark_log::Config::new(self.log_dir(), &self.runtime_dir);
         // A node truncates only what its state has durably.
         config.truncations_may_overtake = true;
-        // No quorum rests on one rebooted disk, whichever of its files have gone back.
-        config.copies_ack_mark = false;
         config.supersedes_copies = is_default_runtime_dir(&self.data_dir, &self.runtime_dir);
         config.mode = self.durability.into();
         config.segment_size = self.segment_bytes;

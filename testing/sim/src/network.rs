@@ -68,6 +68,8 @@ pub struct Uplink {
 }
 
 pub struct Network {
+    /// When the last message on each bulk connection arrives, if those keep their order.
+    bulk_arrivals: Option<std::collections::BTreeMap<(usize, usize), Time>>,
     /// For each machine, its uplink and when that will have sent all that is queued.
     uplinks: Vec<(Uplink, Time)>,
     /// By sender and then by receiver, the time until which messages are lost.
@@ -84,6 +86,7 @@ pub struct Network {
 impl Network {
     pub fn new(machines: usize) -> Self {
         Self {
+            bulk_arrivals: None,
             uplinks: vec![Default::default(); machines],
             cut_until: vec![vec![0; machines]; machines],
             reset_at: vec![vec![0; machines]; machines],
@@ -146,6 +149,11 @@ impl Network {
         uplink.delay + *busy_until - packet.sent_at
     }
 
+    /// From now on no append overtakes another, as on a real connection.
+    pub fn keep_appends_in_order(&mut self) {
+        self.bulk_arrivals.get_or_insert_default();
+    }
+
     pub fn remove_filter(&mut self) {
         self.filter = None;
     }
@@ -193,7 +201,15 @@ impl Network {
         let is_ack =
             matches!(&packet.message, PeerMessage::Replica(it) if it.kind() == AppendResponse);
         let late = profile.late_ack_max.filter(|_| is_ack).map_or(0, |max| rng.u64(max / 2..=max));
-        deliver(self.pass_uplink(&packet, connection) + profile.network.draw(rng) + late, packet);
+        let mut delay = self.pass_uplink(&packet, connection) + profile.network.draw(rng) + late;
+        if let Some(arrivals) =
+            self.bulk_arrivals.as_mut().filter(|_| connection == Connection::Bulk)
+        {
+            let latest = arrivals.entry((packet.from, packet.to)).or_default();
+            *latest = (packet.sent_at + delay).max(*latest + 1);
+            delay = *latest - packet.sent_at;
+        }
+        deliver(delay, packet);
         Ok(())
     }
 

@@ -92,6 +92,8 @@ pub struct Plan {
     pub window: u64,
     /// An fsync pads its block, so the smallest segment takes only one.
     pub segment_size: u64,
+    /// Whether ack marks carry the commit. Those of the first release did not, so a crash made it forget seconds of commits.
+    pub marks_commits: bool,
     /// This and the next four are the settings of the same names in the replica's `Config`.
     pub retain_bytes: u64,
     pub pin_bytes_max: u64,
@@ -149,6 +151,7 @@ impl Plan {
             spares: 2,
             window: 8,
             segment_size: 4 << 10,
+            marks_commits: true,
             retain_bytes: 1 << 30,
             recent_bytes_max: 1 << 20,
             uncommitted_extra_bytes: 0,
@@ -205,6 +208,7 @@ impl Plan {
             call_gap_max: pick(rng, [1, 2, 2, 4, 12]) * TICK,
             latency: LatencyProfile::draw(rng),
             segment_size: pick(rng, [4 << 10, 4 << 10, 12 << 10, 32 << 10]),
+            marks_commits: !seed.is_multiple_of(4),
             power_losses_tried: pick(rng, [1, 4]),
             extra_log_bytes: pick(rng, [0, 0, 0, 16 << 10]),
             unreadable_per_mille: pick(rng, [0, 0, 0, 50]),

@@ -48,6 +48,7 @@ pub(crate) struct Engine {
     catalog: Arc<Mutex<Catalog>>,
     pub stats: Mutex<Stats>,
     pub turn: Mutex<Turn>,
+    pub advice: Mutex<syncer::Advice>,
     failure: OnceLock<Error>,
     pub shortage: shortage::ShortagePolicy,
     pub reader: Reader,
@@ -85,6 +86,7 @@ impl Engine {
             catalog,
             stats: Mutex::default(),
             turn: Mutex::default(),
+            advice: Mutex::default(),
             failure: OnceLock::new(),
             shortage: shortage::ShortagePolicy::default(),
         }

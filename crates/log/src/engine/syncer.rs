@@ -51,6 +51,13 @@ impl Batch {
     }
 }
 
+/// What the host has said about the next ack marks.
+#[derive(Debug, Default)]
+pub(crate) struct Advice {
+    pub commit: Position,
+    pub skips_mark_copy: bool,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Syncer {
     /// The segment with the last durable entry, while it is open.
@@ -65,6 +72,8 @@ pub(crate) struct Syncer {
     unmarked: Option<Ticket>,
     /// The host has asked for those operations to be made durable without delay.
     is_urgent: bool,
+    /// The host has asked for a sync, and neither block has its commit.
+    owes_commit: bool,
 }
 
 impl Syncer {
@@ -93,6 +102,10 @@ impl Syncer {
             if let Some(request) = batch.prefix_truncation {
                 engine.catalog.lock().allow_removal(request);
             }
+            if batch.is_urgent && self.marked.is_some() {
+                let commit = engine.advice.lock().commit;
+                self.owes_commit = self.blocks.iter().all(|block| block.commit != commit);
+            }
             if engine.config.wait_for_ack_mark && (has_entries || self.unmarked.is_some()) {
                 self.unmarked = Some(batch.ticket);
                 self.is_urgent |= batch.is_urgent || engine.config.mark_delay.is_zero();
@@ -110,13 +123,14 @@ impl Syncer {
     /// the same entry as its intent. If the current block is damaged, recovery takes that intent as
     /// the ack mark, so either block alone shows how far the log had reached.
     pub fn mark_is_stale(&self) -> bool {
-        self.marked.is_some() && self.blocks.iter().all(|block| block.mark != self.durable)
+        let is_behind = self.blocks.iter().all(|block| block.mark != self.durable);
+        self.marked.is_some() && (is_behind || self.owes_commit)
     }
 
     /// Whether the ack mark should get a sync of its own at once, unless entries are about to
     /// follow.
     pub fn mark_is_urgent(&self) -> bool {
-        self.is_urgent
+        self.is_urgent || self.owes_commit
     }
 
     /// Brings the older block up to date, with a sync of its own.
@@ -126,7 +140,7 @@ impl Syncer {
         };
         engine.stats.lock().mark_syncs += 1;
         engine.guarded(|| {
-            self.write_mark(&file, self.durable)?;
+            self.write_mark(engine, &file, self.durable)?;
             self.copy_mark_during(engine, || file.sync())?;
             self.report_marked(engine);
             Ok(())
@@ -159,7 +173,7 @@ impl Syncer {
             self.older = 0;
         }
         assert!(batch.last.index > self.durable.index, "a synced entry is never written again");
-        self.write_mark(newest, batch.last)?;
+        self.write_mark(engine, newest, batch.last)?;
         self.copy_mark_during(engine, || batch.files.iter().try_for_each(|file| file.sync()))?;
         self.durable = batch.last;
         if engine.config.mode == Mode::Strict {
@@ -177,7 +191,8 @@ impl Syncer {
 
     /// Runs `sync`, and saves the copy of the ack mark if any operation waits for that mark.
     fn copy_mark_during(&self, engine: &Engine, sync: impl FnOnce() -> Result<()>) -> Result<()> {
-        let Some(copy) = engine.mark_copy.as_ref().filter(|_| self.unmarked.is_some()) else {
+        let is_needed = self.unmarked.is_some() && !engine.advice.lock().skips_mark_copy;
+        let Some(copy) = engine.mark_copy.as_ref().filter(|_| is_needed) else {
             return sync();
         };
         let epoch = engine.catalog.lock().epoch;
@@ -186,8 +201,10 @@ impl Syncer {
 
     /// Writes the ack mark to the older block only, so that a torn write leaves the newer one
     /// intact.
-    fn write_mark(&mut self, file: &SegmentFile, intent: Position) -> Result<()> {
-        let (older, block) = (self.older, MarkBlock { mark: self.durable, intent });
+    fn write_mark(&mut self, engine: &Engine, file: &SegmentFile, intent: Position) -> Result<()> {
+        let commit = engine.advice.lock().commit;
+        let (older, block) = (self.older, MarkBlock { mark: self.durable, intent, commit });
+        self.owes_commit = false;
         self.blocks[older] = block;
         self.older = 1 - older;
         file.write(head::MARK_OFFSETS[older], &block.encode(file.id.salt))

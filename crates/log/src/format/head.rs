@@ -1,11 +1,11 @@
 //! The three blocks before a segment's records, each a frame.
 //!
 //! ```text
-//! blocks 0 and 1, in turn   "TDMKmark": salt u64 | mark 16 | intent 16
+//! blocks 0 and 1, in turn   "TDMKmark": salt u64 | mark 16 | intent 16 | commit 16
 //! block 2, once sealed      "TDMKindx": salt u64 | (entries before u32 | offset u32) ...
 //! ```
 //!
-//! The first releases wrote no intent. They ignore it, and their blocks are still read.
+//! The first releases wrote no intent, or no commit. They ignore those, and their blocks are still read.
 
 use bytes::BufMut;
 use tidemark_disk::AlignedBuf;
@@ -40,6 +40,8 @@ pub(crate) struct MarkBlock {
     pub mark: Position,
     /// The last entry that the fsync was to cover.
     pub intent: Position,
+    /// The last entry that the host had [called committed](crate::Handle::set_commit).
+    pub commit: Position,
 }
 
 impl MarkBlock {
@@ -48,6 +50,9 @@ impl MarkBlock {
             body.put_u64_le(salt.0);
             frame::put_position(body, self.mark);
             frame::put_position(body, self.intent);
+            if self.commit != Position::default() {
+                frame::put_position(body, self.commit);
+            }
         }))
     }
 }
@@ -87,6 +92,15 @@ pub(crate) fn decode_marks(head: &[u8], salt: Salt) -> Option<Marks> {
         }),
         (None, None) => None,
     }
+}
+
+/// The latest commit in a segment's first bytes.
+pub(crate) fn decode_commit(head: &[u8], salt: Salt) -> Option<Position> {
+    let decode = |block| {
+        let mut fields = salted(MARK, block, salt)?;
+        std::iter::from_fn(|| fields.position()).nth(2)
+    };
+    head.chunks(BLOCK as usize).filter_map(decode).max()
 }
 
 /// The salt that any readable block of a segment's head names, for when the list is lost.

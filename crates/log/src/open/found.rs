@@ -62,6 +62,9 @@ pub struct Found {
     /// If the block that recorded an fsync is itself unreadable, the index is `u64::MAX`: that fsync
     /// may have covered anything in the current term.
     pub intent: Option<Position>,
+    /// An entry of this log that the last process had [called committed](crate::Handle::set_commit). It may not be
+    /// the latest, and a clean close, a suffix truncation and an open all erase it. So save it in the meta record.
+    pub commit: Option<Position>,
     /// The log as it will be once it is accepted.
     pub terms: Terms,
     /// Whether it looks like an old copy. The verdict does not take this into account.
@@ -206,6 +209,7 @@ impl Found {
             meta,
             verdict,
             intent,
+            commit: plan.survey.commit.filter(|it| terms.term(it.index) == Some(it.term)),
             terms,
             copied,
             is_vouched_for: trusted.is_some(),
@@ -248,6 +252,7 @@ impl Found {
             meta,
             verdict: Verdict::Clean,
             intent: None,
+            commit: None,
             terms,
             copied: None,
             is_vouched_for: false,

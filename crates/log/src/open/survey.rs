@@ -33,6 +33,8 @@ pub(super) struct Survey {
     /// Why the ack mark on disk may have been higher.
     pub unreadable: Option<Loss>,
     pub tear: Option<Tail>,
+    /// The latest commit that the open segments record.
+    pub commit: Option<Position>,
     /// The file and the offset of each block of a segment that could not be read.
     pub bad_blocks: BTreeSet<(PathBuf, u64)>,
     /// The last entry that any fsync is known to have been meant to cover.
@@ -128,6 +130,7 @@ impl Survey {
             scanned,
             unreadable: None,
             tear: None,
+            commit: None,
             bad_blocks: BTreeSet::new(),
             intent: Position::default(),
             knows_every_intent: true,
@@ -198,6 +201,7 @@ impl Surveyor<'_> {
             None => 0,
         };
         self.survey.note_bad_blocks(&path, &bad_blocks);
+        self.survey.commit = self.survey.commit.max(head::decode_commit(&bytes[..len], id.salt));
         self.note_marks(head::decode_marks(&bytes[..len], id.salt), path);
         self.scan(id, file, Index(u64::MAX))
     }

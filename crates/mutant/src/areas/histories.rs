@@ -3,6 +3,8 @@
 macro_rules! histories {
     ($($others:tt)*) => {
         declare_mutants! { $($others)* Histories {
+            /// A node that has crashed goes by the commit in its identity, which may be seconds old.
+            ForgetCommitInMark,
             /// A state that is ahead of the log is not treated as a snapshot.
             IgnoreStateAhead,
             /// A node drops the log that its fetch will cover, although no majority has a state that far.

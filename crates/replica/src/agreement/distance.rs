@@ -39,7 +39,7 @@ impl Distance {
         !self.has_skipped
     }
 
-    fn is_far(&self) -> bool {
+    pub fn is_far(&self) -> bool {
         self.far_windows >= 2
     }
 

@@ -93,6 +93,8 @@ pub(crate) struct LogWriter {
     saved_term_and_vote: (Term, Option<u64>),
     saved_at: u64,
     last_sync: Ticket,
+    /// The commit that the last append or sync has taken to the ack mark, and its tick.
+    marked_commit: (Index, u64),
     /// The save after which the node restarts.
     restart_after: Option<Ticket>,
 }
@@ -103,6 +105,7 @@ impl LogWriter {
             saved_term_and_vote: (cx.raft.term(), cx.raft.vote()),
             saved_at: 0,
             last_sync: Ticket(0),
+            marked_commit: (cx.identity.committed.index, 0),
             restart_after: None,
         }
     }
@@ -127,6 +130,11 @@ impl LogWriter {
         let is_due = cx.now >= self.saved_at + LAZY_SAVE_TICKS && cx.durability.stuck_ticks() < 2;
         if is_due && cx.requested_save() == Some(Urgency::Lazy) {
             self.save(cx);
+        }
+        // A log that has fallen idle writes one more ack mark, for its last commit.
+        let (marked, at) = self.marked_commit;
+        if cx.mode() == Mode::Strict && cx.durable_commit() > marked && cx.now > at + 1 {
+            self.sync(cx);
         }
     }
 
@@ -171,6 +179,7 @@ impl LogWriter {
     }
 
     pub fn sync(&mut self, cx: &mut Context) {
+        self.marked_commit = (cx.durable_commit(), cx.now);
         self.last_sync = cx.durability.sync(&mut cx.actions);
     }
 
@@ -208,6 +217,7 @@ impl LogWriter {
         let needs_sync = cx.mode() == Mode::Relaxed
             && (add_barriers(cx, previous_term, &entries)
                 || self.is_window_closing(cx, last.index));
+        self.marked_commit = (cx.durable_commit(), cx.now);
         cx.durability.append(entries, &mut cx.actions);
         if needs_sync {
             self.sync(cx);

@@ -10,6 +10,7 @@ use crate::config::HEARTBEAT_TICKS;
 use crate::node::consensus::RaftRole;
 use crate::safety::{fork, trust};
 use crate::saved::hashes::Sample;
+use crate::serving::waiting::IF_FAR;
 use crate::{
     Identity, Member, Name, Progress, Role, Space, Stall, Waiting, WatchLimit, WatchRefusal,
     diagnosis,
@@ -204,6 +205,9 @@ impl Replica {
             + &self.advice_on_vouching(&waiting)
             + diagnosis::advice_on_old_copy(&self.cx, &waiting)
             + &self.outsiders.advice(&self.cx).unwrap_or_default();
+        if waiting == Waiting::CatchingUp && self.distance.is_far() {
+            return Some(format!("{why}. Also check {IF_FAR}"));
+        }
         Some(match self.complaint {
             Some(complaint) if !self.identity().doubt.is_confirmed() => {
                 format!("{why}. {complaint}")

@@ -45,6 +45,16 @@ impl Replica {
         cx.raft.evict(written, bytes_max + cx.config.uncommitted_extra_bytes);
     }
 
+    /// What the host gives to [`set_commit`](tidemark_log::Handle::set_commit) after each poll.
+    pub fn commit_for_log(&self) -> Position {
+        self.cx.log().position(self.cx.durable_commit()).unwrap_or_default()
+    }
+
+    /// Whether no quorum rests on this disk alone after a reboot, even once the next change of members is made.
+    pub fn has_voters_to_ask(&self) -> bool {
+        self.cx.membership().voters().count() > 2
+    }
+
     /// Asks the log to sync now, for a host that waits to take a snapshot of the state.
     pub fn sync_log(&mut self) {
         self.reconcile();

@@ -66,10 +66,7 @@ pub fn heal(world: &mut World) -> Checked<CoverageMark> {
     if world.plan.has_clears() {
         await_sweeps(world)?;
     }
-    if world.plan.has_leases {
-        await_expiries(world)?;
-    }
-    Ok(CoverageMark::Healed)
+    if world.plan.has_leases { await_expiries(world) } else { Ok(CoverageMark::Healed) }
 }
 
 /// Whoever leads now must sweep what was hidden under any earlier leader.
@@ -83,18 +80,22 @@ fn await_sweeps(world: &mut World) -> Checked {
 }
 
 /// A grant that was lost on its way to the leader may be sent again seconds after the faults have ended.
-fn await_expiries(world: &mut World) -> Checked {
+fn await_expiries(world: &mut World) -> Checked<CoverageMark> {
     let (began, lasts) = (world.now(), (TTL_SECONDS_MAX.cast_unsigned() + 3) * SECOND);
     while world.now() < began.max(world.calls.leases.last_started_at) + lasts {
         world.step()?;
     }
     let last = world.history.record(world.history.last_committed())?;
     let (left, last_write) = (leases(&last.state), last.last_write);
+    // A state that was damaged before the faults ended may show it only now.
+    if !left.is_empty() && rightly_awaits_operator(world.cluster(), world.plan.mode) {
+        return Ok(CoverageMark::AwaitsOperator);
+    }
     require!(left.is_empty(), Leases, "{left:?} do not end{}", world.cluster().describe());
     world.run_for(SECOND)?;
     let rests = world.history.record(world.history.last_committed())?.last_write == last_write;
     require!(rests || world.plan.compactor.is_some(), Leases, "the clock runs without leases");
-    Ok(())
+    Ok(CoverageMark::Healed)
 }
 
 fn end_faults(world: &mut World) {

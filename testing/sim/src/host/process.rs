@@ -444,6 +444,9 @@ impl World {
             process.ended = Some(Stop::Kill);
             return Ok(());
         }
+        if self.plan.marks_commits {
+            process.log.set_commit(process.core.replica().commit_for_log());
+        }
         // The checks must know of an entry before they hear that it is committed.
         let is_for_log = |output: &mut Output| matches!(output, Output::Log { .. });
         for output in outputs.extract_if(.., is_for_log) {

@@ -24,6 +24,17 @@ pub fn catches(mutant: Mutant, promise: Promise, plan: &Plan, scenario: Scenario
     breaks(promise, mutant, plan, scenario);
 }
 
+/// Like [`catches`], for a mutant that shows only if a crash makes a node forget its latest commits.
+pub fn catches_if_commits_are_forgotten(
+    mutant: Mutant,
+    promise: Promise,
+    plan: &Plan,
+    scenario: Scenario,
+) {
+    heals(plan, scenario);
+    catches(mutant, promise, &Plan { marks_commits: false, ..plan.clone() }, scenario);
+}
+
 /// A relaxed cluster that syncs only when a rule makes it.
 pub fn lazy(initial_members: usize) -> Plan {
     let latency = LatencyProfile { unsynced_max: 5 * A_WHILE, ..LatencyProfile::HEALTHY };

@@ -118,6 +118,8 @@ fn nodes_stay_ready_while_they_are_idle_or_far_away_or_sync_slowly() {
         let [leader, near, far] = world.leader_first();
         world.write(leader, 1)?;
         world.catch_up()?;
+        // An append that is overtaken is lost, and a far follower is then really behind.
+        world.network.keep_appends_in_order();
         world.network.set_uplink(far, Uplink { delay: 40 * TICK, bytes_per_tick: None });
         for tick in 0..1200 {
             if tick > 300 {

@@ -114,23 +114,29 @@ pub fn a_removal_leaves_no_write_on_one_disk_alone() {
 
 #[test]
 pub fn two_voters_wait_for_the_third_that_they_have_promoted() {
-    catches(Mutant::IgnoreThirdVoter, Promise::Durability, &Plan::plain(Strict, 2), |world| {
-        let [leader, unaware] = world.come_to_rest()?;
-        let third = world.add_learner()?;
-        world.run_for(A_WHILE)?;
-        world.inject(Fault::Backup { machine: leader })?;
-        world.inject(Fault::Promote { machine: third })?;
-        world
-            .until("it votes", |it| it.node(leader).identity().membership.voters().count() == 3)?;
-        world.switch_off(&[unaware])?;
-        world.write(leader, 3)?;
-        world.switch_off(&[third])?;
-        world.roll_back(&[leader])?;
-        world.restart(&[unaware], Stop::PowerLoss, &[])?;
-        world.run_for(2 * A_WHILE)?;
-        world.restart(&[third], Stop::PowerLoss, &[])?;
-        world.run_for(A_WHILE)
-    });
+    super::doubt::catches_if_commits_are_forgotten(
+        Mutant::IgnoreThirdVoter,
+        Promise::Durability,
+        &Plan::plain(Strict, 2),
+        |world| {
+            let [leader, unaware] = world.come_to_rest()?;
+            let third = world.add_learner()?;
+            world.run_for(A_WHILE)?;
+            world.inject(Fault::Backup { machine: leader })?;
+            world.inject(Fault::Promote { machine: third })?;
+            world.until("it votes", |it| {
+                it.node(leader).identity().membership.voters().count() == 3
+            })?;
+            world.switch_off(&[unaware])?;
+            world.write(leader, 3)?;
+            world.switch_off(&[third])?;
+            world.roll_back(&[leader])?;
+            world.restart(&[unaware], Stop::PowerLoss, &[])?;
+            world.run_for(2 * A_WHILE)?;
+            world.restart(&[third], Stop::PowerLoss, &[])?;
+            world.run_for(A_WHILE)
+        },
+    );
 }
 
 fn is_any(message: &PeerMessage, kinds: &[MessageKind]) -> bool {
@@ -170,11 +176,16 @@ fn a_follower_that_repeats_its_count_of_opens_is_not_confirmed_without_a_write()
 
 #[test]
 pub fn a_follower_that_repeats_its_count_of_opens_is_sent_the_write_again() {
-    catches(Mutant::IgnoreNewProcess, Promise::Liveness, &Plan::plain(Strict, 5), |world| {
-        let [leader, _, old] = repeat_count_of_opens(world)?;
-        let has_new_id = world.node(old).identity().former.is_some();
-        world.until("it has the write", |it| has_new_id || it.last(old) == it.last(leader))
-    });
+    super::doubt::catches_if_commits_are_forgotten(
+        Mutant::IgnoreNewProcess,
+        Promise::Liveness,
+        &Plan::plain(Strict, 5),
+        |world| {
+            let [leader, _, old] = repeat_count_of_opens(world)?;
+            let has_new_id = world.node(old).identity().former.is_some();
+            world.until("it has the write", |it| has_new_id || it.last(old) == it.last(leader))
+        },
+    );
 }
 
 #[test]

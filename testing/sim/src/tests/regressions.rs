@@ -82,12 +82,18 @@ pub fn a_leader_keeps_the_only_copies_behind_an_entry_that_it_cannot_read() {
         adopt(world, behind)?;
         world.run_for(3 * A_WHILE)?;
         require!(world.last(holder).index >= last, Durability, "it has cut off the only copies");
-        let waiting = Waiting::UnreadableEntry { index: first, absent: vec![name_of(lost)] };
+        let waiting = if world.plan.marks_commits && world.plan.mode == Strict {
+            Waiting::Fetching { at_least: first, donor: None }
+        } else {
+            Waiting::UnreadableEntry { index: first, absent: vec![name_of(lost)] }
+        };
         assert_eq!(world.node(holder).waiting(), Some(waiting));
         Ok(())
     };
     for mode in [Strict, Relaxed] {
         let plan = Plan { value_bytes_max: 1500, ..Plan::plain(mode, 3) };
+        ends_in(CoverageMark::AwaitsOperator, &plan, scenario);
+        let plan = Plan { marks_commits: false, ..plan };
         ends_in(CoverageMark::AwaitsOperator, &plan, scenario);
         breaks(Promise::Durability, Mutant::CutOnlyCopies, &plan, scenario);
     }
@@ -149,7 +155,8 @@ pub fn two_logs_that_are_damaged_in_different_places_take_turns_to_lead() {
     for mode in [Strict, Relaxed] {
         let plan = Plan { value_bytes_max: 1500, ..Plan::plain(mode, 5) };
         heals(&plan, scenario);
-        breaks(Promise::Durability, Mutant::CutOnAnothersWord, &plan, scenario);
+        let plan = Plan { marks_commits: false, ..plan };
+        super::doubt::catches(Mutant::CutOnAnothersWord, Promise::Durability, &plan, scenario);
     }
 }
 

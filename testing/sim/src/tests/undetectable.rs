@@ -90,6 +90,16 @@ pub fn witness_returns(
     seed: u64,
     bring_back: fn(&mut World, usize) -> Checked,
 ) -> Checked {
+    witness_of_writes_returns(3, rest, terms, seed, bring_back)
+}
+
+fn witness_of_writes_returns(
+    writes: usize,
+    rest: Time,
+    terms: usize,
+    seed: u64,
+    bring_back: fn(&mut World, usize) -> Checked,
+) -> Checked {
     let plan = Plan { seed, retain_bytes: 0, snapshot_entries: 8, ..Plan::plain(Strict, 3) };
     let world = &mut World::new(plan);
     world.clients.stop();
@@ -97,9 +107,11 @@ pub fn witness_returns(
     let [old @ .., witness] = world.come_to_rest::<3>()?;
     world.back_up(&old)?;
     let snapshot = world.history.last_committed();
-    world.write(old[0], 3)?;
+    world.write(old[0], writes)?;
     world.run_for(rest)?;
-    world.switch_off(&[witness])?;
+    world.switch_off(&[witness, old[0], old[1]])?;
+    // A status that is still on its way would expose one of the two to the other.
+    world.run_for(2 * TICK)?;
     world.roll_back_unspared(&old)?;
     world.history.give_up_after(snapshot);
     old.iter().try_for_each(|&machine| adopt(world, machine))?;
@@ -122,7 +134,8 @@ pub fn witness_returns(
 #[test]
 #[should_panic(expected = "gives up the only copy in silence")]
 fn a_witness_halts_although_it_crashed_before_it_had_saved_the_commit() {
-    (0..4).try_for_each(|seed| witness_returns_after(TICK, 2, seed)).unwrap();
+    let reboot = |world: &mut World, witness| world.restart(&[witness], Stop::PowerLoss, &[]);
+    (0..4).try_for_each(|seed| witness_of_writes_returns(1, 0, 2, seed, reboot)).unwrap();
 }
 
 /// Its settings still name nobody else. It sees the same if the cluster has never grown.

@@ -7,7 +7,7 @@ use tidemark_mutant::Mutant;
 use tidemark_replica::MessageKind;
 
 use super::doubt::catches;
-use super::scenario::{A_WHILE, heals, is_append};
+use super::scenario::{A_WHILE, CAUGHT, heals, is_append};
 use crate::agenda::TICK;
 use crate::checks::votes::VoteChecker;
 use crate::disks::DiskFault;
@@ -258,4 +258,15 @@ pub fn a_witness_that_is_killed_just_after_a_checkpoint_knows_who_opened_its_ter
         world.isolate_only(&[]);
         require_halted_at(world, witness, sold)
     });
+}
+
+#[test]
+pub fn a_witness_halts_although_it_crashed_before_it_had_saved_its_identity() {
+    let run = |seed| super::undetectable::witness_returns_after(TICK, 2, seed);
+    (0..8).try_for_each(run).unwrap();
+    if tidemark_mutant::ENABLED {
+        let _activation = tidemark_mutant::activate(Some(Mutant::ForgetCommitInMark));
+        assert_eq!((0..8).try_for_each(run).unwrap_err().promise, Promise::Durability);
+        CAUGHT.with_borrow_mut(|caught| caught.push(Mutant::ForgetCommitInMark));
+    }
 }

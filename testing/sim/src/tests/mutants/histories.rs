@@ -33,6 +33,7 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::KeepProposalsAfterLostTime => restores::a_leader_that_has_lost_time_is_not_elected_with_its_proposals,
         Mutant::AppendBeforeAnswer => restores::a_follower_that_has_just_started_takes_no_entries_from_a_restored_leader,
         Mutant::WipeWhenContradicted => recovery::a_strict_node_that_a_majority_contradicts_halts_and_keeps_its_data,
+        Mutant::ForgetCommitInMark => witnesses::a_witness_halts_although_it_crashed_before_it_had_saved_its_identity,
         _ => return None,
     })
 }
