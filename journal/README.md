@@ -172,7 +172,7 @@ the next number.
 | 220 | [Who may delete a contender's key](decisions/220-who-may-delete-a-contenders-key.md) | Only a call that can prove that nobody has won with it. |
 | 230 | [Rows store verifiers](decisions/230-rows-store-verifiers.md) | What is stored of a new password makes no token. |
 | 240 | [Unconfirmed members under raft-rs](decisions/240-unconfirmed-members-under-raft-rs.md) | No quorum rests on one rebooted disk. |
-| 250 | [A log grows without a leader](decisions/250-a-log-grows-without-a-leader.md) | Left out: it made a recovery lose writes. |
+| 250 | [A log grows without a leader](decisions/250-a-log-grows-without-a-leader.md) | Only a sound log does, from a longer one that cannot be elected. |
 | 251 | [The commit in the ack mark](decisions/251-the-commit-in-the-ack-mark.md) | A crash no longer makes a node forget seconds of commits. |
 | 255 | [A pool for each kind of clients memory](decisions/255-a-pool-for-each-kind-of-clients-memory.md) | Memory is reserved before it is used. |
 | 260 | [A round counts its work](decisions/260-a-round-counts-its-work.md) | A round has a bound on its work. |

@@ -11,7 +11,6 @@ These notes are model-labelled. They come from reading the code, and are untried
 
 ## Histories
 
-- **Two leaders in one promotion.** A confirmed third that does not know of its promotion holds only entries that open terms, since a write follows that commit. So `awaited_third` could ignore it. The model has no such entries, and needs them first.
 - **One clock jumps.** With two of five down, two sound members and one whose clock jumped see just what two restored members and a sound one do. Disbelieving one peer would lose that protection.
 
 ## Clients

@@ -10,7 +10,7 @@
 | `two_voters_elect_a_leader_although_their_third_holds_more` | Two voters are promoting a third, and one reboots. The third holds an entry that neither of them does. All are up, and elect nobody. | That looks like [a rollback of the leader](two-voters-forgot-their-third.md), so the two wait. The third is still a learner, and cannot campaign. | `tidemark recover --adopt`, which the status now also names for a node that is up. |
 
 **Fix of the second.** A leader proposes nothing behind its own promotion of a third voter until that has committed (`may_propose`). Any later entry then brings that commit with it, so a third that holds more knows that it votes.
-No rule about quorums changed. Writes wait for one commit, which they did anyway. The wait remains if a second leader's first entry reaches only the third, which takes two faults in one promotion.
+No rule about quorums changed. Writes wait for one commit, which they did anyway. If a second leader's first entry reaches only the third, the two [copy it](../decisions/250-a-log-grows-without-a-leader.md) (`two_voters_elect_a_leader_although_two_leaders_have_promoted_their_third`).
 
 **What would fix the first.** Two rules were worked out, and neither is safe by itself.
 

@@ -153,3 +153,22 @@ fn a_removed_member_that_lies_misleads_nobody() {
     assert_safe(Scenario::LIAR, "a second leader commits");
     assert!(search(Scenario::LIAR, Some(Mutant::BelieveOneOutsider)).violation.is_some());
 }
+
+#[test]
+fn logs_that_grow_without_a_leader_lose_nothing() {
+    assert_safe(Scenario::EXTENDED_TAILS, "a second leader commits");
+    assert_safe(Scenario::EXTENSIONS, "a second leader commits");
+    assert_safe(Scenario::EXTENSIONS_AND_UNSEEN_COPY, "an unconfirmed node leads after a rollback");
+    let budget = Budget { writes: 1, extensions: 1, ..Scenario::RELAXED.budget };
+    assert_safe(Scenario { budget, ..Scenario::RELAXED }, "a relaxed cluster loses a write");
+    assert!(search(Scenario::EXTENSIONS, Some(Mutant::ExtendAnyLog)).violation.is_some());
+}
+
+#[test]
+fn a_voter_that_is_rolled_back_to_when_it_was_alone_loses_nothing() {
+    let scenario = Scenario::UNSEEN_COPY_OF_SOLE_VOTER;
+    assert_eq!(counterexample(scenario, None), None);
+    assert_safe(scenario, "an unconfirmed node leads after a rollback");
+    assert_caught(scenario, Mutant::SoleVoterAsksNobody, Violation::LostWrite);
+    assert_caught(scenario, Mutant::IgnoreLongerLearner, Violation::LostWrite);
+}

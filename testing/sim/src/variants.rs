@@ -60,6 +60,7 @@ variants! {
     MessageKind {
         Status, Append, AppendResponse, Heartbeat, HeartbeatResponse, PreVote, PreVoteResponse,
         Vote, VoteResponse, TimeoutNow, Confirm, Confirmed, Recount, Recounted, Shared,
+        AskForExtension, Extension,
     }
 }
 

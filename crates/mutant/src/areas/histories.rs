@@ -5,6 +5,12 @@ macro_rules! histories {
         declare_mutants! { $($others)* Histories {
             /// A node that has crashed goes by the commit in its identity, which may be seconds old.
             ForgetCommitInMark,
+            /// No log grows without a leader.
+            NeverExtend,
+            /// A rebooted voter is elected although only a learner may have the last writes.
+            IgnoreLongerLearner,
+            /// A log is extended by entries that follow another entry than its last.
+            ExtendAnyLog,
             /// A state that is ahead of the log is not treated as a snapshot.
             IgnoreStateAhead,
             /// A node drops the log that its fetch will cover, although no majority has a state that far.

@@ -435,6 +435,15 @@ impl Consensus {
         position
     }
 
+    /// Appends entries that no leader has sent. They must continue the log. This node becomes a follower, in
+    /// their term at least.
+    pub fn extend(&mut self, entries: &[raft::eraftpb::Entry]) {
+        assert_ne!(self.role(), RaftRole::Leader, "a leader appends only its own entries");
+        assert_eq!(Index(entries[0].index), self.next_index(), "an extension replaces nothing");
+        self.become_follower(self.term().max(Term(entries[entries.len() - 1].term)));
+        self.raft.raft_log.append(entries);
+    }
+
     /// Takes the entries that raft-rs has appended. Pass them to [`Self::store`] at once.
     pub fn take_new_entries(&mut self) -> Vec<Entry> {
         let log = &mut self.raft.raft_log;

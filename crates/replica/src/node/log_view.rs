@@ -126,7 +126,7 @@ fn fitting<'a>(
     })
 }
 
-fn take_fitting<'a>(
+pub(crate) fn take_fitting<'a>(
     entries: impl Iterator<Item = &'a Entry>,
     bytes_max: u64,
 ) -> Vec<eraftpb::Entry> {

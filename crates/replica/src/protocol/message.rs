@@ -59,6 +59,10 @@ pub(crate) enum Content {
     Recounted { term: Term, round: usize },
     /// A follower tells another that it has acknowledged this entry, in that entry's term.
     Shared { entry: Position, doubt: Doubt },
+    /// A voter asks for an [extension](crate::agreement::extension) of its log, whose end the sample names.
+    AskForExtension,
+    /// The answer. It has the form of an append, but says nothing about who leads.
+    Extension(RaftMessage),
 }
 
 impl Content {
@@ -113,6 +117,8 @@ pub enum MessageKind {
     Recount,
     Recounted,
     Shared,
+    AskForExtension,
+    Extension,
 }
 
 impl Message {
@@ -152,6 +158,8 @@ impl Message {
             Content::Recount { .. } => MessageKind::Recount,
             Content::Recounted { .. } => MessageKind::Recounted,
             Content::Shared { .. } => MessageKind::Shared,
+            Content::AskForExtension => MessageKind::AskForExtension,
+            Content::Extension(_) => MessageKind::Extension,
         }
     }
 
@@ -160,7 +168,10 @@ impl Message {
         let Body::Addressed { from, to, content, .. } = &*self.0 else { return Pledge::Nothing };
         let raft = match content {
             Content::Raft(raft, _) => raft,
-            Content::Confirm { .. } | Content::Confirmed { .. } => {
+            Content::Confirm { .. }
+            | Content::Confirmed { .. }
+            | Content::AskForExtension
+            | Content::Extension(_) => {
                 return Pledge::Part;
             }
             Content::Recount { term, .. } => return Pledge::Vote(*term, *from),
@@ -220,7 +231,8 @@ impl Message {
     /// Whether it belongs to the stream of entries, which must stay in order and may be long.
     /// Everything else is small, and must not wait behind that stream.
     pub fn is_bulk(&self) -> bool {
-        matches!(&*self.0, Body::Addressed { content, .. } if content.as_append().is_some())
+        let Body::Addressed { content, .. } = &*self.0 else { return false };
+        content.as_append().is_some() || matches!(content, Content::Extension(_))
     }
 }
 

@@ -9,8 +9,8 @@ use tidemark_log::{Index, Mode, Term};
 use tidemark_mutant::mutant;
 
 use super::Replica;
-use crate::agreement::election;
 use crate::agreement::term_check::{Answer, Round, may_confirm};
+use crate::agreement::{election, extension};
 use crate::cluster::status_exchange::{Invitation, RefusedCaller};
 use crate::protocol::message::{Body, Content, RaftMessage, position};
 use crate::protocol::status::PeerStatus;
@@ -190,6 +190,10 @@ impl Replica {
             Content::Shared { doubt, .. } => {
                 self.count.handle_shared(&self.cx, from, sample, doubt);
             }
+            Content::AskForExtension => {
+                self.extension.handle_request(&mut self.cx, from, sample.position);
+            }
+            Content::Extension(entries) => extension::append(&mut self.cx, &entries),
             Content::Confirm { .. } | Content::Confirmed { .. } => {}
         }
     }

@@ -30,6 +30,7 @@ use tidemark_mutant::mutant;
 use crate::agreement::counting::Count;
 use crate::agreement::distance::Distance;
 use crate::agreement::election::Election;
+use crate::agreement::extension::Extension;
 use crate::agreement::log_writer::{LogWriter, NewEntries};
 use crate::agreement::outbox::Outbox;
 use crate::agreement::replication::Leadership;
@@ -61,6 +62,7 @@ pub struct Replica {
     log_writer: LogWriter,
     outbox: Outbox,
     election: Election,
+    extension: Extension,
     distance: Distance,
     count: Count,
     /// Whether the host wants the followers to count commits themselves, while this node leads.
@@ -113,6 +115,7 @@ impl Replica {
             log_writer: LogWriter::new(&cx),
             outbox: Outbox::default(),
             election,
+            extension: Extension::default(),
             distance: Distance::default(),
             count: Count::new(&cx),
             asks_for_shares: false,
@@ -147,6 +150,7 @@ impl Replica {
         } else if replica.cx.has_cluster() {
             replica.take_up_state(state.applied, state.membership.as_deref());
             replica.recall_commit();
+            replica.extension = Extension::after_start(&mut replica.cx);
             if let Some(base) = replica.cx.identity.base {
                 fork::keep_base(&mut replica.cx, base);
             }
@@ -185,6 +189,9 @@ impl Replica {
         self.log_writer.tick(&mut self.cx);
         self.fitness.tick(&self.cx);
         if self.takes_part() {
+            if !self.is_sitting_out() {
+                self.extension.tick(&mut self.cx);
+            }
             if self.is_leader() {
                 self.tick_leader();
             } else {

@@ -67,6 +67,9 @@ impl Replica {
         self.reconcile();
         self.cx.raft.handle_log_read(from, &entries);
         self.verify();
+        if !self.cx.has_withdrawn() {
+            self.extension.handle_log_read(&mut self.cx, from, &entries);
+        }
         if let Some(leadership) = &mut self.leadership {
             leadership.handle_log_read(&mut self.cx, &self.state, from, entries);
         }

@@ -148,13 +148,56 @@ fn is_witness(status: &PeerStatus) -> bool {
 /// boots on a snapshot. As all the voters that they know, A and B would elect a leader without it.
 pub(crate) fn awaited_third(cx: &Context) -> Option<&Member> {
     mutant!(IgnoreThirdVoter => return None);
-    let ours = cx.membership();
-    let pending = cx.identity.pending.iter().filter(|it| cx.log().holds(it.position));
-    let mut promoted = pending.flat_map(Membership::voters).filter(|it| !ours.is_voter(it.disk));
     let holds_no_more = |it: &Member| {
         it.disk == cx.disk() || cx.status_of(it).is_some_and(|status| status.last <= cx.last())
     };
-    promoted.find(|it| ours.voters().count() == 2 && !holds_no_more(it))
+    thirds(cx).find(|it| !holds_no_more(it))
+}
+
+/// The learners that this log promotes, if there are two voters.
+fn thirds(cx: &Context) -> impl Iterator<Item = &Member> {
+    let ours = cx.membership();
+    let pending = cx.identity.pending.iter().filter(|it| cx.log().holds(it.position));
+    let promoted = pending.flat_map(Membership::voters).filter(|it| !ours.is_voter(it.disk));
+    promoted.filter(|_| ours.voters().count() == 2)
+}
+
+/// The members whose longer logs keep this voter from being elected with these voices. A candidate that needs
+/// unconfirmed voters waits for every voter that answers with a longer log.
+///
+/// A, B and C commit entry 10. The power fails, and B and C both boot on older snapshots. That is one more
+/// than a quorum allows for. If the others gave up on A because its disk hangs, they would lose entry 10.
+pub(crate) fn awaited_logs<'a>(
+    cx: &'a Context,
+    voices: &[Voice],
+) -> Vec<(&'a Member, &'a PeerStatus)> {
+    mutant!(IgnoreLongerVoter => return Vec::new());
+    let ours = cx.membership();
+    let confirmed = voices.iter().filter(|it| **it == Voice::Confirmed).count();
+    if !cx.is_voter() || confirmed >= ours.majority() {
+        return Vec::new();
+    }
+    let answering = ours.members.iter().filter_map(|it| Some((it, cx.status_of(it)?)));
+    let longer = answering.filter(|(_, status)| status.last > cx.last());
+    longer.filter(|(it, status)| ours.is_voter(it.disk) || awaits_learner(cx, status)).collect()
+}
+
+/// A learner cannot be elected. So it is awaited only where no other voter could have its entries, and only if
+/// it can pass them on.
+///
+/// A is the only voter, and sells a slot, which its learner B stores too. A then boots on a snapshot, before B
+/// has saved how far A had come. If A led at once, it would overwrite the last copy.
+fn awaits_learner(cx: &Context, status: &PeerStatus) -> bool {
+    mutant!(IgnoreLongerLearner => return false);
+    mutant!(IgnoreThirdVoter => return false);
+    let is_needed =
+        cx.membership().voters().count() == 1 || thirds(cx).any(|it| it.disk == status.stamp.disk);
+    is_needed && status.gives_extensions() && cx.identity.doubt.ack_mark().is_none()
+}
+
+/// The [expected voice](expected_voice) of each voter.
+pub(crate) fn expected_voices(cx: &Context) -> Vec<Voice> {
+    cx.membership().voters().map(|voter| expected_voice(cx, voter)).collect()
 }
 
 /// How a voter would count if it were asked now, going by its status.

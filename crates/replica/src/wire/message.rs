@@ -68,6 +68,8 @@ enum ContentHeader {
     Recount { term: Term, round: usize },
     Recounted { term: Term, round: usize },
     Shared { entry: Position, doubt: Doubt },
+    AskForExtension,
+    Extension(RaftHeader),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -142,6 +144,11 @@ impl Message {
                     is_spare,
                 }
             }
+            Content::AskForExtension => ContentHeader::AskForExtension,
+            Content::Extension(ref raft) => ContentHeader::Extension(RaftHeader::of(
+                raft,
+                Doubt::pack(&crate::Doubt::default()),
+            )),
             Content::Recount { term, round } => ContentHeader::Recount { term, round },
             Content::Recounted { term, round } => ContentHeader::Recounted { term, round },
             Content::Shared { entry, doubt } => {
@@ -153,7 +160,10 @@ impl Message {
 
     /// Passes the term, the kind and the payload of each of this message's entries to `visit`.
     pub fn for_each_entry(&self, mut visit: impl FnMut(Term, u8, &[u8])) {
-        if let Body::Addressed { content: Content::Raft(raft, _), .. } = &*self.0 {
+        if let Body::Addressed {
+            content: Content::Raft(raft, _) | Content::Extension(raft), ..
+        } = &*self.0
+        {
             for entry in &raft.entries {
                 visit(Term(entry.term), kind_of(entry), &entry.data);
             }
@@ -185,6 +195,10 @@ impl Message {
             }
             ContentHeader::Confirmed { term, round, doubt, shared, is_spare } => {
                 Content::Confirmed { term, round, doubt: doubt.unpack(), shared, is_spare }
+            }
+            ContentHeader::AskForExtension => Content::AskForExtension,
+            ContentHeader::Extension(header) => {
+                Content::Extension(header.message(from, to, entries)?)
             }
             ContentHeader::Recount { term, round } => Content::Recount { term, round },
             ContentHeader::Recounted { term, round } => Content::Recounted { term, round },

@@ -84,3 +84,14 @@ fn rafts_messages_keep_their_bytes() {
         assert_content_sent_as(&content, &format!("00 0{raft_type} 0605040302 0107 01 0000"));
     }
 }
+
+#[test]
+fn an_extension_keeps_its_bytes() {
+    assert_content_sent_as(r#""AskForExtension""#, "06");
+    assert_content_sent_as(
+        r#"{"Extension": {"raft_type": 0, "term": 6, "index": 5, "log_term": 4, "commit": 0,
+            "commit_term": 0, "reject_hint": null, "transfer": false,
+            "doubt": {"ack_mark": null, "is_unconfirmed": false}}}"#,
+        "07 00 0605040000 00 00 0000",
+    );
+}

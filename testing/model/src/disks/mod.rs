@@ -5,11 +5,13 @@
 //! | `rules` | The rules under test, and their mutants |
 //! | `steps` | Raft, the faults and the operator |
 //! | `counts` | Followers that count commits themselves |
+//! | `extensions` | Logs that grow without a leader |
 //! | `promises` | What clients have been told |
 //! | `scenario` | The bounds of each search |
 //! | `state` | The nodes, and the symmetry between them |
 
 mod counts;
+mod extensions;
 mod promises;
 mod rules;
 mod scenario;

@@ -27,6 +27,8 @@ pub(super) struct Promises {
     acknowledged: Log,
     /// How much of it a majority has synced. Relaxed mode may lose only the rest.
     synced: u8,
+    /// How much of it a sole voter has committed, in a search with unseen rollbacks.
+    alone: u8,
     /// The last index of a write that relaxed mode has lost.
     void_through: u8,
     /// How often a disk has been damaged, emptied or rolled back.
@@ -71,6 +73,14 @@ impl Promises {
 
     pub fn has_lost_writes(&self) -> bool {
         self.void_through > 0
+    }
+
+    pub fn committed_alone(&self) -> &[Entry] {
+        &self.acknowledged[..self.acknowledged.len().min(self.alone.into())]
+    }
+
+    pub fn note_committed_alone(&mut self, through: u8) {
+        self.alone = self.alone.max(through);
     }
 
     pub fn note_disk_fault(&mut self) {

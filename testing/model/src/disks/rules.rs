@@ -1,6 +1,6 @@
 //! The rules under test. Each is a named function, and each can be replaced by a [`Mutant`].
 
-use super::state::{Entry, Kind, Leadership, Membership, Node, Position, SEATS_MAX, State};
+use super::state::{Entry, Kind, Leadership, Membership, Node, Position, SEATS_MAX, Seat, State};
 
 /// In relaxed mode, how many entries a node may acknowledge beyond its last fsync.
 pub(super) const WINDOW: u8 = 1;
@@ -51,6 +51,12 @@ pub enum Mutant {
     ElectWithoutPair,
     /// A voter that has lost entries stands in for the one more that rebooted voters need.
     ExcuseDoubt,
+    /// A rebooted sole voter leads without having asked the other nodes that its settings name.
+    SoleVoterAsksNobody,
+    /// A log is extended by an entry that follows another entry than its last.
+    ExtendAnyLog,
+    /// A rebooted sole voter leads although its learner has a longer log.
+    IgnoreLongerLearner,
     /// A node takes a membership on the word of one outsider.
     BelieveOneOutsider,
     /// A read goes by the leader's commit index, although followers count commits too.
@@ -232,6 +238,17 @@ impl Rules {
             && ours.voter_count() == 2
             && heard.iter().any(|it| it.is_unconfirmed)
             && candidate.log.iter().skip(ours.index.into()).any(promotes_one_ahead)
+    }
+
+    /// Whether the candidate is a rebooted sole voter, and not every other node would agree with it.
+    pub fn may_not_be_alone(self, state: &State, candidate: Seat) -> bool {
+        let node = &state.nodes[candidate];
+        let is_outranked = !self.has(Mutant::IgnoreLongerLearner)
+            && state.nodes.iter().any(|other| other.last() > node.last());
+        !self.has(Mutant::SoleVoterAsksNobody)
+            && node.is_unconfirmed
+            && node.is_sole_voter()
+            && (is_outranked || state.shows_membership_unknown_to(candidate, node))
     }
 
     /// Whether the candidate's log shrinks three voters to two, and one of those does not vote for it.

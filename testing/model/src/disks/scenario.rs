@@ -25,6 +25,8 @@ pub struct Budget {
     pub counters: u8,
     /// Leaders whose machines are suspended.
     pub lost_times: u8,
+    /// Entries that a log takes without a leader.
+    pub extensions: u8,
 }
 
 const NOTHING: Budget = Budget {
@@ -38,6 +40,7 @@ const NOTHING: Budget = Budget {
     lies: 0,
     counters: 0,
     lost_times: 0,
+    extensions: 0,
 };
 
 const ONE_COUNT: Budget = Budget { elections: 2, writes: 1, counters: 1, ..NOTHING };
@@ -189,8 +192,38 @@ impl Scenario {
         Budget { elections: 1, changes: 1, ..ONE_COUNT },
     );
 
+    /// Tails are damaged, and logs grow without a leader.
+    pub const EXTENDED_TAILS: Self = Self::strict(
+        "extended tails",
+        3,
+        Budget { elections: 2, writes: 1, damaged_tails: 1, extensions: 2, ..NOTHING },
+    );
+
+    /// Logs grow without a leader, over three terms.
+    pub const EXTENSIONS: Self =
+        Self::strict("extensions", 3, Budget { elections: 3, writes: 1, extensions: 1, ..NOTHING });
+
+    /// Logs grow without a leader, and a disk is rolled back unnoticed.
+    pub const EXTENSIONS_AND_UNSEEN_COPY: Self = Self {
+        name: "extensions and an unseen copy",
+        budget: Budget { elections: 2, old_copies: 1, extensions: 2, ..NOTHING },
+        ..Self::UNSEEN_COPY
+    };
+
+    /// A cluster grows from one node, which is then rolled back to when it was alone.
+    pub const UNSEEN_COPY_OF_SOLE_VOTER: Self = Self {
+        name: "unseen copy of a sole voter",
+        founders: 1,
+        budget: Budget { elections: 2, writes: 1, changes: 2, old_copies: 1, ..NOTHING },
+        ..Self::UNSEEN_COPY
+    };
+
     /// The searches that take seconds, and run with the tests.
-    pub const QUICK: [Self; 12] = [
+    pub const QUICK: [Self; 16] = [
+        Self::EXTENDED_TAILS,
+        Self::EXTENSIONS,
+        Self::EXTENSIONS_AND_UNSEEN_COPY,
+        Self::UNSEEN_COPY_OF_SOLE_VOTER,
         Self::COUNTS,
         Self::LIAR,
         Self::GROWTH,

@@ -141,6 +141,10 @@ impl Node {
         self.membership.map(|membership| membership.history)
     }
 
+    pub fn is_sole_voter(&self) -> bool {
+        self.membership.is_some_and(|it| it.voter_count() == 1)
+    }
+
     pub fn shown(&self) -> Option<Membership> {
         self.lie.or(self.membership)
     }
@@ -190,6 +194,18 @@ impl State {
     pub fn is_present(&self, membership: &Membership, seat: Seat) -> bool {
         let node = &self.nodes[seat];
         membership.voters[seat] == Some(node.disk) && node.history() == Some(membership.history)
+    }
+
+    /// Whether a node in another seat has a later membership than `node`, whose log lacks it too.
+    pub fn shows_membership_unknown_to(&self, seat: Seat, node: &Node) -> bool {
+        let is_in_log = |it: Membership| {
+            node.log
+                .get(usize::from(it.index) - 1)
+                .is_some_and(|entry| entry.kind == Kind::Membership(it.voters))
+        };
+        let others = self.nodes.iter().enumerate().filter(|(other, _)| *other != seat);
+        let mut shown = others.filter_map(|(_, other)| other.shown());
+        shown.any(|it| Some(it.index) > node.membership.map(|ours| ours.index) && !is_in_log(it))
     }
 
     pub fn present_voters<'a>(

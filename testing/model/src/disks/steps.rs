@@ -3,12 +3,12 @@
 //! There are no messages in flight. A step is one exchange between the nodes that it names, and any
 //! step may be put off for ever, which stands for pauses, partitions and lost messages.
 
-use super::counts;
 use super::promises::Violation;
 use super::rules::{Mode, Mutant, Outcome, Rules, WINDOW};
 use super::state::{
     Entry, Kind, Leadership, Membership, Node, Position, SEATS_MAX, Seat, State, common_prefix,
 };
+use super::{counts, extensions};
 
 /// How far a write gets on its way to the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -54,6 +54,8 @@ pub enum Step {
     Share { from: Seat, to: Seat },
     /// A leader finds that its machine was suspended, and starts again.
     LoseTime { leader: Seat },
+    /// A voter takes the next entry of another's log.
+    Extend { from: Seat, to: Seat },
     /// A node loses what it has not synced.
     PowerCut { seat: Seat },
     /// A stopped node loses all but `kept` entries of its log.
@@ -77,10 +79,11 @@ pub(super) fn possible(rules: Rules, state: &State, steps: &mut Vec<Step>) {
     if state.histories == 0 || (founders_are_empty && rules.has(Mutant::BootstrapWithoutInit)) {
         steps.push(Step::Bootstrap);
     }
-    if state.copy.is_some() {
+    if state.copy.is_some_and(|copy| !is_hopeless(rules, state, copy)) {
         steps.push(Step::RestoreCopy);
     }
     counts::possible(state, steps);
+    extensions::possible(state, steps);
     for (seat, node) in state.nodes.iter().enumerate() {
         let Some(membership) = &node.membership else { continue };
         if node.leadership.is_some() {
@@ -98,6 +101,16 @@ pub(super) fn possible(rules: Rules, state: &State, steps: &mut Vec<Step>) {
             steps.extend((state.budget.lies > 0).then_some(Step::Lie { liar: outsider, to: seat }));
         }
     }
+}
+
+/// No rule can save a sole voter from an unseen rollback, until those that join it have all that it committed alone.
+fn is_hopeless(rules: Rules, state: &State, (seat, copy): (Seat, Node)) -> bool {
+    let alone = state.promises.committed_alone();
+    let others = state.nodes.iter().enumerate().filter(|(other, _)| *other != seat);
+    let mut joined = others.map(|(_, node)| node).filter(|it| it.membership.is_some()).peekable();
+    let has_copies = joined.peek().is_some()
+        && joined.all(|node| node.log[..node.marked.into()].starts_with(alone));
+    rules.hides_rollbacks && copy.is_sole_voter() && !has_copies
 }
 
 fn possible_for_leader(rules: Rules, state: &State, leader: Seat, steps: &mut Vec<Step>) {
@@ -192,6 +205,7 @@ pub(super) fn take(rules: Rules, before: &State, step: Step) -> Option<State> {
         Step::BeginCount { leader, follower } => counts::begin(&mut state, leader, follower),
         Step::Share { from, to } => counts::share(rules, &mut state, from, to)?,
         Step::LoseTime { leader } => counts::lose_time(&mut state, leader)?,
+        Step::Extend { from, to } => extensions::extend(rules, &mut state, from, to)?,
         Step::PowerCut { seat } => {
             state.budget.power_cuts -= 1;
             cut_power(rules, &mut state.nodes[seat]);
@@ -241,6 +255,7 @@ fn elect(rules: Rules, state: &mut State, candidate: Seat, heard: u8) -> Option<
     let last = state.nodes[candidate].last();
     let outcome = rules.judge(&membership, last, &ballots, gone);
     if outcome == Outcome::Lost
+        || rules.may_not_be_alone(state, candidate)
         || rules.awaits_third(state, &state.nodes[candidate], &ballots)
         || rules.awaits_pair(state, &state.nodes[candidate], heard)
     {
@@ -358,6 +373,9 @@ fn acknowledge(rules: Rules, state: &mut State, leader: Seat, from: Seat, ack: u
     let reached = rules.commit_index(&membership, &node.log, &leadership);
     let has_committed = reached > leadership.committed && node.position(reached).term == node.term;
     if has_committed {
+        if rules.hides_rollbacks && membership.voter_count() == 1 {
+            state.promises.note_committed_alone(reached);
+        }
         leadership.committed = reached;
         for (entry, index) in node.log.iter().zip(1..=reached).skip(membership.index.into()) {
             if let Kind::Membership(voters) = entry.kind {

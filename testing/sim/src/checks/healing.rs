@@ -213,7 +213,7 @@ fn await_healing(
             world.stop_and_restart(machine, Stop::Kill)?;
         }
         rejoin_contradicted_nodes(world)?;
-        if has_only_a_bare_majority(world) || has_pair_behind_third(world.cluster()) {
+        if has_only_a_bare_majority(world) {
             adopt_waiting_nodes(world, &(0..world.machines.len()).collect::<Vec<_>>())?;
         }
         world.run_for(ROUND)?;
@@ -251,21 +251,6 @@ fn pairs_to_come<'a>(cluster: Cluster<'a>, machines: &[usize]) -> Vec<&'a Member
 
 fn all_machines(cluster: Cluster<'_>) -> Vec<usize> {
     (0..cluster.machines.len()).collect()
-}
-
-/// Whether two voters are promoting a third, which holds more than both. They cannot tell that from
-/// a rollback of one of them.
-fn has_pair_behind_third(cluster: Cluster<'_>) -> bool {
-    let last = |it: &Member| {
-        let progress = cluster.replica(number_of(&it.name))?.progress();
-        Some((progress.last_term, progress.last))
-    };
-    cluster.processes().map(|it| it.core.replica().identity()).any(|identity| {
-        let ours = &identity.membership;
-        let longest = ours.voters().map(last).max().flatten();
-        let mut promoted = identity.pending.iter().flat_map(Membership::voters);
-        ours.voters().count() == 2 && promoted.any(|it| last(it) > longest)
-    })
 }
 
 /// Whether this damaged disk may have acknowledged more than any other voter holds. The others cannot tell

@@ -6,6 +6,7 @@ mod compaction;
 mod decoders;
 mod deletes;
 mod doubt;
+mod extensions;
 mod failover;
 mod fetch;
 mod forks;

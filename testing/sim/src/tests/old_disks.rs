@@ -27,7 +27,7 @@ use crate::recovery::adopt;
 use crate::violation::{Checked, Promise, require};
 use crate::world::{Event, World};
 
-fn kind(message: &PeerMessage) -> Option<MessageKind> {
+pub fn kind(message: &PeerMessage) -> Option<MessageKind> {
     if let PeerMessage::Replica(it) = message { Some(it.kind()) } else { None }
 }
 
@@ -132,6 +132,10 @@ fn a_longer_log_that_cannot_win_is_named_and_holds_up_an_election_until_it_is_st
         let (one, three) = (MachineSet::of([longest]), MachineSet::of(rest));
         world.network.cut(one, three, LONG);
         world.network.cut(three, one, LONG);
+        // It passes on no entries, as if it could not read them.
+        world.network.drop_if(move |from, _, it| {
+            from == longest && kind(it) == Some(MessageKind::Extension)
+        });
         world.restart(&all, Stop::PowerLoss, &[])?;
         world.run_for(10 * A_WHILE)?;
         assert_eq!(world.node(next).waiting(), Some(Waiting::LongerLog(name_of(longest))));

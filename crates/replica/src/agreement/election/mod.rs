@@ -32,7 +32,7 @@ use crate::node::consensus::RaftRole;
 use crate::node::context::Context;
 use crate::protocol::message::{Content, RaftMessage, position};
 use crate::protocol::status::PeerStatus;
-use crate::safety::quorum::{Voice, awaited_third, expected_voice, is_quorum};
+use crate::safety::quorum::{Voice, awaited_logs, awaited_third, expected_voices, is_quorum};
 use crate::saved::doubt::Doubt;
 use crate::saved::membership::Member;
 use crate::serving::waiting::Waiting;
@@ -143,9 +143,8 @@ impl Election {
         }
         // While the voters are too few to elect anybody, the longer log has had no chance.
         let is_outranked = cx.raft.leader().is_none()
-            && cx.is_voter()
-            && hears_longer_log(cx)
-            && is_quorum(cx.membership().voters().map(|voter| expected_voice(cx, voter)));
+            && is_quorum(expected_voices(cx))
+            && !awaited_logs(cx, &expected_voices(cx)).is_empty();
         self.outranked_ticks += u64::from(is_outranked);
         // Time spent on our own disk is not the others' silence.
         if !cx.durability.is_saving() {
@@ -405,20 +404,19 @@ impl Election {
         if voices.contains(&Voice::Unconfirmed) && awaited_third(cx).is_some() {
             return Outcome::NotWon;
         }
-        if awaits_longer_log(cx, &voices) || lacks_one_of_pair(cx, &voices) {
+        if !awaited_logs(cx, &voices).is_empty() || lacks_one_of_pair(cx, &voices) {
             return Outcome::NotWon;
         }
         judge(cx.mode(), cx.last(), &ballots, &voices)
     }
 
-    /// Why there is no leader, if this node has long waited for a voter with a longer log.
+    /// Why there is no leader, if this node has long waited for a member with a longer log.
     pub fn why_outranked(&self, cx: &Context) -> Option<Waiting> {
-        let voters = || cx.membership().voters();
-        let voices: Vec<Voice> = voters().map(|it| expected_voice(cx, it)).collect();
-        if self.outranked_ticks < OUTRANKED_TICKS_USUAL || !awaits_longer_log(cx, &voices) {
+        if self.outranked_ticks < OUTRANKED_TICKS_USUAL {
             return None;
         }
-        let holder = voters().max_by_key(|it| cx.status_of(it).map(|status| status.last))?;
+        let awaited = awaited_logs(cx, &expected_voices(cx));
+        let (holder, _) = awaited.into_iter().max_by_key(|(_, status)| status.last)?;
         Some(Waiting::LongerLog(holder.name.clone()))
     }
 
@@ -471,21 +469,6 @@ fn lacks_one_of_pair(cx: &Context, voices: &[Voice]) -> bool {
             && *voice == Voice::Absent
             && !cx.status_of(voter).is_some_and(cannot_vote)
     })
-}
-
-/// A candidate that needs unconfirmed voters is not elected while a voter with a longer log answers.
-///
-/// A, B and C commit entry 10. The power fails, and B and C both boot on older snapshots. That is one more
-/// than a quorum allows for. If the others gave up on A because its disk hangs, they would lose entry 10.
-fn awaits_longer_log(cx: &Context, voices: &[Voice]) -> bool {
-    mutant!(IgnoreLongerVoter => return false);
-    let confirmed = voices.iter().filter(|it| **it == Voice::Confirmed).count();
-    confirmed < cx.membership().majority() && hears_longer_log(cx)
-}
-
-fn hears_longer_log(cx: &Context) -> bool {
-    let is_longer = |status: &PeerStatus| status.last > cx.last();
-    cx.membership().voters().any(|voter| cx.status_of(voter).is_some_and(is_longer))
 }
 
 /// Answers a candidate's recount, if this node has voted for it.
@@ -609,7 +592,7 @@ mod tests {
                 });
             }
             (0..ticks).for_each(|_| election.tick(&mut cx, &mut rng));
-            assert!(awaits_longer_log(&cx, &[Voice::Unconfirmed; 5]));
+            assert!(!awaited_logs(&cx, &[Voice::Unconfirmed; 5]).is_empty());
             election.why_outranked(&cx).is_none()
         };
         assert!(is_patient_after(OUTRANKED_TICKS_USUAL - 1, false));

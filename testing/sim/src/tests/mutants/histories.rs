@@ -2,7 +2,9 @@
 
 use tidemark_mutant::Mutant;
 
-use crate::tests::{doubt, fetch, forks, old_disks, reads, recovery, restores, witnesses};
+use crate::tests::{
+    doubt, extensions, fetch, forks, old_disks, reads, recovery, restores, witnesses,
+};
 
 pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
     Some(match mutant {
@@ -34,6 +36,9 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::AppendBeforeAnswer => restores::a_follower_that_has_just_started_takes_no_entries_from_a_restored_leader,
         Mutant::WipeWhenContradicted => recovery::a_strict_node_that_a_majority_contradicts_halts_and_keeps_its_data,
         Mutant::ForgetCommitInMark => witnesses::a_witness_halts_although_it_crashed_before_it_had_saved_its_identity,
+        Mutant::IgnoreLongerLearner => extensions::a_sole_voter_that_is_rolled_back_takes_its_last_write_from_its_learner,
+        Mutant::NeverExtend => extensions::rebooted_voters_serve_although_the_disk_with_the_longest_log_hangs,
+        Mutant::ExtendAnyLog => extensions::a_log_that_ends_in_a_replaced_entry_is_not_extended,
         _ => return None,
     })
 }
