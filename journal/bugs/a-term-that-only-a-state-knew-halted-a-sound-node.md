@@ -1,7 +1,5 @@
 # A term that only the leader's state knew halted a sound node
 
-**This bug is fixed only for a term of one entry.** It loses no write and gives no wrong answer.
-
 **Found by** the simulator, with seed 1005974.
 
 **How it showed.** One of three voters was cut off. The other two elected a leader, and committed the entry that opened its term. Within a tick both stopped, and both logs lost that entry
@@ -11,9 +9,9 @@ The third voter is in the same position, so the cluster may lose its majority.
 **Cause.** The leader had not yet saved the new term in its record. `History::extend` starts afresh when the log begins in a term that the record lacks. No other member
 had committed anything in that term, so none could complete the record.
 
-**Remedy.** That of any halted node. The leader has every write, so it should be the seed if a majority has halted. We have not tried that.
+**Fix.** Before a node stores the first entry of a term, it saves where the terms after its record end. A state that is ahead of the log in one of those terms, with the same first entry, shows that they have committed.
+A first fix only kept a record that ended just before the log's base, which under load it never does.
 
-**Fix.** The record is kept if it ends just before the log's base, since no term can lie between. That trusts the state to continue this log, as it already did within one term.
-A term that commits several entries before the record is saved is not covered. A whole fix keeps the ends of terms in the state.
+**Test.** `no_node_halts_although_a_term_is_left_only_in_the_leaders_state`, and `no_node_halts_although_the_end_of_the_term_before_is_left_only_there_too`, which fails with the mutant `ForgetPendingTerms`.
 
-**Test.** `no_node_halts_although_a_term_is_left_only_in_the_leaders_state`, which was an expected failure.
+**Cost.** A follower may save its identity once more in each election.

@@ -944,3 +944,5 @@ Both were corrected by their author before they were first committed.
 | `witness_returns` | A status outlived the rollback of its sender, and exposed that disk. | The two machines stay off for two ticks. |
 | `nodes_stay_ready_while_they_are_idle_or_far_away_or_sync_slowly` | Appends could overtake each other. | They keep their order. |
 | The simulator's `await_expiries` | It required leases to end although a sole voter's state was damaged. | It has the excuse of the earlier stages: the disks are beyond repair, and a node says so. |
+| `a_longer_log_that_cannot_win_is_named_and_holds_up_an_election_until_it_is_stopped` | It required a wait that copying the log now ends. | The copy is lost on its way, so that the wait and its words are still tested. |
+| `restored-cluster-stuck-by-one-lost-disk` | Its set-up waited for the promotion that was the bug. | It waits until that node has the state, and gives the seed 3 s to promote it. |

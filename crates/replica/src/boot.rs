@@ -301,6 +301,9 @@ fn stay_in_cluster_of_state(identity: &mut Identity, state: &StateFound) {
 fn recall_opening(identity: &mut Identity, state: &StateFound) {
     mutant!(ForgetOpeningWithLog => return);
     if let Some(opening) = state.opening.filter(|_| identity.mode() == Some(Mode::Strict)) {
+        if identity.openings.get(opening.term) == Some(opening.hash) {
+            identity.history.commit_pending(&identity.pending_terms, state.applied);
+        }
         identity.openings.note(opening.term, opening.hash);
     }
 }

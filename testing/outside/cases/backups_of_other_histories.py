@@ -166,7 +166,10 @@ def one_lost_disk(rig):
         return [m["name"] for m in json.loads(s[1])["members"] if not m["learner"]] if (s := a.http("/status"))[0] == 200 else []
     control(until(voters, 30), "no cluster")
     stop(rest)  # they stand for slower machines
-    control(until(lambda: len(voters()) == 2, 60), a.says)
+    def applied(n):
+        return json.loads(n.http("/status")[1])["applied_index"]
+    control(until(lambda: applied(b) >= applied(a), 60), a.says)
+    until(lambda: len(voters()) == 2, 3)  # the seed may promote it
     b.wipe() if rig.armed else b.stop()
     start([b, *rest])
     require(until(a.serves, 60), lambda: f"all five are up, and the voters are {voters()}. {a}: {a.http('/readyz')[1]}")

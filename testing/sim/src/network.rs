@@ -150,6 +150,7 @@ impl Network {
     }
 
     /// From now on no append overtakes another, as on a real connection.
+    #[cfg(test)]
     pub fn keep_appends_in_order(&mut self) {
         self.bulk_arrivals.get_or_insert_default();
     }

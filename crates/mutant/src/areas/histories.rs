@@ -7,6 +7,10 @@ macro_rules! histories {
             ForgetCommitInMark,
             /// No log grows without a leader.
             NeverExtend,
+            /// A node forgets where a term began, if its log loses that term before the record has it.
+            ForgetPendingTerms,
+            /// After a long absence, minutes of lost time pass for drift.
+            TrustLongDrift,
             /// A rebooted voter is elected although only a learner may have the last writes.
             IgnoreLongerLearner,
             /// A log is extended by entries that follow another entry than its last.

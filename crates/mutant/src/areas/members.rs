@@ -5,6 +5,10 @@ macro_rules! members {
         declare_mutants! { $($others)* Members {
             /// In relaxed mode, a node acknowledges any number of entries past its last fsync.
             NoAckWindow,
+            /// A seed promotes the first learner that has copied its state.
+            PromoteBeforeMajorityHasSeed,
+            /// After a reboot, a sole voter believes what the operator has overruled.
+            ForgetOverruledTestimony,
             /// A cluster is created although some initial members are missing.
             InitWithMajority,
             /// Empty disks create a cluster without the operator's request.

@@ -65,8 +65,8 @@ fn note_openings(cx: &mut Context, entries: &[Entry]) {
     let is_strict = cx.mode() == Mode::Strict;
     for entry in entries.iter().filter(|entry| is_strict && entry.kind == Kind::Empty as u8) {
         cx.identity.openings.note(entry.term, link::hash_of(entry));
-        // The first commit in that term is saved promptly, and this with it.
-        cx.request_save(Urgency::Lazy);
+        cx.identity.pending_terms = cx.identity.history.pending_in(cx.raft.log().terms());
+        cx.request_save(Urgency::Prompt);
     }
 }
 

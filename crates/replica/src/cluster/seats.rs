@@ -233,7 +233,7 @@ impl<'a> ChangePlanner<'a> {
         }
         let status = cx.occupant(&member.name)?;
         if status.stamp.disk == member.disk {
-            if member.promote && self.has_caught_up(member) {
+            if member.promote && self.has_caught_up(member) && self.may_begin_to_promote() {
                 match self.voter_in_seat_of(member) {
                     Some(old) => drop(next.members.remove(old)),
                     None => promote(&mut next, at),
@@ -290,6 +290,17 @@ impl<'a> ChangePlanner<'a> {
     fn voter_in_seat_of(&self, learner: &Member) -> Option<usize> {
         let members = &self.cx.membership().members;
         members.iter().position(|it| it.role == Role::Voter && it.name == learner.name)
+    }
+
+    /// A seed promotes nobody until enough learners for its cluster to serve have copied its state.
+    ///
+    /// B has copied it, and the others need hours more. If B became a voter and then lost its disk, the seed would have
+    /// no majority.
+    fn may_begin_to_promote(&self) -> bool {
+        mutant!(PromoteBeforeMajorityHasSeed => return true);
+        let current = self.cx.membership();
+        let ready = current.members.iter().filter(|it| it.promote && self.has_caught_up(it));
+        current.voters().count() > 1 || 1 + ready.count() >= current.voters_min
     }
 
     fn has_caught_up(&self, learner: &Member) -> bool {

@@ -32,7 +32,7 @@ impl Replica {
             Body::Addressed { cluster_id, from, opens, to, content, clock, sample } => {
                 let is_for_us = (Some(cluster_id), to)
                     == (self.cx.membership().cluster_id(), self.cx.disk())
-                    && !self.may_be_from_other_copy((from, opens), clock, None);
+                    && !self.distrusts_clock((from, opens), clock, None);
                 if is_for_us && let Some(millis) = self.compare_clocks((from, opens), clock, None) {
                     self.handle_lost_time(millis);
                 }

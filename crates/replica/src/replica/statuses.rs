@@ -13,7 +13,7 @@ use crate::safety::sole_voter;
 use crate::safety::{history_exchange, rollback, trust};
 use crate::saved::doubt::CatchUpTarget;
 use crate::saved::hashes::Sample;
-use crate::saved::lost_time::{Finding, Reading};
+use crate::saved::lost_time::{Drift, Finding, Reading};
 use crate::{Action, DiskId, Halt, InitRequest, Membership, Message, Name, Rejoin};
 
 impl Replica {
@@ -110,7 +110,7 @@ impl Replica {
         }
         let echo = status.echo.filter(|echo| echo.process == self.rollback.process());
         let sender = (status.stamp.disk, status.progress.opens);
-        if self.may_be_from_other_copy(sender, status.clock, echo.map(|_| status.echoed_clock)) {
+        if self.distrusts_clock(sender, status.clock, echo.map(|_| status.echoed_clock)) {
             return;
         }
         self.reconcile();
@@ -149,12 +149,14 @@ impl Replica {
                 && sole_voter::is_exposed_by_outsider(
                     &self.cx,
                     &self.rollback,
-                    &status,
+                    (from, &status),
                     has_listened,
                 )
             {
                 let why = format!("this disk is an old copy: its cluster has gone on with {from}");
                 self.rejoin(Rejoin::NewId, &why);
+            } else if echoed.is_some() && self.is_vouched_for {
+                sole_voter::overrule(&mut self.cx, &self.rollback, (from, &status));
             }
             self.exchange.handle_outsider(&mut self.cx, from, status, echoed);
         }
@@ -193,15 +195,30 @@ impl Replica {
         self.rejoin(Rejoin::Unconfirmed, &why);
     }
 
-    pub(super) fn may_be_from_other_copy(
-        &self,
+    /// Whether a message must be ignored for what its clock shows.
+    pub(super) fn distrusts_clock(
+        &mut self,
         sender: (DiskId, u64),
         theirs: Reading,
         echoed: Option<u64>,
     ) -> bool {
-        let cx = &self.cx;
-        !cx.has_withdrawn()
-            && cx.identity.clocks.may_be_from_other_copy(sender, theirs, echoed, cx.clock)
+        let cx = &mut self.cx;
+        if cx.has_withdrawn() {
+            return false;
+        }
+        if cx.identity.clocks.may_be_from_other_copy(sender, theirs, echoed, cx.clock) {
+            return true;
+        }
+        let is_one_of_several_voters = cx.is_voter() && cx.membership().majority() > 1;
+        if !is_one_of_several_voters || !cx.identity.doubt.is_confirmed() {
+            return false;
+        }
+        match cx.identity.clocks.judge_drift(sender, theirs, cx.clock) {
+            Drift::Harmless => return false,
+            Drift::Suspect => {}
+            Drift::Unexplained(millis) => self.handle_lost_time(millis),
+        }
+        true
     }
 
     /// Returns how many milliseconds this machine has lost against a member's clock, if too many.

@@ -10,7 +10,7 @@ use tidemark_log::Position;
 use tidemark_mutant::mutant;
 
 use crate::Name;
-use crate::node::context::Context;
+use crate::node::context::{Context, Urgency};
 use crate::protocol::status::PeerStatus;
 use crate::safety::rollback::{self, RollbackDetector};
 
@@ -47,7 +47,7 @@ pub(crate) fn awaited(cx: &Context) -> BTreeSet<&Name> {
 pub(crate) fn is_exposed_by_outsider(
     cx: &Context,
     rollback: &RollbackDetector,
-    status: &PeerStatus,
+    (from, status): (&Name, &PeerStatus),
     has_listened: bool,
 ) -> bool {
     mutant!(IgnoreOutsidersTestimony => return false);
@@ -56,8 +56,28 @@ pub(crate) fn is_exposed_by_outsider(
     let has_gone_on_without_it = ours.supersedes(&status.membership)
         && claims_to_vote
         && status.progress.durable_commit >= ours.position.index;
-    let witnessed = status.witnessed.map(|it| rollback::without_losses(cx, it));
+    let is_overruled = |it: &_| !claims_to_vote && cx.identity.overruled.get(from) == Some(it);
+    let witnessed = status.witnessed.filter(|it| !is_overruled(it));
+    let witnessed = witnessed.map(|it| rollback::without_losses(cx, it));
     is_sole_voter(cx)
         && (claims_to_vote || !has_listened)
         && (has_gone_on_without_it || witnessed.is_some_and(|it| rollback.is_old_copy(cx, it)))
+}
+
+/// Remembers what a removed member says against a disk for which the operator has vouched.
+///
+/// The operator restores A from an older copy, and adopts it. The removed B still remembers A further along. If A
+/// believed that after its next reboot, it would give up its id, and no voter would be left.
+pub(crate) fn overrule(
+    cx: &mut Context,
+    rollback: &RollbackDetector,
+    (from, status): (&Name, &PeerStatus),
+) {
+    mutant!(ForgetOverruledTestimony => return);
+    let exposing = status.witnessed.filter(|it| rollback.is_old_copy(cx, *it));
+    if let Some(witnessed) = exposing.filter(|_| cx.identity.known_names.contains(from))
+        && cx.identity.overruled.insert(from.clone(), witnessed) != Some(witnessed)
+    {
+        cx.request_save(Urgency::Lazy);
+    }
 }

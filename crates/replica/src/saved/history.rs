@@ -34,6 +34,28 @@ impl History {
         self.0.drain(..self.0.len().saturating_sub(TERMS_MAX));
     }
 
+    /// What this record would gain if the whole `log` committed. It begins with a position that both have.
+    pub fn pending_in(&self, log: &Terms) -> Self {
+        let mut whole = self.clone();
+        whole.extend(log, log.last());
+        whole.forget_before(self.end().unwrap_or_default());
+        whole
+    }
+
+    /// Takes in the [`pending`](Self::pending_in) terms up to that of `committed`, which must be among them.
+    ///
+    /// A and B commit the first entries of term 5, and lose them from their logs before they have saved that. If A's
+    /// record began afresh at its state, no follower from term 4 could be compared with it, and each would halt.
+    pub fn commit_pending(&mut self, pending: &Self, committed: Position) {
+        mutant!(ForgetPendingTerms => return);
+        let Some((base, ends)) = pending.0.split_first() else { return };
+        let mut log = Terms::new(*base);
+        ends.iter().for_each(|end| log.push(*end));
+        if let Some(end) = ends.iter().find(|end| end.term == committed.term) {
+            self.extend(&log, committed.min(*end));
+        }
+    }
+
     /// Keeps only what tells of `index` and later ones.
     pub fn forget_before(&mut self, index: Index) {
         let earlier = self.0.iter().take_while(|end| end.index <= index).count();
@@ -128,6 +150,11 @@ impl Openings {
         self.0.drain(..self.0.len().saturating_sub(TERMS_MAX));
     }
 
+    /// The hash of the entry that opened `term`.
+    pub fn get(&self, term: Term) -> Option<u64> {
+        self.0.iter().find(|(known, _)| *known == term).map(|(_, hash)| *hash)
+    }
+
     /// Those of `term` and later ones.
     pub fn since(&self, term: Term) -> Self {
         Self(self.0.iter().copied().filter(|(opened, _)| *opened >= term).collect())
@@ -139,8 +166,7 @@ impl Openings {
     /// Only the random number in that term's first entry tells the two apart.
     pub fn differ_in(&self, other: &Self, term: Term) -> bool {
         mutant!(TrustRepeatedTerm => return false);
-        let hash = |it: &Self| it.0.iter().find(|(known, _)| *known == term).map(|it| it.1);
-        hash(self).zip(hash(other)).is_some_and(|(ours, theirs)| ours != theirs)
+        self.get(term).zip(other.get(term)).is_some_and(|(ours, theirs)| ours != theirs)
     }
 }
 

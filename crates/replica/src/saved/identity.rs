@@ -133,6 +133,9 @@ pub struct Identity {
     /// How far along this disk was at each of its latest starts, oldest first.
     #[serde(default)]
     pub(crate) starts: Vec<DurableProgress>,
+    /// What former members remember of this disk, where the operator has vouched for it all the same.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) overruled: BTreeMap<Name, DurableProgress>,
     /// How the other members' clocks have stood to this machine's.
     #[serde(default)]
     pub(crate) clocks: Clocks,
@@ -142,7 +145,10 @@ pub struct Identity {
     /// The terms of the committed entries. Only a strict node keeps them.
     #[serde(default)]
     pub(crate) history: History,
-    /// The first entries of those terms. Only a strict node keeps them.
+    /// The terms that followed those in the log, when the last of them was opened.
+    #[serde(default)]
+    pub(crate) pending_terms: History,
+    /// The first entries of all those terms. Only a strict node keeps them.
     #[serde(default)]
     pub(crate) openings: Openings,
     /// The base of the log, when that was last empty. Only a strict node keeps it.
@@ -197,6 +203,8 @@ impl Identity {
             disk,
             address: None,
             former: None,
+            overruled: BTreeMap::new(),
+            pending_terms: History::default(),
             opens: 0,
             ever_used: used,
             has_joined: false,

@@ -22,6 +22,10 @@ const LOST_MILLIS_MAX: u64 = 1000;
 const REFRESH_MILLIS: u64 = 200;
 /// The rates of two sound clocks differ by less than one part in this many.
 const DRIFT_DIVISOR: u64 = 1000;
+/// So much drift, that of five minutes, is believed without [a second opinion](Clocks::judge_drift).
+const PLAIN_DRIFT_MILLIS_MAX: u64 = 300;
+/// How long that opinion is awaited.
+const SUSPICION_MILLIS: u64 = 3000;
 
 /// A reading of a machine's monotonic clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +49,9 @@ struct Comparison {
     /// Our clock when the reading arrived.
     #[serde(default)]
     made_at: u64,
+    /// Our clock when a later reading first showed more than plain drift.
+    #[serde(skip)]
+    suspected_at: Option<u64>,
 }
 
 impl Comparison {
@@ -85,12 +92,26 @@ pub(crate) enum Finding {
     LostTime(u64),
 }
 
+/// Whether drift explains that a member's clock has gained on this machine's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Drift {
+    /// It does, or the gain is for [`Clocks::compare`] to judge.
+    Harmless,
+    /// So would a restore, and another member may yet tell the two apart.
+    Suspect,
+    /// None has, so this machine may have lost so many milliseconds.
+    Unexplained(u64),
+}
+
 /// How each member's clock has stood to this machine's. It is saved, because the process may restart
 /// between a restore and the first status that would show it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Clocks {
     boot: u64,
     members: BTreeMap<DiskId, Comparison>,
+    /// The latest reading of ours that a member has echoed, on a clock that was known and in step.
+    #[serde(skip)]
+    in_step_at: u64,
 }
 
 impl Clocks {
@@ -101,7 +122,7 @@ impl Clocks {
     /// Forgets the comparisons if they were made in another boot, or have shown lost time already.
     pub fn note_start(&mut self, boot: u64, was_rolled_back: bool) {
         if boot != self.boot || was_rolled_back {
-            *self = Self { boot, members: BTreeMap::new() };
+            *self = Self { boot, ..Self::default() };
         }
     }
 
@@ -132,6 +153,39 @@ impl Clocks {
         })
     }
 
+    /// After a long absence, drift could hide minutes of lost time. So it counts as drift only once another member,
+    /// whose clock was compared lately, has shown since then that this machine has lost none.
+    ///
+    /// C is cut off for a week. A and B sell a slot, A fails, and B is restored to five minutes before. If B took
+    /// those for drift when C returned, the two would sell that slot again.
+    pub fn judge_drift(
+        &mut self,
+        (member, opens): (DiskId, u64),
+        theirs: Reading,
+        now: u64,
+    ) -> Drift {
+        mutant!(TrustLongDrift => return Drift::Harmless);
+        let known = self.members.get_mut(&member);
+        let Some(known) = known.filter(|it| it.is_of_same_clock(theirs, opens)) else {
+            return Drift::Harmless;
+        };
+        let their_elapsed = theirs.millis.saturating_sub(known.theirs.millis);
+        let gained = their_elapsed.saturating_sub(now.saturating_sub(known.ours));
+        if gained <= LOST_MILLIS_MAX + PLAIN_DRIFT_MILLIS_MAX
+            || known.lost_millis(theirs, opens, now) > LOST_MILLIS_MAX
+        {
+            return Drift::Harmless;
+        }
+        let since = *known.suspected_at.get_or_insert(now);
+        if self.in_step_at > since {
+            Drift::Harmless
+        } else if now < since + SUSPICION_MILLIS {
+            Drift::Suspect
+        } else {
+            Drift::Unexplained(gained)
+        }
+    }
+
     /// Takes a reading from one open of a member's disk, which arrives when our clock shows `now`. It may answer a status that
     /// we sent at `echoed`. No delay can make this find lost time, in a message that is
     /// [from no other copy](Self::may_be_from_other_copy).
@@ -153,14 +207,20 @@ impl Clocks {
         if lost > LOST_MILLIS_MAX {
             return Finding::LostTime(lost);
         }
-        let Some(new) = echoed.map(|ours| Comparison { ours, theirs, opens, made_at: now }) else {
+        let Some(new) =
+            echoed.map(|ours| Comparison { ours, theirs, opens, made_at: now, suspected_at: None })
+        else {
             return Finding::InStep;
         };
         let is_stale = known.is_some_and(|it| new.ours > it.ours + REFRESH_MILLIS);
         if limit.is_none_or(|limit| new.limit_at(now) <= limit) || is_stale {
             self.members.insert(member, new);
         }
-        if limit.is_none() { Finding::FirstComparison } else { Finding::InStep }
+        if limit.is_none() {
+            return Finding::FirstComparison;
+        }
+        self.in_step_at = self.in_step_at.max(new.ours);
+        Finding::InStep
     }
 }
 
@@ -198,13 +258,18 @@ mod tests {
         assert_eq!(compared().compare(PEER, at(65_000), None, 200), Finding::LostTime(59_800));
     }
 
-    /// Tidemark cannot detect this: two sound clocks can drift that far apart.
     #[test]
-    #[should_panic(expected = "InStep")]
-    fn five_minutes_are_seen_to_be_lost_against_a_member_that_was_away_for_a_week() {
-        let week = 7 * 86_400_000;
-        let finding = compared().compare(PEER, at(5000 + week + 300_000), None, week);
-        assert!(matches!(finding, Finding::LostTime(_)), "{finding:?}");
+    fn five_minutes_against_a_member_that_was_away_for_a_week_are_drift_only_if_another_says_so() {
+        let (week, other) = (7 * 86_400_000, (DiskId(2), 1));
+        let mut clocks = compared();
+        clocks.compare(other, at(week), Some(week), week);
+        let judge = |clocks: &mut Clocks, now| clocks.judge_drift(PEER, at(now + 305_000), now);
+        assert_eq!(judge(&mut clocks, week), Drift::Suspect);
+        let later = week + SUSPICION_MILLIS;
+        clocks.compare((DiskId(3), 1), at(0), Some(later), later);
+        assert_eq!(judge(&mut clocks, later), Drift::Unexplained(300_000));
+        clocks.compare(other, at(later), Some(later), later);
+        assert_eq!(judge(&mut clocks, later), Drift::Harmless);
     }
 
     #[test]

@@ -614,21 +614,38 @@ pub fn an_old_copy_that_hears_none_of_its_witnesses_takes_no_part() {
 }
 
 /// The leader stops before it has saved its term in its record, and both logs lose that term's only entry.
+/// The leader is cut off. The other two commit the first entry of a term, and then lose it from their logs.
+fn leave_a_term_only_in_a_state(world: &mut World, [old, first, second]: [usize; 3]) -> Checked {
+    let term = world.node(old).term();
+    world.isolate(&[old]);
+    world.until("a new term commits", |it| it.history.last_committed().term > term)?;
+    let leader = world.leader().expect("it has just committed");
+    let opening = world.history.last_committed().index;
+    world.until("it is applied", |it| it.node(leader).applied() >= opening)?;
+    let damage = [DiskFault::Tail(Damage::Truncated, 12)];
+    world.restart(&[leader], Stop::Clean, &damage)?;
+    world.restart(&[first + second - leader], Stop::PowerLoss, &damage)?;
+    world.network.heal();
+    world.run_for(A_WHILE)
+}
+
 #[test]
 fn no_node_halts_although_a_term_is_left_only_in_the_leaders_state() {
     heals(&Plan::plain(Strict, 3), |world| {
-        let [old, first, second] = world.come_to_rest()?;
-        let term = world.node(old).term();
-        world.isolate(&[old]);
-        world.until("a new term commits", |it| it.history.last_committed().term > term)?;
-        let leader = world.leader().expect("it has just committed");
-        let opening = world.history.last_committed().index;
-        world.until("it is applied", |it| it.node(leader).applied() >= opening)?;
-        let damage = [DiskFault::Tail(Damage::Truncated, 12)];
-        world.restart(&[leader], Stop::Clean, &damage)?;
-        world.restart(&[first + second - leader], Stop::PowerLoss, &damage)?;
-        world.network.heal();
-        world.run_for(A_WHILE)
+        let all = world.come_to_rest()?;
+        leave_a_term_only_in_a_state(world, all)
+    });
+}
+
+#[test]
+pub fn no_node_halts_although_the_end_of_the_term_before_is_left_only_there_too() {
+    catches(Mutant::ForgetPendingTerms, Promise::NoFalseAlarm, &Plan::plain(Strict, 3), |world| {
+        let all @ [old, ..] = world.come_to_rest::<3>()?;
+        world.network.drop_if(|_, _, it| !is_append(it));
+        world.request(old, RequestKind::Put);
+        world.run_for(3 * TICK)?;
+        world.network.remove_filter();
+        leave_a_term_only_in_a_state(world, all)
     });
 }
 

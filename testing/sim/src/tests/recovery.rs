@@ -366,3 +366,39 @@ pub fn a_node_that_missed_the_return_of_two_names_on_its_command_line_believes_t
         world.write(2, 3)
     });
 }
+
+#[test]
+pub fn a_cluster_comes_of_a_seed_although_its_first_copy_is_lost() {
+    let plan = Plan::plain(Strict, 5);
+    catches(Mutant::PromoteBeforeMajorityHasSeed, Promise::Liveness, &plan, |world| {
+        let all @ [seed, first, slow @ ..] = world.come_to_rest::<5>()?;
+        world
+            .network
+            .drop_if(move |_, to, it| slow.contains(&to) && super::scenario::is_append(it));
+        try_new_cluster(world, &all)?;
+        assert!(world.node(first).has_complete_state() && world.node(first).applied().0 > 0);
+        world.restart(&[first], Stop::PowerLoss, &[DiskFault::Emptied])?;
+        world.network.remove_filter();
+        world.await_service(seed)
+    });
+}
+
+#[test]
+pub fn a_sole_voter_whose_older_copy_was_adopted_reboots_beside_a_removed_member() {
+    let plan = Plan::plain(Strict, 2);
+    catches(Mutant::ForgetOverruledTestimony, Promise::Liveness, &plan, |world| {
+        world.come_to_rest::<2>()?;
+        repeat_until_voters(world, Fault::Remove { machine: 1 }, 1)?;
+        world.run_for(A_WHILE)?;
+        world.back_up(&[0])?;
+        // The removed member sees a start that the copy lacks.
+        world.restart(&[0], Stop::PowerLoss, &[])?;
+        world.run_for(8 * TICK)?;
+        world.roll_back_unspared(&[0])?;
+        crate::recovery::adopt(world, 0)?;
+        world.await_service(0)?;
+        world.run_for(A_WHILE)?;
+        world.restart(&[0], Stop::PowerLoss, &[])?;
+        world.await_service(0)
+    });
+}

@@ -13,7 +13,7 @@ use tidemark_replica::{ELECTION_TICKS, Message, MessageKind, Waiting};
 
 use super::doubt::catches;
 use super::scenario::{A_WHILE, Scenario, heals, is_append};
-use crate::agenda::TICK;
+use crate::agenda::{SECOND, TICK};
 use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
 use crate::faults::{Fault, STANDSTILL, Stop};
@@ -96,6 +96,54 @@ pub fn one_machine_that_is_restored_with_its_memory_loses_no_write() {
     for scenario in scenarios {
         catches(Mutant::IgnoreLostTime, Promise::Durability, &Plan::plain(Strict, 5), scenario);
     }
+}
+
+/// Cuts a follower off for two hours, which all spend paused. Returns the leader, the other, and that follower.
+fn part_for_hours(world: &mut World) -> Checked<[usize; 3]> {
+    let all @ [.., away] = world.come_to_rest::<3>()?;
+    world.isolate(&[away]);
+    let lasts = 7200 * SECOND;
+    all.into_iter().try_for_each(|machine| world.inject(Fault::Pause { machine, lasts }))?;
+    world.run_for(lasts + 3 * A_WHILE)?;
+    let leader = world.leader().expect("two are a majority");
+    Ok([leader, 3 - leader - away, away])
+}
+
+#[test]
+pub fn a_restored_machine_loses_no_write_beside_a_member_that_was_away_for_hours() {
+    catches(Mutant::TrustLongDrift, Promise::Durability, &Plan::plain(Strict, 3), |world| {
+        let (_, mut images) = world.rest_and_take_images::<3>()?;
+        let [holder, restored, _] = part_for_hours(world)?;
+        part_for_hours(&mut images)?;
+        world.write(holder, 3)?;
+        world.switch_off(&[holder])?;
+        world.run_for(A_WHILE)?;
+        world.restore(restored, &mut images)?;
+        world.isolate_only(&[]);
+        world.run_for(3 * A_WHILE)?;
+        bring_back(world, holder)
+    });
+}
+
+#[test]
+fn a_member_whose_clock_has_drifted_ahead_for_hours_returns_without_an_election() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [leader, other, away] = part_for_hours(world)?;
+        for _ in 0..30 {
+            world.run_for(2 * SECOND / 10)?;
+            for machine in [leader, other] {
+                world.inject(Fault::Pause { machine, lasts: SECOND / 10 })?;
+                world.machines[machine].lost_time += SECOND / 10;
+            }
+        }
+        world.run_for(A_WHILE)?;
+        let term = world.node(leader).term();
+        world.isolate_only(&[]);
+        world.await_service(away)?;
+        world.run_for(2 * A_WHILE)?;
+        require!(world.node(leader).term() == term, Liveness, "its return has cost an election");
+        Ok(())
+    });
 }
 
 #[test]

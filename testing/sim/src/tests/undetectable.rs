@@ -2,9 +2,8 @@
 //!
 //! Its comment gives a correct run in which the nodes that act see exactly the same.
 //!
-//! Two more such tests are beside the code that they share:
-//! `a_witness_notices_a_fork_within_its_term_that_the_others_have_trimmed` and
-//! `five_minutes_are_seen_to_be_lost_against_a_member_that_was_away_for_a_week`.
+//! One more such test is beside the code that it shares:
+//! `a_witness_notices_a_fork_within_its_term_that_the_others_have_trimmed`.
 
 use bytes::BytesMut;
 use tidemark_core::Operation;

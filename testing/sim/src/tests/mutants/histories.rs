@@ -37,6 +37,8 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::WipeWhenContradicted => recovery::a_strict_node_that_a_majority_contradicts_halts_and_keeps_its_data,
         Mutant::ForgetCommitInMark => witnesses::a_witness_halts_although_it_crashed_before_it_had_saved_its_identity,
         Mutant::IgnoreLongerLearner => extensions::a_sole_voter_that_is_rolled_back_takes_its_last_write_from_its_learner,
+        Mutant::ForgetPendingTerms => old_disks::no_node_halts_although_the_end_of_the_term_before_is_left_only_there_too,
+        Mutant::TrustLongDrift => restores::a_restored_machine_loses_no_write_beside_a_member_that_was_away_for_hours,
         Mutant::NeverExtend => extensions::rebooted_voters_serve_although_the_disk_with_the_longest_log_hangs,
         Mutant::ExtendAnyLog => extensions::a_log_that_ends_in_a_replaced_entry_is_not_extended,
         _ => return None,
