@@ -5,6 +5,8 @@ macro_rules! members {
         declare_mutants! { $($others)* Members {
             /// In relaxed mode, a node acknowledges any number of entries past its last fsync.
             NoAckWindow,
+            /// A status shows a membership that is not saved yet.
+            ShowUnsavedMembership,
             /// A seed promotes the first learner that has copied its state.
             PromoteBeforeMajorityHasSeed,
             /// After a reboot, a sole voter believes what the operator has overruled.

@@ -28,6 +28,7 @@ pub(crate) fn adopt(cx: &mut Context, membership: Membership) {
     cx.identity.known_names = trust::known_names(cx);
     cx.identity.ever_used = true;
     cx.membership_since = cx.now + 1;
+    cx.is_membership_saved = false;
     if cx.me().is_some() {
         cx.identity.has_joined = true;
         cx.identity.former = None;
@@ -36,7 +37,7 @@ pub(crate) fn adopt(cx: &mut Context, membership: Membership) {
     configure(cx, &previous);
 }
 
-/// Whether a majority of the voters has adopted the membership at `position`, or a later one. Only
+/// Whether a majority of the voters has saved the membership at `position`, or a later one. Only
 /// then is the operator told of a change.
 ///
 /// A removes the dead D from four voters, says so, and dies before B and C have learnt of the commit.
@@ -45,13 +46,22 @@ pub(crate) fn is_adopted_by_majority(cx: &Context, position: Position) -> bool {
     mutant!(AnswerChangeAtCommit => return true);
     let adopted = |voter: &Member| {
         let theirs = if voter.disk == cx.disk() {
-            cx.membership()
+            cx.is_membership_saved.then(|| cx.membership())?
         } else {
-            &cx.peers.latest(voter)?.membership
+            &cx.peers.latest(voter).filter(|status| !status.is_log_stuck)?.membership
         };
         Some(theirs.position.index)
     };
     cx.membership().majority_reached(adopted) >= Some(position.index)
+}
+
+/// A status shows only a membership that is saved, unless it also says that the log is stuck.
+///
+/// A removes itself from two voters, and tells the operator so on B's word. If B then crashed before it had saved
+/// that, it would wait for A, which the operator has stopped.
+pub(crate) fn may_send_status(cx: &Context) -> bool {
+    mutant!(ShowUnsavedMembership => return true);
+    cx.is_membership_saved || cx.durability.is_stuck()
 }
 
 fn configure(cx: &mut Context, previous: &Membership) {

@@ -39,6 +39,8 @@ pub(crate) struct Context {
     pub now: u64,
     /// Every status from this tick on has carried the present membership.
     pub membership_since: u64,
+    /// Whether that membership is known to be on the disk.
+    pub is_membership_saved: bool,
     /// The machine's monotonic clock, in milliseconds. It serves only to notice [lost time](crate::saved::lost_time).
     pub clock: u64,
     /// Microseconds since 1970, as of the last tick. Only a recovery uses it.
@@ -75,6 +77,7 @@ impl Context {
             saved_starts,
             now: 0,
             membership_since: 0,
+            is_membership_saved: true,
             clock: 0,
             time_of_day: 0,
             config,

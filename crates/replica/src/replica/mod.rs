@@ -245,7 +245,7 @@ impl Replica {
     /// Moves everything that the host must now do to the end of `actions`.
     pub fn poll(&mut self, actions: &mut Vec<Action>) {
         self.reconcile();
-        if self.exchange.take_broadcast_request() {
+        if adoption::may_send_status(&self.cx) && self.exchange.take_broadcast_request() {
             for name in self.addresses().keys() {
                 self.send_status(name, None);
             }
@@ -274,6 +274,7 @@ impl Replica {
             self.adopt(membership);
         }
         self.log_writer.write(&mut self.cx, entries);
+        self.cx.is_membership_saved |= !self.cx.durability.is_saving();
     }
 
     /// Takes up or lays down the leader's duties, if raft-rs has changed roles.

@@ -4,7 +4,7 @@ use tidemark_log::Position;
 use tidemark_mutant::mutant;
 
 use super::Replica;
-use crate::cluster::bootstrap;
+use crate::cluster::{adoption, bootstrap};
 use crate::node::context::{Context, Urgency};
 use crate::protocol::message::Body;
 use crate::protocol::status::{LeaderDirective, PeerStatus, Stamp};
@@ -46,6 +46,9 @@ impl Replica {
         }
         // A catch-up target must lie past everything that has been proposed so far.
         self.reconcile();
+        if !adoption::may_send_status(&self.cx) {
+            return self.exchange.request_broadcast();
+        }
         let Self { cx, state, rollback, leadership, .. } = self;
         let echo = cx.peers.stamp(to);
         let floor = echo.map_or(state.readable_floor(cx), |it| state.floor_for(cx, it.disk));

@@ -208,6 +208,29 @@ pub fn a_removal_that_was_acknowledged_outlasts_the_leader() {
     });
 }
 
+fn cut_power_after_removal(world: &mut World, removes_leader: bool) -> crate::violation::Checked {
+    let all @ [leader, other] = world.come_to_rest()?;
+    let (removed, left) = if removes_leader { (leader, other) } else { (other, leader) };
+    world.inject(Fault::SlowDisk { machine: left, step: TICK, lasts: A_WHILE })?;
+    let disk = world.node(removed).identity().disk;
+    let call = world.call(leader, Operation::Change(Change::Remove(disk)));
+    world.answer_to(call)?.expect("it is removed");
+    world.switch_off(&all)?;
+    world.restart(&[left], Stop::PowerLoss, &[])?;
+    let voters = world.node(left).identity().membership.voters().count();
+    crate::violation::require!(voters == 1, Liveness, "it waits for the removed member's vote");
+    Ok(())
+}
+
+#[test]
+pub fn an_acknowledged_removal_outlasts_a_power_cut() {
+    let plan = Plan::plain(Strict, 2);
+    heals(&plan, |world| cut_power_after_removal(world, false));
+    catches(Mutant::ShowUnsavedMembership, Promise::Liveness, &plan, |world| {
+        cut_power_after_removal(world, true)
+    });
+}
+
 /// The copy is from before the disk first joined, so it cannot know that its id has had a seat. The
 /// witnesses forgot that id when it was removed.
 #[test]
