@@ -13,7 +13,7 @@ Every log is then still the start of some leader's log, which is all that the co
 - The first append after an open gives up the entries in `cut-off/`. After an extension that did not heal, `recover` kept 40 of 60 sales, where it keeps all without it (`recovery-after-a-*`).
 - Damaged logs took a deposed leader's uncommitted end, and then never healed (`two-damaged-logs-take-a-deposed-leaders-end`).
 
-Both need a log in doubt, so such a log is no longer extended. That also removed a special case for two voters.
+Both need a log that ends before its ack mark, so such a log is no longer extended. That also removed a special case for two voters.
 An earlier version let a voter that was itself waiting pass its log on, to voters that could not hear the longest. They then won without that.
 
 **Options that lost.** None was built.

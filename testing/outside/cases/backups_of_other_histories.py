@@ -117,6 +117,10 @@ def fork_hidden(rig, by_backup):
     return f"possible_loss is {loss}"
 
 
+def applied(n):
+    return json.loads(n.http("/status")[1])["applied_index"]
+
+
 @case("restored-cluster-shrinks-and-never-serves")
 def shrinks(rig):
     """Three of five machines fail for good while they copy a restored seed's state, and the operator removes them. Each removal must be refused, or
@@ -135,7 +139,7 @@ def shrinks(rig):
         return json.loads(s[1])["members"] if (s := a.http("/status"))[0] == 200 else []
     control(until(members, 30), "no cluster")
     stop(rest) if rig.armed else (serving(nodes), until(lambda: not any(m["learner"] for m in members()), 20))
-    control(until(lambda: sum(not m["learner"] for m in members()) >= 2, 60), a.says)
+    control(until(lambda: applied(b) >= applied(a), 60), a.says)
     for m in members():
         if m["name"] in map(str, rest):
             id = m["id"] if isinstance(m["id"], str) else f"{m['id']:x}"
@@ -166,8 +170,6 @@ def one_lost_disk(rig):
         return [m["name"] for m in json.loads(s[1])["members"] if not m["learner"]] if (s := a.http("/status"))[0] == 200 else []
     control(until(voters, 30), "no cluster")
     stop(rest)  # they stand for slower machines
-    def applied(n):
-        return json.loads(n.http("/status")[1])["applied_index"]
     control(until(lambda: applied(b) >= applied(a), 60), a.says)
     until(lambda: len(voters()) == 2, 3)  # the seed may promote it
     b.wipe() if rig.armed else b.stop()

@@ -112,13 +112,13 @@ impl Extension {
 
 /// The disks that may continue this log, if enough voters answer and only its length keeps it from being elected.
 ///
-/// A log in doubt has none. Its first append would give up the entries that were cut off behind its damage, which
+/// A log that ends before its ack mark has none. Its first append would give up the entries that were cut off behind its damage, which
 /// may be the last copies.
 fn donors(cx: &Context) -> Vec<DiskId> {
     mutant!(NeverExtend => return Vec::new());
     let mut statuses = cx.membership().voters().filter_map(|voter| cx.status_of(voter));
     let may_extend = cx.raft.leader().is_none()
-        && cx.identity.doubt.ack_mark().is_none()
+        && !cx.identity.doubt.reaches_beyond(cx.last())
         && cx.peers.forked(cx.now).is_none()
         && !statuses.any(|status| status.has_leader)
         && is_quorum(expected_voices(cx));
@@ -222,7 +222,8 @@ mod tests {
     }
 
     #[test]
-    fn a_log_in_doubt_is_not_extended() {
+    fn a_log_that_ends_before_its_ack_mark_is_not_extended() {
+        assert!(is_taken(at(1, 11), None, Some(at(1, 11))));
         assert!(!is_taken(at(1, 11), None, Some(at(2, 13))));
     }
 }

@@ -38,6 +38,11 @@ impl Doubt {
         self.ack_mark
     }
 
+    /// Whether the node may have acknowledged more than a log that ends at `last`.
+    pub(crate) fn reaches_beyond(&self, last: Position) -> bool {
+        self.ack_mark > Some(last)
+    }
+
     /// Whether the disk is known not to have gone back in time unnoticed.
     pub fn is_confirmed(&self) -> bool {
         !self.is_unconfirmed

@@ -238,12 +238,15 @@ impl ReplicaChecker<'_> {
             Halt::Replaced(name) => {
                 let has_met_rehearsal = self.machines[number_of(name)].rehearsal.is_some();
                 // The history learns of a successor only once its creator has started again.
-                let has_met_creator = self.cluster().replica(number_of(name)).is_some_and(|it| {
-                    let first_index = |it: &Membership| it.lineage().map(|it| it.first_index);
-                    let Identity { membership: created, rejoin, .. } = it.identity();
-                    *rejoin == Some(Rejoin::WithState)
-                        && first_index(created) > first_index(membership)
-                });
+                let running =
+                    self.cluster().replica(number_of(name)).map(|it| it.identity().clone());
+                let creator = running.or_else(|| self.disks[number_of(name)].saved_identity());
+                let has_met_creator =
+                    creator.is_some_and(|Identity { membership: created, rejoin, .. }| {
+                        let first_index = |it: &Membership| it.lineage().map(|it| it.first_index);
+                        rejoin == Some(Rejoin::WithState)
+                            && first_index(&created) > first_index(membership)
+                    });
                 let is_replaced = self.history.is_replaced(membership) || has_met_creator;
                 (is_replaced || has_met_rehearsal, CoverageMark::Fenced)
             }
