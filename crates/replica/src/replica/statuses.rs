@@ -142,7 +142,7 @@ impl Replica {
         if is_member || (is_heard && self.outsiders.is_seconded(&self.cx, from, &status)) {
             self.resume_if_halt_was_mistaken(&status);
             if !self.cx.has_withdrawn() && !status.has_halted {
-                self.learn_from_status(&status, echoed.is_some());
+                self.learn_from_status(from, &status, echoed.is_some());
             }
             if let Some(echoed) = echoed {
                 replies_at_once |= self.note_answer(from, echoed, status);
@@ -280,10 +280,13 @@ impl Replica {
         }
     }
 
-    fn learn_from_status(&mut self, status: &PeerStatus, echoes_this_process: bool) {
+    fn learn_from_status(&mut self, from: &Name, status: &PeerStatus, echoes_this_process: bool) {
         if !self.cx.has_cluster() {
             // An empty disk joins a cluster only on the word of a node that it has itself dialled.
-            if echoes_this_process && may_join(&self.cx, &status.membership) {
+            if echoes_this_process
+                && may_join(&self.cx, &status.membership)
+                && trust::may_admit_us(&self.cx, from, status)
+            {
                 self.join(status.membership.clone());
             }
         } else if !trust::is_hearsay(&self.cx, status) {

@@ -11,11 +11,11 @@ use tidemark_mutant::Mutant;
 use tidemark_replica::{Invitation, Message, MessageKind};
 
 use super::doubt::catches;
-use super::scenario::{A_WHILE, Scenario, heals};
+use super::scenario::{A_WHILE, LONG, Scenario, heals};
 use crate::agenda::TICK;
 use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
-use crate::machine::{address_of, name_of};
+use crate::machine::{MachineSet, address_of, name_of};
 use crate::plan::Plan;
 use crate::violation::{Checked, Promise, require};
 use crate::world::World;
@@ -47,7 +47,8 @@ pub fn require_disbelief(
     let message = PeerMessage::Replica(Message::from_parts(header, std::iter::empty()).unwrap());
     let core = &mut world.machines[receiver].process.as_mut().expect("it runs").core;
     core.handle(Input::Message(&name_of(sender), message));
-    let is_true = world.history.memberships().contains(&world.node(receiver).identity().membership);
+    let taken = &world.node(receiver).identity().membership;
+    let is_true = taken.cluster.is_none() || world.history.memberships().contains(taken);
     require!(is_true, MembersOnly, "it has taken up a membership that never was");
     Ok(())
 }
@@ -81,6 +82,26 @@ pub fn a_node_takes_no_membership_from_a_copy_of_a_member_that_it_can_expose() {
             *status.pointer_mut(process).expect("it has that field") = json!(7);
         }
         require_disbelief(world, copied, victim, &status)
+    });
+}
+
+#[test]
+pub fn an_empty_disk_joins_no_caller_that_its_own_cluster_does_not_know() {
+    catches(Mutant::JoinAnyCaller, Promise::MembersOnly, &Plan::plain(Strict, 3), |world| {
+        let ([leader, other, empty], caller) = (world.come_to_rest()?, 3);
+        // The leader does not hear the new disk, and so does not admit it.
+        world.network.cut(MachineSet::of([empty]), MachineSet::of([leader]), LONG);
+        world.restart(&[empty], Stop::Kill, &[DiskFault::Emptied])?;
+        for _ in 0..10 {
+            let mut status = last_status(world, other, empty)?;
+            status["peer_address"] = json!(address_of(caller));
+            let members = &mut status["membership"]["members"];
+            members[other]["name"] = json!(name_of(caller));
+            members[other]["peer_address"] = json!(address_of(caller));
+            members[empty]["disk"] = json!(world.node(empty).identity().disk);
+            require_disbelief(world, caller, empty, &status)?;
+        }
+        Ok(())
     });
 }
 

@@ -1,0 +1,12 @@
+# A test cluster captured a replaced disk
+
+**Found by** the developer who restored the later steps of the cases about test clusters: `staging-captures-an-empty-disk`.
+
+**How it showed.** Copies of three disks ran as a test cluster, and added a member that could reach production. A replaced disk of production joined that member, and served the test cluster's rows to its clients.
+
+**Cause.** An empty disk joined the first caller that had admitted it. The nodes in its settings were serving, and knew no such member.
+
+**Fix.** It joins a caller that its settings do not name only after 1.5 s, and not while one that they do name serves that cluster without the caller.
+If none of those has a leader, the disk sees what it would if they had all been removed, and still joins.
+
+**Test.** `an_empty_disk_joins_no_caller_that_its_own_cluster_does_not_know`, which fails with the mutant `JoinAnyCaller`. The model has no settings.
