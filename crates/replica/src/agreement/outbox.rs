@@ -147,7 +147,7 @@ mod tests {
         let append = RaftMessage {
             log_term: 1,
             index: 10,
-            entries: vec![raft_entry(at(1, 11), 0, "".into())].into(),
+            entries: vec![raft_entry(at(1, 11), crate::Kind::Effects as u8, "".into())].into(),
             ..message_from(1, MessageType::MsgAppend, 1)
         };
         let held = Pledge::Entries(Term(1), at(1, 11));

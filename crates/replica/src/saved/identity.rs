@@ -146,7 +146,7 @@ pub struct Identity {
     #[serde(default)]
     pub(crate) history: History,
     /// The terms that followed those in the log, when the last of them was opened.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "History::is_empty")]
     pub(crate) pending_terms: History,
     /// The first entries of all those terms. Only a strict node keeps them.
     #[serde(default)]
