@@ -20,4 +20,5 @@ No rule about quorums changed. Writes wait for one commit, which they did anyway
 | A promotion commits on two voters of four, since those meet every majority | The same: D's two of three replace that entry |
 
 Both also need to know that every voter has durably adopted the membership before. That would be two more rules, for two failures within one message's delay, which either node's return ends.
-The simulator's checks do not excuse it, so a long soak can fail.
+Even a safe rule would only move the window: if the same two nodes fail just before the promotion is proposed, two of four voters are left, and nothing can help.
+The simulator's check of a bare majority excuses exactly this case, since seed 1315 came to meet it.

@@ -360,7 +360,9 @@ fn three_that_boot_together_keep_the_writes_that_one_of_them_has_forgotten() {
         world.isolate(&[behind]);
         world.inject(Fault::Backup { machine: old })?;
         world.write(leader, 3)?;
-        world.switch_off(&[leader, behind])?;
+        world.switch_off(&[leader, behind, old])?;
+        // A status that is still on its way would expose the old disk, and three then need an operator.
+        world.run_for(2 * TICK)?;
         world.roll_back(&[old])?;
         world.restart(&[leader, behind], Stop::PowerLoss, &[])?;
         world.isolate_only(&[]);
