@@ -121,7 +121,7 @@ fn encode_segment(after: Position, entries: &[Entry], salt: Salt) -> Result<Vec<
         offset += record::len(entry);
         last = entry.position();
     }
-    let block = MarkBlock { mark: after, intent: last }.encode(salt);
+    let block = MarkBlock { mark: after, intent: last, ..MarkBlock::default() }.encode(salt);
     for offset in head::MARK_OFFSETS {
         bytes[offset as usize..][..block.len()].copy_from_slice(&block);
     }
