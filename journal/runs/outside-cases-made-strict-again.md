@@ -4,7 +4,7 @@ All verdicts are model-labelled. The cases ran on 49a78895, on a very busy machi
 
 | What had been lost | What was done | Result |
 |---|---|---|
-| 21 cases about staging clusters ended as soon as their copies were refused | Each has a twin, `*-disguised`, whose copies claim their originals' addresses, and wait out the five minutes | 13 passed. In six, production stopped for a staging volume, which was known but had no case. **Two found [a wrong answer](../bugs/a-staging-cluster-captures-a-new-disk.md).** CI runs a quick case of each bug |
+| 21 cases about staging clusters ended as soon as their copies were refused | Each has a twin, `*-disguised`, whose copies claim their originals' addresses, and wait out the five minutes | 13 passed. In six, production stopped for a staging volume, which was known but had no case. **Two found [a wrong answer](../bugs/a-test-cluster-captured-an-empty-disk.md).** CI runs a quick case of each bug |
 | `back-on-old-host-moved` and `-snapshot` skipped the five minutes | Their twins, `*-unwitnessed`, wait. At the end they vouch for B if the cluster waits, as its status says | Both passed |
 | `trash-removed` kept one second of history | `trash-removed-with-default-history` waits out the ten minutes, with the same limit of 200 MB | 70 MB |
 | `nameless-peer-writes` and `squatter-halts-members` would pass if their forged messages no longer decoded | The node must first keep a connection open after that message, and close one after nonsense | Both passed |

@@ -187,7 +187,6 @@ impl Found {
         let (meta, terms) = (record.meta.clone(), list.terms.clone());
         survey.note_verdict(&verdict, Some(&record));
         let is_salvaged = record.earlier_nonce == meta::SALVAGED;
-        let bad_blocks = survey.bad_blocks.iter().cloned().collect();
         let (record, trusted_nonce) = (Some(record), trusted.map(|copy| copy.nonce));
         let plan = RepairPlan {
             disk,
@@ -216,7 +215,7 @@ impl Found {
             unvouched,
             stopped_for: trusted.map(|copy| copy.age(&*plan.disk)),
             boot_id: plan.disk.boot_id(),
-            bad_blocks,
+            bad_blocks: plan.survey.bad_blocks.iter().cloned().collect(),
             plan,
         })
     }

@@ -50,7 +50,9 @@ impl History {
         mutant!(ForgetPendingTerms => return);
         let Some((base, ends)) = pending.0.split_first() else { return };
         let mut log = Terms::new(*base);
-        ends.iter().for_each(|end| log.push(*end));
+        for end in ends {
+            log.push(*end);
+        }
         if let Some(end) = ends.iter().find(|end| end.term == committed.term) {
             self.extend(&log, committed.min(*end));
         }
