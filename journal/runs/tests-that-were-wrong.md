@@ -871,6 +871,7 @@ No seed changed, and no limit was raised.
 |---|---|---|
 | `no_header_is_ahead_of_what_its_watcher_has_been_sent` | It required the present revision in `created` for a watch from the future. | It requires the revision before the start. |
 | `a_watch_that_is_not_served_is_an_error_in_every_stock_client`, `a_watcher_that_etcd_would_serve_and_we_cannot_ends_its_stream` | They required a negative revision to end the whole stream. | Each client must still get an error, and the stream's other watch must go on. |
+| The simulator's `check_response` | It required `LeaseTimeToLive` to ignore a loss that the clock's row had yet to note. | It also takes the answer that a reported loss gives. A new scenario requires that answer. |
 
 ## Tests of rescues that required a bug
 

@@ -9,7 +9,7 @@ use tidemark_log::{Index, Term};
 pub struct Context {
     /// The version in the committed membership. It says which requests exist.
     pub version: ClusterVersion,
-    /// The time, for a write. A draft keeps the time at which it was begun.
+    /// The time. A draft keeps the time at which it was begun, and a read is told no milliseconds.
     pub time: LeaderTime,
     /// In a draft, the weight of keys beyond which it hides them instead of listing them. Only a draft may hide any.
     pub listed_weight_max: Option<usize>,

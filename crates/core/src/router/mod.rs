@@ -17,7 +17,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidemark_kv::auth::Principal;
-use tidemark_kv::{Cancellation, Context, Draft, Refusal, Request};
+use tidemark_kv::{Cancellation, Context, Draft, LeaderTime, Refusal, Request};
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 use tidemark_replica::{DiskId, Name, Replica, Waiting};
@@ -377,8 +377,13 @@ impl Router {
     }
 }
 
+/// All that any member knows of a request's context. A leader adds the time that it has measured.
 fn context_of(replica: &Replica) -> Context {
-    Context { version: replica.identity().membership.version, ..Context::default() }
+    let identity = replica.identity();
+    let losses = identity.losses.iter().chain(identity.membership.losses.iter());
+    let lost_through = losses.map(|loss| loss.through).max().unwrap_or_default();
+    let time = LeaderTime { term: replica.term(), millis: 0, lost_through };
+    Context { version: identity.membership.version, time, ..Context::default() }
 }
 
 /// Whether this is the read by which `etcdctl endpoint health` tests a member. A new disk must fail it.

@@ -1,8 +1,6 @@
 //! Moves a leader's writes from its queue through evaluation to a proposal, and answers them.
 
-use tidemark_kv::{
-    Command, Context, Draft, Heading, LeaderTime, Prefetched, Request, Source, Turn,
-};
+use tidemark_kv::{Command, Draft, Heading, Prefetched, Request, Source, Turn};
 use tidemark_log::Index;
 use tidemark_replica::{ELECTION_TICKS, Replica, Sample};
 
@@ -218,8 +216,9 @@ impl Router {
             return;
         }
         self.writes.note_applied(replica.applied());
-        let time = leader_time(replica, self.stopwatch.read_for_leases(replica.committed().index));
-        self.writes.set_context(Context { time, ..context_of(replica) });
+        let mut context = context_of(replica);
+        context.time.millis = self.stopwatch.read_for_leases(replica.committed().index);
+        self.writes.set_context(context);
         if !replica.has_room() || self.writes.is_too_far_ahead(replica.next_index()) {
             return;
         }
@@ -291,11 +290,4 @@ impl Router {
 fn next_turn(replica: &Replica, forwarded_as: Option<u64>, allowance: Allowance) -> Turn {
     let heading = Heading { link: replica.next_link(), forwarded_as };
     Turn { index: replica.next_index(), heading, reply_bytes_max: allowance.reply_bytes }
-}
-
-fn leader_time(replica: &Replica, millis: u64) -> LeaderTime {
-    let identity = replica.identity();
-    let losses = identity.losses.iter().chain(identity.membership.losses.iter());
-    let lost_through = losses.map(|loss| loss.through).max().unwrap_or_default();
-    LeaderTime { term: replica.term(), millis, lost_through }
 }

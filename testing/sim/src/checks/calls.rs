@@ -21,7 +21,7 @@ use tidemark_replica::{Identity, Membership, Role};
 
 use super::deletes;
 use super::history::{History, Record};
-use super::leases::{LeaseChecker, changes_leases};
+use super::leases::{LeaseChecker, changes_leases, is_time_after_a_loss};
 use super::past::check_past_read;
 use super::rights::{is_allowed, is_limited};
 use crate::agenda::Time;
@@ -450,7 +450,8 @@ fn check_response(
     }
     let gives = |record: &&Record| {
         if request.is_read_only() {
-            return read(&record.state, request).is_ok_and(|it| it == *response);
+            return read(&record.state, request).is_ok_and(|it| it == *response)
+                || is_time_after_a_loss(request, response, record, history);
         }
         let outcome = serially(request, &record.state);
         matches!(outcome, Outcome::Read { response: it, .. } if it == *response)

@@ -11,8 +11,8 @@ use bytes::Buf;
 use tidemark_etcd::pb::LeaseGrantResponse;
 use tidemark_kv::lease::{Close, Renewed, Revoke};
 use tidemark_kv::{
-    Command, Effects, EncodedResponse, Keys, MemoryState, Meta, Span, Table, Visible,
-    attachment_key,
+    Command, Context, Cost, Effects, EncodedResponse, Keys, LeaderTime, MemoryState, Meta, Meter,
+    Request, Response, Span, Table, Visible, attachment_key, read_within,
 };
 use tidemark_log::{Index, Position};
 
@@ -144,6 +144,22 @@ pub fn changes_leases(command: &Command) -> bool {
         command,
         Command::Grant(_) | Command::Renew(_) | Command::Revoke(_) | Command::Close(_)
     )
+}
+
+/// Whether this is the time that a lease has in `record`, given a reported loss that its state has yet to note.
+pub fn is_time_after_a_loss(
+    request: &Request,
+    response: &Response,
+    record: &Record,
+    history: &History,
+) -> bool {
+    matches!(request.body(), Request::Command(Command::TimeToLive(_)))
+        && history.reported_losses().iter().any(|loss| {
+            let time = LeaderTime { lost_through: loss.through, ..LeaderTime::default() };
+            let context = Context { time, ..Context::default() };
+            read_within(&record.state, request, context, &Meter::new(Cost::UNLIMITED))
+                .is_ok_and(|it| it == *response)
+        })
 }
 
 /// The ids of a state's leases.

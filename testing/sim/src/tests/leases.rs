@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use tidemark_core::{Failure, Limits, Operation};
-use tidemark_etcd::pb::LeaseGrantRequest;
+use tidemark_core::{Failure, Limits, Operation, Reply};
+use tidemark_etcd::pb::{LeaseGrantRequest, LeaseTimeToLiveRequest, LeaseTimeToLiveResponse};
 use tidemark_kv::lease::Renew;
 use tidemark_kv::{Command, Request};
 use tidemark_log::Mode::{self, Relaxed, Strict};
@@ -180,6 +180,31 @@ pub fn a_renewal_that_a_power_cut_has_lost_is_still_honoured() {
     let plan = Plan { segment_size: 32 << 10, ..plan(Relaxed, 3) };
     heals(&plan, scenario);
     breaks(Promise::Leases, Mutant::KeepDeadlinesAfterLoss, &plan, scenario);
+}
+
+/// The questions wait for a leader, and so are answered before that first advances the clock.
+#[test]
+fn the_first_answer_after_a_loss_shows_that_the_lease_has_restarted() {
+    heals(&Plan { segment_size: 32 << 10, ..plan(Relaxed, 3) }, |world| {
+        grant(world, 0, 6)?;
+        world.run_for(4 * SECOND)?;
+        world.hang_syncs(&[0, 1, 2], 4 * TICK)?;
+        renew(world, 0)?;
+        world.restart(&[0, 1, 2], Stop::PowerLoss, &[])?;
+        let ask = Command::TimeToLive(LeaseTimeToLiveRequest { id: ID, keys: false });
+        let (ask, machine) = (Arc::new(Request::Command(ask)), world.rng.usize(..3));
+        let mut ttl = None;
+        for _ in 0..100 {
+            let call = world.call(machine, Operation::Kv(Arc::clone(&ask)));
+            if let Ok(Reply::Encoded(reply, _)) = world.answer_to(call)? {
+                ttl = reply.decode_body::<LeaseTimeToLiveResponse>().map(|it| it.ttl);
+                break;
+            }
+            world.run_for(TICK)?;
+        }
+        require!(ttl >= Some(4), Leases, "a restarted lease of 6 s shows {ttl:?}");
+        world.until("the lease ends", has_ended)
+    });
 }
 
 #[test]

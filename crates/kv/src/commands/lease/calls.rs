@@ -9,7 +9,7 @@ use tidemark_etcd::pb::{
 };
 use tidemark_formats::ClusterVersion;
 
-use super::clock::{self, Clock, LEAD_MILLIS_MAX};
+use super::clock::{self, Clock};
 use super::rows::{Lease, check_open};
 use crate::attachments::{Named, attached_key, is_of_hidden_key};
 use crate::auth::Use;
@@ -126,13 +126,12 @@ impl Kind for LeaseTimeToLiveRequest {
         vec![if self.keys { Named::with_keys(self.id) } else { Named::alone(self.id) }]
     }
 
-    /// Any node answers this, from the stored clock. The leader's may be ahead of that, and is taken to be
-    /// as far ahead as it can, so that no client counts on time that it does not have.
+    /// Any node answers this, from the stored clock.
     fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<Self::Reply, Refusal> {
         let mut reply = LeaseTimeToLiveResponse { id: self.id, ttl: -1, ..Default::default() };
         let Some(lease) = Lease::find(rows.before, self.id)? else { return Ok(reply) };
-        let clock = Clock::stored(rows.before)?;
-        let left = lease.ends_at(&clock).saturating_sub(clock.now + LEAD_MILLIS_MAX) / 1000;
+        let clock = Clock::at_latest(rows)?;
+        let left = lease.ends_at(&clock).saturating_sub(clock.now) / 1000;
         reply.ttl = if lease.is_closed { 0 } else { left.cast_signed().min(lease.ttl - 1) };
         reply.granted_ttl = lease.ttl;
         if self.keys {

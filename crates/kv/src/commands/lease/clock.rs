@@ -75,6 +75,17 @@ impl Clock {
         })
     }
 
+    /// The clock as a read must take it. The leader's may be ahead of the stored one, and is taken to be as far ahead as it
+    /// can, so that no client counts on time that it does not have. After a loss, the leader's has restarted every lease.
+    pub fn at_latest(rows: &Rows<'_, impl Keys>) -> Result<Self, Refusal> {
+        let mut clock = Self::stored(rows.before)?;
+        if clock.may_lack_renewals(rows.context.time) {
+            clock.all_renewed_at = clock.now;
+        }
+        clock.now += LEAD_MILLIS_MAX;
+        Ok(clock)
+    }
+
     /// A leader counts each millisecond once, and only those that it has measured in this term.
     fn millis_until(&self, time: LeaderTime) -> u64 {
         mutant!(CountLeadersTimeAgain => return time.millis.min(LEAD_MILLIS_MAX));
