@@ -249,6 +249,7 @@ These record measurements and test runs in the order in which they were made, th
 | [An attack on returns, backups and rescues](runs/attack-on-returns-and-rescues.md) | Long keys kept a node from returning, and a rescue had three bugs. Two are still partly open. |
 | [The promises of version 0.1](runs/review-of-the-promises-of-version-0.1.md) | Where its documents contradicted each other, or had dropped a promise. |
 | [Changed tests after version 0.1](runs/changed-tests-after-version-0.1.md) | A second reader's verdicts, and the repairs that are left. |
+| [Accounts of version 0.1](accounts-of-version-0.1.md) | What became of each admitted fault, each lead, and each contradiction in the manual. |
 | [A second set of testers](runs/a-second-set-of-testers.md) | Their finds, the fixes that were undone, and what is still unchecked. |
 | [Sorting the expected failures](runs/sorting-the-expected-failures.md) | Which cases of open bugs CI runs, and why not the others. |
 | [Outside cases that were made strict again](runs/outside-cases-made-strict-again.md) | Staging clusters, real waits, and the bound on a relaxed loss. |
