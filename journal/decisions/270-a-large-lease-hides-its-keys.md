@@ -22,7 +22,7 @@ A lease is still listed if its rows can be described in one entry, because watch
 
 ## The cost
 
-- A watcher that resumes across such an end needs the history, even if it watches only other keys within the span.
+- A watcher that resumes across such an end needs the history, even if it watches only other keys within the span. [Decision 295](295-a-watcher-searches-the-sweep.md) has ended that for the other keys.
 - A watcher steps over the undo records of the keys that it watches within the span.
 - A count at a past revision between the end and its sweep scans the span.
 - While 256 clears are open, the end of a large lease waits for the sweep. It is closed meanwhile.

@@ -1,10 +1,11 @@
 //! How requests find a lease's rows, and the keys that are attached to it.
 
 use bytes::Bytes;
+use tidemark_log::Index;
 
-use crate::clears::Clears;
+use crate::clears::{Clear, Clears};
 use crate::effect::Effect;
-use crate::keys::{Keys, Meta, Row, ValueId, Visitor};
+use crate::keys::{Keys, Meta, Row, ValueId, Visitor, scan_while};
 use crate::refusal::Refusal;
 use crate::span::Span;
 use crate::table::{Table, attachment_key};
@@ -36,6 +37,19 @@ pub(crate) fn is_of_hidden_key(attachment: Row<'_>, clears: &Clears) -> bool {
     clears
         .hidden_at(attached_key(attachment.key), attachment.meta.value_id().index, lease)
         .is_some()
+}
+
+/// Whether a row in `span` is still hidden by the entry `hidden_at`, which ended a lease with this clear.
+pub fn has_unswept_key(
+    keys: &impl Keys,
+    (clear, hidden_at): (&Clear, Index),
+    span: Span<'_>,
+) -> Result<bool, Refusal> {
+    let of_lease = OfLease { keys, lease: clear.lease.expect("the clear is that of a lease") };
+    let has_none = scan_while(&of_lease, (Table::Keys, span), |row| {
+        Ok(row.hidden_at(keys.clears()) != Some(hidden_at))
+    })?;
+    Ok(!has_none)
 }
 
 /// Those of the clients' rows that have one lease, hidden or not. A scan follows the lease's attachments, so the keys

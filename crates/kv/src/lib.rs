@@ -80,6 +80,7 @@ mod view;
 mod visible;
 mod writes;
 
+pub use attachments::has_unswept_key;
 pub use authorise::changes_policy;
 pub use budget::RESPONSE_BYTES_MAX;
 pub use clears::{Clear, Clears};

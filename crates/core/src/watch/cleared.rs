@@ -135,10 +135,6 @@ fn scan_deleted(
     span: Span<'_>,
     mut visit: impl FnMut(Effect) -> bool,
 ) -> Result<(), Unserved> {
-    let unread = |why: Refusal| {
-        let why = format!("the keys of a large delete cannot be read ({why:?})");
-        Unserved::Failed(Failure::Unavailable(why))
-    };
     if state.applied().index < entry.index - 1 {
         return Err(unread(Refusal::FutureRevision));
     }
@@ -156,4 +152,9 @@ fn scan_deleted(
         }
         Err(why) => Err(unread(why)),
     }
+}
+
+pub(super) fn unread(why: Refusal) -> Unserved {
+    let why = format!("the keys of a large delete cannot be read ({why:?})");
+    Unserved::Failed(Failure::Unavailable(why))
 }

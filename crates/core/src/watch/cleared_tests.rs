@@ -8,12 +8,12 @@ use tidemark_etcd::grpc::Deframer;
 use tidemark_etcd::pb::{Event, WatchResponse};
 use tidemark_kv::testing::{Requests, Serial, Twins};
 use tidemark_kv::{Effects, History, Previous, Request, View, is_long, revision};
-use tidemark_log::{Config, Entry, FaultDisk, Log, Meta, Reader};
+use tidemark_log::{Config, Entry, FaultDisk, Log, Meta, Op, Reader};
 
 use super::PreviousValues;
 use super::cleared::Options;
 use super::index::Scope;
-use super::turn::{Piecemeal, Response, Source, Turn};
+use super::turn::{FIRST_PIECE_BYTES, Piecemeal, Response, Source, Turn};
 
 /// The messages of one response, and the number of batches that they took.
 fn sent(
@@ -21,10 +21,11 @@ fn sent(
     log: &Reader,
     cleared: Piecemeal,
     through: u64,
+    piece_bytes: usize,
 ) -> (Vec<WatchResponse>, usize) {
     let source = Source::State(Box::new(cleared));
     let responses = [Response { watch_id: 1, through, source, may_fragment: false }].into();
-    let mut next = Some(Box::new(Turn { responses, ..Turn::default() }));
+    let mut next = Some(Box::new(Turn { responses, piece_bytes, ..Turn::default() }));
     let (mut deframer, mut batches) = (Deframer::new(usize::MAX), 0);
     while let Some(turn) = next {
         let reserved_bytes = turn.bytes();
@@ -90,7 +91,7 @@ fn check_clears_among(next: fn(&mut Requests, i64) -> Request) {
             continue;
         }
         let cleared = Piecemeal::cleared(entry, scope, options);
-        let (messages, batches) = sent(&twins.hiding, &log.reader(), cleared, entry.index.0);
+        let (messages, batches) = sent(&twins.hiding, &log.reader(), cleared, entry.index.0, 0);
         assert!(messages.len() <= 1 || options.fragment);
         assert!(messages.iter().rev().enumerate().all(|(number, it)| it.fragment == (number > 0)));
         let events: Vec<_> = messages.into_iter().flat_map(|it| it.events).collect();
@@ -98,4 +99,44 @@ fn check_clears_among(next: fn(&mut Requests, i64) -> Request) {
         long += usize::from(batches > 2);
     }
     assert!(long > 20, "{long}");
+}
+
+/// The history is given up at many moments, so that the lease's rows are swept, overwritten or still hidden.
+#[test]
+fn without_the_history_the_end_of_a_lease_cancels_only_the_watchers_of_its_keys() {
+    let options = Options { no_put: false, no_delete: false, prev_kv: false, fragment: false };
+    let (mut spared, mut cancelled) = (0, 0);
+    for seed in 0..150 {
+        let (mut twins, mut requests) = (Twins::default(), Requests::new(seed));
+        for _ in 0..200 {
+            _ = twins.run(&requests.next_with_leases(revision(twins.hiding.state.applied().index)));
+            if requests.rng.u64(..12) < seed % 4 {
+                twins.sweep(2);
+            }
+        }
+        let Twins { mut hiding, listing } = twins;
+        hiding.state.raise_floor(hiding.state.applied().index);
+        let mut config = Config::new("/log", "/run");
+        config.segment_size = 256 << 10;
+        let found = Log::examine(Arc::new(FaultDisk::new(0)), config).unwrap();
+        let mut log = found.accept_stepped(Meta::default()).unwrap();
+        log.submit(Op::Append(hiding.log.clone())).unwrap();
+        log.run_until_idle();
+        for (entry, twin) in hiding.log.iter().zip(&listing.log) {
+            let clear = Effects::of(entry).flatten().find_map(|it| it.begun_clear());
+            let Some(clear) = clear.filter(|it| it.emptied().is_none()) else { continue };
+            for (key, range_end) in [("a", ""), ("aa", "c"), ("b", ""), ("c", "d"), ("d", "\0")] {
+                let scope = Scope { key: Bytes::from(key), range_end: Bytes::from(range_end) };
+                let is_owed = !listed(&listing, twin, &scope, options).is_empty();
+                spared += usize::from(!is_owed && clear.span().overlap(scope.span()).is_some());
+                cancelled += usize::from(is_owed);
+                let cleared = Piecemeal::cleared(entry, scope, options);
+                let (messages, _) =
+                    sent(&hiding, &log.reader(), cleared, entry.index.0, FIRST_PIECE_BYTES);
+                assert_eq!(messages.len(), usize::from(is_owed), "seed {seed}: {messages:?}");
+                assert!(messages.iter().all(|it| it.canceled && it.compact_revision > 0));
+            }
+        }
+    }
+    assert!(spared > 50 && cancelled > 50, "{spared} {cancelled}");
 }

@@ -12,6 +12,7 @@
 //! | `passes` | Moves all watchers that are at one place in the log together |
 //! | `hub`, `stream`, `taking` | Answer a client's requests, and decide what its stream is sent next |
 //! | `turn`, `previous`, `cleared` | Encode that, with previous values and the keys of large deletes, and in fragments |
+//! | `sweep_search` | Lets a watcher pass the end of others' large lease, once that has left the history |
 
 mod changes;
 mod cleared;
@@ -26,6 +27,7 @@ mod passes;
 mod previous;
 mod reading;
 mod stream;
+mod sweep_search;
 mod taking;
 #[cfg(test)]
 mod tests;

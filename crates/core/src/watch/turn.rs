@@ -21,6 +21,7 @@ use super::cleared::{Options, Piece, Place};
 use super::events::{Events, Replaced};
 use super::index::Scope;
 use super::previous::{PreviousValues, Unserved};
+use super::sweep_search::{Finding, SweepSearch};
 use crate::failure::Failure;
 
 /// A turn ends once it has this much to send, so that other streams get theirs.
@@ -90,6 +91,8 @@ pub(super) struct Piecemeal {
     place: Place,
     /// The size of the events before `place`, until the message's length has been sent.
     measured: Option<usize>,
+    /// It exists once the history has turned out to lack the end of a lease.
+    search: Option<SweepSearch>,
 }
 
 /// Whether a response has been sent whole.
@@ -114,7 +117,7 @@ impl Piecemeal {
     }
 
     fn new(index: Index, origin: Origin, options: Options) -> Self {
-        Self { origin, index, options, place: Place::default(), measured: Some(0) }
+        Self { origin, index, options, place: Place::default(), measured: Some(0), search: None }
     }
 
     /// Whether the client has a part of the response, so that nothing else can be sent before the rest.
@@ -133,7 +136,18 @@ impl Piecemeal {
         let piece = match &self.origin {
             Origin::Clear(entry, scope) => {
                 let wanted = (scope.span(), self.options);
-                Piece::read((entry, &self.place), wanted, values.state, PIECE_BYTES)?
+                match Piece::read((entry, &self.place), wanted, values.state, PIECE_BYTES) {
+                    Err(expired @ Unserved::Before(_)) if self.measured == Some(0) => {
+                        self.search = self.search.take().or_else(|| SweepSearch::after(entry));
+                        let Some(search) = &mut self.search else { return Err(expired) };
+                        return match search.step(scope.span(), values.log, values.state)? {
+                            Finding::NoKey => Ok(Sent::Wholly),
+                            Finding::MayHaveKey => Err(expired),
+                            Finding::Unfinished => Ok(Sent::Partly),
+                        };
+                    }
+                    piece => piece?,
+                }
             }
             Origin::Listed(events) => Piece::of(events, &self.place, PIECE_BYTES),
         };
@@ -222,14 +236,19 @@ impl Turn {
         self.responses.is_empty() && self.reports.is_empty()
     }
 
-    /// How many bytes of previous values it reads for old events, which the caller should throttle.
+    /// How many bytes of previous values and of the log it reads for old events, which the caller should throttle.
     pub fn old_bytes(&self, log: &Reader) -> usize {
         let all = self.responses.iter().filter_map(|response| match &response.source {
             Source::Log(events) => Some(events),
             Source::State(_) => None,
         });
         let old = all.filter(|events| log.is_old(Index(events.get(0).revision)));
+        let searched = self.responses.front().and_then(|response| match &response.source {
+            Source::Log(_) => None,
+            Source::State(pieces) => pieces.search.as_ref().map(SweepSearch::old_bytes),
+        });
         old.flat_map(|events| (0..events.len()).map(|number| events.replaced(number).value_bytes()))
+            .chain(searched)
             .sum()
     }
 
