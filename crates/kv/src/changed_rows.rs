@@ -67,7 +67,8 @@ pub(crate) struct Held {
 impl Held {
     /// The effect at `place`.
     pub fn found_at(&self, place: Place) -> Found<'_> {
-        Found { entry: self, effect: place.effect_in(self.index, &self.payload) }
+        let (effect, value_hash) = place.effect_and_hash_in(self.index, &self.payload);
+        Found { entry: self, effect, value_hash }
     }
 }
 
@@ -80,6 +81,7 @@ pub(crate) fn bytes_for(payload_len: usize, rows: usize) -> usize {
 pub(crate) struct Found<'a> {
     entry: &'a Held,
     pub effect: Effect<&'a [u8]>,
+    value_hash: Option<u64>,
 }
 
 impl Found<'_> {
@@ -87,7 +89,7 @@ impl Found<'_> {
     pub fn shared(&self) -> (Bytes, Latest) {
         let Held { index, ref payload, .. } = *self.entry;
         let content = self.effect.content.map(|(meta, value)| (meta, payload.slice_ref(value)));
-        (payload.slice_ref(self.effect.key), Latest { index, content })
+        (payload.slice_ref(self.effect.key), Latest { index, content, value_hash: self.value_hash })
     }
 }
 

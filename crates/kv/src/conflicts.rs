@@ -164,7 +164,11 @@ impl Recorded {
             if entry.len() > SHARED_BYTES_MAX { it.clone() } else { Bytes::copy_from_slice(it) }
         };
         let content = effect.content.as_ref().map(|(meta, value)| (*meta, own(value)));
-        self.changes.insert(effect.table, own(&effect.key), Latest { index, content });
+        self.changes.insert(
+            effect.table,
+            own(&effect.key),
+            Latest { index, content, value_hash: None },
+        );
         if self.changes.len() > KEYS_MAX || self.bytes > BYTES_MAX {
             self.forget_through(index);
         }

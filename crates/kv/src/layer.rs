@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, HashMap};
 use bytes::Bytes;
 use tidemark_log::Index;
 
+use crate::entry::hash_of;
 use crate::{Clears, Cost, Keys, Meta, Meter, Refusal, Row, Span, Table, Visitor};
 
 /// Checking whether this many keys are in a span costs about as much as visiting one row.
@@ -22,6 +23,8 @@ pub(crate) struct Latest {
     pub index: Index,
     /// What the key holds since, or `None` if it was deleted.
     pub content: Option<(Meta, Bytes)>,
+    /// The hash that its entry has of a long value.
+    pub value_hash: Option<u64>,
 }
 
 impl Latest {
@@ -29,8 +32,11 @@ impl Latest {
         Shown(self.content.as_ref().map(|(meta, value)| (*meta, &value[..])))
     }
 
-    pub fn value(&self) -> Option<Bytes> {
-        self.content.as_ref().map(|(_, value)| value.clone())
+    /// The value, unless the row was deleted. It is refused if the memory has corrupted it.
+    pub fn value(&self) -> Option<Result<Bytes, Refusal>> {
+        let (_, value) = self.content.as_ref()?;
+        let is_intact = self.value_hash.is_none_or(|hash| hash == hash_of(value));
+        Some(if is_intact { Ok(value.clone()) } else { Err(Refusal::StateUnreadable) })
     }
 }
 
@@ -43,7 +49,7 @@ pub(crate) trait Changes {
     fn latest(&self, table: Table, key: &[u8]) -> Option<Shown<'_>>;
 
     /// The value that the latest change has given to one of the clients' keys.
-    fn value(&self, key: &[u8]) -> Option<Bytes>;
+    fn value(&self, key: &[u8]) -> Option<Result<Bytes, Refusal>>;
 
     /// Whether it is quick to see that none of these keys has changed.
     fn surely_spares(&self, rows: &[(&[u8], Meta)]) -> bool;
@@ -92,7 +98,7 @@ impl Layer {
     /// Adds an effect of the entry at `index`.
     #[cfg(test)]
     pub fn add(&mut self, index: Index, crate::Effect { table, key, content, .. }: crate::Effect) {
-        self.insert(table, key, Latest { index, content });
+        self.insert(table, key, Latest { index, content, value_hash: None });
     }
 
     /// If the row is here already, its old copy of the key stays.
@@ -150,7 +156,7 @@ impl Changes for Layer {
         self.get(table, key).map(|(_, latest)| latest.shown())
     }
 
-    fn value(&self, key: &[u8]) -> Option<Bytes> {
+    fn value(&self, key: &[u8]) -> Option<Result<Bytes, Refusal>> {
         self.keys.get(key)?.value()
     }
 
@@ -229,7 +235,7 @@ impl<K: Keys, C: Changes> Keys for Layered<'_, K, C> {
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
-        self.above.value(key).map_or_else(|| self.below.value(key, meta), Ok)
+        self.above.value(key).unwrap_or_else(|| self.below.value(key, meta))
     }
 
     fn values(&self, rows: &[(&[u8], Meta)]) -> Result<Vec<Bytes>, Refusal> {
@@ -240,7 +246,7 @@ impl<K: Keys, C: Changes> Keys for Layered<'_, K, C> {
         let unchanged = rows.iter().zip(&changed).filter(|(_, value)| value.is_none());
         let unchanged: Vec<_> = unchanged.map(|(row, _)| *row).collect();
         let mut read = self.below.values(&unchanged)?.into_iter();
-        Ok(changed.into_iter().filter_map(|value| value.or_else(|| read.next())).collect())
+        changed.into_iter().filter_map(|value| value.or_else(|| read.next().map(Ok))).collect()
     }
 }
 

@@ -118,7 +118,7 @@ impl<K: Keys> Keys for Overlaid<'_, K> {
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
         let changed =
-            self.overlay.rows.latest(Table::Keys, key).and_then(|it| it.shared().1.content);
-        changed.map_or_else(|| self.below.value(key, meta), |(_, value)| Ok(value))
+            self.overlay.rows.latest(Table::Keys, key).and_then(|it| it.shared().1.value());
+        changed.unwrap_or_else(|| self.below.value(key, meta))
     }
 }

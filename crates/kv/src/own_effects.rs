@@ -45,8 +45,8 @@ impl Changes for OwnEffects<'_> {
         effect.map(|it| Shown(it.content))
     }
 
-    fn value(&self, key: &[u8]) -> Option<Bytes> {
-        self.latest(Table::Keys, key)?.0.map(|(_, value)| Bytes::copy_from_slice(value))
+    fn value(&self, key: &[u8]) -> Option<Result<Bytes, Refusal>> {
+        self.latest(Table::Keys, key)?.0.map(|(_, value)| Ok(Bytes::copy_from_slice(value)))
     }
 
     fn surely_spares(&self, _: &[(&[u8], Meta)]) -> bool {

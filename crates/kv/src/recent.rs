@@ -193,11 +193,12 @@ pub struct Patch {
 }
 
 impl Patch {
-    /// The state of the request's keys, if that needs no store and its values are within `bytes_max`.
+    /// The state of the request's keys, if that needs no store and its values are intact and within `bytes_max`.
     pub fn alone(&self, bytes_max: usize) -> Option<impl View> {
         let values = self.rows.changes().filter_map(|latest| latest.content.as_ref());
         let is_small = values.map(|(_, value)| value.len()).sum::<usize>() <= bytes_max;
-        is_small.then_some(Patched {
+        let are_intact = || self.rows.changes().filter_map(Latest::value).all(|it| it.is_ok());
+        (is_small && are_intact()).then_some(Patched {
             policy: self.policy_if_complete.as_ref()?,
             keys: Layered { above: self, below: &NoKeys },
             applied: self.through,
@@ -244,7 +245,7 @@ impl Changes for Patch {
         self.rows.latest(table, key).or_else(|| self.runs.latest(table, key).map(Latest::shown))
     }
 
-    fn value(&self, key: &[u8]) -> Option<Bytes> {
+    fn value(&self, key: &[u8]) -> Option<Result<Bytes, Refusal>> {
         self.rows.value(key).or_else(|| self.runs.latest(Table::Keys, key)?.value())
     }
 

@@ -14,8 +14,9 @@ use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
 use crate::changed_rows::{ChangedRows, Held};
+use crate::entry::placed_effects;
 use crate::layer::Latest;
-use crate::{Effect, Effects, Span, Table};
+use crate::{Effect, Span, Table};
 
 /// This many runs of one level are joined into one of the next. So a read looks into few runs, and
 /// a row is sorted only a few times.
@@ -109,9 +110,10 @@ impl Run {
     fn sorted_rows(&self) -> Vec<Change> {
         let mut rows = Vec::with_capacity(self.entries.len());
         for entry in &self.entries {
-            for effect in Effects::new(entry.index, entry.payload.clone()) {
-                let Effect { table, key, content, .. } = effect.expect("it was decoded before");
-                rows.push(Change { table, key, latest: Latest { index: entry.index, content } });
+            for placed in placed_effects(&entry.payload) {
+                let (place, Effect { table, .. }) = placed.expect("it was decoded before");
+                let (key, latest) = entry.found_at(place).shared();
+                rows.push(Change { table, key, latest });
             }
         }
         // The sort is stable, so the latest change to a row comes first, and stays.

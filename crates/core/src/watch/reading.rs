@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_kv::Effects;
+use tidemark_kv::{Effects, has_corrupt_body};
 use tidemark_log::{Entry, Error, Index, Reader};
 
 use super::changes::Changes;
@@ -75,6 +75,9 @@ impl Wanted {
         let mut events = Events::with_capacity(payload_bytes(entries) + 64 * entries.len());
         let mut clears = Vec::new();
         for entry in entries {
+            if has_corrupt_body(entry.kind, &entry.payload) {
+                return Err(unreadable(format!("entry {} fails its hashes", entry.index)));
+            }
             let mut begun = Vec::new();
             for effect in Effects::of(entry).for_watchers() {
                 let effect = effect.map_err(unreadable)?;
@@ -105,4 +108,22 @@ fn payload_bytes(entries: &[Entry]) -> usize {
 /// Clients resume such a watch on another member, from where it had come.
 pub(super) fn unreadable(why: impl std::fmt::Display) -> Failure {
     Failure::Unavailable(format!("this node cannot read its log: {why}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_kv::testing::{Serial, put};
+
+    use super::*;
+
+    #[test]
+    fn no_watcher_is_sent_a_long_value_that_the_memory_has_corrupted() {
+        let mut serial = Serial::default();
+        serial.run(&put("key", vec![7; 200])).unwrap();
+        let mut payload = serial.log[0].payload.to_vec();
+        *payload.last_mut().unwrap() ^= 1;
+        let wanted = Wanted::new(1, 1, 1, Audience::Live);
+        assert!(wanted.read_from(&serial.log).is_ok());
+        assert!(wanted.read_from(&[Entry { payload: payload.into(), ..serial.log[0] }]).is_err());
+    }
 }

@@ -47,7 +47,7 @@ const WAS_RENUMBERED: u8 = 1 << 2;
 const PREFIX_BYTES: usize = 1 + size_of::<u32>();
 
 /// The hash of a key or a value in the body. It has no seed, so any node can make it at any time.
-pub(super) fn hash_of(bytes: &[u8]) -> u64 {
+pub(crate) fn hash_of(bytes: &[u8]) -> u64 {
     xxh3_64(bytes)
 }
 

@@ -29,7 +29,7 @@ use tidemark_etcd::pb::Event;
 use tidemark_log::{Entry, Index};
 
 use self::frame::{Frame, Version};
-pub(crate) use self::list::Encoder;
+pub(crate) use self::list::{Encoder, hash_of};
 use crate::{Effect, Previous, Table, ValueId, kind};
 
 /// An entry that passed its checksum, but whose kind or effects this build does not understand.
@@ -147,10 +147,21 @@ pub(crate) struct Place {
 impl Place {
     /// The effect that [`placed_effects`] has found here, in the entry at `index`.
     pub fn effect_in(self, index: Index, payload: &[u8]) -> Effect<&[u8]> {
+        self.effect_and_hash_in(index, payload).0
+    }
+
+    /// The same, with the hash of its value if that lies in the body.
+    pub fn effect_and_hash_in(self, index: Index, payload: &[u8]) -> (Effect<&[u8]>, Option<u64>) {
         let (list, id) = (Frame::of(payload).list, ValueId { index, ordinal: self.ordinal });
         let mut rest = &payload[list.start + self.offset as usize..list.end];
-        list::take_effect(&mut rest, &payload[list.end..], id, |it, _| it)
-            .expect("it was read before")
+        let mut last_hash = None;
+        let effect = list::take_effect(&mut rest, &payload[list.end..], id, |bytes, hash| {
+            last_hash = hash;
+            bytes
+        });
+        let effect = effect.expect("it was read before");
+        let value_hash = effect.content.and(last_hash);
+        (effect, value_hash)
     }
 }
 

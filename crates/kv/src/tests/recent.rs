@@ -84,3 +84,38 @@ fn rows_are_used_again_once_the_store_has_caught_up_with_an_overflow() {
     assert_eq!(recent.shown().0, 12);
     assert!(recent.patch_for(&get("key")).alone(999).is_none());
 }
+
+/// Reads a value of this length by its key and in a range, after a bit of it has flipped among the recent rows.
+fn read_from_bad_memory(len: usize) {
+    let (mut serial, mut recent) =
+        (Serial::default(), RecentRows::new(tidemark_log::Index(0), 1 << 20));
+    serial.run(&put("key", vec![7; len])).unwrap();
+    let mut entry = serial.log[0].clone();
+    let mut payload = entry.payload.to_vec();
+    let at = payload.windows(len).position(|it| it == vec![7; len]).unwrap();
+    payload[at] ^= 1;
+    entry.payload = payload.into();
+    recent.note_policy(tidemark_log::Index(0), serial.state.policy().clone());
+    recent.extend(&[entry]);
+
+    let range = RangeRequest { key: "a".into(), range_end: "z".into(), ..Default::default() };
+    for request in [get("key"), Request::Range(range)] {
+        let patch = recent.patch_for(&request);
+        let answer = read(&patch.over(&MemoryState::default()), &request);
+        assert!(answer == Err(crate::Refusal::StateUnreadable), "a wrong value");
+        assert!(patch.alone(usize::MAX).is_none());
+        assert_eq!(read(&patch.over(&serial.state), &request), read(&serial.state, &request));
+    }
+}
+
+#[test]
+fn a_long_value_that_the_memory_has_corrupted_is_not_served() {
+    read_from_bad_memory(200);
+}
+
+/// A known issue. A short value has no hash of its own.
+#[test]
+#[should_panic(expected = "a wrong value")]
+fn a_short_value_that_the_memory_has_corrupted_is_not_served() {
+    read_from_bad_memory(100);
+}

@@ -4,6 +4,11 @@ use bytes::Bytes;
 use tidemark_kv::{Content, ValueId, Write};
 use tidemark_log::{Entry, Index};
 
+use super::context::BlobContext;
+use super::logged::logged_value;
+use super::peers::Holding;
+use crate::slot::Slot;
+
 /// Whether a value of this length is kept in a blob file. This is part of the stored format. A
 /// shorter value costs less in its row than its slot and its tombstone would.
 pub(crate) fn is_blob(value_len: usize) -> bool {
@@ -22,12 +27,38 @@ pub(crate) struct BlobBuffer {
     pub(super) replaced: Vec<(Index, u64)>,
 }
 
+#[derive(Clone)]
 pub(super) struct Blob {
     pub id: ValueId,
     /// Where it begins in its entry's payload.
     pub offset: u32,
     pub bytes: Bytes,
     pub check: u64,
+}
+
+impl Blob {
+    /// A slot with the hash that it had when it was applied.
+    pub fn slot(&self) -> Slot {
+        Slot::with_check(self.id, 0, self.bytes.len() as u32, self.check)
+    }
+
+    /// Its bytes, or else the log's, if they still have that hash.
+    pub fn verified(&self, context: &BlobContext) -> Option<Bytes> {
+        let slot = self.slot();
+        if slot.matches(&self.bytes) {
+            return Some(self.bytes.clone());
+        }
+        tracing::error!(
+            "a value of entry {} is corrupt in memory; reading it from the log",
+            self.id.index
+        );
+        match logged_value(context, slot.id, slot.len) {
+            Holding::Intact(value) | Holding::Unconfirmed(value) if slot.matches(&value) => {
+                Some(value)
+            }
+            _ => None,
+        }
+    }
 }
 
 impl BlobBuffer {
@@ -52,8 +83,8 @@ impl BlobBuffer {
         self.blobs.is_empty() && self.replaced.is_empty()
     }
 
-    pub(super) fn find(&self, id: ValueId) -> Option<Bytes> {
+    pub(super) fn find(&self, id: ValueId) -> Option<Blob> {
         let at = self.blobs.binary_search_by_key(&id, |blob| blob.id).ok()?;
-        Some(self.blobs[at].bytes.clone())
+        Some(self.blobs[at].clone())
     }
 }

@@ -6,12 +6,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
-use super::buffer::BlobBuffer;
+use super::buffer::{Blob, BlobBuffer};
 use super::context::BlobContext;
 use super::damage::{Damage, KnownDamage};
 use super::debt::CollectionDebt;
@@ -54,7 +53,7 @@ struct Contents {
 
 /// Where a blob was found.
 pub(super) enum Location {
-    Buffered(Bytes),
+    Buffered(Blob),
     InFile(Arc<BlobFile>),
 }
 

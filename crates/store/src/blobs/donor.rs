@@ -8,6 +8,7 @@ use bytes::Bytes;
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
+use super::buffer::Blob;
 use super::catalog::{BlobCatalog, Location};
 use super::damage::Fate;
 use super::file::{BlobFile, BlobRead};
@@ -47,8 +48,9 @@ impl<T: BlobTombstones> Donor<'_, T> {
             (Vec::new(), LazyCell::new(|| KeptValues::open(self.catalog.context())));
         while let Some(&(id, _)) = wanted.first() {
             match self.catalog.locate(id) {
-                Some(Location::Buffered(value)) if value.len() == wanted[0].1 as usize => {
-                    values.push(Holding::Intact(value));
+                Some(Location::Buffered(blob)) if blob.bytes.len() == wanted[0].1 as usize => {
+                    let value = blob.verified(self.catalog.context());
+                    values.push(value.map_or(Holding::Unreadable, Holding::Intact));
                 }
                 Some(Location::InFile(file)) => {
                     let count = wanted.iter().take_while(|(id, _)| file.ids().contains(id)).count();
@@ -199,7 +201,7 @@ impl<T: BlobTombstones> Donor<'_, T> {
         let buffered = buffers.iter().flat_map(|buffer| &buffer.blobs);
         let buffered =
             buffered.filter(|blob| Some(blob.id.index) > flushed && ids.contains(&blob.id));
-        wanted.extend(buffered.map(|blob| Slot::new(blob.id, 0, &blob.bytes)).filter(is_wanted));
+        wanted.extend(buffered.map(Blob::slot).filter(is_wanted));
 
         let through = if wanted.len() > SLOTS_MAX { wanted[SLOTS_MAX - 1].id } else { *ids.end() };
         let slots = wanted.iter().take(SLOTS_MAX).map(|slot| (slot.id, slot.len, slot.check()));

@@ -149,7 +149,11 @@ impl BlobFlusher {
             while writer.value_bytes() < context.config.blob_file_bytes_max()
                 && let Some(entry) = entries.next()
             {
-                entry.iter().try_for_each(|blob| writer.copy(blob.id, &blob.bytes))?;
+                for blob in entry {
+                    // Corrupt bytes keep the right hash, and so are repaired like any in a file.
+                    let verified = blob.verified(context);
+                    writer.copy_as(blob.slot(), verified.as_ref().unwrap_or(&blob.bytes))?;
+                }
                 last = entry[0].id.index;
             }
             records.push(writer.finish((first, last), None)?);

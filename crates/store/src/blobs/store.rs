@@ -147,8 +147,10 @@ impl BlobStore {
         while let Some(id) = wanted.first().map(|wanted| wanted.id) {
             let missing = || StoreError::damaged(self.catalog.path(), format!("{id:?} is missing"));
             let done = match self.catalog.locate(id).ok_or_else(missing)? {
-                Location::Buffered(bytes) => {
-                    *wanted[0].value = bytes;
+                Location::Buffered(blob) => {
+                    // The peers are asked once it has been flushed.
+                    let corrupt = || StoreError::Unrepaired { path: self.catalog.path().into() };
+                    *wanted[0].value = blob.verified(self.context()).ok_or_else(corrupt)?;
                     1
                 }
                 Location::InFile(file) => {

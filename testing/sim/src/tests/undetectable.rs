@@ -200,8 +200,13 @@ fn a_node_with_bad_memory_gives_no_wrong_answer() {
     heals(&Plan::plain(Strict, 3), |world| {
         let [_, faulty, _] = world.come_to_rest()?;
         let record = world.history.record(world.history.last_committed())?;
-        let mut payload = BytesMut::from(&record.entry.payload[..]);
-        *payload.last_mut().expect("it is a put") ^= 1;
+        let flipped = |at: usize| {
+            let mut payload = BytesMut::from(&record.entry.payload[..]);
+            payload[at] ^= 4;
+            Some(payload).filter(|it| !tidemark_kv::has_corrupt_body(record.entry.kind, it))
+        };
+        // A long value has a hash, so this is the last byte before it.
+        let payload = (0..record.entry.payload.len()).rev().find_map(flipped).expect("it is a put");
         let mut memory = world.history.state_at(record.parent)?;
         memory.apply(&[Entry { payload: payload.freeze(), ..record.entry.clone() }]).unwrap();
         let state = &mut world.machines[faulty].process.as_mut().expect("it runs").applier.state;

@@ -254,3 +254,24 @@ fn any_other_batch_that_takes_long_is_soon_a_stall() {
     assert_eq!(ticks_allowed(true, false), SHORT_WORK_TICKS);
     assert_eq!(ticks_allowed(false, true), SHORT_WORK_TICKS);
 }
+
+#[test]
+fn an_entry_that_the_memory_has_corrupted_is_not_applied() {
+    let entries = history(100, 1000);
+    let at = (50..100).find(|at| entries[*at].payload.len() > 1000).unwrap();
+    let (mut corrupted, mut payload) = (entries.clone(), entries[at].payload.to_vec());
+    *payload.last_mut().unwrap() ^= 1;
+    corrupted[at].payload = payload.into();
+
+    let node = Node::start(ApplyConfig::default());
+    append(&node.log, &entries);
+    node.applier.apply(Index(100), corrupted.clone());
+    node.until_applied(100);
+    assert_applied(&node.store, &entries);
+
+    let node = Node::start(ApplyConfig::default());
+    append(&node.log, &corrupted);
+    node.applier.apply(Index(100), corrupted);
+    node.until(|report| matches!(report, Report::Blocked { is_corrupted: true, .. }));
+    assert_applied(&node.store, &entries[..at]);
+}

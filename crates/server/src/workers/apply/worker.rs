@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidemark_core::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
-use tidemark_kv::Progress;
+use tidemark_kv::{Effects, Progress, has_corrupt_body, link};
 use tidemark_log::{Entry, Error, Index, Reader};
 use tidemark_replica::Stall;
 use tidemark_scheduler::{Class, Scheduler, Turn};
@@ -185,7 +185,11 @@ impl<R: FnMut(Report)> Worker<R> {
     /// Applies entries that are not in the queue, by reading them from the log.
     fn read(&mut self, through: Index) -> Result<(), StoreError> {
         let wait = match self.backlog.batch_after(self.applied, through) {
-            Ok(entries) => {
+            Ok(entries) if was_logged_corrupt(&entries[0]) => {
+                self.report_blocked(entries[0].index, true)
+            }
+            Ok(mut entries) => {
+                entries.truncate(entries.iter().take_while(|it| !was_logged_corrupt(it)).count());
                 // Only half counts: applying must gain on a log that arrives at the full budget.
                 let bytes: usize = entries.iter().map(memory_bytes).sum();
                 self.read_turn = Some(self.scheduler.turn(Class::OldLog, bytes / 2));
@@ -215,7 +219,12 @@ impl<R: FnMut(Report)> Worker<R> {
         RETRY_BLOCKED
     }
 
+    /// Applies entries from the queue, up to any that the memory has corrupted. The rest is then read from the log.
     fn apply(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
+        let (entries, rest) = entries.split_at(count_intact(entries));
+        if let Some(Entry { index, .. }) = rest.first() {
+            tracing::error!("entry {index} is corrupt in memory; reading it from the log");
+        }
         self.store.apply(entries).map(|milestones| self.note_applied(entries, milestones))
     }
 
@@ -332,4 +341,21 @@ fn take_batch(queue: &mut Queue, applied: Index) -> Vec<Entry> {
         batch.push(entry);
     }
     batch
+}
+
+/// How many of the first `entries` match their own hashes, and the links of their successors.
+///
+/// The store hashes the bytes that it is given. A bit that had flipped before would be served as a value for good.
+fn count_intact(entries: &[Entry]) -> usize {
+    let is_intact = |&(at, entry): &(usize, &Entry)| {
+        let next_link = entries.get(at + 1).and_then(|next| link::split(&next.payload).0);
+        next_link.is_none_or(|link| link == link::hash_of(entry))
+            && !has_corrupt_body(entry.kind, &entry.payload)
+    };
+    entries.iter().enumerate().take_while(is_intact).count()
+}
+
+/// Whether the memory had corrupted an entry before the log took its checksum. The store names an unknown encoding.
+fn was_logged_corrupt(entry: &Entry) -> bool {
+    has_corrupt_body(entry.kind, &entry.payload) && Effects::of(entry).all(|it| it.is_ok())
 }

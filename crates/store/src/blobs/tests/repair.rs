@@ -309,6 +309,34 @@ fn every_node_has_another_bad_value_and_another_bad_slot_in_the_same_file() {
 }
 
 #[test]
+fn a_buffered_value_that_the_memory_has_corrupted_is_neither_served_nor_sent_nor_saved() {
+    for has_log in [false, true] {
+        let mut cluster = Cluster::filled();
+        cluster.put(20);
+        let mut node = cluster.node(0);
+        let log = write_log(&node.disk, &cluster.model.log, 64 << 10);
+        if has_log {
+            node.blobs.context().log.get_or_init(|| log.reader());
+        }
+        let mut buffer = super::buffer_of(&node.tombstones, &cluster.model.log[20..]);
+        let corrupt = Bytes::from(vec![0; buffer.blobs[0].bytes.len()]);
+        buffer.blobs[0].bytes = corrupt.clone();
+        node.blobs.add(buffer, || Ok(())).unwrap();
+        node.rows.apply(&cluster.model.log[20..]).unwrap();
+
+        let expected = if has_log { Vec::new() } else { vec![value(20)] };
+        assert_eq!(node.refused(), expected);
+        let request = ValueRequest::Values(vec![(value(20), corrupt.len() as u32)]);
+        let reply = node.blobs.answer(&request, Index(21), &node.tombstones).unwrap();
+        assert!(reply != ValueReply::Values(vec![Holding::Intact(corrupt)]));
+        drop(node);
+        cluster.catch_up();
+        assert_eq!(cluster.refused_alone(0), expected);
+        cluster.assert_repairs(0);
+    }
+}
+
+#[test]
 fn a_value_that_does_not_match_our_slot_is_not_believed() {
     let cluster = Cluster::filled();
     cluster.node(0).corrupt(value(3));
