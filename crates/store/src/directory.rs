@@ -145,9 +145,11 @@ impl StateDirectory {
     /// Moves the live database, which does not open, to `damaged/`. That leaves no database.
     ///
     /// If `damaged/` is taken, the live one was to replace it. It is deleted if it has no table yet.
-    /// Otherwise the log may have been trimmed for it, so it is set aside.
+    /// Otherwise the log may have been trimmed for it. The one that `is_as_far` as the other then gets `damaged/`,
+    /// since mends and recoveries look only there, and the other is set aside.
     pub fn keep_as_damaged(
         &self,
+        is_as_far: impl FnOnce(&Path, &Path) -> bool,
         prepare: impl FnOnce(&Path) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         self.create()?;
@@ -156,10 +158,14 @@ impl StateDirectory {
             return durable::rename(&*self.disk, &live.path, &self.damaged());
         }
         let is_table = |file: &PathBuf| file.extension().is_some_and(|it| it == "sst");
-        if durable::list(&*self.disk, &live.path)?.iter().any(is_table) {
+        if !durable::list(&*self.disk, &live.path)?.iter().any(is_table) {
+            return self.throw_away(&live.path);
+        }
+        if !is_as_far(&live.path, &self.damaged()) {
             return self.move_aside(&live.path, prepare).map(drop);
         }
-        self.throw_away(&live.path)
+        self.move_aside(&self.damaged(), prepare)?;
+        durable::rename(&*self.disk, &live.path, &self.damaged())
     }
 
     /// Stands for `damaged/`, so that it can be opened where it is.

@@ -6,9 +6,11 @@
 use std::path::Path;
 
 use parking_lot::Mutex;
+use tidemark_disk::RealDisk;
 use tidemark_formats::ClusterVersion;
 use tidemark_kv::Progress;
 
+use crate::blobs::BlobList;
 use crate::error::StoreError;
 use crate::page::{LAST_END, PAGE_BYTES, Page};
 use crate::rocks::layout::{PROGRESS_KEY, decode_progress};
@@ -28,6 +30,20 @@ impl Unopened {
         let progress = records.find(PROGRESS_KEY)?.filter(|_| records.has_latest_progress());
         let progress = progress.as_deref().and_then(decode_progress);
         Ok(progress.map(|progress| Self { records: records.into(), progress, cluster_version }))
+    }
+
+    /// Whether the database in `path` is known to have applied as much as the `other`. Neither opens.
+    ///
+    /// A list of values may be ahead of its rows, and a mend shortens it. So if the lists do not show this,
+    /// all tables of both are read. The list then stands in for a progress that is lost.
+    pub fn is_as_far(path: &Path, other: &Path) -> bool {
+        let listed = |path| BlobList::read(&RealDisk, path).ok().map(|list| list.through());
+        let applied = |path| {
+            let read = Self::read(path, ClusterVersion::OLDEST).ok().flatten();
+            read.map(|it| it.progress.position.index).or_else(|| listed(path))
+        };
+        listed(path).zip(listed(other)).is_some_and(|(own, other)| own >= other)
+            || applied(path).is_some_and(|own| Some(own) >= applied(other))
     }
 
     pub fn table_bytes(&self) -> u64 {

@@ -24,7 +24,7 @@ use crate::format::{
 use crate::job::DatabaseJob;
 use crate::rocks::layout::cluster_version_of;
 use crate::rocks::options::block_cache;
-use crate::snapshot::{Checkpoints, StateReceiver};
+use crate::snapshot::{Checkpoints, StateReceiver, Unopened};
 use crate::space::FreeSpace;
 use crate::stats::StoreStats;
 use crate::view::StoreView;
@@ -135,7 +135,7 @@ impl Store {
         }
         let (mut store, damage) = match opened {
             Err(error) if error.is_damage() => {
-                directory.keep_as_damaged(format_like(path))?;
+                directory.keep_as_damaged(Unopened::is_as_far, format_like(path))?;
                 unread = error.unread_file_in(&directory.damaged());
                 (open()?, Some(error))
             }

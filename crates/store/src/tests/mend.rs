@@ -301,6 +301,34 @@ fn a_member_mends_although_no_state_opens() {
     }
 }
 
+#[test]
+fn of_two_states_that_do_not_open_the_further_one_is_mended() {
+    let model = history(1);
+    for applied in [100, SAVED] {
+        let Member { store, log, dir } = unopened(&model.log, 2, &[]);
+        let path = dir.path().join("state");
+        if applied == SAVED {
+            store.mend(&Others(&[]), &|| true).unwrap();
+        }
+        drop(store);
+        let store = open(&path);
+        store.apply(&model.log[store.progress().position.index.0 as usize..applied]).unwrap();
+        store.snapshot_and_wait().unwrap();
+        let live = store.view().database().path().to_owned();
+        drop(store);
+        for table in files_named(&live, ".sst") {
+            flip(&table, fs::metadata(&table).unwrap().len() - 1);
+        }
+
+        let (store, damage) =
+            Store::open_or_discard(&path, StoreConfig::small(), Arc::new(|_| true)).unwrap();
+        assert!(damage.is_some() && path.join("aside").exists());
+        store.mend(&Others(&[]), &|| true).unwrap();
+        drop((store, log));
+        assert_eq!(model.assert_prefix(&open(&path)), applied.max(2 * SNAPSHOT_ENTRIES) as u64);
+    }
+}
+
 /// Its older tables have an earlier progress, which would not be that of its rows.
 fn without_its_progress(model: &Serial) -> Member {
     let member = unopened(&model.log, 3, &[]);
